@@ -102,7 +102,9 @@ async fn commit_due_expiries(
     let round = storage.start_expiry_round(&cut.vector)?;
     let reports = fetch_time_reports(replication, round.probes.clone()).await;
     let mutations = vec![storage.finish_expiry_round(&round, &reports, node_count)?];
-    let receipt = replication.commit(CommitRequest { client: None, token: cut, mutations }).await;
+    let receipt = replication
+        .commit(CommitRequest { client: None, token: cut, read_cut: None, mutations })
+        .await;
     receipt
         .inspect_err(|error| tracing::warn!(%error, "cannot commit an expiry"))
         .ok()

@@ -128,6 +128,7 @@ impl Load {
                 sleep_until(due_time).await;
             }
             let request = CommitRequest {
+                read_cut: None,
                 client: Some(ClientId(index)),
                 token,
                 mutations: vec![
@@ -160,8 +161,12 @@ impl Load {
             for index in (node_index as u64..commit_count).step_by(self.nodes.len()) {
                 let load = self.clone();
                 let mutation = tokio::task::spawn_blocking(move || load.build_bulk_mutation(index));
-                let request =
-                    CommitRequest { client: None, token, mutations: vec![mutation.await.unwrap()] };
+                let request = CommitRequest {
+                    client: None,
+                    token,
+                    read_cut: None,
+                    mutations: vec![mutation.await.unwrap()],
+                };
                 token = node.commit(request).await.unwrap().token;
             }
             node.wait_until_visible(&token, Duration::from_secs(600)).await.unwrap();

@@ -5,16 +5,21 @@ use std::fmt;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use rumordb_types::{ClientId, CommitId, Cut, Layout, Mutation, NodeId, PartitionId};
+use rumordb_types::{
+    ClientId, CommitId, Cut, Layout, Mutation, NodeId, PartitionId, VersionVector,
+};
 use serde::{Deserialize, Serialize};
 
 /// One transaction to commit.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub struct CommitRequest {
     /// The client whose last writes this commit extends, or `None` for a session with a token.
     pub client: Option<ClientId>,
     /// What the session has written or read, and the commits that created the written tables.
+    /// The commit becomes visible after these.
     pub token: Cut,
+    /// The commits whose writes this one may overwrite without a conflict, or `None` for `token`.
+    pub read_cut: Option<VersionVector>,
     /// The writes. A commit with a [`rumordb_types::MutationBody::Blocks`] uses the bulk origin.
     pub mutations: Vec<Mutation>,
 }

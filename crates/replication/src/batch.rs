@@ -10,8 +10,9 @@ use rumordb_storage::CATALOG_TABLE_ID;
 use rumordb_types::error::build_corruption_error;
 use rumordb_types::shared_bytes::{deserialize_bytes, share_input};
 use rumordb_types::{
-    ClientId, Commit, CommitId, Cut, Dependencies, Distribution, HybridTimestamp, Mutation,
-    MutationBody, OriginId, SqlError, SqlResult, SqlState, TableSchema, VersionVector,
+    ClientId, Commit, CommitId, ConflictRule, Cut, Dependencies, Distribution, HybridTimestamp,
+    Mutation, MutationBody, OriginId, RuleContext, SqlError, SqlResult, SqlState, TableSchema,
+    VersionVector,
 };
 use serde::{Deserialize, Serialize};
 
@@ -62,6 +63,8 @@ pub struct PreparedCommit {
     pub(crate) lane: Lane,
     pub(crate) token: Cut,
     pub(crate) weight: u64,
+    pub(crate) rule: ConflictRule,
+    read_cut: Option<VersionVector>,
     client: Option<ClientId>,
     mutations: Vec<(Arc<TableSchema>, EncodedBody)>,
 }
@@ -107,6 +110,8 @@ impl PreparedCommit {
         Ok(Self {
             lane: if has_blocks || size > MAX_LIVE_COMMIT_SIZE { Lane::Bulk } else { Lane::Live },
             token: request.token,
+            rule: ConflictRule::default(),
+            read_cut: request.read_cut,
             weight: size as u64 + operation_count * OPERATION_WEIGHT,
             client: request.client,
             mutations,
@@ -164,11 +169,20 @@ struct Record {
     timestamp: HybridTimestamp,
     client: Option<ClientId>,
     own_sequence: u64,
-    /// The index in [`Batch::vectors`], or `None` for the closure.
-    vector_index: Option<usize>,
+    dependencies: RecordDependencies,
     weight: u64,
     /// The index in [`Batch::schemas`] and the encoded [`MutationBody`].
     mutations: Vec<(usize, EncodedBody)>,
+}
+
+/// The conflict rule of a commit, and its dependencies on other origins: an index in
+/// [`Batch::vectors`], or else the closure. The first two variants have the encoding of the
+/// `Option<usize>` that release 0.1 wrote.
+#[derive(Debug, Serialize, Deserialize)]
+enum RecordDependencies {
+    Version1Closure,
+    Version1 { vector_index: usize },
+    WithRule { vector_index: Option<usize>, rule: ConflictRule },
 }
 
 impl Batch {
@@ -186,8 +200,21 @@ impl Batch {
     }
 
     fn add_record(&mut self, timestamp: HybridTimestamp, commit: PreparedCommit) {
-        let PreparedCommit { token: Cut { mut vector, .. }, weight, client, mutations, .. } =
-            commit;
+        let is_catalog_change = commit.is_catalog_change();
+        let PreparedCommit { token, read_cut, rule, weight, client, mutations, .. } = commit;
+        // The closure orders the commit, so its record needs only what it has seen. But the catalog
+        // derives a table's creating cut from the dependencies of its commit.
+        let (mut vector, rule) = match read_cut {
+            Some(_)
+                if is_catalog_change
+                    && mutations.iter().any(|(schema, _)| schema.id != CATALOG_TABLE_ID) =>
+            {
+                let context = rule.get_context().cloned().unwrap_or_default();
+                (token.vector, RuleContext { read_cut, ..context }.into())
+            }
+            Some(read_cut) if !is_catalog_change => (read_cut, rule),
+            _ => (token.vector, rule),
+        };
         let own_sequence = vector.remove_origin(self.origin);
         let vector_index = (vector != *self.closure).then(|| {
             if self.vectors.last().is_none_or(|last| **last != vector) {
@@ -208,7 +235,7 @@ impl Batch {
             timestamp,
             client,
             own_sequence,
-            vector_index,
+            dependencies: RecordDependencies::WithRule { vector_index, rule },
             weight,
             mutations,
         });
@@ -260,7 +287,14 @@ impl Batch {
         let id = CommitId { origin: self.origin, sequence };
         let build_index_error =
             || build_corruption_error(&format!("commit {id}"), "an index is out of range");
-        let vector = match record.vector_index {
+        let (vector_index, rule) = match &record.dependencies {
+            RecordDependencies::Version1Closure => (None, ConflictRule::Version1),
+            RecordDependencies::Version1 { vector_index } => {
+                (Some(*vector_index), ConflictRule::Version1)
+            }
+            RecordDependencies::WithRule { vector_index, rule } => (*vector_index, rule.clone()),
+        };
+        let vector = match vector_index {
             Some(index) => self.vectors.get(index).ok_or_else(build_index_error)?,
             None => &self.closure,
         };
@@ -274,6 +308,7 @@ impl Batch {
             dependencies: Dependencies {
                 own_sequence: record.own_sequence,
                 other_origins: vector.clone(),
+                rule,
             },
             mutations: record.mutations.iter().map(decode_mutation).collect::<SqlResult<_>>()?,
         })

@@ -21,7 +21,8 @@ async fn commit_keys(
     payload_size: usize,
 ) -> rumordb_types::SqlResult<Cut> {
     let mutations = vec![build_insertion(keys, payload_size)];
-    let request = CommitRequest { client: Some(CLIENT), token: Cut::default(), mutations };
+    let request =
+        CommitRequest { client: Some(CLIENT), token: Cut::default(), read_cut: None, mutations };
     Ok(node.commit(request).await?.token)
 }
 
@@ -102,7 +103,12 @@ async fn replicated_write_whose_copies_exceed_a_message_is_refused() {
         Block { hash_range: 0..=u64::MAX, segment: vec![0; 1 << 20].into(), may_replace: true };
     let mutation =
         Mutation { schema: Arc::new(schema), body: MutationBody::Blocks(vec![block; 350]) };
-    let request = CommitRequest { client: None, token: Cut::default(), mutations: vec![mutation] };
+    let request = CommitRequest {
+        client: None,
+        token: Cut::default(),
+        read_cut: None,
+        mutations: vec![mutation],
+    };
     let error = cluster.get_node(0).commit(request).await.unwrap_err();
     assert_eq!(error.state, SqlState::PROGRAM_LIMIT_EXCEEDED);
     assert!(error.message.contains("count 3 times"), "{error}");

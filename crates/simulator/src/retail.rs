@@ -81,7 +81,12 @@ impl RetailLoad {
         let first_row = self.basket_count * BASKET_SIZE;
         self.basket_count += 1;
         let mutations = vec![DATASET.build_sales_insertion(first_row..first_row + BASKET_SIZE)];
-        let request = CommitRequest { client: Some(ClientId(store as u64)), token, mutations };
+        let request = CommitRequest {
+            client: Some(ClientId(store as u64)),
+            token,
+            read_cut: None,
+            mutations,
+        };
         let request = Request::Commit(PreparedCommit::new(request).unwrap());
         let id = self.cluster.send_request(node, request);
         self.pending_commits.insert(id, (store, self.cluster.now));

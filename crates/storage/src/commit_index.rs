@@ -4,7 +4,7 @@
 //! in compressed pages, followed by a directory. The index and each page have a summary of their
 //! commits, and only the first stays in memory: a cut that covers it needs no page.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, HashSet};
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -12,12 +12,17 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use parking_lot::Mutex;
 use roaring::RoaringBitmap;
 use rumordb_filesystem::File;
+use rumordb_types::commit_list::Interner;
 use rumordb_types::error::build_corruption_error;
-use rumordb_types::{CommitId, Dependencies, HybridTimestamp, OriginId, SqlResult, VersionVector};
+use rumordb_types::{
+    CommitId, ConflictRule, Dependencies, HybridTimestamp, OriginId, SqlResult, VersionVector,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::commit_cache::CommitCache;
-use crate::encoding::{compress_value, decompress_value, verify_checksum};
+use crate::encoding::{
+    compress_value, decompress_extended_value, decompress_value, verify_checksum,
+};
 use crate::files::{Blob, FileStore, convert_read_error};
 use crate::operation::{Action, CommitHeader, Provenance};
 
@@ -96,6 +101,14 @@ struct EncodedPage {
     #[serde(with = "rumordb_types::vector_list")]
     vectors: Vec<Arc<VersionVector>>,
     runs: Vec<EncodedRun>,
+}
+
+/// The conflict rules of the runs, which follow an [`EncodedPage`]. A page of release 0.1 has none.
+#[derive(Serialize, Deserialize)]
+struct EncodedRules {
+    rules: Vec<ConflictRule>,
+    /// One for each run.
+    rule_indices: Vec<usize>,
 }
 
 /// Differences wrap, and are relative to the previous run of the page unless named otherwise.
@@ -270,11 +283,18 @@ impl CommitIndex {
     }
 
     fn decode_page(&self, page: &Page) -> SqlResult<Vec<Run>> {
-        let EncodedPage { vectors, runs } = self.read_value(&page.bytes)?;
+        let (EncodedPage { vectors, runs }, rules) =
+            self.read_range(&page.bytes, decompress_extended_value)?;
+        let get_rule = |run_index: usize| match &rules {
+            Some(EncodedRules { rules, rule_indices }) => {
+                rules.get(*rule_indices.get(run_index)?).cloned()
+            }
+            None => Some(ConflictRule::Version1),
+        };
         let origins = &page.summary.sequences;
         let mut sequences: Vec<_> = origins.iter().map(|(_, range)| *range.start()).collect();
         let (mut row_index, mut timestamp) = (page.rows.start, page.summary.min_timestamp);
-        let decode_run = |run: EncodedRun| {
+        let decode_run = |(run_index, run): (usize, EncodedRun)| {
             let sequence = sequences.get_mut(run.origin_index)?;
             *sequence = sequence.wrapping_add_signed(run.sequence_difference);
             timestamp.0 = timestamp.0.wrapping_add_signed(run.timestamp_difference);
@@ -286,6 +306,7 @@ impl CommitIndex {
                 dependencies: Dependencies {
                     own_sequence: sequence.wrapping_sub(run.own_sequence_distance),
                     other_origins: vectors.get(run.vector_index)?.clone(),
+                    rule: get_rule(run_index)?,
                 },
             };
             Some(Run {
@@ -293,7 +314,7 @@ impl CommitIndex {
                 first: Provenance { commit, ordinal: run.ordinal, action: run.action },
             })
         };
-        let runs: Option<Vec<_>> = runs.into_iter().map(decode_run).collect();
+        let runs: Option<Vec<_>> = runs.into_iter().enumerate().map(decode_run).collect();
         runs.filter(|_| row_index == page.rows.end)
             .ok_or_else(|| build_corruption_error(DESCRIPTION, "a page contradicts its directory"))
     }
@@ -382,21 +403,18 @@ fn append_value(bytes: &mut Vec<u8>, value: &impl Serialize) -> SqlResult<Range<
     Ok(start..bytes.len() as u64)
 }
 
-fn encode_page(runs: impl Iterator<Item = Run>, summary: &CommitSummary) -> EncodedPage {
+fn encode_page(
+    runs: impl Iterator<Item = Run>,
+    summary: &CommitSummary,
+) -> (EncodedPage, EncodedRules) {
     let mut page = EncodedPage::default();
-    let mut vector_indices = HashMap::new();
-    let mut vector_index = 0;
+    let (mut vectors, mut rules) = (Interner::default(), Interner::default());
+    let mut rule_indices = Vec::new();
     let mut sequences: Vec<_> = summary.sequences.iter().map(|(_, range)| *range.start()).collect();
     let mut previous_timestamp = summary.min_timestamp;
     for Run { rows, first: Provenance { commit, ordinal, action } } in runs {
         let CommitHeader { id, timestamp, dependencies } = commit;
-        if page.vectors.get(vector_index) != Some(&dependencies.other_origins) {
-            let entry = vector_indices.entry(dependencies.other_origins);
-            vector_index = *entry.or_insert_with_key(|vector| {
-                page.vectors.push(vector.clone());
-                page.vectors.len() - 1
-            });
-        }
+        rule_indices.push(rules.intern_value(&dependencies.rule));
         let origin_index = summary.sequences.partition_point(|(origin, _)| *origin < id.origin);
         page.runs.push(EncodedRun {
             row_count: rows.len() as u32,
@@ -404,11 +422,12 @@ fn encode_page(runs: impl Iterator<Item = Run>, summary: &CommitSummary) -> Enco
             sequence_difference: id.sequence.wrapping_sub(sequences[origin_index]) as i64,
             timestamp_difference: timestamp.0.wrapping_sub(previous_timestamp.0) as i64,
             own_sequence_distance: id.sequence.wrapping_sub(dependencies.own_sequence),
-            vector_index,
+            vector_index: vectors.intern_value(&dependencies.other_origins),
             ordinal,
             action,
         });
         (sequences[origin_index], previous_timestamp) = (id.sequence, timestamp);
     }
-    page
+    page.vectors = vectors.values;
+    (page, EncodedRules { rules: rules.values, rule_indices })
 }

@@ -23,7 +23,7 @@ use crate::history::{
     CheckpointUse, KeyHistory, RowAddress, StoredOperation, choose_key_batch_size, load_histories,
 };
 use crate::operation::Key;
-use crate::replay::{ColumnValues, ConflictKind, ReplayConflict};
+use crate::replay::{ColumnValues, ConflictKind, ReplayConflict, list_key_values};
 use crate::replica::{Replica, Table};
 use crate::snapshot::look_up_rows;
 use crate::stored_segment::StoredSegment;
@@ -217,11 +217,10 @@ fn list_key_conflicts(
         let index_in_commit =
             earlier.take_while(|other| other.provenance.commit.id == commit).count();
         let identity = (schema.id, key, commit, index_in_commit, conflict.kind, &conflict.losers);
-        let key_values = schema.primary_key.iter().copied().zip(key.iter().cloned()).collect();
         conflicts.push(Conflict {
             id: format_id(hash_distribution_key(schema, key), hash_to_integer(&identity)),
             table_name: schema.name.clone(),
-            primary_key: name_values(schema, key_values),
+            primary_key: name_values(schema, list_key_values(schema, key)),
             kind: conflict.kind,
             lost_values: name_values(schema, conflict.lost_values),
             winning_values: name_values(schema, conflict.winning_values),

@@ -11,7 +11,7 @@ use arrow::datatypes::DataType;
 use itertools::Itertools;
 use roaring::RoaringBitmap;
 
-use rumordb_types::{SqlResult, VersionVector};
+use rumordb_types::{ConflictRule, SqlResult, VersionVector};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64_with_seed, xxh3_128, xxh3_128_with_seed};
 
@@ -193,6 +193,11 @@ impl ProvenanceEncoder {
             _ => self.previous_vector.insert((vector.clone(), hash_vector(vector))).1,
         };
         let dependencies = (commit.dependencies.own_sequence, vector_hash.to_le_bytes());
-        encode_value(&(commit.id, commit.timestamp, dependencies, action))
+        let fields = (commit.id, commit.timestamp, dependencies, action);
+        match &commit.dependencies.rule {
+            // The stored digests of the segments of release 0.1 stay valid.
+            ConflictRule::Version1 => encode_value(&fields),
+            rule => encode_value(&(fields, rule)),
+        }
     }
 }

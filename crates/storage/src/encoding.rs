@@ -49,9 +49,23 @@ pub(crate) fn decompress_value<T: DeserializeOwned>(
     bytes: &[u8],
     description: &str,
 ) -> SqlResult<T> {
+    decode_value(&decompress_bytes(bytes, description)?, description)
+}
+
+/// Decodes a pair that [`compress_value`] wrote. An older format has only the first value.
+pub(crate) fn decompress_extended_value<T: DeserializeOwned, E: DeserializeOwned>(
+    bytes: &[u8],
+    description: &str,
+) -> SqlResult<(T, Option<E>)> {
+    let encoded = decompress_bytes(bytes, description)?;
+    let (value, extension) = postcard::take_from_bytes(&encoded)
+        .map_err(|error| build_corruption_error(description, error))?;
+    Ok((value, (!extension.is_empty()).then(|| decode_value(extension, description)).transpose()?))
+}
+
+fn decompress_bytes(bytes: &[u8], description: &str) -> SqlResult<Vec<u8>> {
     let (compressed, length) = (verify_checksum(bytes, description)?.split_last_chunk())
         .ok_or_else(|| build_corruption_error(description, "it is too short"))?;
-    let encoded = decompress_frame(compressed, &[], u64::from_le_bytes(*length) as usize)
-        .map_err(|cause| build_corruption_error(description, cause))?;
-    decode_value(&encoded, description)
+    decompress_frame(compressed, &[], u64::from_le_bytes(*length) as usize)
+        .map_err(|cause| build_corruption_error(description, cause))
 }

@@ -16,7 +16,9 @@ use crate::replica::{Replica, Table};
 use crate::stored_segment::{SegmentDescriptor, StoredSegment};
 
 /// The first bytes of the file. The format covers the commit indexes and the catalog entries.
-const FORMAT_HEADER: &[u8] = b"rumordb storage 1\n";
+const FORMAT_HEADER: &[u8] = b"rumordb storage 2\n";
+/// The header of release 0.1, whose commit indexes have no conflict rules.
+const VERSION_1_HEADER: &[u8] = b"rumordb storage 1\n";
 const FORMAT_NAME: &[u8] = b"rumordb storage ";
 const DESCRIPTION: &str = "the storage manifest";
 
@@ -68,9 +70,10 @@ impl Manifest {
     /// Returns the stored manifest, or None if the directory is new.
     pub fn read_from(files: &FileStore) -> SqlResult<Option<Self>> {
         let Some(contents) = files.read_manifest()? else { return Ok(None) };
-        let encoded = contents.strip_prefix(FORMAT_HEADER);
+        let encoded =
+            contents.strip_prefix(FORMAT_HEADER).or(contents.strip_prefix(VERSION_1_HEADER));
         let encoded = encoded.ok_or_else(|| match contents.strip_prefix(FORMAT_NAME) {
-            Some(&[version @ b'2'..=b'9', b'\n', ..]) => SqlError::unsupported(format!(
+            Some(&[version @ b'3'..=b'9', b'\n', ..]) => SqlError::unsupported(format!(
                 "format version {} of {DESCRIPTION}",
                 char::from(version)
             )),

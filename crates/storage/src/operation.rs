@@ -31,6 +31,8 @@ pub(crate) enum Action {
     Upsert(Vec<Assignment>),
     Update(Vec<Assignment>),
     Delete,
+    /// The removal of a row that the commit inserts with this key.
+    ChangeKey(Key),
 }
 
 /// The origin of a stored row: which commit did what with it.
@@ -56,11 +58,7 @@ impl CommitHeader {
 
     /// Returns whether `other` is this commit or one of its dependencies.
     pub fn has_seen(&self, other: CommitId) -> bool {
-        if other.origin == self.id.origin {
-            other == self.id || other.sequence <= self.dependencies.own_sequence
-        } else {
-            self.dependencies.other_origins.contains_commit(other)
-        }
+        other == self.id || self.dependencies.has_seen(self.id.origin, other)
     }
 }
 
@@ -83,6 +81,7 @@ impl Action {
             Operation::Upsert { row, assignments } => (Self::Upsert(assignments.clone()), row),
             Operation::Update { key, assignments } => (Self::Update(assignments.clone()), key),
             Operation::Delete { key } => (Self::Delete, key),
+            Operation::ChangeKey { key, new_key } => (Self::ChangeKey(new_key.clone()), key),
         };
         let expected_count =
             if action.has_row() { schema.columns.len() } else { schema.primary_key.len() };
@@ -114,7 +113,7 @@ impl Action {
     /// Returns whether the action writes its stored row to a key that has none. Otherwise only the
     /// key columns of the stored row have values.
     pub fn has_row(&self) -> bool {
-        !matches!(self, Self::Update(_) | Self::Delete)
+        !matches!(self, Self::Update(_) | Self::Delete | Self::ChangeKey(_))
     }
 }
 

@@ -7,15 +7,14 @@
 use std::fmt;
 
 use rumordb_types::{
-    Assignment, AssignmentAction, ColumnType, CommitId, TableSchema, Value,
-    schema::MAX_NUMERIC_PRECISION,
+    Assignment, AssignmentAction, CommitId, ConflictRule, HybridTimestamp, TableSchema, Value,
 };
 use serde::{Deserialize, Serialize};
 use smallvec::{SmallVec, smallvec};
 
 use crate::expiry::Expiry;
 use crate::history::StoredOperation;
-use crate::operation::{Action, CommitHeader, Provenance, Row};
+use crate::operation::{Action, CommitHeader, Key, Provenance, Row};
 use crate::replica::Table;
 
 /// The cause of a conflict. `Display` writes the name in `system.conflicts`.
@@ -48,6 +47,8 @@ pub enum ConflictKind {
     LostCommit,
     /// The row was written with a time below the bound of an expiry that had not seen it.
     ExpiredRow,
+    /// A change of the primary key found no row, or a deletion found none because of such a change.
+    ConcurrentKeyChange,
 }
 
 /// Values with the indices of their columns.
@@ -73,8 +74,12 @@ pub(crate) struct KeyState {
     pub row: Option<Row>,
     /// One entry for each column of `row`.
     column_writers: Vec<Writers>,
+    /// Whether an update has applied since `row` was inserted.
+    is_updated: bool,
     /// The deletions since there last was a row.
-    deleters: Writers,
+    deleters: SmallVec<[(CommitId, HybridTimestamp); 1]>,
+    /// The last of those that was a change of the primary key, with the new key.
+    key_change: Option<(CommitId, Key)>,
 }
 
 impl KeyState {
@@ -86,12 +91,22 @@ impl KeyState {
         row: &Row,
     ) -> Option<ReplayConflict> {
         match (action, &self.row) {
-            (Action::Delete, _) => self.delete_row(commit),
+            (Action::Delete, _) => self.delete_row(schema, commit, None),
+            (Action::ChangeKey(new_key), _) => self.delete_row(schema, commit, Some(new_key)),
             (Action::Update(assignments), None) => {
                 let lost_values = list_assigned_values(schema, assignments);
                 Some(ReplayConflict::new(ConflictKind::MissingRow, vec![], lost_values, vec![]))
             }
             (_, None) => self.insert_absent_row(commit, row),
+            (Action::Upsert(assignments), Some(_))
+                if commit.dependencies.rule != ConflictRule::Version1
+                    && self.is_resent_upsert(schema, row, assignments) =>
+            {
+                // Its assignments are writes, which a concurrent update can still lose.
+                self.update_row(schema, commit, assignments);
+                self.is_updated = false;
+                None
+            }
             (Action::Update(assignments) | Action::Upsert(assignments), Some(_)) => {
                 self.update_row(schema, commit, assignments)
             }
@@ -135,7 +150,13 @@ impl KeyState {
     }
 
     fn insert_absent_row(&mut self, commit: &CommitHeader, row: &Row) -> Option<ReplayConflict> {
-        let losers = list_unseen(commit, &std::mem::take(&mut self.deleters));
+        let is_concurrent = |&(id, timestamp): &(CommitId, HybridTimestamp)| {
+            let deletion = (id.origin.get_node(), timestamp);
+            !commit.has_seen(id)
+                && !commit.dependencies.rule.was_visible(commit.timestamp, deletion)
+        };
+        let losers: Vec<_> =
+            self.deleters.drain(..).filter(is_concurrent).map(|(id, _)| id).collect();
         self.write_row(commit, row);
         (!losers.is_empty()).then(|| {
             ReplayConflict::new(ConflictKind::InsertAfterDelete, losers, vec![], list_values(row))
@@ -143,17 +164,54 @@ impl KeyState {
     }
 
     fn write_row(&mut self, commit: &CommitHeader, row: &Row) {
-        self.row = Some(row.clone());
+        (self.row, self.is_updated, self.key_change) = (Some(row.clone()), false, None);
         self.column_writers = vec![smallvec![commit.id]; row.len()];
     }
 
-    fn delete_row(&mut self, commit: &CommitHeader) -> Option<ReplayConflict> {
-        add_writer(&mut self.deleters, commit.id);
-        let row = self.row.take()?;
-        let losers = list_unseen(commit, self.column_writers.iter().flatten());
-        (!losers.is_empty()).then(|| {
-            ReplayConflict::new(ConflictKind::ConcurrentDelete, losers, list_values(&row), vec![])
-        })
+    /// Removes the row, for a deletion or for the change of its key to `new_key`.
+    fn delete_row(
+        &mut self,
+        schema: &TableSchema,
+        commit: &CommitHeader,
+        new_key: Option<&Key>,
+    ) -> Option<ReplayConflict> {
+        add_commit(&mut self.deleters, (commit.id, commit.timestamp), |deleter| deleter.0);
+        let conflict = match self.row.take() {
+            Some(row) => {
+                self.key_change = None;
+                let losers = list_unseen(commit, self.column_writers.iter().flatten());
+                let kind = ConflictKind::ConcurrentDelete;
+                (!losers.is_empty())
+                    .then(|| ReplayConflict::new(kind, losers, list_values(&row), vec![]))
+            }
+            None => {
+                let rival = self.key_change.as_ref().filter(|(id, _)| !commit.has_seen(*id));
+                (rival.is_some() || new_key.is_some()).then(|| {
+                    let losers = Vec::from_iter(rival.map(|(id, _)| *id));
+                    let [lost, winning] = [new_key, rival.map(|(_, key)| key)]
+                        .map(|key| key.map_or(vec![], |key| list_key_values(schema, key)));
+                    ReplayConflict::new(ConflictKind::ConcurrentKeyChange, losers, lost, winning)
+                })
+            }
+        };
+        if let Some(new_key) = new_key {
+            self.key_change = Some((commit.id, new_key.clone()));
+        }
+        conflict
+    }
+
+    /// Returns whether an upsert of `row` repeats the insert that wrote the current row.
+    fn is_resent_upsert(
+        &self,
+        schema: &TableSchema,
+        row: &Row,
+        assignments: &[Assignment],
+    ) -> bool {
+        let keeps_value = |assignment: &Assignment| {
+            let value = schema.find_column_by_id(assignment.column).map(|index| &row[index]);
+            matches!(&assignment.action, AssignmentAction::Set(new) if Some(new) == value)
+        };
+        !self.is_updated && self.row.as_ref() == Some(row) && assignments.iter().all(keeps_value)
     }
 
     fn update_row(
@@ -168,19 +226,22 @@ impl KeyState {
             let winning = lost.iter().map(|&(index, _)| (index, row[index].clone())).collect();
             return Some(ReplayConflict::new(ConflictKind::FailedIncrement, vec![], lost, winning));
         };
+        self.is_updated = true;
         let (mut losers, mut lost, mut winning) = (Vec::new(), Vec::new(), Vec::new());
         for ((index, value), assignment) in results.into_iter().zip(assignments) {
             let writers = &mut self.column_writers[index];
             if matches!(assignment.action, AssignmentAction::Set(_)) {
-                // The unseen writers of an equal value lose nothing, and remain its writers.
                 writers.retain(|writer| !commit.has_seen(*writer));
-                if value != row[index] && !writers.is_empty() {
+                // In version 1, the unseen writers of an equal value remain its writers.
+                let is_overwritten =
+                    value != row[index] || commit.dependencies.rule != ConflictRule::Version1;
+                if is_overwritten && !writers.is_empty() {
                     losers.extend(writers.drain(..));
                     lost.push((index, row[index].clone()));
                     winning.push((index, value.clone()));
                 }
             }
-            add_writer(writers, commit.id);
+            add_commit(writers, commit.id, |&writer| writer);
             row[index] = value;
         }
         (!losers.is_empty())
@@ -210,6 +271,7 @@ impl ReplayConflict {
         let lost_values = match action {
             Action::Update(assignments) => list_assigned_values(schema, assignments),
             Action::Delete => Vec::new(),
+            Action::ChangeKey(new_key) => list_key_values(schema, new_key),
             _ => list_values(row),
         };
         Self::new(kind, vec![], lost_values, vec![])
@@ -232,20 +294,27 @@ impl fmt::Display for ConflictKind {
             Self::ConcurrentRoleChange => "concurrent_role_change",
             Self::LostCommit => "lost_commit",
             Self::ExpiredRow => "expired_row",
+            Self::ConcurrentKeyChange => "concurrent_key_change",
         })
     }
 }
 
-fn add_writer(writers: &mut Writers, commit: CommitId) {
-    if writers.contains(&commit) {
+/// Adds `added` to `commits`, and keeps the last two of its origin.
+fn add_commit<T: PartialEq>(commits: &mut SmallVec<[T; 1]>, added: T, get_id: fn(&T) -> CommitId) {
+    if commits.contains(&added) {
         return;
     }
-    writers.push(commit);
-    let of_origin = writers.iter().copied().filter(|writer| writer.origin == commit.origin);
+    let origin = get_id(&added).origin;
+    commits.push(added);
+    let of_origin = commits.iter().map(get_id).filter(|id| id.origin == origin);
     if of_origin.clone().count() > 2 {
         let earliest = of_origin.min();
-        writers.retain(|writer| Some(*writer) != earliest);
+        commits.retain(|commit| Some(get_id(commit)) != earliest);
     }
+}
+
+pub(crate) fn list_key_values(schema: &TableSchema, key: &Key) -> ColumnValues {
+    schema.primary_key.iter().copied().zip(key.iter().cloned()).collect()
 }
 
 fn list_unseen<'a>(
@@ -262,9 +331,7 @@ fn list_values(row: &Row) -> ColumnValues {
 /// Returns the value that each assignment sets, or the amount that it adds.
 fn list_assigned_values(schema: &TableSchema, assignments: &[Assignment]) -> ColumnValues {
     let get_value = |assignment: &Assignment| {
-        let (AssignmentAction::Set(value)
-        | AssignmentAction::Increment(value)
-        | AssignmentAction::BoundedIncrement { amount: value, .. }) = &assignment.action;
+        let value = assignment.action.get_operand();
         Some((schema.find_column_by_id(assignment.column)?, value.clone()))
     };
     assignments.iter().filter_map(get_value).collect()
@@ -278,73 +345,7 @@ fn evaluate_assignments(
 ) -> Option<ColumnValues> {
     let evaluate_assignment = |assignment: &Assignment| {
         let index = schema.find_column_by_id(assignment.column)?;
-        let column = &schema.columns[index];
-        let add_amount = |amount| {
-            add_values(column.column_type, &row[index], amount)
-                .filter(|sum| column.is_nullable || *sum != Value::Null)
-        };
-        let value = match &assignment.action {
-            AssignmentAction::Set(value) => value.clone(),
-            AssignmentAction::Increment(amount) => add_amount(amount)?,
-            AssignmentAction::BoundedIncrement { amount, bounds } => {
-                add_amount(amount).filter(|sum| is_within_bounds(sum, bounds))?
-            }
-        };
-        Some((index, value))
+        Some((index, assignment.action.compute_value(&schema.columns[index], &row[index]).ok()?))
     };
     assignments.iter().map(evaluate_assignment).collect()
-}
-
-fn is_within_bounds(value: &Value, (lowest, highest): &(Value, Value)) -> bool {
-    match (value, lowest, highest) {
-        (Value::Null, ..) => true,
-        (&Value::Float(value), &Value::Float(lowest), &Value::Float(highest)) => {
-            (f64::from_bits(lowest)..=f64::from_bits(highest)).contains(&f64::from_bits(value))
-        }
-        _ => (lowest..=highest).contains(&value),
-    }
-}
-
-/// Returns the sum of two values of `column_type`, or None if the type cannot hold it.
-fn add_values(column_type: ColumnType, left: &Value, right: &Value) -> Option<Value> {
-    match (left, right) {
-        (Value::Null, _) | (_, Value::Null) => Some(Value::Null),
-        (Value::Integer(left), Value::Integer(right)) => {
-            let sum = left.checked_add(*right)?;
-            let is_in_range = match column_type {
-                ColumnType::SmallInt => i16::try_from(sum).is_ok(),
-                ColumnType::Integer | ColumnType::Date => i32::try_from(sum).is_ok(),
-                _ => true,
-            };
-            is_in_range.then_some(Value::Integer(sum))
-        }
-        (Value::Decimal(left), Value::Decimal(right)) => {
-            let precision = match column_type {
-                ColumnType::Numeric { precision, .. } => precision,
-                _ => MAX_NUMERIC_PRECISION,
-            };
-            let sum = left.checked_add(*right)?;
-            (sum.unsigned_abs() < 10u128.checked_pow(precision.into())?)
-                .then_some(Value::Decimal(sum))
-        }
-        (&Value::Float(left), &Value::Float(right)) => {
-            let (left, right) = (f64::from_bits(left), f64::from_bits(right));
-            let sum = match column_type {
-                ColumnType::Real => f64::from((left + right) as f32),
-                _ => left + right,
-            };
-            // Processors differ in the bits of the NaN that they produce.
-            let sum = if sum.is_nan() { f64::NAN } else { sum };
-            (sum.is_finite() || !left.is_finite() || !right.is_finite()).then(|| sum.into())
-        }
-        (
-            Value::Interval { months, days, nanoseconds },
-            &Value::Interval { months: more_months, days: more_days, nanoseconds: more_time },
-        ) => Some(Value::Interval {
-            months: months.checked_add(more_months)?,
-            days: days.checked_add(more_days)?,
-            nanoseconds: nanoseconds.checked_add(more_time)?,
-        }),
-        _ => None,
-    }
 }

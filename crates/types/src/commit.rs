@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::hash::hash_key;
 use crate::{
-    ColumnId, CommitId, Distribution, HashRange, HybridTimestamp, Layout, OriginId, PartitionId,
-    TableSchema, Value, VersionVector,
+    ColumnId, CommitId, ConflictRule, Distribution, HashRange, HybridTimestamp, Layout, OriginId,
+    PartitionId, TableSchema, Value, VersionVector,
 };
 
 /// One transaction, or the part of one that belongs to a partition.
@@ -19,7 +19,7 @@ pub struct Commit {
     pub id: CommitId,
     /// The position in the replay order. Ties are ordered by `id`.
     pub timestamp: HybridTimestamp,
-    /// The session token at the time of the commit.
+    /// What the transaction has seen: the cut that it read, or else its session token.
     pub dependencies: Dependencies,
     /// The writes, in statement order.
     pub mutations: Vec<Mutation>,
@@ -35,6 +35,10 @@ pub struct Dependencies {
     pub own_sequence: u64,
     /// The entries of all other origins.
     pub other_origins: Arc<VersionVector>,
+    /// How the operations are judged against the commits that they have not seen. Catalog entries
+    /// have no use for it, so their encoding, which is part of session tokens, omits it.
+    #[serde(skip)]
+    pub rule: ConflictRule,
 }
 
 /// Writes to one table.
@@ -83,6 +87,8 @@ pub enum Operation {
     Update { key: Vec<Value>, assignments: Vec<Assignment> },
     /// `DELETE`: removes the row.
     Delete { key: Vec<Value> },
+    /// `UPDATE` of the primary key: removes the row. The same commit inserts it with `new_key`.
+    ChangeKey { key: Vec<Value>, new_key: Vec<Value> },
 }
 
 /// A change of one column that is not part of the primary key.
@@ -128,14 +134,21 @@ pub struct Delta {
     pub commits: Vec<Commit>,
 }
 
-impl Commit {
-    /// Returns whether `other` is among the dependencies of this commit.
-    pub fn has_seen(&self, other: CommitId) -> bool {
-        if other.origin == self.id.origin {
-            other.sequence <= self.dependencies.own_sequence
-        } else {
-            self.dependencies.other_origins.contains_commit(other)
+impl Dependencies {
+    /// Returns whether the transaction of a commit of `own_origin` has seen the commit `other`.
+    pub fn has_seen(&self, own_origin: OriginId, other: CommitId) -> bool {
+        match self.rule.get_context().and_then(|context| context.read_cut.as_ref()) {
+            Some(read_cut) => read_cut.contains_commit(other),
+            None if other.origin == own_origin => other.sequence <= self.own_sequence,
+            None => self.other_origins.contains_commit(other),
         }
+    }
+}
+
+impl Commit {
+    /// Returns whether the transaction has seen the commit `other`.
+    pub fn has_seen(&self, other: CommitId) -> bool {
+        self.dependencies.has_seen(self.id.origin, other)
     }
 
     /// Splits the commit into one part for each partition of `layout` that it touches.
@@ -222,7 +235,7 @@ impl Operation {
             | Self::InsertNew { row }
             | Self::InsertIfAbsent { row }
             | Self::Upsert { row, .. } => row.get(column),
-            Self::Update { key, .. } | Self::Delete { key } => {
+            Self::Update { key, .. } | Self::Delete { key } | Self::ChangeKey { key, .. } => {
                 let position = schema.primary_key.iter().position(|&index| index == column);
                 position.and_then(|position| key.get(position))
             }

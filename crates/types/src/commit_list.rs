@@ -12,8 +12,8 @@ use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::{
-    Commit, CommitId, Dependencies, HybridTimestamp, Mutation, MutationBody, TableSchema,
-    VersionVector,
+    Commit, CommitId, ConflictRule, Dependencies, HybridTimestamp, Mutation, MutationBody,
+    TableSchema, VersionVector,
 };
 
 #[derive(Serialize, Deserialize)]
@@ -21,6 +21,7 @@ struct EncodedList<'a> {
     schemas: Vec<Arc<TableSchema>>,
     #[serde(with = "crate::vector_list")]
     vectors: Vec<Arc<VersionVector>>,
+    rules: Vec<ConflictRule>,
     commits: Vec<EncodedCommit<'a>>,
 }
 
@@ -30,22 +31,27 @@ struct EncodedCommit<'a> {
     timestamp: HybridTimestamp,
     own_sequence: u64,
     vector_index: usize,
+    rule_index: usize,
     mutations: Vec<(usize, Cow<'a, MutationBody>)>,
 }
 
-/// Assigns consecutive indices to distinct values.
-struct Interner<T> {
-    values: Vec<Arc<T>>,
-    indices: HashMap<Arc<T>, usize>,
+/// Assigns consecutive indices to distinct values. Repeating the previous value needs no hash.
+pub struct Interner<T> {
+    /// The distinct values, by index.
+    pub values: Vec<T>,
+    indices: HashMap<T, usize>,
     previous_index: usize,
 }
 
-impl<T: Eq + Hash> Interner<T> {
-    fn new() -> Self {
+impl<T> Default for Interner<T> {
+    fn default() -> Self {
         Self { values: Vec::new(), indices: HashMap::new(), previous_index: 0 }
     }
+}
 
-    fn intern_value(&mut self, value: &Arc<T>) -> usize {
+impl<T: Clone + Eq + Hash> Interner<T> {
+    /// Returns the index of `value`.
+    pub fn intern_value(&mut self, value: &T) -> usize {
         if self.values.get(self.previous_index) != Some(value) {
             self.previous_index = *self.indices.entry(value.clone()).or_insert_with(|| {
                 self.values.push(value.clone());
@@ -58,23 +64,26 @@ impl<T: Eq + Hash> Interner<T> {
 
 /// Serializes `commits`.
 pub fn serialize<S: Serializer>(commits: &[Commit], serializer: S) -> Result<S::Ok, S::Error> {
-    let (mut schemas, mut vectors) = (Interner::new(), Interner::new());
+    let (mut schemas, mut vectors) = (Interner::default(), Interner::default());
+    let mut rules = Interner::default();
     let commits = commits.iter().map(|commit| EncodedCommit {
         id: commit.id,
         timestamp: commit.timestamp,
         own_sequence: commit.dependencies.own_sequence,
         vector_index: vectors.intern_value(&commit.dependencies.other_origins),
+        rule_index: rules.intern_value(&commit.dependencies.rule),
         mutations: (commit.mutations.iter())
             .map(|mutation| (schemas.intern_value(&mutation.schema), Cow::Borrowed(&mutation.body)))
             .collect(),
     });
     let commits = commits.collect();
-    EncodedList { schemas: schemas.values, vectors: vectors.values, commits }.serialize(serializer)
+    EncodedList { schemas: schemas.values, vectors: vectors.values, rules: rules.values, commits }
+        .serialize(serializer)
 }
 
 /// Deserializes what [`serialize`] wrote.
 pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<Commit>, D::Error> {
-    let EncodedList { schemas, vectors, commits } = EncodedList::deserialize(deserializer)?;
+    let EncodedList { schemas, vectors, rules, commits } = EncodedList::deserialize(deserializer)?;
     let decode_commit = |commit: EncodedCommit| {
         let mutations = commit.mutations.into_iter().map(|(schema_index, body)| {
             Some(Mutation { schema: schemas.get(schema_index)?.clone(), body: body.into_owned() })
@@ -85,6 +94,7 @@ pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<Com
             dependencies: Dependencies {
                 own_sequence: commit.own_sequence,
                 other_origins: vectors.get(commit.vector_index)?.clone(),
+                rule: rules.get(commit.rule_index)?.clone(),
             },
             mutations: mutations.collect::<Option<_>>()?,
         })

@@ -5,9 +5,11 @@ pub mod clock;
 pub mod commit;
 pub mod commit_list;
 pub mod compression;
+pub mod conflict_rule;
 pub mod error;
 pub mod hash;
 pub mod id;
+pub mod increment;
 pub mod layout;
 mod rebalancing;
 pub mod schema;
@@ -22,6 +24,7 @@ pub use commit::{
     Assignment, AssignmentAction, Block, Commit, Delta, Dependencies, Mutation, MutationBody,
     Operation,
 };
+pub use conflict_rule::{ConflictRule, RuleContext};
 pub use error::{SqlError, SqlResult, SqlState};
 pub use id::{ClientId, ColumnId, CommitId, NodeId, OriginId, PartitionId, TableId};
 pub use layout::{HashRange, Layout, NodeDescriptor, Partition};

@@ -6,13 +6,14 @@ use arrow::array::RecordBatch;
 use itertools::Itertools;
 use rumordb_sql::assign_array;
 use rumordb_types::array::read_value;
+use rumordb_types::increment::is_within_bounds;
 use rumordb_types::{
     AssignmentAction, Operation, SqlError, SqlResult, SqlState, TableSchema, Value,
 };
 
 use super::Session;
 use crate::plan::check::{Condition, Rule};
-use crate::values::{Row, build_batch, describe_columns, format_value, is_within_bounds};
+use crate::values::{Row, build_batch, describe_columns, format_value};
 
 /// The rows that a statement checks before it lets other connections run.
 const ROWS_PER_CHECK: usize = 8192;
@@ -112,7 +113,9 @@ fn get_written_values(
         Operation::Upsert { assignments, .. } | Operation::Update { assignments, .. } => {
             assignments
         }
-        Operation::InsertIfAbsent { .. } | Operation::Delete { .. } => return None,
+        Operation::InsertIfAbsent { .. }
+        | Operation::Delete { .. }
+        | Operation::ChangeKey { .. } => return None,
     };
     let get_value = |&column: &usize| {
         if let Some(position) = schema.primary_key.iter().position(|&index| index == column) {

@@ -189,6 +189,8 @@ impl Session {
         self.freshness.is_catalog_due |= self.join_token(&cut);
         self.token_catalog.add_changes(&changes);
         self.client = None;
+        // The client may have selected its rows again on the connection that issued the token.
+        self.selections = Default::default();
         Ok(())
     }
 

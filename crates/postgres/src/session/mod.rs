@@ -20,6 +20,7 @@ mod read;
 mod restore;
 mod retention;
 mod roles;
+mod selections;
 mod settings;
 mod token;
 mod token_catalog;
@@ -42,6 +43,7 @@ use rumordb_types::{ClientId, CommitId, Cut, Layout, SqlResult, SqlState, Versio
 pub use settings::Settings;
 
 use self::cut::Freshness;
+use self::selections::Selections;
 use self::token_catalog::TokenCatalog;
 use self::transaction::{ScopedSettings, Transaction};
 use crate::access::Principal;
@@ -69,6 +71,7 @@ pub struct Session {
     /// The settings after the start-up message, to which `RESET` returns.
     initial_settings: Arc<Settings>,
     transaction: Transaction,
+    selections: Selections,
     /// The arrival of the latest message from the client.
     message_time: DateTime<Utc>,
     notices: Vec<Notice>,
@@ -101,6 +104,7 @@ impl Session {
             settings: ScopedSettings::new(settings.clone()),
             initial_settings: settings,
             transaction: Transaction::default(),
+            selections: Selections::default(),
             message_time: DateTime::UNIX_EPOCH,
             notices: Vec::new(),
             last_commit: None,
@@ -165,6 +169,8 @@ impl Session {
         self.authorize_plan(&plan.kind)?;
         self.transaction.has_query |=
             !matches!(plan.kind, PlanKind::Empty | PlanKind::Transaction(_) | PlanKind::Control(_));
+        self.selections.is_statement_writing =
+            matches!(plan.kind, PlanKind::Insert(_) | PlanKind::Modify(_));
         match &plan.kind {
             PlanKind::Empty | PlanKind::Transaction(_) => Ok(Outcome::Completed(String::new())),
             PlanKind::Control(statement) => Box::pin(self.execute_control(statement)).await,

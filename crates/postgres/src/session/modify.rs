@@ -261,8 +261,9 @@ impl Modification {
             assignments.retain(|assignment| !is_key_column(assignment.column));
             Operation::Update { key, assignments }
         } else {
+            let new_key = extract_key(schema, &row);
             self.moved_rows.push(Operation::Insert { row });
-            Operation::Delete { key }
+            Operation::ChangeKey { key, new_key }
         });
         Ok(())
     }

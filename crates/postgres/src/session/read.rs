@@ -44,7 +44,9 @@ impl Session {
         if let Some(KeyLookup { table, key, projection }) = lookup
             && let Some(key) = key.evaluate_key(&table.schema, &bindings)
         {
-            let rows = self.read_keys(table, &[key], ReadKind::KeyLookup).await?;
+            let rows =
+                self.read_keys(table, std::slice::from_ref(&key), ReadKind::KeyLookup).await?;
+            self.record_selection(table.schema.id, Some(&key));
             let batch = projection.project_rows(&Vec::from_iter(rows.into_iter().flatten()))?;
             let (columns, source) = (projection.columns.clone(), RowSource::Batch(batch));
             self.last_usage = None;
@@ -97,6 +99,9 @@ impl Session {
                     return Err(error.clone());
                 }
                 self.record_read(cut, output.notices);
+                for table in &bound.stored_tables {
+                    self.record_selection(table.schema.id, None);
+                }
                 self.last_usage = Some(output.usage);
             }
             let source = RowSource::Stream(registration.attach_rows(batches));

@@ -203,13 +203,18 @@ impl Session {
 
     async fn commit_transaction(&mut self) -> SqlResult<()> {
         // `writes` keeps its memory reserved until the commit has ended.
-        let Transaction { mut writes, catalog, .. } = std::mem::take(&mut self.transaction);
+        let Transaction { mut writes, catalog, cut, .. } = std::mem::take(&mut self.transaction);
         let ddl =
             catalog.as_ref().map(|_| writes.list_mutations(CATALOG_TABLE_ID).cloned().collect());
         let mutations = writes.take_mutations();
         if !mutations.is_empty() {
-            let request =
-                CommitRequest { client: self.client, token: self.token.clone(), mutations };
+            let read_cut = self.choose_conflict_cut(cut, &mutations);
+            let request = CommitRequest {
+                client: self.client,
+                token: self.token.clone(),
+                read_cut,
+                mutations,
+            };
             let receipt = self.node.replication.commit(request).await?;
             self.token = receipt.token;
             self.last_commit = Some(receipt.id);

@@ -196,7 +196,9 @@ impl TableIndex {
         let state = self.keys.entry(key).or_insert(KeyState::Relative(Vec::new()));
         match (&mut *state, operation) {
             (_, Operation::Insert { row }) => *state = KeyState::Known(Some(row)),
-            (_, Operation::Delete { .. }) => *state = KeyState::Known(None),
+            (_, Operation::Delete { .. } | Operation::ChangeKey { .. }) => {
+                *state = KeyState::Known(None)
+            }
             (KeyState::Known(row), operation) => {
                 *row = apply_operation(schema, row.take(), &operation)?
             }
@@ -263,6 +265,7 @@ pub(super) fn measure_operations(operations: &[Operation]) -> usize {
         | Operation::InsertNew { row }
         | Operation::InsertIfAbsent { row }
         | Operation::Delete { key: row } => measure_values(row),
+        Operation::ChangeKey { key, new_key } => measure_values(key) + measure_values(new_key),
         Operation::Upsert { row, assignments } | Operation::Update { key: row, assignments } => {
             measure_values(row) + assignments.iter().map(measure_assignment).sum::<usize>()
         }

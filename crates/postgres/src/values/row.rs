@@ -6,7 +6,7 @@ use arrow::array::{ArrayRef, AsArray, RecordBatch, RecordBatchOptions};
 use arrow::datatypes::{Decimal128Type, Field, Schema};
 use rumordb_sql::{ResultColumn, TimeZone, assign_array_in_zone, check_assignment};
 use rumordb_types::array::{build_array, read_value};
-use rumordb_types::schema::MAX_NUMERIC_PRECISION;
+use rumordb_types::increment::{IncrementError, is_within_type_range};
 use rumordb_types::{
     Assignment, AssignmentAction, ColumnDefinition, ColumnId, ColumnType, Operation, SqlError,
     SqlResult, SqlState, TableSchema, Value,
@@ -124,18 +124,7 @@ pub fn convert_computed_columns(
 
 /// Returns `value` if it is within the range of `column_type`.
 pub fn check_range(column_type: ColumnType, value: Value) -> SqlResult<Value> {
-    let fits_precision =
-        |unscaled: i128, precision: u8| unscaled.unsigned_abs() < 10u128.pow(precision.into());
-    let is_in_range = match (&value, column_type) {
-        (&Value::Integer(value), ColumnType::SmallInt) => i16::try_from(value).is_ok(),
-        (&Value::Integer(value), ColumnType::Integer) => i32::try_from(value).is_ok(),
-        (&Value::Decimal(value), ColumnType::Numeric { precision, .. }) => {
-            fits_precision(value, precision)
-        }
-        (&Value::Decimal(value), _) => fits_precision(value, MAX_NUMERIC_PRECISION),
-        _ => true,
-    };
-    if is_in_range {
+    if is_within_type_range(column_type, &value) {
         return Ok(value);
     }
     Err(build_range_error(column_type, format_value(column_type, &value)))
@@ -156,7 +145,8 @@ pub fn apply_operation(
             None,
         ) => Ok(Some(row.clone())),
         (Operation::InsertNew { .. } | Operation::InsertIfAbsent { .. }, old_row) => Ok(old_row),
-        (Operation::Delete { .. }, _) | (Operation::Update { .. }, None) => Ok(None),
+        (Operation::Delete { .. } | Operation::ChangeKey { .. }, _)
+        | (Operation::Update { .. }, None) => Ok(None),
         (
             Operation::Upsert { assignments, .. } | Operation::Update { assignments, .. },
             Some(row),
@@ -172,54 +162,30 @@ pub fn apply_assignments(
 ) -> SqlResult<Row> {
     for assignment in assignments {
         let Some(column) = schema.find_column_by_id(assignment.column) else { continue };
-        row[column] = match &assignment.action {
-            AssignmentAction::Set(value) => value.clone(),
-            // The old value is also NULL in a row that could not be read.
-            _ if row[column] == Value::Null => Value::Null,
-            AssignmentAction::Increment(amount)
-            | AssignmentAction::BoundedIncrement { amount, .. } => {
-                let sum = add_values(schema.columns[column].column_type, &row[column], amount);
-                check_column_value(schema, column, sum)?
-            }
-        };
-        if let AssignmentAction::BoundedIncrement { bounds, .. } = &assignment.action
-            && !is_within_bounds(&row[column], bounds)
-        {
-            let ColumnDefinition { name, column_type, .. } = &schema.columns[column];
-            let message = format!(
-                "new row for relation \"{}\" violates a check constraint ({name} = {})",
-                schema.name,
-                format_value(*column_type, &row[column])
-            );
-            return Err(SqlError::new(SqlState::CHECK_VIOLATION, message));
+        let (action, old_value) = (&assignment.action, &row[column]);
+        // The old value is also NULL in a row that could not be read.
+        if *old_value == Value::Null && !matches!(action, AssignmentAction::Set(_)) {
+            continue;
         }
+        let definition @ ColumnDefinition { name, column_type, .. } = &schema.columns[column];
+        row[column] = action.compute_value(definition, old_value).or_else(|error| match error {
+            IncrementError::NullValue => check_column_value(schema, column, Ok(Value::Null)),
+            IncrementError::OutOfRange => {
+                let terms = [old_value, action.get_operand()];
+                let sum = terms.map(|value| format_value(*column_type, value)).join(" + ");
+                check_column_value(schema, column, Err(build_range_error(*column_type, sum)))
+            }
+            IncrementError::OutOfBounds(sum) => {
+                let message = format!(
+                    "new row for relation \"{}\" violates a check constraint ({name} = {})",
+                    schema.name,
+                    format_value(*column_type, &sum)
+                );
+                Err(SqlError::new(SqlState::CHECK_VIOLATION, message))
+            }
+        })?;
     }
     Ok(row)
-}
-
-/// Returns whether the integer or NUMERIC `value` is NULL or between the inclusive bounds.
-pub fn is_within_bounds(value: &Value, (lowest, highest): &(Value, Value)) -> bool {
-    *value == Value::Null || (lowest..=highest).contains(&value)
-}
-
-fn add_values(column_type: ColumnType, left: &Value, right: &Value) -> SqlResult<Value> {
-    let sum = match (left, right) {
-        (Value::Integer(left), Value::Integer(right)) => {
-            left.checked_add(*right).map(Value::Integer)
-        }
-        (Value::Decimal(left), Value::Decimal(right)) => {
-            left.checked_add(*right).map(Value::Decimal)
-        }
-        (Value::Float(left), Value::Float(right)) => {
-            let (left, right) = (f64::from_bits(*left), f64::from_bits(*right));
-            let is_real = column_type == ColumnType::Real;
-            let sum = if is_real { f64::from((left + right) as f32) } else { left + right };
-            (sum.is_finite() || !left.is_finite() || !right.is_finite()).then(|| sum.into())
-        }
-        _ => None,
-    };
-    let describe_sum = || [left, right].map(|value| format_value(column_type, value)).join(" + ");
-    check_range(column_type, sum.ok_or_else(|| build_range_error(column_type, describe_sum()))?)
 }
 
 fn build_range_error(column_type: ColumnType, value: String) -> SqlError {

@@ -225,7 +225,8 @@ mod tests {
         let networks = TestNetworks::start(Layout::build_uniform(2, 1));
         let (sender, mut inputs) = start_transports(&networks);
         let mutations = vec![build_insertion(0..2, 4 * BUFFER_SIZE)];
-        let request = CommitRequest { client: None, token: Cut::default(), mutations };
+        let request =
+            CommitRequest { client: None, token: Cut::default(), read_cut: None, mutations };
         let commits = vec![(HybridTimestamp::default(), PreparedCommit::new(request).unwrap())];
         let batch = Batch::new(OriginId(1), 0, Arc::default(), commits).into();
         let message = Message::Mirror { batch, confirmed_sequence: 0 };

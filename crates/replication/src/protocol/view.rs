@@ -6,8 +6,8 @@ use std::sync::Arc;
 
 use chrono::DateTime;
 use rumordb_types::{
-    CommitId, Cut, Layout, NodeDescriptor, NodeId, Partition, Seals, SqlError, SqlResult, SqlState,
-    VersionVector,
+    CommitId, ConflictRule, Cut, HybridTimestamp, Layout, NodeDescriptor, NodeId, Partition,
+    RuleContext, Seals, SqlError, SqlResult, SqlState, VersionVector,
 };
 
 use super::checkpoint::Checkpointer;
@@ -235,6 +235,13 @@ impl View {
             avoided_nodes,
             ..ReadPlan::default()
         }
+    }
+
+    /// Returns the conflict rule of a new commit, which names the nodes whose writes are late here.
+    pub(super) fn build_conflict_rule(&self, unix_microseconds: u64) -> ConflictRule {
+        let times = self.list_completeness_times(unix_microseconds);
+        let late_since = HybridTimestamp(times.values().copied().min().unwrap_or(0));
+        RuleContext { read_cut: None, late_nodes: times.into_keys().collect(), late_since }.into()
     }
 
     /// Returns all commits that this node knows to be published.

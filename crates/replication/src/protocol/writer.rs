@@ -118,11 +118,13 @@ impl Writer {
             stalled: admission.stalled,
             holders: admission.holders,
         };
+        let rule = admission.view.build_conflict_rule(context.unix_microseconds);
         let mut weight = 0;
         while weight < self.lane.get_transfer_size(context.buffer_size)
             && let Some((id, mut commit)) = self.queue.pop_front()
         {
             weight += commit.weight;
+            commit.rule = rule.clone();
             let timestamp = (commit.token.timestamp.max(*admission.last_timestamp))
                 .compute_successor(context.unix_microseconds);
             *admission.last_timestamp = timestamp;

@@ -68,7 +68,8 @@ impl TestCluster {
     /// until they are visible at all nodes, and returns the new token.
     pub async fn commit_visibly(&self, mutations: Vec<Mutation>) -> Cut {
         let node = &self.list_nodes()[0];
-        let request = CommitRequest { client: None, token: node.get_stable_cut(), mutations };
+        let request =
+            CommitRequest { client: None, token: node.get_stable_cut(), read_cut: None, mutations };
         let token = node.commit(request).await.expect("the commit must succeed").token;
         node.wait_until_visible(&token, TIMEOUT).await.expect("the commit must become visible");
         token

@@ -319,7 +319,8 @@ impl Workers {
     fn apply_seals(&self, seals: Seals, emit_result: &mut impl FnMut(JobResult)) {
         self.storage.set_seals(seals);
         for (mutation, token) in self.storage.list_void_ddl() {
-            let request = CommitRequest { client: None, token, mutations: vec![mutation] };
+            let request =
+                CommitRequest { client: None, token, read_cut: None, mutations: vec![mutation] };
             if let Some(commit) = report_failure("repeating DDL", PreparedCommit::new(request)) {
                 emit_result(JobResult::VoidDdlFound(commit));
             }

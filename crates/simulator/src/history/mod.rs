@@ -80,8 +80,12 @@ impl History {
         let is_ddl = mutations.iter().any(|mutation| mutation.schema.id == CATALOG_TABLE_ID);
         mutations.push(build_insertion(keys.clone(), shape.1));
         mutations.extend(register.map(|key| build_update(key, self.writes.len())));
-        let request =
-            CommitRequest { client: Some(get_client(node)), token: token.clone(), mutations };
+        let request = CommitRequest {
+            client: Some(get_client(node)),
+            token: token.clone(),
+            read_cut: None,
+            mutations,
+        };
         let id = cluster.send_request(node, Request::Commit(PreparedCommit::new(request).unwrap()));
         self.pending.insert(id, self.writes.len());
         let (token, start_time) = (token.clone(), cluster.now);

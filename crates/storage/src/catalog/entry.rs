@@ -159,6 +159,7 @@ impl CatalogRecord {
         let dependencies = Dependencies {
             own_sequence: id.sequence - 1,
             other_origins: Arc::new(others.collect()),
+            ..Dependencies::default()
         };
         let commit = CommitHeader { id, timestamp: token.timestamp, dependencies };
         let entries = mutations.iter().flat_map(Entry::parse_mutation).zip(0..);

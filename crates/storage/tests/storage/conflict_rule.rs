@@ -74,6 +74,70 @@ fn later_update_of_a_column_wins_and_records_the_lost_value() {
 }
 
 #[test]
+fn concurrent_update_with_an_equal_value_is_a_conflict_from_version_2_on() {
+    for (rule, conflict_count) in [(ConflictRule::Version1, 0), (ConflictRule::default(), 1)] {
+        let sides = Sides::start();
+        let mutations = vec![build_mutation(&sides.schema, vec![sides.build_set(9)])];
+        commit_at(&sides.left, 1, 10, mutations.clone());
+        let mut commit = build_commit((2, 1), 20, &sides.right.get_vector(), mutations);
+        commit.dependencies.rule = rule;
+        sides.right.apply_commit(&commit);
+        exchange_commits(&sides.left, &sides.right);
+        assert_eq!(sides.left.read_conflicts().len(), conflict_count);
+    }
+}
+
+#[test]
+fn resent_upsert_of_a_new_row_is_no_conflict() {
+    let sides = Sides::start();
+    let Operation::Update { assignments, .. } = sides.build_set(1) else { unreachable!() };
+    let upsert = Operation::Upsert { row: build_row(2, 1, "sale"), assignments };
+    assert_eq!(sides.write_concurrently(upsert.clone(), upsert).1, []);
+}
+
+#[test]
+fn change_of_a_key_conflicts_with_a_concurrent_change_or_deletion() {
+    let key = vec![Value::Integer(1)];
+    let change_key =
+        |id| Operation::ChangeKey { key: key.clone(), new_key: vec![Value::Integer(id)] };
+    let deletion = Operation::Delete { key: key.clone() };
+    for (earlier, later, expected) in [
+        (change_key(2), change_key(3), Some("[id=Integer(3)] -> [id=Integer(2)]")),
+        (change_key(2), deletion.clone(), Some("[] -> [id=Integer(2)]")),
+        (deletion.clone(), change_key(3), Some("[id=Integer(3)] -> []")),
+        (deletion.clone(), deletion.clone(), None),
+    ] {
+        let (_, conflicts) = Sides::start().write_concurrently(earlier, later);
+        let expected = expected.map(|values| format!("concurrent_key_change: {values}"));
+        assert_eq!(describe_conflicts(&conflicts), Vec::from_iter(expected));
+    }
+}
+
+#[test]
+fn insert_long_after_a_deletion_is_a_conflict_only_if_its_node_was_late() {
+    let build_rule = |node, late_since| -> ConflictRule {
+        let (late_nodes, late_since) = (vec![NodeId(node)], HybridTimestamp(late_since));
+        RuleContext { read_cut: None, late_nodes, late_since }.into()
+    };
+    for (rule, conflict_count) in [
+        (ConflictRule::default(), 0),
+        (build_rule(0, 5), 1),
+        (build_rule(0, 15), 0),
+        (build_rule(1, 5), 0),
+        (ConflictRule::Version1, 1),
+    ] {
+        let Sides { left, schema, .. } = Sides::start();
+        let deletion = Operation::Delete { key: vec![Value::Integer(1)] };
+        commit_at(&left, 1, 10, vec![build_mutation(&schema, vec![deletion])]);
+        let inserts = vec![build_inserts(&schema, &[build_row(1, 10, "old")])];
+        let mut commit = build_commit((2, 1), 60 * SECOND, &VersionVector::default(), inserts);
+        commit.dependencies.rule = rule.clone();
+        left.apply_commit(&commit);
+        assert_eq!(left.read_conflicts().len(), conflict_count, "{rule:?}");
+    }
+}
+
+#[test]
 fn updates_of_different_columns_both_survive() {
     let sides = Sides::start();
     let set_note = sides.build_update(NOTE, AssignmentAction::Set(Value::Text("new".into())));

@@ -15,7 +15,9 @@ pub type ModelConflict = (Row, String, Vec<Value>, Vec<Value>);
 struct KeyModel {
     row: Option<Row>,
     writers: BTreeMap<usize, Vec<CommitId>>,
-    deleters: Vec<CommitId>,
+    is_updated: bool,
+    deleters: Vec<(CommitId, HybridTimestamp)>,
+    key_change: Option<(CommitId, Row)>,
 }
 
 /// Returns the sorted rows and conflicts after `operations`, which are in statement order.
@@ -64,7 +66,11 @@ impl KeyModel {
                 Insert { row } | InsertNew { row } | InsertIfAbsent { row } | Upsert { row, .. },
                 None,
             ) => {
-                let is_conflict = has_unseen(commit, &std::mem::take(&mut self.deleters));
+                let is_conflict = std::mem::take(&mut self.deleters).iter().any(|(id, time)| {
+                    let deletion = (id.origin.get_node(), *time);
+                    has_unseen(commit, [id])
+                        && !commit.dependencies.rule.was_visible(commit.timestamp, deletion)
+                });
                 self.write_row(commit, row);
                 is_conflict.then(|| (ConflictKind::InsertAfterDelete, vec![], row.clone()))
             }
@@ -85,19 +91,42 @@ impl KeyModel {
                 Some((ConflictKind::MissingRow, list_operands(assignments), vec![]))
             }
             (Update { assignments, .. } | Upsert { assignments, .. }, Some(old)) => {
-                self.update_row(schema, commit, assignments, &old)
+                let is_set =
+                    |assigned: &Assignment| matches!(assigned.action, AssignmentAction::Set(_));
+                let may_be_resent = matches!(operation, Upsert { row, .. } if *row == old)
+                    && commit.dependencies.rule != ConflictRule::Version1
+                    && !self.is_updated
+                    && assignments.iter().all(is_set);
+                let outcome = self.update_row(schema, commit, assignments, &old);
+                let is_resent = may_be_resent && self.row == Some(old);
+                self.is_updated &= !is_resent;
+                outcome.filter(|_| !is_resent)
             }
-            (Delete { .. }, old) => {
+            (Delete { .. } | ChangeKey { .. }, old) => {
+                let rival = self.key_change.clone().filter(|(id, _)| has_unseen(commit, [id]));
+                let mut lost_key = Vec::new();
+                if let ChangeKey { new_key, .. } = operation {
+                    (self.key_change, lost_key) =
+                        (Some((commit.id, new_key.clone())), new_key.clone());
+                }
                 self.row = None;
-                self.deleters.push(commit.id);
-                let lost = old.filter(|_| has_unseen(commit, self.writers.values().flatten()));
-                lost.map(|lost| (ConflictKind::ConcurrentDelete, lost, vec![]))
+                self.deleters.push((commit.id, commit.timestamp));
+                let Some(old) = old else {
+                    let winning_key = rival.map_or(vec![], |(_, key)| key);
+                    return (lost_key.len() + winning_key.len() > 0).then_some((
+                        ConflictKind::ConcurrentKeyChange,
+                        lost_key,
+                        winning_key,
+                    ));
+                };
+                has_unseen(commit, self.writers.values().flatten())
+                    .then(|| (ConflictKind::ConcurrentDelete, old, vec![]))
             }
         }
     }
 
     fn write_row(&mut self, commit: &Commit, row: &Row) {
-        self.row = Some(row.clone());
+        (self.row, self.is_updated, self.key_change) = (Some(row.clone()), false, None);
         self.writers = (0..row.len()).map(|index| (index, vec![commit.id])).collect();
     }
 
@@ -117,7 +146,9 @@ impl KeyModel {
             let index = get_index(assignment);
             let writers = writers.get_mut(&index).unwrap();
             match (&assignment.action, &old[index]) {
-                (AssignmentAction::Set(value), old_value) if value == old_value => {
+                (AssignmentAction::Set(value), old_value)
+                    if value == old_value && commit.dependencies.rule == ConflictRule::Version1 =>
+                {
                     writers.retain(|writer| has_unseen(commit, [writer]));
                 }
                 (AssignmentAction::Set(value), old_value) => {
@@ -143,7 +174,7 @@ impl KeyModel {
             }
             writers.push(commit.id);
         }
-        (self.row, self.writers) = (Some(row), writers);
+        (self.row, self.writers, self.is_updated) = (Some(row), writers, true);
         (!lost.is_empty()).then_some((ConflictKind::ConcurrentUpdate, lost, winning))
     }
 }

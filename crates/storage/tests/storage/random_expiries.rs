@@ -106,7 +106,9 @@ impl History {
             | Operation::InsertNew { row }
             | Operation::InsertIfAbsent { row }
             | Operation::Upsert { row, .. } => Some(row),
-            Operation::Update { .. } | Operation::Delete { .. } => None,
+            Operation::Update { .. } | Operation::Delete { .. } | Operation::ChangeKey { .. } => {
+                None
+            }
         };
         let row_time = row.map(|row| get_integer(&row[TIME]));
         (row_time, row_time.max(get_assigned_time(operation)).unwrap_or(i64::MIN))

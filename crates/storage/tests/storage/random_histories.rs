@@ -60,7 +60,8 @@ impl History {
             let mutations = (0..random.random_range(0..4))
                 .map(|_| history.generate_mutation(origin as usize, random))
                 .collect();
-            let commit = build_commit((origin, sequence), timestamp, &seen, mutations);
+            let mut commit = build_commit((origin, sequence), timestamp, &seen, mutations);
+            commit.dependencies.rule = choose_rule(&seen, random);
             history.origins[origin as usize].push(commit);
             held.advance_origin(OriginId(origin), sequence);
         }
@@ -115,12 +116,17 @@ impl History {
             .filter(|(index, _)| !schema.primary_key.contains(index) && random.random_ratio(2, 3))
             .map(|(index, action)| Assignment { column: schema.columns[index].id, action })
             .collect();
-        match random.random_range(0..11) {
+        match random.random_range(0..12) {
             0 | 1 => Operation::Insert { row },
             2 => Operation::InsertIfAbsent { row },
             3 | 4 => Operation::Upsert { row, assignments },
             5 => Operation::Delete { key },
             6 => Operation::InsertNew { row },
+            7 => {
+                let new_row = self.generate_row(random);
+                let new_key = schema.primary_key.iter().map(|&index| new_row[index].clone());
+                Operation::ChangeKey { key, new_key: new_key.collect() }
+            }
             _ => Operation::Update { key, assignments },
         }
     }
@@ -193,6 +199,16 @@ fn convert_conflict(conflict: &Conflict) -> ModelConflict {
     let (lost, winning) =
         (list_values(&conflict.lost_values), list_values(&conflict.winning_values));
     (list_values(&conflict.primary_key), conflict.kind.to_string(), lost, winning)
+}
+
+fn choose_rule(seen: &VersionVector, random: &mut StdRng) -> ConflictRule {
+    let late_since = HybridTimestamp(random.random_range(0..60) * SECOND);
+    match random.random_range(0..6) {
+        0 | 1 => ConflictRule::Version1,
+        2 => RuleContext { read_cut: None, late_nodes: vec![NodeId(0)], late_since }.into(),
+        3 => RuleContext { read_cut: Some(choose_cut(seen, random)), ..Default::default() }.into(),
+        _ => ConflictRule::default(),
+    }
 }
 
 fn choose_cut(held: &VersionVector, random: &mut StdRng) -> VersionVector {

@@ -246,7 +246,11 @@ pub fn build_commit(
     Commit {
         id: CommitId { origin: OriginId(origin), sequence },
         timestamp: HybridTimestamp(timestamp),
-        dependencies: Dependencies { own_sequence, other_origins: Arc::new(other_origins) },
+        dependencies: Dependencies {
+            own_sequence,
+            other_origins: Arc::new(other_origins),
+            rule: ConflictRule::default(),
+        },
         mutations,
     }
 }

@@ -1,0 +1,131 @@
+//! The arithmetic of assignments. A session uses it to report the result of a statement, and a
+//! replica to replay that statement, so both accept the same increments.
+
+use crate::schema::MAX_NUMERIC_PRECISION;
+use crate::{AssignmentAction, ColumnDefinition, ColumnType, Value};
+
+/// The reason why an increment cannot apply.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum IncrementError {
+    /// The column's type cannot hold the sum.
+    OutOfRange,
+    /// The sum is NULL, and the column is `NOT NULL`.
+    NullValue,
+    /// This sum is outside the bounds that a `CHECK` constraint sets.
+    OutOfBounds(Value),
+}
+
+impl AssignmentAction {
+    /// Returns the value that the action sets, or the amount that it adds.
+    pub fn get_operand(&self) -> &Value {
+        let (Self::Set(value)
+        | Self::Increment(value)
+        | Self::BoundedIncrement { amount: value, .. }) = self;
+        value
+    }
+
+    /// Returns the value of `column` after the action, if it held `old_value` before.
+    pub fn compute_value(
+        &self,
+        column: &ColumnDefinition,
+        old_value: &Value,
+    ) -> Result<Value, IncrementError> {
+        if let Self::Set(value) = self {
+            return Ok(value.clone());
+        }
+        let sum = add_values(column.column_type, old_value, self.get_operand());
+        match (sum.ok_or(IncrementError::OutOfRange)?, self) {
+            (Value::Null, _) if !column.is_nullable => Err(IncrementError::NullValue),
+            (sum, Self::BoundedIncrement { bounds, .. }) if !is_within_bounds(&sum, bounds) => {
+                Err(IncrementError::OutOfBounds(sum))
+            }
+            (sum, _) => Ok(sum),
+        }
+    }
+}
+
+/// Returns whether `value` is NULL, or between the inclusive bounds.
+pub fn is_within_bounds(value: &Value, (lowest, highest): &(Value, Value)) -> bool {
+    match (value, lowest, highest) {
+        (Value::Null, ..) => true,
+        (&Value::Float(value), &Value::Float(lowest), &Value::Float(highest)) => {
+            (f64::from_bits(lowest)..=f64::from_bits(highest)).contains(&f64::from_bits(value))
+        }
+        _ => (lowest..=highest).contains(&value),
+    }
+}
+
+/// Returns whether a column of `column_type` can hold `value`, which has its representation.
+pub fn is_within_type_range(column_type: ColumnType, value: &Value) -> bool {
+    let fits_precision = |unscaled: i128, precision: u8| {
+        10u128.checked_pow(precision.into()).is_some_and(|limit| unscaled.unsigned_abs() < limit)
+    };
+    match (value, column_type) {
+        (&Value::Integer(value), ColumnType::SmallInt) => i16::try_from(value).is_ok(),
+        (&Value::Integer(value), ColumnType::Integer | ColumnType::Date) => {
+            i32::try_from(value).is_ok()
+        }
+        (&Value::Decimal(value), ColumnType::Numeric { precision, .. }) => {
+            fits_precision(value, precision)
+        }
+        (&Value::Decimal(value), _) => fits_precision(value, MAX_NUMERIC_PRECISION),
+        _ => true,
+    }
+}
+
+/// Returns the sum of two values of `column_type`, or None if the type cannot hold it.
+fn add_values(column_type: ColumnType, left: &Value, right: &Value) -> Option<Value> {
+    let sum = match (left, right) {
+        (Value::Null, _) | (_, Value::Null) => Value::Null,
+        (Value::Integer(left), Value::Integer(right)) => Value::Integer(left.checked_add(*right)?),
+        (Value::Decimal(left), Value::Decimal(right)) => Value::Decimal(left.checked_add(*right)?),
+        (&Value::Float(left), &Value::Float(right)) => {
+            let (left, right) = (f64::from_bits(left), f64::from_bits(right));
+            let sum = match column_type {
+                ColumnType::Real => f64::from((left + right) as f32),
+                _ => left + right,
+            };
+            // The conversion gives every NaN the same bits, in which processors differ.
+            (sum.is_finite() || !left.is_finite() || !right.is_finite()).then(|| sum.into())?
+        }
+        (
+            Value::Interval { months, days, nanoseconds },
+            &Value::Interval { months: more_months, days: more_days, nanoseconds: more_time },
+        ) => Value::Interval {
+            months: months.checked_add(more_months)?,
+            days: days.checked_add(more_days)?,
+            nanoseconds: nanoseconds.checked_add(more_time)?,
+        },
+        _ => return None,
+    };
+    is_within_type_range(column_type, &sum).then_some(sum)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn sums_follow_the_column_type() {
+        let build_interval = |months| Value::Interval { months, days: 0, nanoseconds: 0 };
+        let (double, real) = (ColumnType::DoublePrecision, ColumnType::Real);
+        let cases: [(_, Value, Value, Option<Value>); 6] = [
+            (ColumnType::SmallInt, Value::Integer(32_767), Value::Integer(1), None),
+            (real, 3e38.into(), 3e38.into(), None),
+            (double, 3e38.into(), 3e38.into(), Some(6e38.into())),
+            (double, f64::INFINITY.into(), f64::NEG_INFINITY.into(), Some(f64::NAN.into())),
+            (ColumnType::Interval, build_interval(1), build_interval(2), Some(build_interval(3))),
+            (ColumnType::Interval, build_interval(i32::MAX), build_interval(1), None),
+        ];
+        for (column_type, left, right, expected) in cases {
+            assert_eq!(add_values(column_type, &left, &right), expected, "{left:?} + {right:?}");
+        }
+    }
+
+    #[test]
+    fn float_bounds_compare_numbers_and_not_bits() {
+        let bounds = ((-2.0).into(), 2.0.into());
+        assert!(is_within_bounds(&(-1.0).into(), &bounds));
+        assert!(!is_within_bounds(&(-3.0).into(), &bounds));
+    }
+}
