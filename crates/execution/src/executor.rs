@@ -131,7 +131,7 @@ impl Executor {
     }
 
     /// Returns the row of each primary key in `keys` at the cut of `read_plan`, or fails with
-    /// SQLSTATE 58R01 within `timeout`.
+    /// SQLSTATE 58R01 if a partition makes no progress for `timeout`.
     pub async fn read_rows(
         &self,
         schema: &Arc<TableSchema>,
@@ -139,8 +139,19 @@ impl Executor {
         read_plan: &ReadPlan,
         timeout: Duration,
     ) -> SqlResult<Vec<Option<Vec<Value>>>> {
-        let timeout = read_plan.deadline.limit_timeout(timeout);
-        lookup::read_rows(self, schema, keys, read_plan, timeout).await
+        lookup::read_rows(self, schema, keys, read_plan, Some(timeout)).await
+    }
+
+    /// Returns the same as [`Self::read_rows`], for a write that is also accepted without its read.
+    /// It waits for slow replicas of a healthy cluster, but fails within 0.4 s if it makes no
+    /// progress while a node that it depends on is unreachable.
+    pub async fn read_reachable_rows(
+        &self,
+        schema: &Arc<TableSchema>,
+        keys: &[Vec<Value>],
+        read_plan: &ReadPlan,
+    ) -> SqlResult<Vec<Option<Vec<Value>>>> {
+        lookup::read_rows(self, schema, keys, read_plan, None).await
     }
 
     /// Waits until the local replica of `partition` covers `cut`, and returns the table's rows.

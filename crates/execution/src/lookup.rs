@@ -1,29 +1,42 @@
-//! Reads rows by primary key, with one call to the nearest replica of each partition.
+//! Reads rows by primary key, from the nearest replica of each partition.
+//!
+//! The keys of a partition travel in consecutive requests, each with its own timeout. So a read of any
+//! size times out only if it makes no progress.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::try_join_all;
-use futures::stream::FuturesUnordered;
+use futures::stream::{self, FuturesUnordered};
 use futures::{FutureExt, StreamExt};
 use rumordb_network::{NetworkError, TrafficClass};
 use rumordb_replication::{CompactCut, ReadPlan};
 use rumordb_types::hash::hash_key;
 use rumordb_types::{Distribution, NodeId, PartitionId, SqlError, SqlResult, TableSchema, Value};
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use crate::Executor;
 use crate::protocol::{LOOKUP_SERVICE, decode_message, encode_message};
 use crate::runtime::convert_join_error;
+use crate::suspicion::probe_node;
 
 /// The longest wait for one replica before the next is asked too.
 const FAILOVER_DELAY: Duration = Duration::from_millis(100);
 
 /// A timer that is later than this shows that the process was paused.
 const PAUSE_THRESHOLD: Duration = Duration::from_secs(1);
+
+const KEYS_PER_REQUEST: usize = 2048;
+const CONCURRENT_PARTITION_COUNT: usize = 64;
+
+/// The age of a request at which [`wait_for_outage`] sends its first probes.
+const PROBE_DELAY: Duration = Duration::from_millis(50);
+const PROBE_TIMEOUT: Duration = Duration::from_millis(300);
+/// The longest wait for a replica that answers probes. It may be applying a large commit.
+const HEALTHY_CLUSTER_TIMEOUT: Duration = Duration::from_secs(30);
 
 pub(crate) type Rows = Vec<Option<Vec<Value>>>;
 
@@ -36,12 +49,14 @@ pub(crate) struct LookupRequest {
     timeout: Duration,
 }
 
+/// Returns the row of each of `keys`. `timeout` applies to each request. Without one, a request
+/// waits until [`wait_for_outage`] returns.
 pub async fn read_rows(
     executor: &Executor,
     schema: &Arc<TableSchema>,
     keys: &[Vec<Value>],
     read_plan: &ReadPlan,
-    timeout: Duration,
+    timeout: Option<Duration>,
 ) -> SqlResult<Rows> {
     let mut key_indices = BTreeMap::<PartitionId, Vec<usize>>::new();
     for (index, key) in keys.iter().enumerate() {
@@ -50,18 +65,59 @@ pub async fn read_rows(
             .or_default()
             .push(index);
     }
-    let lookups = key_indices.iter().map(|(&partition, indices)| {
-        let keys = indices.iter().map(|&index| keys[index].clone()).collect();
-        let (schema, cut) =
-            (schema.clone(), executor.get_replication().compact_cut(&read_plan.cut));
-        let request = LookupRequest { partition, schema, keys, cut, timeout };
-        read_partition_rows(executor, read_plan, request)
-    });
+    let read_partition = async |partition: PartitionId, indices: Vec<usize>| {
+        let cut = executor.get_replication().compact_cut(&read_plan.cut);
+        let mut rows = Vec::with_capacity(indices.len());
+        for chunk in indices.chunks(KEYS_PER_REQUEST) {
+            let keys = chunk.iter().map(|&index| keys[index].clone()).collect();
+            let request = LookupRequest {
+                partition,
+                schema: schema.clone(),
+                keys,
+                cut: cut.clone(),
+                timeout: match timeout {
+                    Some(timeout) if rows.is_empty() => read_plan.deadline.limit_timeout(timeout),
+                    _ => timeout.unwrap_or(HEALTHY_CLUSTER_TIMEOUT),
+                },
+            };
+            rows.extend(
+                read_partition_rows(executor, read_plan, request, timeout.is_none()).await?,
+            );
+        }
+        SqlResult::Ok(indices.into_iter().zip(rows))
+    };
+    let mut lookups = stream::iter(key_indices)
+        .map(|(partition, indices)| read_partition(partition, indices))
+        .buffer_unordered(CONCURRENT_PARTITION_COUNT);
     let mut rows = vec![None; keys.len()];
-    for (indices, found_rows) in key_indices.values().zip(try_join_all(lookups).await?) {
-        indices.iter().zip(found_rows).for_each(|(&index, row)| rows[index] = row);
+    while let Some(found_rows) = lookups.next().await {
+        found_rows?.for_each(|(index, row)| rows[index] = row);
     }
     Ok(rows)
+}
+
+/// Returns once a read of `partition` is late, and a node that it depends on is unreachable or still
+/// reconciling. Those nodes are its replicas, and the nodes with unpublished commits in the cut.
+async fn wait_for_outage(executor: &Executor, read_plan: &ReadPlan, partition: PartitionId) {
+    sleep(PROBE_DELAY).await;
+    loop {
+        let view = executor.get_replication().get_view();
+        let published = &view.get_readable_cut().vector;
+        let entries = read_plan.cut.vector.iter();
+        let unpublished = entries.filter(|&(origin, last)| published.get_sequence(origin) < last);
+        let mut nodes: BTreeSet<_> = unpublished.map(|(origin, _)| origin.get_node()).collect();
+        nodes
+            .extend(read_plan.layout.get_partition(partition).iter().flat_map(|own| &own.replicas));
+        let is_reconciled = nodes.iter().all(|&node| view.is_reconciled(node));
+        nodes.remove(&executor.get_node_id());
+        let probes = nodes.into_iter().map(|node| probe_node(executor.get_network(), node, None));
+        let deadline = Instant::now() + PROBE_TIMEOUT;
+        let is_reachable = matches!(timeout_at(deadline, try_join_all(probes)).await, Ok(Ok(_)));
+        sleep_until(deadline).await;
+        if !is_reconciled || !is_reachable {
+            return;
+        }
+    }
 }
 
 fn find_key_partition(
@@ -85,6 +141,7 @@ async fn read_partition_rows(
     executor: &Executor,
     read_plan: &ReadPlan,
     request: LookupRequest,
+    stops_at_outage: bool,
 ) -> SqlResult<Rows> {
     let replicas = executor.rank_replicas(read_plan, request.partition);
     let (network, message) = (executor.get_network(), encode_message(&request));
@@ -100,8 +157,11 @@ async fn read_partition_rows(
         _ => None,
     };
     let suspect_node = |node| executor.suspect_node(node);
-    let rows =
-        ask_replicas(replicas, request.timeout, call_node, accept_response, suspect_node).await;
+    let rows = tokio::select! {
+        biased;
+        rows = ask_replicas(replicas, request.timeout, call_node, accept_response, suspect_node) => rows,
+        () = wait_for_outage(executor, read_plan, request.partition), if stops_at_outage => None,
+    };
     let table_names = std::slice::from_ref(&request.schema.name);
     rows.ok_or_else(|| {
         executor.build_unavailable_error(
@@ -174,7 +234,7 @@ pub async fn serve_lookup(executor: Arc<Executor>, request: Bytes) -> Bytes {
 mod tests {
     use std::cell::Cell;
 
-    use tokio::time::{advance, sleep};
+    use tokio::time::advance;
 
     use super::*;
 

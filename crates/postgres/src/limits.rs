@@ -29,6 +29,8 @@ pub const MAX_COLUMN_COUNT: usize = 1600;
 pub const MAX_MISSING_VALUE_BYTES: usize = 2000;
 /// The catalog entries of one `GRANT` or `REVOKE`.
 pub const MAX_PERMISSION_COUNT: usize = 100_000;
+/// The keys that an `UPDATE` or a `DELETE` writes without a query of its table.
+pub const MAX_LISTED_KEY_COUNT: usize = 1_000_000;
 /// The size of the writes of one transaction: compressed for bulk inserts, else as in memory.
 pub const MAX_TRANSACTION_BYTES: usize = 512 << 20;
 

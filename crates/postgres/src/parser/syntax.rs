@@ -54,16 +54,60 @@ pub fn strip_parentheses(mut expression: &Expr) -> &Expr {
 
 /// Returns the operands of the top-level `AND` of `expression`, without enclosing parentheses.
 pub fn split_conjunction(expression: &Expr) -> Vec<&Expr> {
-    let (mut conjuncts, mut pending) = (Vec::new(), vec![expression]);
+    split_operands(expression, &ast::BinaryOperator::And)
+}
+
+/// Returns the same for any associative `operator`.
+pub fn split_operands<'a>(expression: &'a Expr, operator: &ast::BinaryOperator) -> Vec<&'a Expr> {
+    let (mut operands, mut pending) = (Vec::new(), vec![expression]);
     while let Some(expression) = pending.pop() {
         match strip_parentheses(expression) {
-            Expr::BinaryOp { left, op: ast::BinaryOperator::And, right } => {
+            Expr::BinaryOp { left, op, right } if op == operator => {
                 pending.extend([&**right, &**left]);
             }
-            conjunct => conjuncts.push(conjunct),
+            operand => operands.push(operand),
         }
     }
-    conjuncts
+    operands
+}
+
+/// Returns the fields of `(a, b)` or `ROW(a, b)`. Any other expression is its own only field.
+pub fn split_row(expression: &Expr) -> Vec<&Expr> {
+    let fields = match strip_parentheses(expression) {
+        Expr::Tuple(fields) => Some(fields.iter().collect()),
+        Expr::Function(call @ ast::Function { args: ast::FunctionArguments::List(list), .. })
+            if get_function_name(call) == "row" =>
+        {
+            let fields = list.args.iter().map(|argument| match argument {
+                ast::FunctionArg::Unnamed(ast::FunctionArgExpr::Expr(field)) => Some(field),
+                _ => None,
+            });
+            fields.collect()
+        }
+        _ => None,
+    };
+    fields.unwrap_or_else(|| vec![expression])
+}
+
+/// Returns a call of the function `name` with `arguments`.
+pub fn build_call(name: &str, arguments: impl IntoIterator<Item = Expr>) -> SqlResult<Expr> {
+    let mut call = super::parse_expression(&format!("{name}()"))?;
+    if let Expr::Function(ast::Function { args: ast::FunctionArguments::List(list), .. }) =
+        &mut call
+    {
+        let arguments = arguments.into_iter().map(ast::FunctionArgExpr::Expr);
+        list.args.extend(arguments.map(ast::FunctionArg::Unnamed));
+    }
+    Ok(call)
+}
+
+/// Returns whether `expression` is a subquery, or applies an operator or a function to one.
+pub fn is_subquery(expression: &Expr) -> bool {
+    match expression {
+        Expr::Exists { .. } | Expr::InSubquery { .. } | Expr::Subquery(_) => true,
+        Expr::Function(call) => matches!(call.args, ast::FunctionArguments::Subquery(_)),
+        _ => false,
+    }
 }
 
 /// Returns the qualifier and the name of the column that `expression` consists of.

@@ -1,18 +1,19 @@
 //! The `SET` list of `UPDATE` and of `ON CONFLICT DO UPDATE`.
 
-use datafusion::sql::sqlparser::ast::{self, AssignmentTarget, BinaryOperator, Expr};
+use datafusion::sql::sqlparser::ast::{self, AssignmentTarget, Expr};
 use rumordb_types::{
     Assignment, AssignmentAction, SqlError, SqlResult, SqlState, TableSchema, Value,
 };
 
-use super::check::{Bounds, constrain_assignments};
+use super::check::constrain_assignments;
 use super::constants::Constants;
+use super::increment::Increment;
 use super::key::TableScope;
 use super::operand::get_default_expression;
 use super::row_expressions::check_row_expressions;
 use super::{Bindings, Operand};
 use crate::parser::syntax;
-use crate::values::{TypeFamily, check_range, find_visible_column, get_type_family};
+use crate::values::find_visible_column;
 
 /// The assignment of one column.
 pub struct AssignmentPlan {
@@ -23,23 +24,17 @@ pub struct AssignmentPlan {
 /// How an assignment gets its value. A query computes each `Expr`.
 pub enum AssignedValue {
     Constant(Operand),
-    /// `column + amount` or `column - amount`. The expression applies if the amount turns out not to
-    /// be a value of the column's type, as in `quantity + 0.5`.
-    Increment {
-        amount: Operand,
-        is_negated: bool,
-        expression: Box<Expr>,
-        /// The results that the `CHECK` constraints allow.
-        bounds: Option<Bounds>,
-    },
+    Increment(Box<Increment>),
     Computed(Box<Expr>),
 }
 
 impl AssignmentPlan {
-    /// Plans a `SET` list, in which `EXCLUDED` is a row if `has_excluded_row`.
+    /// Plans a `SET` list that may refer to `other_tables`. One of them is `EXCLUDED` if
+    /// `has_excluded_row`.
     pub fn build_list(
         scope: &TableScope,
         assignments: Vec<ast::Assignment>,
+        other_tables: &[ast::TableWithJoins],
         has_excluded_row: bool,
         constants: &mut Constants,
     ) -> SqlResult<Vec<Self>> {
@@ -56,7 +51,14 @@ impl AssignmentPlan {
                 if syntax::is_default_keyword(&expression) {
                     expression = get_default_expression(&scope.table, column)?;
                 }
-                let value = classify_value(scope, column, expression, has_excluded_row, constants);
+                let value = classify_value(
+                    scope,
+                    column,
+                    expression,
+                    other_tables,
+                    has_excluded_row,
+                    constants,
+                )?;
                 plans.push(Self { column, value });
             }
         }
@@ -67,9 +69,8 @@ impl AssignmentPlan {
     /// Returns the operand of the assignment, if it has one.
     pub fn get_operand(&self) -> Option<&Operand> {
         match &self.value {
-            AssignedValue::Constant(operand) | AssignedValue::Increment { amount: operand, .. } => {
-                Some(operand)
-            }
+            AssignedValue::Constant(operand) => Some(operand),
+            AssignedValue::Increment(increment) => increment.operand.as_ref().map(|pair| &pair.0),
             AssignedValue::Computed(_) => None,
         }
     }
@@ -78,9 +79,26 @@ impl AssignmentPlan {
     pub fn get_expression(&self) -> Option<&Expr> {
         match &self.value {
             AssignedValue::Constant(_) => None,
-            AssignedValue::Increment { expression, .. } | AssignedValue::Computed(expression) => {
-                Some(expression)
-            }
+            AssignedValue::Increment(increment) => Some(&increment.sum),
+            AssignedValue::Computed(expression) => Some(expression),
+        }
+    }
+
+    /// Returns the increment that the assignment is, unless its amount turns out to read the row.
+    pub fn get_increment(&self) -> Option<&Increment> {
+        match &self.value {
+            AssignedValue::Increment(increment) => Some(increment),
+            _ => None,
+        }
+    }
+
+    /// Returns whether the written value, or the amount of an increment, may depend on a column
+    /// outside the primary key.
+    pub(super) fn may_read_row(&self, scope: &TableScope) -> bool {
+        match &self.value {
+            AssignedValue::Constant(_) => false,
+            AssignedValue::Increment(increment) => increment.independence_query.is_some(),
+            AssignedValue::Computed(expression) => scope.may_read_row(expression),
         }
     }
 
@@ -95,14 +113,9 @@ impl AssignmentPlan {
             AssignedValue::Constant(operand) => Some(AssignmentAction::Set(
                 operand.evaluate_for_column(bindings, schema, self.column)?,
             )),
-            AssignedValue::Increment { amount, is_negated, bounds, .. } => amount
-                .evaluate_amount(bindings, column.column_type)
-                .and_then(|amount| if *is_negated { negate_value(amount) } else { Some(amount) })
-                .and_then(|amount| check_range(column.column_type, amount).ok())
-                .map(|amount| match bounds.clone() {
-                    Some(bounds) => AssignmentAction::BoundedIncrement { amount, bounds },
-                    None => AssignmentAction::Increment(amount),
-                }),
+            AssignedValue::Increment(increment) => {
+                increment.bind_operand(column.column_type, bindings)
+            }
             AssignedValue::Computed(_) => None,
         };
         Ok(action.map(|action| Assignment { column: column.id, action }))
@@ -117,20 +130,35 @@ impl AssignmentPlan {
         plans.iter().map(|plan| plan.bind_directly(schema, bindings)).collect()
     }
 
-    /// Returns the assignments of one row, given the `computed` value of each expression of `plans`.
+    /// Returns the assignments to `old_row`, given the `computed` value of each expression of `plans`.
+    /// The sums for `dependent_columns` are not increments, because their amounts read the row.
     pub fn bind_list(
         plans: &[Self],
         schema: &TableSchema,
         bindings: &Bindings,
+        old_row: &[Value],
         computed: impl IntoIterator<Item = Value>,
+        dependent_columns: &[usize],
     ) -> SqlResult<Vec<Assignment>> {
         let mut computed = computed.into_iter();
         let bind_plan = |plan: &Self| {
-            let value = plan.get_expression().and_then(|_| computed.next());
-            Ok(plan.bind_directly(schema, bindings)?.unwrap_or_else(|| Assignment {
-                column: schema.columns[plan.column].id,
-                action: AssignmentAction::Set(value.unwrap_or(Value::Null)),
-            }))
+            let value = plan.get_expression().and_then(|_| computed.next()).unwrap_or(Value::Null);
+            if let Some(assignment) = plan.bind_directly(schema, bindings)? {
+                return Ok(assignment);
+            }
+            let (column, old_value) = (&schema.columns[plan.column], &old_row[plan.column]);
+            let action = match plan.get_increment() {
+                Some(increment)
+                    if !dependent_columns.contains(&plan.column)
+                        && let Some(action) =
+                            increment.bind_sum(column.column_type, old_value, &value) =>
+                {
+                    action
+                }
+                Some(_) if *old_value == Value::Null => AssignmentAction::Set(Value::Null),
+                _ => AssignmentAction::Set(value),
+            };
+            Ok(Assignment { column: column.id, action })
         };
         plans.iter().map(bind_plan).collect()
     }
@@ -170,9 +198,10 @@ fn classify_value(
     scope: &TableScope,
     column: usize,
     expression: Expr,
+    other_tables: &[ast::TableWithJoins],
     has_excluded_row: bool,
     constants: &mut Constants,
-) -> AssignedValue {
+) -> SqlResult<AssignedValue> {
     let schema = &scope.table.schema;
     let mut match_operand = |expression: &Expr| match syntax::match_column_reference(expression) {
         Some((Some(qualifier), name)) if has_excluded_row && qualifier == "excluded" => {
@@ -186,42 +215,14 @@ fn classify_value(
         _ => constants.add_operand(expression, schema.columns[column].column_type),
     };
     if let Some(operand) = match_operand(&expression) {
-        return AssignedValue::Constant(operand);
+        return Ok(AssignedValue::Constant(operand));
     }
-    let mut match_amount = |base: &Expr, amount: &Expr| {
-        (scope.match_column(base) == Some(column)).then(|| match_operand(amount)).flatten()
-    };
-    let increment = match syntax::strip_parentheses(&expression) {
-        Expr::BinaryOp { left, op: BinaryOperator::Plus, right } => {
-            match_amount(left, right).or_else(|| match_amount(right, left)).zip(Some(false))
-        }
-        Expr::BinaryOp { left, op: BinaryOperator::Minus, right } => {
-            match_amount(left, right).zip(Some(true))
-        }
-        _ => None,
-    };
-    let is_number = matches!(
-        get_type_family(schema.columns[column].column_type),
-        TypeFamily::Integer | TypeFamily::Numeric | TypeFamily::Float
-    );
-    match increment {
-        Some((amount, is_negated)) if is_number => AssignedValue::Increment {
-            amount,
-            is_negated,
-            expression: expression.into(),
-            bounds: None,
-        },
-        _ => AssignedValue::Computed(
+    let increment =
+        Increment::match_expression(scope, column, &expression, other_tables, match_operand)?;
+    Ok(match increment {
+        Some(increment) => AssignedValue::Increment(increment.into()),
+        None => AssignedValue::Computed(
             syntax::build_assigned_value(expression, schema.columns[column].column_type).into(),
         ),
-    }
-}
-
-fn negate_value(value: Value) -> Option<Value> {
-    match value {
-        Value::Integer(value) => value.checked_neg().map(Value::Integer),
-        Value::Decimal(value) => value.checked_neg().map(Value::Decimal),
-        Value::Float(bits) => Some((-f64::from_bits(bits)).into()),
-        _ => None,
-    }
+    })
 }

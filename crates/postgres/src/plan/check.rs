@@ -5,7 +5,8 @@
 //! - An assignment to one column of a condition also writes the condition's other columns, with the
 //!   values that it has read. So all of them come from one commit.
 //! - An increment carries the range that the conditions on its column allow, and is a conflict if
-//!   its replay leaves it. It is refused if one of those conditions is not a range.
+//!   its replay leaves it. If one of those conditions is not a range, the addition of a constant is
+//!   refused, and any other sum is an assignment of its result.
 
 use std::cmp::{max, min};
 use std::ops::ControlFlow;
@@ -89,11 +90,16 @@ pub(super) fn constrain_assignments(
         let is_mergeable = |column: &usize| !schema.primary_key.contains(column);
         let is_relevant = |condition: &&Condition| condition.columns.contains(&column);
         for condition in conditions.iter().filter(is_relevant).filter(|_| is_mergeable(&column)) {
-            if let AssignedValue::Increment { bounds, .. } = &mut plans[index].value {
-                let Rule::Range(range) = &condition.rule else {
+            if let AssignedValue::Increment(increment) = &mut plans[index].value {
+                if let Rule::Range(range) = &condition.rule {
+                    let bounds = increment.bounds.as_ref().unwrap_or(range);
+                    increment.bounds = Some(intersect_bounds(bounds, range));
+                } else if increment.operand.is_some() {
                     return Err(build_increment_error(&schema.columns[column].name, condition));
-                };
-                *bounds = Some(intersect_bounds(bounds.as_ref().unwrap_or(range), range));
+                } else {
+                    plans[index].value =
+                        AssignedValue::Computed(increment.expression.clone().into());
+                }
             }
             for column in condition.columns.iter().copied().filter(is_mergeable) {
                 if plans.iter().all(|plan| plan.column != column) {

@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use datafusion::sql::sqlparser::ast::{self, Expr, FunctionArguments};
+use datafusion::sql::sqlparser::ast::{self, Expr};
 use rumordb_types::{ColumnType, SqlResult};
 
 use super::Operand;
@@ -31,6 +31,10 @@ impl Constants {
         })
     }
 
+    pub fn get_expression_count(&self) -> usize {
+        self.expressions.len()
+    }
+
     /// Returns the query whose one row has the values, if there are any.
     pub fn build_query(self) -> SqlResult<Option<Arc<ast::Statement>>> {
         if self.expressions.is_empty() {
@@ -49,14 +53,11 @@ impl Constants {
                         "current_user" | "session_user"
                     )
             }
-            Expr::CompoundIdentifier(_)
-            | Expr::Exists { .. }
-            | Expr::InSubquery { .. }
-            | Expr::Subquery(_) => true,
+            Expr::CompoundIdentifier(_) => true,
+            _ if syntax::is_subquery(part) => true,
             Expr::Function(call) => {
                 let name = syntax::get_function_name(call);
-                matches!(call.args, FunctionArguments::Subquery(_))
-                    || call.over.is_some()
+                call.over.is_some()
                     || rumordb_sql::is_aggregate_name(&name)
                     || !self.is_single_row && syntax::is_volatile_call(part)
             }

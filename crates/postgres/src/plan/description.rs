@@ -74,10 +74,7 @@ impl Inference<'_> {
             PlanKind::Control(ControlStatement::ShowAll) => describe_show(None).map(Some),
             PlanKind::Control(ControlStatement::Backup(_)) => Ok(Some(describe_backup_call())),
             PlanKind::Query(_, Some(lookup)) => {
-                self.add_operands(
-                    &lookup.table.schema,
-                    lookup.key.iter_operands(&lookup.table.schema),
-                );
+                self.add_operands(&lookup.table.schema, lookup.key.list_operands().into_iter());
                 self.relations.push(lookup.table.clone());
                 Ok(Some(lookup.projection.columns.clone()))
             }
@@ -97,7 +94,7 @@ impl Inference<'_> {
                 self.add_assignments(schema, modify.get_assignments());
                 self.add_operands(
                     schema,
-                    modify.key.iter().flat_map(|key| key.iter_operands(schema)),
+                    modify.by_key.iter().flat_map(|by_key| by_key.predicate.list_operands()),
                 );
                 if !modify.is_direct() {
                     for query in [&modify.query].into_iter().chain(&modify.constant_query) {

@@ -22,7 +22,7 @@ use crate::values::{
 };
 
 /// The expressions of `VALUES` that one query computes. Planning time is quadratic in their number.
-const EXPRESSIONS_PER_QUERY: usize = 200;
+pub(super) const EXPRESSIONS_PER_QUERY: usize = 200;
 
 /// An `INSERT`.
 pub struct InsertPlan {
@@ -78,6 +78,11 @@ pub enum ConflictAction {
 pub struct ConflictUpdate {
     pub assignments: Vec<AssignmentPlan>,
     pub has_condition: bool,
+    pub has_subquery: bool,
+    /// Whether there is an increment, and no condition or other assignment reads the existing row.
+    /// The assignments are then also computed for a key that has no row: a concurrent statement may
+    /// insert one.
+    pub is_unconditional_increment: bool,
     /// Computes the [`super::constants`] of `assignments`.
     pub constant_query: Option<Arc<ast::Statement>>,
     /// Joins the existing rows, input 0, with the excluded rows, input 1. Returns the row index and
@@ -322,8 +327,11 @@ fn plan_conflict_action(
     let mut constants = Constants::default();
     constants.is_single_row =
         matches!(source, InsertSource::Values { rows, .. } if rows.len() == 1);
+    let excluded = format!("{} AS excluded", syntax::quote_name(&scope.table.name));
+    let excluded = syntax::parse_from_clause(&excluded)?;
+    let has_subquery = syntax::contains_expression(&update.assignments, syntax::is_subquery);
     let mut assignments =
-        AssignmentPlan::build_list(scope, update.assignments, true, &mut constants)?;
+        AssignmentPlan::build_list(scope, update.assignments, &excluded, true, &mut constants)?;
     let is_key_column = |plan: &AssignmentPlan| schema.primary_key.contains(&plan.column);
     assignments.retain(|plan| {
         !is_key_column(plan)
@@ -343,10 +351,16 @@ fn plan_conflict_action(
     let row_index = syntax::build_column_reference("excluded", ROW_INDEX_COLUMN);
     let projection = syntax::build_projection([row_index].into_iter().chain(expressions));
     let has_condition = update.selection.is_some();
+    let is_increment = |plan: &AssignmentPlan| plan.get_increment().is_some();
+    let is_unconditional_increment = !has_condition
+        && assignments.iter().any(is_increment)
+        && assignments.iter().all(|plan| is_increment(plan) || !plan.may_read_row(scope));
     let query = syntax::build_select(projection, from, update.selection)?.into();
     Ok(ConflictAction::DoUpdate(ConflictUpdate {
         assignments,
         has_condition,
+        has_subquery,
+        is_unconditional_increment,
         constant_query: constants.build_query()?,
         query,
     }))

@@ -1,5 +1,6 @@
 //! Plans `UPDATE` and `DELETE`.
 
+use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use datafusion::sql::sqlparser::ast::{self, Expr, FromTable, SelectItem, UpdateTableFromKind};
@@ -7,13 +8,15 @@ use rumordb_sql::ResultColumn;
 use rumordb_storage::{Catalog, CatalogTable};
 use rumordb_types::{ColumnDefinition, ColumnId, SqlResult, TableSchema, Value};
 
-use super::assignment::AssignedValue;
 use super::check::{Condition, plan_conditions};
 use super::constants::Constants;
+use super::insert::EXPRESSIONS_PER_QUERY;
 use super::joined_columns::{extract_joined_columns, format_joined_name};
 use super::key::TableScope;
+use super::query::format_input_reference;
 use super::{AssignmentPlan, KeyPredicate, PlanKind, Returning, refuse_features};
 use crate::parser::syntax;
+use crate::values::describe_columns;
 
 /// An `UPDATE` or a `DELETE`.
 pub struct ModifyPlan {
@@ -21,16 +24,23 @@ pub struct ModifyPlan {
     pub conditions: Vec<Condition>,
     /// `None` for a `DELETE`.
     pub assignments: Option<Vec<AssignmentPlan>>,
-    /// The predicate, if it names one row and the statement keeps that row's key.
-    pub key: Option<KeyPredicate>,
-    /// Computes the [`super::constants`] of `key` and `assignments`.
+    /// Present if the statement lists its keys, keeps them, and needs no stored value.
+    pub by_key: Option<KeyedModification>,
+    /// Computes the [`super::constants`] of `by_key` and `assignments`.
     pub constant_query: Option<Arc<ast::Statement>>,
     /// Returns `read_columns`, the expressions of `assignments`, and then the columns of other tables
     /// in `returning`, for each matching row.
     pub query: Arc<ast::Statement>,
-    /// The primary key, or all columns if the statement needs the rest of the row.
+    /// The primary key and the incremented columns, or all columns if the statement needs them.
     pub read_columns: Vec<usize>,
     pub returning: Option<Returning>,
+}
+
+/// The form of a statement that runs without a scan of its table.
+pub struct KeyedModification {
+    pub predicate: KeyPredicate,
+    /// [`ModifyPlan::query`] over input 0, which has the `read_columns` of the listed rows.
+    pub query: Arc<ast::Statement>,
 }
 
 /// The clauses that both statements have.
@@ -95,7 +105,7 @@ impl ModifyPlan {
     }
 
     pub(super) fn is_direct(&self) -> bool {
-        self.key.is_some()
+        self.by_key.as_ref().is_some_and(|by_key| by_key.predicate.is_direct())
             && self.constant_query.is_none()
             && self.get_assignments().iter().all(|plan| plan.get_operand().is_some())
             && Returning::lists_only(self.returning.as_ref(), |_| true)
@@ -109,28 +119,38 @@ impl ModifyPlan {
     ) -> SqlResult<Self> {
         let schema = &scope.table.schema;
         let mut constants = Constants::default();
-        let key = KeyPredicate::match_selection(
-            &scope,
-            selection.as_ref().filter(|_| joined_tables.is_empty()),
-            |value, target| constants.add_operand(value, target),
-        );
-        match key {
-            Some(_) => constants.is_single_row = true,
+        let is_self_contained = !reads_table(&joined_tables, catalog)
+            && !reads_table(&selection, catalog)
+            && !syntax::contains_expression(&joined_tables, syntax::is_volatile_call)
+            && !syntax::contains_expression(&selection, syntax::is_volatile_call);
+        let key = selection
+            .as_ref()
+            .filter(|selection| is_self_contained && !scope.may_read_row(selection))
+            .and_then(|selection| {
+                KeyPredicate::match_selection(&scope, selection, &joined_tables, |value, target| {
+                    constants.add_operand(value, target)
+                })
+            })
+            .filter(|_| constants.get_expression_count() <= EXPRESSIONS_PER_QUERY);
+        match &key {
+            Some(key) => constants.is_single_row = key.is_single_key(),
             None => constants = Constants::default(),
         }
-        let assignments = assignments
-            .map(|list| AssignmentPlan::build_list(&scope, list, false, &mut constants))
-            .transpose()?;
+        let plan_assignments =
+            |list| AssignmentPlan::build_list(&scope, list, &joined_tables, false, &mut constants);
+        let assignments = assignments.map(plan_assignments).transpose()?;
         let plans = assignments.as_deref().unwrap_or_default();
         let assigns_key = plans.iter().any(|plan| schema.primary_key.contains(&plan.column));
-        let key = key.filter(|_| !assigns_key);
-        let has_bounds = |plan: &AssignmentPlan| {
-            matches!(plan.value, AssignedValue::Increment { bounds: Some(_), .. })
+        let reads_stored_rows = |plan: &AssignmentPlan| {
+            plan.may_read_row(&scope)
+                || plan.get_expression().is_some_and(|value| reads_table(value, catalog))
         };
-        let read_columns = if assigns_key || returning.is_some() || plans.iter().any(has_bounds) {
+        let key = key.filter(|_| !assigns_key && !plans.iter().any(reads_stored_rows));
+        let read_columns: Vec<_> = if assigns_key || returning.is_some() {
             (0..schema.columns.len()).collect()
         } else {
-            schema.primary_key.clone()
+            let increments = plans.iter().filter(|plan| plan.get_increment().is_some());
+            schema.primary_key.iter().copied().chain(increments.map(|plan| plan.column)).collect()
         };
         let references = read_columns.iter().map(|&column| {
             syntax::build_column_reference(&scope.alias, &schema.columns[column].name)
@@ -143,22 +163,42 @@ impl ModifyPlan {
         let projection =
             syntax::build_projection(references.chain(expressions).chain(joined_columns));
         let [name, alias] = [&scope.table.name, &scope.alias].map(|name| syntax::quote_name(name));
-        let mut from = syntax::parse_from_clause(&format!("{name} AS {alias}"))?;
-        from.extend(joined_tables);
-        let query = syntax::build_select(projection, from, selection)?.into();
+        let build_query = |table: &str, selection| {
+            let mut from = syntax::parse_from_clause(table)?;
+            from.extend_from_slice(&joined_tables);
+            syntax::build_select(projection.clone(), from, selection).map(Arc::new)
+        };
+        let add_query = |key: KeyPredicate| {
+            let columns = describe_columns(schema, &read_columns);
+            let input = format_input_reference(0, &columns, &[], &scope.alias);
+            let query = build_query(&input, selection.as_ref().filter(|_| !key.is_exact).cloned());
+            query.map(|query| KeyedModification { predicate: key, query })
+        };
+        let by_key = key.map(add_query).transpose()?;
+        let query = build_query(&format!("{name} AS {alias}"), selection)?;
         let returning = Returning::build(&scope, returning)?;
         let conditions = plan_conditions(&scope.table.definition)?;
         Ok(Self {
             table: scope.table,
             conditions,
             assignments,
-            key,
+            by_key,
             constant_query: constants.build_query()?,
             query,
             read_columns,
             returning,
         })
     }
+}
+
+/// Returns whether `node` may name a stored table, a view or a system table.
+fn reads_table(node: &impl ast::Visit, catalog: &Catalog) -> bool {
+    let search =
+        ast::visit_relations(node, |name| match &syntax::normalize_object_name(name)[..] {
+            [name] if catalog.find_relation(name).is_none() => ControlFlow::Continue(()),
+            _ => ControlFlow::Break(()),
+        });
+    search.is_break()
 }
 
 /// Plans a `DELETE` from a stored table, `system.conflicts` or `system.queries`.

@@ -186,7 +186,8 @@ impl Session {
                 format!("{SESSION_TOKEN} must be set before the first read of a transaction");
             return Err(SqlError::new(SqlState::ACTIVE_SQL_TRANSACTION, message));
         }
-        self.freshness.is_catalog_due |= self.join_token(&cut);
+        // The token carries all DDL that a node with a current disk may lack.
+        self.freshness.is_catalog_due |= self.join_token(&cut) && !self.node.replication.is_ready();
         self.token_catalog.add_changes(&changes);
         self.client = None;
         // The client may have selected its rows again on the connection that issued the token.

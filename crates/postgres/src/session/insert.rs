@@ -18,6 +18,7 @@ use rumordb_types::{
     Assignment, MutationBody, Operation, SqlError, SqlResult, SqlState, TableSchema,
 };
 
+use super::modify::expand_row;
 use super::{Arguments, Outcome, RowSource, Rows, Session};
 use crate::plan::query::{build_indexed_input, build_row_input};
 use crate::plan::{
@@ -198,18 +199,20 @@ impl Session {
         };
         let direct: Option<Vec<_>> = rows.iter().map(bind_row).collect();
         let direct = direct.filter(|_| !update.has_condition);
-        let is_read_required = direct.is_none()
+        let needs_stored_rows = !update.is_unconditional_increment || update.has_subquery;
+        let is_read_required = direct.is_none() && needs_stored_rows
             || !Returning::lists_only(plan.returning.as_ref(), |column| {
                 schema.primary_key.contains(&column)
             });
         let old_rows = self.read_keys_before_write(&plan.table, &keys, is_read_required).await?;
-        let old_rows = old_rows.unwrap_or_else(|| vec![None; rows.len()]);
         let mut assignments = match direct {
             Some(direct) => direct.into_iter().enumerate().collect(),
             None => {
-                self.compute_conflict_updates(schema, update, &old_rows, &rows, arguments).await?
+                let old_rows = old_rows.as_deref();
+                self.compute_conflict_updates(schema, update, old_rows, &rows, arguments).await?
             }
         };
+        let old_rows = old_rows.unwrap_or_else(|| vec![None; rows.len()]);
         let mut writes = Writes::default();
         // A key can repeat until a row writes it, because the condition can skip the earlier ones.
         let mut written_keys = HashSet::new();
@@ -233,14 +236,45 @@ impl Session {
         Ok(writes)
     }
 
-    /// Returns, by row index, the assignments of the conflicting rows that satisfy the condition.
+    /// Returns, by row index, the assignments of the `rows` that update their key if it has a row.
+    /// `old_rows` is `None` if the keys could not be read.
     async fn compute_conflict_updates(
+        &mut self,
+        schema: &TableSchema,
+        update: &ConflictUpdate,
+        old_rows: Option<&[Option<Row>]>,
+        rows: &[Row],
+        arguments: &Arguments,
+    ) -> SqlResult<HashMap<usize, Vec<Assignment>>> {
+        let dependent = self.list_dependent_columns(&update.assignments, arguments).await;
+        if update.is_unconditional_increment && dependent.is_empty() {
+            let assume_row = |(index, row): (usize, &Row)| {
+                let old_row = old_rows.and_then(|old_rows| old_rows[index].clone());
+                let key = extract_key(schema, row).into_iter();
+                old_row.or_else(|| Some(expand_row(schema, &schema.primary_key, key)))
+            };
+            let assumed = rows.iter().enumerate().map(assume_row).collect_vec();
+            let result = self
+                .run_conflict_query(schema, update, &assumed, rows, arguments, &dependent)
+                .await;
+            // An assignment that is invalid for a row is an error only if that row conflicts.
+            if result.is_ok() || old_rows.is_none() {
+                return result;
+            }
+        }
+        let old_rows = old_rows.unwrap_or_default();
+        self.run_conflict_query(schema, update, old_rows, rows, arguments, &dependent).await
+    }
+
+    /// Returns, by row index, the assignments of the conflicting rows that satisfy the condition.
+    async fn run_conflict_query(
         &mut self,
         schema: &TableSchema,
         update: &ConflictUpdate,
         old_rows: &[Option<Row>],
         rows: &[Row],
         arguments: &Arguments,
+        dependent_columns: &[usize],
     ) -> SqlResult<HashMap<usize, Vec<Assignment>>> {
         let indices = old_rows.iter().positions(Option::is_some).collect_vec();
         let existing_rows = old_rows.iter().flatten().collect_vec();
@@ -269,9 +303,17 @@ impl Session {
                     .iter()
                     .map(|array| read_value(array, position))
                     .collect::<SqlResult<Row>>()?;
+                let old_row = old_rows[index as usize].as_deref().unwrap_or_default();
                 assignments.insert(
                     index as usize,
-                    AssignmentPlan::bind_list(&update.assignments, schema, &bindings, values)?,
+                    AssignmentPlan::bind_list(
+                        &update.assignments,
+                        schema,
+                        &bindings,
+                        old_row,
+                        values,
+                        dependent_columns,
+                    )?,
                 );
             }
         }
@@ -279,7 +321,7 @@ impl Session {
     }
 }
 
-async fn yield_periodically(row_index: usize) {
+pub(super) async fn yield_periodically(row_index: usize) {
     if (row_index + 1).is_multiple_of(ROWS_PER_YIELD) {
         tokio::task::yield_now().await;
     }

@@ -11,6 +11,7 @@ mod cursor;
 mod cut;
 mod ddl;
 mod insert;
+mod key_list;
 mod memory;
 mod modify;
 mod outcome;

@@ -1,8 +1,9 @@
 //! Executes `UPDATE` and `DELETE`.
 //!
-//! By full primary key, the statement reads its row only to report what PostgreSQL would, and is
-//! accepted if that read fails. With any other predicate or assignment it runs a query, and writes
-//! one operation for each row. Either way an increment is written as an increment.
+//! A statement that lists full primary keys reads their rows only to report what PostgreSQL would,
+//! and is accepted if that read fails. If its predicate or an assignment needs stored values, it
+//! runs a query, and writes one operation for each row. Either way an increment is written as an
+//! increment.
 
 use std::collections::HashSet;
 use std::sync::Arc;
@@ -11,16 +12,18 @@ use arrow::array::{AsArray, RecordBatch};
 use datafusion::sql::sqlparser::ast;
 use futures::{StreamExt, TryStreamExt};
 use rumordb_sql::assign_array_in_zone;
-use rumordb_types::{Assignment, MutationBody, Operation, SqlError, SqlResult, TableSchema, Value};
+use rumordb_types::{
+    Assignment, MutationBody, Operation, SqlError, SqlResult, SqlState, TableSchema, Value,
+};
 
-use super::insert::Writes;
+use super::insert::{Writes, yield_periodically};
 use super::memory::Reservation;
 use super::write_buffer::{check_transaction_size, measure_operations, measure_values};
 use super::{Arguments, Outcome, Session};
-use crate::plan::{AssignmentPlan, Bindings, ModifyPlan, Returning};
+use crate::plan::{AssignmentPlan, Bindings, ModifyPlan};
 use crate::values::{
-    Argument, Row, apply_assignments, check_assigned_columns, convert_computed_columns,
-    extract_key, read_rows,
+    Argument, Row, apply_assignments, build_projected_batch, check_assigned_columns,
+    convert_computed_columns, describe_columns, extract_key, read_rows,
 };
 
 /// The writes of a statement so far.
@@ -40,16 +43,12 @@ impl Session {
         let command = if plan.assignments.is_some() { "UPDATE" } else { "DELETE" };
         self.check_transaction_is_writable(command)?;
         let arguments = &self.append_constants(plan.constant_query.as_ref(), arguments).await?;
-        let (schema, bindings) = (&plan.table.schema, self.build_bindings(arguments));
-        let key = plan.key.as_ref().and_then(|key| key.evaluate_key(schema, &bindings));
-        let (Modification { mut writes, moved_rows }, returned_schema) = if let Some(key) = key
-            && let Some(assignments) =
-                AssignmentPlan::bind_list_directly(plan.get_assignments(), schema, &bindings)?
-        {
-            (self.modify_by_key(plan, key, assignments).await?, schema.clone())
-        } else {
-            self.modify_by_query(plan, arguments).await?
-        };
+        let schema = &plan.table.schema;
+        let (Modification { mut writes, moved_rows }, returned_schema) =
+            match self.modify_by_key(plan, arguments).await? {
+                Some(result) => result,
+                None => self.modify_by_query(plan, &plan.query, arguments, Vec::new()).await?,
+            };
         for operations in [&writes.operations, &moved_rows] {
             self.check_operations(schema, &plan.conditions, operations).await?;
         }
@@ -130,34 +129,83 @@ impl Session {
         Ok(ids.map(str::to_owned).collect())
     }
 
+    /// Returns the same as [`Self::modify_by_query`] without a scan, if the statement allows that.
     async fn modify_by_key(
-        &mut self,
-        plan: &ModifyPlan,
-        key: Row,
-        assignments: Vec<Assignment>,
-    ) -> SqlResult<Modification> {
-        let schema = &plan.table.schema;
-        let is_determined =
-            |column| AssignmentPlan::determines_column(plan.get_assignments(), schema, column);
-        let is_read_required = !Returning::lists_only(plan.returning.as_ref(), is_determined);
-        let keys = [key];
-        let old_row =
-            match self.read_keys_before_write(&plan.table, &keys, is_read_required).await? {
-                Some(mut rows) => rows.pop().flatten(),
-                None => Some(expand_row(schema, &schema.primary_key, keys.into_iter().flatten())),
-            };
-        let mut modification = Modification::default();
-        old_row.map_or(Ok(()), |row| modification.add_row(plan, row, assignments))?;
-        Ok(modification)
-    }
-
-    /// Returns the writes, and the columns of their returned rows.
-    async fn modify_by_query(
         &mut self,
         plan: &Arc<ModifyPlan>,
         arguments: &Arguments,
+    ) -> SqlResult<Option<(Modification, Arc<TableSchema>)>> {
+        let (schema, Some(by_key)) = (&plan.table.schema, &plan.by_key) else { return Ok(None) };
+        let Some(keys) = self.list_keys(schema, &by_key.predicate, arguments).await else {
+            return Ok(None);
+        };
+        let bindings = self.build_bindings(arguments);
+        let assignments = match by_key.predicate.is_exact {
+            true => AssignmentPlan::bind_list_directly(plan.get_assignments(), schema, &bindings),
+            false => Ok(None),
+        };
+        let rows = self.read_listed_rows(plan, &keys).await?;
+        // PostgreSQL checks `NOT NULL` only in a row that it writes.
+        let assignments = match assignments {
+            Err(error) if error.state == SqlState::NOT_NULL_VIOLATION && rows.is_empty() => None,
+            result => result?,
+        };
+        let Some(assignments) = assignments else {
+            let columns = describe_columns(schema, &plan.read_columns);
+            let input = build_projected_batch(&columns, plan.read_columns.iter().copied(), &rows)?;
+            drop((keys, rows));
+            let modification = self.modify_by_query(plan, &by_key.query, arguments, vec![input]);
+            return Box::pin(modification).await.map(Some);
+        };
+        let mut modification = Modification::default();
+        let (mut reservation, mut byte_count) = (Reservation::default(), 0);
+        for (index, row) in rows.into_iter().enumerate() {
+            modification.add_row(plan, row, assignments.clone())?;
+            byte_count += measure_operations(&modification.writes.operations[index..]);
+            self.reserve_statement_memory(&mut reservation, byte_count)?;
+            yield_periodically(index).await;
+        }
+        Ok(Some((modification, schema.clone())))
+    }
+
+    /// Reserves `byte_count` bytes for rows that the statement has not yet added to its transaction.
+    pub(super) fn reserve_statement_memory(
+        &self,
+        reservation: &mut Reservation,
+        byte_count: usize,
+    ) -> SqlResult<()> {
+        check_transaction_size(self.transaction.writes.get_byte_count() + byte_count)?;
+        reservation.resize_buffer(&self.node, byte_count)
+    }
+
+    /// Returns the columns of `plans` with a sum whose amount turns out to read the row.
+    pub(super) async fn list_dependent_columns(
+        &mut self,
+        plans: &[AssignmentPlan],
+        arguments: &Arguments,
+    ) -> Vec<usize> {
+        let mut columns = Vec::new();
+        for plan in plans {
+            if let Some(query) = plan.get_increment().and_then(|sum| sum.independence_query.clone())
+                && Box::pin(self.bind_query(query, arguments.clone(), Vec::new())).await.is_err()
+            {
+                columns.push(plan.column);
+            }
+        }
+        columns
+    }
+
+    /// Returns the writes to the rows of `query`, and the columns of their returned rows.
+    async fn modify_by_query(
+        &mut self,
+        plan: &Arc<ModifyPlan>,
+        query: &Arc<ast::Statement>,
+        arguments: &Arguments,
+        inputs: Vec<RecordBatch>,
     ) -> SqlResult<(Modification, Arc<TableSchema>)> {
-        let rows = self.run_query(&plan.query, arguments, Vec::new()).await?;
+        let dependent_columns =
+            self.list_dependent_columns(plan.get_assignments(), arguments).await;
+        let rows = self.run_query(query, arguments, inputs).await?;
         check_assigned_columns(
             &plan.table.schema,
             &AssignmentPlan::list_computed_columns(plan.get_assignments()),
@@ -177,7 +225,14 @@ impl Session {
                 time_zone,
                 excluded_row: &[],
             };
-            Modification::from_batch(&plan, &schema, &bindings, &batch?, &mut modified_keys)
+            Modification::from_batch(
+                &plan,
+                &schema,
+                &bindings,
+                &batch?,
+                &dependent_columns,
+                &mut modified_keys,
+            )
         };
         let mut parts = self.node.run_stream(batches.map(convert_batch).boxed());
         let mut modification = Modification::default();
@@ -185,8 +240,7 @@ impl Session {
         while let Some(Modification { writes, moved_rows }) = parts.try_next().await? {
             byte_count += measure_operations(&writes.operations) + measure_operations(&moved_rows);
             byte_count += writes.returned_rows.iter().map(|row| measure_values(row)).sum::<usize>();
-            check_transaction_size(self.transaction.writes.get_byte_count() + byte_count)?;
-            reservation.resize_buffer(&self.node, byte_count)?;
+            self.reserve_statement_memory(&mut reservation, byte_count)?;
             modification.writes.operations.extend(writes.operations);
             modification.writes.returned_rows.extend(writes.returned_rows);
             modification.moved_rows.extend(moved_rows);
@@ -202,6 +256,7 @@ impl Modification {
         schema: &TableSchema,
         bindings: &Bindings,
         batch: &RecordBatch,
+        dependent_columns: &[usize],
         modified_keys: &mut HashSet<Row>,
     ) -> SqlResult<Self> {
         let (plans, joined_columns) =
@@ -235,7 +290,14 @@ impl Modification {
                 old_row[column] = value;
             }
             if modified_keys.insert(extract_key(schema, &old_row)) {
-                let assignments = AssignmentPlan::bind_list(plans, schema, bindings, values)?;
+                let assignments = AssignmentPlan::bind_list(
+                    plans,
+                    schema,
+                    bindings,
+                    &old_row,
+                    values,
+                    dependent_columns,
+                )?;
                 modification.add_row(plan, old_row, assignments)?;
             }
         }
@@ -270,7 +332,11 @@ impl Modification {
 }
 
 /// Returns the row that has `values` in `columns`, and NULL in all others.
-fn expand_row(schema: &TableSchema, columns: &[usize], values: impl Iterator<Item = Value>) -> Row {
+pub(super) fn expand_row(
+    schema: &TableSchema,
+    columns: &[usize],
+    values: impl Iterator<Item = Value>,
+) -> Row {
     let mut row = vec![Value::Null; schema.columns.len()];
     columns.iter().zip(values).for_each(|(&column, value)| row[column] = value);
     row

@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use arrow::array::RecordBatch;
 use datafusion::sql::sqlparser::ast;
@@ -28,10 +28,11 @@ use crate::values::{Row, build_batch};
 
 /// The time after which a key lookup fails with SQLSTATE 58R01.
 const LOOKUP_TIMEOUT: Duration = Duration::from_secs(8);
-/// The time after which a write by key is accepted without its read.
-const BEFORE_WRITE_TIMEOUT: Duration = Duration::from_millis(500);
-/// The further time that such a read has for each of its keys.
-const BEFORE_WRITE_TIMEOUT_PER_KEY: Duration = Duration::from_micros(200);
+/// A read before a write that fails after this time has waited for an unreachable node.
+const SLOW_FAILURE_TIME: Duration = Duration::from_millis(50);
+/// How long a transaction then writes without such reads. Membership reports the node as down
+/// within this time, and from then on a read does not wait for it.
+const READ_BACKOFF_TIME: Duration = Duration::from_secs(5);
 
 impl Session {
     pub(super) async fn execute_query(
@@ -42,7 +43,8 @@ impl Session {
     ) -> SqlResult<Outcome> {
         let bindings = self.build_bindings(arguments);
         if let Some(KeyLookup { table, key, projection }) = lookup
-            && let Some(key) = key.evaluate_key(&table.schema, &bindings)
+            && let Some(mut keys) = key.evaluate_keys(&table.schema, &bindings, &[])
+            && let Some(key) = keys.pop()
         {
             let rows =
                 self.read_keys(table, std::slice::from_ref(&key), ReadKind::KeyLookup).await?;
@@ -170,8 +172,18 @@ impl Session {
         if is_required {
             return self.read_keys(table, keys, ReadKind::KeyLookup).await.map(Some);
         }
-        self.refresh_token(ReadKind::BeforeWrite, std::slice::from_ref(table)).await?;
-        let rows = self.read_keys(table, keys, ReadKind::BeforeWrite).await;
+        let rows = match &self.transaction.read_failure {
+            Some((error, time)) if time.elapsed() < READ_BACKOFF_TIME => Err(error.clone()),
+            _ => {
+                self.refresh_token(ReadKind::BeforeWrite, std::slice::from_ref(table)).await?;
+                let start_time = Instant::now();
+                let rows = self.read_keys(table, keys, ReadKind::BeforeWrite).await;
+                let error =
+                    rows.as_ref().err().filter(|_| start_time.elapsed() > SLOW_FAILURE_TIME);
+                self.transaction.read_failure = error.map(|error| (error.clone(), Instant::now()));
+                rows
+            }
+        };
         if let Err(error) = &rows {
             self.add_notice(format!(
                 "the write is accepted without reading the current row, so the reported row count \
@@ -190,19 +202,15 @@ impl Session {
         if keys.is_empty() {
             return Ok(Vec::new());
         }
-        let timeout = if kind == ReadKind::BeforeWrite {
-            (BEFORE_WRITE_TIMEOUT + BEFORE_WRITE_TIMEOUT_PER_KEY * keys.len() as u32)
-                .min(LOOKUP_TIMEOUT)
-        } else {
+        if kind != ReadKind::BeforeWrite {
             self.refresh_token(kind, std::slice::from_ref(table)).await?;
-            LOOKUP_TIMEOUT
-        };
+        }
         let read_plan = self.choose_read_plan(kind).await?;
         let executor = self.node.engine.get_executor();
-        let lookup = executor.read_rows(&table.schema, keys, &read_plan, timeout);
         let rows = if kind == ReadKind::BeforeWrite {
-            lookup.await?
+            executor.read_reachable_rows(&table.schema, keys, &read_plan).await?
         } else {
+            let lookup = executor.read_rows(&table.schema, keys, &read_plan, LOOKUP_TIMEOUT);
             let (replication, names) = (&self.node.replication, std::slice::from_ref(&table.name));
             let partition = self.find_key_partition(&read_plan, &table.schema, &keys[0]);
             let version = system::fetch_catalog_version(replication, &read_plan, partition, names);

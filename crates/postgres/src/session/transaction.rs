@@ -5,7 +5,7 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use chrono::{DateTime, SubsecRound, Utc};
 use pgwire::messages::response::TransactionStatus;
@@ -39,6 +39,8 @@ pub(super) struct Transaction {
     pub catalog: Option<Arc<Catalog>>,
     /// The ids deleted from `system.conflicts`, each with the index of its mutation.
     pub deleted_conflicts: HashMap<Value, usize>,
+    /// The error and the end time of the last read before a write, if that read has timed out.
+    pub read_failure: Option<(SqlError, Instant)>,
     pub cursors: Cursors,
     savepoints: Vec<Savepoint>,
 }

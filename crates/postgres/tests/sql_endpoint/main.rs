@@ -5,6 +5,7 @@ mod conflicts;
 mod consistency;
 mod copy;
 mod harness;
+mod key_lists;
 mod limits;
 mod partitioned_ddl;
 mod protocol;

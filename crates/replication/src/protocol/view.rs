@@ -144,6 +144,13 @@ impl View {
         })
     }
 
+    /// Returns whether `node` is up, and has finished reconciling after its last outage.
+    pub fn is_reconciled(&self, node: NodeId) -> bool {
+        self.states.is_up(node)
+            && !(self.states.returning.contains(node)
+                && self.states.outage_starts.contains_key(&node))
+    }
+
     /// Returns the bases with which cuts travel.
     pub fn get_bases(&self) -> &Bases {
         &self.bases

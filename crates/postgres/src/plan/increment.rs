@@ -1,0 +1,179 @@
+//! Recognizes the assignments that add an amount to their column, and computes that amount.
+//!
+//! `SET c = c - x - y` is an increment if neither `x` nor `y` reads the row, apart from its primary
+//! key. It is written as the amount, not as the result, so concurrent increments all count.
+
+use std::sync::Arc;
+
+use datafusion::sql::sqlparser::ast::{self, BinaryOperator, Expr};
+use itertools::Itertools;
+use rumordb_types::{AssignmentAction, ColumnType, SqlResult, Value};
+
+use super::check::Bounds;
+use super::key::TableScope;
+use super::{Bindings, Operand};
+use crate::parser::syntax;
+use crate::values::{TypeFamily, check_range, get_type_family};
+
+/// A sum with one term that is the assigned column.
+pub struct Increment {
+    /// The other term if that is one operand, and whether it is subtracted.
+    pub operand: Option<(Operand, bool)>,
+    /// The sum as the statement has it.
+    pub expression: Expr,
+    /// The sum in which the column counts as zero if it is NULL, as it is in a row that could not be
+    /// read. Without an exact operand, the amount is this value minus the old one. So the result
+    /// has PostgreSQL's rounding, as in `quantity + 0.5`.
+    pub sum: Expr,
+    /// A query that binds only if the other terms do not read the row. It exists if a subquery has
+    /// a name that only the binder can resolve, as in `quantity - (SELECT sum(quantity) FROM lines)`.
+    pub independence_query: Option<Arc<ast::Statement>>,
+    /// The results that the `CHECK` constraints allow.
+    pub bounds: Option<Bounds>,
+}
+
+impl Increment {
+    /// Matches `expression`, the new value of `column`, which may also refer to `other_tables`.
+    pub fn match_expression(
+        scope: &TableScope,
+        column: usize,
+        expression: &Expr,
+        other_tables: &[ast::TableWithJoins],
+        match_operand: impl FnOnce(&Expr) -> Option<Operand>,
+    ) -> SqlResult<Option<Self>> {
+        let column_type = scope.table.schema.columns[column].column_type;
+        let is_number = matches!(
+            get_type_family(column_type),
+            TypeFamily::Integer | TypeFamily::Numeric | TypeFamily::Float
+        );
+        if !is_number && column_type != ColumnType::Interval {
+            return Ok(None);
+        }
+        let mut sum = expression.clone();
+        let mut terms = split_sum(&mut sum);
+        let position = terms
+            .iter()
+            .position(|(term, is_negated)| !is_negated && scope.match_column(term) == Some(column));
+        let Some(position) = position.filter(|_| terms.len() > 1) else { return Ok(None) };
+        let (base, _) = terms.remove(position);
+        let zero = Expr::value(ast::Value::SingleQuotedString("0".into()));
+        *base = syntax::build_call("coalesce", [base.clone(), zero])?;
+
+        let uncertain_terms = terms.iter().filter(|(term, _)| scope.may_read_row(term));
+        let uncertain_terms = uncertain_terms.map(|(term, _)| Expr::clone(term)).collect_vec();
+        if !uncertain_terms
+            .iter()
+            .all(|term| syntax::contains_expression(term, syntax::is_subquery))
+        {
+            return Ok(None);
+        }
+        let independence_query = (!uncertain_terms.is_empty())
+            .then(|| build_independence_query(scope, uncertain_terms, other_tables))
+            .transpose()?;
+        let is_base = |term| scope.match_column(term) == Some(column);
+        let operand = match syntax::strip_parentheses(expression) {
+            Expr::BinaryOp { left, op, right } if is_number && is_base(left) => {
+                match_operand(right).zip(Some(*op == BinaryOperator::Minus))
+            }
+            Expr::BinaryOp { left, right, .. } if is_number && is_base(right) => {
+                match_operand(left).zip(Some(false))
+            }
+            _ => None,
+        };
+        let expression = expression.clone();
+        Ok(Some(Self { operand, expression, sum, independence_query, bounds: None }))
+    }
+
+    /// Returns the action if the operand is exactly a value of `column_type`.
+    pub fn bind_operand(
+        &self,
+        column_type: ColumnType,
+        bindings: &Bindings,
+    ) -> Option<AssignmentAction> {
+        let (operand, is_negated) = self.operand.as_ref()?;
+        let amount = operand.evaluate_amount(bindings, column_type)?;
+        self.build_action(column_type, if *is_negated { negate_number(amount)? } else { amount })
+    }
+
+    /// Returns the action that turns `old_value` into `sum`, if a value of `column_type` does that.
+    pub fn bind_sum(
+        &self,
+        column_type: ColumnType,
+        old_value: &Value,
+        sum: &Value,
+    ) -> Option<AssignmentAction> {
+        self.build_action(column_type, compute_difference(sum, old_value)?)
+    }
+
+    fn build_action(&self, column_type: ColumnType, amount: Value) -> Option<AssignmentAction> {
+        let amount = check_range(column_type, amount).ok()?;
+        Some(match self.bounds.clone() {
+            Some(bounds) => AssignmentAction::BoundedIncrement { amount, bounds },
+            None => AssignmentAction::Increment(amount),
+        })
+    }
+}
+
+/// Returns the operands of a tree of `+` and `-`, each with whether it is subtracted.
+fn split_sum(expression: &mut Expr) -> Vec<(&mut Expr, bool)> {
+    use BinaryOperator::{Minus, Plus};
+    let (mut terms, mut pending) = (Vec::new(), vec![(expression, false)]);
+    while let Some((expression, is_negated)) = pending.pop() {
+        match expression {
+            Expr::Nested(inner) => pending.push((inner, is_negated)),
+            Expr::BinaryOp { left, op: operator @ (Plus | Minus), right } => {
+                pending.push((right, is_negated != (*operator == Minus)));
+                pending.push((left, is_negated));
+            }
+            term => terms.push((term, is_negated)),
+        }
+    }
+    terms
+}
+
+/// Returns the query of `terms` in which the table of `scope` has only its key columns.
+fn build_independence_query(
+    scope: &TableScope,
+    terms: Vec<Expr>,
+    other_tables: &[ast::TableWithJoins],
+) -> SqlResult<Arc<ast::Statement>> {
+    let schema = &scope.table.schema;
+    let quote_column = |&column: &usize| syntax::quote_name(&schema.columns[column].name);
+    let key = schema.primary_key.iter().map(quote_column).join(", ");
+    let [name, alias] = [&scope.table.name, &scope.alias].map(|name| syntax::quote_name(name));
+    let mut from = syntax::parse_from_clause(&format!("(SELECT {key} FROM {name}) AS {alias}"))?;
+    from.extend_from_slice(other_tables);
+    syntax::build_select(syntax::build_projection(terms), from, None).map(Arc::new)
+}
+
+/// Returns the amount whose addition to `old_value` gives exactly `sum`. NULL counts as zero there.
+fn compute_difference(sum: &Value, old_value: &Value) -> Option<Value> {
+    match (sum, old_value) {
+        (Value::Null, _) => None,
+        (_, Value::Null) => Some(sum.clone()),
+        (Value::Integer(sum), Value::Integer(old)) => sum.checked_sub(*old).map(Value::Integer),
+        (Value::Decimal(sum), Value::Decimal(old)) => sum.checked_sub(*old).map(Value::Decimal),
+        (&Value::Float(sum), &Value::Float(old)) => {
+            let (sum, old) = (f64::from_bits(sum), f64::from_bits(old));
+            (old + (sum - old) == sum).then(|| (sum - old).into())
+        }
+        (
+            Value::Interval { months, days, nanoseconds },
+            &Value::Interval { months: old_months, days: old_days, nanoseconds: old_time },
+        ) => Some(Value::Interval {
+            months: months.checked_sub(old_months)?,
+            days: days.checked_sub(old_days)?,
+            nanoseconds: nanoseconds.checked_sub(old_time)?,
+        }),
+        _ => None,
+    }
+}
+
+fn negate_number(value: Value) -> Option<Value> {
+    match value {
+        Value::Integer(value) => value.checked_neg().map(Value::Integer),
+        Value::Decimal(value) => value.checked_neg().map(Value::Decimal),
+        Value::Float(bits) => Some((-f64::from_bits(bits)).into()),
+        _ => None,
+    }
+}

@@ -1,0 +1,101 @@
+//! Lists the keys that an `UPDATE` or a `DELETE` names, and reads their rows.
+
+use arrow::array::RecordBatch;
+use futures::{StreamExt, TryStreamExt};
+use rumordb_sql::ResultColumn;
+use rumordb_types::{ColumnType, SqlResult, TableSchema, Value};
+
+use super::memory::Reservation;
+use super::modify::expand_row;
+use super::write_buffer::measure_values;
+use super::{Arguments, Session};
+use crate::limits::MAX_LISTED_KEY_COUNT;
+use crate::plan::{AssignmentPlan, KeyPredicate, KeyQuery, ModifyPlan, Returning};
+use crate::values::{Argument, Row};
+
+/// The rows that are in memory with all their columns at one time.
+const KEYS_PER_READ: usize = 16_384;
+
+impl Session {
+    /// Returns the keys of `predicate`, or `None` if a query of the table must find the rows. That
+    /// query also reports any error in the predicate.
+    pub(super) async fn list_keys(
+        &mut self,
+        schema: &TableSchema,
+        predicate: &KeyPredicate,
+        arguments: &Arguments,
+    ) -> Option<Vec<Row>> {
+        let mut query_values = Vec::new();
+        for query in &predicate.queries {
+            query_values.push(Box::pin(self.collect_key_values(query, arguments)).await?);
+        }
+        predicate.evaluate_keys(schema, &self.build_bindings(arguments), &query_values)
+    }
+
+    /// Returns the rows of `keys`, in which only the `read_columns` of `plan` have values. A key
+    /// that cannot be read counts as a row whose other columns are NULL.
+    pub(super) async fn read_listed_rows(
+        &mut self,
+        plan: &ModifyPlan,
+        keys: &[Row],
+    ) -> SqlResult<Vec<Row>> {
+        let schema = &plan.table.schema;
+        let is_determined =
+            |column| AssignmentPlan::determines_column(plan.get_assignments(), schema, column);
+        let is_required = !Returning::lists_only(plan.returning.as_ref(), is_determined);
+        let (mut reservation, mut byte_count) = (Reservation::default(), 0);
+        let (mut rows, mut unread_keys) = (Vec::new(), keys);
+        for chunk in keys.chunks(KEYS_PER_READ) {
+            let found_rows = self.read_keys_before_write(&plan.table, chunk, is_required).await?;
+            let Some(found_rows) = found_rows else { break };
+            unread_keys = &unread_keys[chunk.len()..];
+            for mut row in found_rows.into_iter().flatten() {
+                let take_value = |&column: &usize| std::mem::replace(&mut row[column], Value::Null);
+                let values = plan.read_columns.iter().map(take_value);
+                let row = expand_row(schema, &plan.read_columns, values);
+                byte_count += measure_values(&row);
+                rows.push(row);
+            }
+            self.reserve_statement_memory(&mut reservation, byte_count)?;
+        }
+        let expand_key = |key: &Row| expand_row(schema, &schema.primary_key, key.iter().cloned());
+        rows.extend(unread_keys.iter().map(expand_key));
+        Ok(rows)
+    }
+
+    /// Returns the result of `query`, row after row, unless it fails or is too large.
+    async fn collect_key_values(
+        &mut self,
+        query: &KeyQuery,
+        arguments: &Arguments,
+    ) -> Option<Vec<Argument>> {
+        let rows = self.run_query(&query.statement, arguments, Vec::new()).await.ok()?;
+        let columns = Some(rows.columns).filter(|columns| columns.len() == query.column_count)?;
+        let parts = rows.source.into_stream().map(move |batch| read_arguments(&batch?, &columns));
+        let (mut parts, mut values) = (self.node.run_stream(parts.boxed()), Vec::new());
+        while let Some(part) = parts.try_next().await.ok()? {
+            values.extend(part);
+            if values.len() > MAX_LISTED_KEY_COUNT * query.column_count {
+                return None;
+            }
+        }
+        Some(values)
+    }
+}
+
+/// Returns the values of `batch`, which has `columns`, row after row.
+fn read_arguments(batch: &RecordBatch, columns: &[ResultColumn]) -> SqlResult<Vec<Argument>> {
+    let mut values = Vec::new();
+    for row in 0..batch.num_rows() {
+        for (array, column) in batch.columns().iter().zip(columns) {
+            // Arrow's types do not tell a CHAR, whose comparison ignores trailing spaces, from a TEXT.
+            values.push(match (Argument::from_array(&array.slice(row, 1))?, column.column_type) {
+                (Argument::Typed(_, value), ColumnType::Char { .. }) => {
+                    Argument::Typed(column.column_type, value)
+                }
+                (argument, _) => argument,
+            });
+        }
+    }
+    Ok(values)
+}
