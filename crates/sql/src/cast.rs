@@ -6,16 +6,28 @@ use arrow::array::{Array, ArrayRef, AsArray, Decimal256Array, ListArray, StringA
 use arrow::compute::{CastOptions, cast_with_options};
 use arrow::datatypes::{DataType, FieldRef, Float64Type, i256};
 use bigdecimal::num_bigint::BigInt;
+use datafusion::logical_expr::Expr;
 use rumordb_types::array::build_array;
 use rumordb_types::{ColumnType, SqlError, SqlResult, SqlState, Value};
 
+use crate::functions::internal::{InternalFunction, read_zone_literal};
 use crate::functions::local_time::shift_timestamps;
 use crate::functions::ordering::normalize_nans;
+use crate::functions::temporal_cast::{cast_temporal_array, is_temporal_cast};
 use crate::sql_type::{find_column_type, format_base_name, has_undeclared_scale};
 use crate::text::array::parse_lists;
 use crate::text::number::{parse_big_decimal, round_to_scale};
 use crate::text::{ParseError, fit_text};
 use crate::{TextColumn, TimeZone, parse_text_in_zone};
+
+/// Returns the operand if `expression` is a cast that does not depend on a time zone other than UTC.
+pub fn match_utc_cast(expression: &Expr) -> Option<&Expr> {
+    if let Expr::Cast(cast) = expression {
+        return Some(&cast.expr);
+    }
+    let arguments = InternalFunction::Cast.match_call(expression)?;
+    (read_zone_literal(arguments.get(1))? == TimeZone::UTC).then(|| &arguments[0])
+}
 
 /// Calls [`assign_array_in_zone`] with UTC.
 pub fn assign_array(array: &ArrayRef, column_type: ColumnType) -> SqlResult<ArrayRef> {
@@ -132,6 +144,7 @@ pub(crate) fn is_arrow_cast_different(source: &DataType, target: &DataType) -> b
         && is_scalar(target)
         && (source.is_string() != target.is_string()
             || source.is_floating() && target.is_numeric() && *target != DataType::Float64
+            || is_temporal_cast(source, target)
             || source.is_decimal() && target.is_integer()
             || matches!(source, DataType::Decimal256(..)) && target.is_floating())
 }
@@ -192,6 +205,9 @@ pub fn cast_array(array: &ArrayRef, target: &DataType) -> SqlResult<ArrayRef> {
     }
     if !is_arrow_cast_different(source, target) || *source == DataType::Boolean {
         return cast_with_arrow(array, target);
+    }
+    if is_temporal_cast(source, target) {
+        return cast_temporal_array(array, target);
     }
     let intermediate: ArrayRef = if source.is_string() {
         parse_array(cast_with_arrow(array, &DataType::Utf8)?.as_string(), target)?

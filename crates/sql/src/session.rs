@@ -9,6 +9,7 @@ use crate::functions::concatenation::register_concatenations;
 use crate::functions::custom_frame::{VALUE_FUNCTIONS, build_framed_function};
 use crate::functions::list_scalar_functions;
 use crate::functions::result_size::register_checked_functions;
+use crate::functions::statistics::register_statistics;
 use crate::functions::sum::SUM;
 use crate::functions::window_aggregate::build_window_aggregate;
 use crate::optimizer::{list_optimizer_rules, list_physical_rules};
@@ -37,6 +38,7 @@ fn create_session_state() -> datafusion::common::Result<SessionState> {
     }
     register_concatenations(&mut state)?;
     register_checked_functions(&mut state)?;
+    register_statistics(&mut state)?;
     state.register_udaf(SUM.clone())?;
     for function in state.aggregate_functions().clone().into_values() {
         for uses_inverse in [true, false] {

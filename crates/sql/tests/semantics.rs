@@ -227,3 +227,27 @@ async fn numeric_parameter_keeps_its_scale() {
     });
     assert_eq!(run_statement(statement).await.unwrap(), "-3.000|2026-01-02|it's");
 }
+
+/// The expected values are those of release 2026f of the IANA database. The first seven zones
+/// changed their rules in 2026.
+#[tokio::test]
+async fn time_zone_rules_are_current() {
+    let local_times = [
+        ("2026-12-15", "Africa/Casablanca", "12:00:00"),
+        ("2026-12-15", "Africa/El_Aaiun", "12:00:00"),
+        ("2026-12-15", "America/Edmonton", "06:00:00"),
+        ("2026-12-15", "America/Havana", "08:00:00"),
+        ("2026-12-15", "America/Inuvik", "06:00:00"),
+        ("2026-12-15", "america/vancouver", "05:00:00"),
+        ("2026-12-15", "America/Winnipeg", "07:00:00"),
+        ("0100-07-01", "Europe/Helsinki", "13:39:49"),
+        ("20000-07-01", "Europe/Helsinki", "15:00:00"),
+    ];
+    for (date, zone, time) in local_times {
+        let sql = format!(
+            "(t AT TIME ZONE '{zone}')::time, (t AT TIME ZONE z)::time, t = '{date} {time} {zone}'
+             FROM (VALUES (timestamptz '{date} 12:00Z', '{zone}')) v(t, z)"
+        );
+        check_queries(&[(&sql, &format!("{time}|{time}|t"))]).await;
+    }
+}

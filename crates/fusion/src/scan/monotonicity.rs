@@ -5,7 +5,7 @@ use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::common::{DFSchema, Result};
 
 use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, Operator};
-use rumordb_sql::{build_date_trunc, match_arithmetic};
+use rumordb_sql::{build_date_trunc, match_arithmetic, match_utc_cast};
 
 use crate::specification::get_function_name;
 
@@ -33,7 +33,8 @@ pub(super) fn match_temporal_call<'a>(
 ) -> Option<(String, &'a Expr)> {
     let Expr::ScalarFunction(call) = expression else { return None };
     let [Expr::Literal(unit, _), operand] = call.args.as_slice() else { return None };
-    let is_match = call.name() == function && is_utc_time(&operand.get_type(schema).ok()?);
+    let is_match =
+        get_function_name(call) == function && is_utc_time(&operand.get_type(schema).ok()?);
     Some((unit.try_as_str()??.to_lowercase(), operand)).filter(|_| is_match)
 }
 
@@ -55,9 +56,9 @@ fn is_monotonic(expression: &Expr, schema: &DFSchema) -> bool {
     }
     match expression {
         Expr::Column(_) => true,
-        Expr::Cast(cast) => {
-            let keeps_order = |class| has_type(&cast.expr, class) && has_type(expression, class);
-            (keeps_order(is_exact) || keeps_order(is_utc_time)) && is_monotonic(&cast.expr, schema)
+        _ if let Some(operand) = match_utc_cast(expression) => {
+            let keeps_order = |class| has_type(operand, class) && has_type(expression, class);
+            (keeps_order(is_exact) || keeps_order(is_utc_time)) && is_monotonic(operand, schema)
         }
         Expr::BinaryExpr(BinaryExpr { left, op, right }) => {
             matches!(op, Operator::Lt | Operator::LtEq | Operator::Gt | Operator::GtEq)

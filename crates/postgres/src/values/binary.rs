@@ -1,6 +1,7 @@
 //! PostgreSQL's binary forms of values.
 
 use bytes::BufMut;
+use rumordb_sql::{INFINITE_DATE, INFINITE_TIMESTAMP};
 use rumordb_types::{ColumnType, SqlError, SqlResult, SqlState, Value};
 
 use super::numeric::decode_numeric;
@@ -45,18 +46,26 @@ pub fn decode_binary(column_type: ColumnType, bytes: &[u8]) -> SqlResult<Argumen
         ColumnType::DoublePrecision => read_number!(f64).into(),
         ColumnType::Bytea => Value::Bytes(bytes.to_vec()),
         ColumnType::Uuid => Value::Uuid(read_number!(u128).to_be_bytes()),
-        ColumnType::Date => {
-            let days = i64::from(read_number!(i32)) + EPOCH_DAYS;
-            Value::Integer(check_temporal_range(days, DAY_RANGE.contains(&days))?)
-        }
+        ColumnType::Date => Value::Integer(match read_number!(i32) {
+            infinite @ (i32::MIN | i32::MAX) => (infinite.signum() * INFINITE_DATE).into(),
+            days => {
+                let days = i64::from(days) + EPOCH_DAYS;
+                check_temporal_range(days, DAY_RANGE.contains(&days))?
+            }
+        }),
         ColumnType::Time => {
             let time = read_number!(i64);
             Value::Integer(check_temporal_range(time, (0..=MICROSECONDS_PER_DAY).contains(&time))?)
         }
         ColumnType::Timestamp | ColumnType::TimestampTz => {
-            let time = read_number!(i64).saturating_add(EPOCH_MICROSECONDS);
-            let days = time.div_euclid(MICROSECONDS_PER_DAY);
-            Value::Integer(check_temporal_range(time, DAY_RANGE.contains(&days))?)
+            Value::Integer(match read_number!(i64) {
+                infinite @ (i64::MIN | i64::MAX) => infinite.signum() * INFINITE_TIMESTAMP,
+                time => {
+                    let time = time.saturating_add(EPOCH_MICROSECONDS);
+                    let days = time.div_euclid(MICROSECONDS_PER_DAY);
+                    check_temporal_range(time, DAY_RANGE.contains(&days))?
+                }
+            })
         }
         ColumnType::Interval => {
             let fields = read_number!(i128);
@@ -68,6 +77,15 @@ pub fn decode_binary(column_type: ColumnType, bytes: &[u8]) -> SqlResult<Argumen
     Ok(Argument::Typed(column_type, value))
 }
 
+/// Returns `value` relative to `epoch`. The protocol sends infinities as the extremes of their type.
+fn shift_epoch(value: i64, epoch: i64, infinity: i64) -> i64 {
+    match value {
+        _ if value >= infinity => infinity,
+        _ if value <= -infinity => -infinity - 1,
+        _ => value.saturating_sub(epoch),
+    }
+}
+
 /// Appends the binary form of `value`. That of a NUMERIC derives from its text form instead.
 pub fn encode_binary(column_type: ColumnType, value: &Value, output: &mut Vec<u8>) {
     match (value, column_type) {
@@ -75,9 +93,11 @@ pub fn encode_binary(column_type: ColumnType, value: &Value, output: &mut Vec<u8
         (&Value::Boolean(value), _) => output.put_u8(value.into()),
         (&Value::Integer(value), ColumnType::SmallInt) => output.put_i16(value as i16),
         (&Value::Integer(value), ColumnType::Integer) => output.put_i32(value as i32),
-        (&Value::Integer(days), ColumnType::Date) => output.put_i32((days - EPOCH_DAYS) as i32),
+        (&Value::Integer(days), ColumnType::Date) => {
+            output.put_i32(shift_epoch(days, EPOCH_DAYS, INFINITE_DATE.into()) as i32)
+        }
         (&Value::Integer(time), ColumnType::Timestamp | ColumnType::TimestampTz) => {
-            output.put_i64(time.saturating_sub(EPOCH_MICROSECONDS));
+            output.put_i64(shift_epoch(time, EPOCH_MICROSECONDS, INFINITE_TIMESTAMP));
         }
         (&Value::Integer(value), _) => output.put_i64(value),
         (&Value::Float(bits), ColumnType::Real) => output.put_f32(f64::from_bits(bits) as f32),

@@ -49,7 +49,7 @@ pub(super) fn limit_distinct_count(
         Expr::ScalarFunction(call) if call.name() == "date_trunc" => {
             count_units(find_time_unit(call)?.0)
         }
-        Expr::ScalarFunction(call) if call.name() == "date_part" => {
+        Expr::ScalarFunction(call) if call.name().starts_with("date_part") => {
             let (unit_seconds, values_per_cycle) = find_time_unit(call)?;
             Some(count_units(unit_seconds).unwrap_or(f64::INFINITY).min(values_per_cycle))
         }

@@ -1,6 +1,6 @@
 //! Aggregate functions.
 //!
-//! Averages and exact variances are expressions over `sum` and `count`, which every operator can
+//! Averages, and variances of narrow exact types, are expressions over `sum` and `count`, which every operator can
 //! split into phases. Ordered-set aggregates select from the list of a group's values.
 
 use datafusion::common::Result;
@@ -18,26 +18,14 @@ use super::call::fail_undefined_function;
 use super::comparison::{build_comparison_key, select_by_order};
 use super::typed::{BIGINT, BOOLEAN, DOUBLE_PRECISION, INTEGER, INTERVAL, SqlType, TEXT, Typed};
 use super::{Binder, refuse};
+use crate::functions::decimal::{MAX_EXACT_PRODUCT_SCALE, find_decimal_size};
 use crate::functions::internal::InternalFunction;
+use crate::functions::statistics::{REGRESSION_NAMES, VARIANCE_NAMES};
 use crate::functions::window_aggregate::build_window_aggregate;
 
-const VARIANCE_NAMES: [&str; 6] =
-    ["variance", "var_samp", "var_pop", "stddev", "stddev_samp", "stddev_pop"];
-const REGRESSION_NAMES: [&str; 12] = [
-    "corr",
-    "covar_pop",
-    "covar_samp",
-    "regr_avgx",
-    "regr_avgy",
-    "regr_count",
-    "regr_intercept",
-    "regr_r2",
-    "regr_slope",
-    "regr_sxx",
-    "regr_sxy",
-    "regr_syy",
-];
-const OTHER_NAMES: [&str; 17] = [
+/// The squares of 1e10 values with this many digits have a sum of at most 38 digits.
+const MAX_NARROW_PRECISION: u8 = 14;
+const OTHER_NAMES: [&str; 18] = [
     "array_agg",
     "avg",
     "bit_and",
@@ -53,6 +41,7 @@ const OTHER_NAMES: [&str; 17] = [
     "mode",
     "percentile_cont",
     "percentile_disc",
+    "regr_count",
     "string_agg",
     "sum",
 ];
@@ -97,9 +86,7 @@ pub(super) fn check_volatile_call(name: &str, value: &Typed, skips_rows: bool) -
         })
     };
     let has_volatile_count = skips_rows || value.expression.exists(can_return_null)?;
-    if name == "avg" && has_volatile_count
-        || VARIANCE_NAMES.contains(&name) && value.sql_type.is_exact_number()
-    {
+    if name == "avg" && has_volatile_count {
         return refuse(format_args!("{name} of a volatile value, unless a subquery computes it,"));
     }
     Ok(())
@@ -129,16 +116,6 @@ impl Binder<'_> {
             arguments
                 .iter()
                 .map(|argument| self.require_type(argument.clone(), target, name))
-                .collect::<Result<Vec<_>>>()
-        };
-        let convert_observations = || {
-            let check_value = |value| {
-                InternalFunction::CheckMagnitude
-                    .build_call(vec![value], &DOUBLE_PRECISION.to_arrow())
-            };
-            convert_arguments(DOUBLE_PRECISION)?
-                .into_iter()
-                .map(check_value)
                 .collect::<Result<Vec<_>>>()
         };
         let unordered = AggregateOptions { order_by: Vec::new(), ..options.clone() };
@@ -215,38 +192,19 @@ impl Binder<'_> {
             (_, [value]) if VARIANCE_NAMES.contains(&name) && types[0].is_exact_number() => {
                 return self.build_exact_variance(name, value.clone(), &unordered);
             }
-            ("stddev" | "stddev_samp" | "stddev_pop", [_]) if options.is_distinct => {
-                let name = if name == "stddev_pop" { "var_pop" } else { "var_samp" };
-                return self
-                    .call_function("sqrt", vec![self.call_aggregate(name, arguments, options)?]);
-            }
             (_, [_]) if VARIANCE_NAMES.contains(&name) && is_number(&types[0]) => (
-                self.build_aggregate(
-                    if name == "variance" { "var_samp" } else { name },
-                    convert_observations()?,
-                    &unordered,
-                )?,
+                self.build_aggregate(name, convert_arguments(DOUBLE_PRECISION)?, &unordered)?,
                 DOUBLE_PRECISION,
             ),
-            // DataFusion's result is NULL also if a horizontal line fits exactly.
-            ("regr_r2", [_, _]) if types.iter().all(is_number) => {
-                let aggregate =
-                    |name| self.build_aggregate(name, convert_observations()?, &unordered);
-                let exact_fit = when(aggregate("regr_slope")?.is_not_null(), lit(1.0)).end()?;
-                (
-                    self.call_datafusion("coalesce", vec![aggregate(name)?, exact_fit])?,
-                    DOUBLE_PRECISION,
-                )
-            }
-            (_, [_, _]) if REGRESSION_NAMES.contains(&name) && types.iter().all(is_number) => {
-                let sql_type = if name == "regr_count" { BIGINT } else { DOUBLE_PRECISION };
-                (
-                    cast(
-                        self.build_aggregate(name, convert_observations()?, &unordered)?,
-                        sql_type.to_arrow(),
-                    ),
-                    sql_type,
-                )
+            (_, [_, _])
+                if (name == "regr_count" || REGRESSION_NAMES.contains(&name))
+                    && types.iter().all(is_number) =>
+            {
+                return self.build_regression(
+                    name,
+                    convert_arguments(DOUBLE_PRECISION)?,
+                    &unordered,
+                );
             }
             _ => return fail_undefined_function(name, &types),
         };
@@ -323,40 +281,46 @@ impl Binder<'_> {
         self.compute_arithmetic(self.build_sum(value, options)?, Operator::Divide, count)
     }
 
-    /// Returns `(n * sum(x^2) - sum(x)^2) / (n * (n - 1))`, or `/ n^2` for a population, or its root.
+    /// Uses `count`, `sum(x)` and `sum(x * x)` where those are exact and see the same values.
     fn build_exact_variance(
         &self,
         name: &str,
         value: Typed,
         options: &AggregateOptions,
     ) -> Result<Typed> {
-        let (count, number) =
-            (self.build_divisor(&value, options)?, self.convert_to_numeric(value)?);
+        let number = self.convert_to_numeric(value.clone())?;
+        let is_narrow =
+            find_decimal_size(&number.sql_type.to_arrow()).is_some_and(|(precision, scale)| {
+                precision <= MAX_NARROW_PRECISION && 2 * scale <= MAX_EXACT_PRODUCT_SCALE
+            });
+        let is_volatile = options.filter.iter().chain([&value.expression]).any(Expr::is_volatile);
+        if !is_narrow || is_volatile || options.is_distinct {
+            let aggregate = self.build_aggregate(name, vec![number.expression], options)?;
+            return Ok(Typed::new(aggregate, SqlType::RoundedNumeric));
+        }
         let square = self.compute_arithmetic(number.clone(), Operator::Multiply, number.clone())?;
-        let sum_squares = |comparison| {
-            let has_sign =
-                self.compare_values(number.clone(), comparison, Typed::from_scalar(0))?;
-            let filter = conjunction(options.filter.clone().into_iter().chain([has_sign]));
-            let sum =
-                self.build_sum(square.clone(), &AggregateOptions { filter, ..options.clone() })?;
-            self.call_function("coalesce", vec![sum, Typed::from_scalar(0)])
-        };
-        let square_sum = match options.is_distinct {
-            // Only distinct numbers of one sign have distinct squares.
-            true => self.compute_arithmetic(
-                sum_squares(Operator::Lt)?,
-                Operator::Plus,
-                sum_squares(Operator::Gt)?,
-            )?,
-            false => self.build_sum(square, options)?,
-        };
-        let constraint_count = Typed::from_scalar(i32::from(!name.ends_with("_pop")));
-        let degrees = self.compute_arithmetic(count.clone(), Operator::Minus, constraint_count)?;
-        let degrees = self.call_function("nullif", vec![degrees, Typed::from_scalar(0)])?;
-        self.call_numeric_function(
-            if name.starts_with("stddev") { "stddev" } else { "variance" },
-            vec![count, degrees, self.build_sum(number, options)?, square_sum],
-        )
+        let moments = vec![
+            self.build_divisor(&value, options)?,
+            self.build_sum(number, options)?,
+            self.build_sum(square, options)?,
+        ];
+        self.call_numeric_function(name, moments)
+    }
+
+    fn build_regression(
+        &self,
+        name: &str,
+        arguments: Vec<Expr>,
+        options: &AggregateOptions,
+    ) -> Result<Typed> {
+        if options.is_distinct {
+            return refuse(format_args!("{name} with DISTINCT"));
+        }
+        if name == "regr_count" {
+            let pair = when(arguments[0].clone().is_not_null(), arguments[1].clone()).end()?;
+            return Ok(Typed::new(self.build_aggregate("count", vec![pair], options)?, BIGINT));
+        }
+        Ok(Typed::new(self.build_aggregate(name, arguments, options)?, DOUBLE_PRECISION))
     }
 
     fn build_ordered_set_aggregate(

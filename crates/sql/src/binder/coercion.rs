@@ -169,7 +169,10 @@ impl Binder<'_> {
             Expr::Literal(literal, _) => {
                 Expr::Literal(cast_literal(&literal, &target_type, zone)?, None)
             }
-            expression if depends_on_zone(&source_type, &target_type, zone) => {
+            // The zone argument also tells a cast to TIMESTAMPTZ from one to TIMESTAMP.
+            expression
+                if target == TIMESTAMP_TZ || depends_on_zone(&source_type, &target_type, zone) =>
+            {
                 let arguments = vec![expression, build_zone_literal(zone).expression];
                 InternalFunction::Cast.build_call(arguments, &target_type)?
             }

@@ -212,9 +212,7 @@ impl Binder<'_> {
         let first_position = ast::Expr::value(ast::Value::Number("1".into(), false));
         let (name, arguments): (_, Vec<Option<&ast::Expr>>) = match expression {
             Extract { field, expr, .. } => {
-                let field = Typed::from_scalar(field.to_string().trim_matches('\''));
-                return self
-                    .call_function("extract", vec![field, self.bind_expression(expr, scope)?]);
+                return self.bind_extraction("extract", field, expr, scope);
             }
             AtTimeZone { timestamp, time_zone } => {
                 ("timezone", vec![Some(time_zone), Some(timestamp)])

@@ -150,6 +150,13 @@ impl Binder<'_> {
                 ast::Expr::Value(ast::ValueWithSpan {
                     value: ast::Value::Number(text, _), ..
                 }) if target.to_arrow().is_floating() => Typed::from_untyped(Some(text.clone())),
+                // Only a floating-point type holds the year of an infinite timestamp.
+                ast::Expr::Extract { field, expr, .. } if target.to_arrow().is_floating() => {
+                    self.bind_extraction("date_part", field, expr, scope)?
+                }
+                ast::Expr::Nested(inner) if matches!(**inner, ast::Expr::Extract { .. }) => {
+                    return self.bind_cast(inner, data_type, scope);
+                }
                 _ => self.bind_expression(operand, scope)?,
             };
         // A column and its cast to another character type are two keys of grouping sets.

@@ -5,24 +5,23 @@
 
 use datafusion::common::{Result, ScalarValue};
 use datafusion::logical_expr::{Expr, Operator, lit};
+use datafusion::sql::sqlparser::ast;
 use rumordb_types::ColumnType::*;
 
 use super::Binder;
 use super::call::fail_undefined_function;
 use super::expression::build_case;
+use super::scope::Scope;
 use super::typed::{
     BOOLEAN, DOUBLE_PRECISION, INTEGER, INTERVAL, SqlType, TIMESTAMP, TIMESTAMP_TZ, Typed,
 };
 use crate::functions::calendar::normalize_unit;
+use crate::functions::extraction::build_date_part;
 use crate::{TimeZone, build_date_trunc};
 
 /// The units of the vectorized `date_trunc`, which planners and fused scans recognize.
 const VECTORIZED_TIME_UNITS: [&str; 3] = ["second", "minute", "hour"];
 const VECTORIZED_DATE_UNITS: [&str; 5] = ["day", "week", "month", "quarter", "year"];
-/// The fields of the vectorized `date_part`.
-const VECTORIZED_FIELDS: [&str; 11] = [
-    "year", "isoyear", "quarter", "month", "week", "day", "doy", "dow", "isodow", "hour", "minute",
-];
 
 /// The names of the parameters of `make_interval`, whose defaults are 0.
 pub(super) const INTERVAL_PARAMETERS: [&str; 7] =
@@ -46,12 +45,6 @@ impl Binder<'_> {
             {
                 self.round_seconds(self.call_function(name, Vec::new())?, precision as u64)
             }
-            // No value of these types is infinite.
-            ("isfinite", [value]) if value.sql_type.to_arrow().is_temporal() => Ok(build_case(
-                vec![value.expression.clone().is_not_null()],
-                vec![lit(true)],
-                BOOLEAN,
-            )),
             ("make_interval", _) if arguments.len() < INTERVAL_PARAMETERS.len() => {
                 self.call_function(name, [arguments, &[Typed::from_scalar(0)]].concat())
             }
@@ -202,23 +195,35 @@ impl Binder<'_> {
         }
     }
 
+    /// Binds `EXTRACT(field FROM value)` as a call of `name`: `extract` or `date_part`.
+    pub(super) fn bind_extraction(
+        &self,
+        name: &str,
+        field: &ast::DateTimeField,
+        value: &ast::Expr,
+        scope: &Scope,
+    ) -> Result<Typed> {
+        let field = Typed::from_scalar(field.to_string().trim_matches('\''));
+        self.call_function(name, vec![field, self.bind_expression(value, scope)?])
+    }
+
     fn extract_field(&self, name: &str, field: Typed, value: Typed) -> Result<Typed> {
         let field_name = normalize_unit(field.as_text_literal().unwrap_or_default());
         let is_date = value.sql_type == SqlType::Scalar(Date);
-        let extracted = match value.sql_type {
-            SqlType::Scalar(Date | Timestamp | TimestampTz)
-                if VECTORIZED_FIELDS.contains(&field_name.as_str()) =>
-            {
-                let is_utc = self.time_zone == TimeZone::UTC;
-                let value = if is_utc { value } else { self.convert_to_local(value)? };
-                let arguments = vec![lit(&field_name), value.expression];
-                Typed::new(self.call_datafusion("date_part", arguments)?, INTEGER)
-            }
-            TIMESTAMP_TZ => self.call_builtin(
-                "extract_in_zone",
+        let is_float = name == "date_part";
+        let has_date = matches!(value.sql_type, SqlType::Scalar(Date | Timestamp | TimestampTz));
+        let local_time = match self.time_zone {
+            TimeZone::UTC => value.clone(),
+            _ => self.convert_to_local(value.clone())?,
+        };
+        let extracted = match build_date_part(&field_name, local_time.expression, is_float) {
+            _ if !has_date => self.call_builtin("extract", vec![field, value])?,
+            Some(call) => Typed::new(call, if is_float { DOUBLE_PRECISION } else { INTEGER }),
+            None if value.sql_type == TIMESTAMP_TZ => self.call_builtin(
+                &format!("{name}_in_zone"),
                 vec![field, value, build_zone_literal(self.time_zone)],
             )?,
-            _ => self.call_builtin("extract", vec![field, value])?,
+            None => self.call_builtin(name, vec![field, value])?,
         };
         let scale = match field_name.as_str() {
             "epoch" if is_date => 0,

@@ -72,6 +72,7 @@ fn list_builtins() -> impl Iterator<Item = &'static Builtin> {
     [
         calendar::BUILTINS,
         super::catalog::BUILTINS,
+        super::extraction::BUILTINS,
         formatting::BUILTINS,
         interval::BUILTINS,
         local_time::BUILTINS,

@@ -1,11 +1,10 @@
 //! Functions of dates, times and intervals.
 
 use chrono::{DateTime, Datelike, NaiveDate, NaiveDateTime, Timelike};
-use rumordb_types::schema::UNCONSTRAINED_NUMERIC_SCALE;
 use rumordb_types::{SqlError, SqlResult, SqlState, Value};
 
 use super::builtin::{Arguments, declare_builtins};
-use crate::TimeZone;
+use crate::infinity::{INFINITE_TIMESTAMP, is_infinite_date, is_infinite_timestamp};
 use crate::text::datetime::{MICROSECONDS_PER_DAY, MICROSECONDS_PER_SECOND};
 
 /// The origin of PostgreSQL's timestamps, in microseconds since 1970.
@@ -16,10 +15,10 @@ declare_builtins! {
     date_bin(Interval, Timestamp, Timestamp) -> Timestamp = Rows(find_bin);
     date_bin(Interval, TimestampTz, TimestampTz) -> TimestampTz = Rows(find_bin);
     date_trunc(Text, Timestamp) -> Timestamp = Rows(|row| truncate_instant(row.get_text(0), row.get_integer(1)).map(Value::Integer));
-    extract(Text, Interval) -> UnconstrainedNumeric = Rows(extract_from_interval);
-    extract(Text, Time) -> UnconstrainedNumeric = Rows(|row| extract_from_time(row.get_text(0), row.get_integer(1)));
-    extract(Text, Timestamp) -> UnconstrainedNumeric = Rows(|row| extract_from_instant(row, None));
-    extract_in_zone(Text, TimestampTz, Text) -> UnconstrainedNumeric = Rows(|row| extract_from_instant(row, Some(TimeZone::parse_name(row.get_text(2))?)));
+    isfinite(Date) -> Boolean = Rows(|row| Ok(Value::Boolean(!is_infinite_date(row.get_integer(0) as i32))));
+    isfinite(Interval) -> Boolean = Rows(|_| Ok(Value::Boolean(true)));
+    isfinite(Timestamp) -> Boolean = Rows(|row| Ok(Value::Boolean(!is_infinite_timestamp(row.get_integer(0)))));
+    isfinite(TimestampTz) -> Boolean = Rows(|row| Ok(Value::Boolean(!is_infinite_timestamp(row.get_integer(0)))));
     make_date(Integer, Integer, Integer) -> Date = Rows(|row| build_date(row).map(|date| Value::Integer(date.to_epoch_days().into())));
     make_time(Integer, Integer, DoublePrecision) -> Time = Rows(|row| build_time(row, 0).map(Value::Integer));
     make_timestamp(Integer, Integer, Integer, Integer, Integer, DoublePrecision) -> Timestamp =
@@ -37,7 +36,7 @@ pub(super) fn convert_to_datetime(microseconds: i64) -> SqlResult<NaiveDateTime>
         .ok_or_else(build_range_error)
 }
 
-fn convert_to_microseconds(date: NaiveDate) -> i64 {
+pub(super) fn convert_to_microseconds(date: NaiveDate) -> i64 {
     i64::from(date.to_epoch_days()) * MICROSECONDS_PER_DAY
 }
 
@@ -90,6 +89,9 @@ fn build_time(row: &Arguments, first_index: usize) -> SqlResult<i64> {
 }
 
 fn convert_epoch_seconds(row: &Arguments) -> SqlResult<Value> {
+    if row.get_float(0).is_infinite() {
+        return Ok(Value::Integer(row.get_float(0).signum() as i64 * INFINITE_TIMESTAMP));
+    }
     let seconds = Some(row.get_float(0))
         .filter(|seconds| seconds.is_finite())
         .ok_or_else(build_range_error)?;
@@ -115,6 +117,9 @@ fn truncate_instant(unit: &str, microseconds: i64) -> SqlResult<i64> {
 
 /// `unit` is in lower case and in the singular.
 pub(super) fn truncate_to_unit(unit: &str, microseconds: i64) -> SqlResult<i64> {
+    if is_infinite_timestamp(microseconds) {
+        return Ok(microseconds);
+    }
     let date = convert_to_datetime(microseconds)?.date();
     let (year, month) = match unit {
         "week" => {
@@ -146,6 +151,9 @@ fn round_time(row: &Arguments, origin: i64) -> SqlResult<Value> {
             format!("the unit {unit} of round_time is not from 1 to 1000000 microseconds");
         return Err(SqlError::new(SqlState::INVALID_PARAMETER_VALUE, message));
     }
+    if is_infinite_timestamp(row.get_integer(0)) {
+        return Ok(row.get_value(0).clone());
+    }
     let rounded = distance.saturating_add(distance.signum() * unit / 2) / unit * unit;
     Ok(Value::Integer(origin.saturating_add(rounded)))
 }
@@ -157,92 +165,16 @@ fn find_bin(row: &Arguments) -> SqlResult<Value> {
         }
         _ => return Err(SqlError::unsupported("date_bin with an interval of months or years")),
     };
+    if is_infinite_timestamp(row.get_integer(1)) {
+        return Ok(row.get_value(1).clone());
+    }
     let instant = i128::from(row.get_integer(1));
-    let remainder =
-        (stride > 0).then(|| (instant - i128::from(row.get_integer(2))).rem_euclid(stride));
+    let remainder = (stride > 0 && !is_infinite_timestamp(row.get_integer(2)))
+        .then(|| (instant - i128::from(row.get_integer(2))).rem_euclid(stride));
     remainder
         .and_then(|remainder| i64::try_from(instant - remainder).ok())
         .map(Value::Integer)
         .ok_or_else(build_range_error)
-}
-
-/// Returns the NUMERIC `millionths / 10^6`.
-fn build_numeric(millionths: i128) -> Value {
-    Value::Decimal(millionths * 10i128.pow(UNCONSTRAINED_NUMERIC_SCALE as u32 - 6))
-}
-
-fn extract_from_time(field: &str, microseconds: i64) -> SqlResult<Value> {
-    let (microseconds, million) = (i128::from(microseconds), i128::from(MICROSECONDS_PER_SECOND));
-    Ok(build_numeric(match normalize_unit(field).as_str() {
-        "epoch" => microseconds,
-        "hour" => microseconds / (3600 * million) * million,
-        "minute" => microseconds / (60 * million) % 60 * million,
-        "second" => microseconds % (60 * million),
-        "millisecond" => microseconds % (60 * million) * 1000,
-        "microsecond" => microseconds % (60 * million) * million,
-        _ => return Err(build_unit_error(field)),
-    }))
-}
-
-/// Renumbers a year, a century or a millennium so that -1 precedes 1.
-pub(super) fn skip_year_zero(number: i32) -> i32 {
-    number - i32::from(number <= 0)
-}
-
-fn extract_from_instant(row: &Arguments, zone: Option<TimeZone>) -> SqlResult<Value> {
-    let instant = row.get_integer(1);
-    let offset = zone.map_or(0, |zone| zone.find_instant_offset(instant));
-    let (microseconds, offset_seconds) =
-        (instant.saturating_add(offset), offset / MICROSECONDS_PER_SECOND);
-    let date = convert_to_datetime(microseconds)?.date();
-    let amount: i64 = match normalize_unit(row.get_text(0)).as_str() {
-        "epoch" => return Ok(build_numeric(instant.into())),
-        "timezone" if zone.is_some() => offset_seconds,
-        "timezone_hour" if zone.is_some() => offset_seconds / 3600,
-        "timezone_minute" if zone.is_some() => offset_seconds / 60 % 60,
-        "millennium" => skip_year_zero((date.year() + 999).div_euclid(1000)).into(),
-        "century" => skip_year_zero((date.year() + 99).div_euclid(100)).into(),
-        "decade" => date.year().div_euclid(10).into(),
-        "year" => skip_year_zero(date.year()).into(),
-        "isoyear" => skip_year_zero(date.iso_week().year()).into(),
-        "quarter" => date.quarter().into(),
-        "month" => date.month().into(),
-        "week" => date.iso_week().week().into(),
-        "day" => date.day().into(),
-        "doy" => date.ordinal().into(),
-        "dow" => date.weekday().num_days_from_sunday().into(),
-        "isodow" => date.weekday().number_from_monday().into(),
-        _ => {
-            return extract_from_time(
-                row.get_text(0),
-                microseconds.rem_euclid(MICROSECONDS_PER_DAY),
-            );
-        }
-    };
-    Ok(build_numeric((amount * MICROSECONDS_PER_SECOND).into()))
-}
-
-fn extract_from_interval(row: &Arguments) -> SqlResult<Value> {
-    let Value::Interval { months, days, nanoseconds } = *row.get_value(1) else {
-        unreachable!("parameter 1 is an interval")
-    };
-    let amount = match normalize_unit(row.get_text(0)).as_str() {
-        "epoch" => {
-            // A year has 365.25 days and a month 30.
-            let quarter_days = i128::from(months / 12) * 1461
-                + (i128::from(months % 12) * 30 + i128::from(days)) * 4;
-            return Ok(build_numeric(
-                quarter_days * i128::from(MICROSECONDS_PER_DAY / 4)
-                    + i128::from(nanoseconds / 1000),
-            ));
-        }
-        "year" => months / 12,
-        "quarter" => months % 12 / 3 + 1,
-        "month" => months % 12,
-        "day" => days,
-        _ => return extract_from_time(row.get_text(0), nanoseconds / 1000),
-    };
-    Ok(build_numeric(i128::from(amount) * i128::from(MICROSECONDS_PER_SECOND)))
 }
 
 /// Subtracts field by field, and borrows days from the month of the earlier instant.

@@ -12,7 +12,7 @@ use arrow::compute::{binary, cast, try_binary};
 use arrow::datatypes::{DataType, Decimal128Type, Decimal256Type, i256};
 use arrow::error::ArrowError;
 use bigdecimal::num_bigint::BigInt;
-use bigdecimal::{Signed, ToPrimitive};
+use bigdecimal::{BigDecimal, Signed, ToPrimitive};
 use datafusion::logical_expr::Operator;
 use rumordb_types::schema::MAX_NUMERIC_PRECISION;
 use rumordb_types::{SqlError, SqlResult, SqlState};
@@ -22,7 +22,7 @@ use crate::sql_type::{ROUNDED_NUMERIC, ROUNDED_NUMERIC_SCALE};
 use crate::text::number::convert_to_big_integer;
 
 /// The largest scale of an exact product. It leaves 18 digits before the decimal point.
-const MAX_EXACT_PRODUCT_SCALE: i8 = 20;
+pub(crate) const MAX_EXACT_PRODUCT_SCALE: i8 = 20;
 /// Exceeds the magnitude of every unscaled Decimal128.
 pub(super) const DECIMAL128_LIMIT: u128 = 10u128.pow(MAX_NUMERIC_PRECISION as u32);
 
@@ -175,18 +175,37 @@ fn multiply_checked(left: i128, right: i128) -> Option<i128> {
     }
 }
 
-/// Returns the scale that gives the quotient of the `unscaled` operands 16 significant digits, by
-/// PostgreSQL's estimate from their first digits in base 10,000.
-fn find_quotient_scale(unscaled: [i128; 2], scales: [i8; 2]) -> i32 {
-    let [(left_weight, left_digit), (right_weight, right_digit)] = [0, 1].map(|index| {
-        let (magnitude, scale) = (unscaled[index].unsigned_abs(), i32::from(scales[index]));
-        let Some(exponent) = magnitude.checked_ilog10() else { return (0, 0) };
+/// The first digit of a number in base 10,000, and the exponent of that digit.
+#[derive(Clone, Copy, Default)]
+pub(super) struct LeadingDigit {
+    weight: i32,
+    digit: u128,
+}
+
+impl LeadingDigit {
+    fn from_unscaled(unscaled: i128, scale: i32) -> Self {
+        let magnitude = unscaled.unsigned_abs();
+        let Some(exponent) = magnitude.checked_ilog10() else { return Self::default() };
         let weight = (exponent as i32 - scale).div_euclid(4);
         let shift = 4 * weight + scale;
         let unit = 10u128.pow(shift.unsigned_abs());
-        (weight, if shift < 0 { magnitude * unit } else { magnitude / unit })
-    });
-    16 - 4 * (left_weight - right_weight - i32::from(left_digit <= right_digit))
+        Self { weight, digit: if shift < 0 { magnitude * unit } else { magnitude / unit } }
+    }
+
+    pub(super) fn from_decimal(value: &BigDecimal) -> Self {
+        let scale = 3 - value.order_of_magnitude();
+        let first_digits = value.with_scale(scale).into_bigint_and_scale().0;
+        Self::from_unscaled(first_digits.to_i128().unwrap_or(0), scale as i32)
+    }
+}
+
+/// Returns the scale that gives a quotient 16 significant digits, by PostgreSQL's estimate.
+pub(super) fn find_quotient_scale([dividend, divisor]: [LeadingDigit; 2]) -> i32 {
+    16 - 4 * (dividend.weight - divisor.weight - i32::from(dividend.digit <= divisor.digit))
+}
+
+fn find_leading_digits(unscaled: [i128; 2], scales: [i8; 2]) -> [LeadingDigit; 2] {
+    [0, 1].map(|index| LeadingDigit::from_unscaled(unscaled[index], scales[index].into()))
 }
 
 /// Computes [`super::internal::InternalFunction::QuotientScale`].
@@ -194,8 +213,9 @@ pub(super) fn compute_quotient_scales(arguments: &[ArrayRef]) -> SqlResult<Array
     let (left, right) =
         (convert_to_decimal128(&arguments[0])?, convert_to_decimal128(&arguments[1])?);
     let scales = [left.scale(), right.scale()];
-    let results: Int32Array =
-        binary(&left, &right, |left, right| find_quotient_scale([left, right], scales))?;
+    let results: Int32Array = binary(&left, &right, |left, right| {
+        find_quotient_scale(find_leading_digits([left, right], scales))
+    })?;
     Ok(Arc::new(results))
 }
 
@@ -220,7 +240,7 @@ fn compute_rounded(
             (Operator::Divide, Some(left), Some(right))
                 if !scales.contains(&ROUNDED_NUMERIC_SCALE) =>
             {
-                find_quotient_scale([left, right], scales)
+                find_quotient_scale(find_leading_digits([left, right], scales))
                     .clamp(scales[0].max(scales[1]).into(), ROUNDED_NUMERIC_SCALE.into())
                     as usize
             }

@@ -5,6 +5,7 @@ use rumordb_types::{SqlError, SqlResult, Value};
 
 use super::builtin::{Arguments, declare_builtins};
 use super::calendar::convert_to_datetime;
+use crate::infinity::is_infinite_timestamp;
 use crate::text::datetime::{MICROSECONDS_PER_DAY, MICROSECONDS_PER_SECOND};
 use crate::time_zone::{TimeZone, UtcOffset};
 
@@ -135,6 +136,9 @@ fn is_spelling_of(text: &str, pattern: &str) -> bool {
 /// Formats a local time, or with a `zone` an instant.
 fn format_instant(row: &Arguments, zone: Option<TimeZone>) -> SqlResult<Value> {
     let instant = row.get_integer(0);
+    if is_infinite_timestamp(instant) {
+        return Ok(Value::Null);
+    }
     let offset = zone.map_or(0, |zone| zone.find_instant_offset(instant));
     let time = convert_to_datetime(instant.saturating_add(offset))?;
     fill_template(row.get_text(1), |pattern, specifier| {

@@ -9,6 +9,8 @@ use arrow::array::{ArrayRef, AsArray};
 use arrow::datatypes::{DataType, Field, FieldRef};
 use arrow::row::{RowConverter, SortField};
 use datafusion::common::{Result, ScalarValue, internal_datafusion_err};
+use datafusion::logical_expr::preimage::PreimageResult;
+use datafusion::logical_expr::simplify::SimplifyContext;
 use datafusion::logical_expr::{
     ColumnarValue, Expr, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature,
     Volatility, lit,
@@ -16,7 +18,8 @@ use datafusion::logical_expr::{
 use rumordb_types::{SqlError, SqlResult, SqlState};
 
 use super::{
-    apply_to_arrays, decimal, math, numeric, ordered_set, ordering, regex, series, string,
+    apply_to_arrays, build_preimage, decimal, numeric, ordered_set, ordering, regex, series,
+    string, temporal_cast,
 };
 use crate::TimeZone;
 use crate::cast::cast_array_in_zone;
@@ -59,14 +62,12 @@ pub(crate) enum InternalFunction {
     MinScale,
     /// `(dividend, divisor)`: the scale of their quotient, unless an operand has a higher one.
     QuotientScale,
-    /// `(float)`: the argument of a statistical aggregate, which is refused if its powers can overflow.
-    CheckMagnitude,
     /// `(SQLSTATE, message)`: raises that error.
     Raise,
 }
 
 /// The functions with their names, in the order of their declaration.
-const FUNCTION_NAMES: [(InternalFunction, &str); 20] = [
+const FUNCTION_NAMES: [(InternalFunction, &str); 19] = [
     (InternalFunction::ArrayFunction, "array_function"),
     (InternalFunction::Cast, "cast_value"),
     (InternalFunction::OrderKey, "order_key"),
@@ -85,7 +86,6 @@ const FUNCTION_NAMES: [(InternalFunction, &str); 20] = [
     (InternalFunction::FormatNumeric, "format_numeric"),
     (InternalFunction::MinScale, "min_scale"),
     (InternalFunction::QuotientScale, "quotient_scale"),
-    (InternalFunction::CheckMagnitude, "check_magnitude"),
     (InternalFunction::Raise, "raise_error"),
 ];
 
@@ -141,7 +141,6 @@ impl InternalFunction {
             }
             Self::MinScale => numeric::compute_min_scales(&arguments[0]),
             Self::QuotientScale => decimal::compute_quotient_scales(arguments),
-            Self::CheckMagnitude => math::check_magnitudes(&arguments[0]),
             Self::OrderKey => ordering::compute_order_keys(&arguments[0]),
             Self::PackInterval => Ok(ordering::pack_intervals(&arguments[0])),
             Self::UnpackInterval => Ok(ordering::unpack_intervals(&arguments[0])),
@@ -195,9 +194,31 @@ impl ScalarUDFImpl for Definition {
     fn return_field_from_args(&self, arguments: ReturnFieldArgs) -> Result<FieldRef> {
         let argument_types: Vec<_> =
             arguments.arg_fields.iter().map(|field| field.data_type().clone()).collect();
-        let is_nullable =
-            self.function != InternalFunction::Cast || arguments.arg_fields[0].is_nullable();
+        // The TIME of an infinite timestamp is NULL.
+        let is_nullable = self.function != InternalFunction::Cast
+            || arguments.arg_fields[0].is_nullable()
+            || matches!(argument_types.last(), Some(DataType::Time64(_)));
         Ok(Arc::new(Field::new(self.name, self.return_type(&argument_types)?, is_nullable)))
+    }
+
+    fn preimage(
+        &self,
+        arguments: &[Expr],
+        result: &Expr,
+        context: &SimplifyContext,
+    ) -> Result<PreimageResult> {
+        let (InternalFunction::Cast, [operand, options @ .., _]) = (self.function, arguments)
+        else {
+            return Ok(PreimageResult::None);
+        };
+        let source = context.get_data_type(operand)?;
+        let result = result
+            .as_literal()
+            .filter(|_| read_zone_literal(options.first()) == Some(TimeZone::UTC));
+        build_preimage(
+            operand,
+            result.and_then(|result| temporal_cast::find_cast_preimage(&source, result)),
+        )
     }
 
     fn invoke_with_args(&self, arguments: ScalarFunctionArgs) -> Result<ColumnarValue> {
@@ -206,4 +227,10 @@ impl ScalarUDFImpl for Definition {
             self.function.compute_result(arrays, arguments.return_type())
         })
     }
+}
+
+/// Returns the zone that the optional `argument` of a call names, if it is constant.
+pub(crate) fn read_zone_literal(argument: Option<&Expr>) -> Option<TimeZone> {
+    let Some(argument) = argument else { return Some(TimeZone::UTC) };
+    TimeZone::parse_name(argument.as_literal()?.try_as_str()??).ok()
 }

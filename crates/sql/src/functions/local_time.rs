@@ -1,10 +1,11 @@
 //! The functions of instants that depend on a time zone.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, TimestampMicrosecondArray};
 use arrow::datatypes::{IntervalMonthDayNano, TimestampMicrosecondType};
-use chrono::{Months, TimeDelta};
+use chrono::{DateTime, Months, TimeDelta, Utc};
 use rumordb_types::{ColumnType, SqlResult, Value};
 
 use super::builtin::{Arguments, declare_builtins};
@@ -12,18 +13,22 @@ use super::calendar::{
     build_range_error, convert_to_datetime, find_unit_length, normalize_unit, truncate_to_unit,
 };
 use crate::TimeZone;
+use crate::infinity::{is_infinite_timestamp, shift_finite};
 use crate::text::datetime::MICROSECONDS_PER_DAY;
 
 declare_builtins! {
     add_in_zone(TimestampTz, Interval, Text) -> TimestampTz = Rows(|row| add_interval(row.get_integer(0), row.get_interval(1), TimeZone::parse_name(row.get_text(2))?).map(Value::Integer));
     date_trunc(Text, TimestampTz, Text) -> TimestampTz = Rows(|row| truncate_in_zone(row, read_zone(row, 2)?));
-    timezone(Text, Timestamp) -> TimestampTz = Rows(|row| Ok(Value::Integer(convert_from_local(read_zone(row, 0)?, row.get_integer(1)))));
-    timezone(Text, TimestampTz) -> Timestamp = Rows(|row| Ok(Value::Integer(convert_to_local(read_zone(row, 0)?, row.get_integer(1)))));
-    timezone(Interval, Timestamp) -> TimestampTz = Rows(|row| Ok(Value::Integer(convert_from_local(read_zone(row, 0)?, row.get_integer(1)))));
-    timezone(Interval, TimestampTz) -> Timestamp = Rows(|row| Ok(Value::Integer(convert_to_local(read_zone(row, 0)?, row.get_integer(1)))));
+    timezone(Text, Timestamp) -> TimestampTz = Rows(|row| Ok(Value::Integer(read_zone(row, 0)?.convert_from_local(row.get_integer(1)))));
+    timezone(Text, TimestampTz) -> Timestamp = Rows(|row| Ok(Value::Integer(read_zone(row, 0)?.convert_to_local(row.get_integer(1)))));
+    timezone(Interval, Timestamp) -> TimestampTz = Rows(|row| Ok(Value::Integer(read_zone(row, 0)?.convert_from_local(row.get_integer(1)))));
+    timezone(Interval, TimestampTz) -> Timestamp = Rows(|row| Ok(Value::Integer(read_zone(row, 0)?.convert_to_local(row.get_integer(1)))));
     truncate_in_zone(Text, TimestampTz, Text) -> TimestampTz = Rows(|row| truncate_in_zone(row, TimeZone::parse_name(row.get_text(2))?));
 }
 
+/// The timestamps that the calendar functions can read.
+const FINITE_TIMESTAMPS: RangeInclusive<i64> =
+    DateTime::<Utc>::MIN_UTC.timestamp_micros()..=DateTime::<Utc>::MAX_UTC.timestamp_micros();
 /// The number of days whose offsets one conversion remembers.
 const CACHED_DAY_COUNT: usize = 512;
 
@@ -44,7 +49,7 @@ pub(crate) fn shift_timestamps(array: &ArrayRef, zone: TimeZone, target: ColumnT
                 [day, day + 1].map(|day| find_shift(day.saturating_mul(MICROSECONDS_PER_DAY)));
             *entry = (day, (first == last).then_some(first));
         }
-        time.saturating_add(entry.1.unwrap_or_else(|| find_shift(time)))
+        shift_finite(time, entry.1.unwrap_or_else(|| find_shift(time)))
     });
     let shifted = TimestampMicrosecondArray::new(shifted.collect(), array.nulls().cloned());
     Arc::new(shifted.with_data_type(target.to_arrow()))
@@ -57,22 +62,14 @@ fn read_zone(row: &Arguments, index: usize) -> SqlResult<TimeZone> {
     }
 }
 
-fn convert_to_local(zone: TimeZone, instant: i64) -> i64 {
-    instant.saturating_add(zone.find_instant_offset(instant))
-}
-
-fn convert_from_local(zone: TimeZone, local_time: i64) -> i64 {
-    local_time.saturating_sub(zone.find_local_offset(local_time))
-}
-
 fn truncate_in_zone(row: &Arguments, zone: TimeZone) -> SqlResult<Value> {
     let (unit, instant) = (normalize_unit(row.get_text(0)), row.get_integer(1));
-    let local_time = convert_to_local(zone, instant);
+    let local_time = zone.convert_to_local(instant);
     let truncated = truncate_to_unit(&unit, local_time)?;
     // A unit below a day keeps the offset of the instant.
     Ok(Value::Integer(match find_unit_length(&unit) {
         Some(..MICROSECONDS_PER_DAY) => truncated - (local_time - instant),
-        _ => convert_from_local(zone, truncated),
+        _ => zone.convert_from_local(truncated),
     }))
 }
 
@@ -82,16 +79,24 @@ pub(super) fn add_interval(
     interval: IntervalMonthDayNano,
     zone: TimeZone,
 ) -> SqlResult<i64> {
-    let IntervalMonthDayNano { months, days, nanoseconds } = interval;
+    if is_infinite_timestamp(instant) {
+        return Ok(instant);
+    }
+    let IntervalMonthDayNano { months, mut days, nanoseconds } = interval;
+    let mut microseconds = i128::from(nanoseconds / 1000);
+    if let TimeZone::Fixed(_) = zone {
+        microseconds += i128::from(std::mem::take(&mut days)) * i128::from(MICROSECONDS_PER_DAY);
+    }
     for (months, days) in [(months, 0), (0, days)].into_iter().filter(|&step| step != (0, 0)) {
-        let local_time = convert_to_datetime(convert_to_local(zone, instant))?;
+        let local_time = convert_to_datetime(zone.convert_to_local(instant))?;
         let moved = match Months::new(months.unsigned_abs()) {
             magnitude if months < 0 => local_time.checked_sub_months(magnitude),
             magnitude => local_time.checked_add_months(magnitude),
         };
         let moved = moved.and_then(|time| time.checked_add_signed(TimeDelta::days(days.into())));
         let moved = moved.ok_or_else(build_range_error)?.and_utc().timestamp_micros();
-        instant = convert_from_local(zone, moved);
+        instant = zone.convert_from_local(moved);
     }
-    instant.checked_add(nanoseconds / 1000).ok_or_else(build_range_error)
+    let result = i64::try_from(i128::from(instant) + microseconds).ok();
+    result.filter(|result| FINITE_TIMESTAMPS.contains(result)).ok_or_else(build_range_error)
 }

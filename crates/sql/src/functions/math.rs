@@ -1,7 +1,5 @@
 //! Mathematical functions of floating-point numbers and integers.
 
-use arrow::array::{ArrayRef, AsArray};
-use arrow::datatypes::Float64Type;
 use bigdecimal::{BigDecimal, RoundingMode, ToPrimitive};
 use rumordb_types::{SqlError, SqlResult, SqlState, Value};
 
@@ -45,19 +43,6 @@ declare_builtins! {
     trunc(DoublePrecision) -> DoublePrecision = Rows(|row| Ok(row.get_float(0).trunc().into()));
     width_bucket(DoublePrecision, DoublePrecision, DoublePrecision, Integer) -> Integer = Rows(find_float_bucket);
     width_bucket(UnconstrainedNumeric, UnconstrainedNumeric, UnconstrainedNumeric, Integer) -> Integer = Rows(find_numeric_bucket);
-}
-
-/// Computes [`super::internal::InternalFunction::CheckMagnitude`].
-pub(super) fn check_magnitudes(array: &ArrayRef) -> SqlResult<ArrayRef> {
-    /// The product of two sums of 1e12 squares of this value is finite.
-    const MAX_MAGNITUDE: f64 = 1e70;
-    let mut values = array.as_primitive::<Float64Type>().iter().flatten();
-    match values.find(|value| value.is_finite() && value.abs() > MAX_MAGNITUDE) {
-        Some(value) => Err(SqlError::unsupported(format_args!(
-            "a statistical aggregate of {value:e}, whose magnitude exceeds {MAX_MAGNITUDE:e},"
-        ))),
-        None => Ok(array.clone()),
-    }
 }
 
 /// Applies `function` to the first argument. A finite argument must give a finite result, and

@@ -8,7 +8,7 @@ pub(crate) mod catalog;
 pub(crate) mod concatenation;
 pub(crate) mod custom_frame;
 pub(crate) mod decimal;
-mod extraction;
+pub(crate) mod extraction;
 mod formatting;
 pub(crate) mod internal;
 pub(crate) mod interval;
@@ -22,10 +22,12 @@ mod pattern;
 mod regex;
 pub(crate) mod result_size;
 mod series;
+pub(crate) mod statistics;
 mod string;
 pub(crate) mod sum;
 mod template_input;
 mod temporal;
+pub(crate) mod temporal_cast;
 pub(crate) mod truncation;
 pub(crate) mod window_aggregate;
 
@@ -33,7 +35,9 @@ use std::sync::Arc;
 
 use arrow::array::ArrayRef;
 use datafusion::common::{Result, ScalarValue, exec_err};
-use datafusion::logical_expr::{ColumnarValue, ScalarUDF};
+use datafusion::logical_expr::interval_arithmetic::Interval;
+use datafusion::logical_expr::preimage::PreimageResult;
+use datafusion::logical_expr::{ColumnarValue, Expr, ScalarUDF};
 use rumordb_types::SqlResult;
 
 use crate::wrap_error;
@@ -42,7 +46,8 @@ use crate::wrap_error;
 pub(crate) fn list_scalar_functions() -> impl Iterator<Item = Arc<ScalarUDF>> {
     let shared = arithmetic::ARITHMETIC_FUNCTIONS.iter().chain(&*internal::INTERNAL_FUNCTIONS);
     shared
-        .chain([&*truncation::DATE_TRUNC, &*extraction::DATE_PART, &*catalog::LOOK_UP])
+        .chain([&*truncation::DATE_TRUNC, &*catalog::LOOK_UP])
+        .chain(&*extraction::DATE_PART_FUNCTIONS)
         .cloned()
         .chain(builtin::list_row_functions())
 }
@@ -61,4 +66,14 @@ fn apply_to_arrays(
         return Ok(ColumnarValue::Scalar(ScalarValue::try_from_array(&result, 0)?));
     }
     Ok(ColumnarValue::Array(result))
+}
+
+/// Tells the optimizer that a monotonic function has some result exactly where `operand` is in the
+/// half-open `range`.
+fn build_preimage(operand: &Expr, range: Option<[ScalarValue; 2]>) -> Result<PreimageResult> {
+    let Some([start, end]) = range else { return Ok(PreimageResult::None) };
+    Ok(PreimageResult::Range {
+        expr: operand.clone(),
+        interval: Interval::try_new(start, end)?.into(),
+    })
 }

@@ -15,6 +15,7 @@ use super::decimal::{
     is_significant,
 };
 use super::math::{INVALID_LOGARITHM_ARGUMENT, INVALID_POWER_ARGUMENT};
+use super::statistics::exact::compute_variance;
 use crate::cast::fit_big_integer;
 use crate::sql_type::{ROUNDED_NUMERIC, ROUNDED_NUMERIC_SCALE};
 use crate::text::number::{convert_to_big_integer, round_to_scale};
@@ -103,7 +104,14 @@ pub(super) fn apply_function(arguments: &[ArrayRef]) -> SqlResult<ArrayRef> {
         let Some(operands) = columns.iter().map(read_operand).collect::<Option<Vec<_>>>() else {
             return Ok(None);
         };
-        let result = compute_function(arguments[0].as_string::<i32>().value(row), &operands)?;
+        let name = arguments[0].as_string::<i32>().value(row);
+        let result = match &operands[..] {
+            [count, sum, square_sum] => {
+                compute_variance(name, count.to_u64().unwrap_or(0), sum, square_sum)
+            }
+            _ => Some(compute_function(name, &operands)?),
+        };
+        let Some(result) = result else { return Ok(None) };
         let round_value = |value| round_to_scale(value, ROUNDED_NUMERIC_SCALE);
         let unscaled = round_value(&result);
         if !is_significant(&unscaled)
@@ -128,10 +136,6 @@ fn compute_function(name: &str, operands: &[BigDecimal]) -> SqlResult<BigDecimal
         ("ln", [value]) => compute_logarithm(value),
         ("power", [base, exponent]) => {
             Ok(compute_power(base, exponent)?.with_prec(RESULT_PRECISION))
-        }
-        ("stddev", _) => compute_function("sqrt", &[compute_function("variance", operands)?]),
-        ("variance", [count, degrees, sum, square_sum]) => {
-            Ok((count * square_sum - sum.square()) / (count * degrees))
         }
         (_, [value]) => compute_function(name, &[10.into(), value.clone()]),
         (_, [base, _]) if base.is_one() => Err(arrow::error::ArrowError::DivideByZero.into()),
@@ -198,6 +202,6 @@ fn build_context() -> Context {
         .with_rounding_mode(RoundingMode::HalfUp)
 }
 
-fn build_range_error() -> SqlError {
+pub(super) fn build_range_error() -> SqlError {
     SqlError::new(SqlState::NUMERIC_VALUE_OUT_OF_RANGE, "value overflows numeric format")
 }

@@ -3,13 +3,14 @@
 use std::sync::Arc;
 
 use arrow::array::{
-    ArrayRef, AsArray, IntervalMonthDayNanoArray, Time64MicrosecondArray, TimestampMicrosecondArray,
+    ArrayRef, AsArray, Date32Array, Int32Array, IntervalMonthDayNanoArray, Time64MicrosecondArray,
+    TimestampMicrosecondArray,
 };
 use arrow::compute::kernels::numeric;
-use arrow::compute::{max, min, try_binary};
+use arrow::compute::try_binary;
 use arrow::datatypes::{
-    DataType, Float64Type, Int32Type, Int64Type, IntervalMonthDayNano, IntervalMonthDayNanoType,
-    Time64MicrosecondType, TimestampMicrosecondType,
+    DataType, Date32Type, Float64Type, Int32Type, Int64Type, IntervalMonthDayNano,
+    IntervalMonthDayNanoType, Time64MicrosecondType,
 };
 use arrow::error::ArrowError;
 use chrono::NaiveDate;
@@ -18,7 +19,11 @@ use rumordb_types::ColumnType::{self, *};
 use rumordb_types::{SqlError, SqlResult, SqlState};
 
 use super::decimal::build_overflow_error;
+use super::local_time::add_interval;
+use super::temporal_cast::read_timestamps;
+use crate::TimeZone;
 use crate::cast::cast_array;
+use crate::infinity::{is_infinite_date, is_infinite_timestamp};
 use crate::sql_type::find_column_type;
 use crate::text::datetime::MICROSECONDS_PER_DAY;
 
@@ -60,17 +65,18 @@ pub(super) fn compute_result(
     let convert = |array, column_type: ColumnType| cast_array(array, &column_type.to_arrow());
     let result = match (find_column_type(left.data_type()), find_column_type(right.data_type())) {
         (Date, SmallInt | Integer | BigInt) => {
-            add_or_subtract(&convert(left, Integer)?, &convert(right, Integer)?)
-                .and_then(check_days)
+            shift_dates(left, operator, &convert(right, Integer)?)
         }
-        (Date, Date) => numeric::sub(&convert(left, Integer)?, &convert(right, Integer)?),
+        (Date, Date) => subtract_dates(left, right),
         (Date | Timestamp | TimestampTz, Time) => {
-            add_or_subtract(&read_microseconds(left)?, &read_microseconds(right)?)
+            let times = right.as_primitive::<Time64MicrosecondType>();
+            let intervals = times.unary(|time| IntervalMonthDayNano::new(0, 0, time * 1000));
+            add_intervals(&read_timestamps(left)?, operator, &intervals)
         }
-        (Date, Interval) => add_or_subtract(&convert(left, Timestamp)?, right),
+        (Date | Timestamp | TimestampTz, Interval) => {
+            add_intervals(&read_timestamps(left)?, operator, right.as_primitive())
+        }
         (Time, Interval) => shift_times(left, operator, right),
-        (Timestamp, Interval) => shift_without_calendar(left, operator, right)
-            .map_or_else(|| add_or_subtract(left, right), Ok),
         (_, Interval) => add_or_subtract(left, right),
         (Interval, _) => scale_intervals(left, operator, &convert(right, DoublePrecision)?),
         _ => subtract_instants(&read_microseconds(left)?, &read_microseconds(right)?),
@@ -85,35 +91,56 @@ pub(super) fn compute_result(
     cast_array(&result, result_type)
 }
 
-/// Returns `days` since 1970 if all are dates that the calendar functions can read.
-fn check_days(days: ArrayRef) -> Result<ArrayRef, ArrowError> {
-    let values = days.as_primitive::<Int32Type>();
-    let mut extremes = min(values).into_iter().chain(max(values));
-    let is_valid = extremes.all(|day| NaiveDate::from_epoch_days(day).is_some());
-    is_valid.then_some(days).ok_or_else(build_overflow_error)
+fn shift_dates(
+    dates: &ArrayRef,
+    operator: Operator,
+    day_counts: &ArrayRef,
+) -> Result<ArrayRef, ArrowError> {
+    let shift_date = |date: i32, day_count| {
+        if is_infinite_date(date) {
+            return Ok(date);
+        }
+        let shifted = if operator == Operator::Plus {
+            date.checked_add(day_count)
+        } else {
+            date.checked_sub(day_count)
+        };
+        shifted
+            .filter(|&date| NaiveDate::from_epoch_days(date).is_some())
+            .ok_or_else(build_overflow_error)
+    };
+    let shifted: Date32Array = try_binary(
+        dates.as_primitive::<Date32Type>(),
+        day_counts.as_primitive::<Int32Type>(),
+        shift_date,
+    )?;
+    Ok(Arc::new(shifted))
 }
 
-/// Adds or subtracts `intervals` as microseconds. Returns `None` if one has months, or if a result is
-/// near the end of the range of timestamps.
-fn shift_without_calendar(
-    timestamps: &ArrayRef,
+fn subtract_dates(left: &ArrayRef, right: &ArrayRef) -> Result<ArrayRef, ArrowError> {
+    let [left, right] = [left, right].map(|dates| dates.as_primitive::<Date32Type>());
+    let day_counts: Int32Array = try_binary(left, right, |left, right| {
+        let is_finite = !is_infinite_date(left) && !is_infinite_date(right);
+        left.checked_sub(right).filter(|_| is_finite).ok_or_else(build_overflow_error)
+    })?;
+    Ok(Arc::new(day_counts))
+}
+
+/// Adds or subtracts `intervals` in UTC.
+fn add_intervals(
+    timestamps: &TimestampMicrosecondArray,
     operator: Operator,
-    intervals: &ArrayRef,
-) -> Option<ArrayRef> {
-    let sign = if operator == Operator::Plus { 1 } else { -1 };
-    let shift_timestamp = |timestamp: i64, interval: IntervalMonthDayNano| {
-        let length = i128::from(interval.days) * i128::from(MICROSECONDS_PER_DAY)
-            + i128::from(interval.nanoseconds / 1000);
-        let result = i128::from(timestamp) + sign * length;
-        let is_simple =
-            interval.months == 0 && interval.nanoseconds % 1000 == 0 && result.abs() < 1 << 57;
-        is_simple.then_some(result as i64).ok_or_else(build_overflow_error)
-    };
-    let timestamps = timestamps.as_primitive_opt::<TimestampMicrosecondType>()?;
-    let intervals = intervals.as_primitive_opt::<IntervalMonthDayNanoType>()?;
+    intervals: &IntervalMonthDayNanoArray,
+) -> Result<ArrayRef, ArrowError> {
     let results: TimestampMicrosecondArray =
-        try_binary(timestamps, intervals, shift_timestamp).ok()?;
-    Some(Arc::new(results))
+        try_binary(timestamps, intervals, |time, interval| {
+            let interval =
+                if operator == Operator::Plus { Some(interval) } else { interval.checked_neg() };
+            let result =
+                interval.and_then(|interval| add_interval(time, interval, TimeZone::UTC).ok());
+            result.ok_or_else(build_overflow_error)
+        })?;
+    Ok(Arc::new(results))
 }
 
 /// Returns whether the operator commutes and its right operand should be taken first.
@@ -133,12 +160,14 @@ fn read_microseconds(array: &ArrayRef) -> SqlResult<ArrayRef> {
 }
 
 fn subtract_instants(left: &ArrayRef, right: &ArrayRef) -> Result<ArrayRef, ArrowError> {
-    let differences = numeric::sub(left, right)?;
-    let intervals: IntervalMonthDayNanoArray =
-        differences.as_primitive::<Int64Type>().unary(|microseconds| {
-            let days = (microseconds / MICROSECONDS_PER_DAY) as i32;
-            IntervalMonthDayNano::new(0, days, microseconds % MICROSECONDS_PER_DAY * 1000)
-        });
+    let [left, right] = [left, right].map(|times| times.as_primitive::<Int64Type>());
+    let intervals: IntervalMonthDayNanoArray = try_binary(left, right, |left, right| {
+        let is_finite = !is_infinite_timestamp(left) && !is_infinite_timestamp(right);
+        let microseconds =
+            left.checked_sub(right).filter(|_| is_finite).ok_or_else(build_overflow_error)?;
+        let days = (microseconds / MICROSECONDS_PER_DAY) as i32;
+        Ok(IntervalMonthDayNano::new(0, days, microseconds % MICROSECONDS_PER_DAY * 1000))
+    })?;
     Ok(Arc::new(intervals))
 }
 

@@ -13,6 +13,7 @@ use rumordb_types::SqlResult;
 
 use super::apply_to_arrays;
 use super::calendar::{find_unit_length, truncate_to_unit};
+use crate::infinity::shift_finite;
 use crate::text::datetime::MICROSECONDS_PER_DAY;
 
 pub(super) static DATE_TRUNC: LazyLock<Arc<ScalarUDF>> =
@@ -64,8 +65,9 @@ fn truncate_instants(unit: &str, array: &ArrayRef) -> SqlResult<ArrayRef> {
         _ => find_unit_length(unit).map(|length| (length, 0)),
     };
     let truncated: TimestampMicrosecondArray = match period {
-        Some((length, offset)) => instants
-            .unary(|instant| instant.wrapping_sub(instant.wrapping_add(offset).rem_euclid(length))),
+        Some((length, offset)) => instants.unary(|instant| {
+            shift_finite(instant, -instant.wrapping_add(offset).rem_euclid(length))
+        }),
         None => instants.try_unary(|instant| truncate_to_unit(unit, instant))?,
     };
     Ok(Arc::new(truncated.with_data_type(array.data_type().clone())))

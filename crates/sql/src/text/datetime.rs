@@ -5,6 +5,7 @@ use std::fmt::{self, Write};
 use chrono::{Datelike, Month, NaiveDate, Weekday};
 
 use super::ParseError;
+use crate::infinity::{INFINITE_DATE, INFINITE_TIMESTAMP, parse_infinity_sign};
 use crate::time_zone::{TimeZone, UtcOffset};
 
 pub(crate) const MICROSECONDS_PER_SECOND: i64 = 1_000_000;
@@ -180,6 +181,9 @@ pub(crate) fn complete_year(year: u32) -> u32 {
 }
 
 pub(super) fn parse_date(text: &str) -> Result<i64, ParseError> {
+    if let Some(sign) = parse_infinity_sign(text) {
+        return Ok(sign * i64::from(INFINITE_DATE));
+    }
     Ok(Scanner(text).read_timestamp(MAX_DATE_YEAR).map_err(|error| classify_error(error, text))?.0)
 }
 
@@ -215,6 +219,9 @@ pub(super) fn parse_timestamp(
     text: &str,
     default_zone: Option<TimeZone>,
 ) -> Result<i64, ParseError> {
+    if let Some(sign) = parse_infinity_sign(text) {
+        return Ok(sign * INFINITE_TIMESTAMP);
+    }
     let (days, microseconds, zone) = Scanner(text)
         .read_timestamp(MAX_TIMESTAMP_YEAR)
         .map_err(|error| classify_error(error, text))?;
@@ -284,7 +291,6 @@ mod tests {
             "J2451187",
             "990108",
             "1999.008",
-            "-infinity",
         ] {
             assert!(is_unsupported(parse_date(text)), "{text}");
             assert!(is_unsupported(parse_timestamp(text, None)), "{text}");

@@ -1,0 +1,32 @@
+//! The values `infinity` and `-infinity` of dates and timestamps.
+//!
+//! `infinity` is stored as the largest integer of the type and `-infinity` as its negation, so
+//! comparisons, sorts and hashes need no special case. Every function of a time needs one.
+
+/// The DATE `infinity`, in days since 1970.
+pub const INFINITE_DATE: i32 = i32::MAX;
+/// The TIMESTAMP or TIMESTAMPTZ `infinity`, in microseconds since 1970.
+pub const INFINITE_TIMESTAMP: i64 = i64::MAX;
+
+pub(crate) fn is_infinite_date(days: i32) -> bool {
+    days.saturating_abs() == INFINITE_DATE
+}
+
+pub(crate) fn is_infinite_timestamp(microseconds: i64) -> bool {
+    microseconds.saturating_abs() == INFINITE_TIMESTAMP
+}
+
+/// Adds `microseconds` to `timestamp`, unless that is infinite.
+pub(crate) fn shift_finite(timestamp: i64, microseconds: i64) -> i64 {
+    if is_infinite_timestamp(timestamp) {
+        timestamp
+    } else {
+        timestamp.saturating_add(microseconds)
+    }
+}
+
+/// Returns the sign of `text` if it is `infinity` or `-infinity`.
+pub(crate) fn parse_infinity_sign(text: &str) -> Option<i64> {
+    let (sign, word) = text.strip_prefix('-').map_or((1, text), |word| (-1, word));
+    word.eq_ignore_ascii_case("infinity").then_some(sign)
+}
