@@ -170,6 +170,12 @@ pub async fn fetch_table(client: &Client, name: &str) -> SqlResult<Table> {
     Ok(Table { name: table_name.to_owned(), columns: columns.collect::<SqlResult<_>>()? })
 }
 
+/// Returns true if `table` has no rows, and false if it has some or cannot be read.
+pub async fn is_table_known_empty(client: &Client, table: &Table) -> bool {
+    let query = format!("SELECT 1 FROM {} LIMIT 1", quote_identifier(&table.name));
+    query_rows::<1>(client, &query).await.is_ok_and(|rows| rows.is_empty())
+}
+
 pub fn parse_column_type(name: &str) -> SqlResult<ColumnType> {
     let sql_type = Parser::new(&PostgreSqlDialect {})
         .try_with_sql(name)

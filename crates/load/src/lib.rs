@@ -23,11 +23,14 @@ use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+use itertools::Itertools;
 use rumordb_types::{SqlError, SqlResult};
 
-use crate::cluster::{Cluster, fetch_table};
+use crate::cluster::{Cluster, fetch_table, is_table_known_empty};
 pub use crate::cluster::{connect_node, quote_literal};
-pub use crate::options::{DateOrder, DecimalSeparator, FormatOptions, LoadOptions, QuotedEmpty};
+pub use crate::options::{
+    DateOrder, DecimalSeparator, EmptyRows, Escape, FormatOptions, LoadOptions, QuotedEmpty,
+};
 use crate::source::{Source, stream_pieces};
 
 /// The reason why a load failed. It prints with its SQLSTATE and its hint.
@@ -52,17 +55,35 @@ pub async fn load_files(options: LoadOptions) -> anyhow::Result<u64> {
 async fn run_load(options: LoadOptions) -> SqlResult<u64> {
     let (cluster, client) = Cluster::connect(&options.dsn).await?;
     let table = fetch_table(&client, &options.table).await?;
-    let sources = (options.files.iter())
-        .map(|path| {
-            Source::open(path, &table, &options.format, cluster.compute_max_chunk_weight())
-                .map(Arc::new)
-        })
+    let mut sources = (options.files.iter())
+        .map(|path| Source::open(path, &table, &options.format, cluster.compute_max_chunk_weight()))
         .collect::<SqlResult<Vec<_>>>()?;
+    // Inserts are much faster than updates, and equivalent if there are no other values to keep.
+    let is_partial = |source: &Source| table.is_partial_row(&source.get_mapping().schema);
+    let updates_rows = sources.iter().any(is_partial)
+        && !(sources.iter().map(|source| source.get_mapping().list_sorted_names()).all_equal()
+            && is_table_known_empty(&client, &table).await);
+    for source in &mut sources {
+        if updates_rows && is_partial(source) {
+            source.enable_updates();
+        } else {
+            source.check_required_columns(&table)?;
+        }
+    }
+    let sources = sources.into_iter().map(Arc::new).collect_vec();
     let total_weight = validate_sources(&sources).await?;
     let connection_count = options.connections.map_or_else(get_core_count, usize::from);
     let (pieces, byte_count) = (stream_pieces(&sources).boxed(), count_bytes(&sources));
-    upload::upload_pieces(&cluster, &table, pieces, byte_count, total_weight, connection_count)
-        .await
+    upload::upload_pieces(
+        &cluster,
+        &client,
+        &table,
+        pieces,
+        byte_count,
+        total_weight,
+        connection_count,
+    )
+    .await
 }
 
 /// Checks all values, and returns the total weight of the pieces or the first error in file order.

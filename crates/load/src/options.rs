@@ -64,6 +64,15 @@ pub struct FormatOptions {
     /// Meaning of "" in a text column [default: an empty text, unless the line quotes every field]
     #[arg(long, value_name = "MEANING")]
     pub quoted_empty: Option<QuotedEmpty>,
+    /// Meaning of a CSV row without values [default: skip, if the table cannot hold such a row]
+    #[arg(long, value_name = "ACTION")]
+    pub empty_rows: Option<EmptyRows>,
+    /// Character that precedes a double quote inside a CSV value [default: quote]
+    #[arg(long, value_name = "CHARACTER")]
+    pub escape: Option<Escape>,
+    /// True for the files of a backup, whose dates and timestamps are restored without a range check.
+    #[arg(skip)]
+    pub is_backup: bool,
     /// CSV encoding, such as windows-1252 [default: UTF-8, or that of the byte-order mark]
     #[arg(long, value_name = "NAME", value_parser = parse_encoding)]
     pub encoding: Option<&'static Encoding>,
@@ -94,6 +103,24 @@ pub enum QuotedEmpty {
     Null,
     /// An empty text
     Text,
+}
+
+/// What a CSV row without values stands for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub enum EmptyRows {
+    /// It is a row of NULLs
+    Load,
+    /// It is not a row
+    Skip,
+}
+
+/// How a CSV value represents a double quote.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub enum Escape {
+    /// "" is a quote, and a backslash is an ordinary character
+    Quote,
+    /// A backslash precedes each quote and each backslash
+    Backslash,
 }
 
 fn parse_delimiter(text: &str) -> Result<u8, &'static str> {

@@ -1,7 +1,7 @@
 //! The files of a load, as one ordered stream of pieces that can be converted in parallel.
 
 use std::fs::File;
-use std::io::Read;
+use std::io::{Read, Seek, SeekFrom};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -13,10 +13,13 @@ use tokio::sync::mpsc;
 
 use crate::csv::{CsvFile, TextBlock};
 use crate::parquet_file::{ParquetFile, RowRange};
-use crate::table::Table;
+use crate::table::{FieldMapping, Table};
 use crate::{FormatOptions, add_location, run_blocking};
 
 const PARQUET_MAGIC_NUMBER: &[u8] = b"PAR1";
+const ENCRYPTED_PARQUET_MAGIC_NUMBER: &[u8] = b"PARE";
+/// The limit of a chunk that updates rows. A node holds it as operations, not as compressed columns.
+const MAX_UPDATE_CHUNK_WEIGHT: u64 = 2 << 20;
 /// A chunk holds its CSV text in memory, so it takes less of it than of Parquet.
 const CSV_BYTE_WEIGHT: u64 = 2;
 
@@ -27,6 +30,7 @@ pub struct Source {
     pub file_length: u64,
     options: FormatOptions,
     max_chunk_weight: u64,
+    updates_existing_rows: bool,
     format: Format,
 }
 
@@ -72,17 +76,45 @@ impl Source {
             let format = if start == PARQUET_MAGIC_NUMBER {
                 Format::Parquet(Arc::new(ParquetFile::open(&file, table, options)?))
             } else {
-                Format::Csv(Arc::new(CsvFile::open(path, table, options)?))
+                // A CSV header can start with the same four letters.
+                let file = CsvFile::open(path, table, options).map_err(|error| {
+                    if start == ENCRYPTED_PARQUET_MAGIC_NUMBER && has_suffix(&file, &start) {
+                        SqlError::unsupported("an encrypted Parquet file")
+                    } else {
+                        error
+                    }
+                });
+                Format::Csv(Arc::new(file?))
             };
             Ok(Self {
                 path: path.to_owned(),
                 file_length: metadata.len(),
                 options: options.clone(),
                 max_chunk_weight,
+                updates_existing_rows: false,
                 format,
             })
         };
         open_file().map_err(|error| add_location(error, path.display()))
+    }
+
+    pub fn get_mapping(&self) -> &FieldMapping {
+        match &self.format {
+            Format::Parquet(file) => &file.mapping,
+            Format::Csv(file) => &file.mapping,
+        }
+    }
+
+    /// Makes the rows with existing keys set only the columns of the file.
+    pub fn enable_updates(&mut self) {
+        self.updates_existing_rows = true;
+        self.max_chunk_weight = self.max_chunk_weight.min(MAX_UPDATE_CHUNK_WEIGHT);
+    }
+
+    /// Checks that the file has the columns that an insert into `table` needs.
+    pub fn check_required_columns(&self, table: &Table) -> SqlResult<()> {
+        let result = table.check_required_columns(&self.get_mapping().schema);
+        result.map_err(|error| add_location(error, self.path.display()))
     }
 
     /// Passes the pieces to `consume` in order, until it returns false.
@@ -126,10 +158,17 @@ impl Source {
 impl Piece {
     /// Returns the schema of the converted rows.
     pub fn get_schema(&self) -> &SchemaRef {
-        match &self.rows {
-            Rows::Parquet(file, _) => &file.mapping.schema,
-            Rows::Csv(file, _) => &file.mapping.schema,
-        }
+        &self.source.get_mapping().schema
+    }
+
+    /// Returns whether a row with an existing key sets only the columns of the file.
+    pub fn updates_existing_rows(&self) -> bool {
+        self.source.updates_existing_rows
+    }
+
+    /// Returns the highest total weight of a chunk with this piece.
+    pub fn get_max_chunk_weight(&self) -> u64 {
+        self.source.max_chunk_weight
     }
 
     /// Returns the error that [`Self::read_batches`] would return for a bad value.
@@ -151,6 +190,12 @@ impl Piece {
         }
         .map_err(|error| add_location(error, path.display()))
     }
+}
+
+fn has_suffix(mut file: &File, suffix: &[u8]) -> bool {
+    let mut end = Vec::new();
+    let position = file.seek(SeekFrom::End(-(suffix.len() as i64)));
+    position.and_then(|_| file.read_to_end(&mut end)).is_ok() && end == suffix
 }
 
 /// Returns the pieces of `sources` in order. The stream ends after its first error.

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use arrow::datatypes::{Field, Schema, SchemaRef};
+use itertools::Itertools;
 use rumordb_types::{ColumnType, SqlError, SqlResult, SqlState};
 
 #[derive(Debug)]
@@ -27,6 +28,12 @@ pub struct FieldMapping {
     pub fields: Vec<(usize, TableColumn)>,
     /// The schema of the converted rows.
     pub schema: SchemaRef,
+}
+
+impl FieldMapping {
+    pub fn list_sorted_names(&self) -> Vec<&str> {
+        self.fields.iter().map(|(_, column)| column.name.as_str()).sorted().collect()
+    }
 }
 
 impl Table {
@@ -60,17 +67,6 @@ impl Table {
             }
             fields.push((index, column.clone()));
         }
-        let mut required_columns =
-            self.columns.iter().filter(|column| !column.is_nullable && !column.has_default);
-        if let Some(column) =
-            required_columns.find(|&column| fields.iter().all(|field| field.1 != *column))
-        {
-            let message = format!(
-                "the file lacks column \"{}\", which is NOT NULL and has no default",
-                column.name
-            );
-            return Err(SqlError::new(SqlState::NOT_NULL_VIOLATION, message));
-        }
         if fields.is_empty() {
             let message = format!("the file has no column of table \"{}\"", self.name);
             return Err(SqlError::new(SqlState::UNDEFINED_COLUMN, message));
@@ -81,8 +77,26 @@ impl Table {
         Ok(FieldMapping { schema: Arc::new(Schema::new(arrow_fields.collect::<Vec<_>>())), fields })
     }
 
-    /// Returns true if rows with the columns of `schema` count once when they are sent twice.
-    pub fn is_resend_idempotent(&self, schema: &Schema) -> bool {
+    /// Checks that `schema` has each column without which a row cannot be inserted.
+    pub fn check_required_columns(&self, schema: &Schema) -> SqlResult<()> {
+        let is_missing = |column: &&TableColumn| {
+            !column.is_nullable && !column.has_default && schema.index_of(&column.name).is_err()
+        };
+        let Some(column) = self.columns.iter().find(is_missing) else { return Ok(()) };
+        let message = format!(
+            "the file lacks column \"{}\", which is NOT NULL and has no default",
+            column.name
+        );
+        Err(SqlError::new(SqlState::NOT_NULL_VIOLATION, message))
+    }
+
+    /// Returns true if `schema` has the primary key, but not all other columns.
+    pub fn is_partial_row(&self, schema: &Schema) -> bool {
+        self.is_key_supplied(schema) && schema.fields().len() < self.columns.len()
+    }
+
+    /// Returns true if the table has a primary key and `schema` has all its columns.
+    pub fn is_key_supplied(&self, schema: &Schema) -> bool {
         let mut key_columns = self.columns.iter().filter(|column| column.is_primary_key).peekable();
         key_columns.peek().is_some()
             && key_columns.all(|column| schema.index_of(&column.name).is_ok())

@@ -7,8 +7,12 @@ use arrow::array::*;
 use arrow::datatypes::{Int32Type, IntervalDayTime};
 use clap::Parser;
 use futures::TryStreamExt;
+use itertools::Itertools;
 use parquet::arrow::ArrowWriter;
+use parquet::data_type::{FixedLenByteArrayType, Int96Type};
 use parquet::file::properties::WriterProperties;
+use parquet::file::writer::SerializedFileWriter;
+use parquet::schema::parser::parse_message_type;
 use rumordb_sql::format_value;
 use rumordb_types::array::read_value;
 use rumordb_types::{SqlResult, Value};
@@ -149,7 +153,7 @@ fn parquet_values_convert_exactly_or_fail() {
     };
     let nanoseconds =
         |value: i64| Arc::new(TimestampNanosecondArray::from(vec![value]).with_timezone("+02:00"));
-    let cases: [(ArrayRef, &str, Result<&str, &str>); 24] = [
+    let cases: [(ArrayRef, &str, Result<&str, &str>); _] = [
         (Arc::new(Int32Array::from(vec![-7])), "bigint", Ok("-7")),
         (Arc::new(Int64Array::from(vec![7])), "numeric(4,2)", Ok("7.00")),
         (Arc::new(Int64Array::from(vec![100])), "numeric(4,2)", Err("22003")),
@@ -163,7 +167,22 @@ fn parquet_values_convert_exactly_or_fail() {
         (Arc::new(Float64Array::from(vec![19.999])), "numeric(10,2)", Err("22003")),
         (decimals(12_500, 3), "numeric(10,2)", Ok("12.50")),
         (decimals(12_505, 3), "numeric(10,2)", Err("22003")),
-        (nanoseconds(1000), "timestamp", Ok("1970-01-01 00:00:00.000001")),
+        (nanoseconds(1000), "timestamp", Err("22008")),
+        (nanoseconds(0), "text", Ok("1970-01-01 00:00:00+00")),
+        (nanoseconds(-7_200_000_000_000), "date", Ok("1970-01-01")),
+        (
+            Arc::new(TimestampMillisecondArray::from(vec![1]).with_timezone("UTC")),
+            "timestamp",
+            Ok("1970-01-01 00:00:00.001"),
+        ),
+        (Arc::new(TimestampMicrosecondArray::from(vec![i64::MAX - 1])), "timestamp", Err("22008")),
+        (Arc::new(IntervalYearMonthArray::from(vec![-14])), "text", Ok("-1 years -2 mons")),
+        (Arc::new(DurationNanosecondArray::from(vec![1500])), "interval", Err("22008")),
+        (Arc::new(Int32Array::from(vec![16_777_217])), "real", Err("22003")),
+        (decimals(123_456_789, 2), "real", Err("22003")),
+        (Arc::new(TimestampMicrosecondArray::from(vec![i64::MAX])), "timestamp", Ok("infinity")),
+        (Arc::new(TimestampNanosecondArray::from(vec![-i64::MAX])), "timestamp", Ok("-infinity")),
+        (Arc::new(Date32Array::from(vec![-i32::MAX])), "timestamp", Ok("-infinity")),
         (nanoseconds(1000), "timestamptz", Ok("1970-01-01 00:00:00.000001+00")),
         (nanoseconds(1001), "timestamp", Err("22008")),
         (nanoseconds(1000), "date", Err("22008")),
@@ -198,6 +217,150 @@ fn null_in_a_late_row_group_is_found_before_loading() {
     assert!(error.message.contains("row 27, column \"value\": null value"), "{error}");
     let error = read_rows("value: bigint", &contents[..contents.len() - 9], "").unwrap_err();
     assert!(error.message.contains("not valid Parquet"), "{error}");
+}
+
+#[test]
+fn zoned_timestamp_keeps_its_local_time_if_loss_is_allowed() {
+    for zone in ["Europe/Helsinki", "+02:00"] {
+        let file =
+            write_parquet(Arc::new(TimestampMicrosecondArray::from(vec![0]).with_timezone(zone)));
+        assert_eq!(
+            read_rows("value: timestamp", &file, "--allow-lossy").unwrap(),
+            ["1970-01-01 02:00:00"]
+        );
+    }
+}
+
+#[test]
+fn parquet_interval_keeps_all_its_fields() {
+    let bytes = [14, 3, 3_600_000_000_u32].map(u32::to_le_bytes).concat();
+    let file = write_physical_value::<FixedLenByteArrayType>(
+        "fixed_len_byte_array(12) value (INTERVAL)",
+        bytes.into(),
+    );
+    for columns in ["value: interval", "value: text"] {
+        assert_eq!(read_rows(columns, &file, "").unwrap(), ["1 year 2 mons 3 days 1000:00:00"]);
+    }
+}
+
+#[test]
+fn int96_timestamp_neither_overflows_nor_is_rounded() {
+    let write_int96 =
+        |words: [u32; 3]| write_physical_value::<Int96Type>("int96 value", words.to_vec().into());
+    for (julian_day, expected) in
+        [(5_373_484, "9999-12-31 00:00:00"), (1_721_426, "0001-01-01 00:00:00")]
+    {
+        for columns in ["value: timestamp", "value: text"] {
+            assert_eq!(
+                read_rows(columns, &write_int96([0, 0, julian_day]), "").unwrap(),
+                [expected]
+            );
+        }
+    }
+    let file = write_int96([1600, 0, 2_440_588]);
+    assert!(read_rows("value: timestamp", &file, "").unwrap_err().message.contains(".000001600"));
+    assert_eq!(
+        read_rows("value: timestamp", &file, "--allow-lossy").unwrap(),
+        ["1970-01-01 00:00:00.000002"]
+    );
+}
+
+#[test]
+fn wrong_page_checksum_is_found_before_loading() {
+    // One uncompressed page with a checksum, written by PyArrow.
+    let mut file = include_bytes!("parquet_file/page_checksum.parquet").to_vec();
+    assert_eq!(read_rows("value: bigint", &file, "").unwrap(), ["1000000"]);
+    let offset = file.windows(8).position(|bytes| bytes == 1_000_000_i64.to_le_bytes()).unwrap();
+    file[offset] += 1;
+    assert!(read_rows("value: bigint", &file, "").unwrap_err().message.contains("checksum"));
+}
+
+#[test]
+fn wrong_row_count_in_the_footer_is_found_before_loading() {
+    let file = write_parquet(Arc::new(Int64Array::from_iter_values(0..6)));
+    // Thrift's encoding of the count 6: in the file, in the column chunk and in the row group.
+    let offsets: Vec<usize> = file.windows(2).positions(|bytes| bytes == [0x16, 12]).collect();
+    assert_eq!(offsets.len(), 3);
+    for (row_count, changed_count) in [0, 4, 9].into_iter().cartesian_product([1, 3]) {
+        let mut file = file.clone();
+        offsets[..changed_count].iter().for_each(|&offset| file[offset + 1] = 2 * row_count);
+        let error = read_rows("value: bigint", &file, "").unwrap_err();
+        assert!(error.message.contains(&format!("row count is {row_count}")), "{error}");
+    }
+}
+
+#[test]
+fn backslash_before_a_quote_needs_an_option() {
+    let cases = [
+        (r#""say \"hi\" now""#, r#"say "hi" now"#),
+        (r#"say \"hi\""#, r#"say "hi""#),
+        (r#""5\"""#, r#"5""#),
+        (r#""a\",\"b\\ \n""#, r#"a","b\ \n"#),
+    ];
+    for (field, expected) in cases {
+        let contents = format!("note,id\n{}", format!("{field},1\n").repeat(40));
+        let read_notes = |option| read_rows("note: text; id: integer", contents.as_bytes(), option);
+        assert!(
+            read_notes("").unwrap_err().hint.unwrap().contains("--escape backslash"),
+            "{field}"
+        );
+        assert_eq!(read_notes("--escape backslash").unwrap(), vec![format!("{expected}|1"); 40]);
+    }
+    let read_note =
+        |field, option| read_rows("note: text", format!("note\n{field}\n").as_bytes(), option);
+    assert_eq!(read_note(r#""C:\""#, "").unwrap(), [r"C:\"]);
+    assert_eq!(read_note(r#"a\"b"#, "--escape quote").unwrap(), [r#"a\"b"#]);
+    assert!(read_note(r#""say "hi" now""#, "").unwrap_err().message.contains("not escaped"));
+}
+
+#[test]
+fn empty_row_that_the_table_can_hold_needs_an_option() {
+    let cases = [
+        ("a: integer; b: text", "a,b\n1,x\n,\n\n,\n", "1|x", "NULL|NULL"),
+        ("a: integer", "a\n1\n\n\n", "1", "NULL"),
+    ];
+    for ((columns, contents, row, null_row), line_end) in
+        cases.into_iter().cartesian_product(["\n", "\r\n", "\r"])
+    {
+        let contents = contents.replace('\n', line_end);
+        let read_file = |option| read_rows(columns, contents.as_bytes(), option);
+        assert!(read_file("").unwrap_err().message.contains("line 3: an empty row"));
+        assert_eq!(read_file("--empty-rows skip").unwrap(), [row]);
+        assert_eq!(read_file("--empty-rows load").unwrap(), [row, null_row, null_row]);
+    }
+}
+
+#[test]
+fn float_column_refuses_digits_that_it_cannot_hold() {
+    let cases = [
+        ("real", "16777217", None),
+        ("real", "3.14159265358979", None),
+        ("real", "19.990000000", Some("19.99")),
+        ("real", "0.100000001", Some("0.1")),
+        ("real", "-Infinity", Some("-Infinity")),
+        ("double precision", "9007199254740993", None),
+        ("double precision", "0.10000000000000001", Some("0.1")),
+    ];
+    for (sql_type, text, expected) in cases {
+        let rows = read_rows(&format!("a: {sql_type}"), format!("a\n{text}").as_bytes(), "");
+        assert_eq!(rows.ok().map(|rows| rows.concat()).as_deref(), expected, "{text}");
+    }
+}
+
+/// Returns a file without Arrow metadata, whose only column has the Parquet `declaration`.
+fn write_physical_value<T: parquet::data_type::DataType>(
+    declaration: &str,
+    value: T::T,
+) -> Vec<u8> {
+    let schema =
+        parse_message_type(&format!("message file {{ required {declaration}; }}")).unwrap();
+    let mut writer = SerializedFileWriter::new(Vec::new(), schema.into(), Arc::default()).unwrap();
+    let mut row_group = writer.next_row_group().unwrap();
+    let mut column = row_group.next_column().unwrap().unwrap();
+    column.typed::<T>().write_batch(&[value], None, None).unwrap();
+    column.close().unwrap();
+    row_group.close().unwrap();
+    writer.into_inner().unwrap()
 }
 
 fn write_parquet(array: ArrayRef) -> Vec<u8> {

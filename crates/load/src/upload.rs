@@ -44,6 +44,7 @@ struct Upload<'a> {
     table: &'a Table,
     pieces: Mutex<Peekable<BoxStream<'static, SqlResult<Piece>>>>,
     chunk_weight: u64,
+    initial_token: String,
     progress: ProgressBar,
     committed_row_count: AtomicU64,
     has_failed: AtomicBool,
@@ -53,15 +54,17 @@ struct Upload<'a> {
 struct Session {
     node_index: usize,
     client: Option<Client>,
-    /// Covers the session's commits. Empty before the first.
+    /// Covers the session's commits, and the client's writes before the load.
     token: String,
     /// True from the end of a `COPY`'s data until its result.
     may_have_committed: bool,
 }
 
-/// Sends the rows of `pieces`, waits until they are visible, and returns their number.
+/// Sends the rows of `pieces`, waits until they are visible, and returns their number. The rows
+/// follow the writes that `client` has seen.
 pub async fn upload_pieces(
     cluster: &Cluster,
+    client: &Client,
     table: &Table,
     pieces: BoxStream<'static, SqlResult<Piece>>,
     file_byte_count: u64,
@@ -71,6 +74,7 @@ pub async fn upload_pieces(
     let upload = Upload {
         cluster,
         table,
+        initial_token: fetch_token(client).await?,
         pieces: Mutex::new(pieces.peekable()),
         chunk_weight: (total_weight / connection_count as u64)
             .min(CHUNK_WEIGHT_PER_NODE * cluster.get_node_count() as u64)
@@ -103,8 +107,12 @@ pub async fn upload_pieces(
 
 impl Upload<'_> {
     async fn run_session(&self, node_index: usize) -> SqlResult<()> {
-        let mut session =
-            Session { node_index, client: None, token: String::new(), may_have_committed: false };
+        let mut session = Session {
+            node_index,
+            client: None,
+            token: self.initial_token.clone(),
+            may_have_committed: false,
+        };
         while let Some(chunk) = self.take_chunk().await? {
             let mut attempt_count = 1;
             let row_count = loop {
@@ -125,7 +133,7 @@ impl Upload<'_> {
             self.progress.inc(chunk.iter().map(|piece| piece.file_byte_count).sum());
         }
         let mut attempt_count = 1;
-        while !session.token.is_empty() {
+        while session.token != self.initial_token {
             match self.wait_until_visible(&mut session).await {
                 Ok(()) => break,
                 Err(error) => {
@@ -145,10 +153,11 @@ impl Upload<'_> {
         }
         let Some(first) = pieces.next().await.transpose()? else { return Ok(None) };
         let (schema, mut weight) = (Arc::clone(first.get_schema()), first.weight);
+        let max_weight = self.chunk_weight.min(first.get_max_chunk_weight());
         let mut chunk = vec![first];
         loop {
             let fits = |piece: &Piece| {
-                *piece.get_schema() == schema && weight + piece.weight <= self.chunk_weight
+                *piece.get_schema() == schema && weight + piece.weight <= max_weight
             };
             let next = Pin::new(&mut *pieces).next_if(|piece| piece.as_ref().is_ok_and(fits)).await;
             let Some(piece) = next.transpose()? else { return Ok(Some(chunk.into())) };
@@ -162,16 +171,16 @@ impl Upload<'_> {
         let fields = chunk[0].get_schema().fields().iter();
         let columns =
             fields.map(|field| quote_identifier(field.name())).collect::<Vec<_>>().join(", ");
+        let option = if chunk[0].updates_existing_rows() { ", ON_CONFLICT update" } else { "" };
         let statement = format!(
-            "COPY {} ({columns}) FROM STDIN (FORMAT arrow)",
+            "COPY {} ({columns}) FROM STDIN (FORMAT arrow{option})",
             quote_identifier(&self.table.name)
         );
         let mut sink = pin!(await_response(client.copy_in(&statement)).await?);
         send_chunk(sink.as_mut(), Arc::clone(chunk)).await?;
         session.may_have_committed = true;
         let row_count = await_response(sink.finish()).await?;
-        let tokens = query_rows(&client, "SHOW rumordb.session_token").await?;
-        session.token = tokens.into_iter().next().map(|[token]| token).unwrap_or_default();
+        session.token = fetch_token(&client).await?;
         (session.client, session.may_have_committed) = (Some(client), false);
         Ok(row_count)
     }
@@ -187,11 +196,9 @@ impl Upload<'_> {
             return Ok(client);
         }
         let client = self.cluster.connect_client(session.node_index).await?;
-        if !session.token.is_empty() {
-            let statement =
-                format!("SET rumordb.session_token = {}", quote_literal(&session.token));
-            await_response(client.batch_execute(&statement)).await?;
-        }
+        // A token makes the connection a client of its own, whose commits wait for no other's.
+        let statement = format!("SET rumordb.session_token = {}", quote_literal(&session.token));
+        await_response(client.batch_execute(&statement)).await?;
         Ok(client)
     }
 
@@ -221,9 +228,7 @@ impl Upload<'_> {
             session.may_have_committed = false;
             tokio::time::sleep(MEMORY_RETRY_DELAY * (1 << *attempt_count)).await;
         }
-        if std::mem::take(&mut session.may_have_committed)
-            && !self.table.is_resend_idempotent(schema)
-        {
+        if std::mem::take(&mut session.may_have_committed) && !self.table.is_key_supplied(schema) {
             return Err(SqlError { state: SqlState::STATEMENT_COMPLETION_UNKNOWN, ..error }.with_hint(
                 "One more chunk may have been committed. It is not sent again, because the files \
                  have no primary key that would make its rows count once.",
@@ -233,6 +238,11 @@ impl Upload<'_> {
         session.node_index += 1;
         Ok(())
     }
+}
+
+async fn fetch_token(client: &Client) -> SqlResult<String> {
+    let tokens = query_rows(client, "SHOW rumordb.session_token").await?;
+    Ok(tokens.into_iter().next().map(|[token]| token).unwrap_or_default())
 }
 
 /// Converts `chunk` on another thread and sends it as an Arrow stream.

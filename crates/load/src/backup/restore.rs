@@ -117,7 +117,7 @@ async fn load_table(
             Source::open(
                 &path,
                 &table,
-                &FormatOptions::default(),
+                &FormatOptions { is_backup: true, ..FormatOptions::default() },
                 cluster.compute_max_chunk_weight(),
             )
             .map(Arc::new)
@@ -127,7 +127,9 @@ async fn load_table(
         let byte_count = pieces.iter().map(|piece| piece.file_byte_count).sum();
         let connection_count = options.connections.map_or_else(get_core_count, usize::from);
         let pieces = stream::iter(pieces).map(Ok).boxed();
-        upload_pieces(cluster, &table, pieces, byte_count, total_weight, connection_count).await
+        let client = cluster.connect_client(0).await?;
+        upload_pieces(cluster, &client, &table, pieces, byte_count, total_weight, connection_count)
+            .await
     };
     let (actual, expected) =
         (upload.await.map_err(LoadError)?, manifest.count_rows(Some(&table.name)));

@@ -3,18 +3,23 @@
 //! Arrow's cast is used where casting back restores the input. Any other array is converted value
 //! by value through its text, which also finds the row and the SQLSTATE of an error.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, make_array};
 use arrow::compute::cast;
-use arrow::datatypes::{DataType, Decimal128Type, Time64MicrosecondType};
+use arrow::datatypes::{
+    DataType, Decimal128Type, IntervalMonthDayNanoType, Time64MicrosecondType,
+    TimestampMicrosecondType,
+};
 use arrow::util::display::{ArrayFormatter, FormatOptions as DisplayOptions};
-use rumordb_sql::{find_column_type, parse_text};
+use rumordb_sql::{assign_array_in_zone, cast_array, find_column_type, format_value};
+use rumordb_types::array::read_value;
 use rumordb_types::{ColumnType, SqlError, SqlResult, SqlState};
 
+use super::temporal::{find_infinite_rows, parse_time_zone};
 use super::{
-    ColumnBuilder, MICROSECONDS_PER_DAY, build_loss_error, build_null_error, is_same_number,
-    is_unlimited_text,
+    ColumnBuilder, MICROSECONDS_PER_DAY, build_loss_error, build_null_error, is_unlimited_text,
 };
 use crate::FormatOptions;
 use crate::table::TableColumn;
@@ -53,7 +58,8 @@ pub fn check_convertible(source: &DataType, column: &TableColumn) -> SqlResult<(
 pub fn is_conversion_infallible(source: &DataType, column_type: ColumnType) -> bool {
     let target = column_type.to_arrow();
     match (source, &target) {
-        (_, DataType::Utf8 | DataType::Time64(_)) => false,
+        (_, DataType::Utf8) => false,
+        _ if target.is_temporal() => false,
         (
             DataType::Decimal128(precision, scale),
             DataType::Decimal128(target_precision, target_scale),
@@ -75,23 +81,41 @@ pub fn convert_array(
     if let Some(row) = nulls.and_then(|nulls| nulls.iter().position(|is_valid| !is_valid)) {
         return Err((row, build_null_error()));
     }
-    let array = simplify_array(array, column.column_type)?;
-    match cast_losslessly(&array, column.column_type) {
+    let array = simplify_array(array, column, options)?;
+    let infinite_rows =
+        if options.is_backup { HashMap::new() } else { find_infinite_rows(&array)? };
+    match infinite_rows.is_empty().then(|| cast_losslessly(&array, column.column_type)).flatten() {
         Some(converted) => Ok(converted),
-        None => convert_through_text(&array, column, options),
+        None => convert_through_text(&array, &infinite_rows, column, options),
     }
 }
 
-/// Unpacks a dictionary, decodes binary text and expresses instants in UTC without a zone.
-fn simplify_array(array: &ArrayRef, column_type: ColumnType) -> Result<ArrayRef, RowError> {
-    let describe_error = |error| (0, SqlError::from(error));
+/// Unpacks a dictionary, decodes binary text, and applies or removes the time zone of timestamps.
+fn simplify_array(
+    array: &ArrayRef,
+    column: &TableColumn,
+    options: &FormatOptions,
+) -> Result<ArrayRef, RowError> {
+    let (column_type, describe_error) = (column.column_type, |error| (0, SqlError::from(error)));
+    let convert_to =
+        |column_type| convert_array(array, &TableColumn { column_type, ..column.clone() }, options);
     match array.data_type() {
         DataType::Dictionary(_, values) => {
-            simplify_array(&cast(array, values).map_err(describe_error)?, column_type)
+            simplify_array(&cast(array, values).map_err(describe_error)?, column, options)
         }
-        &DataType::Timestamp(unit, Some(_)) => {
+        &DataType::Timestamp(unit, Some(_)) if column_type == ColumnType::TimestampTz => {
             let data = array.to_data().into_builder().data_type(DataType::Timestamp(unit, None));
             data.build().map(make_array).map_err(describe_error)
+        }
+        source @ (DataType::Timestamp(_, Some(_)) | DataType::Interval(_))
+            if column_type.to_arrow().is_string() =>
+        {
+            cast_array(&convert_to(find_column_type(source))?, &DataType::Utf8)
+                .map_err(|error| (0, error))
+        }
+        DataType::Timestamp(_, Some(zone_name)) => {
+            let may_drop_offset = options.allow_lossy || column_type == ColumnType::Date;
+            convert_to_local_time(&convert_to(ColumnType::TimestampTz)?, zone_name, may_drop_offset)
         }
         source
             if find_column_type(source) == ColumnType::Bytea
@@ -110,11 +134,30 @@ fn simplify_array(array: &ArrayRef, column_type: ColumnType) -> Result<ArrayRef,
     }
 }
 
+/// Returns the time of each of `instants` in the zone `zone_name`, as `COPY` of its text would.
+fn convert_to_local_time(
+    instants: &ArrayRef,
+    zone_name: &str,
+    may_drop_offset: bool,
+) -> Result<ArrayRef, RowError> {
+    let local_times = parse_time_zone(zone_name)
+        .and_then(|zone| assign_array_in_zone(instants, ColumnType::Timestamp, zone))
+        .map_err(|error| (0, error))?;
+    let [utc, local] =
+        [instants, &local_times].map(|array| array.as_primitive::<TimestampMicrosecondType>());
+    let shifted_row = utc.iter().zip(local).position(|(utc, local)| utc != local);
+    let Some(row) = shifted_row.filter(|_| !may_drop_offset) else { return Ok(local_times) };
+    let value = read_value(&local_times, row).map_err(|error| (row, error))?;
+    let text = format!("{} {zone_name}", format_value(ColumnType::Timestamp, &value));
+    Err((row, build_loss_error(ColumnType::Timestamp, &text, &value)))
+}
+
 fn cast_losslessly(array: &ArrayRef, column_type: ColumnType) -> Option<ArrayRef> {
     let (source, target) = (array.data_type(), &column_type.to_arrow());
     // Arrow parses text, and scales floats, differently from PostgreSQL.
-    let needs_text =
-        source.is_string() != target.is_string() || source.is_floating() && target.is_decimal();
+    let needs_text = source.is_string() != target.is_string()
+        || source.is_floating() && target.is_decimal()
+        || source.is_decimal() && target.is_floating();
     if needs_text || target.is_string() && !is_unlimited_text(column_type) {
         return None;
     }
@@ -132,6 +175,10 @@ fn cast_losslessly(array: &ArrayRef, column_type: ColumnType) -> Option<ArrayRef
             let times = converted.as_primitive::<Time64MicrosecondType>();
             times.iter().flatten().all(|time| (0..=MICROSECONDS_PER_DAY).contains(&time))
         }
+        DataType::Interval(_) => {
+            let intervals = converted.as_primitive::<IntervalMonthDayNanoType>();
+            intervals.iter().flatten().all(|interval| interval.nanoseconds % 1000 == 0)
+        }
         _ => true,
     };
     (is_exact && is_in_range).then_some(converted)
@@ -139,6 +186,7 @@ fn cast_losslessly(array: &ArrayRef, column_type: ColumnType) -> Option<ArrayRef
 
 fn convert_through_text(
     array: &ArrayRef,
+    infinite_rows: &HashMap<usize, &str>,
     column: &TableColumn,
     options: &FormatOptions,
 ) -> Result<ArrayRef, RowError> {
@@ -147,8 +195,6 @@ fn convert_through_text(
     let standard_options =
         FormatOptions { allow_lossy: options.allow_lossy, ..FormatOptions::default() };
     let mut builder = ColumnBuilder::new(column, if is_text { options } else { &standard_options });
-    let checks_rounding =
-        !is_text && !options.allow_lossy && column.column_type.to_arrow().is_floating();
     let display_options = DisplayOptions::new().with_timestamp_format(Some("%Y-%m-%d %H:%M:%S%.f"));
     let formatter =
         ArrayFormatter::try_new(array, &display_options).map_err(|error| (0, error.into()))?;
@@ -157,14 +203,10 @@ fn convert_through_text(
         if nulls.as_ref().is_some_and(|nulls| nulls.is_null(row)) {
             return builder.append_text(None);
         }
-        let text = formatter.value(row).try_to_string()?;
-        if checks_rounding {
-            let value = parse_text(column.column_type, &text)?;
-            if !is_same_number(column.column_type, &text, &value) {
-                return Err(build_loss_error(column.column_type, &text, &value));
-            }
+        if let Some(text) = infinite_rows.get(&row) {
+            return builder.append_text(Some(text));
         }
-        builder.append_text(Some(&text))
+        builder.append_text(Some(&formatter.value(row).try_to_string()?))
     };
     (0..array.len()).try_for_each(|row| convert_row(row).map_err(|error| (row, error)))?;
     builder.finish_array().map_err(|error| (0, error))

@@ -2,6 +2,7 @@
 
 mod array;
 mod notation;
+mod temporal;
 
 use std::borrow::Cow;
 use std::sync::Arc;
@@ -12,11 +13,11 @@ use rumordb_sql::{format_value, parse_text};
 use rumordb_types::array::build_array;
 use rumordb_types::{ColumnType, SqlError, SqlResult, SqlState, Value};
 
-pub use self::array::{check_convertible, convert_array, is_conversion_infallible};
+pub use self::array::{RowError, check_convertible, convert_array, is_conversion_infallible};
 use crate::FormatOptions;
 use crate::table::TableColumn;
 
-const MICROSECONDS_PER_DAY: i64 = 86_400_000_000;
+pub const MICROSECONDS_PER_DAY: i64 = 86_400_000_000;
 const DATE_LENGTH: usize = "2026-01-05".len();
 
 /// Builds the array of a column from texts.
@@ -112,9 +113,30 @@ fn is_lossless(column_type: ColumnType, text: &str, value: &Value) -> bool {
             fits_microseconds()
                 && (has_no_zone || parse_text(ColumnType::TimestampTz, text).as_ref() == Ok(value))
         }
-        (ColumnType::TimestampTz | ColumnType::Time, _) => fits_microseconds(),
+        (ColumnType::Time, _) if text.bytes().any(|byte| !b"0123456789:.".contains(&byte)) => {
+            let parse_as = |target| parse_text(target, &format!("2000-01-01 {text}")).ok();
+            fits_microseconds()
+                && parse_as(ColumnType::Timestamp) == parse_as(ColumnType::TimestampTz)
+        }
+        (ColumnType::TimestampTz | ColumnType::Time | ColumnType::Interval, _) => {
+            fits_microseconds()
+        }
+        (_, &Value::Float(bits)) => is_float_lossless(column_type, text, f64::from_bits(bits)),
         _ => true,
     }
+}
+
+/// Returns true if `number`, printed with as many significant digits as `text`, equals `text`.
+/// So a REAL holds `0.1` and `0.100000001`, but not `16777217`.
+fn is_float_lossless(column_type: ColumnType, text: &str, number: f64) -> bool {
+    let exact_digit_count = if column_type == ColumnType::Real { f32::DIGITS } else { f64::DIGITS };
+    let mantissa = text.split(['e', 'E']).next().unwrap_or(text);
+    let digits = mantissa.trim_matches(['+', '-', '0', '.']);
+    let digit_count = digits.bytes().filter(u8::is_ascii_digit).count();
+    digit_count == 0
+        || digit_count <= exact_digit_count as usize && number.abs() >= f32::MIN_POSITIVE.into()
+        || text.parse::<BigDecimal>().ok() == format!("{number:.*e}", digit_count - 1).parse().ok()
+        || is_same_number(column_type, text, &number.into())
 }
 
 /// Returns true if the fraction of `number` has no digit but zero after the first `scale`.
@@ -136,6 +158,9 @@ fn build_loss_error(column_type: ColumnType, text: &str, value: &Value) -> SqlEr
     };
     let stored = format_value(column_type, value);
     let hint = match column_type {
+        ColumnType::Real | ColumnType::DoublePrecision => {
+            " A column of type numeric holds more digits."
+        }
         _ if is_number => " If the point groups thousands, pass --decimal-separator comma.",
         ColumnType::Timestamp => " A column of type timestamptz takes time zones into account.",
         _ => "",

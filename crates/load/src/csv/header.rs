@@ -37,7 +37,9 @@ pub fn read_header(text: &[u8], table: &Table, options: &FormatOptions) -> SqlRe
         header.field_names.iter().filter_map(|name| table.find_column(name)).count()
     };
     let read_best_record = |start, compute_score: &dyn Fn(&Header) -> usize| {
-        let headers = delimiters.iter().map(|&delimiter| read_first_record(text, start, delimiter));
+        let headers = delimiters
+            .iter()
+            .map(|&delimiter| read_first_record(text, start, Dialect::new(delimiter, options)));
         headers
             .max_by_key(|header| header.as_ref().ok().map(compute_score))
             .expect("there is a delimiter")
@@ -47,7 +49,7 @@ pub fn read_header(text: &[u8], table: &Table, options: &FormatOptions) -> SqlRe
             |header: &Header| usize::from(header.field_names.len() == table.columns.len());
         let delimiter =
             read_best_record(start, &has_all_columns).map_err(locate_error)?.dialect.delimiter;
-        let dialect = Dialect { delimiter, skips_initial_spaces: false };
+        let dialect = Dialect::new(delimiter, options);
         return Ok(Header { dialect, length: start, field_names: table.list_column_names() });
     }
     let header = read_best_record(start, &count_columns).map_err(locate_error)?;
@@ -72,8 +74,7 @@ pub fn read_header(text: &[u8], table: &Table, options: &FormatOptions) -> SqlRe
 }
 
 /// Reads the first record from `start` on that has a value. Without one, there are no field names.
-fn read_first_record(text: &[u8], start: usize, delimiter: u8) -> SqlResult<Header> {
-    let mut dialect = Dialect { delimiter, skips_initial_spaces: false };
+fn read_first_record(text: &[u8], start: usize, mut dialect: Dialect) -> SqlResult<Header> {
     let (mut reader, mut record) = (RecordReader::new(&text[start..], dialect), Record::default());
     while reader.read_record(&mut record) {
         let fields = record.get_fields()?;

@@ -1,7 +1,8 @@
 //! Reading CSV files: one thread splits the text at record boundaries, and any thread parses a block.
 //!
 //! As in PostgreSQL, an unquoted empty field is NULL and a quoted one is an empty text. A record
-//! without any value is skipped.
+//! without any value is a spreadsheet's empty row or a row of NULLs. It is skipped if the table
+//! cannot hold it, and otherwise needs an option.
 
 mod blocks;
 mod header;
@@ -13,11 +14,12 @@ use arrow::array::RecordBatch;
 use encoding_rs::UTF_8;
 use rumordb_types::{ColumnType, SqlError, SqlResult, SqlState};
 
+use self::blocks::count_line_breaks;
 pub use self::blocks::{BlockReader, TextBlock};
 use self::records::{Dialect, Record, RecordReader};
 use crate::convert::ColumnBuilder;
 use crate::table::{FieldMapping, Table, TableColumn};
-use crate::{FormatOptions, QuotedEmpty, add_location};
+use crate::{EmptyRows, FormatOptions, QuotedEmpty, add_location};
 
 #[derive(Debug)]
 pub struct CsvFile {
@@ -84,10 +86,32 @@ impl CsvFile {
             .collect();
         let mut reader = RecordReader::new(text.as_bytes(), self.dialect);
         let mut record = Record::default();
-        while reader.read_record(&mut record) {
+        loop {
+            let previous_end = reader.get_position();
+            let has_record = reader.read_record(&mut record);
+            // In a file of one column, NULL is written as an empty line.
+            if let ([_], [(_, column)]) = (&self.field_names[..], &self.mapping.fields[..]) {
+                let is_in_line_break =
+                    text[..previous_end].ends_with('\r') && text[previous_end..].starts_with('\n');
+                let start = previous_end + usize::from(is_in_line_break);
+                let mut append_null = || match is_empty_row_loaded(column.is_nullable, options)? {
+                    true => builders[0].append_text(None),
+                    false => Ok(()),
+                };
+                (0..count_line_breaks(&block.text[start..record.offset]))
+                    .try_for_each(|_| append_null())
+                    .map_err(|error| locate_error(error, start))?;
+            }
+            if !has_record {
+                break;
+            }
             let line = || block.find_line(record.offset);
             let fields = record.get_fields().map_err(|error| locate_error(error, record.offset))?;
-            if fields.are_all_blank() {
+            if fields.are_all_blank()
+                && (self.check_field_count(&fields).is_err()
+                    || !is_empty_row_loaded(self.can_store_blank_fields(&fields), options)
+                        .map_err(|error| locate_error(error, record.offset))?)
+            {
                 continue;
             }
             self.check_field_count(&fields).map_err(|error| locate_error(error, record.offset))?;
@@ -140,6 +164,14 @@ impl CsvFile {
         Ok((!is_null).then_some(text))
     }
 
+    /// Returns whether each column can hold its blank field, as NULL or as a text.
+    fn can_store_blank_fields(&self, fields: &records::Fields) -> bool {
+        self.mapping.fields.iter().all(|(index, column)| {
+            column.is_nullable
+                || can_be_blank(column.column_type) && fields.get_field(*index) != ("", false)
+        })
+    }
+
     /// Returns whether the record quotes all its fields, although not all of them are text.
     fn is_quoted_throughout(&self, fields: &records::Fields) -> bool {
         (0..fields.get_count()).all(|index| fields.get_field(index).1)
@@ -170,6 +202,16 @@ impl CsvFile {
         }
         Ok(())
     }
+}
+
+/// Returns whether a record without values is a row. `is_storable` says that the table can hold it.
+fn is_empty_row_loaded(is_storable: bool, options: &FormatOptions) -> SqlResult<bool> {
+    if is_storable && options.empty_rows.is_none() {
+        let message = "an empty row can be a row of NULLs or a blank line";
+        return Err(SqlError::new(SqlState::BAD_COPY_FILE_FORMAT, message)
+            .with_hint("Pass --empty-rows load or --empty-rows skip."));
+    }
+    Ok(options.empty_rows == Some(EmptyRows::Load))
 }
 
 fn can_be_blank(column_type: ColumnType) -> bool {

@@ -1,14 +1,32 @@
 //! Records and fields. `csv_core` parses them; this module adds what its callers cannot see
-//! otherwise: whether a field was quoted, and whether its quotes were closed.
+//! otherwise: whether a field was quoted, and whether its quotes are well-formed.
 
 use csv_core::{ReadFieldResult, Reader, ReaderBuilder};
 use rumordb_types::{SqlError, SqlResult, SqlState};
+
+use crate::{Escape, FormatOptions};
 
 #[derive(Clone, Copy, Debug)]
 pub struct Dialect {
     pub delimiter: u8,
     /// True if a space follows each delimiter.
     pub skips_initial_spaces: bool,
+    escape: Option<Escape>,
+}
+
+impl Dialect {
+    pub fn new(delimiter: u8, options: &FormatOptions) -> Self {
+        Self { delimiter, skips_initial_spaces: false, escape: options.escape }
+    }
+}
+
+#[derive(Clone, Copy)]
+enum QuoteError {
+    Unterminated,
+    /// A quote inside a quoted field is not escaped.
+    Unescaped,
+    /// A backslash precedes a quote, and no option says whether it is an escape character.
+    AmbiguousBackslash,
 }
 
 /// A reusable buffer for one record.
@@ -19,7 +37,7 @@ pub struct Record {
     values: Vec<u8>,
     /// The end of each field in `values`, and whether it was quoted.
     field_ends: Vec<(usize, bool)>,
-    has_unclosed_quote: bool,
+    quote_error: Option<QuoteError>,
 }
 
 /// The fields of a well-formed record.
@@ -37,8 +55,9 @@ pub struct RecordReader<'a> {
 
 impl<'a> RecordReader<'a> {
     pub fn new(text: &'a [u8], dialect: Dialect) -> Self {
+        let escape = (dialect.escape == Some(Escape::Backslash)).then_some(b'\\');
         Self {
-            reader: ReaderBuilder::new().delimiter(dialect.delimiter).build(),
+            reader: ReaderBuilder::new().delimiter(dialect.delimiter).escape(escape).build(),
             dialect,
             text,
             position: 0,
@@ -53,7 +72,7 @@ impl<'a> RecordReader<'a> {
     /// Reads the next record that is not an empty line. Returns false at the end of the text.
     pub fn read_record(&mut self, record: &mut Record) -> bool {
         self.skip_bytes(b"\r\n");
-        (record.offset, record.has_unclosed_quote) = (self.position, false);
+        (record.offset, record.quote_error) = (self.position, None);
         record.field_ends.clear();
         if self.position == self.text.len() {
             return false;
@@ -63,11 +82,19 @@ impl<'a> RecordReader<'a> {
             if self.dialect.skips_initial_spaces && !record.field_ends.is_empty() {
                 self.skip_bytes(b" ");
             }
-            let start = self.position;
+            let (start, value_start) = (self.position, length);
             let is_last = self.read_field(&mut record.values, &mut length);
             let raw_field = &self.text[start..self.position];
             let is_quoted = raw_field.starts_with(b"\"");
-            record.has_unclosed_quote |= is_quoted && !self.is_quote_closed(raw_field);
+            record.quote_error = record.quote_error.or_else(|| self.find_quote_error(raw_field));
+            if self.dialect.escape == Some(Escape::Backslash) && raw_field.contains(&b'\\') {
+                // `csv_core` ignores escapes outside quotes, and drops the backslash of `\n` inside.
+                let escaped =
+                    self.strip_quotes(raw_field).unwrap_or(&record.values[value_start..length]);
+                let value = remove_backslash_escapes(escaped);
+                length = value_start + value.len();
+                record.values.splice(value_start.., value);
+            }
             record.field_ends.push((length, is_quoted));
             if is_last {
                 return true;
@@ -91,10 +118,25 @@ impl<'a> RecordReader<'a> {
         }
     }
 
-    fn is_quote_closed(&self, raw_field: &[u8]) -> bool {
-        let field =
-            raw_field.strip_suffix(&[self.dialect.delimiter]).unwrap_or(raw_field).trim_ascii_end();
-        field.ends_with(b"\"") && field.iter().filter(|&&byte| byte == b'"').count() % 2 == 0
+    /// Returns the text between the outer quotes of `raw_field`, if it has both.
+    fn strip_quotes<'b>(&self, raw_field: &'b [u8]) -> Option<&'b [u8]> {
+        let field = raw_field.strip_suffix(&[self.dialect.delimiter]).unwrap_or(raw_field);
+        field.trim_ascii_end().strip_prefix(b"\"")?.strip_suffix(b"\"")
+    }
+
+    fn find_quote_error(&self, raw_field: &[u8]) -> Option<QuoteError> {
+        let escape = if self.dialect.escape == Some(Escape::Backslash) { b'\\' } else { b'"' };
+        let error = match raw_field.iter().position(|&byte| byte == b'"')? {
+            0 => match self.strip_quotes(raw_field) {
+                Some(text) if are_quotes_escaped(text, escape) => return None,
+                Some(_) => Some(QuoteError::Unescaped),
+                None => Some(QuoteError::Unterminated),
+            },
+            _ => None,
+        };
+        let is_ambiguous =
+            self.dialect.escape.is_none() && raw_field.windows(2).any(|pair| pair == b"\\\"");
+        is_ambiguous.then_some(QuoteError::AmbiguousBackslash).or(error)
     }
 
     fn skip_bytes(&mut self, skipped: &[u8]) {
@@ -103,11 +145,45 @@ impl<'a> RecordReader<'a> {
     }
 }
 
+/// Returns whether `escape` precedes each quote of `text`, and does not escape the closing one.
+fn are_quotes_escaped(text: &[u8], escape: u8) -> bool {
+    let mut bytes = text.iter();
+    while let Some(&byte) = bytes.find(|&&byte| byte == escape || byte == b'"') {
+        if byte != escape || bytes.next().is_none_or(|&next| escape == b'"' && next != b'"') {
+            return false;
+        }
+    }
+    true
+}
+
+/// Replaces `\"` and `\\` by their second character. As in `COPY`, other backslashes remain.
+fn remove_backslash_escapes(text: &[u8]) -> Vec<u8> {
+    let (mut bytes, mut value) = (text.iter().copied().peekable(), Vec::new());
+    while let Some(byte) = bytes.next() {
+        value.push(bytes.next_if(|next| byte == b'\\' && b"\\\"".contains(next)).unwrap_or(byte));
+    }
+    value
+}
+
+impl QuoteError {
+    fn build_sql_error(self) -> SqlError {
+        const QUOTING_HINT: &str = "A field that starts with a double quote must end with one, and double those inside it.";
+        let (message, hint) = match self {
+            Self::Unterminated => ("unterminated CSV quoted field", QUOTING_HINT),
+            Self::Unescaped => ("a quote inside a CSV quoted field is not escaped", QUOTING_HINT),
+            Self::AmbiguousBackslash => (
+                "a backslash precedes a double quote, and may be an escape character",
+                "If \\\" means a quote, pass --escape backslash. Otherwise pass --escape quote.",
+            ),
+        };
+        SqlError::new(SqlState::BAD_COPY_FILE_FORMAT, message).with_hint(hint)
+    }
+}
+
 impl Record {
     pub fn get_fields(&self) -> SqlResult<Fields<'_>> {
-        if self.has_unclosed_quote {
-            return Err(SqlError::new(SqlState::BAD_COPY_FILE_FORMAT, "unterminated CSV quoted field")
-                .with_hint("A field that starts with a double quote must end with one, and double those inside it."));
+        if let Some(error) = self.quote_error {
+            return Err(error.build_sql_error());
         }
         let values = &self.values[..self.field_ends.last().map_or(0, |field| field.0)];
         let values = std::str::from_utf8(values)
@@ -128,7 +204,7 @@ impl Fields<'_> {
         (self.values.get(start..end).unwrap_or_default(), is_quoted)
     }
 
-    /// Returns true for a spreadsheet's empty row. A single quoted field is a value.
+    /// Returns true if no field has a value. A single quoted field is a value.
     pub fn are_all_blank(&self) -> bool {
         self.values.trim_ascii_start().is_empty() && !matches!(self.field_ends, [(_, true)])
     }

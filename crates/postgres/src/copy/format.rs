@@ -40,6 +40,8 @@ pub struct CopyFormat {
     pub(super) has_header: bool,
     /// Whether the header must have the names of the columns.
     pub(super) is_header_checked: bool,
+    /// The option `ON_CONFLICT update`.
+    pub(super) updates_existing_rows: bool,
     /// The columns, or `*`, of each `FORCE_` option.
     forced_columns: Vec<(Force, Vec<String>)>,
 }
@@ -73,6 +75,7 @@ impl CopyFormat {
             escape: b'"',
             has_header: false,
             is_header_checked: false,
+            updates_existing_rows: false,
             forced_columns: Vec::new(),
         };
         options.iter().try_for_each(|option| format.apply_option(option, is_input))?;
@@ -176,6 +179,7 @@ impl CopyFormat {
             "header" if self.has_lines() && is_input && value == "match" => {
                 (self.has_header, self.is_header_checked) = (true, true)
             }
+            "on_conflict" if is_input && value == "update" => self.updates_existing_rows = true,
             // FREEZE is a hint to PostgreSQL's storage, without an effect on results.
             "format" | "freeze" => {}
             "encoding" if ["utf8", "utf-8"].contains(&value.to_ascii_lowercase().as_str()) => {}

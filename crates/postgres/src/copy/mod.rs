@@ -45,6 +45,11 @@ impl CopyInPlan {
         !self.format.has_lines()
     }
 
+    /// Returns whether a row with an existing key sets only the listed columns.
+    pub fn updates_existing_rows(&self) -> bool {
+        self.format.updates_existing_rows
+    }
+
     /// Returns the number of columns in the data.
     pub fn get_column_count(&self) -> usize {
         self.mapping.targets.len()
@@ -76,6 +81,12 @@ pub fn plan_copy(statement: CopyStatement, catalog: &Catalog) -> SqlResult<PlanK
             let table = find_table(catalog, &syntax::get_table_name(&name)?)?;
             let targets = resolve_input_columns(&table.schema, columns, &format)?;
             format.check_forced_columns(&describe_columns(&table.schema, &targets))?;
+            let has_key = table.schema.primary_key.iter().all(|column| targets.contains(column));
+            if format.updates_existing_rows && !has_key {
+                let message =
+                    "COPY with ON_CONFLICT update requires all columns of the primary key";
+                return Err(SqlError::new(SqlState::INVALID_COLUMN_REFERENCE, message));
+            }
             let mapping = ColumnMapping::build(&table, targets)?.into();
             return Ok(PlanKind::CopyIn(Arc::new(CopyInPlan { mapping, format })));
         }

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use itertools::Itertools;
-use rumordb_storage::BlockBuilder;
+use rumordb_storage::{BlockBuilder, Privilege};
 use rumordb_types::array::build_array;
 use rumordb_types::{Block, ColumnType, MutationBody, Operation, SqlResult, Value};
 
@@ -77,7 +77,13 @@ impl Session {
                     Ok(Some((stream::iter(batches).map(Ok), (decoder, inputs, reservation))))
                 }
             });
-        self.insert_batches(plan.mapping.clone(), batches.try_flatten().boxed()).await
+        let (batches, table) = (batches.try_flatten().boxed(), &plan.mapping.table);
+        // The inserts of a role that may not update leave existing rows unchanged.
+        if plan.updates_existing_rows() && self.has_privilege(table, Privilege::Update) {
+            self.require_privileges(table, &[Privilege::Select])?;
+            return self.update_from_batches(&plan.mapping, batches).await;
+        }
+        self.insert_batches(plan.mapping.clone(), batches).await
     }
 
     /// Inserts `batches`, which have the columns of `mapping`, and returns the number of rows.
@@ -143,7 +149,7 @@ impl Session {
     }
 
     /// Returns `batch` with all columns of the table, converted to their types and checked.
-    async fn complete_batch(
+    pub(super) async fn complete_batch(
         &mut self,
         mapping: &Arc<ColumnMapping>,
         batch: RecordBatch,

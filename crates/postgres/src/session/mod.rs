@@ -7,6 +7,7 @@ mod bulk;
 mod catalog;
 mod check;
 mod control;
+mod copy_update;
 mod cursor;
 mod cut;
 mod ddl;

@@ -99,3 +99,30 @@ async fn each_row_counts_once_after_a_node_dies_during_the_load() {
     assert_eq!(lines, [format!("{row_count}|{}", 2 * row_count)]);
     assert_eq!(query_lines(&client, "SELECT count(*) FROM system.conflicts").await, ["0"]);
 }
+
+#[tokio::test]
+async fn file_with_some_columns_keeps_the_other_columns_of_existing_rows() {
+    let (cluster, directory) = (Cluster::start(1, 1).await, TempDir::new().unwrap());
+    let (client, dsn) = (cluster.connect_client(0).await, cluster.get_node(0).dsn);
+    let setup = "CREATE TABLE items (id INT PRIMARY KEY, label TEXT NOT NULL, price INT, \
+                 cost INT DEFAULT 5, CHECK (price >= cost)); \
+                 INSERT INTO items VALUES (1, 'tea', 200, 100), (2, 'rye', 300, 150)";
+    query_rows(&client, setup).await;
+    let build_load = |contents: &str| {
+        let path = directory.path().join("items.csv");
+        fs::write(&path, contents).unwrap();
+        build_load_command(&dsn, "items", &[path])
+    };
+    run_successfully(build_load("price,id\n250,1\n")).await;
+    run_successfully(build_load("id,label\n2,oat\n3,jam\n")).await;
+    run_successfully(build_load("id\n2\n")).await;
+    assert_command_fails(build_load("id,price\n1,260\n4,10\n"), "no row has the key (id)=(4)")
+        .await;
+    assert_command_fails(build_load("id,price\n1,99\n"), "23514").await;
+    assert_command_fails(build_load("id,price\n1,260\n1,270\n"), "(id)=(1) occurs twice").await;
+    let lines =
+        query_lines(&client, "SELECT id, label, coalesce(price, 0), cost FROM items ORDER BY 1")
+            .await;
+    assert_eq!(lines, ["1|tea|250|100", "2|oat|300|150", "3|jam|0|5"]);
+    assert_eq!(query_lines(&client, "SELECT count(*) FROM system.conflicts").await, ["0"]);
+}

@@ -1,18 +1,23 @@
 //! Reading Parquet files, in ranges of rows that can be decoded in parallel.
 
+mod integrity;
+mod raw_types;
+
 use std::fmt::Display;
 use std::fs::File;
 use std::ops::Range;
 use std::path::Path;
+use std::sync::Arc;
 
 use arrow::array::{ArrayRef, RecordBatch};
 use parquet::arrow::ProjectionMask;
 use parquet::arrow::arrow_reader::{
     ArrowReaderMetadata, ArrowReaderOptions, ParquetRecordBatchReaderBuilder,
 };
-use parquet::file::metadata::RowGroupMetaData;
+use parquet::file::metadata::{ColumnChunkMetaData, RowGroupMetaData};
 use rumordb_types::{SqlError, SqlResult, SqlState};
 
+use self::raw_types::{RawType, build_raw_schema};
 use crate::convert::{check_convertible, convert_array, is_conversion_infallible};
 use crate::table::{FieldMapping, Table, TableColumn};
 use crate::{FormatOptions, add_location};
@@ -26,6 +31,8 @@ const BATCHES_PER_RANGE: usize = 6;
 #[derive(Debug)]
 pub struct ParquetFile {
     metadata: ArrowReaderMetadata,
+    /// One entry for each field of the file.
+    raw_types: Vec<Option<RawType>>,
     pub mapping: FieldMapping,
 }
 
@@ -43,15 +50,30 @@ pub struct RowRange {
 
 impl ParquetFile {
     pub fn open(file: &File, table: &Table, options: &FormatOptions) -> SqlResult<Self> {
-        let metadata = ArrowReaderMetadata::load(file, ArrowReaderOptions::new())
+        let mut metadata = ArrowReaderMetadata::load(file, ArrowReaderOptions::new())
             .map_err(build_format_error)?;
+        integrity::check_row_count(metadata.metadata()).map_err(build_format_error)?;
         let fields = metadata.schema().fields();
         let names: Vec<String> = fields.iter().map(|field| field.name().clone()).collect();
         let mapping = table.map_fields(&names, &options.ignored_columns)?;
         for (index, column) in &mapping.fields {
             check_convertible(fields[*index].data_type(), column)?;
         }
-        Ok(Self { metadata, mapping })
+        let raw_types = RawType::list_types(&metadata);
+        if raw_types.iter().any(Option::is_some) {
+            metadata = build_raw_schema(metadata.parquet_schema(), &raw_types)
+                .map(|schema| ArrowReaderOptions::new().with_parquet_schema(schema))
+                .and_then(|options| ArrowReaderMetadata::load(file, options))
+                .map_err(build_format_error)?;
+        }
+        let parquet_file = Self { metadata, raw_types, mapping };
+        // No range of rows leads to the check of a row group that is said to be empty.
+        for row_group in parquet_file.metadata.metadata().row_groups() {
+            if row_group.num_rows() <= 0 {
+                parquet_file.check_pages(file.try_clone()?, row_group)?;
+            }
+        }
+        Ok(parquet_file)
     }
 
     /// Returns the rows of the file in order, with large row groups divided.
@@ -82,7 +104,7 @@ impl ParquetFile {
         ranges
     }
 
-    /// Checks the values of the columns whose types and statistics do not prove them valid.
+    /// Checks the pages, and the values that their types and statistics do not prove valid.
     pub fn validate_rows(
         &self,
         path: &Path,
@@ -90,6 +112,9 @@ impl ParquetFile {
         options: &FormatOptions,
     ) -> SqlResult<()> {
         let row_group = self.metadata.metadata().row_group(range.row_group_index);
+        if range.rows.start == 0 {
+            self.check_pages(File::open(path)?, row_group)?;
+        }
         let fields = self
             .mapping
             .fields
@@ -115,18 +140,37 @@ impl ParquetFile {
         })
     }
 
+    fn check_pages(&self, file: File, row_group: &RowGroupMetaData) -> SqlResult<()> {
+        let (file, row_count) = (Arc::new(file), row_group.num_rows().max(0) as usize);
+        for (index, column) in &self.mapping.fields {
+            let Some(chunk) = self.find_column_chunk(row_group, *index) else { continue };
+            integrity::check_pages(&file, chunk, row_count).map_err(|error| {
+                add_location(build_format_error(error), format_args!("column \"{}\"", column.name))
+            })?;
+        }
+        Ok(())
+    }
+
+    fn find_column_chunk<'a>(
+        &self,
+        row_group: &'a RowGroupMetaData,
+        field_index: usize,
+    ) -> Option<&'a ColumnChunkMetaData> {
+        let schema = self.metadata.parquet_schema();
+        let leaf_index =
+            (0..schema.num_columns()).find(|&leaf| schema.get_column_root_idx(leaf) == field_index);
+        leaf_index.map(|leaf| row_group.column(leaf))
+    }
+
     fn is_proven_valid(
         &self,
         row_group: &RowGroupMetaData,
         field_index: usize,
         column: &TableColumn,
     ) -> bool {
-        let (field, schema) =
-            (self.metadata.schema().field(field_index), self.metadata.parquet_schema());
-        let leaf_index =
-            (0..schema.num_columns()).find(|&leaf| schema.get_column_root_idx(leaf) == field_index);
-        let null_count =
-            leaf_index.and_then(|leaf| row_group.column(leaf).statistics()?.null_count_opt());
+        let field = self.metadata.schema().field(field_index);
+        let chunk = self.find_column_chunk(row_group, field_index);
+        let null_count = chunk.and_then(|chunk| chunk.statistics()?.null_count_opt());
         if column.is_nullable && null_count == Some(row_group.num_rows() as u64) {
             return true;
         }
@@ -160,13 +204,19 @@ impl ParquetFile {
         let mut row_number = range.preceding_row_count + range.rows.start + 1;
         for batch in builder.build().map_err(build_format_error)? {
             let batch = batch.map_err(build_format_error)?;
-            let arrays = batch.columns().iter().zip(fields).map(|(array, (_, column))| {
-                convert_array(array, column, options).map_err(|(row, error)| {
-                    add_location(
-                        error,
-                        format_args!("row {}, column \"{}\"", row_number + row, column.name),
-                    )
-                })
+            let arrays = batch.columns().iter().zip(fields).map(|(array, (index, column))| {
+                let array = match &self.raw_types[*index] {
+                    Some(raw_type) => raw_type.decode_array(array, options),
+                    None => Ok(Arc::clone(array)),
+                };
+                array.and_then(|array| convert_array(&array, column, options)).map_err(
+                    |(row, error)| {
+                        add_location(
+                            error,
+                            format_args!("row {}, column \"{}\"", row_number + row, column.name),
+                        )
+                    },
+                )
             });
             consume(arrays.collect::<SqlResult<_>>()?)?;
             row_number += batch.num_rows();
