@@ -123,6 +123,7 @@ enum Variable {
     Discount,
     Terminal,
     Reference,
+    CustomerId,
 }
 
 /// The parameters of one generated data set.
@@ -207,7 +208,7 @@ impl Dataset {
             item_rank,
             item_id: self.compute_item_id(item_rank),
             customer_index,
-            customer_id: customer_index.map(|index| 7_000_000_000 + 97 * index as i64),
+            customer_id: customer_index.map(|index| self.compute_customer_id(index)),
             sold_at_microseconds: SALES_START_MICROSECONDS + seconds as i64 * 1_000_000,
             quantity: 1 + (-(1.0 - draw(Variable::Quantity)).ln() * 1.2) as i32,
             discount_cents: if has_discount { (draw(Variable::Discount) * 45.0) as i64 } else { 0 },
@@ -237,6 +238,17 @@ impl Dataset {
         let residue =
             (u128::from(rank) * 5_562_305_898_749 + u128::from(self.seed)) % 8_999_999_999_993;
         1_000_000_000_000 + residue as i64
+    }
+
+    /// Maps indices to distinct random ids of 50 bits, with a Feistel network.
+    fn compute_customer_id(&self, index: u64) -> i64 {
+        const HALF_BITS: u32 = 25;
+        let (mut high, mut low) = (index >> HALF_BITS, index % (1 << HALF_BITS));
+        for round in 0..3 {
+            let mask = self.draw_bits(low * 3 + round, Variable::CustomerId) >> (64 - HALF_BITS);
+            (high, low) = (low, high ^ mask);
+        }
+        (high << HALF_BITS | low) as i64
     }
 
     fn draw_uniform(&self, index: u64, variable: Variable) -> f64 {

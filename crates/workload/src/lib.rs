@@ -28,6 +28,11 @@ pub fn list_queries() -> Vec<Query> {
     parse_queries(include_str!("../sql/queries.sql"))
 }
 
+/// Returns the queries of one week, one day and one store, and the main query without `items`.
+pub fn list_recent_queries() -> Vec<Query> {
+    parse_queries(include_str!("../sql/recent_queries.sql"))
+}
+
 /// Returns the query that joins `sales` with itself.
 pub fn get_fact_join() -> Query {
     parse_queries(include_str!("../sql/fact_join.sql"))[0]

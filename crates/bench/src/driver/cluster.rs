@@ -28,6 +28,9 @@ pub struct Node {
     /// Present for a node on this machine, as is `data_directory`.
     pub pid: Option<u32>,
     pub data_directory: Option<PathBuf>,
+    /// With the index of a client, the name of its role.
+    #[serde(skip)]
+    pub role_prefix: Option<String>,
 }
 
 /// The second byte of a client's loopback source address.
@@ -71,7 +74,10 @@ impl Node {
         kind: ClientKind,
         client_index: u16,
     ) -> anyhow::Result<Client> {
-        let config: Config = self.dsn.parse()?;
+        let mut config: Config = self.dsn.parse()?;
+        if let Some(prefix) = &self.role_prefix {
+            config.user(format!("{prefix}{client_index}"));
+        }
         let ([Host::Tcp(host)], &[port]) = (config.get_hosts(), config.get_ports()) else {
             anyhow::bail!("the DSN of node {} must have one host and one port", self.name);
         };

@@ -27,7 +27,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use anyhow::Context;
 use clap::Args;
 use futures::FutureExt;
-use rumordb_workload::{Dataset, Query, Table, get_fact_join, list_queries};
+use rumordb_workload::{Dataset, Query, Table, get_fact_join, list_queries, list_recent_queries};
 use serde_json::json;
 use tokio::time::Instant;
 
@@ -70,6 +70,10 @@ pub struct DriverArguments {
     /// Connects stores and analysts from one source address, which makes them one client.
     #[arg(long)]
     shared_address: bool,
+    /// Connects client N as the role PREFIX + N, with the cluster's password. Off loopback all
+    /// connections have one source address, so only their roles make them separate clients.
+    #[arg(long, value_name = "PREFIX")]
+    role_prefix: Option<String>,
     /// The number of queries that are due at the same time.
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..=24))]
     burst_size: u16,
@@ -98,10 +102,11 @@ pub struct DriverArguments {
 }
 
 fn find_query(name: &str) -> anyhow::Result<Query> {
-    let mut queries = list_queries().into_iter().chain([get_fact_join()]);
+    let mut queries =
+        list_queries().into_iter().chain(list_recent_queries()).chain([get_fact_join()]);
     queries
         .find(|query| query.name == name)
-        .context("expected a name from queries.sql or fact_join.sql")
+        .context("expected a name from queries.sql, recent_queries.sql or fact_join.sql")
 }
 
 /// What all clients of a run share.
@@ -169,7 +174,9 @@ impl Schedule {
 /// Runs the load, prints the resource samples and the report as JSON lines, and fails if an answer was wrong or a request failed.
 pub fn run_driver(arguments: DriverArguments) -> anyhow::Result<()> {
     let dataset = arguments.dataset.build_dataset()?;
-    let cluster = Arc::new(Cluster::read_file(&arguments.cluster)?);
+    let mut cluster = Cluster::read_file(&arguments.cluster)?;
+    cluster.nodes.iter_mut().for_each(|node| node.role_prefix = arguments.role_prefix.clone());
+    let cluster = Arc::new(cluster);
     let region = arguments.region.as_deref();
     anyhow::ensure!(
         !cluster.list_node_indices(region).is_empty(),

@@ -1,4 +1,4 @@
-//! The answers of the seven reference queries, maintained from the generator alone.
+//! The answers of the reference queries and the recent queries, maintained from the generator alone.
 //!
 //! Sales can be added and removed. The sums use the generated prices; an edited price is a
 //! correction by the units of its item.
@@ -16,11 +16,16 @@ use rumordb_workload::{
 
 use super::prices::count_editable_items;
 
-const MICROSECONDS_PER_WEEK: i64 = 7 * 86_400 * 1_000_000;
+const MICROSECONDS_PER_DAY: i64 = 86_400 * 1_000_000;
 /// The literals of the queries: category-017, 2026-12-07 and 2026-10-05.
 const SELECTED_CATEGORY: u32 = 17;
 const FIRST_TOP_BRANDS_WEEK: usize = 48;
 const FIRST_UNSOLD_ITEMS_WEEK: usize = 39;
+/// The literals of the recent queries: the week of 2026-12-21, 2026-12-22, a store and a price.
+const RECENT_WEEK: usize = 50;
+const RECENT_DAY: usize = 7 * RECENT_WEEK + 1;
+const SELECTED_STORE_ID: i32 = 617;
+const FIXED_PRICE_CENTS: i64 = 300;
 
 type Rows = Vec<Vec<String>>;
 
@@ -41,6 +46,10 @@ enum Group {
     Revenue { region_index: usize, week: usize },
     CategoryRevenue { region_index: usize, week: usize },
     Margin { category_number: u32, format_index: usize },
+    RecentWeek { region_index: usize, day: usize },
+    RecentDay { category_number: u32 },
+    StoreRevenue { week: usize },
+    FixedPriceRevenue { region_index: usize, week: usize },
 }
 
 /// The totals of the groups, and the units that each editable item has in them.
@@ -121,8 +130,9 @@ impl Model {
         let rank = sale.item_rank as usize;
         let (item, item_units) = (&self.items[rank], &self.item_units[rank]);
         let Store { region_index, format_index, .. } = self.stores[sale.store_id as usize - 1];
-        let week = ((sale.sold_at_microseconds - SALES_START_MICROSECONDS) / MICROSECONDS_PER_WEEK)
+        let day = ((sale.sold_at_microseconds - SALES_START_MICROSECONDS) / MICROSECONDS_PER_DAY)
             as usize;
+        let week = day / 7;
         let (units, discount) = (sign * i64::from(sale.quantity), sign * sale.discount_cents);
         let mut add_to_group = |group, deduction: i64| {
             groups.add_total(group, sign, units * item.price_cents - deduction);
@@ -138,6 +148,20 @@ impl Model {
         if item.category_number == SELECTED_CATEGORY {
             add_to_group(Group::CategoryRevenue { region_index, week }, 0);
         }
+        if week == RECENT_WEEK {
+            add_to_group(Group::RecentWeek { region_index, day }, discount);
+        }
+        if day == RECENT_DAY {
+            add_to_group(Group::RecentDay { category_number: item.category_number }, discount);
+        }
+        if sale.store_id == SELECTED_STORE_ID {
+            add_to_group(Group::StoreRevenue { week }, discount);
+        }
+        groups.add_total(
+            Group::FixedPriceRevenue { region_index, week },
+            sign,
+            units * FIXED_PRICE_CENTS - discount,
+        );
         item_units.all_weeks.fetch_add(units, Relaxed);
         if week >= FIRST_TOP_BRANDS_WEEK {
             item_units.top_brands_weeks.fetch_add(units, Relaxed);
@@ -166,23 +190,34 @@ impl Model {
     fn list_groups(&self, query_name: &str, edited_prices: &[i64], fee_cents: i64) -> Rows {
         let mut totals = self.groups.totals.clone();
         for (&(group, rank), units) in &self.groups.editable_units {
-            totals.entry(group).or_default().cents +=
-                units * (edited_prices[rank] - self.items[rank].price_cents);
+            let increase =
+                edited_prices.get(rank).map_or(0, |cents| cents - self.items[rank].price_cents);
+            totals.entry(group).or_default().cents += units * increase;
         }
         let format_row = |(group, Total { sale_count, cents })| {
             let mut row = match (query_name, group) {
-                ("revenue_by_region_week", Group::Revenue { region_index, week }) => {
-                    vec![REGIONS[region_index].into(), format_week(week)]
+                ("revenue_by_region_week", Group::Revenue { region_index, week })
+                | ("floor_without_items", Group::FixedPriceRevenue { region_index, week }) => {
+                    vec![REGIONS[region_index].into(), format_day(7 * week)]
                 }
                 ("one_category_by_region_week", Group::CategoryRevenue { region_index, week }) => {
                     vec![
                         REGIONS[region_index].into(),
-                        format_week(week),
+                        format_day(7 * week),
                         i64::to_string(&sale_count),
                     ]
                 }
                 ("margin_by_category_format", Group::Margin { category_number, format_index }) => {
                     vec![Item::format_category(category_number), FORMATS[format_index].into()]
+                }
+                ("recent_last_week", Group::RecentWeek { region_index, day }) => {
+                    vec![REGIONS[region_index].into(), format_day(day)]
+                }
+                ("recent_one_day_by_category", Group::RecentDay { category_number }) => {
+                    vec![Item::format_category(category_number)]
+                }
+                ("recent_one_store_by_week", Group::StoreRevenue { week }) => {
+                    vec![format_day(7 * week)]
                 }
                 _ => return None,
             };
@@ -257,9 +292,9 @@ impl Model {
     }
 }
 
-fn format_week(week: usize) -> String {
+fn format_day(day: usize) -> String {
     let start = DateTime::from_timestamp_micros(
-        SALES_START_MICROSECONDS + week as i64 * MICROSECONDS_PER_WEEK,
+        SALES_START_MICROSECONDS + day as i64 * MICROSECONDS_PER_DAY,
     );
     start.unwrap_or_default().naive_utc().to_string()
 }

@@ -1,4 +1,4 @@
-//! The price editor: one client that updates the prices of the most popular items.
+//! The price editor: clients that update the prices of the most popular items.
 
 use std::sync::Arc;
 
@@ -13,18 +13,23 @@ use super::model::format_cents;
 use super::record::Record;
 use super::{Run, Schedule};
 
+const CONNECTION_COUNT: u16 = 10;
+
+/// A commit, the rank of its item, and the new price.
+type PriceUpdate = (CommitId, usize, i64);
+
 /// Returns the number of items, from rank 0 up, whose prices can change.
 pub fn count_editable_items(dataset: &Dataset) -> usize {
-    dataset.get_row_count(Table::Items).min(500) as usize
+    dataset.get_row_count(Table::Items).min(2000) as usize
 }
 
 /// The prices of the editable items during one run.
 #[derive(Default, Serialize, Deserialize)]
 pub struct PriceHistory {
-    /// Empty if the run neither queries nor updates prices.
+    /// Empty if the run neither checks answers nor updates prices.
     initial_cents: Vec<i64>,
-    /// `(commit, item rank, new price)`. One connection wrote them, so they are causally ordered.
-    updates: Vec<(CommitId, usize, i64)>,
+    /// One connection wrote the updates of an item, so they are causally ordered.
+    updates: Vec<PriceUpdate>,
 }
 
 /// Returns the price of each editable item at `cut`. `records` are sorted by their start, and no
@@ -41,41 +46,59 @@ pub fn compute_prices(records: &[Record], cut: &Cut) -> Vec<i64> {
     prices
 }
 
-/// The connection of the price editor.
+/// The connections of the price editor. Each item belongs to one of them.
 pub struct PriceEditor {
     run: Arc<Run>,
-    client: Client,
-    history: PriceHistory,
+    clients: Vec<Client>,
+    initial_cents: Vec<i64>,
 }
 
 impl PriceEditor {
     /// Connects, and reads the prices that earlier runs left.
     pub async fn connect(run: Arc<Run>) -> anyhow::Result<Self> {
-        let client = run.get_first_node().connect_client(ClientKind::PriceEditor, 0).await?;
-        let needs_prices =
-            run.arguments.queries_per_second + run.arguments.price_updates_per_second > 0.0;
-        let item_count = if needs_prices { count_editable_items(&run.dataset) } else { 0 };
-        let prices = (0..item_count).map(async |rank| {
+        let arguments = &run.arguments;
+        let checks_answers = arguments.queries_per_second > 0.0 && arguments.record_path.is_none();
+        if !checks_answers && arguments.price_updates_per_second == 0.0 {
+            return Ok(Self { run, clients: Vec::new(), initial_cents: Vec::new() });
+        }
+        let clients = (0..CONNECTION_COUNT).map(|index| {
+            run.cluster.nodes[run.list_client_nodes(index)[0]]
+                .connect_client(ClientKind::PriceEditor, index)
+        });
+        let clients = try_join_all(clients).await?;
+        let prices = (0..count_editable_items(&run.dataset)).map(async |rank| {
             let item_id = run.dataset.generate_item(rank as u64).item_id;
-            let rows =
-                query_text(&client, &format!("SELECT price FROM items WHERE item_id = {item_id}"))
-                    .await?;
+            let sql = format!("SELECT price FROM items WHERE item_id = {item_id}");
+            let rows = query_text(&clients[rank % clients.len()], &sql).await?;
             let cents = rows.concat().concat().replace('.', "").parse::<i64>();
             cents.map_err(|_| {
                 anyhow::anyhow!("items lacks item_id {item_id} of --seed {}", run.dataset.seed)
             })
         });
-        let history =
-            PriceHistory { initial_cents: try_join_all(prices).await?, updates: Vec::new() };
-        Ok(Self { run, client, history })
+        let initial_cents = try_join_all(prices).await?;
+        Ok(Self { run, clients, initial_cents })
     }
 
-    pub async fn update_prices(mut self, schedule: Schedule) -> anyhow::Result<PriceHistory> {
+    pub async fn update_prices(self, schedule: Schedule) -> anyhow::Result<PriceHistory> {
+        let updates = (0..self.clients.len()).map(|index| self.run_client(index, schedule));
+        let updates = try_join_all(updates).await?.concat();
+        Ok(PriceHistory { initial_cents: self.initial_cents, updates })
+    }
+
+    async fn run_client(
+        &self,
+        client_index: usize,
+        schedule: Schedule,
+    ) -> anyhow::Result<Vec<PriceUpdate>> {
+        let (client, mut updates) = (&self.clients[client_index], Vec::new());
         for (number, due_time) in
             schedule.iter_due_times(self.run.arguments.price_updates_per_second)
         {
+            let rank = number as usize % self.initial_cents.len();
+            if rank % self.clients.len() != client_index {
+                continue;
+            }
             sleep_until(due_time).await;
-            let rank = number as usize % self.history.initial_cents.len();
             let item = self.run.dataset.generate_item(rank as u64);
             let cents = item.price_cents + 1 + (number % 97) as i64;
             let update = format!(
@@ -83,13 +106,9 @@ impl PriceEditor {
                 format_cents(cents),
                 item.item_id
             );
-            self.client.batch_execute(&update).await?;
-            self.history.updates.push((
-                show_setting(&self.client, "rumordb.last_commit").await?,
-                rank,
-                cents,
-            ));
+            client.batch_execute(&update).await?;
+            updates.push((show_setting(client, "rumordb.last_commit").await?, rank, cents));
         }
-        Ok(self.history)
+        Ok(updates)
     }
 }
