@@ -7,6 +7,7 @@ mod copy;
 mod harness;
 mod key_lists;
 mod limits;
+mod long_lists;
 mod partitioned_ddl;
 mod protocol;
 mod restarts;

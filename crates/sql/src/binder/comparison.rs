@@ -2,7 +2,9 @@
 
 use arrow::datatypes::DataType;
 use datafusion::common::Result;
+use datafusion::common::tree_node::TreeNode;
 use datafusion::functions::string::expr_fn::{rtrim, split_part};
+use datafusion::functions_nested::expr_fn::make_array;
 use datafusion::logical_expr::{Expr, Operator, binary_expr, cast, lit};
 use datafusion::sql::sqlparser::ast::{self, BinaryOperator};
 use itertools::Itertools;
@@ -18,6 +20,9 @@ use crate::TimeZone;
 use crate::functions::decimal::find_decimal_size;
 use crate::functions::internal::InternalFunction;
 use crate::functions::ordering::{INTERVAL_LENGTH, PACKED_INTERVAL};
+
+/// A comparison with a longer list becomes one function call instead of a tree of `OR` or `AND`.
+const MAX_EXPANDED_LIST_LENGTH: usize = 32;
 
 pub(super) fn convert_comparison_operator(operator: &BinaryOperator) -> Option<Operator> {
     Some(match operator {
@@ -79,13 +84,15 @@ pub(super) fn select_by_order(
     InternalFunction::UnpackInterval.build_call(vec![selected], &INTERVAL.to_arrow())
 }
 
-/// Combines `operands` with `combine` in a balanced tree, so that a long list does not nest deeply.
-fn combine_predicates(
-    operands: Vec<Expr>,
-    combine: fn(Expr, Expr) -> Expr,
-    empty_value: bool,
-) -> Expr {
-    operands.into_iter().tree_reduce(combine).unwrap_or_else(|| lit(empty_value))
+/// Returns the `AND` of `operands` if `is_all`, and otherwise their `OR`.
+fn combine_predicates(operands: Vec<Expr>, is_all: bool) -> Result<Expr> {
+    if operands.len() <= MAX_EXPANDED_LIST_LENGTH {
+        let combine = if is_all { Expr::and } else { Expr::or };
+        return Ok(operands.into_iter().tree_reduce(combine).unwrap_or_else(|| lit(is_all)));
+    }
+    let negate_if_all = |predicate: Expr| if is_all { !predicate } else { predicate };
+    let operands = operands.into_iter().map(negate_if_all).collect();
+    InternalFunction::Disjunction.build_call(operands, &DataType::Boolean).map(negate_if_all)
 }
 
 impl Binder<'_> {
@@ -247,17 +254,14 @@ impl Binder<'_> {
         scope: &Scope,
     ) -> Result<Expr> {
         if let ast::Expr::Tuple(_) = operand {
-            check_repetition(&self.bind_row(operand, scope)?, list.len())?;
-            let matches =
-                list.iter().map(|row| self.bind_comparison(operand, Operator::Eq, row, scope));
-            return Ok(combine_predicates(matches.collect::<Result<_>>()?, Expr::or, false));
+            return self.bind_row_in_list(self.bind_row(operand, scope)?, list, scope);
         }
         let operand = self.bind_expression(operand, scope)?;
         let mut candidates = self.bind_expressions(list, scope)?;
         // PostgreSQL converts two or more constants to the character type of the operand.
-        let is_constant = |candidate: &Typed| !candidate.expression.any_column_refs();
-        if candidates.iter().filter(|candidate| is_constant(candidate)).count() > 1 {
-            for candidate in candidates.iter_mut().filter(|candidate| is_constant(candidate)) {
+        let has_no_column = |candidate: &Typed| !candidate.expression.any_column_refs();
+        if candidates.iter().filter(|candidate| has_no_column(candidate)).count() > 1 {
+            for candidate in candidates.iter_mut().filter(|candidate| has_no_column(candidate)) {
                 let target = match (operand.sql_type, candidate.sql_type) {
                     (padded, TEXT) if padded.is_blank_padded() => SqlType::PaddedText,
                     (SqlType::Scalar(ColumnType::Varchar { .. }), padded)
@@ -271,6 +275,50 @@ impl Binder<'_> {
             }
         }
         self.build_in_list(operand, candidates)
+    }
+
+    fn bind_row_in_list(
+        &self,
+        fields: Vec<Typed>,
+        list: &[ast::Expr],
+        scope: &Scope,
+    ) -> Result<Expr> {
+        let mut rows: Vec<_> = list.iter().map(|row| self.bind_row(row, scope)).try_collect()?;
+        let mut matches = Vec::new();
+        if rows.len() > MAX_EXPANDED_LIST_LENGTH {
+            let constant_rows =
+                rows.extract_if(.., |row| row.len() == fields.len() && row.iter().all(is_constant));
+            // A float in one row must not make the comparisons with the other rows inexact.
+            let list_float_types = |row: &Vec<Typed>| {
+                row.iter()
+                    .map(|value| Some(value.sql_type.to_arrow()).filter(DataType::is_floating))
+                    .collect_vec()
+            };
+            for (_, group) in
+                &constant_rows.sorted_by_cached_key(list_float_types).chunk_by(list_float_types)
+            {
+                matches.push(self.build_row_membership(&fields, group.collect())?);
+            }
+        }
+        check_repetition(&fields, rows.len())?;
+        for row in rows {
+            matches.push(self.compare_rows(fields.clone(), Operator::Eq, row)?);
+        }
+        combine_predicates(matches, false)
+    }
+
+    /// Returns whether the row of `fields` is one of the constant `rows`, by a hash lookup.
+    fn build_row_membership(&self, fields: &[Typed], rows: Vec<Vec<Typed>>) -> Result<Expr> {
+        let (mut keys, mut lists) = (Vec::new(), Vec::new());
+        for (index, field) in fields.iter().enumerate() {
+            let candidates = rows.iter().map(|row| row[index].clone()).collect();
+            let (key, candidates) =
+                self.build_comparable_keys(field.clone(), Operator::Eq, candidates)?;
+            keys.push(key);
+            lists.push(make_array(candidates));
+        }
+        keys.append(&mut lists);
+        InternalFunction::RowInList.build_call(keys, &DataType::Boolean)
     }
 
     fn build_in_list(&self, operand: Typed, candidates: Vec<Typed>) -> Result<Expr> {
@@ -319,10 +367,26 @@ impl Binder<'_> {
                     )
                 };
                 let tests = elements.into_iter().map(test_element).collect::<Result<_>>()?;
-                Ok(combine_predicates(tests, if is_all { Expr::and } else { Expr::or }, is_all))
+                combine_predicates(tests, is_all)
             }
         }
     }
+}
+
+/// Returns whether `value` consists only of literals and of deterministic operations on them.
+fn is_constant(value: &Typed) -> bool {
+    let is_variable = |part: &Expr| {
+        let is_operation = matches!(
+            part,
+            Expr::Literal(..)
+                | Expr::Cast(_)
+                | Expr::Negative(_)
+                | Expr::BinaryExpr(_)
+                | Expr::ScalarFunction(_)
+        );
+        Ok(!is_operation || part.is_volatile_node())
+    };
+    value.expression.exists(is_variable).is_ok_and(|is_found| !is_found)
 }
 
 /// Returns the operand of `keyword (operand)`, which the parser reads as a call.

@@ -7,7 +7,6 @@ use std::sync::{Arc, LazyLock};
 
 use arrow::array::{ArrayRef, AsArray};
 use arrow::datatypes::{DataType, Field, FieldRef};
-use arrow::row::{RowConverter, SortField};
 use datafusion::common::{Result, ScalarValue, internal_datafusion_err};
 use datafusion::logical_expr::preimage::PreimageResult;
 use datafusion::logical_expr::simplify::SimplifyContext;
@@ -18,8 +17,8 @@ use datafusion::logical_expr::{
 use rumordb_types::{SqlError, SqlResult, SqlState};
 
 use super::{
-    apply_to_arrays, build_preimage, decimal, numeric, ordered_set, ordering, regex, series,
-    string, temporal_cast,
+    apply_to_arrays, build_preimage, decimal, long_list, numeric, ordered_set, ordering, regex,
+    series, string, temporal_cast,
 };
 use crate::TimeZone;
 use crate::cast::cast_array_in_zone;
@@ -40,6 +39,10 @@ pub(crate) enum InternalFunction {
     Format,
     /// `(field, ...)`: bytes that are equal for two rows if they are not distinct.
     EncodeRow,
+    /// `(predicate, ...)`: their `OR`.
+    Disjunction,
+    /// `(field, ..., list, ...)`: whether a row is in a list of constant rows.
+    RowInList,
     /// `(value, function name, digits)`: `round`, `trunc`, `ceil`, `floor` or `sign` of a NUMERIC.
     RoundNumeric,
     /// `(function name, value, ...)`: a root, power, logarithm or variance of NUMERIC values.
@@ -67,7 +70,7 @@ pub(crate) enum InternalFunction {
 }
 
 /// The functions with their names, in the order of their declaration.
-const FUNCTION_NAMES: [(InternalFunction, &str); 19] = [
+const FUNCTION_NAMES: [(InternalFunction, &str); 21] = [
     (InternalFunction::ArrayFunction, "array_function"),
     (InternalFunction::Cast, "cast_value"),
     (InternalFunction::OrderKey, "order_key"),
@@ -75,6 +78,8 @@ const FUNCTION_NAMES: [(InternalFunction, &str); 19] = [
     (InternalFunction::UnpackInterval, "unpack_interval"),
     (InternalFunction::Format, "format_texts"),
     (InternalFunction::EncodeRow, "encode_row"),
+    (InternalFunction::Disjunction, "disjunction"),
+    (InternalFunction::RowInList, "row_in_list"),
     (InternalFunction::RoundNumeric, "round_numeric"),
     (InternalFunction::NumericFunction, "numeric_function"),
     (InternalFunction::OnlyElement, "only_element"),
@@ -145,15 +150,9 @@ impl InternalFunction {
             Self::PackInterval => Ok(ordering::pack_intervals(&arguments[0])),
             Self::UnpackInterval => Ok(ordering::unpack_intervals(&arguments[0])),
             Self::Format => string::format_rows(arguments),
-            Self::EncodeRow => {
-                let converter = RowConverter::new(
-                    arguments
-                        .iter()
-                        .map(|field| SortField::new(field.data_type().clone()))
-                        .collect(),
-                )?;
-                Ok(Arc::new(converter.convert_columns(arguments)?.try_into_binary()?))
-            }
+            Self::EncodeRow => Ok(Arc::new(long_list::encode_rows(arguments)?.try_into_binary()?)),
+            Self::Disjunction => long_list::compute_disjunction(arguments),
+            Self::RowInList => Err(SqlError::internal("row_in_list needs its lists as scalars")),
             Self::RoundNumeric => numeric::round_values(arguments, result_type),
             Self::NumericFunction => numeric::apply_function(arguments),
             Self::OnlyElement => ordered_set::take_only_elements(arguments[0].as_list()),
@@ -223,6 +222,9 @@ impl ScalarUDFImpl for Definition {
 
     fn invoke_with_args(&self, arguments: ScalarFunctionArgs) -> Result<ColumnarValue> {
         let values = &arguments.args[..arguments.args.len() - 1];
+        if self.function == InternalFunction::RowInList {
+            return long_list::test_row_membership(values);
+        }
         apply_to_arrays(values, |arrays| {
             self.function.compute_result(arrays, arguments.return_type())
         })

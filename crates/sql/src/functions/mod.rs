@@ -13,6 +13,7 @@ mod formatting;
 pub(crate) mod internal;
 pub(crate) mod interval;
 pub(crate) mod local_time;
+mod long_list;
 mod math;
 mod number_format;
 mod numeric;
