@@ -13,8 +13,12 @@ use super::{Plan, PlanKind};
 const CAPACITY: usize = 256 << 10;
 /// The weight of an entry, in addition to the length of its text.
 const ENTRY_WEIGHT: usize = 256;
+/// The weight of each catalog that the entries refer to.
+const CATALOG_WEIGHT: usize = CAPACITY / 4;
 
 /// A bounded cache. It is emptied when it is full, which costs each statement in use one planning.
+///
+/// A plan keeps its catalog in memory, so each version of the catalog counts as [`CATALOG_WEIGHT`].
 #[derive(Default)]
 pub struct PlanCache(RwLock<Entries>);
 
@@ -22,6 +26,8 @@ pub struct PlanCache(RwLock<Entries>);
 struct Entries {
     plans: HashMap<String, Arc<Plan>>,
     total_weight: usize,
+    /// The catalogs of the plans.
+    catalogs: Vec<Arc<Catalog>>,
 }
 
 impl PlanCache {
@@ -39,10 +45,33 @@ impl PlanCache {
         let mut entries = self.0.write();
         let evicted =
             (entries.total_weight + weight > CAPACITY).then(|| std::mem::take(&mut *entries));
+        if !entries.catalogs.iter().any(|catalog| Arc::ptr_eq(catalog, &plan.catalog)) {
+            entries.catalogs.push(plan.catalog.clone());
+            entries.total_weight += CATALOG_WEIGHT;
+        }
         if entries.plans.insert(plan.text.clone(), plan.clone()).is_none() {
             entries.total_weight += weight;
         }
         drop(entries);
         drop(evicted);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn cache_retains_few_outdated_catalogs() {
+        let cache = PlanCache::default();
+        let insert_plan = |index| {
+            let plan =
+                Arc::new(Plan::build(format!("SELECT {index}"), false, Arc::default()).unwrap());
+            cache.insert_plan(&plan);
+            assert!(cache.find_plan(&plan.text, &plan.catalog).is_some());
+            Arc::downgrade(&plan.catalog)
+        };
+        let catalogs: Vec<_> = (0..100).map(insert_plan).collect();
+        assert!(catalogs.iter().filter(|catalog| catalog.strong_count() > 0).count() <= 4);
     }
 }

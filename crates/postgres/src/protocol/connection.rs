@@ -15,6 +15,7 @@ use rumordb_types::{SqlError, SqlState};
 use super::extended::Namespace;
 use super::interruption::Interruptions;
 use super::transport::{Received, Transport};
+use crate::parser::TransactionStatement;
 use crate::session::{Outcome, PreparedStatement, Session, Settings};
 use crate::values::Argument;
 
@@ -70,7 +71,9 @@ impl Connection {
         self.send_ready_for_query().await?;
         let mut request_start = None;
         loop {
-            let received = self.transport.read_message().await?;
+            let Some(received) = self.read_message(request_start.is_none()).await? else {
+                return Ok(());
+            };
             self.session.record_message_time();
             let (start_time, previous_commit) = *request_start
                 .get_or_insert_with(|| (Instant::now(), self.session.get_last_commit()));
@@ -111,6 +114,23 @@ impl Connection {
         }
     }
 
+    /// Reads the next message. If the connection `is_idle` in a transaction for longer than
+    /// `idle_in_transaction_session_timeout`, sends the fatal error and returns `None`.
+    async fn read_message(&mut self, is_idle: bool) -> io::Result<Option<Received>> {
+        let timeout = self.session.get_settings().get_idle_transaction_timeout();
+        let Some(timeout) = timeout.filter(|_| is_idle && self.session.is_in_transaction_block())
+        else {
+            return self.transport.read_message().await.map(Some);
+        };
+        if let Ok(received) = tokio::time::timeout(timeout, self.transport.read_message()).await {
+            return received.map(Some);
+        }
+        let message = "terminating connection due to idle-in-transaction timeout";
+        let error = SqlError::new(SqlState::IDLE_IN_TRANSACTION_SESSION_TIMEOUT, message);
+        self.transport.write_error("FATAL", error)?;
+        self.transport.flush().await.map(|()| None)
+    }
+
     /// Executes `statement` up to its first row.
     pub(super) async fn execute_statement(
         &mut self,
@@ -118,9 +138,14 @@ impl Connection {
         arguments: Vec<Argument>,
     ) -> ProtocolResult<Outcome> {
         if let Some(statement) = statement.get_transaction_statement() {
+            let is_savepoint_rollback = matches!(statement, TransactionStatement::RollbackTo(_));
             let tag = self.session.execute_transaction_statement(statement).await?;
             if !self.session.is_in_transaction_block() {
                 self.namespace.close_portals(None)?;
+            } else if is_savepoint_rollback {
+                self.namespace.roll_back_portals(self.session.get_savepoint_count());
+            } else {
+                self.namespace.release_savepoints(self.session.get_savepoint_count());
             }
             return Ok(Outcome::Completed(tag.to_owned()));
         }

@@ -32,6 +32,8 @@ pub(super) struct Portal {
     statement: Arc<DescribedStatement>,
     result_formats: Vec<Format>,
     state: PortalState,
+    /// The open savepoints that are older than the portal, or than its query if that has started.
+    savepoint_count: usize,
 }
 
 enum PortalState {
@@ -60,6 +62,18 @@ impl Namespace {
             None => self.portals.clear(),
         }
         Ok(())
+    }
+
+    /// Closes the portals that are newer than the last of `savepoint_count` open savepoints.
+    pub fn roll_back_portals(&mut self, savepoint_count: usize) {
+        self.portals.retain(|_, portal| portal.savepoint_count < savepoint_count);
+    }
+
+    /// Records that all savepoints after the first `savepoint_count` are released.
+    pub fn release_savepoints(&mut self, savepoint_count: usize) {
+        for portal in self.portals.values_mut() {
+            portal.savepoint_count = portal.savepoint_count.min(savepoint_count);
+        }
     }
 
     fn get_statement(&self, name: &str) -> SqlResult<&Arc<DescribedStatement>> {
@@ -128,7 +142,12 @@ impl Connection {
             let message = format!("portal \"{name}\" already exists");
             return Err(SqlError::new(SqlState::DUPLICATE_CURSOR, message).into());
         }
-        let portal = Portal { statement, result_formats, state: PortalState::Bound(arguments) };
+        let portal = Portal {
+            statement,
+            result_formats,
+            state: PortalState::Bound(arguments),
+            savepoint_count: self.session.get_savepoint_count(),
+        };
         self.namespace.portals.insert(name, portal);
         Ok(self.transport.write_message(BindComplete::new())?)
     }
@@ -163,6 +182,7 @@ impl Connection {
         if let PortalState::Bound(arguments) = &mut portal.state {
             let arguments = std::mem::take(arguments);
             portal.state = self.start_portal(&mut portal, arguments).await?;
+            portal.savepoint_count = self.session.get_savepoint_count();
         } else {
             self.session.check_transaction_is_usable()?;
         }

@@ -13,7 +13,7 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
 use crate::limits::MAX_MESSAGE_BYTES;
 use crate::session::Notice;
-use crate::values::build_encoding_error;
+use crate::values::{CHANGED_RESULT_TYPE_MESSAGE, build_encoding_error};
 
 /// The type byte and the length of a message.
 pub const HEADER_BYTES: usize = 5;
@@ -21,6 +21,8 @@ pub const HEADER_BYTES: usize = 5;
 const READ_BYTES: usize = 8 << 10;
 /// The buffered bytes above which output is flushed, and input is not read ahead.
 const BUFFER_BYTES: usize = 64 << 10;
+/// A buffer that has held more is freed after use, so that an idle connection needs little memory.
+const MAX_RETAINED_BYTES: usize = 8 << 10;
 
 /// A plain or encrypted socket.
 pub trait Stream: AsyncRead + AsyncWrite + Unpin + Send + Sync {}
@@ -124,7 +126,7 @@ impl Transport {
 
     /// Sends the output.
     pub async fn flush(&mut self) -> io::Result<()> {
-        let is_oversized = self.output.len() > 16 * BUFFER_BYTES;
+        let is_oversized = self.output.len() > MAX_RETAINED_BYTES;
         self.stream.write_all_buf(&mut self.output).await?;
         if is_oversized {
             self.output = BytesMut::new();
@@ -167,7 +169,7 @@ impl Transport {
             return Ok(Some(Received::Rejected { message_type, error }));
         }
         let message = PgWireFrontendMessage::decode(&mut self.input, &self.context)?;
-        if total_length > 16 * BUFFER_BYTES {
+        if total_length > MAX_RETAINED_BYTES.max(self.input.len()) {
             // The rest of the input would keep the large allocation alive.
             self.input = BytesMut::from(&self.input[..]);
         }
@@ -200,6 +202,8 @@ fn build_fields(severity: &str, error: SqlError) -> Vec<(u8, String)> {
         let (head, tail) = text.split_at(text.floor_char_boundary(MAX_FIELD_BYTES));
         head.replace('\0', "\\0") + if tail.is_empty() { "" } else { "..." }
     };
+    // asyncpg and JDBC prepare a statement again if its error names this routine of PostgreSQL.
+    let routine = (error.message == CHANGED_RESULT_TYPE_MESSAGE).then_some("RevalidateCachedQuery");
     let mut fields = vec![
         (b'S', severity.to_owned()),
         (b'V', severity.to_owned()),
@@ -207,5 +211,6 @@ fn build_fields(severity: &str, error: SqlError) -> Vec<(u8, String)> {
         (b'M', sanitize(error.message)),
     ];
     fields.extend(error.hint.map(|hint| (b'H', sanitize(hint))));
+    fields.extend(routine.map(|name| (b'R', name.to_owned())));
     fields
 }

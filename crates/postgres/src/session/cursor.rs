@@ -51,6 +51,11 @@ impl Cursors {
 }
 
 impl Session {
+    /// Returns the number of open savepoints.
+    pub fn get_savepoint_count(&self) -> usize {
+        self.transaction.get_savepoint_count()
+    }
+
     /// Returns the columns of the cursor called `name`, if it is open.
     pub fn find_cursor_columns(&self, name: &str) -> Option<Arc<[ResultColumn]>> {
         self.transaction.cursors.0.get(name).map(|cursor| cursor.columns.clone())

@@ -45,7 +45,7 @@ const DEFINITIONS: &[Definition] = &[
     ("default_transaction_isolation", "repeatable read", ISOLATION_LEVELS, false),
     ("default_transaction_read_only", "off", Domain::Boolean, true),
     ("extra_float_digits", "1", Domain::OneOf(&["1", "2", "3"]), false),
-    ("idle_in_transaction_session_timeout", "0", Domain::Synonyms(&["0"]), false),
+    ("idle_in_transaction_session_timeout", "0", Domain::Duration, false),
     ("in_hot_standby", "off", Domain::ReadOnly, true),
     ("integer_datetimes", "on", Domain::ReadOnly, true),
     ("IntervalStyle", "postgres", Domain::Synonyms(&["postgres"]), true),
@@ -140,7 +140,16 @@ impl Settings {
 
     /// Returns `statement_timeout`, unless it is 0.
     pub fn get_statement_timeout(&self) -> Option<Duration> {
-        let milliseconds = parse_duration(self.values.get("statement_timeout")?)?;
+        self.get_timeout("statement_timeout")
+    }
+
+    /// Returns `idle_in_transaction_session_timeout`, unless it is 0.
+    pub fn get_idle_transaction_timeout(&self) -> Option<Duration> {
+        self.get_timeout("idle_in_transaction_session_timeout")
+    }
+
+    fn get_timeout(&self, name: &str) -> Option<Duration> {
+        let milliseconds = parse_duration(self.values.get(name)?)?;
         (milliseconds > 0).then(|| Duration::from_millis(milliseconds))
     }
 

@@ -69,10 +69,7 @@ impl RowEncoder {
         };
         let types: Option<Vec<_>> = described.iter().zip(actual).map(choose_type).collect();
         let types = types.filter(|_| described.len() == actual.len()).ok_or_else(|| {
-            SqlError::new(
-                SqlState::FEATURE_NOT_SUPPORTED,
-                "cached plan must not change result type",
-            )
+            SqlError::new(SqlState::FEATURE_NOT_SUPPORTED, super::CHANGED_RESULT_TYPE_MESSAGE)
         })?;
         Ok(Self {
             columns: types.into_iter().zip(formats.iter().copied()).collect(),

@@ -17,6 +17,9 @@ pub use rumordb_sql::format_value;
 use rumordb_types::{SqlError, SqlResult, SqlState};
 pub use wire_type::{TypeFamily, get_type_family, get_type_modifier};
 
+/// The error of a prepared statement whose result columns DDL has changed.
+pub const CHANGED_RESULT_TYPE_MESSAGE: &str = "cached plan must not change result type";
+
 /// The encoding of a parameter or a result column.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Format {

@@ -237,3 +237,43 @@ async fn disconnect_frees_the_memory_of_a_running_query() {
     assert!(query.await.unwrap().is_err());
     wait_until(|| pool.reserved() == 0).await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn rollback_to_a_savepoint_closes_only_later_portals() {
+    let cluster = SqlCluster::start(1, 1).await;
+    let mut client = cluster.connect_client(0).await;
+    check_sql(&client, "CREATE TABLE t (n int)", "0").await;
+    for (before, after, is_open) in [
+        ("SAVEPOINT a", "ROLLBACK TO a", false),
+        ("SAVEPOINT a; SAVEPOINT b", "RELEASE b; ROLLBACK TO a", false),
+        ("SAVEPOINT a", "SAVEPOINT b; ROLLBACK TO b", true),
+        ("SAVEPOINT a", "RELEASE a; SAVEPOINT b; ROLLBACK TO b", true),
+    ] {
+        let transaction = client.transaction().await.unwrap();
+        transaction
+            .batch_execute(&format!("{before}; INSERT INTO t VALUES (1), (2)"))
+            .await
+            .unwrap();
+        let portal = transaction.bind("SELECT n FROM t ORDER BY n", &[]).await.unwrap();
+        transaction.query_portal(&portal, 1).await.unwrap();
+        transaction.batch_execute(after).await.unwrap();
+        let rows = transaction.query_portal(&portal, 1).await;
+        let actual = rows
+            .map(|rows| rows[0].get::<_, i32>(0))
+            .map_err(|error| format_error(&error)[..11].to_owned());
+        assert_eq!(actual, if is_open { Ok(2) } else { Err("error 34000".to_owned()) }, "{after}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn idle_timeout_ends_only_a_connection_in_a_transaction() {
+    let cluster = SqlCluster::start(1, 1).await;
+    let (client, connection) = cluster.build_config(0).connect(NoTls).await.unwrap();
+    let connection = tokio::spawn(connection);
+    check_sql(&client, "CREATE TABLE t (n int); SET idle_in_transaction_session_timeout = 10", "0")
+        .await;
+    tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+    check_sql(&client, "BEGIN; INSERT INTO t VALUES (1)", "1").await;
+    assert!(format_error(&connection.await.unwrap().unwrap_err()).starts_with("error 25P03"));
+    check_sql(&cluster.connect_client(0).await, "SELECT count(*) FROM t", "[0]").await;
+}

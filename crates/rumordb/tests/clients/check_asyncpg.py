@@ -32,10 +32,18 @@ async def check_failure(connection: asyncpg.Connection) -> None:
         assert [row["id"] async for row in cursor] == [1, 2, 3]
 
 
+async def check_cached_statement(connection: asyncpg.Connection) -> None:
+    query = "SELECT * FROM samples WHERE id = $1"
+    [old_row] = await connection.fetch(query, 1)
+    await connection.execute("ALTER TABLE samples ADD COLUMN added int")
+    [new_row] = await connection.fetch(query, 1)
+    assert tuple(new_row) == (*old_row, None)
+
+
 async def run_checks() -> None:
     async with asyncpg.create_pool() as pool:
         await pool.execute(SCHEMA)
-        for run_check in [check_types, check_failure]:
+        for run_check in [check_types, check_failure, check_cached_statement]:
             async with pool.acquire() as connection:
                 await run_check(connection)
 

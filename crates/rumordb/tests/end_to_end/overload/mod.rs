@@ -4,6 +4,7 @@ mod bulk_writes;
 mod cancellation;
 mod disk;
 mod memory;
+mod retained_memory;
 
 use tokio_postgres::Client;
 
