@@ -6,15 +6,20 @@
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::SystemTime;
+use std::time::{Duration, Instant, SystemTime};
 
+use rumordb_types::AbortOnPanic;
 use tokio::net::UdpSocket;
 use tokio::time::{MissedTickBehavior, interval};
 
+use crate::PROTOCOL_VERSION;
 use crate::membership::{
     LinkActivity, MAX_PACKET_SIZE, Outbox, TICK_INTERVAL, decode_packet, encode_packet,
+    find_incompatible_version,
 };
 use crate::state::NetworkState;
+
+const VERSION_WARNING_INTERVAL: Duration = Duration::from_secs(10);
 
 pub fn start_thread(state: Arc<NetworkState>, socket: std::net::UdpSocket) -> io::Result<()> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
@@ -24,6 +29,7 @@ pub fn start_thread(state: Arc<NetworkState>, socket: std::net::UdpSocket) -> io
     };
     let task_token = state.tasks.token();
     std::thread::Builder::new().name("gossip".to_owned()).spawn(move || {
+        let _abort_on_panic = AbortOnPanic;
         runtime.block_on(state.shutdown.run_until_cancelled(exchange_packets(&state, socket)));
         drop(task_token);
     })?;
@@ -35,11 +41,15 @@ async fn exchange_packets(state: &NetworkState, socket: UdpSocket) {
     // A pause of this process must count as one tick.
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let mut buffer = [0; MAX_PACKET_SIZE];
+    let mut next_warning_time = Instant::now();
     loop {
         let outbox = tokio::select! {
             _ = ticks.tick() => advance_tick(state),
             result = socket.recv_from(&mut buffer) => match result {
-                Ok((size, source)) => handle_datagram(state, &buffer[..size], source),
+                Ok((size, source)) => {
+                    report_incompatible_version(state, &buffer[..size], source, &mut next_warning_time);
+                    handle_datagram(state, &buffer[..size], source)
+                }
                 Err(_) => continue,
             },
         };
@@ -70,4 +80,21 @@ fn handle_datagram(state: &NetworkState, bytes: &[u8], source: SocketAddr) -> Ou
     };
     state.open_peer(sender).address.lock().get_or_insert(source);
     state.update_membership(|membership| membership.handle_packet(sender, packet))
+}
+
+fn report_incompatible_version(
+    state: &NetworkState,
+    bytes: &[u8],
+    source: SocketAddr,
+    next_warning_time: &mut Instant,
+) {
+    if let Some(version) = find_incompatible_version(&state.gossip_key, bytes)
+        && *next_warning_time <= Instant::now()
+    {
+        *next_warning_time = Instant::now() + VERSION_WARNING_INTERVAL;
+        tracing::warn!(
+            "the node at {source} has protocol version {version}, and this node has version \
+             {PROTOCOL_VERSION}; both take writes, and exchange them once they run the same release"
+        );
+    }
 }

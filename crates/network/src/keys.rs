@@ -16,8 +16,7 @@ use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
 use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 
-/// The version of the connection preface and the frames, negotiated through ALPN.
-const PROTOCOL_NAME: &[u8] = b"rumordb/1";
+use crate::PROTOCOL_VERSION;
 
 /// A failure to generate or to use keys.
 #[derive(Debug, thiserror::Error)]
@@ -132,7 +131,7 @@ impl NodeKeys {
             .with_protocol_versions(&[&rustls::version::TLS13])?
             .with_root_certificates(roots.clone())
             .with_client_auth_cert(vec![certificate.clone()], private_key.clone_key())?;
-        client.alpn_protocols = vec![PROTOCOL_NAME.to_vec()];
+        client.alpn_protocols = vec![format!("rumordb/{PROTOCOL_VERSION}").into_bytes()];
         client.resumption = Resumption::disabled();
 
         let verifier = WebPkiClientVerifier::builder_with_provider(roots, provider.clone());
@@ -140,7 +139,7 @@ impl NodeKeys {
             .with_protocol_versions(&[&rustls::version::TLS13])?
             .with_client_cert_verifier(verifier.build()?)
             .with_single_cert(vec![certificate], private_key)?;
-        server.alpn_protocols = vec![PROTOCOL_NAME.to_vec()];
+        server.alpn_protocols = client.alpn_protocols.clone();
         server.send_tls13_tickets = 0;
         Ok((client, server))
     }

@@ -36,3 +36,7 @@ pub const MAX_MESSAGE_SIZE: usize = 32 << 20;
 
 /// The largest payload of a request or response, in bytes.
 pub const MAX_CALL_SIZE: usize = 1 << 30;
+
+/// The version of all packets and messages between nodes. Nodes with different versions treat each
+/// other as down.
+const PROTOCOL_VERSION: u8 = 2;

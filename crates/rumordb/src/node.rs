@@ -4,7 +4,7 @@
 //! the peer connections of queries, loads and reconciliation.
 //! Query work, disk writes and compaction run on threads that their own crates start.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, IsTerminal};
 use std::net::SocketAddr;
 use std::num::NonZeroUsize;
@@ -17,7 +17,7 @@ use rumordb_execution::ExecutorOptions;
 use rumordb_network::{Network, NetworkConfig, NetworkSockets, NodeKeys};
 use rumordb_postgres::{PostgresConfig, PostgresServer, TlsIdentity};
 use rumordb_query::{QueryEngine, Thresholds};
-use rumordb_replication::{LayoutState, Replication, ReplicationOptions, ThreadPriority};
+use rumordb_replication::{Replication, ReplicationOptions, ThreadPriority};
 use rumordb_storage::{Storage, StorageOptions};
 use rumordb_types::{NodeId, SystemClock};
 use tokio::runtime::Handle;
@@ -28,7 +28,9 @@ use crate::config::{NodeConfig, SQL_USER, describe_bind_failure};
 use crate::data_directory::DataDirectory;
 use crate::growth_marker::GrowthMarker;
 use crate::monitoring::start_monitoring;
-use crate::peer_addresses::update_peer_addresses;
+use crate::peer_addresses::{
+    choose_listen_address, resolve_startup_addresses, update_peer_addresses,
+};
 use crate::resident_memory::ResidentMemory;
 use crate::resources;
 
@@ -138,6 +140,8 @@ async fn serve_until_signal(
     let mut terminate = signal(SignalKind::terminate())?;
     let mut interrupt = signal(SignalKind::interrupt())?;
     let mut reload = signal(SignalKind::user_defined1())?;
+    // Log rotation and a closing terminal send SIGHUP, which must not end the node.
+    let _hangup = signal(SignalKind::hangup())?;
     let keys = config.read_keys()?;
     let directory = DataDirectory::open_for_node(config, &keys)?;
     let (replication, server) =
@@ -176,10 +180,8 @@ async fn start_services(
     transfer_runtime: &Handle,
 ) -> Result<(Arc<Replication>, PostgresServer)> {
     let member = config.get_own_member();
-    let listen_address = match config.listen_address {
-        Some(address) => address,
-        None => member.resolve_peer_address()?.ip(),
-    };
+    let mut addresses = resolve_startup_addresses(config).await;
+    let listen_address = choose_listen_address(config, &addresses)?;
     let sql_address = SocketAddr::new(listen_address, member.sql_port);
     let postgres_config = build_postgres_config(config, &keys, sql_address)?;
 
@@ -194,7 +196,8 @@ async fn start_services(
     let storage = Storage::open(file_system.clone(), clock.clone(), &partitions, storage_options)
         .context("cannot open the stored replicas")?;
     let peer_address = SocketAddr::new(listen_address, member.peer_port);
-    let network = start_network(config, keys, &layout_state, peer_address)?;
+    addresses.retain(|&node, _| !layout_state.is_removed(node));
+    let network = start_network(config, keys, addresses, peer_address)?;
     network.set_transfer_runtime(transfer_runtime.clone());
     let replication = Replication::start(
         file_system,
@@ -233,17 +236,13 @@ fn stagger_merges(options: StorageOptions, node: NodeId) -> StorageOptions {
 fn start_network(
     config: &NodeConfig,
     keys: NodeKeys,
-    layout_state: &LayoutState,
+    addresses: BTreeMap<NodeId, SocketAddr>,
     address: SocketAddr,
 ) -> Result<Arc<Network>> {
-    let members = config.nodes.iter().filter(|member| !layout_state.is_removed(member.id));
-    // A peer that is down may have no DNS record. `update_peer_addresses` reports and retries it.
-    let addresses =
-        members.filter_map(|member| Some((member.id, member.resolve_peer_address().ok()?)));
     let network_config = NetworkConfig {
         node: config.get_own_member().id,
         layout: Arc::new(config.build_first_layout()),
-        addresses: addresses.collect(),
+        addresses,
         keys,
     };
     let sockets = NetworkSockets::bind(address)

@@ -1,22 +1,71 @@
 //! Resolves the hosts of the cluster's members, also of those that are added while a node runs.
 
 use std::collections::BTreeMap;
-use std::io;
-use std::net::{SocketAddr, ToSocketAddrs};
+use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
 use std::sync::Arc;
 use std::time::Duration;
+use std::{fs, io};
 
+use anyhow::{Result, ensure};
+use futures::StreamExt;
+use futures::stream::{self, BoxStream};
 use rumordb_network::Network;
 use rumordb_replication::{LayoutState, MemberAddress};
 use rumordb_types::NodeId;
 use tokio::sync::watch;
 
+use crate::config::NodeConfig;
+
 const RETRY_INTERVAL: Duration = Duration::from_secs(5);
+/// A node whose DNS server is unreachable starts after this time, with the addresses that it has.
+const STARTUP_TIMEOUT: Duration = Duration::from_secs(2);
+/// Each lookup blocks a thread.
+const MAX_CONCURRENT_LOOKUP_COUNT: usize = 16;
+/// The file in the data directory with the address to which the node's own host last resolved.
+const OWN_ADDRESS_FILE: &str = "address";
 
 pub fn resolve_peer_address(address: &MemberAddress) -> io::Result<SocketAddr> {
     let addresses = (address.host.as_str(), address.peer_port).to_socket_addrs()?;
     // All nodes must choose the same address family, so IPv4 is preferred.
     addresses.min_by_key(SocketAddr::is_ipv6).ok_or(io::ErrorKind::NotFound.into())
+}
+
+/// Returns the addresses of the configured members that resolve within [`STARTUP_TIMEOUT`].
+pub async fn resolve_startup_addresses(config: &NodeConfig) -> BTreeMap<NodeId, SocketAddr> {
+    let mut addresses: Vec<_> =
+        config.nodes.iter().map(|member| (member.id, member.build_address())).collect();
+    let own_node = config.get_own_member().id;
+    addresses.sort_by_key(|(node, _)| *node != own_node);
+    resolve_addresses(addresses).take_until(tokio::time::sleep(STARTUP_TIMEOUT)).collect().await
+}
+
+/// Returns the address to bind: `listen_address`, else the node's own in `addresses`, else the one
+/// that it had at an earlier start.
+pub fn choose_listen_address(
+    config: &NodeConfig,
+    addresses: &BTreeMap<NodeId, SocketAddr>,
+) -> Result<IpAddr> {
+    if let Some(address) = config.listen_address {
+        return Ok(address);
+    }
+    let (member, path) = (config.get_own_member(), config.data_directory.join(OWN_ADDRESS_FILE));
+    let stored_address = fs::read_to_string(&path).ok().and_then(|text| text.parse().ok());
+    let address = match addresses.get(&member.id).map(SocketAddr::ip).or(stored_address) {
+        Some(address) => address,
+        None => member.resolve_peer_address()?.ip(),
+    };
+    ensure!(
+        !address.is_loopback() || addresses.values().all(|peer| peer.ip().is_loopback()),
+        "host {:?} resolves to the loopback address {address}, which the other nodes cannot \
+         reach; correct /etc/hosts, or set listen_address",
+        member.host
+    );
+    if stored_address != Some(address)
+        && let Err(error) = fs::write(&path, address.to_string())
+    {
+        tracing::warn!(%error, "cannot write {}", path.display());
+    }
+    Ok(address)
 }
 
 /// Gives `network` the address of each member of `states`, until replication stops. The `configured`
@@ -29,21 +78,37 @@ pub async fn update_peer_addresses(
     let mut resolved = BTreeMap::new();
     loop {
         let state = states.borrow_and_update().clone();
-        for (node, member) in state.members.iter().filter(|(node, _)| !state.is_removed(**node)) {
-            let address = configured.get(node).or(member.address.as_ref());
-            let Some(address) = address.filter(|&new| resolved.get(node) != Some(new)) else {
-                continue;
-            };
-            match tokio::task::block_in_place(|| resolve_peer_address(address)) {
-                Ok(socket_address) => {
-                    network.set_address(*node, socket_address);
-                    resolved.insert(*node, address.clone());
-                }
-                Err(error) => tracing::warn!(%error, host = address.host, "cannot resolve a host"),
-            }
+        let members = state.members.iter().filter(|(node, _)| !state.is_removed(**node));
+        let unresolved = members.filter_map(|(node, member)| {
+            let address = configured.get(node).or(member.address.as_ref())?;
+            (resolved.get(node) != Some(address)).then(|| (*node, address.clone()))
+        });
+        let mut unresolved: BTreeMap<_, _> = unresolved.collect();
+        let mut results = resolve_addresses(unresolved.clone().into_iter().collect());
+        while let Some((node, socket_address)) = results.next().await {
+            network.set_address(node, socket_address);
+            resolved.extend(unresolved.remove_entry(&node));
         }
         if let Ok(Err(_)) = tokio::time::timeout(RETRY_INTERVAL, states.changed()).await {
             return;
         }
     }
+}
+
+/// Yields each of `addresses` as soon as it is resolved, and logs those that fail.
+fn resolve_addresses(
+    addresses: Vec<(NodeId, MemberAddress)>,
+) -> BoxStream<'static, (NodeId, SocketAddr)> {
+    let start_lookup = |(node, address): (NodeId, MemberAddress)| {
+        tokio::task::spawn_blocking(move || match resolve_peer_address(&address) {
+            Ok(socket_address) => Some((node, socket_address)),
+            Err(error) => {
+                tracing::warn!(%error, host = address.host, "cannot resolve a host");
+                None
+            }
+        })
+    };
+    let results =
+        stream::iter(addresses).map(start_lookup).buffer_unordered(MAX_CONCURRENT_LOOKUP_COUNT);
+    results.filter_map(async |result| result.ok()?).boxed()
 }

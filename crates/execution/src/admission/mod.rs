@@ -82,6 +82,7 @@ impl Admission {
             })
         };
         std::thread::Builder::new().name("admission".into()).spawn(move || {
+            let _abort_on_panic = rumordb_types::AbortOnPanic;
             while receiver.recv().is_ok() {
                 while review_paused_queries() {}
             }

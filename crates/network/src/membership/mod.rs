@@ -27,7 +27,9 @@ use rand::{RngExt, SeedableRng};
 use rumordb_types::{Layout, NodeId};
 
 use self::packet::HeartbeatTable;
-pub use self::packet::{MAX_PACKET_SIZE, Packet, decode_packet, encode_packet};
+pub use self::packet::{
+    MAX_PACKET_SIZE, Packet, decode_packet, encode_packet, find_incompatible_version,
+};
 
 pub const TICK_INTERVAL: Duration = Duration::from_millis(250);
 

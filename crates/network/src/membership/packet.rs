@@ -6,7 +6,7 @@
 use rumordb_types::NodeId;
 use serde::{Deserialize, Serialize};
 
-const FORMAT_VERSION: u8 = 1;
+use crate::PROTOCOL_VERSION;
 
 /// Fits the minimum MTU of IPv6, so that packets are never fragmented.
 pub const MAX_PACKET_SIZE: usize = 1232;
@@ -81,7 +81,7 @@ pub fn encode_packet(
     recipient: NodeId,
     packet: &Packet,
 ) -> Vec<u8> {
-    let mut bytes = postcard::to_vec(&(FORMAT_VERSION, sender, recipient, packet))
+    let mut bytes = postcard::to_vec(&(PROTOCOL_VERSION, sender, recipient, packet))
         .expect("a packet has only serializable fields");
     let mac = blake3::keyed_hash(key, &bytes);
     bytes.extend_from_slice(mac.as_bytes());
@@ -90,14 +90,22 @@ pub fn encode_packet(
 
 /// Returns the sender and the packet, if `bytes` is authentic and addressed to `recipient`.
 pub fn decode_packet(key: &[u8; 32], recipient: NodeId, bytes: &[u8]) -> Option<(NodeId, Packet)> {
-    let (content, mac) = bytes.split_last_chunk::<{ blake3::OUT_LEN }>()?;
-    // The comparison of a `blake3::Hash` takes constant time.
-    if blake3::keyed_hash(key, content) != *mac {
-        return None;
-    }
-    let content = content.strip_prefix(&[FORMAT_VERSION])?;
+    let content = verify_packet(key, bytes)?.strip_prefix(&[PROTOCOL_VERSION])?;
     let (sender, addressee, packet): (_, NodeId, _) = postcard::from_bytes_exact(content).ok()?;
     (addressee == recipient).then_some((sender, packet))
+}
+
+/// Returns the protocol version of `bytes`, if that is an authentic packet of another version.
+pub fn find_incompatible_version(key: &[u8; 32], bytes: &[u8]) -> Option<u8> {
+    let version = *bytes.first()?;
+    (version != PROTOCOL_VERSION && verify_packet(key, bytes).is_some()).then_some(version)
+}
+
+/// Returns `bytes` without their MAC, if that is valid.
+fn verify_packet<'a>(key: &[u8; 32], bytes: &'a [u8]) -> Option<&'a [u8]> {
+    let (content, mac) = bytes.split_last_chunk::<{ blake3::OUT_LEN }>()?;
+    // The comparison of a `blake3::Hash` takes constant time.
+    (blake3::keyed_hash(key, content) == *mac).then_some(content)
 }
 
 #[cfg(test)]
@@ -125,6 +133,18 @@ mod tests {
             }
             prop_assert_eq!(actual, expected);
         }
+    }
+
+    #[test]
+    fn packet_of_another_version_is_reported_and_not_decoded() {
+        let mut bytes = encode_packet(&KEY, NodeId(1), NodeId(2), &Packet::Pull { tick: 9 });
+        assert_eq!(find_incompatible_version(&KEY, &bytes), None);
+        bytes[0] = 1;
+        assert_eq!(find_incompatible_version(&KEY, &bytes), None);
+        let (content, mac) = bytes.split_last_chunk_mut().unwrap();
+        *mac = blake3::keyed_hash(&KEY, content).into();
+        assert_eq!(find_incompatible_version(&KEY, &bytes), Some(1));
+        assert_eq!(decode_packet(&KEY, NodeId(2), &bytes), None);
     }
 
     #[test]

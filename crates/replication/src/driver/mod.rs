@@ -94,7 +94,10 @@ impl Replication {
             readiness: readiness_sender,
         };
         let max_commit_size = options.compute_max_commit_size();
-        tokio::spawn(event_loop.run_until_stopped(receiver));
+        tokio::spawn(async {
+            let _abort_on_panic = rumordb_types::AbortOnPanic;
+            event_loop.run_until_stopped(receiver).await;
+        });
         Ok(Arc::new(Self {
             storage,
             network,

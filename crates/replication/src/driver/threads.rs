@@ -7,6 +7,7 @@ use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use crossbeam_channel::{Receiver, Sender};
+use rumordb_types::AbortOnPanic;
 
 use super::ThreadPriority;
 use super::event_loop::{Input, InputSender, SharedReservations};
@@ -69,7 +70,6 @@ impl Threads {
         self.maintenance.iter().for_each(|handle| handle.thread().unpark());
         let handles: Vec<_> = self.queues.into_values().map(|(_, handle)| handle).collect();
         for handle in handles.into_iter().chain(self.maintenance) {
-            // A panic has already been reported by the panic hook.
             _ = handle.join();
         }
     }
@@ -82,6 +82,7 @@ fn run_worker(
     inputs: &InputSender,
     is_stopping: &AtomicBool,
 ) {
+    let _abort_on_panic = AbortOnPanic;
     let priority = match (lane, role) {
         (Lane::Live, Role::Log) => ThreadPriority::Commit,
         (Lane::Bulk, Role::Read | Role::Scrub) => ThreadPriority::Bulk,
@@ -112,6 +113,7 @@ fn run_maintenance(
     is_stopping: &AtomicBool,
     is_urgent: bool,
 ) {
+    let _abort_on_panic = AbortOnPanic;
     if !is_urgent {
         ThreadPriority::Background.apply_to_current_thread();
     }

@@ -4,7 +4,7 @@ use std::fs;
 use std::net::{TcpListener, UdpSocket};
 
 use crate::commands::build_node_command;
-use crate::harness::{Cluster, assert_command_fails};
+use crate::harness::{Cluster, assert_command_fails, query_lines, wait_until};
 
 #[tokio::test]
 async fn mistake_in_the_configuration_file_is_reported_with_its_fix() {
@@ -61,6 +61,32 @@ async fn node_starts_although_the_host_of_a_peer_does_not_resolve() {
     cluster.restart_nodes().await;
     cluster.wait_until_up().await;
     assert!(cluster.read_log(&cluster.get_node(1)).contains("cannot resolve a host"));
+}
+
+#[tokio::test]
+async fn node_whose_own_host_does_not_resolve_takes_writes_at_its_last_address() {
+    let cluster = Cluster::start(1, 1).await;
+    cluster.stop_nodes().await;
+    let (directory, node) = (cluster.get_directory().join("config/n0"), cluster.get_node(0));
+    let config = fs::read_to_string(directory.join("node.toml")).unwrap();
+    assert!(!config.contains("listen_address"));
+    fs::write(directory.join("node.toml"), config.replace(&node.address, "empty..invalid"))
+        .unwrap();
+    let mut command = tokio::process::Command::from(build_node_command(&directory));
+    let _process = command.kill_on_drop(true).spawn().unwrap();
+    wait_until("the node accepts connections", async || {
+        tokio_postgres::connect(&node.dsn, tokio_postgres::NoTls).await.is_ok()
+    })
+    .await;
+    let sql = "CREATE TABLE t (n int); INSERT INTO t VALUES (1) RETURNING n";
+    assert_eq!(query_lines(&cluster.connect_client(0).await, sql).await, ["1"]);
+}
+
+#[tokio::test]
+async fn node_keeps_running_after_sighup() {
+    let cluster = Cluster::start(1, 1).await;
+    cluster.send_signal(0, rustix::process::Signal::HUP);
+    assert_eq!(query_lines(&cluster.connect_client(0).await, "SELECT 1").await, ["1"]);
 }
 
 #[tokio::test]
