@@ -59,10 +59,17 @@ wait_for_row() {
     done
 }
 
+# The connections of a driver have one source address, so each needs a role to be a client of its own.
+create_client_roles() {
+    printf "CREATE ROLE client_%d LOGIN SUPERUSER PASSWORD :'password';\n" {0..466} |
+        run_psql --single-transaction --file - --set "password=$(<"$BUNDLE_DIRECTORY/config/n0/password")"
+}
+
 # Node 0 creates the tables once all nodes are up, and the others wait for that.
 create_tables() {
     if ((MACHINE_INDEX == 0)); then
         wait_for_row "SELECT 'up' FROM system.nodes WHERE state = 'up' HAVING count(*) = $node_count"
+        create_client_roles
         run_psql --file "$BUNDLE_DIRECTORY/schema.sql" --command \
             "CREATE TABLE loaded_shards (shard int PRIMARY KEY, end_time bigint) DISTRIBUTED REPLICATED"
     fi
@@ -87,11 +94,31 @@ wait_until_loaded() {
     wait_for_row "SELECT max(end_time) FROM loaded_shards HAVING count(*) = $node_count"
 }
 
+load_node() {
+    start_node
+    wait_until_ready
+    create_tables
+    load_shard
+}
+
+# usage: time_queries FILE TIMEOUT [SETTING]
+# Prints the time and a checksum of the answer of each query in FILE. With SETTING, such as
+# rumordb.join_strategy=shuffle, each query runs once more with that setting, at the same cut.
+time_queries() {
+    local query
+    while read -r -d ';' query; do
+        {
+            printf '%s\n' "SET statement_timeout = '$2';" 'BEGIN;' '\timing on' "$query \g | md5sum"
+            [[ -z ${3:-} ]] || printf '%s\n' '\timing off' "SET $3;" '\timing on' "$query \g | md5sum"
+        } | run_psql 2>&1 | cat <(sed --quiet 's/^-- name: //p' <<<"$query") - | paste --serial
+    done <"$1"
+}
+
 # usage: drive_load PHASE DRIVER_NUMBER [OPTION...]
 # No two drivers of a benchmark may have the same number, since it selects their baskets.
 drive_load() {
     local output=$OUTPUT_DIRECTORY/driver-$1
-    rumordb-bench drive --cluster "$cluster_file" --scale "$SCALE" --wide \
+    rumordb-bench drive --cluster "$cluster_file" --scale "$SCALE" --wide --role-prefix client_ \
         --first-basket $(($2 * 100000000)) --record "$output.record" --requests "$output.csv" \
         "${@:3}" | tail --lines 1 | tee "$output.json"
 }

@@ -1,65 +1,60 @@
 #!/usr/bin/env bash
-# One machine's part in the whole benchmark, except the region cut; see docs/fleet-benchmark.md.
+# One machine's part in a run of the benchmark on a loaded cluster; see docs/fleet-benchmark.md.
 #
-# usage: schedule.sh node|stores|analysts [PHASE_COUNT]
+# usage: schedule.sh node|stores|analysts RUN_NUMBER START_TIME PHASE=SECONDS...
 #
-# Besides the variables of machine.sh, these are optional:
-#
-# QUERIES_PER_SECOND  the rate of the main query
-# MAIN_SECONDS        the length of the phase `main`
+# RUN_NUMBER  differs between the runs on one cluster, since it selects their baskets
+# START_TIME  the Unix time at which the first phase starts
 set -euo pipefail
 
-role=$1
+role=$1 run_number=$2 phase_time=$3
 machine=$(dirname "$0")/machine.sh
-rate="--queries-per-second ${QUERIES_PER_SECOND:-0.5}"
-
-# The name, the seconds in which queries are due, the seconds until the next phase, and the
-# analysts' options.
-phases=(
-    "warm-up 20 3 $rate"
-    "main ${MAIN_SECONDS:-600} 3 $rate"
-    "kill 12 8 $rate"
-    "pause 12 5 $rate"
-    "slow 12 5 $rate"
-    "burst 1 14 --queries-per-second 10 --burst-size 10"
-    "seven 28 0 --queries-per-second 0.25 --all-queries"
-    "fact-join 1 30 --query repeat_purchases_by_region"
-)
-phases=("${phases[@]:0:${2:-${#phases[@]}}}")
-# The faulty nodes are in r0, like the analysts.
+first_driver=$((run_number * 1000))
 node_count=$(jq '.nodes | length' "$BUNDLE_DIRECTORY/config/cluster.json")
-declare -A fault_nodes=([kill]=$((node_count - 3)) [pause]=$((node_count - 6)) [slow]=$((node_count - 9)))
+declare -A fault_nodes=([kill]=$((node_count - 1)) [pause]=$((node_count - 2)) [slow]=$((node_count - 3)))
 
-sleep_until() {
-    sleep $(($1 > EPOCHSECONDS ? $1 - EPOCHSECONDS : 0))
+# Prints the options of one region's analysts in the phase $1.
+list_analyst_options() {
+    case $1 in
+    idle) echo --queries-per-second 0 ;;
+    sparse) echo --queries-per-second "$( ((MACHINE_INDEX == 0)) && echo 0.0556 || echo 0)" ;;
+    throughput) echo --queries-per-second 1.667 ;;
+    recent)
+        echo --queries-per-second 0.5 --query=floor_without_items \
+            --query=recent_{last_week,one_day_by_category,one_store_by_week}
+        ;;
+    seven) echo --all-queries --queries-per-second "$( ((MACHINE_INDEX == 0)) && echo 0.25 || echo 0)" ;;
+    *) echo --queries-per-second "${QUERIES_PER_SECOND:-0.5}" ;;
+    esac
 }
 
-if [[ $role == node ]]; then
-    "$machine" start_node
-    "$machine" wait_until_ready
-    "$machine" create_tables
-    "$machine" load_shard
-    ((MACHINE_INDEX >= node_count - 9)) || exit 0
-fi
-load_end_time=$("$machine" wait_until_loaded)
-phase_time=$((load_end_time + 10))
-for phase in "${phases[@]}"; do
-    read -r name seconds delay_seconds options <<<"$phase"
-    end_time=$((phase_time + seconds + delay_seconds))
+sleep_until() {
+    sleep "$(jq --null-input "[$1 - now, 0] | max")"
+}
+
+for phase in "${@:4}"; do
+    name=${phase%=*} seconds=${phase#*=}
     if [[ $role == analysts ]]; then
-        sleep_until "$phase_time"
-        echo "$name $phase_time $end_time" >>"$OUTPUT_DIRECTORY/phases.txt"
-        # shellcheck disable=SC2086
-        "$machine" drive_load "$name" 0 --region r0 --rows-per-second 0 --seconds "$seconds" $options &
+        # The three regions send their queries in turn.
+        sleep_until "$phase_time + $MACHINE_INDEX / 3 / ${QUERIES_PER_SECOND:-0.5}"
+        echo "$run_number-$name $phase_time $((phase_time + seconds))" >>"$OUTPUT_DIRECTORY/phases.txt"
+        # shellcheck disable=SC2046
+        "$machine" drive_load "$run_number-$name" 0 --region "r$MACHINE_INDEX" --rows-per-second 0 \
+            --seconds "$seconds" $(list_analyst_options "$name") &
     elif [[ $role == node && ${fault_nodes[$name]:-} == "$MACHINE_INDEX" ]]; then
-        sleep_until $((phase_time + 3))
-        exec "$machine" inject_fault "$name" $((seconds - 1))
+        sleep_until $((phase_time + 2))
+        "$machine" inject_fault "$name" $((seconds - 6))
+    elif [[ $role == node && $name == diverge ]]; then
+        sleep_until "$phase_time"
+        "$machine" write_locally $((first_driver + 3 + MACHINE_INDEX)) --seconds "$seconds" \
+            --rows-per-second 2000
     fi
-    phase_time=$end_time
+    phase_time=$((phase_time + seconds))
 done
 if [[ $role == stores ]]; then
-    "$machine" drive_load stores $((MACHINE_INDEX + 1)) --region "r$MACHINE_INDEX" \
-        --seconds $((phase_time - EPOCHSECONDS)) --queries-per-second 0 \
+    "$machine" drive_load "$run_number-stores" $((first_driver + MACHINE_INDEX)) \
+        --region "r$MACHINE_INDEX" --seconds $((phase_time - EPOCHSECONDS)) --queries-per-second 0 \
+        --price-updates-per-second $((MACHINE_INDEX == 0 ? 100 : 0)) \
         --connections "$(jq --null-input "$SCALE * 467 | ceil")" \
         --rows-per-second "$(jq --null-input "$SCALE * 20000 | round")"
 fi
