@@ -109,8 +109,8 @@ mod tests {
 
     #[test]
     fn another_format_version_is_refused() {
-        let mut bytes = Message::Hello.encode().to_vec();
-        assert!(matches!(Message::decode(&bytes), Ok(Message::Hello)));
+        let mut bytes = Message::Ping.encode().to_vec();
+        assert!(matches!(Message::decode(&bytes), Ok(Message::Ping)));
         bytes[0] += 1;
         assert_eq!(Message::decode(&bytes).unwrap_err().state, SqlState::FEATURE_NOT_SUPPORTED);
     }

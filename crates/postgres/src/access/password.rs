@@ -57,6 +57,23 @@ impl RoleDirectory {
         (None, ScramSecret::verifier_from_salted_password(salt, random_bytes, SCRAM_ITERATIONS))
     }
 
+    /// Returns the error of a failed login as `name`. A node whose roles may be of any age does not
+    /// claim that the password is wrong. Neither error tells whether the role exists.
+    pub fn build_login_error(&self, name: &str) -> SqlError {
+        let view = self.replication.get_view();
+        match view.describe_outdated_catalog().filter(|_| name != self.administrator) {
+            Some(cause) => {
+                let message = format!("cannot verify the password of user \"{name}\": {cause}");
+                SqlError::new(SqlState::CANNOT_CONNECT_NOW, message)
+                    .with_hint("Connect to another node.")
+            }
+            None => {
+                let message = format!("password authentication failed for user \"{name}\"");
+                SqlError::new(SqlState::INVALID_PASSWORD, message)
+            }
+        }
+    }
+
     async fn find_verifier(&self, name: &str) -> Option<(Principal, PasswordVerifier)> {
         if name == self.administrator {
             return Some((Principal::Administrator, self.administrator_verifier.clone()));

@@ -99,7 +99,8 @@ impl Connection {
                     self.session.get_node().metrics.record_error(error.state);
                     self.session.fail_transaction();
                     self.write_notices()?;
-                    self.transport.write_error("ERROR", error)?;
+                    let view = self.session.get_node().replication.get_view();
+                    self.transport.write_error("ERROR", view.qualify_error(error))?;
                     self.transport.flush().await?;
                     self.is_skipping_to_sync = !ends_cycle;
                 }

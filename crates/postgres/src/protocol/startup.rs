@@ -125,8 +125,6 @@ impl Authenticator {
         is_encrypted: bool,
     ) -> io::Result<SqlResult<Principal>> {
         let user = parameters.get("user").map_or("", String::as_str);
-        let message = format!("password authentication failed for user \"{user}\"");
-        let failure = Ok(Err(SqlError::new(SqlState::INVALID_PASSWORD, message)));
         let mut scram = self.scram.clone();
         scram.set_channel_binding_supported(is_encrypted);
         let mut mechanisms = vec![SCRAM_MECHANISM.to_owned()];
@@ -140,14 +138,14 @@ impl Authenticator {
         let Ok((server_first, scram)) =
             scram.on_client_first_message_with_secret(&client_first, secret)
         else {
-            return failure;
+            return Ok(Err(self.roles.build_login_error(user)));
         };
         let challenge = Authentication::SASLContinue(server_first.into());
         let client_final = send_challenge(transport, challenge).await?.into_sasl_response()?.data;
         let (Ok(server_final), Some(principal)) =
             (scram.on_client_final_message(&client_final), principal)
         else {
-            return failure;
+            return Ok(Err(self.roles.build_login_error(user)));
         };
         transport.context.authentication_in_progress = false;
         transport.write_message(Authentication::SASLFinal(server_final.into()))?;

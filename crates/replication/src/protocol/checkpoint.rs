@@ -219,7 +219,9 @@ impl Checkpointer {
         let Some((choice, base)) = self.in_flight.take() else { return };
         self.is_failing = !is_durable;
         if is_durable {
-            if self.layout_versions.is_compatible(context.topology.versions) {
+            // The entries that a removed node publishes reach no member, and confirm no copy.
+            let is_member = !context.peers.states.removed.contains(context.node);
+            if is_member && self.layout_versions.is_compatible(context.topology.versions) {
                 self.release.add_frontier(context, &choice.newest.frontier);
                 self.universal_vector.join(&choice.newest.frontier.build_universal_vector());
             }

@@ -98,9 +98,7 @@ impl Context {
     pub fn send_message(&mut self, node: NodeId, class: TrafficClass, message: Message) {
         if node == self.node {
             self.local_messages.push_back(message);
-        } else if !self.peers.states.removed.contains(node)
-            || matches!(message, Message::Layout { .. })
-        {
+        } else if !self.peers.states.removed.contains(node) || message.is_allowed_after_removal() {
             self.actions.push(Action::Send(node, class, message));
         }
     }

@@ -86,7 +86,8 @@ impl Protocol {
     }
 
     pub(super) fn handle_message(&mut self, sender: NodeId, message: Message) {
-        (self.handle_layout_message(sender, message))
+        (self.handle_import_message(sender, message))
+            .and_then(|message| self.handle_layout_message(sender, message))
             .and_then(|message| self.handle_seal_message(sender, message))
             .and_then(|message| self.handle_log_message(sender, message))
             .and_then(|message| self.handle_delta_message(sender, message))
@@ -126,14 +127,16 @@ impl Protocol {
     fn build_inventory(&self, origin: OriginId) -> Inventory {
         let holder = self.holders.get(&origin);
         let vectors = self.replicas.list_vectors();
+        let mut log_ranges = holder.map(|holder| holder.held.list_ranges()).unwrap_or_default();
+        log_ranges.extend(self.log_offers.list_ranges(origin, self.context.now));
         Inventory {
-            log_ranges: holder.map(|holder| holder.held.list_ranges()).unwrap_or_default(),
+            log_ranges,
             replica_sequences: vectors.map(|(id, held)| (id, held.get_sequence(origin))).collect(),
             replicated_sequence: self.checkpointer.release.get_replicated_sequence(origin),
         }
     }
 
-    /// Starts a survey if `commit` is of a closed origin of this node, and its log does not lead there.
+    /// Starts an inventory round if `commit` is of a closed origin of this node, and its log does not lead there.
     fn check_for_lost_log(&mut self, commit: CommitId) {
         let origin = commit.origin;
         let owner = self.context.topology.find_origin_owner(origin);
@@ -144,7 +147,7 @@ impl Protocol {
         let holder = self.holders.get(&origin);
         let end = holder.map_or(replicated, |holder| holder.held.find_contiguous_end(replicated));
         if commit.sequence > end && !self.view.get_seals().is_void(commit) {
-            self.sealer.start_survey(&mut self.context, commit);
+            self.sealer.start_round(&mut self.context, commit);
         }
     }
 
@@ -198,7 +201,7 @@ impl Protocol {
     }
 
     /// Writes another node's batch, unless the log is too far behind.
-    fn mirror_batch(&mut self, batch: Arc<Batch>, confirmed_sequence: u64) {
+    pub(super) fn mirror_batch(&mut self, batch: Arc<Batch>, confirmed_sequence: u64) {
         let lane = Lane::of_origin(batch.origin);
         let queued_weight = &mut self.mirror_queue_weights[lane as usize];
         if *queued_weight < lane.get_queue_size(self.context.buffer_size)
@@ -321,10 +324,16 @@ impl Protocol {
             }
             Message::Ping => context.send_control_message(sender, Message::PingReply),
             Message::PingReply => self.lag_reports.handle_ping_reply(sender),
-            Message::Hello => self.answer_hello(sender),
+            Message::Hello { is_reaction } => {
+                self.answer_hello(sender);
+                if !is_reaction {
+                    self.disk_check.handle_greeting(&mut self.context, sender);
+                }
+            }
             Message::HelloReply { gossip, is_established, mirrored } => {
                 gossiper.merge_state(context, sender, &gossip);
                 self.recovery.handle_reply(context, sender, is_established, &mirrored);
+                self.disk_check.handle_reply(context, sender, is_established);
             }
             Message::VisibilityQuestion { id, vector, gossip } => {
                 gossiper.merge_state(context, sender, &gossip);
@@ -408,6 +417,9 @@ impl Protocol {
                 self.holders
                     .entry(origin)
                     .and_modify(|holder| holder.handle_built_deltas(context, results));
+            }
+            JobResult::BatchesRead { range, batches } => {
+                self.log_exporter.send_batches(context, range, batches)
             }
             JobResult::DeltasRead { requester, request, payload } => {
                 let PullRequest { id, partition, .. } = request;

@@ -8,7 +8,7 @@ use rumordb_network::TrafficClass;
 use rumordb_types::{ClientId, NodeId, OriginId, Partition, PartitionId, SqlResult, VersionVector};
 
 use super::message::{Message, PullRequest};
-use super::{Lane, ScrubResult, SetId, Topology, View};
+use super::{Lane, LogRange, ScrubResult, SetId, Topology, View};
 use crate::batch::{Batch, PreparedCommit};
 use crate::codec::CompressedDeltas;
 use crate::worker::{BuiltDeltas, Destination, Job};
@@ -87,6 +87,8 @@ pub enum JobResult {
     LogWritten { tickets: Vec<LogTicket>, result: SqlResult<()> },
     /// The deltas for each destination, where the log could supply them.
     DeltasBuilt { origin: OriginId, results: Vec<(Destination, Option<BuiltDeltas>)> },
+    /// The first batches of `range`, or none if the log cannot supply them.
+    BatchesRead { range: LogRange, batches: Vec<Arc<Batch>> },
     /// What the local replica has for the `request` of `requester`.
     DeltasRead { requester: NodeId, request: PullRequest, payload: Option<CompressedDeltas> },
     /// The durable vectors of the set's partitions, whether or not the deltas could be applied.

@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use super::bases::{CompactCut, Layers};
 use super::frontier::Frontier;
 use super::layout_change::{Handover, LayoutProgress};
+use super::log_import::{ImportProgress, LogRange};
 use super::retirement::CompactGossip;
 use super::sealing::Inventory;
 use super::{Lane, ScrubRequest, ScrubResult, SetId};
@@ -81,8 +82,9 @@ pub enum Message {
     Ping,
     /// The link to the sender works in both directions.
     PingReply,
-    /// The sender has booted, and asks what the receiver knows.
-    Hello,
+    /// The sender has booted, and asks what the receiver knows. With `is_reaction` the receiver's own
+    /// greeting has caused this one, so it causes no further one.
+    Hello { is_reaction: bool },
     /// `is_established` is false while the sender cannot vouch for its frontier. `mirrored` has the
     /// ends of the sender's unpublished copies of the receiver's origins.
     HelloReply { gossip: Gossip, is_established: bool, mirrored: VersionVector },
@@ -128,6 +130,13 @@ pub enum Message {
     HandoverQuestion(Handover),
     /// The sender does.
     HandoverReply(Handover),
+
+    /// The sender was removed as dead, and its log holds these ranges.
+    LogOffer(Vec<LogRange>),
+    /// What the sender has of each offered range.
+    LogOfferReply(Vec<ImportProgress>),
+    /// The first offered batches that the receiver lacks.
+    OfferedBatches(Vec<Arc<Batch>>),
 }
 
 impl Message {
@@ -144,6 +153,17 @@ impl Message {
             | Self::Pull(PullRequest { id, .. }) => Some(*id),
             _ => None,
         }
+    }
+
+    /// Returns whether the message may pass between a removed node and a member.
+    pub(super) fn is_allowed_after_removal(&self) -> bool {
+        matches!(
+            self,
+            Self::Layout { .. }
+                | Self::LogOffer(_)
+                | Self::LogOfferReply(_)
+                | Self::OfferedBatches(_)
+        )
     }
 
     /// Returns the sender's gossip, if the message has it and no layout state.

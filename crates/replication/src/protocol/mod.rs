@@ -15,7 +15,8 @@
 //! 6. `scrub` replaces a replica whose files are damaged.
 //! 7. `retirement` and `bases` remove its origin from messages, once that is closed.
 //!
-//! `layout_change` moves replicas when nodes are added or removed.
+//! `layout_change` moves replicas when nodes are added or removed, and `log_import` recovers the
+//! commits of a node that returns after its removal.
 
 mod anti_entropy;
 mod bases;
@@ -23,6 +24,7 @@ mod checkpoint;
 mod clients;
 mod context;
 mod cut_waiters;
+mod disk_check;
 mod dispatch;
 mod event;
 mod frontier;
@@ -32,6 +34,7 @@ mod holder;
 mod lag_reports;
 mod lane;
 mod layout_change;
+mod log_import;
 mod message;
 mod mirrors;
 mod node_set;
@@ -68,6 +71,7 @@ pub use self::clients::ClientTable;
 use self::clients::{ClientQuestions, EVERY_CLIENT};
 use self::context::Context;
 use self::cut_waiters::CutWaiters;
+use self::disk_check::{DiskCheck, UnverifiedDisk};
 pub use self::event::{
     Action, ApplyTicket, Event, JobResult, LogTicket, Request, RequestId, Response, Time,
 };
@@ -77,6 +81,8 @@ use self::holder::Holder;
 use self::lag_reports::LagReports;
 pub use self::lane::Lane;
 use self::layout_change::{Handovers, LayoutChange};
+pub use self::log_import::LogRange;
+use self::log_import::{LogExporter, LogOffers};
 use self::message::Gossip;
 pub use self::message::{Message, PullRequest};
 pub use self::recovery::RecoveredState;
@@ -114,6 +120,9 @@ pub struct Protocol {
     compared_version: u64,
     checkpointer: Checkpointer,
     recovery: Recovery,
+    disk_check: DiskCheck,
+    log_exporter: LogExporter,
+    log_offers: LogOffers,
     retirement: Retirement,
     returns: Returns,
     lag_reports: LagReports,
@@ -174,6 +183,9 @@ impl Protocol {
             is_view_stale: true,
             checkpointer,
             recovery,
+            disk_check: DiskCheck::new(&context, last_timestamp),
+            log_exporter: LogExporter::default(),
+            log_offers: LogOffers::default(),
             retirement: Retirement::new(recovered.layers),
             returns,
             lag_reports: LagReports::default(),
@@ -337,7 +349,9 @@ impl Protocol {
         self.advance_retirement();
         self.advance_seals();
         self.advance_recovery();
+        self.disk_check.advance_check(&mut self.context);
         self.advance_layout();
+        self.log_exporter.advance_export(&mut self.context, &self.holders);
         if self.checkpointer.release.advance_delays(&mut self.context) {
             self.release_held_commits();
         }
@@ -366,9 +380,16 @@ impl Protocol {
             let mut view =
                 View::new(context, checkpointer, gossiper.get_state(), self.recovery.is_ready());
             let own_holders = self.holders.iter().filter(|(id, _)| id.get_node() == context.node);
-            let own_commits =
-                own_holders.map(|(&id, holder)| (id, holder.held.get_end())).collect();
-            let own_commits = view.get_seals().select_valid_commits(&own_commits);
+            let own_ends = own_holders.map(|(&id, holder)| (id, holder.held.get_end()));
+            let exported = &self.log_exporter.exported;
+            let mut own_commits =
+                own_ends.filter(|end| exported.get_sequence(end.0) < end.1).collect();
+            // The void commits of a removed node count until the replicas list them as conflicts.
+            if !context.peers.states.removed.contains(context.node) {
+                view.get_seals().remove_void_commits(&mut own_commits);
+            }
+            view.unverified_disk =
+                self.disk_check.describe_disk(context, self.recovery.is_new_cluster);
             view.unreplicated_commit_count =
                 checkpointer.release.count_unreplicated_commits(&own_commits);
             self.view = Arc::new(view);
@@ -411,7 +432,7 @@ impl Protocol {
 
     fn advance_seals(&mut self) {
         let Self { context, sealer, gossiper, .. } = self;
-        for (origin, seal) in sealer.advance_surveys(context, gossiper.get_frontier()) {
+        for (origin, seal) in sealer.advance_rounds(context, gossiper.get_frontier()) {
             gossiper.publish_entry(origin, &seal);
         }
     }

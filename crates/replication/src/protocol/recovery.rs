@@ -104,6 +104,8 @@ pub(super) struct Recovery {
     /// What must be visible here before the node is ready. A recovering node must also hold it.
     target: VersionVector,
     has_new_recovery: bool,
+    /// Whether neither this disk nor any peer had data at the start.
+    pub is_new_cluster: bool,
 }
 
 enum Phase {
@@ -155,6 +157,7 @@ impl Recovery {
             forgotten: VersionVector::default(),
             target: target.collect(),
             has_new_recovery: false,
+            is_new_cluster: false,
         }
     }
 
@@ -190,15 +193,17 @@ impl Recovery {
         is_established: bool,
         mirrored: &VersionVector,
     ) {
-        let Phase::Starting(greeting) = &mut self.phase else { return };
-        greeting.unanswered_nodes.remove(&sender);
-        greeting.replica_peers.remove(&sender);
-        greeting.has_established_peer |= is_established;
-        for (origin, sequence) in mirrored.iter() {
-            if !context.is_open_origin(origin) {
+        let is_starting = matches!(self.phase, Phase::Starting(_));
+        if let Phase::Starting(greeting) = &mut self.phase {
+            greeting.unanswered_nodes.remove(&sender);
+            greeting.replica_peers.remove(&sender);
+            greeting.has_established_peer |= is_established;
+        }
+        for (origin, sequence) in mirrored.iter().filter(|end| !context.is_open_origin(end.0)) {
+            if is_starting {
                 self.target.advance_origin(origin, sequence);
-                self.record_own_commit(origin, sequence);
             }
+            self.record_own_commit(origin, sequence);
         }
     }
 
@@ -275,6 +280,7 @@ impl Recovery {
             && greeting.advance_greeting(context, self.is_established)
         {
             let has_data = !self.target.is_empty() || progress.frontier.iter().next().is_some();
+            self.is_new_cluster = !self.is_established && !has_data;
             let is_intact = self.is_established || !has_data;
             self.start_catching_up(
                 progress.frontier,
@@ -338,7 +344,7 @@ impl Greeting {
             for node in
                 self.unanswered_nodes.iter().copied().chain(others.choose(&mut context.random))
             {
-                context.send_control_message(node, Message::Hello);
+                context.send_control_message(node, Message::Hello { is_reaction: false });
             }
         }
         false

@@ -35,7 +35,7 @@ const SEARCH_INTERVAL: Duration = Duration::from_secs(15);
 /// What one node holds of one origin.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Inventory {
-    /// The ranges `(from, to]` in the node's log.
+    /// The ranges `(from, to]` in the node's log, and those that removed nodes offer to it.
     pub(super) log_ranges: Vec<(u64, u64)>,
     pub(super) replica_sequences: Vec<(PartitionId, u64)>,
     /// The sequence that has been on two replicas of every partition.
@@ -44,7 +44,7 @@ pub struct Inventory {
 
 #[derive(Default)]
 pub(super) struct Sealer {
-    surveys: BTreeMap<OriginId, Survey>,
+    rounds: BTreeMap<OriginId, InventoryRound>,
     /// The seals that storage has been given.
     applied_seals: Seals,
     /// The first unpublished commit of each origin that this node knew of at the last search.
@@ -53,7 +53,7 @@ pub(super) struct Sealer {
 }
 
 /// The collection of all nodes' inventories of one origin.
-struct Survey {
+struct InventoryRound {
     id: u64,
     /// The highest sequence that a node has asked for.
     requested_sequence: u64,
@@ -64,37 +64,42 @@ struct Survey {
 
 impl Sealer {
     /// Records that a node waits for `commit`, whose origin this node has closed.
-    pub fn start_survey(&mut self, context: &mut Context, commit: CommitId) {
-        let survey = self.surveys.entry(commit.origin).or_insert_with(|| Survey {
+    pub fn start_round(&mut self, context: &mut Context, commit: CommitId) {
+        let round = self.rounds.entry(commit.origin).or_insert_with(|| InventoryRound {
             id: context.generate_id(),
             requested_sequence: 0,
             inventories: BTreeMap::new(),
             send_time: context.now + INVENTORY_DELAY,
             deadline: context.now + INVENTORY_DELAY + INVENTORY_TIMEOUT,
         });
-        survey.requested_sequence = survey.requested_sequence.max(commit.sequence);
+        round.requested_sequence = round.requested_sequence.max(commit.sequence);
+    }
+
+    /// Discards the inventories of `origin`. The next request for a lost commit starts a new round.
+    pub fn cancel_round(&mut self, origin: OriginId) {
+        self.rounds.remove(&origin);
     }
 
     pub fn handle_reply(&mut self, node: NodeId, id: u64, origin: OriginId, inventory: Inventory) {
-        if let Some(survey) = self.surveys.get_mut(&origin).filter(|survey| survey.id == id) {
-            survey.inventories.insert(node, inventory);
+        if let Some(round) = self.rounds.get_mut(&origin).filter(|round| round.id == id) {
+            round.inventories.insert(node, inventory);
         }
     }
 
     /// Asks for the missing inventories, and returns the seals that the complete ones call for.
     /// `frontier` includes those of all nodes that have answered.
-    pub fn advance_surveys(
+    pub fn advance_rounds(
         &mut self,
         context: &mut Context,
         frontier: &Frontier,
     ) -> Vec<(OriginId, Entry)> {
         let mut seals = Vec::new();
-        self.surveys.retain(|&origin, survey| {
-            if context.topology.list_nodes().any(|node| !survey.inventories.contains_key(&node)) {
-                return survey.ask_nodes(context, origin);
+        self.rounds.retain(|&origin, round| {
+            if context.topology.list_nodes().any(|node| !round.inventories.contains_key(&node)) {
+                return round.ask_nodes(context, origin);
             }
             let published = frontier.get_entry(origin).cloned().unwrap_or_default();
-            seals.extend(survey.build_seal(context, origin, published).map(|seal| (origin, seal)));
+            seals.extend(round.build_seal(context, origin, published).map(|seal| (origin, seal)));
             false
         });
         seals
@@ -140,7 +145,7 @@ impl Sealer {
     }
 }
 
-impl Survey {
+impl InventoryRound {
     /// Asks the nodes that have not answered, and returns whether they still can.
     fn ask_nodes(&mut self, context: &mut Context, origin: OriginId) -> bool {
         if !context.peers.states.down.is_empty() || context.is_due(self.deadline) {

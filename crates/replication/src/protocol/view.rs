@@ -17,7 +17,7 @@ use super::node_set::NodeSet;
 use super::peers::NodeStates;
 use super::retained::Snapshot;
 use super::returns::PAUSE_THRESHOLD;
-use super::{Bases, Topology};
+use super::{Bases, Topology, UnverifiedDisk};
 use crate::{LayoutState, NodeState, ReadPlan};
 
 /// A cut may omit known commits for this long without a notice: that is ordinary staleness.
@@ -25,6 +25,18 @@ const NOTICE_DELAY_MICROSECONDS: u64 = 2_000_000;
 
 /// Membership reports an outage at most this long after it began.
 const DETECTION_DELAY_MICROSECONDS: u64 = 15_000_000;
+
+/// The errors that a missing write or DDL statement can cause.
+const DISK_DEPENDENT_STATES: [SqlState; 8] = [
+    SqlState::DATA_UNAVAILABLE,
+    SqlState::UNDEFINED_TABLE,
+    SqlState::UNDEFINED_COLUMN,
+    SqlState::UNDEFINED_OBJECT,
+    SqlState::DUPLICATE_TABLE,
+    SqlState::DUPLICATE_COLUMN,
+    SqlState::DUPLICATE_OBJECT,
+    SqlState::INSUFFICIENT_PRIVILEGE,
+];
 
 /// The state of one node that the choice of a cut depends on.
 #[derive(Debug)]
@@ -48,6 +60,7 @@ pub struct View {
     bases: Arc<Bases>,
     /// This node's commits that some partition holds on fewer than two replicas.
     pub(crate) unreplicated_commit_count: u64,
+    pub(super) unverified_disk: Option<UnverifiedDisk>,
     freeze_time: Option<u64>,
     /// The wall-clock time at which the view was built.
     build_time: u64,
@@ -72,6 +85,7 @@ impl View {
             topology: context.topology.clone(),
             is_recovered,
             unreplicated_commit_count: 0,
+            unverified_disk: None,
             is_serving: context.topology.query_layout.get_node(context.node).is_some(),
             confirmed: gossip.layout.confirmed.clone(),
             freeze_time: checkpointer.freeze_time,
@@ -197,7 +211,40 @@ impl View {
                 "the result may lack writes made since {time}: node {node} cannot write its disk"
             )
         }));
+        notices.extend(self.build_disk_notice());
         ReadPlan { notices, ..plan }
+    }
+
+    /// Returns why the catalog of this node may lack DDL of any age, if it may.
+    pub fn describe_outdated_catalog(&self) -> Option<String> {
+        match &self.unverified_disk {
+            Some(disk) if disk.is_isolated => Some(disk.description.clone()),
+            _ if self.states.recovering.contains(self.node) => {
+                let node = self.topology.get_node_name(self.node);
+                Some(format!("node {node} is recovering from an old or empty disk"))
+            }
+            _ => None,
+        }
+    }
+
+    /// Extends the message of `error` if an old disk can cause it, and this node's may be one.
+    pub fn qualify_error(&self, mut error: SqlError) -> SqlError {
+        if let Some(disk) = &self.unverified_disk
+            && DISK_DEPENDENT_STATES.contains(&error.state)
+        {
+            error.message = format!("{} ({})", error.message, disk.description);
+        }
+        error
+    }
+
+    /// An old disk lacks the writes that this node has taken after the last one on it.
+    fn build_disk_notice(&self) -> Option<String> {
+        let UnverifiedDisk { description, last_commit_time, .. } = self.unverified_disk.as_ref()?;
+        let region = &self.topology.state.members.get(&self.node)?.descriptor.region;
+        let time = format_time(last_commit_time.0);
+        Some(format!(
+            "the result may lack writes made in region {region} since {time}: {description}"
+        ))
     }
 
     /// Returns `token` joined with the stable frontier, and the nearest replicas first.
@@ -207,6 +254,7 @@ impl View {
         let get_distance = |node| self.topology.get_distance(self.node, node);
         let mut plan = self.build_plan(token, &self.stable, get_distance);
         plan.replicas.iter_mut().filter(|_| !self.is_recovered).for_each(Vec::clear);
+        plan.notices.extend(self.build_disk_notice());
         plan
     }
 

@@ -23,8 +23,8 @@ use self::push_prefixes::PushPrefixes;
 use crate::codec::CompressedDeltas;
 use crate::log::{CommitLog, LogEntry};
 use crate::protocol::{
-    ApplyTicket, Checkpoint, Event, JobResult, Lane, LogTicket, PullRequest, RecoveredState,
-    ScrubRequest, ScrubResult, SetId, Topology,
+    ApplyTicket, Checkpoint, Event, JobResult, Lane, LogRange, LogTicket, PullRequest,
+    RecoveredState, ScrubRequest, ScrubResult, SetId, Topology,
 };
 use crate::{CommitRequest, LayoutState, PreparedCommit};
 
@@ -42,6 +42,8 @@ pub enum Job {
     /// Builds the deltas of `origin` up to sequence `up_to` for each destination, from the log.
     /// They end early at commits of `weight_limit`.
     BuildDeltas { origin: OriginId, up_to: u64, weight_limit: u64, destinations: Vec<Destination> },
+    /// Reads the first batches of `range` from the log, up to `weight_limit`.
+    ReadBatches { range: LogRange, weight_limit: u64 },
     /// Reads what a peer's `request` asks for from the local replica.
     ReadDeltas { requester: NodeId, request: PullRequest },
     /// Applies `payloads` to the local replicas of `set`.
@@ -87,7 +89,7 @@ impl Job {
     pub fn get_role(&self) -> Role {
         match self {
             Self::WriteLog { .. } | Self::TruncateLog { .. } => Role::Log,
-            Self::BuildDeltas { .. } => Role::Read,
+            Self::BuildDeltas { .. } | Self::ReadBatches { .. } => Role::Read,
             Self::ReadDeltas { .. } => Role::Supply,
             Self::ApplyDeltas { .. } | Self::ApplySeals(_) | Self::SetStableCut(_) => Role::Apply,
             Self::ScrubReplica { .. } | Self::SetAsideReplica(_) => Role::Scrub,
@@ -151,6 +153,13 @@ impl Workers {
                 Job::BuildDeltas { origin, up_to, weight_limit, destinations } => {
                     let results = self.build_deltas((origin, up_to), weight_limit, destinations);
                     emit_result(JobResult::DeltasBuilt { origin, results });
+                }
+                Job::ReadBatches { range, weight_limit } => {
+                    let log = self.get_log(Lane::of_origin(range.origin));
+                    let result = log.read_batches(range.origin, range.from, range.to, weight_limit);
+                    let batches =
+                        report_failure("reading the commit log", result).unwrap_or_default();
+                    emit_result(JobResult::BatchesRead { range, batches });
                 }
                 Job::ReadDeltas { requester, request } => {
                     let result = self.read_deltas(&request);

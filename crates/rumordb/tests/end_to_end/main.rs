@@ -16,4 +16,5 @@ mod load;
 mod monitoring;
 #[cfg(target_os = "linux")]
 mod overload;
+mod returning_disks;
 mod stored_formats;

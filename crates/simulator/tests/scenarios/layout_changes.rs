@@ -378,7 +378,7 @@ fn a_dead_node_that_returns_acknowledges_no_write() {
 }
 
 #[test]
-fn a_dead_node_that_restarts_in_isolation_loses_only_its_unmirrored_writes() {
+fn a_dead_node_that_restarts_in_isolation_loses_no_write() {
     let (mut cluster, mut history) = start_with_rows(4);
     let mirrored = history.execute_write(&mut cluster, FIRST, &Cut::default()).unwrap();
     cluster.partition_nodes(&[FIRST]);
@@ -389,7 +389,7 @@ fn a_dead_node_that_restarts_in_isolation_loses_only_its_unmirrored_writes() {
     let unmirrored = history.execute_write(&mut cluster, FIRST, &Cut::default()).unwrap();
     check_final_layout(&mut cluster, &mut history, &list_ids(1..4));
     let stable = &cluster.get_first_view().get_stable_cut().vector;
-    assert!(stable.contains_commit(mirrored.id) && !stable.contains_commit(unmirrored.id));
+    assert!(stable.contains_commit(mirrored.id) && stable.contains_commit(unmirrored.id));
 }
 
 #[test]

@@ -7,5 +7,6 @@ mod lost_logs;
 mod random_runs;
 mod replication;
 mod reported_faults;
+mod returning_disks;
 mod scale;
 mod support;

@@ -197,7 +197,7 @@ impl Protocol {
     }
 
     /// Keeps a removed node from acknowledging commits that no other node accepts. It sends only its
-    /// state, and does so repeatedly: the member that knows of its removal may itself leave.
+    /// log and its state, the latter repeatedly: the member that knows of its removal may itself leave.
     pub(super) fn restrict_removed_node(&mut self) {
         let node = self.context.node;
         if self.context.topology.digest == 0 && self.layout_change.pending.is_none()
@@ -217,9 +217,10 @@ impl Protocol {
             if let Action::Respond(_, result @ Ok(Response::Committed(_))) = action {
                 // A mirror that did not know of the removal may have the commit.
                 let refusal = topology.build_refusal(node, MemberRole::Removed);
-                *result = Err(SqlError { state: SqlState::STATEMENT_COMPLETION_UNKNOWN, ..refusal });
+                *result =
+                    Err(SqlError { state: SqlState::STATEMENT_COMPLETION_UNKNOWN, ..refusal });
             }
-            !matches!(action, Action::Send(_, _, message) if !matches!(message, Message::Layout { .. }))
+            !matches!(action, Action::Send(_, _, message) if !message.is_allowed_after_removal())
         });
     }
 
