@@ -59,3 +59,22 @@ started before any node answered is still acknowledged alone, which extends the 
 - Exports and `system.replicas` count void rows, because they describe the stored state.
 - A log file with void commits is never released.
 - A log frame that is damaged while its node runs, and has no mirror, blocks its origin until that node restarts.
+
+## A dead node that returns
+
+`remove-node --dead` treated the disk as destroyed. A store that was only cut off kept acknowledging sales, and when its link came back,
+the members ignored it. Those sales were on an intact disk, and lost.
+
+| option | why not |
+| --- | --- |
+| A member commits the rows again under new ids | The member can crash between its commit and its reply. The repetition then counts increments twice, unless all replicas keep a table of imported ids. |
+| Commit void ones again on an origin derived from the sealed one | The ids are deterministic only while the seal's end is, and two seals merge to the lower end. Their sessions have also been told that the commits are lost, and may have repeated them. |
+| Let the node rejoin | Roles only rise, which is what makes concurrent layout changes merge. |
+| **A member mirrors the log and pushes it under the original ids** (chosen) | A sealed origin's commits become conflicts instead of rows. |
+
+An origin is sealed only if something waits for its next commit. With one node cut off, its mirror completes the commits in flight,
+so nothing does. The first version of a test cut off a node together with its mirror in the middle of a push, and removed both: some
+partitions had three commits that others lacked, the origin was sealed, and all its later commits became conflicts.
+
+Only the log is imported. A commit that the log had released was on two replicas of every partition. If both are removed as dead before
+the third has caught up, their replicas are not read when they return.
