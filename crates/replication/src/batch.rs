@@ -3,6 +3,7 @@
 //! The committing task encodes the rows. They stay opaque until a worker builds deltas from them,
 //! so the protocol's cost per commit does not depend on the number of rows.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -65,7 +66,7 @@ pub struct PreparedCommit {
     pub(crate) weight: u64,
     pub(crate) rule: ConflictRule,
     read_cut: Option<VersionVector>,
-    client: Option<ClientId>,
+    pub(crate) client: Option<ClientId>,
     mutations: Vec<(Arc<TableSchema>, EncodedBody)>,
 }
 
@@ -263,9 +264,12 @@ impl Batch {
         Cut { vector, timestamp: self.get_timestamp() }
     }
 
-    /// Iterates over the client and the sequence of each commit that names a client.
-    pub(crate) fn list_clients(&self) -> impl Iterator<Item = (ClientId, u64)> {
-        self.list_records().filter_map(|(sequence, record)| Some((record.client?, sequence)))
+    /// Iterates over the clients that the commits name, each with the token after its last commit.
+    pub(crate) fn list_client_tokens(&self) -> impl Iterator<Item = (ClientId, Cut)> {
+        let last_sequences: BTreeMap<_, _> = (self.list_records())
+            .filter_map(|(sequence, record)| Some((record.client?, sequence)))
+            .collect();
+        last_sequences.into_iter().map(|(client, sequence)| (client, self.build_token(sequence)))
     }
 
     /// Decodes the commits in `(after, up_to]`, each with its weight.

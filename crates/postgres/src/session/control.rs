@@ -48,6 +48,9 @@ impl Session {
                 "RESET"
             }
             ControlStatement::Show(name) => {
+                if name == SESSION_TOKEN {
+                    self.fetch_client_token().await;
+                }
                 return build_show_result(Some(name), &[vec![self.show_setting(name)?]]);
             }
             ControlStatement::ShowAll => {
@@ -82,7 +85,7 @@ impl Session {
             }
             ControlStatement::UnlistenAll => "UNLISTEN",
             ControlStatement::WaitUntilVisible => {
-                self.join_local_client_token();
+                self.join_client_writes().await;
                 self.node.replication.wait_until_visible(&self.token, VISIBILITY_TIMEOUT).await?;
                 "CALL"
             }
@@ -199,7 +202,6 @@ impl Session {
     fn show_setting(&mut self, name: &str) -> SqlResult<Value> {
         let text = match name {
             SESSION_TOKEN => {
-                self.join_local_client_token();
                 let cut = self.node.replication.compact_cut(&self.token);
                 Some(encode_token(&self.node.token_key, &cut, &self.list_token_changes())?)
             }

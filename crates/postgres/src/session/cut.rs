@@ -1,13 +1,14 @@
 //! What a read must reflect: the session token, the same client's other writes, and their DDL.
 //!
 //! A session without a token shares its identity with all connections of the same role and source
-//! address. Before each read it joins that client's writes at this node. Its first read and every
-//! scan also ask the other nodes.
+//! address. Before it chooses a cut and before it commits, it joins that client's writes at all
+//! nodes into its token. That needs a message only if the client has written at another node.
 
 use std::sync::Arc;
 use std::time::Instant;
 
 use itertools::Itertools;
+use rumordb_replication::protocol::WriterLease;
 use rumordb_replication::{ReadDeadline, ReadPlan};
 use rumordb_storage::{Catalog, CatalogTable};
 use rumordb_types::{ClientId, Cut, NodeId, SqlResult};
@@ -22,8 +23,9 @@ const LISTED_NODE_COUNT: usize = 20;
 /// What the session has done to learn of its client's writes elsewhere.
 #[derive(Default)]
 pub(super) struct Freshness {
-    has_fetched_in_session: bool,
     has_fetched_in_statement: bool,
+    /// It exists from the first commit of the session on.
+    writer_lease: Option<WriterLease>,
     /// Whether the token has gained commits of other sessions, which may include DDL that the local
     /// catalog lacks.
     pub is_catalog_due: bool,
@@ -78,12 +80,8 @@ impl Session {
         if kind != ReadKind::BeforeWrite {
             self.node.replication.check_token(&mut self.token)?;
         }
-        self.join_local_client_token();
-        if kind == ReadKind::Scan || !self.freshness.has_fetched_in_session {
-            self.freshness.is_catalog_due |= Box::pin(self.fetch_client_token()).await;
-            self.freshness.has_fetched_in_session = true;
-            self.synchronize_catalog_if_due().await?;
-        }
+        self.freshness.is_catalog_due |= self.fetch_client_token().await;
+        self.synchronize_catalog_if_due().await?;
         let catalog = self.get_catalog();
         for table in tables {
             if catalog
@@ -137,9 +135,7 @@ impl Session {
     }
 
     /// Returns the identity whose other connections' writes the token may gain.
-    ///
-    /// There is none once the transaction has a cut. It cannot see later writes, so its commit must
-    /// not depend on them: what it overwrites of them is a conflict.
+    /// There is none once the transaction has a cut, because its reads cannot see later writes.
     fn get_joinable_client(&self) -> Option<ClientId> {
         self.client.filter(|_| self.transaction.cut.is_none())
     }
@@ -150,14 +146,48 @@ impl Session {
         }
     }
 
-    /// Joins the client's writes at all nodes into the token, and returns whether any was new.
+    /// Orders the next commit after the client's other writes, and lets other nodes find it.
+    pub(super) async fn prepare_client_commit(&mut self) {
+        let Some(client) = self.client.filter(|_| self.freshness.writer_lease.is_none()) else {
+            return self.join_client_writes().await;
+        };
+        let replication = self.node.replication.clone();
+        let announcement = replication.announce_writer(client);
+        self.freshness.writer_lease =
+            Box::pin(futures::future::join(announcement, self.join_client_writes())).await.0;
+    }
+
+    /// Joins the client's writes at all nodes into the token, so that whatever depends on the token
+    /// becomes visible after them. The cut of the transaction does not change.
+    pub(super) async fn join_client_writes(&mut self) {
+        let Some(client) = self.client else { return };
+        let replication = &self.node.replication;
+        if !replication.may_have_remote_writes(client) {
+            self.join_token(&replication.get_client_token(client));
+            return;
+        }
+        let answer = Box::pin(replication.fetch_client_token(client)).await;
+        self.join_token(&answer.token);
+        if !answer.unanswered_nodes.is_empty() {
+            self.add_notice(format!(
+                "the write may become visible before this client's writes at nodes that did not \
+                 answer: {}",
+                self.format_node_names(&answer.unanswered_nodes)
+            ));
+        }
+    }
+
+    /// Joins the client's writes at all nodes into the token before a read, with a notice if some
+    /// may be missing. Returns whether another node has reported a new one.
     pub(super) async fn fetch_client_token(&mut self) -> bool {
-        let Some(client) =
-            self.get_joinable_client().filter(|_| !self.freshness.has_fetched_in_statement)
-        else {
+        self.join_local_client_token();
+        let replication = &self.node.replication;
+        let Some(client) = self.get_joinable_client().filter(|&client| {
+            !self.freshness.has_fetched_in_statement && replication.may_have_remote_writes(client)
+        }) else {
             return false;
         };
-        let answer = self.node.replication.fetch_client_token(client).await;
+        let answer = Box::pin(replication.fetch_client_token(client)).await;
         self.freshness.has_fetched_in_statement = true;
         if !answer.unanswered_nodes.is_empty() {
             self.add_notice(format!(

@@ -210,6 +210,7 @@ impl Session {
             catalog.as_ref().map(|_| writes.list_mutations(CATALOG_TABLE_ID).cloned().collect());
         let mutations = writes.take_mutations();
         if !mutations.is_empty() {
+            self.prepare_client_commit().await;
             let read_cut = self.choose_conflict_cut(cut, &mutations);
             let request = CommitRequest {
                 client: self.client,

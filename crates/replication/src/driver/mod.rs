@@ -25,7 +25,8 @@ use self::threads::Threads;
 use self::transport::Transport;
 use crate::batch::{PreparedCommit, check_commit_size};
 use crate::protocol::{
-    ClientTable, CompactCut, Protocol, RecoveredState, Request, Response, Time, Topology, View,
+    ClientTable, CompactCut, Protocol, RecoveredState, RemoteWriters, Request, Response, Time,
+    Topology, View, WriterLease,
 };
 use crate::worker::Workers;
 use crate::{
@@ -47,6 +48,9 @@ pub struct Replication {
     readiness: watch::Receiver<bool>,
     layout_state: watch::Receiver<Arc<LayoutState>>,
     clients: Arc<ClientTable>,
+    remote_writers: Arc<RemoteWriters>,
+    /// The zero of the state machine's monotonic time.
+    start_time: Instant,
     max_commit_size: usize,
 }
 
@@ -82,11 +86,12 @@ impl Replication {
         let (readiness_sender, readiness) = watch::channel(false);
         let view = Arc::new(ArcSwap::new(protocol.get_view().clone()));
         let clients = protocol.get_client_table().clone();
+        let (remote_writers, start_time) = (protocol.get_remote_writers().clone(), Instant::now());
         let event_loop = EventLoop {
             protocol,
             network: network.clone(),
             clock: clock.clone(),
-            start_time: Instant::now(),
+            start_time,
             threads: Threads::start(workers, inputs.clone())?,
             transport: Transport::start(&network, inputs.clone(), options.compute_buffer_size()),
             view: view.clone(),
@@ -107,6 +112,8 @@ impl Replication {
             readiness,
             layout_state,
             clients,
+            remote_writers,
+            start_time,
             max_commit_size,
         }))
     }
@@ -205,13 +212,25 @@ impl Replication {
         token
     }
 
-    /// Asks all reachable nodes for the last writes of `client`, under a short deadline.
+    /// Tells all nodes that `client` writes at this one, under a short deadline. They find its commits
+    /// that are acknowledged while the lease exists.
+    pub async fn announce_writer(&self, client: ClientId) -> Option<WriterLease> {
+        match self.send_request(Request::AnnounceWriter(client)).await {
+            Ok(Response::Announced(lease)) => Some(lease),
+            _ => None,
+        }
+    }
+
+    /// Returns false if [`Self::fetch_client_token`] would add nothing to [`Self::get_client_token`].
+    pub fn may_have_remote_writes(&self, client: ClientId) -> bool {
+        self.remote_writers.may_contain(client, self.start_time.elapsed())
+    }
+
+    /// Returns the last writes of `client` at all nodes. It asks those at which `client` writes, or
+    /// their mirrors, under a short deadline.
     pub async fn fetch_client_token(&self, client: ClientId) -> ClientToken {
         match self.send_request(Request::FetchClientToken(client)).await {
-            Ok(Response::ClientToken(mut answer)) => {
-                self.view.load().get_seals().remove_void_commits(&mut answer.token.vector);
-                answer
-            }
+            Ok(Response::ClientToken(answer)) => answer,
             _ => {
                 let mut unanswered_nodes: Vec<_> =
                     self.network.get_layout().nodes.iter().map(|node| node.id).collect();

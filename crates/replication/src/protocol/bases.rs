@@ -6,12 +6,10 @@
 //! `retirement` creates and spreads them.
 
 use std::borrow::Cow;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use rumordb_types::{
-    CommitId, Cut, HybridTimestamp, NodeId, OriginId, SqlError, SqlResult, SqlState, VersionVector,
-};
+use rumordb_types::{Cut, HybridTimestamp, OriginId, SqlError, SqlResult, SqlState, VersionVector};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -59,14 +57,6 @@ impl Layers {
 
     pub(super) fn contains(&self, id: BaseId) -> bool {
         id == BaseId::default() || self.0.contains_key(&id)
-    }
-
-    /// Returns the nodes with commits that some base holds and `frontier` lacks.
-    pub(super) fn list_uncovered_nodes(&self, frontier: &Frontier) -> BTreeSet<NodeId> {
-        let entries = self.0.values().flat_map(|layer| layer.1.iter());
-        let commits = entries.map(|(origin, entry)| CommitId { origin, sequence: entry.sequence });
-        let uncovered = commits.filter(|&commit| !frontier.covers_commit(commit));
-        uncovered.map(|commit| commit.origin.get_node()).collect()
     }
 
     /// Adds a child of the newest base.
@@ -118,11 +108,6 @@ impl Bases {
         Ok(Cut { vector, timestamp: compact.timestamp })
     }
 
-    /// Returns the entries of `commits` that the base does not hold.
-    pub(super) fn select_unretired_commits(&self, commits: &VersionVector) -> VersionVector {
-        commits.iter().filter(|&(origin, end)| self.vector.get_sequence(origin) < end).collect()
-    }
-
     /// Returns a base, and the entries of `frontier` that differ from it.
     pub(super) fn compact_frontier(&self, frontier: &Arc<Frontier>) -> (BaseId, Arc<Frontier>) {
         let changes = (self.id != BaseId::default()).then(|| frontier.list_changes(&self.frontier));
@@ -160,20 +145,6 @@ mod tests {
     use crate::protocol::frontier::tests::generate_frontier;
 
     proptest! {
-        #[test]
-        fn a_missing_commit_is_unretired_or_its_node_is_uncovered(
-            [retired, commits, readable] in prop::array::uniform3(generate_frontier()),
-        ) {
-            let mut layers = Layers::default();
-            layers.add_layer(retired.clone());
-            let bases = Bases::new(layers.clone(), layers.get_newest_id());
-            let mut commits = commits.build_vector();
-            let is_covered = readable.covers(&bases.select_unretired_commits(&commits))
-                && layers.list_uncovered_nodes(&readable).is_empty();
-            commits.join(&retired.build_vector());
-            prop_assert_eq!(is_covered, readable.covers(&commits));
-        }
-
         #[test]
         fn expansion_is_exact_with_any_known_base_and_fails_without_it(
             [first, second, frontier] in prop::array::uniform3(generate_frontier()),

@@ -75,6 +75,13 @@ impl Context {
         self.topology.find_set(self.node, partition)
     }
 
+    /// Returns the nodes that `node` chooses as its mirrors, unless it suspects them.
+    pub fn list_usual_mirrors(&self, node: NodeId) -> Vec<NodeId> {
+        let neighbors = self.topology.list_neighbors(node).into_iter();
+        let live_neighbors = neighbors.filter(|&neighbor| !self.peers.is_down(neighbor));
+        live_neighbors.take(Lane::Live.get_mirror_count()).collect()
+    }
+
     /// Returns whether `deadline` has passed. If not, the state machine wakes at `deadline`.
     pub fn is_due(&mut self, deadline: Duration) -> bool {
         if deadline > self.now {

@@ -2,7 +2,8 @@
 //!
 //! A commit that is not yet published is demanded from its origin's node, which answers from its
 //! log without waiting for the next push. So a session reads its own write after one round trip and
-//! one fsync. Everything else, and whatever a demand has not brought, is pulled from peers.
+//! one fsync. If that node is silent, its mirrors get the demand too.
+//! Everything else, and whatever a demand has not brought, is pulled from peers.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -82,7 +83,8 @@ impl CutWaiters {
                 let after = replicas.get_set_sequence(context, set, origin);
                 let is_in_sync = after >= frontier.get_sequence(origin);
                 let is_expected = is_in_sync && context.peers.is_responsive(origin.get_node());
-                if !is_expected || context.is_due(waiter.pull_time) {
+                let is_urgent = !is_expected || context.is_due(waiter.pull_time);
+                if is_urgent {
                     urgent_vectors
                         .entry(waiter.partition)
                         .or_default()
@@ -90,16 +92,21 @@ impl CutWaiters {
                 }
                 // The bulk lane pushes without delay, so a demand would only duplicate the push.
                 if is_in_sync && Lane::of_origin(origin) == Lane::Live {
-                    let (_, highest) = demanded.entry((set, origin)).or_insert((after, 0));
+                    let (_, highest, is_overdue) =
+                        demanded.entry((set, origin)).or_insert((after, 0, false));
                     *highest = sequence.max(*highest);
+                    *is_overdue |= is_urgent;
                 }
             }
         }
-        for ((set, origin), (after, sequence)) in demanded {
+        for ((set, origin), (after, sequence, is_overdue)) in demanded {
             if self.demands.get(&(set, origin)).is_none_or(|&(awaited, _)| awaited <= after) {
                 self.demands.insert((set, origin), (sequence, context.start_timer(DEMAND_TIMEOUT)));
                 let message = Message::Demand { set, origin, after, is_repair: false };
-                context.send_control_message(origin.get_node(), message);
+                let mirrors = is_overdue.then(|| context.list_usual_mirrors(origin.get_node()));
+                for node in mirrors.into_iter().flatten().chain([origin.get_node()]) {
+                    context.send_control_message(node, message.clone());
+                }
             }
         }
         urgent_vectors

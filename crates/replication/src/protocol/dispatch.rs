@@ -10,8 +10,8 @@ use super::context::INTERNAL_REQUEST;
 use super::event::ApplyReason;
 use super::sealing::Inventory;
 use super::{
-    ApplyTicket, CompactCut, Event, JobResult, Lane, LogTicket, Message, Protocol, PullRequest,
-    Request, RequestId,
+    ApplyTicket, Event, JobResult, Lane, LogTicket, Message, Protocol, PullRequest, Request,
+    RequestId,
 };
 use crate::batch::Batch;
 use crate::log::LogEntry;
@@ -36,19 +36,22 @@ impl Protocol {
         let context = &mut self.context;
         match request {
             Request::Commit(commit) => match context.topology.check_serving(context.node) {
-                Ok(()) => self.writers[commit.lane as usize].queue_commit(context, id, commit),
+                Ok(()) => {
+                    commit
+                        .client
+                        .inspect(|&client| self.clients.announce_writer(context, client, None));
+                    self.writers[commit.lane as usize].queue_commit(context, id, commit)
+                }
                 Err(error) => context.send_response(id, Err(error)),
             },
             Request::ChangeLayout(request) => self.handle_layout_request(id, request),
             Request::WaitForCut { partition, vector, timeout } => {
                 self.cut_waiters.add_waiter(context, id, partition, &vector, timeout);
             }
-            Request::FetchClientToken(client) => {
-                let readable = &self.checkpointer.visible.readable.frontier;
-                let uncovered_nodes = self.retirement.bases.layers.list_uncovered_nodes(readable);
-                let token = self.clients.get_token(client);
-                self.client_questions.ask_nodes(context, id, client, token, uncovered_nodes);
+            Request::AnnounceWriter(client) => {
+                self.clients.announce_writer(context, client, Some(id))
             }
+            Request::FetchClientToken(client) => self.clients.start_lookup(context, id, client),
             Request::WaitUntilVisible { mut vector, timeout } => {
                 self.view.get_seals().remove_void_commits(&mut vector);
                 for (origin, sequence) in vector.iter() {
@@ -68,6 +71,7 @@ impl Protocol {
         let context = &mut self.context;
         let returned_nodes = context.peers.update_membership(down_nodes, context.unix_microseconds);
         returned_nodes.iter().for_each(|&node| self.returns.add_node(context, node));
+        self.clients.update_membership(context, &returned_nodes);
         if !returned_nodes.is_empty() {
             self.anti_entropy.reset_backoffs();
             self.scrubber.reset_backoff();
@@ -221,6 +225,8 @@ impl Protocol {
         let released = self.checkpointer.release.get_vector().get_sequence(origin);
         let (start, holder) = (confirmed_sequence.max(released), self.holders.get(&origin));
         let sequence = holder.map_or(start, |holder| holder.held.find_contiguous_end(start));
+        self.clients.mirrored.add_batch(batch, self.context.now);
+        self.clients.mirrored.confirm_prefix(CommitId { origin, sequence });
         let reply = Message::MirrorReply(CommitId { origin, sequence });
         self.context.send_message(origin.get_node(), TrafficClass::Commit, reply);
     }
@@ -340,34 +346,12 @@ impl Protocol {
                 self.visibility.add_question(context, sender, id, vector);
             }
             Message::VisibilityReply { id } => self.visibility.handle_reply(sender, id),
-            Message::PartialClientReply { id, token } => {
-                self.handle_client_reply(sender, id, token, false)
-            }
-            Message::ClientQuestion { id, client } => {
-                self.client_questions.queue_question(sender, id, client)
-            }
-            Message::ClientReply { id, token, expired } => {
-                let is_complete = self.checkpointer.visible.readable.frontier.covers(&expired);
-                self.handle_client_reply(sender, id, token, is_complete)
+            Message::Client(message) => {
+                self.clients.handle_message(context, &self.view, sender, message)
             }
             other => return Some(other),
         }
         None
-    }
-
-    /// After a heal, no replica can read the join of both sides' cuts until reconciliation ends. A
-    /// `token` from the other side therefore counts as no answer, which the query's notice reports.
-    fn handle_client_reply(
-        &mut self,
-        sender: NodeId,
-        id: u64,
-        token: CompactCut,
-        is_complete: bool,
-    ) {
-        let token = self.retirement.bases.expand_cut(&token).ok();
-        let token = token.filter(|token| !self.view.needs_reconciliation(token));
-        let is_complete = is_complete && token.is_some();
-        self.client_questions.handle_reply(sender, id, &token.unwrap_or_default(), is_complete);
     }
 
     /// Does not answer before this node knows which commits an earlier disk has made.

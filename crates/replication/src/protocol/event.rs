@@ -8,7 +8,7 @@ use rumordb_network::TrafficClass;
 use rumordb_types::{ClientId, NodeId, OriginId, Partition, PartitionId, SqlResult, VersionVector};
 
 use super::message::{Message, PullRequest};
-use super::{Lane, LogRange, ScrubResult, SetId, Topology, View};
+use super::{Lane, LogRange, ScrubResult, SetId, Topology, View, WriterLease};
 use crate::batch::{Batch, PreparedCommit};
 use crate::codec::CompressedDeltas;
 use crate::worker::{BuiltDeltas, Destination, Job};
@@ -63,6 +63,7 @@ pub enum Action {
 pub enum Request {
     Commit(PreparedCommit),
     WaitForCut { partition: PartitionId, vector: VersionVector, timeout: Duration },
+    AnnounceWriter(ClientId),
     FetchClientToken(ClientId),
     ChangeLayout(LayoutRequest),
     WaitUntilVisible { vector: VersionVector, timeout: Duration },
@@ -75,6 +76,8 @@ pub enum Response {
     Committed(CommitReceipt),
     /// The awaited condition holds.
     Finished,
+    /// The other nodes know that the client writes here.
+    Announced(WriterLease),
     /// The client's last writes.
     ClientToken(ClientToken),
 }

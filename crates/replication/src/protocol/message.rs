@@ -5,12 +5,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use rumordb_types::{
-    ClientId, CommitId, HashRange, NodeId, OriginId, PartitionId, SqlResult, VersionVector,
-};
+use rumordb_types::{CommitId, HashRange, NodeId, OriginId, PartitionId, SqlResult, VersionVector};
 use serde::{Deserialize, Serialize};
 
-use super::bases::{CompactCut, Layers};
+use super::bases::Layers;
+use super::clients::ClientMessage;
 use super::frontier::Frontier;
 use super::layout_change::{Handover, LayoutProgress};
 use super::log_import::{ImportProgress, LogRange};
@@ -92,18 +91,13 @@ pub enum Message {
     VisibilityQuestion { id: u64, vector: VersionVector, gossip: Gossip },
     /// The sender's queries include the vector.
     VisibilityReply { id: u64 },
-    /// Asks for the last writes of `client` at the receiver.
-    ClientQuestion { id: u64, client: ClientId },
-    /// The token of those writes. It may lack the sender's commits in `expired` or in a base.
-    ClientReply { id: u64, token: CompactCut, expired: VersionVector },
+    /// A message about clients without a token.
+    Client(ClientMessage),
 
     /// Asks what the receiver holds of a closed origin of the sender.
     InventoryQuestion { id: u64, origin: OriginId },
     /// What the sender holds of that origin, and its frontier.
     InventoryReply { id: u64, origin: OriginId, inventory: Inventory, gossip: Gossip },
-
-    /// A [`Self::ClientReply`] that may lack writes, because the sender's disk is old or empty.
-    PartialClientReply { id: u64, token: CompactCut },
 
     /// Asks a replica for its digest.
     Scrub(ScrubRequest),

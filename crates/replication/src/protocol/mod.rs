@@ -61,14 +61,14 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use rumordb_types::{HybridTimestamp, OriginId};
+use rumordb_types::{CommitId, HybridTimestamp, OriginId};
 
 use self::anti_entropy::AntiEntropy;
 pub use self::bases::{Bases, CompactCut};
 pub use self::checkpoint::Checkpoint;
 use self::checkpoint::{Checkpointer, CurrentState};
-pub use self::clients::ClientTable;
-use self::clients::{ClientQuestions, EVERY_CLIENT};
+pub use self::clients::{ClientTable, RemoteWriters, WriterLease};
+use self::clients::{Clients, EVERY_CLIENT};
 use self::context::Context;
 use self::cut_waiters::CutWaiters;
 use self::disk_check::{DiskCheck, UnverifiedDisk};
@@ -130,8 +130,7 @@ pub struct Protocol {
     scrubber: Scrubber,
     layout_change: LayoutChange,
     handovers: Handovers,
-    clients: Arc<ClientTable>,
-    client_questions: ClientQuestions,
+    clients: Clients,
     visibility: Visibility,
     view: Arc<View>,
     is_view_stale: bool,
@@ -162,6 +161,11 @@ impl Protocol {
             Checkpointer::new(&context, &recovered.checkpoint, recovered.has_bulk_log);
         let returns = Returns::new(&mut context, !recovered.checkpoint.frontiers.is_empty());
         let replicas = Replicas::new(&context, &recovered.replicas);
+        let mut mirrored_clients = recovered.mirrored_clients;
+        for (&origin, held) in &recovered.origins {
+            let sequence = held.find_contiguous_end(frontier.get_sequence(origin));
+            mirrored_clients.confirm_prefix(CommitId { origin, sequence });
+        }
         let mut gossiper = Gossiper::new(&context, frontier);
         gossiper.adopt_topology(&context, recovered.checkpoint.layout_versions);
         let build_holder = |(origin, held)| (origin, Holder::new(&context, origin, held, false));
@@ -191,8 +195,7 @@ impl Protocol {
             lag_reports: LagReports::default(),
             sealer: Sealer::default(),
             scrubber,
-            clients: Arc::new(recovered.clients),
-            client_questions: ClientQuestions::default(),
+            clients: Clients::new(recovered.clients, mirrored_clients),
             visibility: Visibility::default(),
             context,
         };
@@ -208,7 +211,12 @@ impl Protocol {
 
     /// Returns the last writes of the clients at this node.
     pub fn get_client_table(&self) -> &Arc<ClientTable> {
-        &self.clients
+        &self.clients.table
+    }
+
+    /// Returns the summary of the clients that write at other nodes.
+    pub fn get_remote_writers(&self) -> &Arc<RemoteWriters> {
+        self.clients.get_remote_writers()
     }
 
     /// Returns the monotonic time at which [`Self::handle_events`] has work without an event.
@@ -250,7 +258,7 @@ impl Protocol {
             while let Some((batch, requests)) =
                 self.writers[lane as usize].take_complete_batch(&mut self.context)
             {
-                self.clients.add_batch(&batch, self.context.now);
+                self.clients.table.add_batch(&batch, self.context.now);
                 acknowledge_batch(&mut self.context, &batch, requests, self.view.get_seals());
                 self.hold_batch(&batch);
             }
@@ -356,11 +364,10 @@ impl Protocol {
             self.release_held_commits();
         }
         let Self { context, gossiper, checkpointer, .. } = self;
-        if let Some(is_complete) = self.recovery.knows_clients(context.now) {
-            let bases = &checkpointer.bases;
-            self.client_questions.answer_questions(context, &self.clients, bases, is_complete);
+        if self.recovery.knows_clients(context.now).is_some() {
+            let forgotten = self.recovery.get_forgotten_commits();
+            self.clients.answer_requests(context, &checkpointer.bases, forgotten);
         }
-        self.client_questions.finish_questions(context);
         self.lag_reports.advance_reports(context);
         self.is_view_stale |= self.returns.detect_own_pause(context);
         self.returns.advance_returns(
@@ -395,6 +402,7 @@ impl Protocol {
             self.view = Arc::new(view);
             context.actions.push(Action::PublishView(self.view.clone()));
         }
+        self.clients.advance_requests(context, &self.view);
         let seals = self.view.get_seals();
         let log_ends = self.holders.iter().map(|(&origin, holder)| (origin, holder.held.get_end()));
         let known_commits = (self.replicas.list_vectors().flat_map(|(_, vector)| vector.iter()))
@@ -411,7 +419,7 @@ impl Protocol {
             frontier: gossiper.get_frontier(),
             frontier_version: gossiper.get_frontier_version(),
             is_established: self.recovery.is_established(),
-            clients: &self.clients,
+            clients: &self.clients.table,
         };
         checkpointer.advance_writes(context, &current, self.visibility.has_questions());
         gossiper.advance_gossip(context);
@@ -446,7 +454,7 @@ impl Protocol {
         };
         recovery.advance_phase(context, &progress);
         if let Some(cut) = recovery.take_forgotten_cut(progress.visible) {
-            self.clients.add_token(EVERY_CLIENT, &cut, context.now);
+            self.clients.table.add_token(EVERY_CLIENT, &cut, context.now);
         }
         if recovery.is_recovering() != context.peers.states.recovering.contains(context.node) {
             self.gossiper.set_recovering(context, recovery.is_recovering());

@@ -17,6 +17,7 @@ use rand::seq::IteratorRandom;
 use rumordb_types::{CommitId, Cut, HybridTimestamp, NodeId, OriginId, Partition, VersionVector};
 
 use super::bases::Layers;
+use super::clients::MirroredClients;
 use super::context::Context;
 use super::frontier::{Entry, Frontier};
 use super::held_ranges::HeldRanges;
@@ -43,6 +44,7 @@ pub struct RecoveredState {
     pub(super) checkpoint: Arc<Checkpoint>,
     pub(super) origins: BTreeMap<OriginId, HeldRanges>,
     pub(super) clients: ClientTable,
+    pub(super) mirrored_clients: MirroredClients,
     pub(super) layers: Layers,
     pub(super) has_bulk_log: bool,
 }
@@ -50,8 +52,17 @@ pub struct RecoveredState {
 impl RecoveredState {
     /// Returns the state of `node` with an empty disk.
     pub fn new(node: NodeId) -> Self {
-        let (replicas, checkpoint, origins, clients, layers) = Default::default();
-        Self { node, replicas, checkpoint, origins, clients, layers, has_bulk_log: false }
+        let (replicas, checkpoint, origins, clients, mirrored_clients, layers) = Default::default();
+        Self {
+            node,
+            replicas,
+            checkpoint,
+            origins,
+            clients,
+            mirrored_clients,
+            layers,
+            has_bulk_log: false,
+        }
     }
 
     /// Returns whether a log holds `commit`, and the node would still push it.
@@ -76,6 +87,8 @@ impl RecoveredState {
                 self.origins.entry(batch.origin).or_default().add_batch(batch, &frontier);
                 if batch.origin.get_node() == self.node {
                     self.clients.add_batch(batch, Duration::ZERO);
+                } else {
+                    self.mirrored_clients.add_batch(batch, Duration::ZERO);
                 }
             }
             LogEntry::Checkpoint(checkpoint) => {

@@ -24,7 +24,7 @@ use crate::{LayoutState, NodeState, ReadPlan};
 const NOTICE_DELAY_MICROSECONDS: u64 = 2_000_000;
 
 /// Membership reports an outage at most this long after it began.
-const DETECTION_DELAY_MICROSECONDS: u64 = 15_000_000;
+pub(super) const DETECTION_DELAY_MICROSECONDS: u64 = 15_000_000;
 
 /// The errors that a missing write or DDL statement can cause.
 const DISK_DEPENDENT_STATES: [SqlState; 8] = [

@@ -16,5 +16,6 @@ mod load;
 mod monitoring;
 #[cfg(target_os = "linux")]
 mod overload;
+mod pooled_clients;
 mod returning_disks;
 mod stored_formats;

@@ -4,6 +4,7 @@ mod cut_choice;
 mod damaged_disks;
 mod layout_changes;
 mod lost_logs;
+mod pooled_clients;
 mod random_runs;
 mod replication;
 mod reported_faults;

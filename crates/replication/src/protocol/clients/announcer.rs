@@ -1,0 +1,145 @@
+//! Tells all nodes which clients write at this one.
+//!
+//! A session acknowledges the first commit of a client that was not active only after a
+//! *round*: one announcement to each node, and its reply. One round runs at a time, and the clients
+//! that arrive meanwhile share the next, so a burst of new connections costs few messages. A node
+//! that misses a round is sent all active clients until it replies.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use rumordb_types::{ClientId, NodeId};
+
+use super::{
+    ACTIVITY_DURATION, ANNOUNCEMENT_TIMEOUT, ClientMessage, OverdueNodes, REQUEST_TIMEOUT,
+    scale_timeout, send_message,
+};
+use crate::protocol::context::Context;
+use crate::protocol::{RequestId, Response};
+
+/// Keeps a client active, so that an open connection needs only one announcement.
+#[derive(Clone, Debug, Default)]
+pub struct WriterLease(Arc<()>);
+
+#[derive(Default)]
+struct Activity {
+    lease: WriterLease,
+    end_time: Duration,
+}
+
+impl Activity {
+    fn is_active(&self, now: Duration) -> bool {
+        now < self.end_time || Arc::strong_count(&self.lease.0) > 1
+    }
+}
+
+/// The clients of a round, each with the requests that wait for its end.
+type Round = BTreeMap<ClientId, Vec<(RequestId, WriterLease)>>;
+
+#[derive(Default)]
+pub(super) struct Announcer {
+    activities: BTreeMap<ClientId, Activity>,
+    /// It is empty if no round runs.
+    current_round: Round,
+    next_round: Round,
+    /// The id of the latest round.
+    round_id: u64,
+    /// The nodes that have not replied to the latest round.
+    uninformed_nodes: BTreeSet<NodeId>,
+    /// The end of the running round, or else the time of the next retry.
+    deadline: Duration,
+}
+
+impl Announcer {
+    pub fn is_active(&self, client: ClientId, now: Duration) -> bool {
+        self.activities.get(&client).is_some_and(|activity| activity.is_active(now))
+    }
+
+    /// Iterates over the active clients, and some that were active earlier.
+    pub fn list_clients(&self) -> impl Iterator<Item = ClientId> {
+        self.activities.keys().copied()
+    }
+
+    pub fn add_writer(
+        &mut self,
+        context: &mut Context,
+        client: ClientId,
+        request: Option<RequestId>,
+    ) {
+        let activity = self.activities.entry(client).or_default();
+        if !activity.is_active(context.now) {
+            self.next_round.entry(client).or_default();
+        }
+        activity.end_time = context.now + ACTIVITY_DURATION;
+        let Some(request) = request else { return };
+        let lease = activity.lease.clone();
+        match self.next_round.get_mut(&client).or(self.current_round.get_mut(&client)) {
+            Some(requests) => requests.push((request, lease)),
+            None => context.send_response(request, Ok(Response::Announced(lease))),
+        }
+    }
+
+    pub fn handle_reply(&mut self, node: NodeId, id: u64) {
+        if id == self.round_id {
+            self.uninformed_nodes.remove(&node);
+        }
+    }
+
+    pub fn expedite_retry(&mut self) {
+        if self.current_round.is_empty() {
+            self.deadline = Duration::ZERO;
+        }
+    }
+
+    pub fn advance_rounds(&mut self, context: &mut Context, overdue_nodes: &mut OverdueNodes) {
+        while !self.current_round.is_empty() || !self.next_round.is_empty() {
+            if self.current_round.is_empty() {
+                self.start_round(context);
+            }
+            if self.uninformed_nodes.iter().any(|&node| !overdue_nodes.is_silent(context, node)) {
+                if !context.is_due(self.deadline) {
+                    return;
+                }
+                overdue_nodes.0.extend(&self.uninformed_nodes);
+            }
+            for (request, lease) in std::mem::take(&mut self.current_round).into_values().flatten()
+            {
+                context.send_response(request, Ok(Response::Announced(lease)));
+            }
+        }
+        if !self.uninformed_nodes.is_empty() && context.is_due(self.deadline) {
+            self.deadline = context.start_timer(scale_timeout(context, REQUEST_TIMEOUT));
+            self.uninformed_nodes.retain(|&node| !context.peers.states.removed.contains(node));
+            for &node in &self.uninformed_nodes {
+                self.send_announcement(context, node, self.list_clients());
+            }
+        }
+    }
+
+    fn start_round(&mut self, context: &mut Context) {
+        self.activities.retain(|_, activity| activity.is_active(context.now));
+        self.current_round = std::mem::take(&mut self.next_round);
+        self.round_id = context.generate_id();
+        self.deadline = context.now + scale_timeout(context, ANNOUNCEMENT_TIMEOUT);
+        for node in context.peers.neighbors.clone() {
+            if self.uninformed_nodes.insert(node) {
+                self.send_announcement(context, node, self.current_round.keys().copied());
+            } else {
+                self.send_announcement(context, node, self.list_clients());
+            }
+        }
+    }
+
+    fn send_announcement(
+        &self,
+        context: &mut Context,
+        node: NodeId,
+        clients: impl Iterator<Item = ClientId>,
+    ) {
+        if !context.peers.is_down(node) {
+            let (id, clients) = (self.round_id, clients.collect());
+            send_message(context, node, ClientMessage::Announcement { id, clients });
+        }
+    }
+}

@@ -1,0 +1,168 @@
+//! Collects the last writes of one client from its *writers*: the nodes in its directory entries.
+//!
+//! Any node can be the mirror of a silent writer, so the first lookup asks all nodes in its place.
+//! Later ones ask the writer's usual mirrors, and the nodes that had some of the client's writes.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use rumordb_types::{ClientId, Cut, NodeId};
+
+use super::directory::Directory;
+use super::{
+    ACTIVITY_DURATION, ClientMessage, LastWrites, OverdueNodes, REQUEST_TIMEOUT, is_stable,
+    measure_outage_age, scale_timeout, send_message,
+};
+use crate::ClientToken;
+use crate::protocol::context::Context;
+use crate::protocol::view::DETECTION_DELAY_MICROSECONDS;
+use crate::protocol::{RequestId, Response, View};
+
+pub(super) struct Lookup {
+    request: RequestId,
+    client: ClientId,
+    /// The join of the replies so far.
+    token: Cut,
+    writers: BTreeMap<NodeId, WriterRequests>,
+}
+
+/// The requests about one writer: to that node, or else to its mirrors.
+#[derive(Default)]
+struct WriterRequests {
+    send_time: Duration,
+    awaited_nodes: BTreeSet<NodeId>,
+    /// The nodes that later lookups ask. It is `None` if the request went to the writer itself.
+    mirrors: Option<BTreeSet<NodeId>>,
+    has_reply: bool,
+    /// Whether a reply may lack writes, or could not be used.
+    is_incomplete: bool,
+    /// Whether a reply shows that the client is active, or has writes that are not stable.
+    has_recent_writes: bool,
+}
+
+impl Lookup {
+    /// `token` has the writes of `client` at this node.
+    pub fn new(request: RequestId, client: ClientId, token: Cut) -> Self {
+        Self { request, client, token, writers: BTreeMap::new() }
+    }
+
+    /// Adds the nodes that have missed their deadline to `overdue_nodes`.
+    pub fn expire_requests(&self, context: &mut Context, overdue_nodes: &mut OverdueNodes) {
+        let timeout = scale_timeout(context, REQUEST_TIMEOUT);
+        for requests in self.writers.values() {
+            if context.now >= requests.send_time + timeout {
+                overdue_nodes.0.extend(&requests.awaited_nodes);
+            }
+        }
+    }
+
+    /// Sends the missing requests with `id`, and returns whether all replies have arrived.
+    pub fn send_requests(
+        &mut self,
+        context: &mut Context,
+        id: u64,
+        directory: &Directory,
+        overdue_nodes: &OverdueNodes,
+    ) -> bool {
+        let (client, mut is_finished) = (self.client, true);
+        for (writer, entry) in directory.list_entries(client) {
+            let is_silent = overdue_nodes.is_silent(context, writer);
+            let has_failed =
+                |requests: &WriterRequests| is_silent && requests.awaited_nodes.contains(&writer);
+            if self.writers.get(&writer).is_none_or(has_failed) {
+                let mut requests = WriterRequests { send_time: context.now, ..Default::default() };
+                let mut nodes = vec![writer];
+                if is_silent {
+                    // The read that follows must not wait for the writer's replicas.
+                    context.suspect_node(writer);
+                    requests.mirrors =
+                        Some(context.list_usual_mirrors(writer).into_iter().collect());
+                    let list_all_nodes = || context.topology.list_nodes().collect();
+                    nodes = entry.mirrors.clone().unwrap_or_else(list_all_nodes);
+                }
+                nodes.retain(|&node| !overdue_nodes.is_silent(context, node));
+                for node in nodes {
+                    send_message(context, node, ClientMessage::TokenRequest { id, client, writer });
+                    requests.awaited_nodes.insert(node);
+                }
+                self.writers.insert(writer, requests);
+            }
+            let Some(requests) = self.writers.get_mut(&writer) else { continue };
+            let is_silent = |&node: &NodeId| overdue_nodes.is_silent(context, node);
+            requests.is_incomplete |= requests.awaited_nodes.extract_if(.., is_silent).count() > 0;
+            if !requests.awaited_nodes.is_empty() {
+                context.is_due(requests.send_time + scale_timeout(context, REQUEST_TIMEOUT));
+                is_finished = false;
+            }
+        }
+        is_finished
+    }
+
+    pub fn handle_reply(
+        &mut self,
+        context: &Context,
+        view: &View,
+        sender: NodeId,
+        writer: NodeId,
+        writes: &LastWrites,
+    ) {
+        let Some(requests) = self.writers.get_mut(&writer) else { return };
+        if !requests.awaited_nodes.remove(&sender) {
+            return;
+        }
+        requests.has_reply = true;
+        // After a heal, no replica can read the join of both sides' cuts until reconciliation ends.
+        // A token from the other side therefore counts as no answer, which the notice reports.
+        let token = view.get_bases().expand_cut(&writes.token).ok().filter(|token| {
+            !(was_partitioned(context, sender, writes) && view.needs_reconciliation(token))
+        });
+        let Some(token) = token else {
+            requests.is_incomplete = true;
+            return;
+        };
+        let omitted = writes.unattributed.iter();
+        let omitted = omitted.filter(|&(origin, end)| token.vector.get_sequence(origin) < end);
+        requests.is_incomplete |= writes.is_partial || !is_stable(view, &omitted.collect());
+        requests.has_recent_writes |= writes.is_active || !is_stable(view, &token.vector);
+        if let Some(mirrors) = requests.mirrors.as_mut().filter(|_| !token.vector.is_empty()) {
+            mirrors.insert(sender);
+        }
+        self.token.join(&token);
+    }
+
+    /// Answers the request, and removes the entries that later lookups do not need.
+    pub fn send_response(self, context: &mut Context, view: &View, directory: &mut Directory) {
+        let Self { request, client, mut token, writers } = self;
+        let mut unanswered_nodes: BTreeSet<_> = directory.list_incomplete_nodes(context).collect();
+        for (writer, requests) in writers {
+            if requests.is_incomplete || requests.mirrors.is_some() {
+                unanswered_nodes.insert(writer);
+            }
+            // The replies say nothing about an announcement that has arrived after the requests.
+            let entry = directory.get_entry(client, writer);
+            let Some(entry) = entry.filter(|entry| entry.update_time < requests.send_time) else {
+                continue;
+            };
+            let is_complete = requests.has_reply && !requests.is_incomplete;
+            entry.mirrors = requests.mirrors.filter(|_| is_complete).map(Vec::from_iter);
+            let is_old = entry.update_time + ACTIVITY_DURATION <= requests.send_time;
+            if is_complete && is_old && !requests.has_recent_writes {
+                directory.remove_entry(client, writer);
+            }
+        }
+        unanswered_nodes.retain(|node| {
+            !context.peers.states.removed.contains(*node)
+                || context.topology.recently_removed_nodes.contains(node)
+        });
+        view.get_seals().remove_void_commits(&mut token.vector);
+        let answer = ClientToken { token, unanswered_nodes: Vec::from_iter(unanswered_nodes) };
+        context.send_response(request, Ok(Response::ClientToken(answer)));
+    }
+}
+
+/// Returns whether `sender` found this node down during its own last outage. A node that was only
+/// stopped or paused has not, and has no backlog.
+fn was_partitioned(context: &Context, sender: NodeId, writes: &LastWrites) -> bool {
+    let ages = writes.outage_age.zip(measure_outage_age(context, sender));
+    ages.is_some_and(|(own_age, sender_age)| own_age < sender_age + DETECTION_DELAY_MICROSECONDS)
+}

@@ -1,0 +1,261 @@
+//! Read-your-writes across nodes for clients without a session token.
+//!
+//! A *client* is all connections of one role and source address. Each node knows at which other
+//! nodes a client writes, so a statement asks only those. For example, a pool has connections to
+//! the nodes A and B:
+//!
+//! 1. Before A acknowledges the pool's first write, it announces the client to all nodes
+//!    (`announcer`). They record that in their `directory`. Later writes need no announcement.
+//! 2. A records the token of the client's last write (`table`). So does its mirror (`mirrored`).
+//! 3. Before a statement of the pool, B finds A in its directory and requests that token (`lookup`).
+//!    If A is silent, B requests it from A's mirrors, and reports A as unanswered.
+//!
+//! A client that only reads, or uses one node, is in no directory entry of its node, and its
+//! statements send no message. A node is *silent* if it is down, or has missed a deadline and sent
+//! no message since. Nothing waits for a silent node.
+
+mod announcer;
+mod directory;
+mod lookup;
+mod mirrored;
+mod table;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use rumordb_types::{ClientId, NodeId, VersionVector};
+use serde::{Deserialize, Serialize};
+
+use self::announcer::Announcer;
+pub use self::announcer::WriterLease;
+use self::directory::Directory;
+pub use self::directory::RemoteWriters;
+use self::lookup::Lookup;
+pub(super) use self::mirrored::MirroredClients;
+pub use self::table::ClientTable;
+pub(super) use self::table::EVERY_CLIENT;
+use super::context::Context;
+use super::{Bases, CompactCut, Message, RequestId, View};
+
+/// A client is *active* at a node while it has a [`WriterLease`], and for this long after a write.
+const ACTIVITY_DURATION: Duration = Duration::from_secs(30);
+
+const REQUEST_TIMEOUT: Duration = Duration::from_millis(250);
+const ANNOUNCEMENT_TIMEOUT: Duration = Duration::from_millis(500);
+/// Both timeouts grow with the number of nodes, all of which may have to reply.
+const TIMEOUT_PER_NODE: Duration = Duration::from_millis(1);
+
+const MAX_QUEUED_REQUEST_COUNT: usize = 4096;
+
+/// A message about clients without a token. An `id` pairs a reply with its request.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum ClientMessage {
+    /// `clients` are active at the sender.
+    Announcement { id: u64, clients: Vec<ClientId> },
+    /// The sender has recorded the announcement.
+    AnnouncementReply { id: u64 },
+    /// Asks for all clients whose writes the receiver has taken or mirrored.
+    DirectoryRequest { id: u64 },
+    /// Those clients, each with the node that took its writes. `unattributed` has the commits of the
+    /// sender whose clients it has forgotten.
+    DirectoryReply { id: u64, writers: Vec<(ClientId, NodeId)>, unattributed: VersionVector },
+    /// Asks for the last writes of `client` at `writer`: the receiver, or a node that it mirrors.
+    TokenRequest { id: u64, client: ClientId, writer: NodeId },
+    /// Those writes.
+    TokenReply { id: u64, writer: NodeId, writes: LastWrites },
+}
+
+/// What the sender knows of the last writes of one client at one node.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct LastWrites {
+    token: CompactCut,
+    /// Whether the client may write there again without an announcement.
+    is_active: bool,
+    /// Whether `token` may lack writes, because the sender's disk is old or empty.
+    is_partial: bool,
+    /// Commits that `token` lacks, and that may be the client's.
+    unattributed: VersionVector,
+    /// The microseconds since the sender last found the receiver down, if it ever has.
+    outage_age: Option<u64>,
+}
+
+/// The nodes that have missed a deadline and sent no [`ClientMessage`] since. They differ from the
+/// suspected nodes, which may have a slow disk and still reply at once.
+#[derive(Default)]
+struct OverdueNodes(BTreeSet<NodeId>);
+
+impl OverdueNodes {
+    fn is_silent(&self, context: &Context, node: NodeId) -> bool {
+        context.peers.is_down(node) || self.0.contains(&node)
+    }
+}
+
+/// All state of one node about clients without a token.
+pub(super) struct Clients {
+    pub table: Arc<ClientTable>,
+    pub mirrored: MirroredClients,
+    announcer: Announcer,
+    directory: Directory,
+    overdue_nodes: OverdueNodes,
+    lookups: BTreeMap<u64, Lookup>,
+    /// The requests of other nodes. They wait until this node knows whether its disk is old.
+    queued_requests: VecDeque<(NodeId, ClientMessage)>,
+}
+
+impl Clients {
+    pub fn new(table: ClientTable, mirrored: MirroredClients) -> Self {
+        let (announcer, directory, overdue_nodes, lookups, queued_requests) = Default::default();
+        let table = Arc::new(table);
+        Self { table, mirrored, announcer, directory, overdue_nodes, lookups, queued_requests }
+    }
+
+    pub fn get_remote_writers(&self) -> &Arc<RemoteWriters> {
+        &self.directory.summary
+    }
+
+    /// Starts to collect the last writes of `client` at all nodes, as the response to `request`.
+    pub fn start_lookup(&mut self, context: &mut Context, request: RequestId, client: ClientId) {
+        let lookup = Lookup::new(request, client, self.table.get_token(client));
+        self.lookups.insert(context.generate_id(), lookup);
+    }
+
+    /// Makes `client` active, and answers `request` once the other nodes know that.
+    pub fn announce_writer(
+        &mut self,
+        context: &mut Context,
+        client: ClientId,
+        request: Option<RequestId>,
+    ) {
+        self.announcer.add_writer(context, client, request);
+    }
+
+    pub fn update_membership(&mut self, context: &mut Context, returned_nodes: &[NodeId]) {
+        self.overdue_nodes.0.retain(|node| !returned_nodes.contains(node));
+        self.directory.invalidate_down_nodes(context);
+        if !returned_nodes.is_empty() {
+            self.directory.expedite_requests();
+            self.announcer.expedite_retry();
+        }
+    }
+
+    pub fn handle_message(
+        &mut self,
+        context: &mut Context,
+        view: &View,
+        sender: NodeId,
+        message: ClientMessage,
+    ) {
+        self.overdue_nodes.0.remove(&sender);
+        match message {
+            ClientMessage::Announcement { id, clients } => {
+                let writers = clients.into_iter().map(|client| (client, sender));
+                self.directory.add_writers(context, writers);
+                send_message(context, sender, ClientMessage::AnnouncementReply { id });
+            }
+            ClientMessage::AnnouncementReply { id } => self.announcer.handle_reply(sender, id),
+            ClientMessage::DirectoryReply { id, writers, unattributed } => {
+                self.directory.add_writers(context, writers);
+                self.directory.handle_reply(sender, id, unattributed);
+            }
+            ClientMessage::TokenReply { id, writer, writes } => {
+                if let Some(lookup) = self.lookups.get_mut(&id) {
+                    lookup.handle_reply(context, view, sender, writer, &writes);
+                }
+            }
+            ClientMessage::DirectoryRequest { .. } | ClientMessage::TokenRequest { .. } => {
+                if self.queued_requests.len() == MAX_QUEUED_REQUEST_COUNT {
+                    self.queued_requests.pop_front();
+                }
+                self.queued_requests.push_back((sender, message));
+            }
+        }
+    }
+
+    /// Answers the queued requests. `forgotten` has the commits of this node that its disk lacks.
+    pub fn answer_requests(
+        &mut self,
+        context: &mut Context,
+        bases: &Bases,
+        forgotten: &VersionVector,
+    ) {
+        while let Some((sender, request)) = self.queued_requests.pop_front() {
+            let reply = match request {
+                ClientMessage::DirectoryRequest { id } => {
+                    let clients = self.table.list_clients().into_iter();
+                    let clients = clients.chain(self.announcer.list_clients());
+                    let mut writers: BTreeSet<_> = self.mirrored.list_writers().collect();
+                    writers.extend(clients.map(|client| (client, context.node)));
+                    let mut unattributed = self.table.get_unattributed_commits();
+                    unattributed.join(forgotten);
+                    let writers = writers.into_iter().collect();
+                    ClientMessage::DirectoryReply { id, writers, unattributed }
+                }
+                ClientMessage::TokenRequest { id, client, writer } => {
+                    let writes = LastWrites {
+                        is_partial: writer == context.node && !forgotten.is_empty(),
+                        outage_age: measure_outage_age(context, sender),
+                        ..self.find_last_writes(context, bases, client, writer)
+                    };
+                    ClientMessage::TokenReply { id, writer, writes }
+                }
+                _ => continue,
+            };
+            send_message(context, sender, reply);
+        }
+    }
+
+    fn find_last_writes(
+        &self,
+        context: &Context,
+        bases: &Bases,
+        client: ClientId,
+        writer: NodeId,
+    ) -> LastWrites {
+        let (token, is_active) = match writer == context.node {
+            true => (self.table.get_token(client), self.announcer.is_active(client, context.now)),
+            false => self.mirrored.get_last_write(client, writer, context.now),
+        };
+        let mut writes =
+            LastWrites { token: bases.compact_cut(&token), is_active, ..LastWrites::default() };
+        if writer == context.node {
+            writes.unattributed = self.table.get_unattributed_commits();
+        }
+        writes
+    }
+
+    /// Sends the announcements and requests that are due, and the responses that are complete.
+    pub fn advance_requests(&mut self, context: &mut Context, view: &View) {
+        let Self { directory, overdue_nodes, .. } = self;
+        self.announcer.advance_rounds(context, overdue_nodes);
+        self.mirrored.remove_expired_writes(context.now, view);
+        directory.advance_requests(context, view, overdue_nodes, !self.lookups.is_empty());
+        self.lookups.values().for_each(|lookup| lookup.expire_requests(context, overdue_nodes));
+        let is_finished = |&id: &u64, lookup: &mut Lookup| {
+            lookup.send_requests(context, id, directory, overdue_nodes) && !directory.is_loading()
+        };
+        for (_, lookup) in self.lookups.extract_if(.., is_finished).collect::<Vec<_>>() {
+            lookup.send_response(context, view, directory);
+        }
+    }
+}
+
+fn send_message(context: &mut Context, node: NodeId, message: ClientMessage) {
+    context.send_control_message(node, Message::Client(message));
+}
+
+/// Returns `timeout` with the addition for the size of the cluster.
+fn scale_timeout(context: &Context, timeout: Duration) -> Duration {
+    timeout + TIMEOUT_PER_NODE * context.peers.neighbors.len() as u32
+}
+
+/// Returns the microseconds since membership last reported `node` as down.
+fn measure_outage_age(context: &Context, node: NodeId) -> Option<u64> {
+    let outage_start = context.peers.states.outage_starts.get(&node)?;
+    Some(context.unix_microseconds.saturating_sub(*outage_start))
+}
+
+/// Returns whether every read at this node includes `commits`, except the void ones.
+fn is_stable(view: &View, commits: &VersionVector) -> bool {
+    view.get_stable_cut().vector.covers(&view.get_seals().select_valid_commits(commits))
+}

@@ -1,0 +1,64 @@
+//! Connections without a session token at several nodes, as in a pool or after a failover.
+
+use rustix::process::Signal;
+use tokio_postgres::Client;
+
+use crate::harness::{Cluster, query_lines, query_rows, wait_until};
+
+/// Returns a cluster with the table `stock`, and one client's connections to its first two nodes.
+async fn start_with_pool() -> (Cluster, [Client; 2]) {
+    let cluster = Cluster::start(6, 3).await;
+    let pool = [cluster.connect_client(0).await, cluster.connect_client(1).await];
+    query_rows(&pool[0], "CREATE TABLE stock (id int PRIMARY KEY, quantity int)").await;
+    query_rows(&pool[0], "CALL rumordb.wait_until_visible()").await;
+    (cluster, pool)
+}
+
+#[tokio::test]
+async fn every_kind_of_read_sees_an_insert_at_another_node() {
+    let (_cluster, pool) = start_with_pool().await;
+    let statements = [
+        "SELECT quantity FROM stock WHERE id = KEY",
+        "UPDATE stock SET quantity = quantity + 0 WHERE id = KEY RETURNING quantity",
+        "DELETE FROM stock WHERE id = KEY RETURNING quantity",
+        "INSERT INTO stock VALUES (KEY, 0) ON CONFLICT (id) \
+         DO UPDATE SET quantity = stock.quantity + 0 RETURNING quantity",
+        "BEGIN; SELECT 1 FROM stock WHERE id = -1; SELECT quantity FROM stock WHERE id >= KEY; END",
+    ];
+    for (key, statement) in statements.iter().cycle().take(20).enumerate() {
+        query_rows(&pool[key % 2], &format!("INSERT INTO stock VALUES ({key}, 10)")).await;
+        let sql = statement.replace("KEY", &key.to_string());
+        assert_eq!(query_lines(&pool[1 - key % 2], &sql).await, ["10"], "{sql}");
+    }
+}
+
+#[tokio::test]
+async fn reads_after_a_failover_see_the_write_at_a_killed_or_paused_node() {
+    for signal in [Signal::KILL, Signal::STOP] {
+        let (cluster, [first, second]) = start_with_pool().await;
+        query_rows(&first, "INSERT INTO stock VALUES (1, 10), (2, 20)").await;
+        cluster.send_signal(0, signal);
+        assert_eq!(query_lines(&second, "SELECT quantity FROM stock WHERE id = 1").await, ["10"]);
+        assert_eq!(second.execute("DELETE FROM stock WHERE id = 1", &[]).await.unwrap(), 1);
+        assert_eq!(query_lines(&second, "SELECT quantity FROM stock").await, ["20"]);
+    }
+}
+
+#[tokio::test]
+async fn writes_before_and_after_a_failover_become_visible_in_order() {
+    let (cluster, [first, second]) = start_with_pool().await;
+    let analyst = cluster.connect_client(1).await;
+    query_rows(&analyst, "SET rumordb.session_token = ''").await;
+    // The later commit belongs to a transaction whose cut precedes the earlier one.
+    query_rows(&second, "BEGIN; SELECT * FROM stock; INSERT INTO stock VALUES (2, 10)").await;
+    query_rows(&first, "INSERT INTO stock VALUES (1, 10)").await;
+    cluster.kill_nodes(&[0]).await;
+    query_rows(&second, "COMMIT").await;
+    let mut ids = Vec::new();
+    wait_until("id 2 is visible", async || {
+        ids = query_lines(&analyst, "SELECT id FROM stock ORDER BY id").await;
+        ids.contains(&"2".to_owned())
+    })
+    .await;
+    assert_eq!(ids, ["1", "2"]);
+}

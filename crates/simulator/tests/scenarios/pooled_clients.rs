@@ -1,0 +1,103 @@
+//! The writes of a client without a token, as other nodes find them.
+
+use std::time::Duration;
+
+use rumordb_replication::ClientToken;
+use rumordb_replication::protocol::{Request, Response};
+use rumordb_simulator::cluster::Cluster;
+use rumordb_simulator::history::{History, get_client};
+use rumordb_types::{CommitId, Cut, NodeId};
+
+use crate::support::{FIRST, MILLISECOND, SECOND, start_cluster};
+
+const READER: NodeId = NodeId(1);
+/// The other node in the region of [`FIRST`], in a cluster of six.
+const MIRROR: NodeId = NodeId(3);
+
+/// Commits at [`FIRST`] as a new connection does.
+fn write_as_session(cluster: &mut Cluster, history: &mut History) -> CommitId {
+    let _lease = cluster.execute_request(FIRST, Request::AnnounceWriter(get_client(FIRST)));
+    history.execute_write(cluster, FIRST, &Cut::default()).unwrap().id
+}
+
+/// Returns the answer of `node` about the client of [`FIRST`], and how long that took.
+fn fetch_token(cluster: &mut Cluster, node: NodeId) -> (ClientToken, Duration) {
+    let start_time = cluster.now;
+    let response = cluster.execute_request(node, Request::FetchClientToken(get_client(FIRST)));
+    let Ok(Response::ClientToken(answer)) = response else { panic!("expected a token") };
+    (answer, cluster.now - start_time)
+}
+
+/// Returns whether a statement of the client of [`FIRST`] at `node` would need a lookup.
+fn needs_lookup(cluster: &mut Cluster, node: NodeId) -> bool {
+    let now = cluster.now;
+    let time = cluster.get_node(node).get_time(now).monotonic;
+    let remote_writers = cluster.get_process(node).unwrap().protocol.get_remote_writers();
+    remote_writers.may_contain(get_client(FIRST), time)
+}
+
+#[test]
+fn only_a_client_with_recent_writes_at_another_node_needs_a_lookup() {
+    let (mut cluster, mut history) = start_cluster(6, 3);
+    for node in [FIRST, READER] {
+        fetch_token(&mut cluster, node);
+        assert!(!needs_lookup(&mut cluster, node));
+    }
+    for _ in 0..2 {
+        let commit = write_as_session(&mut cluster, &mut history);
+        assert!(!needs_lookup(&mut cluster, FIRST) && needs_lookup(&mut cluster, READER));
+        let (answer, _) = fetch_token(&mut cluster, READER);
+        assert!(answer.token.vector.contains_commit(commit) && answer.unanswered_nodes.is_empty());
+        cluster.run_for(31 * SECOND);
+        fetch_token(&mut cluster, READER);
+        assert!(!needs_lookup(&mut cluster, READER));
+    }
+}
+
+#[test]
+fn a_mirror_answers_for_a_paused_node_after_one_timeout_and_after_its_own_restart() {
+    let (mut cluster, mut history) = start_cluster(6, 3);
+    let commit = write_as_session(&mut cluster, &mut history);
+    cluster.pause_node(FIRST, 60 * SECOND);
+    for limit in [300 * MILLISECOND, 100 * MILLISECOND] {
+        let (answer, duration) = fetch_token(&mut cluster, READER);
+        assert!(answer.token.vector.contains_commit(commit));
+        assert_eq!(answer.unanswered_nodes, [FIRST]);
+        assert!(duration < limit + 100 * MILLISECOND, "{duration:?}");
+    }
+    cluster.crash_node(MIRROR);
+    cluster.start_node(MIRROR);
+    cluster.run_for(SECOND);
+    assert!(fetch_token(&mut cluster, READER).0.token.vector.contains_commit(commit));
+}
+
+#[test]
+fn a_node_that_was_paused_during_an_announcement_finds_the_write() {
+    let (mut cluster, mut history) = start_cluster(6, 3);
+    fetch_token(&mut cluster, READER);
+    cluster.pause_node(READER, 600 * MILLISECOND);
+    let commit = write_as_session(&mut cluster, &mut history);
+    assert!(needs_lookup(&mut cluster, READER));
+    assert!(fetch_token(&mut cluster, READER).0.token.vector.contains_commit(commit));
+}
+
+#[test]
+fn a_write_beyond_a_partition_is_found_or_its_node_is_reported() {
+    let (mut cluster, mut history) = start_cluster(6, 3);
+    fetch_token(&mut cluster, READER);
+    cluster.partition_nodes(&[FIRST, MIRROR]);
+    cluster.run_for(8 * SECOND);
+    let commit = write_as_session(&mut cluster, &mut history);
+    let (answer, duration) = fetch_token(&mut cluster, READER);
+    assert_eq!(answer.unanswered_nodes, [FIRST, MIRROR]);
+    assert!(duration < 2 * MILLISECOND, "{duration:?}");
+    cluster.remove_faults();
+    let mut is_found = false;
+    for _ in 0..200 {
+        let (answer, _) = fetch_token(&mut cluster, READER);
+        is_found = answer.token.vector.contains_commit(commit);
+        assert!(is_found || answer.unanswered_nodes.contains(&FIRST));
+        cluster.run_for(50 * MILLISECOND);
+    }
+    assert!(is_found);
+}

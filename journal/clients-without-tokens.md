@@ -1,0 +1,43 @@
+# Read-your-writes for clients without a token
+
+## Problem
+
+A pool with connections to two nodes missed its own insert in 100 of 100 key lookups, and the `UPDATE` that followed was lost. Only
+a scan and a connection's first read asked the other nodes for the client's writes. They asked all of them, which took 76 to 88 ms
+of each query on 300 machines ([measured](three-hundred-machines.md#the-main-query)). A killed node's last writes were missing
+until its mirror had published them, seconds later, and a commit did not depend on the client's commits at other nodes.
+
+## Options
+
+Only the last was built. The message counts are computed for 300 nodes and 1,400 clients that each write at one node.
+
+| option | cost | why not |
+| --- | --- | --- |
+| Ask all nodes before every statement | 598 messages for each statement | A commit would cost a round trip between regions. |
+| A home node for each client, by hash | 2 messages for each statement, or leases | The home can be across the partition, and needs its own failover. |
+| A node registers each client that connects, with all nodes | 598 messages for each new pair of client and node | An analyst who connects for one query pays as before. |
+| **A node announces each client that writes** | at most 598 messages for each new pair, shared by clients that arrive together | |
+
+## How a node knows that it has missed an announcement
+
+The announcer waits 500 ms plus 1 ms for each node, and then acknowledges anyway. It repeats the announcement until each node replies.
+
+| why the node missed it | what it does |
+| --- | --- |
+| It was stopped | Its first statement loads the directory from all nodes. |
+| It was paused | The same. Its state machine has not run for three quarters of the announcer's timeout, which a session can also see without it. |
+| It was cut off | It reports every node that is down, until that node has returned and sent its clients. |
+
+What remains is a client's first write at a node during the seconds before membership detects a partition. Closing that needs leases
+between all pairs of nodes, or a first write that waits 4 s. I also rejected reloading the directory at each suspicion: one killed
+node would make all 300 ask all others, 180,000 messages, just when queries must fail over.
+
+## Details that were not in the first design
+
+- A mirror reports a write only once it has confirmed it. A batch after a gap can become void, and a read would wait for it in vain.
+- Knowing the token is not enough after a failover: replicas demanded the rows from the dead node, and its mirror took over only
+  after 2 to 4.5 s, longer than the read inside an `UPDATE` waits. An overdue demand now also goes to the node's usual mirrors.
+- A token from a node that had just returned was ignored, so that queries do not wait for reconciliation after a heal. That also hid
+  the writes at a node that had only restarted. The reply now says whether its sender saw the asking node down too.
+- At first every commit after 30 idle seconds waited for an announcement. In the simulated region cut, where stores write rarely, the
+  commit p99 rose from 31 to 511 ms. A connection now announces its client once, before its first commit, and holds a lease.
