@@ -26,9 +26,8 @@ use crate::QueryRequest;
 use crate::distribute::{Coordinator, PlanningEnvironment, Thresholds, distribute_plan};
 use crate::estimate::{Estimate, StatisticsCache, TableEstimates};
 use crate::rewrite::{
-    evaluate_scalar_subqueries, inline_materialized_ctes, materialize_plan,
-    materialize_recursion_inputs, materialize_shared_groups, project_volatile_keys, rewrite_plan,
-    separate_distinct_counts,
+    evaluate_scalar_subqueries, materialize_plan, materialize_recursion_inputs,
+    materialize_shared_groups, rewrite_plan, separate_distinct_counts,
 };
 use crate::stored_table::reads_stored_table;
 
@@ -106,9 +105,7 @@ impl QueryPlanner {
         if !reads_stored_table(&plan) {
             return Ok(plan);
         }
-        evaluate_scalar_subqueries(inline_materialized_ctes(plan)?, &|subquery| {
-            self.run_graph(self.build_graph(subquery)?)
-        })
+        evaluate_scalar_subqueries(plan, &|subquery| self.run_graph(self.build_graph(subquery)?))
     }
 
     /// Optimizes and distributes the analyzed `plan`.
@@ -122,7 +119,7 @@ impl QueryPlanner {
         if !reads_stored_table(&plan) {
             let (placement, routing) = (Placement::Coordinator, Routing::Gather);
             let stage = Stage {
-                plan: self.plan_locally(&project_volatile_keys(plan)?)?,
+                plan: self.plan_locally(&plan)?,
                 placement,
                 routing,
                 key_outputs: Vec::new(),

@@ -5,6 +5,7 @@ mod binder;
 mod cast;
 mod dependencies;
 mod error;
+mod fallibility;
 mod functions;
 mod identifier;
 mod infinity;
@@ -19,6 +20,7 @@ mod sql_type;
 mod text;
 mod time_zone;
 mod tokens;
+mod volatility;
 mod window_order;
 
 pub use binder::aggregate_call::is_aggregate_name;
@@ -27,6 +29,7 @@ pub use binder::set_function::is_set_function_name;
 pub use cast::{assign_array, assign_array_in_zone, cast_array, check_assignment, match_utc_cast};
 pub use dependencies::remove_unused_columns;
 pub use error::{convert_error, defer_data_error, wrap_error};
+pub use fallibility::can_fail;
 pub use functions::arithmetic::{build_arithmetic, match_arithmetic};
 pub use functions::result_size::{
     MAX_UNRESERVED_SIZE, PendingAllocation, RowSlice, check_allocation, compute_in_slices,
@@ -37,6 +40,7 @@ pub use functions::truncation::build_date_trunc;
 pub use identifier::{list_keywords, quote_identifier};
 pub use infinity::{INFINITE_DATE, INFINITE_TIMESTAMP};
 pub use instant_literals::add_offsets_to_literals;
+pub use optimizer::{PushDownColumnSelection, has_volatile_expression, is_fence};
 pub use parameters::{Parameter, build_array_cast};
 pub use pg_type::{OID_TYPE_OID, PG_TYPES, PgType, resolve_type_oid};
 pub use planning::{

@@ -16,7 +16,7 @@ use datafusion::logical_expr::{
 };
 
 use crate::binder::is_uncorrelated;
-use crate::remove_unused_columns;
+use crate::{is_fence, remove_unused_columns};
 
 /// `materialize` runs a plan and returns a scan of its rows, or the plan if it cannot run by itself.
 pub fn stabilize_shared_plans(
@@ -40,6 +40,7 @@ pub fn find_root_aggregate(plan: &LogicalPlan) -> Option<&Aggregate> {
         LogicalPlan::Projection(_) | LogicalPlan::SubqueryAlias(_) => {
             find_root_aggregate(plan.inputs()[0])
         }
+        _ if is_fence(plan) => find_root_aggregate(plan.inputs()[0]),
         _ => None,
     }
 }
@@ -108,7 +109,7 @@ fn must_run_once(node: &LogicalPlan) -> bool {
         }
         _ => expression.is_volatile_node(),
     };
-    matches!(node, LogicalPlan::Limit(_))
+    matches!(node, LogicalPlan::Limit(_)) && !is_fence(node)
         || node
             .expressions()
             .iter()

@@ -33,7 +33,6 @@ use datafusion::execution::SessionState;
 use datafusion::logical_expr::{Aggregate, Filter, LogicalPlan, Projection, Unnest};
 use datafusion::physical_optimizer::PhysicalOptimizerRule;
 use datafusion::physical_optimizer::ensure_coop::EnsureCooperative;
-use datafusion::physical_optimizer::projection_pushdown::ProjectionPushdown;
 use datafusion::physical_plan::ExecutionPlan;
 use datafusion::physical_plan::filter::FilterExec;
 use datafusion::physical_plan::union::UnionExec;
@@ -41,12 +40,12 @@ use datafusion::physical_plan::unnest::{ListUnnest, UnnestExec};
 use itertools::Itertools;
 use rumordb_execution::{Routing, Stage, StageGraph, TableOverlay};
 use rumordb_fusion::FusedScanNode;
+use rumordb_sql::{PushDownColumnSelection, has_volatile_expression, is_fence};
 use rumordb_types::{Layout, NodeId, TableId};
 
 use self::fragment::{Fragment, Location};
 pub(crate) use self::join::ignores_unmatched_rows;
 use self::lowering::{find_key_column, project_columns, rename_columns};
-pub(crate) use self::window::find_window_call;
 use crate::QuerySettings;
 use crate::estimate::{Estimate, TableEstimates, estimate_node};
 use crate::rewrite::SimpleCall;
@@ -171,6 +170,7 @@ impl Distributor<'_> {
                 self.distribute_aggregate(aggregate, input, estimate)
             }
             (LogicalPlan::Sort(sort), None) => self.distribute_sort(sort, input),
+            (LogicalPlan::Limit(_), None) if is_fence(plan) => Ok(input),
             (LogicalPlan::Limit(limit), None) => self.distribute_limit(limit, input),
             (LogicalPlan::Window(window), None) => self.distribute_window(window, input),
             (LogicalPlan::Subquery(_), None) => not_impl_err!("this form of LATERAL subquery"),
@@ -227,7 +227,7 @@ impl Distributor<'_> {
     /// Applies the rules of DataFusion that keep every operator's distribution and ordering.
     fn optimize_stage(&self, plan: Arc<dyn ExecutionPlan>) -> Result<Arc<dyn ExecutionPlan>> {
         let options = self.environment.session.config_options();
-        let plan = ProjectionPushdown::new().optimize(plan, options)?;
+        let plan = PushDownColumnSelection.optimize(plan, options)?;
         EnsureCooperative::new().optimize(plan, options)
     }
 }
@@ -264,12 +264,4 @@ fn depends_on_row_order(aggregate: &Aggregate) -> bool {
     let is_floating = |field: &FieldRef| field.data_type().is_floating();
     aggregate.schema.fields().iter().any(is_floating)
         || aggregate.aggr_expr.iter().any(|call| SimpleCall::parse(call).is_none())
-}
-
-/// Returns whether the root of `plan` calls a function such as `random()`.
-pub(crate) fn has_volatile_expression(plan: &LogicalPlan) -> bool {
-    use datafusion::common::tree_node::TreeNodeRecursion::{Continue, Stop};
-    let search = plan
-        .apply_expressions(|expression| Ok(if expression.is_volatile() { Stop } else { Continue }));
-    !matches!(search, Ok(Continue))
 }

@@ -117,7 +117,7 @@ fn get_partition_keys(function: &Expr) -> &[Expr] {
 }
 
 /// Returns the call that `expression` is, or is an alias of.
-pub(crate) fn find_window_call(expression: &Expr) -> Option<&WindowFunction> {
+fn find_window_call(expression: &Expr) -> Option<&WindowFunction> {
     match expression {
         Expr::Alias(alias) => find_window_call(&alias.expr),
         Expr::WindowFunction(call) => Some(call),

@@ -15,13 +15,12 @@ use datafusion::logical_expr::{
     Aggregate, Expr, ExprSchemable, Join, JoinType, LogicalPlan, Operator, cast, lit, when,
 };
 use itertools::Itertools;
-use rumordb_sql::{build_arithmetic, build_sum, match_arithmetic};
+use rumordb_sql::{build_arithmetic, build_sum, has_volatile_expression, match_arithmetic};
 
 use super::RewriteContext;
 use super::two_level::{
     SimpleCall, UpperCall, build_upper_level, has_grouping_sets, project_upper_level, refer_to,
 };
-use crate::distribute::has_volatile_expression;
 use crate::estimate::{estimate_group_count, estimate_plan};
 use crate::stored_table::contains_primary_key;
 

@@ -12,8 +12,8 @@ use datafusion::common::{DFSchema, JoinConstraint, NullEquality, Result};
 use datafusion::logical_expr::utils::{conjunction, split_conjunction};
 use datafusion::logical_expr::{Expr, Join, JoinType, LogicalPlan, Projection};
 use itertools::Itertools;
+use rumordb_sql::has_volatile_expression;
 
-use crate::distribute::has_volatile_expression;
 use crate::estimate::{
     Estimate, TableEstimates, estimate_key_selectivity, estimate_plan, estimate_selectivity,
 };

@@ -13,7 +13,6 @@ mod semi_join_pushdown;
 mod shared_groups;
 mod subqueries;
 mod two_level;
-mod volatile_keys;
 mod window_edges;
 
 use std::cell::Cell;
@@ -34,11 +33,9 @@ use self::scans::narrow_scans;
 use self::semi_join_pushdown::push_down_semi_joins;
 pub(crate) use self::shared_groups::materialize_shared_groups;
 pub(crate) use self::subqueries::{
-    evaluate_scalar_subqueries, inline_materialized_ctes, materialize_plan,
-    materialize_recursion_inputs,
+    evaluate_scalar_subqueries, materialize_plan, materialize_recursion_inputs,
 };
 pub(crate) use self::two_level::SimpleCall;
-pub(crate) use self::volatile_keys::project_volatile_keys;
 use crate::distribute::PlanningEnvironment;
 use crate::estimate::{ColumnEstimate, estimate_combined_row_count};
 
@@ -70,8 +67,7 @@ pub(crate) fn rewrite_plan(
         true => fuse_scans(combined.data, environment)?,
         false => combined.data,
     };
-    // The rewrites above can turn an argument into a key.
-    project_volatile_keys(narrow_scans(plan)?)
+    narrow_scans(plan)
 }
 
 /// Makes the scans of `plan` read only the columns that its output depends on.

@@ -6,9 +6,9 @@ use std::sync::Arc;
 use datafusion::common::Result;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::logical_expr::{Expr, Join, JoinType, LogicalPlan, Projection, build_join_schema};
+use rumordb_sql::has_volatile_expression;
 
 use super::join_order::find_inner_join;
-use crate::distribute::has_volatile_expression;
 use crate::estimate::{TableEstimates, estimate_plan};
 
 /// Neither join may change the row count by more than this factor.

@@ -5,9 +5,9 @@ use std::sync::Arc;
 use datafusion::common::Result;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::logical_expr::{Expr, Join, JoinType, LogicalPlan, Projection};
+use rumordb_sql::has_volatile_expression;
 
 use super::join_order::find_inner_join;
-use crate::distribute::has_volatile_expression;
 use crate::estimate::{TableEstimates, estimate_plan};
 
 /// A semi join moves if it keeps at most this fraction of its rows.

@@ -4,10 +4,9 @@
 use datafusion::common::Result;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::logical_expr::{Expr, LogicalPlan};
-use rumordb_sql::find_root_aggregate;
+use rumordb_sql::{find_root_aggregate, has_volatile_expression};
 
 use super::subqueries::{RunPlan, is_correlated, materialize_plan};
-use crate::distribute::has_volatile_expression;
 use crate::estimate::{TableEstimates, estimate_plan};
 use crate::stored_table::{contains_node, reads_stored_table};
 

@@ -8,46 +8,19 @@ use arrow::array::RecordBatch;
 use arrow::datatypes::Schema;
 use datafusion::catalog::cte_worktable::CteWorkTable;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
-use datafusion::common::{Result, ScalarValue, not_impl_err};
+use datafusion::common::{Result, ScalarValue};
 use datafusion::datasource::{MemTable, provider_as_source, source_as_provider};
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::{
-    Expr, LogicalPlan, LogicalPlanBuilder, MaterializedCtePlan, Subquery, TableScanBuilder, ident,
-    lit,
+    Expr, LogicalPlan, LogicalPlanBuilder, Subquery, TableScanBuilder, ident, lit,
 };
 use rumordb_sql::{defer_data_error, wrap_error};
 use rumordb_types::{SqlError, SqlState};
 
-use crate::distribute::has_volatile_expression;
 use crate::stored_table::{contains_node, reads_stored_table};
 
 /// Runs a plan at the cut of the query, and returns its rows.
 pub(super) type RunPlan<'a> = &'a dyn Fn(LogicalPlan) -> Result<Vec<RecordBatch>>;
-
-/// Replaces each reference to a `MATERIALIZED` common table expression by its definition.
-pub(crate) fn inline_materialized_ctes(plan: LogicalPlan) -> Result<LogicalPlan> {
-    let rewritten = plan.transform_up_with_subqueries(|node| {
-        let LogicalPlan::MaterializedCte(MaterializedCtePlan::Cte(cte)) = &node else {
-            return Ok(Transformed::no(node));
-        };
-        if cte.scans()?.len() > 1 && contains_node(cte.body(), has_volatile_expression) {
-            return not_impl_err!(
-                "several references to a MATERIALIZED query with a volatile function"
-            );
-        }
-        let continuation = LogicalPlan::clone(cte.continuation());
-        let inlined = continuation.transform_up_with_subqueries(|node| match &node {
-            LogicalPlan::MaterializedCte(MaterializedCtePlan::Scan(scan))
-                if scan.id() == cte.id() =>
-            {
-                Ok(Transformed::yes(LogicalPlan::clone(cte.body())))
-            }
-            _ => Ok(Transformed::no(node)),
-        })?;
-        Ok(Transformed::yes(inlined.data))
-    })?;
-    Ok(rewritten.data)
-}
 
 /// Replaces each uncorrelated scalar subquery by its value, innermost first.
 pub(crate) fn evaluate_scalar_subqueries(

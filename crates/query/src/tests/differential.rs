@@ -84,8 +84,14 @@ async fn joins_that_spill_equal_the_reference() {
 async fn volatile_keys_are_evaluated_once_per_row() {
     // Each of the 900 sales draws one of 5 keys, which are ids of items.
     let cases = [
-        ("SELECT count(*) FROM sales s JOIN items i ON i.id = $KEY", "900"),
-        ("SELECT count(i.id) FROM items i RIGHT JOIN sales s ON i.id = $KEY", "900"),
+        (
+            "SELECT count(*) FROM (SELECT $KEY AS k FROM sales s) s JOIN items i ON i.id = s.k",
+            "900",
+        ),
+        (
+            "SELECT count(i.id) FROM items i RIGHT JOIN (SELECT $KEY AS k FROM sales s) s ON i.id = s.k",
+            "900",
+        ),
         ("SELECT count(*) FROM sales s WHERE $KEY IN (SELECT id FROM items)", "900"),
         ("SELECT count(*) FROM sales s WHERE $KEY NOT IN (SELECT id FROM items)", "0"),
         ("SELECT count(*) FROM items WHERE id = 9 OR id IN (SELECT $KEY FROM sales s)", "6"),

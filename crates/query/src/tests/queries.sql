@@ -110,7 +110,7 @@ SELECT i.id, c.n FROM items i LEFT JOIN (SELECT k, count(*) AS n FROM lines WHER
 SELECT c.n, i.id FROM (SELECT count(*) AS n FROM lines WHERE k = 3) c LEFT JOIN items i ON i.id = c.n
 /* DataFusion */ SELECT id, unnest(ARRAY[k, id]) FROM items
 /* DataFusion */ SELECT tag, array_agg(id ORDER BY amount DESC, id), first_value(id ORDER BY amount, id), count(DISTINCT k), median(k) FROM returns GROUP BY 1
-/* DataFusion */ WITH c AS MATERIALIZED (SELECT k, count(*) AS n FROM sales GROUP BY 1) SELECT a.k, b.n FROM c a JOIN c b ON a.k = b.k WHERE a.n < (SELECT max(n) FROM c)
+WITH c AS MATERIALIZED (SELECT k, count(*) AS n FROM sales GROUP BY 1) SELECT a.k, b.n FROM c a JOIN c b ON a.k = b.k WHERE a.n < (SELECT max(n) FROM c)
 /* DataFusion */ WITH RECURSIVE r (id, depth) AS (SELECT k, 0 FROM items WHERE id < 5 UNION ALL SELECT i.k, depth + 1 FROM r JOIN items i ON i.id = r.id WHERE depth < 4) SELECT r.*, s.tag FROM r LEFT JOIN sales s ON s.id = r.id
 SELECT s.id, i.id, l.id FROM sales s, items i, lines l WHERE s.k = i.id AND l.k = i.id AND EXISTS (SELECT 1 FROM stores t WHERE t.k = i.id AND t.amount < i.amount)
 SELECT s.id, i.tag FROM sales s JOIN items i ON s.k = i.id WHERE s.k IN (SELECT k FROM stores WHERE quantity < 3)

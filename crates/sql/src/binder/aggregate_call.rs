@@ -4,7 +4,6 @@
 //! split into phases. Ordered-set aggregates select from the list of a group's values.
 
 use datafusion::common::Result;
-use datafusion::common::tree_node::TreeNode;
 use datafusion::execution::FunctionRegistry;
 use datafusion::functions_aggregate::array_agg::array_agg_udaf;
 use datafusion::functions_nested::expr_fn::array_to_string;
@@ -72,24 +71,6 @@ pub(super) fn sort_string_aggregate(expression: Expr) -> Expr {
         }
         other => other,
     }
-}
-
-/// Refuses a call with a volatile operand if it is computed from several aggregates that would each
-/// evaluate that operand, and could disagree.
-pub(super) fn check_volatile_call(name: &str, value: &Typed, skips_rows: bool) -> Result<()> {
-    let can_return_null = |part: &Expr| {
-        Ok(match part {
-            Expr::Case(case) => case.else_expr.is_none(),
-            Expr::Literal(literal, _) => literal.is_null(),
-            Expr::ScalarFunction(call) => matches!(call.name(), "nullif" | "array_element"),
-            _ => false,
-        })
-    };
-    let has_volatile_count = skips_rows || value.expression.exists(can_return_null)?;
-    if name == "avg" && has_volatile_count {
-        return refuse(format_args!("{name} of a volatile value, unless a subquery computes it,"));
-    }
-    Ok(())
 }
 
 /// The properties of a call that its parts share.

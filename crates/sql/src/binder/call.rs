@@ -2,8 +2,7 @@
 
 use datafusion::common::Result;
 use datafusion::logical_expr::expr::WindowFunctionParams;
-use datafusion::logical_expr::utils::conjunction;
-use datafusion::logical_expr::{Expr, Operator, SortExpr, lit};
+use datafusion::logical_expr::{Operator, SortExpr, lit, when};
 use datafusion::sql::sqlparser::ast::{
     self, DuplicateTreatment, FunctionArg, FunctionArgExpr, FunctionArgumentClause,
     FunctionArguments,
@@ -11,7 +10,7 @@ use datafusion::sql::sqlparser::ast::{
 use itertools::Itertools;
 use rumordb_types::{SqlError, SqlState};
 
-use super::aggregate_call::{AggregateOptions, check_volatile_call, is_aggregate_name};
+use super::aggregate_call::{AggregateOptions, is_aggregate_name};
 use super::comparison::{build_comparison_key, build_order_key};
 use super::grouping::reject_aggregates;
 use super::literal::evaluate_constant;
@@ -23,7 +22,7 @@ use super::temporal_call::INTERVAL_PARAMETERS;
 use super::typed::{SqlType, Typed};
 use super::window::reject_windows;
 use super::{Binder, fail, refuse};
-use crate::wrap_error;
+use crate::{can_fail, wrap_error};
 
 /// Returns the name of a function without the schema `pg_catalog`.
 pub(super) fn split_function_name(name: &ast::ObjectName) -> Result<String> {
@@ -163,7 +162,7 @@ impl Binder<'_> {
                 reject_aggregates(&argument.expression, "the argument of an aggregate function")?;
             }
         }
-        let mut filter = call
+        let filter = call
             .filter
             .as_ref()
             .map(|filter| self.bind_row_predicate(filter, "FILTER", scope))
@@ -176,13 +175,15 @@ impl Binder<'_> {
         for argument in arguments.iter_mut().filter(|argument| is_distinct && is_float(argument)) {
             argument.expression = build_order_key(argument.clone())?;
         }
-        let mut operands = arguments.iter().map(|argument| &argument.expression).chain(&filter);
-        if operands.any(Expr::is_volatile) && !arguments.is_empty() {
-            check_volatile_call(&name, &arguments[0], is_distinct || filter.is_some())?;
-            // A condition of its own keeps the call from sharing the result of an equal one.
-            filter = conjunction(
-                filter.into_iter().chain([lit(self.create_name("call")).is_not_null()]),
-            );
+        // DataFusion evaluates sort keys, and the arguments of a window function, before `FILTER`.
+        if let Some((filter, schema)) = filter.as_ref().zip(scope.schema) {
+            let operands = arguments.iter_mut().map(|argument| &mut argument.expression);
+            let operands =
+                operands.filter(|_| window.is_some() || !order_by.is_empty()).collect_vec();
+            let operands = operands.into_iter().chain(order_by.iter_mut().map(|key| &mut key.expr));
+            for operand in operands.filter(|operand| can_fail(operand, schema)) {
+                *operand = when(filter.clone(), operand.clone()).end()?;
+            }
         }
         // PostgreSQL removes duplicates by sorting.
         if let (true, [], [value, ..]) = (is_distinct, &order_by[..], &arguments[..]) {

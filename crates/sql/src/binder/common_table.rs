@@ -3,6 +3,7 @@
 use datafusion::common::Result;
 use datafusion::sql::sqlparser::ast;
 
+use super::inherited_order::limit_rows;
 use super::scope::{Relation, Scope};
 use super::{Binder, is_uncorrelated};
 use crate::shared_plans::{count_unstable_nodes, find_root_aggregate};
@@ -26,10 +27,13 @@ impl Binder<'_> {
             return self.rename_columns(&shared.relation, table);
         }
         let initial_count = self.relation_count.get();
-        let relation = match scope.is_recursive {
+        let mut relation = match scope.is_recursive {
             true => self.bind_recursive_table(table, scope)?,
             false => self.bind_table_query(&table.query, scope)?,
         };
+        if table.materialized == Some(ast::CteAsMaterialized::Materialized) && !scope.is_recursive {
+            relation.plan = limit_rows(relation.plan, 0, None)?;
+        }
         // The planner may compute the groups of an aggregate only once.
         let is_shared = find_root_aggregate(&relation.plan).is_some()
             || !count_unstable_nodes(&relation.plan).is_empty();

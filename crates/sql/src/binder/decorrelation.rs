@@ -6,9 +6,8 @@
 //! all outer values at once, and a join on the domain returns them to the outer rows.
 
 use std::collections::HashMap;
-use std::sync::Arc;
 
-use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{Column, DFSchema, NullEquality, Result};
 use datafusion::logical_expr::expr::{Exists, InSubquery};
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
@@ -23,34 +22,51 @@ use itertools::Itertools;
 
 use super::domain::{Domain, list_outer_columns};
 use super::grouping::{refer_to_output, replace_subexpressions};
+use super::subquery_guards::guard_subqueries;
 use super::{Binder, refuse};
+use crate::{can_fail, has_volatile_expression};
 
 impl Binder<'_> {
     /// Rewrites outer subqueries first, which turns the references of inner ones into simple ones.
     pub(super) fn decorrelate_plan(&self, plan: LogicalPlan) -> Result<LogicalPlan> {
-        let rewritten = plan.transform_down_with_subqueries(|node| match node {
-            LogicalPlan::Join(join) if matches!(*join.right, LogicalPlan::Subquery(_)) => {
-                self.rewrite_lateral_join(join).map(Transformed::yes)
+        // A rewrite creates new names. The copies of a subplan share one, so that they stay equal.
+        let mut replacements = HashMap::<LogicalPlan, LogicalPlan>::new();
+        let rewritten = plan.transform_down_with_subqueries(|node| {
+            let is_lateral_join = matches!(&node, LogicalPlan::Join(join) if matches!(*join.right, LogicalPlan::Subquery(_)));
+            let has_subquery = node.expressions().iter().any(has_subquery);
+            if !is_lateral_join && !has_subquery && !node.contains_outer_reference() {
+                return Ok(Transformed::no(node));
             }
-            LogicalPlan::Aggregate(_) | LogicalPlan::Window(_)
-                if node.expressions().iter().any(has_subquery) =>
-            {
-                self.project_subqueries(node).map(Transformed::yes)
+            if !replacements.contains_key(&node) {
+                replacements.insert(node.clone(), self.decorrelate_node(node.clone())?);
             }
-            _ if node.expressions().iter().any(needs_domain) => {
-                self.rewrite_operator(node).map(Transformed::yes)
-            }
-            LogicalPlan::Filter(filter) if filter.predicate.contains_outer() => {
-                self.rename_correlated_columns(filter)
-            }
-            _ => Ok(Transformed::no(node)),
+            Ok(Transformed::yes(replacements[&node].clone()))
         })?;
         Ok(rewritten.data)
     }
 
+    fn decorrelate_node(&self, node: LogicalPlan) -> Result<LogicalPlan> {
+        let node = guard_subqueries(node)?;
+        match node {
+            LogicalPlan::Join(join) if matches!(*join.right, LogicalPlan::Subquery(_)) => {
+                self.rewrite_lateral_join(join)
+            }
+            LogicalPlan::Aggregate(_) | LogicalPlan::Window(_)
+                if node.expressions().iter().any(has_subquery) =>
+            {
+                self.project_subqueries(node)
+            }
+            _ if node.expressions().iter().any(needs_domain) => self.rewrite_operator(node),
+            LogicalPlan::Filter(filter) if filter.predicate.contains_outer() => {
+                self.rename_correlated_columns(filter)
+            }
+            _ => Ok(node),
+        }
+    }
+
     /// Gives unique names to the columns of the correlated conditions of `filter`. DataFusion drops
     /// their qualifiers, and would confuse the columns of two tables that have the same name.
-    fn rename_correlated_columns(&self, filter: Filter) -> Result<Transformed<LogicalPlan>> {
+    fn rename_correlated_columns(&self, filter: Filter) -> Result<LogicalPlan> {
         let schema = filter.input.schema();
         let (mut correlated, local): (Vec<_>, Vec<_>) =
             split_conjunction_owned(filter.predicate.clone())
@@ -62,7 +78,7 @@ impl Binder<'_> {
             correlated.iter().flat_map(Expr::column_refs).filter(is_ambiguous).sorted().dedup();
         let ambiguous = ambiguous.cloned().map(Expr::Column).collect_vec();
         if ambiguous.is_empty() {
-            return Ok(Transformed::no(LogicalPlan::Filter(filter)));
+            return Ok(LogicalPlan::Filter(filter));
         }
         let aliases = ambiguous
             .iter()
@@ -80,7 +96,6 @@ impl Binder<'_> {
             .filter(conjunction(correlated).unwrap_or_else(|| lit(true)))?
             .project(columns)?
             .build()
-            .map(Transformed::yes)
     }
 
     /// Moves the subqueries of an aggregation or a window into a projection below it.
@@ -128,6 +143,14 @@ impl Binder<'_> {
                 );
             }
         };
+        let is_volatile = |part: &Expr| {
+            Ok(find_subquery(part)
+                .is_some_and(|found| has_correlated_volatile_call(&found.subquery)))
+        };
+        let mut row_number = None;
+        if expressions.iter().any(|expression| expression.exists(is_volatile).unwrap_or(true)) {
+            (input, row_number) = self.identify_rows(input)?;
+        }
         let (source, name_preserver) = (input.clone(), NamePreserver::new(&node));
         let mut values = HashMap::<_, Expr>::new();
         let mut rewrite_expression = |expression: Expr| {
@@ -139,9 +162,11 @@ impl Binder<'_> {
                 // `nullif` and `BETWEEN` repeat their operands.
                 let key = (subquery.clone(), matches!(part, Expr::Exists(_)));
                 if !values.contains_key(&key) {
+                    let mut domain = Domain::new(self, &source, &subquery.subquery);
+                    domain.outer_columns.extend(row_number.clone());
                     let value;
                     (input, value) =
-                        self.join_subquery(std::mem::take(&mut input), &source, subquery, key.1)?;
+                        self.join_subquery(std::mem::take(&mut input), domain, subquery, key.1)?;
                     values.insert(key.clone(), value);
                 }
                 let value = values[&key].clone();
@@ -161,15 +186,14 @@ impl Binder<'_> {
     }
 
     /// Left-joins `input` to the one result, or the existence marker, of `subquery` for each of
-    /// its rows. Returns the join and that column. The rows of `source` are those of `input`.
+    /// its rows. Returns the join and that column. `domain` is computed from the rows of `input`.
     fn join_subquery(
         &self,
         input: LogicalPlan,
-        source: &LogicalPlan,
+        domain: Domain,
         subquery: &Subquery,
         is_existence_test: bool,
     ) -> Result<(LogicalPlan, Expr)> {
-        let domain = Domain::new(self, source, &subquery.subquery);
         let (results, keys) = domain.push_into_plan(&subquery.subquery)?;
         let output = match is_existence_test {
             true => lit(true),
@@ -189,6 +213,18 @@ impl Binder<'_> {
         Ok((joined.build()?, Expr::Column(value)))
     }
 
+    /// Adds a column that differs in all rows of `input`, and returns it too. With that column in
+    /// its domain, a subquery is evaluated for each row and not for each distinct value.
+    fn identify_rows(&self, input: LogicalPlan) -> Result<(LogicalPlan, Option<Column>)> {
+        let (numbered, number) = self.number_rows(input, Vec::new(), Vec::new())?;
+        // By this projection, `shared_plans` finds the copies of the window.
+        let columns = numbered.schema().columns().into_iter().map(Expr::Column);
+        Ok((
+            LogicalPlanBuilder::new(numbered).project(columns)?.build()?,
+            number.try_as_col().cloned(),
+        ))
+    }
+
     fn rewrite_lateral_join(&self, join: Join) -> Result<LogicalPlan> {
         let (LogicalPlan::Subquery(subquery), JoinType::Inner | JoinType::Left) =
             (&*join.right, join.join_type)
@@ -200,9 +236,14 @@ impl Binder<'_> {
         {
             return extended.filter(join.filter.unwrap_or_else(|| lit(true)))?.build();
         }
-        let domain = Domain::new(self, &join.left, &subquery.subquery);
+        let (left, row_number) = match has_correlated_volatile_call(&subquery.subquery) {
+            true => self.identify_rows(LogicalPlan::clone(&join.left))?,
+            false => (LogicalPlan::clone(&join.left), None),
+        };
+        let mut domain = Domain::new(self, &left, &subquery.subquery);
+        domain.outer_columns.extend(row_number);
         let (right, keys) = domain.push_into_plan(&subquery.subquery)?;
-        let joined = LogicalPlanBuilder::new_from_arc(Arc::clone(&join.left)).join_detailed(
+        let joined = LogicalPlanBuilder::new(left.clone()).join_detailed(
             right,
             join.join_type,
             (domain.outer_columns, keys),
@@ -254,7 +295,7 @@ fn find_complex_subquery(expression: &Expr) -> Option<&Subquery> {
 /// Returns whether DataFusion can rewrite `IN (plan)`. It mistakes any aggregation without keys in
 /// `plan` for a correlated one.
 pub(super) fn is_simple_membership_test(plan: &LogicalPlan) -> bool {
-    is_simple_row_test(plan) && !has_grand_total(plan)
+    is_simple_row_test(plan) && !has_grand_total(plan) && !has_fallible_output(plan)
 }
 
 /// Also searches the subqueries that are joined to `plan` before DataFusion rewrites the `IN`.
@@ -278,6 +319,7 @@ fn has_grand_total(plan: &LogicalPlan) -> bool {
 /// Returns whether DataFusion can rewrite `EXISTS (plan)`.
 fn is_simple_row_test(plan: &LogicalPlan) -> bool {
     match skip_projections(plan) {
+        _ if has_correlated_volatile_call(plan) => false,
         LogicalPlan::Filter(filter) if is_uncorrelated(&filter.input) => {
             split_conjunction(&filter.predicate).into_iter().all(|condition| {
                 !(has_correlated_subquery(condition, filter.input.schema())
@@ -302,6 +344,7 @@ fn is_simple_aggregate(plan: &LogicalPlan) -> bool {
         _ => false,
     };
     match skip_projections(plan) {
+        _ if has_correlated_volatile_call(plan) || has_fallible_output(plan) => false,
         LogicalPlan::Aggregate(aggregate)
             if aggregate.group_expr.is_empty()
                 && !aggregate.aggr_expr.iter().any(Expr::contains_outer)
@@ -314,6 +357,25 @@ fn is_simple_aggregate(plan: &LogicalPlan) -> bool {
         }
         other => is_uncorrelated(other),
     }
+}
+
+/// Returns whether the subquery `plan` has a volatile call that must run anew for each outer row.
+fn has_correlated_volatile_call(plan: &LogicalPlan) -> bool {
+    use TreeNodeRecursion::{Continue, Stop};
+    let search = plan.apply_with_subqueries(|node| {
+        Ok(if has_volatile_expression(node) && !is_uncorrelated(node) { Stop } else { Continue })
+    });
+    matches!(search, Ok(Stop)) && !is_uncorrelated(plan)
+}
+
+/// Returns whether an expression above the correlated filter of the subquery `plan` can fail.
+/// DataFusion's rewrite would also evaluate it for the rows that match no outer row.
+pub(super) fn has_fallible_output(plan: &LogicalPlan) -> bool {
+    let (LogicalPlan::Projection(_) | LogicalPlan::Aggregate(_)) = plan else { return false };
+    let input = plan.inputs()[0];
+    has_fallible_output(input)
+        || plan.expressions().iter().any(|output| can_fail(output, input.schema()))
+            && !is_uncorrelated(input)
 }
 
 /// Skips the projections that refer to no outer column.

@@ -20,6 +20,7 @@ use super::correlated_recursion::add_recursion_keys;
 use super::grouping::list_grouped_columns;
 use super::subquery::{build_subquery, split_sort};
 use super::{Binder, refuse};
+use crate::is_fence;
 
 /// Returns the columns that `plan` and its subqueries refer to and that none of them defines.
 pub(super) fn list_outer_columns(plan: &LogicalPlan) -> Vec<Column> {
@@ -121,7 +122,7 @@ impl<'a> Domain<'a> {
                 return Ok((add_recursion_keys(query, initial, &keys)?, keys));
             }
             LogicalPlan::Union(union) => return self.push_into_union(union),
-            LogicalPlan::Limit(limit) => return self.push_into_limit(limit),
+            LogicalPlan::Limit(limit) if !is_fence(plan) => return self.push_into_limit(limit),
             _ => self.push_into_plan(plan.inputs()[0])?,
         };
         if let LogicalPlan::Unnest(Unnest { exec_columns, options, .. }) = plan {
@@ -143,6 +144,7 @@ impl<'a> Domain<'a> {
             LogicalPlan::Projection(_) => builder.project(chain_columns(expressions, &keys))?,
             LogicalPlan::Distinct(Distinct::All(_)) => builder.distinct()?,
             LogicalPlan::Sort(_) => builder,
+            LogicalPlan::Limit(_) => builder.limit(0, None)?,
             LogicalPlan::Window(_) => builder.window(
                 expressions
                     .into_iter()

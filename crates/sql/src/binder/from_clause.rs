@@ -16,6 +16,7 @@ use super::naming::normalize_identifier;
 use super::scope::{Relation, Scope, ScopeColumn, Visibility, find_column};
 use super::typed::{DOUBLE_PRECISION, SqlType, Typed};
 use super::{Binder, build_error, fail, refuse};
+use crate::volatility::has_repeated_call;
 use crate::wrap_error;
 
 impl Binder<'_> {
@@ -134,6 +135,9 @@ impl Binder<'_> {
         if join_type == JoinType::Inner && has_subquery(&condition) {
             let plan = LogicalPlanBuilder::new(product.plan).filter(condition)?.build()?;
             return Ok(Relation { plan, columns: product.columns });
+        }
+        if join_type != JoinType::Inner && has_repeated_call(&condition) {
+            return refuse("this use of a volatile function in the condition of an outer join");
         }
         if needs_join(&condition) {
             let plan = self.join_through_matches(left.plan, right_plan, join_type, condition)?;

@@ -4,7 +4,7 @@
 use arrow::datatypes::DataType;
 use datafusion::common::{Result, ScalarValue};
 use datafusion::execution::FunctionRegistry;
-use datafusion::logical_expr::{Expr, Operator, cast, lit};
+use datafusion::logical_expr::{Expr, Operator, Volatility, cast, lit};
 use itertools::Itertools;
 use rumordb_types::ColumnType::{self, *};
 use rumordb_types::schema::MAX_NUMERIC_PRECISION;
@@ -20,8 +20,8 @@ use super::{Binder, refuse};
 use crate::functions::builtin::{Builtin, Implementation, list_overloads};
 use crate::functions::decimal::find_decimal_size;
 use crate::functions::internal::InternalFunction;
-
 use crate::sql_type::ROUNDED_NUMERIC_SCALE;
+use crate::volatility::number_call;
 use crate::{PG_TYPES, wrap_error};
 
 impl Binder<'_> {
@@ -146,7 +146,12 @@ impl Binder<'_> {
     }
 
     pub(super) fn call_datafusion(&self, name: &str, arguments: Vec<Expr>) -> Result<Expr> {
-        Ok(self.state.udf(name)?.call(arguments))
+        let function = self.state.udf(name)?;
+        if function.signature().volatility != Volatility::Volatile {
+            return Ok(function.call(arguments));
+        }
+        self.name_count.update(|count| count + 1);
+        Ok(number_call(function, self.name_count.get()).call(arguments))
     }
 
     fn build_nullif(&self, value: Typed, other: Typed) -> Result<Typed> {

@@ -10,9 +10,11 @@ use super::naming::normalize_identifier;
 use super::query::find_item;
 use super::scope::{Scope, find_column};
 use super::typed::Typed;
+use super::volatile_keys::find_key;
 use super::window::reject_windows;
 use super::{Binder, fail, refuse};
 use crate::tokens::{DISTINCT_GROUPING, is_marker};
+use crate::{check_result_width, wrap_error};
 
 const MAX_GROUPING_SET_COUNT: usize = 4096;
 
@@ -29,13 +31,17 @@ impl Binder<'_> {
     pub(super) fn bind_grouping(
         &self,
         group_by: &GroupByExpr,
-        items: &[(String, Typed)],
+        items: &mut [(String, Typed)],
         scope: &Scope,
     ) -> Result<Grouping> {
         let elements = match group_by {
             GroupByExpr::Expressions(elements, modifiers) if modifiers.is_empty() => elements,
             _ => return refuse(group_by),
         };
+        check_result_width(elements.len()).map_err(wrap_error)?;
+        if has_grouping_sets(group_by) {
+            self.separate_repeated_keys(elements, items, scope)?;
+        }
         let is_distinct = elements.first().is_some_and(|first| is_marker(first, DISTINCT_GROUPING));
         let mut sets: Grouping = vec![Vec::new(); usize::from(!elements.is_empty())];
         for element in &elements[usize::from(is_distinct)..] {
@@ -60,11 +66,18 @@ impl Binder<'_> {
                 return refuse("a selected constant that is a key of only some grouping sets");
             }
         }
-        let volatile_items = items.iter().map(|item| &item.1).filter(|item| {
-            item.expression.is_volatile() && sets.iter().any(|set| set.contains(item))
-        });
-        if !volatile_items.map(|item| &item.expression).all_unique() {
-            return refuse("a volatile group key that the select list repeats");
+        // A volatile key that repeats a select item or an earlier key is the same call.
+        let mut known_keys = items
+            .iter()
+            .map(|item| &item.1.expression)
+            .filter(|item| item.is_volatile())
+            .cloned()
+            .collect_vec();
+        for key in sets.iter_mut().flatten().filter(|key| key.expression.is_volatile()) {
+            match find_key(&known_keys, &key.expression) {
+                Some(known) => key.expression = known.clone(),
+                None => known_keys.push(key.expression.clone()),
+            }
         }
         if is_distinct {
             let keys =
@@ -77,6 +90,42 @@ impl Binder<'_> {
             sets = sets.into_iter().unique_by(list_members).collect();
         }
         Ok(sets)
+    }
+
+    /// Makes a key of its own of each of `items` that repeats an earlier one, if `elements` name both.
+    /// In `SELECT n AS a, n AS b ... GROUP BY a, ROLLUP (b)`, only `b` is NULL in a subtotal.
+    fn separate_repeated_keys(
+        &self,
+        elements: &[ast::Expr],
+        items: &mut [(String, Typed)],
+        scope: &Scope,
+    ) -> Result<()> {
+        if items.iter().map(|item| &item.1.expression).all_unique() {
+            return Ok(());
+        }
+        // An alias makes an expression unequal to all others, and does not change its value.
+        let mut separated = items.to_vec();
+        for (index, (_, value)) in separated.iter_mut().enumerate() {
+            if items[..index].iter().any(|item| item.1.expression == value.expression) {
+                value.expression = value.expression.clone().alias(self.create_name("key"));
+            }
+        }
+        let mut keys = Vec::new();
+        for element in elements.iter().filter(|element| !is_marker(element, DISTINCT_GROUPING)) {
+            // If two equal items also have equal names, then that name refers to the first.
+            let sets = (self.bind_grouping_element(element, &separated, scope))
+                .or_else(|_| self.bind_grouping_element(element, items, scope))?;
+            keys.extend(sets.into_iter().flatten().map(|key| key.expression));
+        }
+        let mut first_keys = Vec::new();
+        for (item, separate) in items.iter_mut().zip(separated) {
+            match keys.contains(&separate.1.expression) {
+                true if first_keys.contains(&item.1.expression) => *item = separate,
+                true => first_keys.push(item.1.expression.clone()),
+                false => {}
+            }
+        }
+        Ok(())
     }
 
     /// Returns the sets of one element of `GROUP BY`, or more than the maximum if it has too many.

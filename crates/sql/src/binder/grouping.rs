@@ -8,7 +8,7 @@ use datafusion::common::{Column, DFSchema, Result};
 use datafusion::functions_aggregate::expr_fn::first_value;
 use datafusion::logical_expr::utils::find_aggregate_exprs;
 use datafusion::logical_expr::{
-    Aggregate, Expr, GroupingSet, LogicalPlan, LogicalPlanBuilder, when,
+    Aggregate, Expr, GroupingSet, LogicalPlan, LogicalPlanBuilder, lit, when,
 };
 use itertools::Itertools;
 use rumordb_types::SqlState;
@@ -142,13 +142,21 @@ impl Binder<'_> {
         has_having: bool,
         expressions: &mut [&mut Expr],
     ) -> Result<LogicalPlan> {
+        // DataFusion returns one row for an aggregation without keys, however many sets it has.
+        if grouping.len() > 1 && grouping.iter().all(Vec::is_empty) {
+            let total = self.build_aggregation(input, vec![Vec::new()], has_having, expressions)?;
+            let sets = LogicalPlanBuilder::values(vec![vec![lit(true)]; grouping.len()])?
+                .project([lit(true).alias(self.create_name("set"))])?;
+            return LogicalPlanBuilder::new(total).cross_join(sets.build()?)?.build();
+        }
         replace_comparison_keys(&mut grouping, expressions)?;
         let calls = find_aggregate_exprs(expressions.iter().map(|expression| &**expression));
         if grouping.is_empty() && calls.is_empty() && !has_having {
             return Ok(input);
         }
+        let is_grouping_call = |call: &Expr| matches!(call, Expr::AggregateFunction(call) if call.func.name() == "grouping");
         let (input, grouping, calls) = match grouping.len() {
-            0 | 1 => (input, grouping, calls),
+            0 | 1 if !calls.iter().any(is_grouping_call) => (input, grouping, calls),
             _ => self.materialize_keys(input, grouping, expressions)?,
         };
         let keys = grouping.iter().flatten().unique_by(|key| &key.expression).collect_vec();
@@ -200,7 +208,7 @@ impl Binder<'_> {
         LogicalPlanBuilder::new(input).aggregate(keys, calls)?.build()
     }
 
-    /// Computes the keys of several grouping sets below the operator, which needs them as columns.
+    /// Computes the keys below the operator. Grouping sets and `grouping()` need them as columns.
     fn materialize_keys(
         &self,
         input: LogicalPlan,

@@ -34,8 +34,10 @@ mod select;
 pub(crate) mod set_function;
 mod set_operation;
 mod subquery;
+mod subquery_guards;
 mod temporal_call;
 mod typed;
+mod volatile_keys;
 mod window;
 mod window_frame;
 

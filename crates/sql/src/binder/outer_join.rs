@@ -27,6 +27,9 @@ impl Binder<'_> {
         if matches!(right, LogicalPlan::Subquery(_)) {
             return refuse("a subquery in the condition of a lateral outer join");
         }
+        if condition.is_volatile() {
+            return refuse("a subquery and a volatile function in the condition of one outer join");
+        }
         self.count_relation()?;
         let columns = list_condition_columns(&condition)?;
         let marker = Column::new_unqualified(self.create_name("match"));

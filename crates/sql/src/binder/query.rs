@@ -2,8 +2,7 @@
 
 use std::sync::Arc;
 
-use arrow::datatypes::Schema;
-use datafusion::common::{DFSchema, Result};
+use datafusion::common::Result;
 use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder, SortExpr, Union};
 use datafusion::sql::sqlparser::ast::{self, OrderByKind, OrderBySort, SetExpr};
 use itertools::Itertools;
@@ -85,18 +84,6 @@ impl Binder<'_> {
         }
     }
 
-    /// Unique column names keep equal lists with a volatile function from counting as copies.
-    fn build_values(&self, rows: Vec<Vec<Expr>>) -> Result<LogicalPlan> {
-        let is_volatile = rows.iter().flatten().any(Expr::is_volatile);
-        let mut plan = LogicalPlanBuilder::values(rows)?.build()?;
-        if is_volatile && let LogicalPlan::Values(values) = &mut plan {
-            let fields = values.schema.fields().iter();
-            let fields = fields.map(|field| (**field).clone().with_name(self.create_name("value")));
-            values.schema = DFSchema::try_from(Schema::new(fields.collect_vec()))?.into();
-        }
-        Ok(plan)
-    }
-
     fn bind_values(&self, values: &ast::Values, scope: &Scope) -> Result<Relation> {
         let Ok(column_count) = values.rows.iter().map(|row| row.len()).all_equal_value() else {
             return fail(SqlState::SYNTAX_ERROR, "VALUES lists must all be the same length");
@@ -112,7 +99,7 @@ impl Binder<'_> {
         let plan =
             match rows.iter().flatten().any(|cell| cell.contains_outer() || has_subquery(cell)) {
                 true => self.unite_rows(rows)?,
-                false => self.build_values(rows)?,
+                false => LogicalPlanBuilder::values(rows)?.build()?,
             };
         let columns = plan.schema().columns().into_iter().zip(types);
         self.project_items(

@@ -17,8 +17,10 @@ use super::query::build_sort_key;
 use super::scope::{Relation, Scope};
 use super::set_function::{list_set_calls, reject_set_calls};
 use super::typed::{SqlType, Typed};
+use super::volatile_keys::unify_volatile_keys;
 use super::window::reject_windows;
 use super::{Binder, fail, refuse};
+use crate::volatility::is_equal_without_numbers;
 use crate::{check_result_width, wrap_error};
 
 impl Binder<'_> {
@@ -29,6 +31,7 @@ impl Binder<'_> {
         parent: &Scope,
     ) -> Result<Relation> {
         check_clauses(select)?;
+        check_result_width(order_by.len()).map_err(wrap_error)?;
         let input = self.bind_from_clause(&select.from, parent)?;
         let scope = Scope {
             windows: &select.named_window,
@@ -44,7 +47,7 @@ impl Binder<'_> {
             reject_aggregates(&call, "FROM or WHERE")?;
         }
         let mut items = self.bind_select_list(&select.projection, &scope)?;
-        let mut grouping = self.bind_grouping(&select.group_by, &items, &scope)?;
+        let mut grouping = self.bind_grouping(&select.group_by, &mut items, &scope)?;
         let visible_count = items.len();
         let returns_scales = parent.returns_scales && select.distinct != Some(Distinct::Distinct);
         let scaled_indices =
@@ -85,6 +88,7 @@ impl Binder<'_> {
 
         let mut expressions: Vec<_> =
             items.iter_mut().map(|item| &mut item.1.expression).chain(&mut having).collect();
+        unify_volatile_keys(&grouping, &mut expressions)?;
         let list_expressions = || expressions.iter().map(|expression| &**expression);
         let is_grouped = !grouping.is_empty()
             || select.having.is_some()
@@ -113,11 +117,6 @@ impl Binder<'_> {
             items.push(("key".into(), Typed::new(key.expr.clone(), key_type)));
         }
         if let Some(selection) = selection {
-            // Without a uniquely named column, equal filters would count as copies of one subplan.
-            if select.from.is_empty() && selection.is_volatile() {
-                plan =
-                    self.project_items(plan, vec![("row".into(), Typed::from_scalar(true))])?.plan;
-            }
             plan = LogicalPlanBuilder::new(plan).filter(selection)?.build()?;
         }
 
@@ -232,7 +231,12 @@ impl Binder<'_> {
     ) -> Result<Vec<usize>> {
         let add_key = |key| {
             let value = self.bind_output_reference(key, &items[..result_count], scope)?;
-            Ok(items.iter().position(|item| item.1 == value).unwrap_or_else(|| {
+            let is_repeated = |item: &(String, Typed)| {
+                item.1.sql_type == value.sql_type
+                    && is_equal_without_numbers(&item.1.expression, &value.expression)
+            };
+            let index = items.iter().position(|item| item.1 == value);
+            Ok(index.or_else(|| items.iter().position(is_repeated)).unwrap_or_else(|| {
                 items.push(("key".into(), value));
                 items.len() - 1
             }))

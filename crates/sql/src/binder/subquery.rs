@@ -14,9 +14,10 @@ use datafusion::logical_expr::{
 use datafusion::sql::sqlparser::ast;
 use rumordb_types::SqlState;
 
-use super::decorrelation::{is_simple_membership_test, is_uncorrelated};
+use super::decorrelation::{has_fallible_output, is_simple_membership_test, is_uncorrelated};
 use super::expression::build_case;
 use super::grouping::contains_aggregate;
+use super::inherited_order::limit_rows;
 use super::scope::{Relation, Scope};
 use super::typed::{BOOLEAN, Typed};
 use super::{Binder, fail, refuse};
@@ -124,11 +125,14 @@ impl Binder<'_> {
         // ALL is the negation of an ANY.
         if let ([operand], Some(operator)) =
             (&fields[..], if is_all { operator.negate() } else { Some(operator) })
-            && has_call(operand)
+            && (has_call(operand) || operand.expression.is_volatile())
             && operator != Operator::Eq
         {
             let has_match = self.compare_with_extremes(operand, operator, query, scope)?;
             return Ok(if is_all { !has_match } else { has_match });
+        }
+        if fields.iter().any(|field| !has_call(field) && field.expression.is_volatile()) {
+            return refuse("a volatile function before IN with this subquery");
         }
         let anchor = scope.schema.and_then(|schema| schema.columns().into_iter().next());
         let bind_field = |(field, syntax): (Typed, &ast::Expr)| match has_call(&field) {
@@ -148,6 +152,8 @@ impl Binder<'_> {
                 operator,
                 columns.into_iter().map(|column| column.value).collect(),
             )?;
+            // The fence keeps the comparison above the correlated conditions that guard its operands.
+            let plan = if has_fallible_output(&plan) { limit_rows(plan, 0, None)? } else { plan };
             Result::<_>::Ok(build_exists(
                 LogicalPlanBuilder::new(plan).filter(select_rows(comparison))?.build()?,
                 false,

@@ -1,6 +1,6 @@
 //! Aggregate calls and `GROUP BY`.
 
-use super::{Expression, Generator, Kind, Scope, join_sql};
+use super::{Expression, Generator, Kind, ROW_BUDGET, Relation, Scope, join_sql};
 
 /// An upper bound of the rows in a group.
 const MAX_GROUP_SIZE: f64 = 1e6;
@@ -13,6 +13,11 @@ impl Generator<'_> {
         allows_distinct: bool,
     ) -> Expression {
         let distinct = if allows_distinct && self.pick_chance(25) { "DISTINCT " } else { "" };
+        if self.pick_chance(3)
+            && let Some(call) = self.generate_guarded_aggregate(scope, distinct)
+        {
+            return call;
+        }
         let mut call = match self.pick_index(20) {
             0..3 => Expression::new_number("count(*)".into(), Kind::BigInt, MAX_GROUP_SIZE, 0),
             3..7 => {
@@ -113,14 +118,58 @@ impl Generator<'_> {
             keys.push(scope.columns[0].clone());
         }
         let list = join_sql(&keys);
-        let clause = match self.pick_index(20) {
-            0..16 => return (format!(" GROUP BY {list}"), keys, true),
-            16 | 17 => format!("ROLLUP ({list})"),
-            18 => format!("CUBE ({list})"),
-            _ => format!("GROUPING SETS (({list}), ({}), ())", self.pick_option(&keys).sql),
+        let key = self.pick_option(&keys);
+        let clause = match self.pick_index(60) {
+            0..45 => return (format!(" GROUP BY {list}"), keys, true),
+            45..49 => format!("ROLLUP ({list})"),
+            49..51 => format!("CUBE ({list})"),
+            51..53 => format!("GROUPING SETS (({list}), ({}), ())", key.sql),
+            53 => {
+                let sets = self.generate_list(3, 70, |_| "()").join(", ");
+                return (format!(" GROUP BY GROUPING SETS ({sets})"), Vec::new(), false);
+            }
+            _ => {
+                let elements =
+                    self.generate_list(2, 70, |this| this.generate_grouping_element(&keys));
+                let quantifier = self.pick_option(&["", "", "DISTINCT "]);
+                format!(
+                    "{quantifier}GROUPING SETS (({list}), ({})), {}",
+                    key.sql,
+                    elements.join(", ")
+                )
+            }
         };
         keys.push(Expression::new_number(format!("grouping({list})"), Kind::Integer, 8.0, 0));
         (format!(" GROUP BY {clause}"), keys, false)
+    }
+
+    /// Returns a query in which two equal select items are separate keys of grouping sets. It must
+    /// be a whole statement, because PostgreSQL treats the two as equal in a sort or a `DISTINCT`.
+    pub(super) fn generate_repeated_keys(&mut self) -> Relation {
+        let source = self.generate_query(ROW_BUDGET, 1);
+        let sets = self.pick_option(&[
+            "a, ROLLUP (b)",
+            "CUBE (1, 2)",
+            "GROUPING SETS (b, c0, ())",
+            "ROLLUP (b)",
+        ]);
+        let sql =
+            format!("SELECT c0 AS a, c0 AS b, count(*) FROM ({}) keys GROUP BY {sets}", source.sql);
+        Relation { sql, ..source }
+    }
+
+    /// Returns an element of `GROUP BY` that can have repeated keys, and repeated or empty sets.
+    fn generate_grouping_element(&mut self, keys: &[Expression]) -> String {
+        let list = join_sql(&self.generate_list(2, 60, |this| this.pick_option(keys)));
+        let templates = [
+            "ROLLUP ({})",
+            "CUBE ({})",
+            "()",
+            "GROUPING SETS (({}), ({}))",
+            "GROUPING SETS ((), ())",
+            "GROUPING SETS ((), ROLLUP ({}))",
+        ];
+        self.pick_option(&templates).replace("{}", &list)
     }
 }
 

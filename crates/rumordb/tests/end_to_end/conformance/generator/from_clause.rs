@@ -116,6 +116,15 @@ impl Generator<'_> {
         let filter_percent = if condition.is_some() { 25 } else { 90 };
         let filter =
             self.generate_optional(filter_percent, |this| this.generate_predicate(&scope, 1));
+        // An outer join refuses a volatile call beside a subquery, or one that the binder repeats.
+        let is_refused = |filter: &str| {
+            join_type != "JOIN"
+                && ["SELECT", "ARRAY", "nullif("].iter().any(|part| filter.contains(part))
+        };
+        let filter = filter.map(|filter| match is_refused(&filter) {
+            true => filter.replace("random()", "0.25::float8"),
+            false => filter,
+        });
         let condition = condition.or_else(|| filter.is_none().then(|| "true".into()));
         let sql = format!(
             "{} {join_type} {}{}",

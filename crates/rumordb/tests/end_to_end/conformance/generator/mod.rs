@@ -2,13 +2,16 @@
 //!
 //! - `LIMIT` and order-dependent functions sort by all columns that they return.
 //! - SQL does not define the order of evaluation, so a query has at most one operation that can
-//!   fail, in the outermost select list. Elsewhere, bounds on the magnitudes rule out an overflow.
+//!   fail, in the outermost select list. Elsewhere, bounds on the magnitudes rule out an overflow,
+//!   and a `CASE` or a `FILTER` guards each division.
+//! - A volatile call does not affect the result, unless it is evaluated for the wrong rows or twice.
 //! - Rounded values, such as quotients, are only results and never keys.
 //!
 //! Each part of a query draws from its own random stream, and choice 0 is always the simplest. To
 //! shrink a query, the caller names the draws that must yield their simplest choice.
 
 mod aggregate;
+mod evaluation_order;
 mod expression;
 mod from_clause;
 mod predicate;

@@ -8,7 +8,9 @@ const PATTERNS: [&str; 8] = ["a%", "%e", "%a%", "_", "a\\_b", "%\\%", "store 1%"
 impl Generator<'_> {
     pub(super) fn generate_predicate(&mut self, scope: &Scope, depth: u32) -> String {
         self.generate_part(|this| match if depth == 0 { 0 } else { this.pick_index(20) } {
-            0..11 => this.generate_test(scope, depth),
+            0..9 => this.generate_test(scope, depth),
+            9 => this.generate_guarded_test(scope),
+            10 => this.generate_volatile_test(scope, depth),
             11..16 => {
                 let [left, right] = [0, 1].map(|_| this.generate_predicate(scope, depth - 1));
                 format!("({left} {} {right})", this.pick_option(&["AND", "OR"]))
@@ -30,7 +32,7 @@ impl Generator<'_> {
         })
     }
 
-    fn generate_test(&mut self, scope: &Scope, depth: u32) -> String {
+    pub(super) fn generate_test(&mut self, scope: &Scope, depth: u32) -> String {
         let kind = self.pick_kind();
         let operand = self.generate_expression(kind, scope, depth.min(1));
         let is_selective = self.pick_chance(50);

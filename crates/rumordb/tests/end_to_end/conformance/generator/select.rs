@@ -32,6 +32,7 @@ impl Generator<'_> {
             0..4 => (self.generate_select(ROW_BUDGET, 0, Outputs::Rounded), false),
             4..10 => (self.generate_select(ROW_BUDGET, MAX_DEPTH, Outputs::Rounded), false),
             10..12 => (self.generate_select(ROW_BUDGET, MAX_DEPTH, Outputs::Fallible), false),
+            19 if self.pick_chance(30) => (self.generate_repeated_keys(), false),
             27.. => {
                 self.form = Form::Layered;
                 (self.generate_select(ROW_BUDGET, MAX_DEPTH, Outputs::Exact), true)
@@ -42,6 +43,9 @@ impl Generator<'_> {
             }
             _ => (self.generate_set_operation(ROW_BUDGET, MAX_DEPTH), self.pick_chance(75)),
         };
+        if is_ordered && self.pick_chance(12) {
+            query.sql = self.generate_sample_identity(&query);
+        }
         if is_ordered {
             query.sql = self.generate_order(&query, 70);
         }

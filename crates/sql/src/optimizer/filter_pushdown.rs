@@ -1,0 +1,90 @@
+//! Guards for the rule `push_down_filter`.
+
+use std::sync::Arc;
+
+use datafusion::common::Result;
+use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::functions::expr_fn::coalesce;
+use datafusion::logical_expr::utils::{conjunction, split_conjunction};
+use datafusion::logical_expr::{Aggregate, Expr, Filter, LogicalPlan, Operator, Projection};
+
+use super::join_conditions::{hide_fallible_keys, hide_volatile_conditions};
+use super::{Rewrite, add_filter, is_fence, partition_conditions};
+use crate::can_fail;
+
+pub(super) fn push_down_filter(
+    mut plan: LogicalPlan,
+    apply_rule: &Rewrite,
+) -> Result<Transformed<LogicalPlan>> {
+    if let LogicalPlan::Filter(filter) = &mut plan {
+        while let LogicalPlan::Filter(inner) = &*filter.input {
+            filter.predicate = inner.predicate.clone().and(std::mem::take(&mut filter.predicate));
+            filter.input = inner.input.clone();
+        }
+        if has_grand_total(&filter.input) {
+            return Ok(Transformed::no(plan));
+        }
+        if is_fence(&filter.input) {
+            return push_through_fence(filter).map(Transformed::yes);
+        }
+        keep_casts_after_guards(filter);
+    }
+    hide_volatile_conditions(plan, &|plan| hide_fallible_keys(plan, apply_rule))
+}
+
+/// The rule moves a condition without columns below an aggregation, also below one that returns a
+/// row for an empty input.
+fn has_grand_total(plan: &LogicalPlan) -> bool {
+    matches!(plan, LogicalPlan::Aggregate(aggregate) if matches!(aggregate.group_expr[..], [] | [Expr::GroupingSet(_)]))
+}
+
+/// Moves the conditions of `filter` that cannot fail below its input, which is a fence.
+fn push_through_fence(filter: &Filter) -> Result<LogicalPlan> {
+    // Below a projection, a condition on its output column would contain that column's expression.
+    let has_fallible_column = filter.input.exists(|node| {
+        let (LogicalPlan::Projection(Projection { expr: outputs, input, .. })
+        | LogicalPlan::Aggregate(Aggregate { group_expr: outputs, input, .. })) = node
+        else {
+            return Ok(false);
+        };
+        Ok(outputs.iter().any(|output| can_fail(output, input.schema())))
+    })?;
+    let (fallible, mut others) =
+        partition_conditions(Some(filter.predicate.clone()), |condition| {
+            has_fallible_column || can_fail(condition, filter.input.schema())
+        });
+    let fence = Arc::unwrap_or_clone(filter.input.clone())
+        .map_children(|input| add_filter(input, others.take()).map(Transformed::yes))?;
+    add_filter(fence.data, fallible)
+}
+
+/// The rule moves the conditions without a call to the front, which would run the cast of
+/// `abs(x) < 100 AND x::smallint > 0` before its guard. Such a condition is wrapped in a `coalesce`
+/// with one argument, which `simplify_expressions` removes again.
+fn keep_casts_after_guards(filter: &mut Filter) {
+    let has_call = |condition: &Expr| {
+        use Operator::{RegexIMatch, RegexMatch, RegexNotIMatch, RegexNotMatch};
+        let is_call = |part: &Expr| match part {
+            Expr::BinaryExpr(binary) => {
+                Ok(matches!(binary.op, RegexMatch | RegexIMatch | RegexNotMatch | RegexNotIMatch))
+            }
+            _ => Ok(matches!(part, Expr::ScalarFunction(_) | Expr::Like(_))),
+        };
+        condition.exists(is_call).unwrap_or(true)
+    };
+    let conditions = split_conjunction(&filter.predicate);
+    let Some(first_index) = conditions.iter().copied().position(has_call) else { return };
+    let is_misplaced = |index: usize| {
+        index > first_index
+            && !has_call(conditions[index])
+            && can_fail(conditions[index], filter.input.schema())
+    };
+    if (0..conditions.len()).any(is_misplaced) {
+        let wrapped =
+            conditions.iter().enumerate().map(|(index, &condition)| match is_misplaced(index) {
+                true => coalesce(vec![condition.clone()]),
+                false => condition.clone(),
+            });
+        filter.predicate = conjunction(wrapped).unwrap_or_default();
+    }
+}
