@@ -261,12 +261,9 @@ impl Modification {
     ) -> SqlResult<Self> {
         let (plans, joined_columns) =
             (plan.get_assignments(), plan.table.schema.columns.len()..schema.columns.len());
-        let columns = [
-            plan.read_columns.clone(),
-            AssignmentPlan::list_computed_columns(plans),
-            joined_columns.clone().collect(),
-        ]
-        .concat();
+        let columns =
+            [AssignmentPlan::list_computed_columns(plans), joined_columns.clone().collect()]
+                .concat();
         for (column, array) in joined_columns.clone().rev().zip(batch.columns().iter().rev()) {
             let target = schema.columns[column].column_type;
             if array.data_type().is_decimal()
@@ -278,12 +275,11 @@ impl Modification {
             }
         }
         let mut modification = Self::default();
-        for values in read_rows(&convert_computed_columns(
-            schema,
-            &columns,
-            batch.columns(),
-            bindings.time_zone,
-        )?)? {
+        // The old values are not checked: those of a row that could not be read are NULL.
+        let (old_arrays, new_arrays) = batch.columns().split_at(plan.read_columns.len());
+        let new_arrays =
+            convert_computed_columns(schema, &columns, new_arrays, bindings.time_zone)?;
+        for values in read_rows(&[old_arrays, &new_arrays].concat())? {
             let mut values = values.into_iter();
             let mut old_row = expand_row(schema, &plan.read_columns, values.by_ref());
             for (column, value) in joined_columns.clone().rev().zip(values.by_ref().rev()) {

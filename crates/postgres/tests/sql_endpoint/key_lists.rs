@@ -8,7 +8,7 @@ use crate::consistency::{OWN_CLIENT, show_setting};
 use crate::harness::{SqlCluster, check_sql, wait_for_result};
 use crate::statements::run_script;
 
-const CREATE_STOCK: &str = "CREATE TABLE stock (id int PRIMARY KEY, n int CHECK (n >= 0)); \
+const CREATE_STOCK: &str = "CREATE TABLE stock (id int PRIMARY KEY, n int NOT NULL CHECK (n >= 0)); \
                             INSERT INTO stock SELECT i, 100 FROM generate_series(1, 8) i";
 const LIST_STOCK: &str = "SELECT string_agg(n::text, ' ' ORDER BY id) FROM stock";
 
