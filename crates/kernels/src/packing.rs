@@ -2,7 +2,7 @@
 
 use arrow::buffer::{BooleanBuffer, Buffer};
 use bytes::Bytes;
-use multiversion::multiversion;
+use rumordb_segment::{PackedValues, compute_packed_length, pack_values};
 use rumordb_types::{SqlError, SqlResult, SqlState};
 use serde::{Deserialize, Serialize};
 
@@ -10,15 +10,10 @@ use crate::loops::{map_values, pack_flags, update_values};
 use crate::selection::{count_set_bits, list_set_bits};
 use crate::vector::{Bounds, IntegerVector};
 
-/// Each of this many consecutive values goes to a bit stream of its own, so that vector instructions
-/// pack and unpack them together.
-const STREAM_COUNT: usize = 8;
-
-type WordGroup = [u32; STREAM_COUNT];
-
 /// An [`IntegerVector`] as bit-packed offsets from its lower bound.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PackedVector {
+    length: usize,
     min: i128,
     max: i128,
     valid_rows: PackedBits,
@@ -40,19 +35,25 @@ impl PackedVector {
             ),
         };
         let limbs = list_limbs(vector.bounds).map(pack_limb).map(Bytes::from).collect();
-        Self { min, max, valid_rows: PackedBits::pack_bits(&vector.find_valid_rows()), limbs }
+        Self {
+            length: vector.length,
+            min,
+            max,
+            valid_rows: PackedBits::pack_bits(&vector.find_valid_rows()),
+            limbs,
+        }
     }
 
     /// Unpacks a vector of `length` values.
     pub fn unpack_vector(&self, length: usize) -> SqlResult<IntegerVector> {
+        if length != self.length {
+            let message = format!("a packed vector has {} values, expected {length}", self.length);
+            return Err(SqlError::new(SqlState::PROTOCOL_VIOLATION, message));
+        }
         let bounds = Bounds::new(self.min, self.max.max(self.min));
         let unpack_limb = |(index, (shift, width)): (usize, (u32, u32))| {
             let bytes = self.limbs.get(index).map_or(&[][..], |bytes| bytes);
-            check_byte_count(
-                bytes,
-                count_word_groups(length, width).saturating_mul(size_of::<WordGroup>()),
-            )?;
-            Ok((shift, unpack_words(bytes, width, length)))
+            Ok((shift, unpack_words(bytes, width, length)?))
         };
         let mut limbs =
             list_limbs(bounds).enumerate().map(unpack_limb).collect::<SqlResult<Vec<_>>>()?;
@@ -116,12 +117,11 @@ impl PackedSequence {
         let (first_value, width) = (self.first_value, self.low_width.clamp(1, 31));
         let high_bits = Buffer::from(self.high_bits.clone());
         let mut values = list_set_bits(&BooleanBuffer::new(high_bits, 0, 8 * self.high_bits.len()));
-        let byte_count = count_word_groups(values.len(), width) * size_of::<WordGroup>();
+        let byte_count = compute_packed_length(values.len(), width);
         let padding = vec![0; byte_count.saturating_sub(self.low_bits.len())];
         let low_bits = [&self.low_bits[..], &padding].concat();
-        check_byte_count(&low_bits, byte_count)?;
         values.iter_mut().enumerate().for_each(|(index, value)| *value -= index as u32);
-        let lows = unpack_words(&low_bits, width, values.len());
+        let lows = unpack_words(&low_bits, width, values.len())?;
         update_values(&mut values, &lows, move |high, low| {
             first_value.wrapping_add(high << width | low)
         });
@@ -158,46 +158,17 @@ fn list_limbs(bounds: Bounds) -> impl Iterator<Item = (u32, u32)> {
     (0..width).step_by(32).map(move |shift| (shift, (width - shift).min(32)))
 }
 
-/// Includes one group of padding, because each value is accessed as two adjacent words.
-fn count_word_groups(length: usize, width: u32) -> usize {
-    length.div_ceil(STREAM_COUNT).saturating_mul(width as usize).div_ceil(32) + 1
-}
-
-#[multiversion(targets = "simd")]
 fn pack_words(values: &[u32], width: u32) -> Vec<u8> {
-    let (groups, remainder) = values.as_chunks::<STREAM_COUNT>();
-    let mut last_group = WordGroup::default();
-    last_group[..remainder.len()].copy_from_slice(remainder);
-    let mut words = vec![WordGroup::default(); count_word_groups(values.len(), width)];
-    for index in 0..values.len().div_ceil(STREAM_COUNT) {
-        let (group, first_bit) = (groups.get(index).unwrap_or(&last_group), index * width as usize);
-        let (mut low, mut high, shift) = (words[first_bit / 32], *group, first_bit as u32 % 32);
-        for stream in 0..STREAM_COUNT {
-            low[stream] |= group[stream] << shift;
-            high[stream] = group[stream] >> 1 >> (31 - shift);
-        }
-        (words[first_bit / 32], words[first_bit / 32 + 1]) = (low, high);
-    }
-    map_values(words.as_flattened(), u32::to_le_bytes).into_flattened()
+    let mut bytes = Vec::new();
+    pack_values(values, width, &mut bytes);
+    bytes
 }
 
-#[multiversion(targets = "simd")]
-fn unpack_words(bytes: &[u8], width: u32, length: usize) -> Vec<u32> {
-    let words = bytes.as_chunks::<4>().0.as_chunks::<STREAM_COUNT>().0;
-    let mask = u32::MAX >> (32 - width);
-    let mut groups = vec![WordGroup::default(); length.div_ceil(STREAM_COUNT)];
-    for (index, group) in groups.iter_mut().enumerate() {
-        let first_bit = index * width as usize;
-        let (low, high, shift) =
-            (words[first_bit / 32], words[first_bit / 32 + 1], first_bit as u32 % 32);
-        for stream in 0..STREAM_COUNT {
-            let (low, high) = (u32::from_le_bytes(low[stream]), u32::from_le_bytes(high[stream]));
-            group[stream] = (low >> shift | high << 1 << (31 - shift)) & mask;
-        }
-    }
-    let mut values = groups.into_flattened();
-    values.truncate(length);
-    values
+fn unpack_words(mut bytes: &[u8], width: u32, length: usize) -> SqlResult<Vec<u32>> {
+    check_byte_count(bytes, compute_packed_length(length, width))?;
+    let mut values = vec![0; length];
+    PackedValues::take_from(&mut bytes, length, width)?.unpack_values(&mut values);
+    Ok(values)
 }
 
 fn check_byte_count(bytes: &[u8], expected_byte_count: usize) -> SqlResult<()> {

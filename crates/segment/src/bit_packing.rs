@@ -77,8 +77,13 @@ pub fn pack_values(values: &[u32], width: u32, output: &mut Vec<u8>) {
     output.truncate(start + length);
 }
 
-fn compute_packed_length(count: usize, width: u32) -> usize {
-    (count.div_ceil(LANE_COUNT) * width as usize).div_ceil(32) * WORD_GROUP_LENGTH
+/// Returns the number of bytes that [`pack_values`] writes for `count` values of `width` bits.
+pub fn compute_packed_length(count: usize, width: u32) -> usize {
+    count
+        .div_ceil(LANE_COUNT)
+        .saturating_mul(width as usize)
+        .div_ceil(32)
+        .saturating_mul(WORD_GROUP_LENGTH)
 }
 
 /// Values that [`pack_values`] wrote.

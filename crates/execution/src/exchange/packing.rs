@@ -1,12 +1,13 @@
 //! The integer codes of the exchange's wire format.
 
-use rumordb_kernels::find_extremes;
+use rumordb_kernels::{find_extremes, map_values, zip_values};
+use rumordb_segment::{PackedValues, pack_values};
 use rumordb_types::{SqlError, SqlResult, SqlState};
 
 /// The number of leading values from which a common divisor is guessed.
 const STEP_SAMPLE_SIZE: usize = 16;
-/// A value of up to this width lies within one 64-bit word at a byte offset. Wider ones take 64.
-const MAX_PACKED_WIDTH: u32 = 56;
+/// Packing pads to 64 bytes, so fewer values than this are written as varints.
+const MIN_PACKED_COUNT: usize = 32;
 
 /// Appends `value` in LEB128.
 pub fn write_varint(mut value: u64, output: &mut Vec<u8>) {
@@ -29,7 +30,6 @@ pub fn write_integers(values: &[i64], output: &mut Vec<u8>) {
     let offsets = values.iter().map(|value| value.wrapping_sub(base) as u64);
     let step = find_step(offsets.clone());
     let bit_width = u64::BITS - (max.wrapping_sub(base) as u64 / step).leading_zeros();
-    let bit_width = if bit_width > MAX_PACKED_WIDTH { u64::BITS } else { bit_width };
     write_varint((base << 1 ^ base >> 63) as u64, output);
     write_varint(step, output);
     write_varint(bit_width.into(), output);
@@ -53,7 +53,7 @@ fn find_step(offsets: impl Iterator<Item = u64> + Clone) -> u64 {
 
 /// Returns a function that divides a multiple of `divisor` with one multiplication by its inverse
 /// modulo 2^64. For any other value its result exceeds `u64::MAX / divisor`.
-fn build_exact_division(divisor: u64) -> impl Fn(u64) -> u64 {
+fn build_exact_division(divisor: u64) -> impl Fn(u64) -> u64 + Clone {
     let (shift, odd_part) = (divisor.trailing_zeros(), divisor >> divisor.trailing_zeros());
     // Each step of Newton's method doubles the correct bits, of which there are three at first.
     let refine =
@@ -69,23 +69,19 @@ fn compute_greatest_common_divisor(mut left: u64, mut right: u64) -> u64 {
     left
 }
 
-/// Stores a whole word for each value and then skips its complete bytes, which needs no branch.
-fn pack_offsets(offsets: impl ExactSizeIterator<Item = u64>, bit_width: u32, output: &mut Vec<u8>) {
-    if bit_width == u64::BITS {
-        return output.extend(offsets.flat_map(u64::to_le_bytes));
+/// Packs the lower 32 bits of all offsets, and then any higher bits.
+fn pack_offsets(
+    offsets: impl ExactSizeIterator<Item = u64> + Clone,
+    bit_width: u32,
+    output: &mut Vec<u8>,
+) {
+    if offsets.len() < MIN_PACKED_COUNT {
+        return offsets.for_each(|offset| write_varint(offset, output));
     }
-    let mut position = output.len();
-    let end = position + (offsets.len() * bit_width as usize).div_ceil(8);
-    output.resize(end + 8, 0);
-    let (bytes, mut pending_bits, mut pending_count) = (&mut output[..], 0, 0);
-    for offset in offsets {
-        pending_bits |= offset << pending_count;
-        pending_count += bit_width;
-        bytes[position..position + 8].copy_from_slice(&pending_bits.to_le_bytes());
-        position += pending_count as usize / 8;
-        (pending_bits, pending_count) = (pending_bits >> (pending_count & !7), pending_count % 8);
+    for shift in (0..bit_width).step_by(32) {
+        let limb = Vec::from_iter(offsets.clone().map(|offset| (offset >> shift) as u32));
+        pack_values(&limb, (bit_width - shift).min(32), output);
     }
-    output.truncate(end);
 }
 
 /// Reads what the functions of this module wrote.
@@ -134,18 +130,27 @@ impl<'a> Reader<'a> {
         let zigzag_base = self.read_varint()?;
         let base = zigzag_base >> 1 ^ (zigzag_base & 1).wrapping_neg();
         let step = self.read_varint()?;
-        let bit_width = self.read_length(64)?;
-        let packed = self.read_slice((count * bit_width).div_ceil(8))?;
-        let padded = [packed, &[0; 8]].concat();
-        let mask = ((1u128 << bit_width) - 1) as u64;
-        let (padded, convert) = (&padded[..], &convert);
-        let read_value = move |index: usize| {
-            let position = index * bit_width;
-            let window = padded[position / 8..].first_chunk().expect("the data is padded");
-            let offset = u64::from_le_bytes(*window) >> (position % 8) & mask;
-            convert(base.wrapping_add(offset.wrapping_mul(step)) as i64)
-        };
-        Ok((0..count).map(read_value).collect())
+        let bit_width = self.read_length(64)? as u32;
+        let decode = |offset: u64| convert(base.wrapping_add(offset.wrapping_mul(step)) as i64);
+        if count < MIN_PACKED_COUNT && bit_width > 0 {
+            return (0..count).map(|_| self.read_varint().map(&decode)).collect();
+        }
+        let low_limb = self.read_limb(count, bit_width.min(32))?;
+        if bit_width <= 32 {
+            return Ok(map_values(&low_limb, |low| decode(low.into())));
+        }
+        let high_limb = self.read_limb(count, bit_width - 32)?;
+        Ok(zip_values(&low_limb, &high_limb, |low, high| {
+            decode(u64::from(high) << 32 | u64::from(low))
+        }))
+    }
+
+    fn read_limb(&mut self, count: usize, bit_width: u32) -> SqlResult<Vec<u32>> {
+        let packed = PackedValues::take_from(&mut self.remaining, count, bit_width)
+            .map_err(|_| build_format_error())?;
+        let mut limb = vec![0; count];
+        packed.unpack_values(&mut limb);
+        Ok(limb)
     }
 }
 
