@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayData, ArrayRef, AsArray, BooleanArray, make_array};
+use arrow::array::{Array, ArrayData, ArrayRef, AsArray, BooleanArray, Float64Array, make_array};
 use arrow::buffer::{Buffer, ScalarBuffer};
 use arrow::datatypes::{ArrowNativeType, DataType};
 use rumordb_types::{SqlError, SqlResult, SqlState};
@@ -27,7 +27,8 @@ pub fn get_type_bounds(data_type: &DataType) -> Option<Bounds> {
 }
 
 impl IntegerVector {
-    /// Converts `array`, whose type must have [`get_type_bounds`].
+    /// Converts `array`, whose type must have [`get_type_bounds`] or be Float64. A float becomes an
+    /// integer with the same order.
     pub fn from_array(array: &dyn Array) -> SqlResult<Self> {
         fn get_buffer<T: ArrowNativeType>(array: &dyn Array) -> ScalarBuffer<T> {
             let data = array.to_data();
@@ -51,6 +52,10 @@ impl IntegerVector {
                 convert_lanes(get_buffer::<i64>(array), array)
             }
             DataType::Decimal128(..) => convert_lanes(get_buffer::<i128>(array), array),
+            DataType::Float64 => convert_lanes(
+                map_values(&get_buffer::<i64>(array), toggle_float_order).into(),
+                array,
+            ),
             other => return Err(build_type_error(other)),
         };
         Ok(vector.with_nulls(array.nulls().cloned()))
@@ -58,6 +63,12 @@ impl IntegerVector {
 
     /// Converts this vector to `data_type`. Fails with 22003 if a value does not fit.
     pub fn to_array(&self, data_type: &DataType) -> SqlResult<ArrayRef> {
+        if *data_type == DataType::Float64 {
+            let floats = map_values(&self.to_integers(), |value| {
+                f64::from_bits(toggle_float_order(value) as u64)
+            });
+            return Ok(Arc::new(Float64Array::new(floats.into(), self.nulls.clone())));
+        }
         let type_bounds = get_type_bounds(data_type).ok_or_else(|| build_type_error(data_type))?;
         if !type_bounds.contains_bounds(self.bounds) {
             let mut values = (0..self.length).filter_map(|index| self.get_value(index));
@@ -78,6 +89,12 @@ impl IntegerVector {
         let builder = ArrayData::builder(data_type.clone()).len(self.length).add_buffer(buffer);
         Ok(make_array(builder.nulls(self.nulls.clone()).build()?))
     }
+}
+
+/// Converts the bits of a float to an integer with its order, and back.
+#[inline(always)]
+pub(crate) fn toggle_float_order(bits: i64) -> i64 {
+    bits ^ (bits >> 63 & i64::MAX)
 }
 
 fn build_type_error(data_type: &DataType) -> SqlError {

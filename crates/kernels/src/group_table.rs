@@ -83,15 +83,19 @@ impl GroupTable {
         ids
     }
 
+    /// Returns whether `keys` have so few combinations that [`Self::assign_dense_ids`] hashes each once.
+    pub fn has_dense_keys(row_count: usize, keys: &[IntegerVector]) -> bool {
+        count_slots(&list_ranges(keys)) <= row_count as u128 / 2
+    }
+
     /// Like [`Self::assign_ids`], but hashes once per combination of values if the keys have small
     /// ranges. It can then add groups without a row.
     pub fn assign_dense_ids(&mut self, row_count: usize, keys: &[IntegerVector]) -> Vec<u32> {
-        let group_keys: Vec<_> = keys.iter().cloned().map(GroupKey::from).collect();
-        let ranges: Vec<_> = group_keys.iter().map(KeyRange::from_key).collect();
-        if count_slots(&ranges) > row_count as u128 / 2 {
+        if !Self::has_dense_keys(row_count, keys) {
             return self.assign_ids(row_count, keys);
         }
-        let layout = SlotLayout { ranges, copy_count: 1 };
+        let group_keys: Vec<_> = keys.iter().cloned().map(GroupKey::from).collect();
+        let layout = SlotLayout { ranges: list_ranges(keys), copy_count: 1 };
         let all_slots: Vec<u32> = (0..layout.count_slots() as u32).collect();
         let all_keys = layout.read_keys(all_slots).into_iter().map(|key| key.values);
         let ids = self.assign_ids(layout.count_slots(), &all_keys.collect::<Vec<_>>());
@@ -193,6 +197,10 @@ impl GroupTable {
             }
         }
     }
+}
+
+fn list_ranges(keys: &[IntegerVector]) -> Vec<KeyRange> {
+    keys.iter().map(|key| KeyRange::from_key(&key.clone().into())).collect()
 }
 
 /// Returns the hash of each of the `row_count` rows of `columns`. It is independent of the key hash,

@@ -11,9 +11,11 @@ mod allocator;
 mod arithmetic;
 mod column_table;
 mod conversion;
+mod decimal;
 mod dense_set;
 mod dictionary;
 mod distinct;
+mod division;
 mod duplicates;
 mod final_aggregator;
 mod group_table;
@@ -24,6 +26,7 @@ mod loops;
 mod packing;
 mod selection;
 mod shards;
+mod summands;
 mod vector;
 mod window;
 
@@ -33,16 +36,18 @@ pub use allocator::RecyclingAllocator;
 pub use arithmetic::{ArithmeticOperator, apply_arithmetic};
 pub use column_table::{ColumnTable, GatheredWords};
 pub use conversion::get_type_bounds;
+pub use decimal::{DecimalVector, get_power_of_ten, get_type_scale};
 pub use dense_set::{DenseSet, PackedSet, UnitedSet, unite_sets};
 pub use dictionary::{GroupKey, KeyDictionary};
 pub use distinct::{DistinctCollector, DistinctSet, DistinctSets, SortedHashes};
+pub use division::{LeadingDigit, Rounding};
 pub use final_aggregator::FinalAggregator;
 pub use group_table::GroupTable;
 pub use hash_index::{HashIndex, NO_POSITION, PrefixMatches, find_slice, search_sorted_hashes};
 pub use interner::ValueInterner;
 pub use logic::{Comparison, choose_values, combine_conditions, compare_vectors};
 pub use loops::{
-    find_extremes, gather_values, map_values, pack_bits, scatter_values, update_values,
+    find_extremes, gather_values, map_values, pack_bits, scatter_values, update_values, zip_values,
 };
 pub use packing::{PackedBits, PackedSequence, PackedVector};
 pub use selection::{
@@ -52,6 +57,9 @@ pub use selection::{
 pub use shards::{
     SHARD_COUNT, SPLIT_GROUP_COUNT, count_groups, merge_dense_groups, merge_sparse_groups,
     split_into_shards,
+};
+pub use summands::{
+    SummandUnit, Summands, convert_sums, split_decimals, split_floats, split_wide_decimals,
 };
 pub use vector::{Bounds, IntegerVector};
 

@@ -24,7 +24,7 @@ pub fn map_values<A: Copy, R, F: Fn(A) -> R>(values: &[A], function: F) -> Vec<R
 
 /// Returns `function` of each pair of values of `left` and `right`, which must have equal lengths.
 #[multiversion(targets = "simd")]
-pub(crate) fn zip_values<A: Copy, B: Copy, R, F: Fn(A, B) -> R>(
+pub fn zip_values<A: Copy, B: Copy, R, F: Fn(A, B) -> R>(
     left: &[A],
     right: &[B],
     function: F,

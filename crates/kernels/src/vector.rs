@@ -343,6 +343,11 @@ impl IntegerVector {
         }
     }
 
+    /// Returns the value of all rows, if they are known to be equal and not NULL.
+    pub(crate) fn get_constant(&self) -> Option<i128> {
+        (self.is_constant() && self.nulls.is_none()).then_some(self.bounds.min)
+    }
+
     pub(crate) fn is_constant(&self) -> bool {
         matches!(self.values, Values::Constant)
     }

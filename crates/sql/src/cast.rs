@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, Decimal256Array, ListArray, StringArray};
+use arrow::array::{
+    Array, ArrayRef, AsArray, Decimal256Array, ListArray, StringArray, StringBuilder,
+};
 use arrow::compute::{CastOptions, cast_with_options};
 use arrow::datatypes::{DataType, FieldRef, Float64Type, i256};
 use bigdecimal::num_bigint::BigInt;
@@ -10,6 +12,7 @@ use datafusion::logical_expr::Expr;
 use rumordb_types::array::build_array;
 use rumordb_types::{ColumnType, SqlError, SqlResult, SqlState, Value};
 
+use crate::functions::float_cast::cast_between_decimals_and_floats;
 use crate::functions::internal::{InternalFunction, read_zone_literal};
 use crate::functions::local_time::shift_timestamps;
 use crate::functions::ordering::normalize_nans;
@@ -146,7 +149,7 @@ pub(crate) fn is_arrow_cast_different(source: &DataType, target: &DataType) -> b
             || source.is_floating() && target.is_numeric() && *target != DataType::Float64
             || is_temporal_cast(source, target)
             || source.is_decimal() && target.is_integer()
-            || matches!(source, DataType::Decimal256(..)) && target.is_floating())
+            || source.is_decimal() && target.is_floating())
 }
 
 /// Returns whether the cast from `source` to `target` needs to know `zone`.
@@ -203,8 +206,14 @@ pub fn cast_array(array: &ArrayRef, target: &DataType) -> SqlResult<ArrayRef> {
     if source.is_list() && target.is_string() {
         return Ok(Arc::new(format_array(array, TimeZone::UTC)?));
     }
-    if !is_arrow_cast_different(source, target) || *source == DataType::Boolean {
+    if !is_arrow_cast_different(source, target)
+        || *source == DataType::Boolean
+        || source.is_integer() && target.is_string()
+    {
         return cast_with_arrow(array, target);
+    }
+    if let Some(converted) = cast_between_decimals_and_floats(array, target) {
+        return Ok(converted);
     }
     if is_temporal_cast(source, target) {
         return cast_temporal_array(array, target);
@@ -243,7 +252,7 @@ pub(crate) fn fit_big_integer(unscaled: &BigInt, precision: u8) -> Option<i256> 
     let mut extended = [if bytes.last() >= Some(&0x80) { 0xff } else { 0 }; 32];
     extended.get_mut(..bytes.len())?.copy_from_slice(&bytes);
     let value = i256::from_le_bytes(extended);
-    (value.checked_abs()? < i256::from(10).wrapping_pow(precision.into())).then_some(value)
+    (value.checked_abs()? < rumordb_kernels::get_power_of_ten(precision.into())?).then_some(value)
 }
 
 /// Converts `array`, which has lists or their text forms, to lists of `element`.
@@ -316,10 +325,11 @@ fn parse_values(
 /// Returns the text form of each value of `array`.
 pub(crate) fn format_array(array: &ArrayRef, zone: TimeZone) -> SqlResult<StringArray> {
     let column = TextColumn::new(array, find_column_type(array.data_type()), zone)?;
-    let format_cell = |row| {
-        let mut text = (!column.is_null(row)).then(String::new)?;
-        column.write_text(row, &mut text);
-        Some(text)
-    };
-    Ok((0..array.len()).map(format_cell).collect())
+    let (mut texts, mut text) = (StringBuilder::new(), String::new());
+    for row in 0..array.len() {
+        text.clear();
+        let written = (!column.is_null(row)).then(|| column.write_text(row, &mut text));
+        texts.append_option(written.map(|()| &text));
+    }
+    Ok(texts.finish())
 }

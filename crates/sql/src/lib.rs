@@ -10,6 +10,7 @@ mod functions;
 mod identifier;
 mod infinity;
 mod instant_literals;
+mod monotonicity;
 mod optimizer;
 mod parameters;
 mod pg_type;
@@ -31,6 +32,7 @@ pub use dependencies::remove_unused_columns;
 pub use error::{convert_error, defer_data_error, wrap_error};
 pub use fallibility::can_fail;
 pub use functions::arithmetic::{build_arithmetic, match_arithmetic};
+pub use functions::numeric::{match_rounding, match_square};
 pub use functions::result_size::{
     MAX_UNRESERVED_SIZE, PendingAllocation, RowSlice, check_allocation, compute_in_slices,
     set_free_size_source, split_by_size,
@@ -40,6 +42,7 @@ pub use functions::truncation::build_date_trunc;
 pub use identifier::{list_keywords, quote_identifier};
 pub use infinity::{INFINITE_DATE, INFINITE_TIMESTAMP};
 pub use instant_literals::add_offsets_to_literals;
+pub use monotonicity::list_determinants;
 pub use optimizer::{PushDownColumnSelection, has_volatile_expression, is_fence};
 pub use parameters::{Parameter, build_array_cast};
 pub use pg_type::{OID_TYPE_OID, PG_TYPES, PgType, resolve_type_oid};

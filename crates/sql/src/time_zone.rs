@@ -7,8 +7,8 @@ use std::collections::HashMap;
 use std::fmt;
 use std::sync::{LazyLock, OnceLock};
 
-use jiff::Timestamp;
 use jiff::tz::{AmbiguousOffset, Offset};
+use jiff::{SignedDuration, Timestamp};
 use rumordb_types::{ColumnType, SqlError, SqlResult, SqlState, Value};
 
 use crate::infinity::shift_finite;
@@ -119,6 +119,19 @@ impl TimeZone {
     /// Returns the instant of `local_time`.
     pub fn convert_from_local(self, local_time: i64) -> i64 {
         shift_finite(local_time, -self.find_local_offset(local_time))
+    }
+
+    /// Returns the second from which the offset at `time`, an instant or a local time, has applied.
+    pub(crate) fn find_last_transition(self, time: i64, is_local: bool) -> i64 {
+        let Self::Named(zone) = self else { return i64::MIN };
+        let moved = move_into_rule_range(time);
+        let shift = time.div_euclid(MICROSECONDS_PER_SECOND) - moved.as_second();
+        // No offset reaches two days. A local time takes the new offset from its first value with it.
+        let mut starts = zone.preceding(moved + SignedDuration::from_hours(48)).map(|transition| {
+            transition.timestamp().as_second()
+                + i64::from(is_local) * i64::from(transition.offset().seconds())
+        });
+        starts.find(|&start| start <= moved.as_second()).map_or(i64::MIN, |start| start + shift)
     }
 
     /// Returns the abbreviation at `instant`, such as `EEST`, unless the zone is only an offset.

@@ -2,15 +2,15 @@
 
 use std::sync::Arc;
 
-use arrow::datatypes::Field;
+use arrow::datatypes::{DataType, Field};
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{Column, DFSchema, Result};
 use datafusion::functions_aggregate::expr_fn::{max, min};
 use datafusion::logical_expr::utils::grouping_set_to_exprlist;
 use datafusion::logical_expr::{
-    self, Expr, ExprSchemable, JoinType, LogicalPlan, LogicalPlanBuilder, lit, when,
+    self, AggregateUDF, Expr, ExprSchemable, JoinType, LogicalPlan, LogicalPlanBuilder, lit, when,
 };
-use rumordb_kernels::{AggregateFunction, get_type_bounds};
+use rumordb_kernels::{AggregateFunction, PartialAggregator, get_type_bounds};
 use rumordb_sql::build_sum;
 
 use super::Rewriter;
@@ -22,6 +22,16 @@ use crate::specification::{Aggregate, Expression, Reduction, build_schema};
 const PARTIAL_QUALIFIER: &str = "partial aggregate";
 /// The distinct count of a join key from which the grouping keys that it determines are deferred.
 const MIN_DEFERRING_KEY_COUNT: f64 = 10_000.0;
+/// Aggregates are split by [`PartialPhase::Grouping`] only if that leaves at most this share of the rows.
+const MAX_GROUPED_FRACTION: f64 = 0.02;
+
+/// What the leaf does for one aggregate.
+enum PartialPhase {
+    Accumulation(Aggregate),
+    /// Groups by the argument, too. That suffices for a function that ignores repeated values, such
+    /// as the `min` of a text. The merge then calls that function, with its `DISTINCT` flag.
+    Grouping(Expr, Arc<AggregateUDF>, bool),
+}
 
 /// Grouping keys that other grouping keys determine, through the primary key of a dimension.
 /// Joining them to the merged groups is cheaper than carrying them through the aggregate.
@@ -42,13 +52,12 @@ impl Rewriter<'_> {
         let Some(pipeline) = self.extract_fact_pipeline(input) else { return Ok(None) };
         let key_expressions = grouping_set_to_exprlist(&aggregate.group_expr)?;
         let keys = pipeline.inline_all(key_expressions.iter().copied(), input.schema());
-        let Some(keys) = keys.filter(|keys| pipeline.can_group_by(keys)) else { return Ok(None) };
-        let translate = |call| translate_aggregate(call, &pipeline, input.schema());
-        let Some(aggregates) =
-            aggregate.aggr_expr.iter().map(translate).collect::<Option<Vec<_>>>()
-        else {
-            return Ok(None);
-        };
+        let translate = |call| translate_aggregate(call, input.schema());
+        let phases: Option<Vec<_>> = aggregate.aggr_expr.iter().map(translate).collect();
+        let (Some(keys), Some(phases)) = (keys, phases) else { return Ok(None) };
+        let arguments =
+            pipeline.inline_all(phases.iter().map(PartialPhase::get_argument), input.schema());
+        let Some(arguments) = arguments else { return Ok(None) };
         let estimate_key = |key| self.context.estimate_distinct_count(input, key);
         let distinct_counts: Vec<f64> = key_expressions.iter().copied().map(estimate_key).collect();
         // The estimates of columns are reliable, and a scan that reduces nothing gains nothing.
@@ -68,16 +77,54 @@ impl Rewriter<'_> {
             deferred.as_ref().is_some_and(|deferred| deferred.contains_key(&keys[index]))
         };
         let leaf_keys: Vec<usize> = (0..keys.len()).filter(|&index| !is_deferred(index)).collect();
-        let functions: Vec<_> = aggregates.iter().map(|aggregate| aggregate.function).collect();
-
         let first_result = keys.len() + usize::from(grouping_sets.is_some());
-        let leaf_columns =
-            leaf_keys.iter().copied().chain(first_result..first_result + functions.len());
-        let leaf_fields =
-            leaf_columns.map(|index| (index, aggregate.schema.field(index).as_ref().clone()));
-        let leaf_distinct_counts: Vec<f64> =
-            leaf_keys.iter().map(|&index| distinct_counts[index]).collect();
-        let outputs = leaf_keys.iter().map(|&index| keys[index].clone()).collect();
+        let mut leaf_columns = leaf_keys.clone();
+        let (mut outputs, mut leaf_distinct_counts): (Vec<_>, Vec<_>) =
+            leaf_keys.iter().map(|&index| (keys[index].clone(), distinct_counts[index])).unzip();
+        let (mut aggregates, mut result_columns, mut hidden_key_count) =
+            (Vec::new(), Vec::new(), 0);
+        for ((phase, argument), index) in phases.iter().zip(arguments).zip(first_result..) {
+            if let PartialPhase::Accumulation(Aggregate { function, .. }) = *phase {
+                hidden_key_count += usize::from(
+                    get_type_bounds(aggregate.schema.field(index).data_type()).is_none(),
+                );
+                aggregates.push(Aggregate { function, argument: Expression(argument) });
+                result_columns.push(index);
+            } else {
+                let is_new = !outputs.contains(&argument);
+                leaf_distinct_counts.push(if is_new {
+                    estimate_key(phase.get_argument())
+                } else {
+                    1.0
+                });
+                outputs.push(argument);
+                leaf_columns.push(index);
+            }
+        }
+        let max_group_count = MAX_GROUPED_FRACTION * self.context.estimate_row_count(input);
+        if !pipeline.can_group_by(&outputs)
+            || outputs.len() + hidden_key_count > PartialAggregator::MAX_KEY_COUNT
+            || outputs.len() > leaf_keys.len()
+                && !self.options.is_semi_join_forced
+                && self.estimate_partial_groups(input, &leaf_distinct_counts) > max_group_count
+        {
+            return Ok(None);
+        }
+        let leaf_columns = leaf_columns.into_iter().chain(result_columns);
+        let leaf_fields = leaf_columns.map(|index| {
+            let field = aggregate.schema.field(index).as_ref().clone();
+            let phase = index.checked_sub(first_result).map(|index| &phases[index]);
+            Ok((
+                index,
+                match phase {
+                    Some(PartialPhase::Grouping(argument, ..)) => {
+                        Field::new("", argument.get_type(input.schema())?, true)
+                    }
+                    _ => field,
+                },
+            ))
+        });
+        let leaf_fields = leaf_fields.collect::<Result<Vec<_>>>()?.into_iter();
         let leaf = FusedScanNode {
             schema: Arc::new(build_partial_schema(leaf_fields)?),
             row_estimate: self.estimate_partial_groups(input, &leaf_distinct_counts) as u64,
@@ -87,10 +134,8 @@ impl Rewriter<'_> {
                 .collect(),
             specification: pipeline.finish_scan(outputs, Reduction::Aggregates(aggregates))?,
         };
-        let merges = functions
-            .iter()
-            .zip(first_result..)
-            .map(|(&function, index)| build_merge(function, index));
+        let merges =
+            phases.iter().zip(first_result..).map(|(phase, index)| phase.build_merge(index));
         let group_columns = leaf_keys.iter().map(|&index| Expr::from(build_partial_column(index)));
         let groups = grouping_sets.map_or_else(|| group_columns.collect(), |sets| vec![sets]);
         let mut plan = LogicalPlanBuilder::new(leaf.into_plan()).aggregate(groups, merges)?;
@@ -100,8 +145,11 @@ impl Rewriter<'_> {
             plan.schema().columns().into_iter().skip(leaf_keys.len()).map(Expr::from);
         // The id of a grouping set follows the keys.
         columns.extend(merged_columns.by_ref().take(first_result - keys.len()));
-        for (function, merged) in functions.into_iter().zip(merged_columns) {
-            columns.push(finish_result(function, merged)?);
+        for (phase, merged) in phases.iter().zip(merged_columns) {
+            columns.push(match phase {
+                PartialPhase::Accumulation(aggregate) => finish_result(aggregate.function, merged)?,
+                PartialPhase::Grouping(..) => merged,
+            });
         }
         if let Some(deferred) = &deferred {
             plan = deferred.join_dimension(plan, &keys, &mut columns)?;
@@ -179,24 +227,36 @@ fn find_deferred_keys(
     })
 }
 
-/// Returns `None` if no kernel computes `call`.
-fn translate_aggregate(call: &Expr, pipeline: &Pipeline, schema: &DFSchema) -> Option<Aggregate> {
+/// Returns `None` if the leaf can do nothing for `call`. The argument of the result is over `schema`.
+fn translate_aggregate(call: &Expr, schema: &DFSchema) -> Option<PartialPhase> {
     let Expr::AggregateFunction(call) = call.clone().unalias_nested().data else { return None };
-    let function = AggregateFunction::from_name(call.func.name())
-        .filter(|_| !call.params.distinct && call.params.order_by.is_empty())?;
-    let [mut argument] = <[Expr; 1]>::try_from(call.params.args).ok()?;
-    let is_integer = get_type_bounds(&argument.get_type(schema).ok()?).is_some();
-    if function != AggregateFunction::Count {
-        is_integer.then_some(())?;
-    } else if !is_integer || argument.try_as_col().is_some() {
+    let [mut argument] =
+        <[Expr; 1]>::try_from(call.params.args).ok().filter(|_| call.params.order_by.is_empty())?;
+    let data_type = argument.get_type(schema).ok()?;
+    let is_ordered = get_type_bounds(&data_type).is_some() || data_type == DataType::Float64;
+    let is_number = is_ordered || matches!(data_type, DataType::Decimal256(..));
+    let function = match call.func.name() {
+        _ if call.params.distinct => None,
+        "count" => Some(AggregateFunction::Count),
+        "sum" if is_number => Some(AggregateFunction::Sum),
+        "min" | "bool_and" if is_ordered => Some(AggregateFunction::Min),
+        "max" | "bool_or" if is_ordered => Some(AggregateFunction::Max),
+        "min" | "max" | "bit_and" | "bit_or" => None,
+        _ => return None,
+    };
+    // A computed number stays as it is, so that an average evaluates it once for its sum and count.
+    if function == Some(AggregateFunction::Count) && (!is_number || argument.try_as_col().is_some())
+    {
         argument = when(argument.is_not_null(), lit(true)).end().ok()?;
     }
     if let Some(filter) = call.params.filter {
         argument = when(*filter, argument).end().ok()?;
     }
-    Some(Aggregate {
-        function,
-        argument: Expression(pipeline.inline_all([&argument], schema)?.pop()?),
+    Some(match function {
+        Some(function) => {
+            PartialPhase::Accumulation(Aggregate { function, argument: Expression(argument) })
+        }
+        None => PartialPhase::Grouping(argument, call.func, call.params.distinct),
     })
 }
 
@@ -229,12 +289,34 @@ pub(super) fn restore_names(
         .build()
 }
 
-fn build_merge(function: AggregateFunction, index: usize) -> Expr {
-    let partial_result = build_partial_column(index).into();
-    match function {
-        AggregateFunction::Count | AggregateFunction::Sum => build_sum(partial_result),
-        AggregateFunction::Min => min(partial_result),
-        AggregateFunction::Max => max(partial_result),
+impl PartialPhase {
+    fn get_argument(&self) -> &Expr {
+        match self {
+            Self::Accumulation(aggregate) => &aggregate.argument.0,
+            Self::Grouping(argument, ..) => argument,
+        }
+    }
+
+    /// Returns the aggregate of the leaf's column for the original column with `index`.
+    fn build_merge(&self, index: usize) -> Expr {
+        let column = build_partial_column(index).into();
+        match self {
+            Self::Accumulation(aggregate) => match aggregate.function {
+                AggregateFunction::Count | AggregateFunction::Sum => build_sum(column),
+                AggregateFunction::Min => min(column),
+                AggregateFunction::Max => max(column),
+            },
+            Self::Grouping(_, function, is_distinct) => {
+                Expr::AggregateFunction(logical_expr::expr::AggregateFunction::new_udf(
+                    Arc::clone(function),
+                    vec![column],
+                    *is_distinct,
+                    None,
+                    Vec::new(),
+                    None,
+                ))
+            }
+        }
     }
 }
 

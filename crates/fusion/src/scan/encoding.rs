@@ -6,7 +6,7 @@ use arrow::array::ArrayRef;
 use arrow::datatypes::DataType;
 use datafusion::execution::memory_pool::{MemoryPool, MemoryReservation};
 use parking_lot::Mutex;
-use rumordb_kernels::{IntegerVector, ValueInterner, get_type_bounds};
+use rumordb_kernels::{IntegerVector, ValueInterner, get_type_bounds, get_type_scale};
 use rumordb_sql::convert_error;
 use rumordb_types::SqlResult;
 
@@ -41,6 +41,12 @@ impl Encoding {
         let ids = interner.intern_values(array)?;
         reservation.try_resize(interner.get_byte_count()).map_err(convert_error)?;
         Ok(ids)
+    }
+
+    /// Returns the number of fractional digits that the integers have.
+    pub fn get_scale(&self) -> u32 {
+        let Self::Integer(data_type) = self else { return 0 };
+        get_type_scale(data_type).unwrap_or(0)
     }
 
     /// Returns the number of ids, or `None` if the values are integers themselves.

@@ -1,39 +1,49 @@
 //! Compiled expressions and their evaluation on the selected rows of a vector.
 //!
-//! The kernels evaluate an expression speculatively: all branches of a `CASE`, and arithmetic only
-//! where bounds exclude an overflow. If that fails, DataFusion evaluates the whole expression on
-//! the same rows, so that an error arises exactly where the plain plan has one.
+//! An expression is a tree of [`Node`]s, each of which takes the cheapest way that its input allows:
+//! once for each dictionary entry or run of a stored column ([`SingleColumnExpression`]), by an
+//! integer kernel, or by DataFusion once for each distinct combination of operands ([`Call`]).
+//!
+//! The tree is evaluated speculatively, for example all branches of a `CASE` for all rows. If that
+//! fails, DataFusion evaluates the whole expression on the same rows, so that an error arises
+//! exactly where the plain plan has one.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use arrow::array::ArrayRef;
-use arrow::datatypes::SchemaRef;
+use arrow::buffer::BooleanBuffer;
+use datafusion::common::{DFSchema, Result};
+use datafusion::logical_expr::Expr;
 use datafusion::physical_plan::PhysicalExpr;
+use itertools::Itertools;
 use rumordb_execution::{build_batch, evaluate_expression};
-use rumordb_kernels::{
-    ArithmeticOperator, Bounds, Comparison, GroupKey, IntegerVector, apply_arithmetic,
-    choose_values, combine_conditions, compare_vectors,
-};
+use rumordb_kernels::{DecimalVector, GroupKey, IntegerVector};
 use rumordb_sql::convert_error;
 use rumordb_types::SqlResult;
 
+use super::call::Call;
+use super::compiler::plan_expression;
 use super::single_column::SingleColumnExpression;
 use super::{Encoding, VectorReader};
+use crate::specification::build_schema;
 
 /// An expression whose values are integers in some [`Encoding`].
 #[derive(Debug)]
 pub(crate) struct IntegerExpression {
     pub(super) root: Node,
-    pub(super) fallback: ArrowExpression,
+    pub(super) fallback: Box<ArrowExpression>,
     pub encoding: Encoding,
 }
 
 impl IntegerExpression {
+    pub fn evaluate_values(&self, reader: &mut VectorReader) -> SqlResult<Values> {
+        self.root
+            .evaluate_node(reader, None)
+            .or_else(|_| self.fallback.evaluate_array(reader).map(Values::Array))
+    }
+
     pub fn evaluate_vector(&self, reader: &mut VectorReader) -> SqlResult<IntegerVector> {
-        match self.root.evaluate_node(reader) {
-            Ok(Some(vector)) => Ok(vector),
-            Ok(None) | Err(_) => self.encoding.encode_array(&self.fallback.evaluate_array(reader)?),
-        }
+        self.evaluate_values(reader)?.into_vector(&self.encoding)
     }
 
     pub fn evaluate_all(
@@ -46,152 +56,144 @@ impl IntegerExpression {
     /// Like [`Self::evaluate_vector`], but leaves the codes of a stored dictionary undecoded.
     pub fn evaluate_key(&self, reader: &mut VectorReader) -> SqlResult<GroupKey> {
         match self.root {
-            Node::Column(column) => reader.read_key(column),
+            Node::Column(column, _) => reader.read_key(column),
             _ => Ok(GroupKey { values: self.evaluate_vector(reader)?, dictionary: None }),
         }
     }
 
     /// Returns the index of the input column that this expression is, if it is one.
     pub fn get_column(&self) -> Option<usize> {
-        if let Node::Column(column) = self.root { Some(column) } else { None }
+        if let Node::Column(column, _) = self.root { Some(column) } else { None }
     }
 }
 
 /// An expression that DataFusion evaluates.
-#[derive(Clone, Debug)]
+#[derive(Debug)]
 pub(crate) struct ArrowExpression {
-    pub(super) physical: Arc<dyn PhysicalExpr>,
-    /// The index of the input column of each field of `schema`.
-    pub(super) columns: Vec<usize>,
-    pub(super) schema: SchemaRef,
+    logical: Box<Expr>,
+    /// Planned on first use, since most expressions that have a kernel never need it.
+    physical: OnceLock<SqlResult<Arc<dyn PhysicalExpr>>>,
+    /// The index of the input of each field of `schema`.
+    pub(super) inputs: Vec<usize>,
+    schema: DFSchema,
 }
 
 impl ArrowExpression {
+    pub(super) fn new(logical: Expr, input_schema: &DFSchema) -> Result<Self> {
+        let inputs: Vec<_> = logical
+            .column_refs()
+            .into_iter()
+            .map(|column| input_schema.index_of_column(column))
+            .try_collect()?;
+        let fields = inputs.iter().map(|&index| {
+            let (qualifier, field) = input_schema.qualified_field(index);
+            (qualifier.cloned(), Arc::new(field.as_ref().clone().with_nullable(true)))
+        });
+        Ok(Self {
+            schema: build_schema(fields)?,
+            logical: logical.into(),
+            physical: OnceLock::new(),
+            inputs,
+        })
+    }
+
+    /// The inputs must be the columns of `reader`.
     pub fn evaluate_array(&self, reader: &mut VectorReader) -> SqlResult<ArrayRef> {
-        self.apply_to_arrays(self.read_arrays(reader)?, reader.get_row_count())
+        let arrays = self.inputs.iter().map(|&column| reader.read_array(column)).try_collect()?;
+        self.apply_to_arrays(arrays, reader.get_row_count())
     }
 
-    pub(super) fn read_arrays(&self, reader: &mut VectorReader) -> SqlResult<Vec<ArrayRef>> {
-        self.columns.iter().map(|&column| reader.read_array(column)).collect()
-    }
-
+    /// `arrays` has the values of each of `self.inputs`.
     pub(super) fn apply_to_arrays(
         &self,
         arrays: Vec<ArrayRef>,
         row_count: usize,
     ) -> SqlResult<ArrayRef> {
-        let batch = build_batch(&self.schema, arrays, row_count)?;
-        evaluate_expression(&self.physical, &batch).map_err(convert_error)
+        let physical = self
+            .physical
+            .get_or_init(|| plan_expression(&self.logical, &self.schema).map_err(convert_error));
+        let batch = build_batch(self.schema.inner(), arrays, row_count)?;
+        evaluate_expression(&physical.clone()?, &batch).map_err(convert_error)
+    }
+}
+
+/// The results of a node, in whichever form it computed them.
+#[derive(Clone)]
+pub(crate) enum Values {
+    /// Integers in the encoding of the node.
+    Vector(DecimalVector),
+    Array(ArrayRef),
+}
+
+impl Values {
+    pub(super) fn from_vector(unscaled: IntegerVector, encoding: &Encoding) -> Self {
+        Self::Vector(DecimalVector { unscaled, scale: encoding.get_scale() })
+    }
+
+    pub fn into_vector(self, encoding: &Encoding) -> SqlResult<IntegerVector> {
+        match self {
+            Self::Vector(vector) => Ok(vector.unscaled),
+            Self::Array(array) => encoding.encode_array(&array),
+        }
+    }
+
+    pub fn to_array(&self, encoding: &Encoding) -> SqlResult<ArrayRef> {
+        match (self, encoding) {
+            (Self::Array(array), _) => Ok(Arc::clone(array)),
+            (Self::Vector(vector), Encoding::Integer(data_type)) => vector.to_array(data_type),
+            (Self::Vector(ids), Encoding::Interned(_)) => encoding.decode_vector(&ids.unscaled),
+        }
+    }
+
+    /// Returns `None` if that would intern values, or if they need more than 128 bits.
+    pub fn try_to_vector(&self, encoding: &Encoding) -> Option<DecimalVector> {
+        match (self, encoding) {
+            (Self::Vector(vector), _) => Some(vector.clone()),
+            (Self::Array(array), Encoding::Integer(_)) => DecimalVector::from_array(array),
+            (Self::Array(_), Encoding::Interned(_)) => None,
+        }
     }
 }
 
 #[derive(Debug)]
 pub(super) enum Node {
-    Column(usize),
-    Constant(Option<i128>),
-    /// The result must be within the bounds, which are those of its type.
-    Arithmetic(ArithmeticOperator, Box<[Node; 2]>, Bounds),
-    AbsoluteValue(Box<Node>, Bounds),
-    /// The operand, which must be within the bounds of a cast's type.
-    Cast(Box<Node>, Bounds),
-    Comparison(Comparison, Box<[Node; 2]>),
-    And(Box<[Node; 2]>),
-    Or(Box<[Node; 2]>),
-    IsNotNull(Box<Node>),
-    /// A condition, the value where it is true, and the value elsewhere.
-    Choice(Box<[Node; 3]>),
+    /// An input column that is read as integers, and their scale.
+    Column(usize, u32),
+    /// An input column that is read as an array.
+    ArrayColumn(usize),
+    /// An unscaled value and its scale.
+    Constant(Option<i128>, u32),
     SingleColumn(Box<SingleColumnExpression>),
-    Arrow(ArrowExpression, Encoding),
-    /// The same, with the index of its [`super::memoization::Memoization`] in each reader.
-    Memoized(ArrowExpression, Encoding, usize),
+    Call(Box<Call>),
 }
 
 impl Node {
-    /// Returns `None` if bounds do not exclude an overflow.
+    /// If `used_rows` is given, the results of the other rows are unspecified.
     pub(super) fn evaluate_node(
         &self,
         reader: &mut VectorReader,
-    ) -> SqlResult<Option<IntegerVector>> {
-        macro_rules! evaluate_operand {
-            ($node:expr) => {
-                match $node.evaluate_node(reader)? {
-                    Some(vector) => vector,
-                    None => return Ok(None),
-                }
-            };
-        }
-        Ok(Some(match self {
-            Self::Column(column) => reader.read_vector(*column)?,
-            Self::Constant(value) => IntegerVector::repeat_value(*value, reader.get_row_count()),
-            Self::Arithmetic(operator, operands, limits) => {
-                let (left, right) =
-                    (evaluate_operand!(operands[0]), evaluate_operand!(operands[1]));
-                // `least` and `greatest` ignore NULL, which the kernel propagates.
-                let ignores_null =
-                    matches!(operator, ArithmeticOperator::Min | ArithmeticOperator::Max);
-                let results = apply_arithmetic(*operator, &left, &right, *limits);
-                return Ok(results.filter(|results| !ignores_null || results.get_nulls().is_none()));
+        used_rows: Option<&BooleanBuffer>,
+    ) -> SqlResult<Values> {
+        let (unscaled, scale) = match *self {
+            Self::Column(column, scale) => (reader.read_vector(column)?, scale),
+            Self::Constant(value, scale) => {
+                (IntegerVector::repeat_value(value, reader.get_row_count()), scale)
             }
-            Self::AbsoluteValue(operand, limits) => {
-                let (values, zeros) = (
-                    evaluate_operand!(operand),
-                    IntegerVector::repeat_value(Some(0), reader.get_row_count()),
-                );
-                let negated =
-                    apply_arithmetic(ArithmeticOperator::Subtract, &zeros, &values, *limits);
-                return Ok(negated.and_then(|negated| {
-                    apply_arithmetic(ArithmeticOperator::Max, &values, &negated, *limits)
-                }));
+            Self::ArrayColumn(column) => return reader.read_array(column).map(Values::Array),
+            Self::SingleColumn(ref expression) => {
+                return expression.evaluate_node(reader, used_rows);
             }
-            Self::Cast(operand, limits) => {
-                let vector = evaluate_operand!(operand);
-                return Ok(limits.contains_bounds(vector.get_bounds()).then_some(vector));
-            }
-            Self::Comparison(comparison, operands) => {
-                let (left, right) =
-                    (evaluate_operand!(operands[0]), evaluate_operand!(operands[1]));
-                compare_vectors(*comparison, &left, &right)
-            }
-            Self::And(operands) | Self::Or(operands) => {
-                let (left, right) =
-                    (evaluate_operand!(operands[0]), evaluate_operand!(operands[1]));
-                combine_conditions(matches!(self, Self::Or(_)), &left, &right)
-            }
-            Self::IsNotNull(operand) => IntegerVector::from_bits(&match **operand {
-                Self::Column(column) => reader.read_key(column)?.find_valid_rows(),
-                _ => evaluate_operand!(operand).find_valid_rows(),
-            }),
-            Self::Choice(operands) => choose_values(
-                &evaluate_operand!(operands[0]),
-                &evaluate_operand!(operands[1]),
-                &evaluate_operand!(operands[2]),
-            ),
-            Self::SingleColumn(expression) => return expression.evaluate_node(reader),
-            Self::Memoized(expression, encoding, index) => {
-                let mut memoization = std::mem::take(&mut reader.memoizations[*index]);
-                let results = memoization.evaluate_expression(expression, encoding, reader);
-                reader.memoizations[*index] = memoization;
-                results?
-            }
-            Self::Arrow(expression, encoding) => {
-                encoding.encode_array(&expression.evaluate_array(reader)?)?
-            }
-        }))
+            Self::Call(ref call) => return call.evaluate_node(reader, used_rows),
+        };
+        Ok(Values::Vector(DecimalVector { unscaled, scale }))
     }
 
-    /// Returns whether DataFusion evaluates any part of this node.
-    pub(super) fn has_arrow_node(&self) -> bool {
+    /// Returns whether this node costs no more for a row than reading its result from a table.
+    pub(super) fn is_cheap(&self) -> bool {
         match self {
-            Self::Column(_) | Self::Constant(_) => false,
-            Self::Arithmetic(_, operands, _)
-            | Self::Comparison(_, operands)
-            | Self::And(operands)
-            | Self::Or(operands) => operands.iter().any(Self::has_arrow_node),
-            Self::AbsoluteValue(operand, _) | Self::Cast(operand, _) | Self::IsNotNull(operand) => {
-                operand.has_arrow_node()
-            }
-            Self::Choice(operands) => operands.iter().any(Self::has_arrow_node),
-            Self::SingleColumn(_) | Self::Arrow(..) | Self::Memoized(..) => true,
+            Self::Column(..) | Self::Constant(..) => true,
+            Self::Call(call) => call.is_cheap(),
+            Self::ArrayColumn(_) | Self::SingleColumn(_) => false,
         }
     }
 }

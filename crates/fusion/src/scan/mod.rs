@@ -1,12 +1,13 @@
 //! The evaluation of a [`crate::specification::ScanSpecification`] on one segment, vector by vector.
 
 mod batches;
+mod call;
 mod compiler;
 mod encoding;
 mod expression;
+mod kernel;
 mod lookup_table;
 mod memoization;
-mod monotonicity;
 mod program;
 mod reader;
 mod segment;
@@ -16,7 +17,7 @@ mod wave;
 
 pub(crate) use batches::Batches;
 pub(crate) use encoding::Encoding;
-pub(crate) use expression::IntegerExpression;
+pub(crate) use expression::{IntegerExpression, Values};
 pub(crate) use lookup_table::{EntryCodes, LookupTable, Matches};
 pub(crate) use program::{Output, OutputCompiler, Program};
 pub(crate) use reader::VectorReader;

@@ -8,12 +8,12 @@ use datafusion::common::Result;
 use datafusion::execution::memory_pool::MemoryPool;
 use datafusion::logical_expr::ExprSchemable;
 use rumordb_execution::ScanPruner;
-use rumordb_kernels::get_type_bounds;
 use rumordb_sql::{convert_error, wrap_error};
 use rumordb_types::{SqlResult, TableSchema};
 
 use super::compiler::{Compiler, plan_expression};
 use super::expression::ArrowExpression;
+use super::kernel::has_vector_form;
 use super::{Encoding, IntegerExpression, VectorReader};
 use crate::specification::{Expression, ScanSpecification, Step};
 
@@ -26,7 +26,6 @@ pub(crate) struct Program {
     /// For each input column after the stored ones: its lookup, its index there, and its encoding.
     pub(super) lookup_columns: Vec<(usize, usize, Encoding)>,
     pub(super) pruner: ScanPruner,
-    pub(super) pool: Arc<dyn MemoryPool>,
     pub(super) single_column_expression_count: usize,
 }
 
@@ -54,9 +53,7 @@ pub(crate) enum Output {
 impl Output {
     pub fn evaluate_array(&self, reader: &mut VectorReader) -> SqlResult<ArrayRef> {
         match self {
-            Self::Integer(output) => {
-                output.encoding.decode_vector(&output.evaluate_vector(reader)?)
-            }
+            Self::Integer(output) => output.evaluate_values(reader)?.to_array(&output.encoding),
             Self::Arrow(output) => output.evaluate_array(reader),
         }
     }
@@ -70,6 +67,10 @@ impl OutputCompiler<'_, '_> {
         expressions.iter().map(|expression| self.0.compile_value(&expression.0)).collect()
     }
 
+    pub fn compile_number(&mut self, expression: &Expression) -> Result<IntegerExpression> {
+        self.0.compile_number(&expression.0)
+    }
+
     pub fn compile_join_keys(&mut self, keys: &[Expression]) -> Result<Vec<IntegerExpression>> {
         keys.iter().map(|key| self.0.compile_join_key(&key.0)).collect()
     }
@@ -80,9 +81,9 @@ impl OutputCompiler<'_, '_> {
 
     pub fn compile_outputs(&mut self, outputs: &[Expression]) -> Result<Vec<Output>> {
         let compile_output = |Expression(output): &Expression| {
-            Ok(match get_type_bounds(&output.get_type(self.0.schema)?) {
-                Some(_) => Output::Integer(self.0.compile_value(output)?),
-                None => Output::Arrow(self.0.compile_arrow(output)?),
+            Ok(match has_vector_form(&output.get_type(self.0.schema)?) {
+                true => Output::Integer(self.0.compile_number(output)?),
+                false => Output::Arrow(self.0.compile_arrow(output)?),
             })
         };
         outputs.iter().map(compile_output).collect()
@@ -104,7 +105,6 @@ impl Program {
                 lookup_encodings: Vec::new(),
                 pool,
                 single_column_expression_count: 0,
-                memoized_count: 0,
             };
             let mut program = Self::compile_steps(specification, &mut compiler)?;
             let outputs = compile_outputs(&mut OutputCompiler(&mut compiler))?;
@@ -151,7 +151,6 @@ impl Program {
             lookups,
             steps,
             lookup_columns,
-            pool: Arc::clone(compiler.pool),
             pruner: ScanPruner::new(&specification.table, &stored_column_filters),
             single_column_expression_count: 0,
         })

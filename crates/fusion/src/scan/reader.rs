@@ -17,7 +17,6 @@ use rumordb_segment::{ColumnCursor, VECTOR_SIZE};
 use rumordb_types::SqlResult;
 
 use super::batches::{DeferredRows, MAX_SPARSE_ROW_COUNT};
-use super::memoization::{MAX_MEMOIZED_COUNT, Memoization};
 use super::program::CompiledStep;
 use super::{Domain, EntryCodes, SegmentScan};
 
@@ -27,7 +26,6 @@ pub(crate) struct VectorReader<'a> {
     columns: Vec<ColumnState>,
     /// The state of each lookup, for the selected rows.
     lookups: Vec<LookupState>,
-    pub(super) memoizations: [Memoization; MAX_MEMOIZED_COUNT],
     selection: Selection,
     selected_row_count: usize,
 }
@@ -62,7 +60,6 @@ impl<'a> VectorReader<'a> {
             scan,
             columns: (0..column_count).map(|_| ColumnState::default()).collect(),
             lookups: scan.program.lookups.iter().map(|_| LookupState::default()).collect(),
-            memoizations: Default::default(),
             selection: Selection::Vector(0, None),
             selected_row_count: 0,
         }
@@ -223,26 +220,11 @@ impl<'a> VectorReader<'a> {
         Ok(self.read_selected(index)?.to_indices(first_value, domain.entry_count as u32))
     }
 
-    /// Converts `values`, which are some results of [`Self::read_vector`] for `index`.
-    pub(super) fn decode_column(
-        &self,
-        index: usize,
-        values: &IntegerVector,
-    ) -> SqlResult<ArrayRef> {
-        let program = &self.scan.program;
-        match program.table.columns.get(index) {
-            Some(definition) => values.to_array(&definition.column_type.to_arrow()),
-            None => {
-                program.lookup_columns[index - program.table.columns.len()].2.decode_vector(values)
-            }
-        }
-    }
-
     pub(super) fn read_array(&mut self, index: usize) -> SqlResult<ArrayRef> {
         let program = &self.scan.program;
         let Some(definition) = program.table.columns.get(index) else {
-            let values = self.read_vector(index)?;
-            return self.decode_column(index, &values);
+            let (.., encoding) = &program.lookup_columns[index - program.table.columns.len()];
+            return encoding.decode_vector(&self.read_vector(index)?);
         };
         let (data_type, selection) = (definition.column_type.to_arrow(), self.selection.clone());
         match (self.scan.get_column(index), self.open_cursor(index)) {

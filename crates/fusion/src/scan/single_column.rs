@@ -5,18 +5,23 @@
 //! per value, and each row is a gather. Both evaluate values that no selected row may have, so an
 //! error only disables them.
 
-use std::sync::OnceLock;
+use std::sync::{Arc, OnceLock};
 
+use arrow::buffer::BooleanBuffer;
 use itertools::Itertools;
+use parking_lot::Mutex;
 use rumordb_kernels::IntegerVector;
 use rumordb_types::SqlResult;
 
-use super::expression::{ArrowExpression, Node};
+use super::expression::{ArrowExpression, Node, Values};
 use super::step_function::{StepFunction, StepSearch};
 use super::{Domain, Encoding, SegmentScan, VectorReader};
 
 /// Finding a step costs about as much as evaluating this many rows.
-const ROWS_PER_STEP: usize = 256;
+const ROWS_PER_STEP: usize = 128;
+const MAX_STEP_COUNT: usize = 20_000;
+/// Interning the entries of an operand is optional, and pays only if they repeat this often.
+const MIN_ROWS_PER_INTERNED_ENTRY: usize = 16;
 
 #[derive(Debug)]
 pub(super) struct SingleColumnExpression {
@@ -25,8 +30,12 @@ pub(super) struct SingleColumnExpression {
     pub column: usize,
     pub expression: ArrowExpression,
     pub encoding: Encoding,
-    /// See [`super::monotonicity::list_determinants`]. Empty if nothing can be proved.
+    /// See [`rumordb_sql::list_determinants`]. Empty if nothing can be proved.
     pub determinants: Vec<ArrowExpression>,
+    /// Whether a function consumes the results, which need not be encoded then.
+    pub is_operand: bool,
+    /// The steps on the range of the segments so far. The next segment searches only beyond it.
+    pub known_steps: Mutex<Option<Arc<StepFunction>>>,
     /// The evaluation per row.
     pub per_row: Node,
 }
@@ -34,13 +43,24 @@ pub(super) struct SingleColumnExpression {
 /// What one segment knows of one [`SingleColumnExpression`].
 #[derive(Debug, Default)]
 pub(super) struct PrecomputedValues {
-    steps: OnceLock<Option<StepFunction>>,
+    steps: OnceLock<Option<Arc<StepFunction>>>,
     /// Its value for each entry of a domain.
     table: OnceLock<Option<(Domain, IntegerVector)>>,
 }
 
 impl SingleColumnExpression {
-    pub fn evaluate_node(&self, reader: &mut VectorReader) -> SqlResult<Option<IntegerVector>> {
+    pub fn evaluate_node(
+        &self,
+        reader: &mut VectorReader,
+        used_rows: Option<&BooleanBuffer>,
+    ) -> SqlResult<Values> {
+        match self.read_precomputed(reader)? {
+            Some(results) => Ok(Values::from_vector(results, &self.encoding)),
+            None => self.per_row.evaluate_node(reader, used_rows),
+        }
+    }
+
+    fn read_precomputed(&self, reader: &mut VectorReader) -> SqlResult<Option<IntegerVector>> {
         let scan = reader.get_scan();
         let precomputed = &scan.precomputed[self.index];
         let steps = precomputed.steps.get_or_init(|| self.find_steps(scan).ok()?).as_ref();
@@ -52,15 +72,15 @@ impl SingleColumnExpression {
         {
             return Ok(Some(IntegerVector::repeat_value(value, reader.get_row_count())));
         }
-        if !self.per_row.has_arrow_node() {
-            return self.per_row.evaluate_node(reader);
+        if self.per_row.is_cheap() {
+            return Ok(None);
         }
         if let Some((domain, table)) =
             precomputed.table.get_or_init(|| self.build_table(scan).ok()?)
         {
             return Ok(Some(table.take_values(&reader.read_codes(self.column, domain)?)));
         }
-        let Some((steps, vectors)) = steps else { return self.per_row.evaluate_node(reader) };
+        let Some((steps, vectors)) = steps else { return Ok(None) };
         if let [(bounds, _)] = vectors[..] {
             return Ok(Some(
                 steps.evaluate_values(&reader.read_vector(self.column)?.to_integers(), bounds),
@@ -91,22 +111,31 @@ impl SingleColumnExpression {
         reader.list_vectors().into_iter().map(describe_vector).collect()
     }
 
-    fn find_steps(&self, scan: &SegmentScan) -> SqlResult<Option<StepFunction>> {
-        let max_step_count = scan.count_rows() / ROWS_PER_STEP;
-        let column = scan
-            .get_column(self.column)
-            .filter(|_| !self.determinants.is_empty() && max_step_count > 8);
+    fn find_steps(&self, scan: &SegmentScan) -> SqlResult<Option<Arc<StepFunction>>> {
+        let column = scan.get_column(self.column).filter(|_| !self.determinants.is_empty());
         let Some((column, bounds)) = column.zip(scan.find_bounds(self.column)) else {
             return Ok(None);
         };
         let Self { expression, determinants, encoding, .. } = self;
-        StepSearch { expression, determinants, encoding, column_type: column.get_type().to_arrow() }
-            .find_steps(bounds, max_step_count)
+        let (column_type, max_step_count) =
+            (column.get_type().to_arrow(), MAX_STEP_COUNT.min(scan.count_rows() / ROWS_PER_STEP));
+        let search = StepSearch { expression, determinants, encoding, column_type, max_step_count };
+        let known_steps = self.known_steps.lock().clone();
+        if known_steps.as_ref().is_some_and(|steps| steps.covers_range(bounds)) {
+            return Ok(known_steps);
+        }
+        // A distant range, such as that of a wrong timestamp, is searched on its own.
+        let nearby_steps = known_steps.as_deref().filter(|steps| steps.is_near_range(bounds));
+        let steps = search.find_steps(bounds, nearby_steps)?.map(Arc::new);
+        Ok(steps.inspect(|steps| *self.known_steps.lock() = Some(Arc::clone(steps))))
     }
 
     fn build_table(&self, scan: &SegmentScan) -> SqlResult<Option<(Domain, IntegerVector)>> {
+        let is_optional = self.is_operand && matches!(self.encoding, Encoding::Interned(_));
+        let max_entry_count =
+            scan.count_rows() / if is_optional { MIN_ROWS_PER_INTERNED_ENTRY } else { 1 };
         let domain =
-            scan.find_domain(self.column).filter(|domain| domain.entry_count <= scan.count_rows());
+            scan.find_domain(self.column).filter(|domain| domain.entry_count <= max_entry_count);
         let Some(domain) = domain else { return Ok(None) };
         let entries = domain.read_entries()?;
         let results = self.expression.apply_to_arrays(vec![entries.clone()], entries.len())?;

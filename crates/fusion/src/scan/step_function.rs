@@ -1,13 +1,13 @@
 //! An expression of one integer column as a step function, found by bisection.
 //!
-//! Each round evaluates the expression's determinants at the middle of every interval at whose ends
-//! they differ. DataFusion thus evaluates a few dozen values per step instead of one per row.
+//! Each round evaluates the expression's determinants near the middle of every interval at whose ends
+//! they differ. DataFusion thus evaluates a few values per step instead of one per row.
 
 use arrow::array::ArrayRef;
 use arrow::buffer::BooleanBuffer;
 use arrow::compute::kernels::cmp::distinct;
 use arrow::datatypes::DataType;
-use rumordb_kernels::{IntegerVector, map_values, update_values};
+use rumordb_kernels::{IntegerVector, filter_values, get_type_bounds, map_values, update_values};
 use rumordb_types::SqlResult;
 
 use super::Encoding;
@@ -17,11 +17,17 @@ use super::expression::ArrowExpression;
 const MAX_COMPARED_STEP_COUNT: usize = 5;
 /// Steps whose lengths need more buckets for each are found by binary search.
 const MAX_BUCKETS_PER_STEP: u64 = 64;
+/// A search that could find no more steps than this costs more than evaluating its rows.
+const MIN_STEP_LIMIT: usize = 16;
+/// Most steps of a timestamp begin at a whole day, hour, quarter of an hour or second, in microseconds.
+const TIMESTAMP_UNITS: [i64; 4] = [86_400_000_000, 3_600_000_000, 900_000_000, 1_000_000];
 
 #[derive(Debug)]
 pub(super) struct StepFunction {
     /// The first column value of each step, in ascending order.
     starts: Vec<i64>,
+    /// The last column value of the last step.
+    max: i64,
     values: IntegerVector,
     table: Option<StepTable>,
 }
@@ -55,35 +61,66 @@ pub(super) struct StepSearch<'a> {
     pub determinants: &'a [ArrowExpression],
     pub encoding: &'a Encoding,
     pub column_type: DataType,
+    pub max_step_count: usize,
 }
 
 impl StepSearch<'_> {
-    /// Returns the steps from `min` to `max`, unless there are more than `max_step_count`.
+    /// Returns the steps from `min` to `max` together with `known_steps`, unless they are too many.
     pub fn find_steps(
         &self,
-        (min, max): (i64, i64),
-        max_step_count: usize,
+        (mut min, mut max): (i64, i64),
+        known_steps: Option<&StepFunction>,
     ) -> SqlResult<Option<StepFunction>> {
-        let mut starts = vec![min];
-        let mut intervals = vec![(min, max)];
+        // A function can be NULL or NaN for both `-infinity` and `infinity`, and not between them.
+        let limits = get_type_bounds(&self.column_type).filter(|_| self.column_type.is_temporal());
+        if self.max_step_count <= MIN_STEP_LIMIT
+            || limits.is_some_and(|limits| i128::from(min) <= -limits.max)
+        {
+            return Ok(None);
+        }
+        let (mut starts, mut intervals) = (Vec::new(), vec![(min, max)]);
+        if let Some(known) = known_steps {
+            (min, max) = (min.min(known.starts[0]), max.max(known.max));
+            intervals = vec![(min, known.starts[0]), (known.max, max)];
+        }
         while !intervals.is_empty() {
             let has_step = self.find_differences(&intervals)?;
-            if starts.len() + has_step.count_set_bits() > max_step_count {
+            if starts.len() + has_step.count_set_bits() > self.max_step_count {
                 return Ok(None);
             }
-            let mut halves = Vec::new();
+            let mut parts = Vec::new();
             for (low, high) in has_step.set_indices().map(|index| intervals[index]) {
-                match low + 1 == high {
-                    true => starts.push(high),
-                    false => halves.extend([(low, low.midpoint(high)), (low.midpoint(high), high)]),
+                match (low + 1 == high, self.guess_step(low, high)) {
+                    (true, _) => starts.push(high),
+                    (_, Some(guess)) => {
+                        parts.extend([(low, guess - 1), (guess - 1, guess), (guess, high)])
+                    }
+                    (_, None) => {
+                        parts.extend([(low, low.midpoint(high)), (low.midpoint(high), high)])
+                    }
                 }
             }
-            intervals = halves;
+            intervals = parts;
         }
+        starts.extend(known_steps.iter().flat_map(|known| &known.starts).chain([&min]));
         starts.sort_unstable();
         let values =
             self.encoding.encode_array(&self.evaluate_at(self.expression, starts.clone())?)?;
-        Ok(Some(StepFunction { table: StepTable::build_table(&starts, max), starts, values }))
+        // A determinant can change where the expression does not, such as the day within a week.
+        let changes = BooleanBuffer::collect_bool(starts.len(), |step| {
+            step == 0 || values.get_value(step) != values.get_value(step - 1)
+        });
+        let (starts, values) = (filter_values(&starts, &changes), values.filter_values(&changes));
+        Ok(Some(StepFunction { table: StepTable::build_table(&starts, max), starts, max, values }))
+    }
+
+    /// Returns the roundest timestamp near the middle that is above `low` and not above `high`.
+    fn guess_step(&self, low: i64, high: i64) -> Option<i64> {
+        matches!(self.column_type, DataType::Timestamp(..)).then_some(())?;
+        let round_middle = |unit: i64| {
+            low.midpoint(high).saturating_add(unit / 2).div_euclid(unit).saturating_mul(unit)
+        };
+        TIMESTAMP_UNITS.into_iter().map(round_middle).find(|&guess| low < guess && guess <= high)
     }
 
     /// Returns whether some determinant differs between the ends of each of `intervals`.
@@ -111,6 +148,17 @@ impl StepSearch<'_> {
 }
 
 impl StepFunction {
+    pub fn covers_range(&self, (min, max): (i64, i64)) -> bool {
+        self.starts[0] <= min && max <= self.max
+    }
+
+    /// Returns whether any gap between these steps and the range is shorter than the range.
+    pub fn is_near_range(&self, (min, max): (i64, i64)) -> bool {
+        let length = max.abs_diff(min);
+        self.starts[0] <= max.saturating_add_unsigned(length)
+            && min.saturating_sub_unsigned(length) <= self.max
+    }
+
     /// Returns the value if it is the same from `min` to `max`.
     pub fn find_constant(&self, (min, max): (i64, i64)) -> Option<Option<i128>> {
         let step = self.find_step(min);
@@ -160,6 +208,7 @@ mod tests {
             assert!(table.is_some());
             let function = StepFunction {
                 starts,
+                max: offset + 60,
                 table,
                 values: IntegerVector::from_integers((0..12).collect()),
             };

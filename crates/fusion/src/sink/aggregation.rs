@@ -18,6 +18,7 @@ use rumordb_kernels::{
 };
 use rumordb_types::SqlResult;
 
+use super::arguments::AggregateArguments;
 use super::{BATCH_ROW_COUNT, GroupMemory, Sink};
 use crate::scan::{IntegerExpression, OutputCompiler, VectorReader};
 use crate::specification::{Aggregate, Expression};
@@ -34,9 +35,7 @@ const MIN_GROUPS_PER_REPETITION: usize = 200;
 pub(crate) struct Aggregation {
     keys: Vec<IntegerExpression>,
     functions: Vec<AggregateFunction>,
-    distinct_arguments: Vec<IntegerExpression>,
-    /// The index in `distinct_arguments` of each function's argument.
-    argument_indices: Vec<usize>,
+    arguments: AggregateArguments,
     shards: Mutex<Shards>,
 }
 
@@ -58,15 +57,11 @@ impl Aggregation {
         compiler: &mut OutputCompiler,
         memory: GroupMemory,
     ) -> Result<Self> {
-        let arguments = aggregates.iter().map(|aggregate| &aggregate.argument);
-        let distinct_arguments: Vec<_> = arguments.clone().unique().cloned().collect();
-        let find_index = |argument| distinct_arguments.iter().position(|other| other == argument);
         Ok(Self {
             keys: compiler.compile_group_keys(keys)?,
             functions: aggregates.iter().map(|aggregate| aggregate.function).collect(),
             shards: Shards::new(memory).into(),
-            argument_indices: arguments.filter_map(find_index).collect(),
-            distinct_arguments: compiler.compile_values(&distinct_arguments)?,
+            arguments: AggregateArguments::compile_arguments(aggregates, compiler)?,
         })
     }
 
@@ -163,7 +158,7 @@ impl<'a> AggregationSink<'a> {
     pub fn new(program: &'a Aggregation, schema: SchemaRef, memory: GroupMemory) -> Self {
         let max_slot_count = memory.byte_limit / (16 * (1 + program.functions.len()));
         let aggregator = PartialAggregator::new(
-            program.keys.len(),
+            program.keys.len() + program.arguments.count_hidden_keys(),
             program.functions.clone(),
             max_slot_count as u32,
         );
@@ -203,9 +198,15 @@ impl<'a> AggregationSink<'a> {
     fn convert_groups(&self, groups: &Groups) -> SqlResult<RecordBatch> {
         let keys = self.program.keys.iter().zip(groups.keys.iter().map(GroupKey::decode_values));
         let keys = keys.map(|(key, values)| key.encoding.decode_vector(&values));
-        let results = groups.results.iter().zip(&self.schema.fields()[groups.keys.len()..]);
-        let results = results.map(|(values, field)| values.to_array(field.data_type()));
-        build_batch(&self.schema, keys.chain(results).try_collect()?, groups.group_count)
+        let results = self
+            .program
+            .arguments
+            .convert_results(groups, &self.schema.fields()[self.program.keys.len()..])?;
+        build_batch(
+            &self.schema,
+            keys.chain(results.into_iter().map(Ok)).try_collect()?,
+            groups.group_count,
+        )
     }
 }
 
@@ -218,10 +219,10 @@ impl Sink for AggregationSink<'_> {
     fn add_rows(&mut self, reader: &mut VectorReader) -> SqlResult<()> {
         let keys: Vec<_> =
             self.program.keys.iter().map(|key| key.evaluate_key(reader)).try_collect()?;
-        let values = IntegerExpression::evaluate_all(&self.program.distinct_arguments, reader)?;
-        let arguments: Vec<_> =
-            self.program.argument_indices.iter().map(|&index| values[index].clone()).collect();
-        self.aggregator.add_rows(reader.get_row_count(), &keys, &arguments)?;
+        let row_count = reader.get_row_count();
+        self.program.arguments.evaluate_arguments(reader, |hidden_keys, arguments| {
+            self.aggregator.add_rows(row_count, &[&keys, hidden_keys].concat(), arguments)
+        })?;
         self.share_groups(SPLIT_GROUP_COUNT)?;
         let undivided_byte_count: usize =
             self.undivided_groups.iter().map(Groups::get_byte_count).sum();
@@ -271,8 +272,7 @@ mod tests {
         let program = Aggregation {
             keys: Vec::new(),
             functions: vec![AggregateFunction::Count],
-            distinct_arguments: Vec::new(),
-            argument_indices: Vec::new(),
+            arguments: AggregateArguments::default(),
             shards: Shards::new(GroupMemory::new(&pool, 1)).into(),
         };
         let mut sink =

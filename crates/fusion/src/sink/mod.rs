@@ -1,6 +1,7 @@
 //! The consumers of the rows that one worker selects.
 
 mod aggregation;
+mod arguments;
 mod distinct;
 mod projection;
 

@@ -113,15 +113,48 @@ const QUERIES: &[(&str, &str)] = &[
         "SELECT sum(large), sum(volume), min(volume), sum(large::numeric(38, 0) * quantity) $ITEMS",
         "combiner",
     ),
+    (
+        "SELECT category, min(code), max(category), bit_or(quantity), max(price / 7), sum(DISTINCT cost), count(*) $ITEMS GROUP BY ROLLUP (1)",
+        "combiner",
+    ),
+    (
+        "SELECT min(code), count(DISTINCT cost), sum(weight), sum(price / 3) $ITEMS WHERE category = 'absent'",
+        "combiner",
+    ),
+    ("SELECT s.id, price / 3 * quantity, weight * cost $ITEMS WHERE store_id = 3", "with items"),
+    (
+        "SELECT quantity, sum(sqrt(discount) * quantity), sum(volume / 3), sum(-large / 7.0 / 3) $ITEMS GROUP BY 1",
+        "combiner",
+    ),
+    // Each group has floats of a very different magnitude, or values that are no multiples of a unit.
+    (
+        "SELECT store_id, sum(weight * 2::float8 ^ (store_id * 45 - 1060)) FROM sales GROUP BY 1",
+        "combiner",
+    ),
+    (
+        "SELECT store_id, sum(x), min(x), max(x), count(x) FROM (SELECT store_id, CASE store_id WHEN 1 THEN 'NaN' WHEN 2 THEN '-0' WHEN 3 THEN '-Infinity' WHEN 4 THEN NULL WHEN 5 THEN 0 ELSE 500 - weight END AS x FROM sales) t GROUP BY 1",
+        "combiner",
+    ),
     // The rows that would cause an error are not used.
     ("SELECT sum(100 / divisor), sum(100 / quantity) $ITEMS WHERE quantity <> 0", "combiner"),
     (
         "SELECT sum(CASE WHEN quantity = 0 THEN 0 ELSE store_id / quantity END), sum(CASE WHEN quantity < 2 THEN large * quantity END) FROM sales",
         "combiner",
     ),
+    (
+        "SELECT sum(price / divisor), max(ln(divisor::float8)), max(chr(divisor * store_id + divisor)) $ITEMS",
+        "combiner",
+    ),
 ];
 
 const FAILING_QUERIES: &[(&str, SqlState)] = &[
+    ("SELECT sum(price / cost) $ITEMS", SqlState::DIVISION_BY_ZERO),
+    (
+        "SELECT sum(CASE WHEN store_id > 3 THEN round(price / quantity) END) $ITEMS",
+        SqlState::DIVISION_BY_ZERO,
+    ),
+    ("SELECT max((price * quantity)::numeric(4, 1)) $ITEMS", SqlState::NUMERIC_VALUE_OUT_OF_RANGE),
+    ("SELECT sum(weight * 1e304::float8) FROM sales", SqlState::NUMERIC_VALUE_OUT_OF_RANGE),
     ("SELECT sum(100 / quantity) FROM sales", SqlState::DIVISION_BY_ZERO),
     ("SELECT sum(100 / (divisor - 1)) $ITEMS", SqlState::DIVISION_BY_ZERO),
     ("SELECT max(large * quantity) FROM sales", SqlState::NUMERIC_VALUE_OUT_OF_RANGE),
@@ -153,6 +186,10 @@ const KEYS: &[&str] = &[
     "CASE WHEN s.item_id IS NULL THEN NULL ELSE 'known' END",
     "region || category",
     "floor(quantity * cost / 7)",
+    "region || to_char(sold_at, 'IW')",
+    "CASE WHEN discount > 0.2 THEN region ELSE s.code END",
+    "round(price - cost * 200, -2)",
+    "discount / 8",
 ];
 const FILTERS: &[&str] = &[
     "sold_at >= TIMESTAMP '1970-01-09'",
@@ -185,6 +222,34 @@ const AGGREGATES: &[&str] = &[
     "sum(abs(discount - price))",
     "sum(greatest(price - discount, 300))",
     "max(least(quantity, s.store_id))",
+    "sum(quantity * price * (1 - discount / 100))",
+    "avg((quantity * price - discount) / 1.24)",
+    "sum(quantity * price * (1 - discount / 100) / 1.24)",
+    "sum(round(quantity * price / 8, 2) + trunc(cost / -0.3) + ceil(quantity * cost))",
+    "sum(CASE WHEN cost = 0 THEN 0 WHEN price / cost > 9 THEN discount / cost ELSE -price END)",
+    "sum(quantity * price % 0.7 + (s.store_id - 9) % nullif(quantity, 0) + large / (s.store_id - 50))",
+    "sum((quantity * price)::int)",
+    "avg(weight * quantity)",
+    "max(quantity * price::float8)",
+    "stddev(quantity * price)",
+    "bool_and(cost < price)",
+];
+
+/// `@` is a timestamp near a transition of daylight saving time.
+const TIME_EXPRESSIONS: &[&str] = &[
+    "date_trunc('hour', @::timestamptz AT TIME ZONE 'Europe/Helsinki')",
+    "(@::timestamptz AT TIME ZONE 'Europe/Helsinki')::time < '03:30'",
+    "(@ AT TIME ZONE 'America/Havana')::time < '05:20'",
+    "date_trunc('day', @::timestamptz, 'America/Havana')",
+    "to_char(@ + INTERVAL '5 hours', 'IYYY-\"W\"IW AM')",
+    "(@ + INTERVAL '1 month')::time > '12:00'",
+    "date_bin('12 hours', @ + INTERVAL '1 month', '2000-01-01')",
+    "substr(@::text, 9, 2)",
+    "@::date - extract(dow FROM @)::int",
+    "floor(extract(epoch FROM @) / 50000)",
+    "extract(epoch FROM @)::bigint % 86400 < 40000",
+    "extract(day FROM @ - TIMESTAMP '2026-04-01')",
+    "date_part('isodow', @) IN (1, 3, 6, 7)",
 ];
 
 fn generate_query(random: &mut StdRng) -> String {
@@ -248,6 +313,25 @@ async fn random_queries_equal_the_plain_plan() {
         let sql = generate_query(&mut random);
         assert!(fixture.describe_leaves(&sql, Mode::FetchRows).ends_with("combiner"), "{sql}");
         compare_with_plain_plan(&fixture, &sql, &[MODES[index % MODES.len()]]).await;
+    }
+    fixture.cluster.shutdown().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn each_aggregate_and_time_expression_equals_the_plain_plan() {
+    let fixture = Fixture::start(3, generate_tables(45_000), 1 << 30).await;
+    let aggregates = AGGREGATES.join(", ");
+    let sql = format!(
+        "SELECT region, {aggregates} {ITEMS} JOIN stores st ON st.id = s.store_id GROUP BY 1"
+    );
+    compare_with_plain_plan(&fixture, &sql, &[Mode::SendKeys]).await;
+    // The 20 days of the sales start on March 8 and October 20, 2026.
+    for day_count in [20_520, 20_746] {
+        for expression in TIME_EXPRESSIONS {
+            let key = expression.replace('@', &format!("(sold_at + INTERVAL '{day_count} days')"));
+            let sql = format!("SELECT {key}, count(*), sum(id) FROM sales GROUP BY 1");
+            compare_with_plain_plan(&fixture, &sql, &[Mode::SendKeys]).await;
+        }
     }
     fixture.cluster.shutdown().await;
 }

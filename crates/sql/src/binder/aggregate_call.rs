@@ -1,8 +1,9 @@
 //! Aggregate functions.
 //!
-//! Averages, and variances of narrow exact types, are expressions over `sum` and `count`, which every operator can
+//! Averages, and most exact variances, are expressions over `sum` and `count`, which every operator can
 //! split into phases. Ordered-set aggregates select from the list of a group's values.
 
+use arrow::datatypes::DataType;
 use datafusion::common::Result;
 use datafusion::execution::FunctionRegistry;
 use datafusion::functions_aggregate::array_agg::array_agg_udaf;
@@ -24,6 +25,8 @@ use crate::functions::window_aggregate::build_window_aggregate;
 
 /// The squares of 1e10 values with this many digits have a sum of at most 38 digits.
 const MAX_NARROW_PRECISION: u8 = 14;
+/// The same for a sum of at most 76 digits.
+const MAX_SQUARED_PRECISION: u8 = 33;
 const OTHER_NAMES: [&str; 18] = [
     "array_agg",
     "avg",
@@ -270,20 +273,30 @@ impl Binder<'_> {
         options: &AggregateOptions,
     ) -> Result<Typed> {
         let number = self.convert_to_numeric(value.clone())?;
-        let is_narrow =
-            find_decimal_size(&number.sql_type.to_arrow()).is_some_and(|(precision, scale)| {
-                precision <= MAX_NARROW_PRECISION && 2 * scale <= MAX_EXACT_PRODUCT_SCALE
-            });
+        let size = find_decimal_size(&number.sql_type.to_arrow())
+            .filter(|size| size.0 <= MAX_SQUARED_PRECISION);
         let is_volatile = options.filter.iter().chain([&value.expression]).any(Expr::is_volatile);
-        if !is_narrow || is_volatile || options.is_distinct {
+        let Some((precision, scale)) = size.filter(|_| !is_volatile && !options.is_distinct) else {
             let aggregate = self.build_aggregate(name, vec![number.expression], options)?;
             return Ok(Typed::new(aggregate, SqlType::RoundedNumeric));
-        }
-        let square = self.compute_arithmetic(number.clone(), Operator::Multiply, number.clone())?;
+        };
+        let square_sum = if precision <= MAX_NARROW_PRECISION
+            && 2 * scale <= MAX_EXACT_PRODUCT_SCALE
+        {
+            let square =
+                self.compute_arithmetic(number.clone(), Operator::Multiply, number.clone())?;
+            self.build_sum(square, options)?
+        } else {
+            let square = InternalFunction::Square.build_call(
+                vec![number.expression.clone()],
+                &DataType::Decimal256(76, 2 * scale),
+            )?;
+            Typed::new(self.build_aggregate("sum", vec![square], options)?, SqlType::RoundedNumeric)
+        };
         let moments = vec![
             self.build_divisor(&value, options)?,
             self.build_sum(number, options)?,
-            self.build_sum(square, options)?,
+            square_sum,
         ];
         self.call_numeric_function(name, moments)
     }

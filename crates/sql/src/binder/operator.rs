@@ -292,7 +292,7 @@ pub(super) fn fail_undefined_operator<T>(
 
 /// Evaluates an operator on literals, so that a comparison can take the type of its other side.
 /// An error is left to the execution, which may never reach the expression.
-fn fold_constant(expression: Expr) -> Expr {
+pub(super) fn fold_constant(expression: Expr) -> Expr {
     let is_constant = match &expression {
         Expr::ScalarFunction(call) => {
             call.args.iter().all(|argument| argument.as_literal().is_some())

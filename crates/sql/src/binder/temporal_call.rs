@@ -3,6 +3,7 @@
 //!
 //! The functions of a plan compute in UTC. In another zone, an instant becomes a local time first.
 
+use arrow::datatypes::IntervalMonthDayNano;
 use datafusion::common::{Result, ScalarValue};
 use datafusion::logical_expr::{Expr, Operator, lit};
 use datafusion::sql::sqlparser::ast;
@@ -11,13 +12,15 @@ use rumordb_types::ColumnType::*;
 use super::Binder;
 use super::call::fail_undefined_function;
 use super::expression::build_case;
+use super::literal::evaluate_constant;
+use super::operator::fold_constant;
 use super::scope::Scope;
 use super::typed::{
     BOOLEAN, DOUBLE_PRECISION, INTEGER, INTERVAL, SqlType, TIMESTAMP, TIMESTAMP_TZ, Typed,
 };
 use crate::functions::calendar::normalize_unit;
 use crate::functions::extraction::build_date_part;
-use crate::{TimeZone, build_date_trunc};
+use crate::{TimeZone, build_arithmetic, build_date_trunc};
 
 /// The units of the vectorized `date_trunc`, which planners and fused scans recognize.
 const VECTORIZED_TIME_UNITS: [&str; 3] = ["second", "minute", "hour"];
@@ -107,6 +110,11 @@ impl Binder<'_> {
         right: &Typed,
     ) -> Result<Option<Typed>> {
         let add_interval = |instant: &Typed, interval: Typed| {
+            if let Some(ScalarValue::IntervalMonthDayNano(Some(interval))) =
+                evaluate_constant(&interval.expression)
+            {
+                return self.add_constant_interval(instant.clone(), interval);
+            }
             let arguments = vec![instant.clone(), interval, build_zone_literal(self.time_zone)];
             self.call_builtin("add_in_zone", arguments)
         };
@@ -126,6 +134,28 @@ impl Binder<'_> {
             _ => return Ok(None),
         };
         result.map(Some)
+    }
+
+    /// Adds the months, and then the days, to the local time, and the rest to the instant. Unlike
+    /// `add_in_zone`, each of these steps is vectorized and has a known monotonicity.
+    fn add_constant_interval(
+        &self,
+        mut instant: Typed,
+        interval: IntervalMonthDayNano,
+    ) -> Result<Typed> {
+        let add_fields = |time: Typed, months, days, nanoseconds| {
+            let addend = lit(ScalarValue::new_interval_mdn(months, days, nanoseconds));
+            time.map_expression(|time| {
+                fold_constant(build_arithmetic(time, Operator::Plus, addend))
+            })
+        };
+        for (months, days) in [(interval.months, 0), (0, interval.days)] {
+            if (months, days) != (0, 0) {
+                let local_time = add_fields(self.convert_to_local(instant)?, months, days, 0);
+                instant = self.convert_value(local_time, TIMESTAMP_TZ)?;
+            }
+        }
+        Ok(add_fields(instant, 0, 0, interval.nanoseconds))
     }
 
     /// Returns the value of the literals `now`, `today`, `tomorrow` and `yesterday`.

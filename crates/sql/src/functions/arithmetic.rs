@@ -4,6 +4,7 @@
 use std::sync::{Arc, LazyLock};
 
 use arrow::array::{Array, ArrayRef, AsArray, Float64Array};
+use arrow::buffer::NullBuffer;
 use arrow::compute::kernels::numeric;
 use arrow::compute::try_binary;
 use arrow::datatypes::{DataType, Field, FieldRef, Float64Type};
@@ -13,6 +14,7 @@ use datafusion::logical_expr::{
     ColumnarValue, Expr, Operator, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl,
     Signature, Volatility,
 };
+use rumordb_kernels::{pack_bits, zip_values};
 use rumordb_types::{SqlError, SqlResult, SqlState};
 
 use super::ordering::normalize_nan;
@@ -165,11 +167,41 @@ pub(super) fn describe_overflow(error: ArrowError, result_type: &DataType) -> Sq
     SqlError::new(SqlState::NUMERIC_VALUE_OUT_OF_RANGE, message)
 }
 
+/// Computes all rows with vector instructions. Returns `None` if a result that is not NULL is not
+/// finite or has underflowed.
+fn compute_ordinary_floats(
+    left: &Float64Array,
+    operator: Operator,
+    right: &Float64Array,
+) -> Option<Float64Array> {
+    let mark_underflow = |result: f64, left: f64, right: f64| {
+        if (result == 0.0) & (left != 0.0) & (right != 0.0) { f64::NAN } else { result }
+    };
+    let nulls = NullBuffer::union(left.nulls(), right.nulls());
+    let (left, right) = (left.values(), right.values());
+    let results = match operator {
+        Operator::Plus => zip_values(left, right, |left, right| left + right),
+        Operator::Minus => zip_values(left, right, |left, right| left - right),
+        Operator::Multiply => {
+            zip_values(left, right, move |left, right| mark_underflow(left * right, left, right))
+        }
+        _ => zip_values(left, right, move |left, right| mark_underflow(left / right, left, right)),
+    };
+    let unusual_rows = pack_bits(&results, |result| !result.is_finite());
+    let is_null = |row| nulls.as_ref().is_some_and(|nulls| nulls.is_null(row));
+    unusual_rows.set_indices().all(is_null).then(|| Float64Array::new(results.into(), nulls))
+}
+
 fn compute_floats(
     left: &dyn Array,
     operator: Operator,
     right: &dyn Array,
 ) -> Result<Float64Array, ArrowError> {
+    if let Some(results) =
+        compute_ordinary_floats(left.as_primitive(), operator, right.as_primitive())
+    {
+        return Ok(results);
+    }
     try_binary(
         left.as_primitive::<Float64Type>(),
         right.as_primitive::<Float64Type>(),

@@ -171,6 +171,7 @@ struct RowFunction {
 }
 
 impl RowFunction {
+    /// An array with one value stands for a constant.
     fn compute_rows(&self, arrays: &[ArrayRef], row_count: usize) -> SqlResult<ArrayRef> {
         let compute = match self.implementation {
             Implementation::Rows(compute) => compute,
@@ -179,14 +180,15 @@ impl RowFunction {
             }
             Implementation::DataFusion(name) => unreachable!("DataFusion computes {name}"),
         };
+        let mut arguments = Arguments(vec![Value::Null; arrays.len()]);
         let compute_row = |row| {
-            let values =
-                arrays.iter().map(|array| read_value(array, row)).collect::<SqlResult<Vec<_>>>()?;
-            if values.contains(&Value::Null) {
-                Ok(Value::Null)
-            } else {
-                compute(&Arguments(values))
+            for (value, array) in
+                arguments.0.iter_mut().zip(arrays).filter(|(_, array)| row < array.len())
+            {
+                *value = read_value(array, row)?;
             }
+            let has_null = arguments.0.iter().any(|value| matches!(value, Value::Null));
+            if has_null { Ok(Value::Null) } else { compute(&arguments) }
         };
         build_array(self.result, &(0..row_count).map(compute_row).collect::<SqlResult<Vec<_>>>()?)
     }
@@ -220,12 +222,13 @@ impl ScalarUDFImpl for RowFunction {
     }
 
     fn invoke_with_args(&self, arguments: ScalarFunctionArgs) -> Result<ColumnarValue> {
-        if arguments.args.is_empty() {
-            return self
-                .compute_rows(&[], arguments.number_rows)
-                .map(ColumnarValue::Array)
-                .map_err(wrap_error);
+        let is_constant = |argument: &ColumnarValue| matches!(argument, ColumnarValue::Scalar(_));
+        let is_untyped = |argument: &ColumnarValue| argument.data_type().is_null();
+        let ScalarFunctionArgs { args, number_rows, .. } = arguments;
+        if !args.is_empty() && args.iter().all(is_constant) || args.iter().any(is_untyped) {
+            return apply_to_arrays(&args, |arrays| self.compute_rows(arrays, 1));
         }
-        apply_to_arrays(&arguments.args, |arrays| self.compute_rows(arrays, arrays[0].len()))
+        let arrays: Vec<_> = args.iter().map(|argument| argument.to_array(1)).try_collect()?;
+        self.compute_rows(&arrays, number_rows).map(ColumnarValue::Array).map_err(wrap_error)
     }
 }

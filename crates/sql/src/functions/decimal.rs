@@ -5,15 +5,16 @@
 //! [`ROUNDED_NUMERIC`]. The quotient of two exact values is rounded at the digit where PostgreSQL
 //! rounds it, and any other result at the scale of that type.
 
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use arrow::array::{Array, ArrayRef, AsArray, Decimal128Array, Decimal256Array, Int32Array};
 use arrow::compute::{binary, cast, try_binary};
-use arrow::datatypes::{DataType, Decimal128Type, Decimal256Type, i256};
+use arrow::datatypes::{DataType, Decimal128Type, Decimal256Type, DecimalType, i256};
 use arrow::error::ArrowError;
 use bigdecimal::num_bigint::BigInt;
-use bigdecimal::{BigDecimal, Signed, ToPrimitive};
+use bigdecimal::{Signed, ToPrimitive};
 use datafusion::logical_expr::Operator;
+use rumordb_kernels::{DecimalVector, LeadingDigit, get_power_of_ten};
 use rumordb_types::schema::MAX_NUMERIC_PRECISION;
 use rumordb_types::{SqlError, SqlResult, SqlState};
 
@@ -89,10 +90,7 @@ pub(super) fn compute_result(
                 compute_exact(&left, operator, &right, scale)?.with_data_type(result_type.clone()),
             )
         }
-        _ => {
-            let (left, right) = (convert_to_decimal256(left)?, convert_to_decimal256(right)?);
-            Arc::new(compute_rounded(&left, operator, &right)?.with_data_type(ROUNDED_NUMERIC))
-        }
+        _ => Arc::new(compute_rounded(left, operator, right)?.with_data_type(ROUNDED_NUMERIC)),
     })
 }
 
@@ -175,37 +173,12 @@ fn multiply_checked(left: i128, right: i128) -> Option<i128> {
     }
 }
 
-/// The first digit of a number in base 10,000, and the exponent of that digit.
-#[derive(Clone, Copy, Default)]
-pub(super) struct LeadingDigit {
-    weight: i32,
-    digit: u128,
-}
-
-impl LeadingDigit {
-    fn from_unscaled(unscaled: i128, scale: i32) -> Self {
-        let magnitude = unscaled.unsigned_abs();
-        let Some(exponent) = magnitude.checked_ilog10() else { return Self::default() };
-        let weight = (exponent as i32 - scale).div_euclid(4);
-        let shift = 4 * weight + scale;
-        let unit = 10u128.pow(shift.unsigned_abs());
-        Self { weight, digit: if shift < 0 { magnitude * unit } else { magnitude / unit } }
-    }
-
-    pub(super) fn from_decimal(value: &BigDecimal) -> Self {
-        let scale = 3 - value.order_of_magnitude();
-        let first_digits = value.with_scale(scale).into_bigint_and_scale().0;
-        Self::from_unscaled(first_digits.to_i128().unwrap_or(0), scale as i32)
-    }
-}
-
-/// Returns the scale that gives a quotient 16 significant digits, by PostgreSQL's estimate.
-pub(super) fn find_quotient_scale([dividend, divisor]: [LeadingDigit; 2]) -> i32 {
-    16 - 4 * (dividend.weight - divisor.weight - i32::from(dividend.digit <= divisor.digit))
-}
-
-fn find_leading_digits(unscaled: [i128; 2], scales: [i8; 2]) -> [LeadingDigit; 2] {
-    [0, 1].map(|index| LeadingDigit::from_unscaled(unscaled[index], scales[index].into()))
+/// Returns the scale that gives the quotient of the `unscaled` operands 16 significant digits.
+fn find_quotient_scale(unscaled: [i128; 2], scales: [i8; 2]) -> i32 {
+    let [dividend, divisor] = [0, 1].map(|index| {
+        LeadingDigit::from_unscaled(unscaled[index].unsigned_abs(), scales[index].into())
+    });
+    dividend.find_quotient_scale(divisor)
 }
 
 /// Computes [`super::internal::InternalFunction::QuotientScale`].
@@ -213,60 +186,241 @@ pub(super) fn compute_quotient_scales(arguments: &[ArrayRef]) -> SqlResult<Array
     let (left, right) =
         (convert_to_decimal128(&arguments[0])?, convert_to_decimal128(&arguments[1])?);
     let scales = [left.scale(), right.scale()];
-    let results: Int32Array = binary(&left, &right, |left, right| {
-        find_quotient_scale(find_leading_digits([left, right], scales))
-    })?;
+    let results: Int32Array =
+        binary(&left, &right, |left, right| find_quotient_scale([left, right], scales))?;
     Ok(Arc::new(results))
 }
 
+/// Computes [`super::internal::InternalFunction::Square`].
+pub(super) fn compute_squares(array: &ArrayRef, result_type: &DataType) -> SqlResult<ArrayRef> {
+    let squares: Decimal256Array = convert_to_decimal128(array)?
+        .unary(|value| i256::from_i128(value).wrapping_mul(i256::from_i128(value)));
+    Ok(Arc::new(squares.with_data_type(result_type.clone())))
+}
+
+/// Returns `array` in 256 bits, without the trailing zeros that all of its values have.
+fn remove_trailing_zeros(array: &ArrayRef) -> Result<Decimal256Array, ArrowError> {
+    let trimmed = array.as_primitive_opt::<Decimal256Type>().and_then(|decimals| {
+        let vector = DecimalVector::from_array(decimals)?;
+        vector.to_array(&DataType::Decimal256(76, vector.scale as i8)).ok()
+    });
+    convert_to_decimal256(trimmed.as_ref().unwrap_or(array))
+}
+
 fn compute_rounded(
-    left: &Decimal256Array,
+    left: &ArrayRef,
     operator: Operator,
-    right: &Decimal256Array,
+    right: &ArrayRef,
 ) -> Result<Decimal256Array, ArrowError> {
-    let compute_unit = |scale: i8| BigInt::from(10).pow(scale.unsigned_abs().into());
-    let (left_unit, right_unit) = (compute_unit(left.scale()), compute_unit(right.scale()));
-    let common_unit = &left_unit * &right_unit;
-    let scales = [left.scale(), right.scale()];
-    let units: Vec<_> = std::iter::successors(Some(BigInt::from(1)), |unit| Some(unit * 10))
-        .take(ROUNDED_NUMERIC_SCALE as usize + 1)
-        .collect();
-    let result_unit = &units[ROUNDED_NUMERIC_SCALE as usize];
-    try_binary(left, right, |left, right| {
+    let is_rounded = [left, right].map(|operand| *operand.data_type() == ROUNDED_NUMERIC);
+    let convert = match operator {
+        Operator::Plus | Operator::Minus => convert_to_decimal256,
+        _ => remove_trailing_zeros,
+    };
+    let (left, right) = (convert(left)?, convert(right)?);
+    let operation =
+        RoundedOperation { operator, scales: [left.scale(), right.scale()], is_rounded };
+    try_binary(&left, &right, |left, right| {
         if right == i256::ZERO && matches!(operator, Operator::Divide | Operator::Modulo) {
             return Err(ArrowError::DivideByZero);
         }
-        let result_scale = match (operator, left.to_i128(), right.to_i128()) {
-            (Operator::Divide, Some(left), Some(right))
-                if !scales.contains(&ROUNDED_NUMERIC_SCALE) =>
-            {
-                find_quotient_scale(find_leading_digits([left, right], scales))
-                    .clamp(scales[0].max(scales[1]).into(), ROUNDED_NUMERIC_SCALE.into())
-                    as usize
+        let scale = operation.find_rounding_scale(left, right);
+        operation
+            .compute_in_256_bits(left, right, scale)
+            .map_or_else(|| operation.compute_unbounded(left, right, scale), Ok)
+    })
+}
+
+/// An operator whose result is a [`ROUNDED_NUMERIC`], on unscaled operands.
+struct RoundedOperation {
+    operator: Operator,
+    scales: [i8; 2],
+    /// Whether the type of each operand is [`ROUNDED_NUMERIC`], whose scale in PostgreSQL is unknown.
+    is_rounded: [bool; 2],
+}
+
+impl RoundedOperation {
+    fn find_rounding_scale(&self, left: i256, right: i256) -> i8 {
+        match (self.operator, self.is_rounded, left.to_i128().zip(right.to_i128())) {
+            (Operator::Divide, [false, false], Some((left, right))) => {
+                let lowest = self.scales[0].max(self.scales[1]);
+                find_quotient_scale([left, right], self.scales)
+                    .clamp(lowest.into(), ROUNDED_NUMERIC_SCALE.into()) as i8
             }
-            _ => ROUNDED_NUMERIC_SCALE as usize,
+            _ => ROUNDED_NUMERIC_SCALE,
+        }
+    }
+
+    /// Returns `None` if an intermediate result overflows, or if the result may be an error.
+    #[inline]
+    fn compute_in_256_bits(&self, left: i256, right: i256, rounding_scale: i8) -> Option<i256> {
+        let [left_scale, right_scale] = self.scales.map(i32::from);
+        let result_scale = i32::from(ROUNDED_NUMERIC_SCALE);
+        let align_operands = || {
+            Some((
+                append_zeros(left, result_scale - left_scale)?,
+                append_zeros(right, result_scale - right_scale)?,
+            ))
         };
-        let (left, right) = (convert_to_big_integer(left), convert_to_big_integer(right));
-        // The difference of nearly equal quotients is a rounding error, which has no digits to lose.
-        let has_significant_operands = std::iter::zip([&left, &right], scales)
-            .all(|(value, scale)| scale < ROUNDED_NUMERIC_SCALE || is_significant(value));
-        let (numerator, denominator) = match operator {
-            Operator::Plus => (left * &right_unit + right * &left_unit, common_unit.clone()),
-            Operator::Minus => (left * &right_unit - right * &left_unit, common_unit.clone()),
-            Operator::Multiply => (left * right, common_unit.clone()),
-            Operator::Divide => (left * &right_unit, right * &left_unit),
-            _ => (left * &right_unit % (right * &left_unit), common_unit.clone()),
+        let result = match self.operator {
+            Operator::Plus => align_operands().and_then(|(left, right)| left.checked_add(right))?,
+            Operator::Minus => {
+                align_operands().and_then(|(left, right)| left.checked_sub(right))?
+            }
+            Operator::Multiply => match left_scale + right_scale - result_scale {
+                excess @ 1.. => {
+                    divide_significant(left.checked_mul(right)?, get_power_of_ten(excess as u32)?)?
+                }
+                excess => append_zeros(left.checked_mul(right)?, -excess)?,
+            },
+            Operator::Divide => {
+                let scale = i32::from(rounding_scale);
+                let dividend = append_zeros(left, scale - left_scale + right_scale)?;
+                append_zeros(divide_significant(dividend, right)?, result_scale - scale)?
+            }
+            _ => align_operands().and_then(|(left, right)| left.checked_rem(right))?,
+        };
+        Decimal256Type::is_valid_decimal_precision(result, 76).then_some(result)
+    }
+
+    #[cold]
+    fn compute_unbounded(
+        &self,
+        left: i256,
+        right: i256,
+        rounding_scale: i8,
+    ) -> Result<i256, ArrowError> {
+        static UNITS: LazyLock<Vec<BigInt>> =
+            LazyLock::new(|| (0..=76).map(|exponent| BigInt::from(10).pow(exponent)).collect());
+        let get_unit = |scale: i8| &UNITS[scale.unsigned_abs() as usize];
+        let ([left_unit, right_unit], result_unit) =
+            (self.scales.map(get_unit), get_unit(ROUNDED_NUMERIC_SCALE));
+        let operands = [left, right].map(convert_to_big_integer);
+        let [left, right] = &operands;
+        let (numerator, denominator) = match self.operator {
+            Operator::Plus => (left * right_unit + right * left_unit, left_unit * right_unit),
+            Operator::Minus => (left * right_unit - right * left_unit, left_unit * right_unit),
+            Operator::Multiply => (left * right, left_unit * right_unit),
+            Operator::Divide => (left * right_unit, right * left_unit),
+            _ => (left * right_unit % (right * left_unit), left_unit * right_unit),
         };
         // Adding half of the denominator to the magnitude rounds half away from zero.
         let half = denominator.abs() / 2 * numerator.signum();
-        let result = (&numerator * &units[result_scale] + half) / &denominator
-            * &units[ROUNDED_NUMERIC_SCALE as usize - result_scale];
-        if has_significant_operands
-            && !is_significant(&result)
+        let result = (&numerator * get_unit(rounding_scale) + half) / &denominator
+            * get_unit(ROUNDED_NUMERIC_SCALE - rounding_scale);
+        // The difference of nearly equal quotients is a rounding error, which has no digits to lose.
+        let is_significant_operand = |index: usize| {
+            !self.is_rounded[index]
+                || is_significant(
+                    &(&operands[index] * get_unit(ROUNDED_NUMERIC_SCALE - self.scales[index])),
+                )
+        };
+        if !is_significant(&result)
+            && (0..2).all(is_significant_operand)
             && &result * denominator != numerator * result_unit
         {
             check_significance(&result).map_err(|error| ArrowError::ExternalError(error.into()))?;
         }
         fit_big_integer(&result, 76).ok_or_else(build_overflow_error)
-    })
+    }
+}
+
+#[inline]
+fn append_zeros(value: i256, zero_count: i32) -> Option<i256> {
+    match zero_count {
+        0 => Some(value),
+        _ => value.checked_mul(get_power_of_ten(zero_count.try_into().ok()?)?),
+    }
+}
+
+/// Returns the quotient, rounded half away from zero, unless rounding leaves under 16 digits.
+#[inline]
+fn divide_significant(dividend: i256, divisor: i256) -> Option<i256> {
+    let denominator = divisor.checked_abs()?;
+    let magnitude =
+        dividend.checked_abs()?.checked_add(denominator >> 1_u8)?.checked_div(denominator)?;
+    let is_negative = dividend.is_negative() != divisor.is_negative();
+    (magnitude >= i256::from(MIN_SIGNIFICANT_VALUE) || dividend == i256::ZERO)
+        .then(|| if is_negative { magnitude.wrapping_neg() } else { magnitude })
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::collection::vec;
+    use proptest::prelude::*;
+    use rumordb_kernels::Rounding;
+
+    use super::*;
+
+    const OPERATORS: [Operator; 5] =
+        [Operator::Plus, Operator::Minus, Operator::Multiply, Operator::Divide, Operator::Modulo];
+
+    /// Values of every magnitude, and many whose digits are at the limits of the scale rule.
+    fn generate_value() -> impl Strategy<Value = i128> {
+        prop_oneof![
+            (any::<i64>(), 0..64).prop_map(|(value, shift)| i128::from(value >> shift)),
+            (-130..130_i128, 0..9_u32, -1..=1_i128)
+                .prop_map(|(digits, zeros, offset)| digits * 10_i128.pow(zeros) + offset),
+        ]
+    }
+
+    fn build_array(values: Vec<Option<i128>>, scale: i8) -> ArrayRef {
+        Arc::new(Decimal128Array::from(values).with_data_type(DataType::Decimal128(38, scale)))
+    }
+
+    proptest! {
+        #![proptest_config(ProptestConfig::with_cases(4000))]
+
+        #[test]
+        fn fixed_width_results_equal_unbounded_ones(
+            values in [generate_value(), generate_value(), generate_value()],
+            scales in [0..=44_i8, 0..=44_i8],
+            is_rounded: [bool; 2],
+        ) {
+            let [left, right] = [values[0] * values[1], values[2]].map(i256::from_i128);
+            prop_assume!(right != i256::ZERO);
+            for operator in OPERATORS {
+                let operation = RoundedOperation { operator, scales, is_rounded };
+                let scale = operation.find_rounding_scale(left, right);
+                if let Some(result) = operation.compute_in_256_bits(left, right, scale) {
+                    prop_assert_eq!(result, operation.compute_unbounded(left, right, scale).unwrap());
+                }
+            }
+        }
+
+        #[test]
+        fn division_kernels_equal_the_operator(
+            rows in vec((proptest::option::weighted(0.9, generate_value()), generate_value()), 1..4),
+            is_constant: bool,
+            scales in [0..7_i8, 0..7_i8],
+            digit_count in 0..5_u32,
+        ) {
+            let divisors = rows.iter().map(|row| Some(if is_constant { rows[0].1 } else { row.1 }));
+            let arrays = [build_array(rows.iter().map(|row| row.0).collect(), scales[0]), build_array(divisors.collect(), scales[1])];
+            let expected = compute_result(&arrays[0], Operator::Divide, &arrays[1], &ROUNDED_NUMERIC).ok();
+            let [left, right] = arrays.map(|array| DecimalVector::from_array(&array).unwrap());
+            let convert = |vector: DecimalVector| vector.to_array(&ROUNDED_NUMERIC).ok();
+            for quotients in [left.divide_numerics(&right), left.divide_exactly(&right)].into_iter().flatten() {
+                prop_assert_eq!(&convert(quotients), &expected);
+            }
+            let Some(quotients) = expected.and_then(|array| DecimalVector::from_array(&array)) else { return Ok(()) };
+            for rounding in [Rounding::Nearest, Rounding::Truncate, Rounding::Floor, Rounding::Ceiling] {
+                if let Some(rounded) = left.divide_and_round(&right, digit_count, rounding) {
+                    prop_assert_eq!(convert(rounded), quotients.round_values(digit_count as i32, rounding).and_then(convert));
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn amounts_of_money_need_no_wide_division() {
+        let convert = |values| DecimalVector::from_array(&build_array(values, 2)).unwrap();
+        let amounts = convert(vec![Some(1), Some(-199), Some(999_999_999)]);
+        let [tax_factors, hundreds] = [124, 10_000].map(|value| convert(vec![Some(value); 3]));
+        assert_eq!(amounts.divide_numerics(&tax_factors).unwrap().scale, 20);
+        assert_eq!(tax_factors.divide_numerics(&amounts).unwrap().scale, 24);
+        assert_eq!(amounts.divide_exactly(&hundreds).unwrap().scale, 4);
+        let rounded = amounts.divide_and_round(&tax_factors, 2, Rounding::Nearest).unwrap();
+        assert_eq!(rounded.unscaled.to_integers(), vec![1, -160, 806_451_612]);
+    }
 }

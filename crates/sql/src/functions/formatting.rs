@@ -125,6 +125,21 @@ pub(super) fn split_template(mut template: &str) -> Vec<TemplatePart<'_>> {
     parts
 }
 
+/// Returns a unit of `date_trunc` within which every local time has the same text for `template`.
+pub(crate) fn find_template_unit(template: &str) -> &'static str {
+    let rank_part = |part: &TemplatePart| match *part {
+        TemplatePart::Field { pattern, .. } => match pattern {
+            "HH24" | "HH12" | "HH" | "AM" | "PM" | "A." | "P." => 1,
+            "MI" => 2,
+            _ if ["SS", "MS", "US", "FF"].iter().any(|prefix| pattern.starts_with(prefix)) => 3,
+            _ => 0,
+        },
+        TemplatePart::Literal(_) => 0,
+    };
+    ["day", "hour", "minute", "microsecond"]
+        [split_template(template).iter().map(rank_part).max().unwrap_or(0)]
+}
+
 /// A pattern is in upper or lower case, and that of a name can also be capitalized.
 fn is_spelling_of(text: &str, pattern: &str) -> bool {
     text.eq_ignore_ascii_case(pattern)

@@ -65,12 +65,16 @@ pub(crate) enum InternalFunction {
     MinScale,
     /// `(dividend, divisor)`: the scale of their quotient, unless an operand has a higher one.
     QuotientScale,
+    /// `(value)`: the exact square of a NUMERIC, in 256 bits.
+    Square,
+    /// `(instant or local time, time zone)`: a number that grows at each transition of the zone.
+    ZonePeriod,
     /// `(SQLSTATE, message)`: raises that error.
     Raise,
 }
 
 /// The functions with their names, in the order of their declaration.
-const FUNCTION_NAMES: [(InternalFunction, &str); 21] = [
+const FUNCTION_NAMES: [(InternalFunction, &str); 23] = [
     (InternalFunction::ArrayFunction, "array_function"),
     (InternalFunction::Cast, "cast_value"),
     (InternalFunction::OrderKey, "order_key"),
@@ -91,6 +95,8 @@ const FUNCTION_NAMES: [(InternalFunction, &str); 21] = [
     (InternalFunction::FormatNumeric, "format_numeric"),
     (InternalFunction::MinScale, "min_scale"),
     (InternalFunction::QuotientScale, "quotient_scale"),
+    (InternalFunction::Square, "square"),
+    (InternalFunction::ZonePeriod, "zone_period"),
     (InternalFunction::Raise, "raise_error"),
 ];
 
@@ -143,6 +149,10 @@ impl InternalFunction {
                     state.as_bytes().try_into().map_or(SqlState::INTERNAL_ERROR, SqlState),
                     message,
                 ))
+            }
+            Self::Square => decimal::compute_squares(&arguments[0], result_type),
+            Self::ZonePeriod => {
+                super::local_time::compute_zone_periods(&arguments[0], read_zone(1)?)
             }
             Self::MinScale => numeric::compute_min_scales(&arguments[0]),
             Self::QuotientScale => decimal::compute_quotient_scales(arguments),

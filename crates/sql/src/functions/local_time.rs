@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, TimestampMicrosecondArray};
-use arrow::datatypes::{IntervalMonthDayNano, TimestampMicrosecondType};
+use arrow::datatypes::{DataType, Int64Type, IntervalMonthDayNano, TimestampMicrosecondType};
 use chrono::{DateTime, Months, TimeDelta, Utc};
 use rumordb_types::{ColumnType, SqlResult, Value};
 
@@ -53,6 +53,13 @@ pub(crate) fn shift_timestamps(array: &ArrayRef, zone: TimeZone, target: ColumnT
     });
     let shifted = TimestampMicrosecondArray::new(shifted.collect(), array.nulls().cloned());
     Arc::new(shifted.with_data_type(target.to_arrow()))
+}
+
+/// Computes [`super::internal::InternalFunction::ZonePeriod`].
+pub(super) fn compute_zone_periods(array: &ArrayRef, zone: TimeZone) -> SqlResult<ArrayRef> {
+    let is_local = !matches!(array.data_type(), DataType::Timestamp(_, Some(_)));
+    let times = super::temporal_cast::read_timestamps(array)?;
+    Ok(Arc::new(times.unary::<_, Int64Type>(|time| zone.find_last_transition(time, is_local))))
 }
 
 fn read_zone(row: &Arguments, index: usize) -> SqlResult<TimeZone> {

@@ -7,6 +7,9 @@ use arrow::array::{
 };
 use arrow::datatypes::{DataType, Int32Type, Int64Type, i256};
 use bigdecimal::{BigDecimal, Context, One, RoundingMode, Signed, ToPrimitive, Zero};
+use datafusion::common::ScalarValue;
+use datafusion::logical_expr::Expr;
+use rumordb_kernels::Rounding;
 use rumordb_types::{SqlError, SqlResult, SqlState};
 
 use super::arithmetic::describe_overflow;
@@ -14,6 +17,7 @@ use super::decimal::{
     DECIMAL128_LIMIT, build_overflow_error, check_significance, convert_to_decimal256,
     is_significant,
 };
+use super::internal::InternalFunction;
 use super::math::{INVALID_LOGARITHM_ARGUMENT, INVALID_POWER_ARGUMENT};
 use super::statistics::exact::compute_variance;
 use crate::cast::fit_big_integer;
@@ -26,6 +30,30 @@ const WORKING_PRECISION: u64 = 60;
 const RESULT_PRECISION: u64 = 38;
 /// `exp` of a larger magnitude is out of range.
 const MAX_EXPONENT: i32 = 104;
+/// Up to this whole exponent, a power is computed by multiplication.
+const MAX_MULTIPLIED_EXPONENT: u32 = 16;
+
+/// Returns the operand, the digit count and the direction if `expression` rounds a NUMERIC.
+pub fn match_rounding(expression: &Expr) -> Option<(&Expr, i32, Rounding)> {
+    let [operand, name, Expr::Literal(ScalarValue::Int64(digit_count), _)] =
+        InternalFunction::RoundNumeric.match_call(expression)?
+    else {
+        return None;
+    };
+    let rounding = match name.as_literal()?.try_as_str()?? {
+        "round" => Rounding::Nearest,
+        "trunc" => Rounding::Truncate,
+        "floor" => Rounding::Floor,
+        "ceil" => Rounding::Ceiling,
+        _ => return None,
+    };
+    Some((operand, (*digit_count)?.try_into().ok()?, rounding))
+}
+
+/// Returns the operand if `expression` is the exact square of a NUMERIC.
+pub fn match_square(expression: &Expr) -> Option<&Expr> {
+    InternalFunction::Square.match_call(expression)?.first()
+}
 
 /// Computes [`super::internal::InternalFunction::RoundNumeric`].
 pub(super) fn round_values(arguments: &[ArrayRef], result_type: &DataType) -> SqlResult<ArrayRef> {
@@ -159,6 +187,12 @@ fn compute_power(base: &BigDecimal, exponent: &BigDecimal) -> SqlResult<BigDecim
     }
     if base.is_zero() {
         return Ok(u8::from(exponent.is_zero()).into());
+    }
+    if let Some(count @ 0..=MAX_MULTIPLIED_EXPONENT) =
+        exponent.to_u32().filter(|_| exponent.is_integer())
+    {
+        let (digits, scale) = base.as_bigint_and_scale();
+        return Ok(BigDecimal::new(digits.pow(count), scale * i64::from(count)));
     }
     let magnitude = compute_exponential(&(compute_logarithm(&base.abs())? * exponent))?;
     Ok(if base.is_negative() && !exponent.half().is_integer() { -magnitude } else { magnitude })

@@ -4,15 +4,18 @@ use std::sync::{Arc, LazyLock};
 
 use arrow::array::{Array, ArrayRef, AsArray, TimestampMicrosecondArray};
 use arrow::datatypes::{DataType, Field, FieldRef, TimestampMicrosecondType};
-use datafusion::common::{Result, internal_err};
+use datafusion::common::{Result, ScalarValue, internal_err};
+use datafusion::logical_expr::preimage::PreimageResult;
+use datafusion::logical_expr::simplify::SimplifyContext;
 use datafusion::logical_expr::{
     ColumnarValue, Expr, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature,
     Volatility, lit,
 };
 use rumordb_types::SqlResult;
 
-use super::apply_to_arrays;
 use super::calendar::{find_unit_length, truncate_to_unit};
+use super::temporal_cast::build_time_range;
+use super::{apply_to_arrays, build_preimage};
 use crate::infinity::shift_finite;
 use crate::text::datetime::MICROSECONDS_PER_DAY;
 
@@ -46,6 +49,33 @@ impl ScalarUDFImpl for DateTrunc {
 
     fn return_field_from_args(&self, arguments: ReturnFieldArgs) -> Result<FieldRef> {
         Ok(Arc::new(Field::clone(&arguments.arg_fields[1]).with_name(self.name())))
+    }
+
+    /// Turns a comparison with the start of a period into a range of the operand, which prunes scans.
+    fn preimage(
+        &self,
+        arguments: &[Expr],
+        result: &Expr,
+        context: &SimplifyContext,
+    ) -> Result<PreimageResult> {
+        let source = context.get_data_type(&arguments[1])?;
+        let find_range = || {
+            let unit = arguments[0].as_literal()?.try_as_str()??;
+            let &ScalarValue::TimestampMicrosecond(Some(start), _) = result.as_literal()? else {
+                return None;
+            };
+            let max_length = match unit {
+                "week" => 7 * MICROSECONDS_PER_DAY,
+                "month" => 31 * MICROSECONDS_PER_DAY,
+                "quarter" => 92 * MICROSECONDS_PER_DAY,
+                "year" => 366 * MICROSECONDS_PER_DAY,
+                _ => find_unit_length(unit)?,
+            };
+            let end = truncate_to_unit(unit, start.checked_add(max_length)?).ok()?;
+            build_time_range(&source, [start, end])
+                .filter(|_| truncate_to_unit(unit, start) == Ok(start))
+        };
+        build_preimage(&arguments[1], find_range())
     }
 
     fn invoke_with_args(&self, arguments: ScalarFunctionArgs) -> Result<ColumnarValue> {

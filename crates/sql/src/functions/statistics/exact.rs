@@ -5,14 +5,15 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, Decimal256Array};
 use arrow::datatypes::DataType;
 use bigdecimal::num_bigint::BigInt;
-use bigdecimal::{BigDecimal, Zero};
+use bigdecimal::{BigDecimal, ToPrimitive, Zero};
+use rumordb_kernels::LeadingDigit;
 use rumordb_types::SqlResult;
 use serde::{Deserialize, Serialize};
 
 use super::accumulator::Moments;
 use super::find_divisor;
 use crate::cast::fit_big_integer;
-use crate::functions::decimal::{LeadingDigit, convert_to_decimal256, find_quotient_scale};
+use crate::functions::decimal::convert_to_decimal256;
 use crate::functions::numeric::build_range_error;
 use crate::sql_type::{
     ROUNDED_NUMERIC, ROUNDED_NUMERIC_SCALE, find_column_type, has_undeclared_scale,
@@ -136,8 +137,8 @@ pub(crate) fn compute_variance(
     if numerator.is_zero() {
         return Some(numerator);
     }
-    let digits = [&numerator, &denominator.clone().into()].map(LeadingDigit::from_decimal);
-    let scale = i64::from(find_quotient_scale(digits)).max(input_scale);
+    let digits = [&numerator, &denominator.clone().into()].map(find_leading_digit);
+    let scale = i64::from(digits[0].find_quotient_scale(digits[1])).max(input_scale);
     let numerator = numerator.with_scale(scale).into_bigint_and_scale().0;
     let mut unscaled: BigInt = (numerator + &denominator / 2) / denominator;
     if name.starts_with("stddev") {
@@ -145,4 +146,10 @@ pub(crate) fn compute_variance(
         unscaled = ((unscaled * BigInt::from(10).pow(scale as u32) * 4u8).sqrt() + 1) / 2;
     }
     Some(BigDecimal::new(unscaled, scale))
+}
+
+fn find_leading_digit(value: &BigDecimal) -> LeadingDigit {
+    let scale = 3 - value.order_of_magnitude();
+    let first_digits = value.with_scale(scale).into_bigint_and_scale().0;
+    LeadingDigit::from_unscaled(first_digits.to_u128().unwrap_or(0), scale as i32)
 }
