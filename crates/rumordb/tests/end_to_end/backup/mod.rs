@@ -34,7 +34,7 @@ const DESCRIBING_QUERIES: [&str; 14] = [
     "SELECT rolname, rolsuper, rolcanlogin FROM pg_roles",
 ];
 
-fn build_transfer_command(action: &str, dsn: &str, directory: &Path) -> Command {
+pub fn build_transfer_command(action: &str, dsn: &str, directory: &Path) -> Command {
     let mut command = build_command([action, "--connections", "3", "--dsn", dsn]);
     command.arg(directory);
     command

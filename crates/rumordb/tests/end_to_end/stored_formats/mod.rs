@@ -1,8 +1,10 @@
-//! Opens the data directories that version 0.1 wrote, which later versions must keep reading.
+//! Opens the data directories, tokens and backups of version 0.1, which later versions must keep reading.
 //!
-//! Until that version is released, a format may change. Then run this test with
-//! `RUMORDB_WRITE_FIXTURE=1`, which first replaces the archive.
+//! That version (commit fdb6bb5) is released, so its archives must not be replaced with those of a
+//! later binary. With `RUMORDB_WRITE_FIXTURE=1` each test first writes its archive: use that, under a
+//! new file name, to add the archives of another release.
 
+mod concurrent_writes;
 mod generation;
 
 use std::fs;
@@ -67,15 +69,10 @@ const EXPECTED_RESULTS: [(&str, &[&str]); 14] = [
 
 #[tokio::test]
 async fn data_directories_of_the_first_version_are_readable_and_writable() {
-    if std::env::var_os("RUMORDB_WRITE_FIXTURE").is_some() {
+    if is_fixture_requested() {
         generation::write_archive().await;
     }
-    let cluster = create_cluster().await;
-    cluster.run_admin_command("add-node --count 3").await;
-    cluster.stop_nodes().await;
-    fs::remove_dir_all(cluster.get_directory().join("n0")).unwrap();
-    run_tar(&cluster, &["-xzf", ARCHIVE_PATH]).await;
-    cluster.restart_nodes().await;
+    let cluster = extract_cluster(ARCHIVE_PATH).await;
     cluster.run_admin_command("status --wait").await;
 
     let client = cluster.connect_client(0).await;
@@ -101,6 +98,21 @@ async fn data_directories_of_the_first_version_are_readable_and_writable() {
     }
     cluster.run_admin_command("remove-node n1").await;
     cluster.assert_identical_exports().await;
+}
+
+fn is_fixture_requested() -> bool {
+    std::env::var_os("RUMORDB_WRITE_FIXTURE").is_some()
+}
+
+/// Starts four nodes on the data directories in the archive at `archive_path`.
+async fn extract_cluster(archive_path: &str) -> Cluster {
+    let cluster = create_cluster().await;
+    cluster.run_admin_command("add-node --count 3").await;
+    cluster.stop_nodes().await;
+    fs::remove_dir_all(cluster.get_directory().join("n0")).unwrap();
+    run_tar(&cluster, &["-xzf", archive_path]).await;
+    cluster.restart_nodes().await;
+    cluster
 }
 
 /// Starts an empty cluster of one node. The cluster id derives from `cluster.secret`, which is
