@@ -183,7 +183,12 @@ async fn large_result_streams_with_backpressure_and_is_freed_when_dropped() {
     let fixture = Fixture::start(3, 300_000).await;
     let mut stream = fixture.start_query(vec![build_wide_stage(&fixture)]).unwrap();
     stream.try_next().await.unwrap().unwrap();
-    tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+    // Without backpressure, the producers would finish before two later runs of the same query.
+    for _ in 0..2 {
+        let mut control = fixture.start_query(vec![build_wide_stage(&fixture)]).unwrap();
+        while control.try_next().await.unwrap().is_some() {}
+        assert_eq!(control.get_metrics_handle().get_metrics().stages[0].output_row_count, 300_000);
+    }
     let row_count = stream.get_metrics_handle().get_metrics().stages[0].output_row_count;
     assert!(row_count < 250_000, "the producers ran ahead by {row_count} rows");
     drop(stream);

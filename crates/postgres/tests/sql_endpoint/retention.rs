@@ -68,17 +68,32 @@ async fn majority_expires_rows_and_late_writes_of_an_isolated_node_are_conflicts
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn open_transaction_delays_the_release_of_an_expiry_at_other_nodes() {
     let cluster = SqlCluster::start(3, 3).await;
-    let [writer, reader] = [cluster.connect_client(0).await, cluster.connect_client(2).await];
-    check_sql(&writer, CREATE_TABLE, "2").await;
-    check_sql(&reader, "BEGIN; SELECT count(*) FROM t", "[2]").await;
-    check_sql(&writer, SET_RETENTION, "0").await;
+    let [writer, reader] = [cluster.connect_client(0).await, cluster.connect_client(0).await];
+    let control_reader = cluster.connect_client(2).await;
     let node = cluster.cluster.get_node(1);
-    let is_released =
-        || node.get_storage().list_unreleased_expiries(&node.get_stable_cut().vector).is_empty();
-    wait_until(|| !is_released()).await;
-    tokio::time::sleep(std::time::Duration::from_secs(4)).await;
-    assert!(!is_released());
+    let list_unreleased =
+        || node.get_storage().list_unreleased_expiries(&node.get_stable_cut().vector);
+    let add_expiry = async |table: &str| {
+        let earlier_expiries = list_unreleased();
+        check_sql(&writer, &SET_RETENTION.replace(" t ", &format!(" {table} ")), "0").await;
+        wait_until(|| !earlier_expiries.covers(&list_unreleased())).await;
+        list_unreleased()
+    };
+    for table in ["t", "first_control", "second_control"] {
+        check_sql(&writer, &CREATE_TABLE.replace(" t ", &format!(" {table} ")), "2").await;
+    }
+    check_sql(&control_reader, "BEGIN; SELECT count(*) FROM t", "[2]").await;
+    let control_expiry = add_expiry("first_control").await;
+    // Node 0 commits a second expiry only when its new transactions no longer delay the first.
+    add_expiry("second_control").await;
+    check_sql(&reader, "BEGIN; SELECT count(*) FROM t", "[2]").await;
+    let delayed_expiry = add_expiry("t").await;
+
+    // The release of `control_expiry` proves that node 1 has had a round of confirmations.
+    check_sql(&control_reader, "COMMIT", "0").await;
+    wait_until(|| node.get_storage().list_unreleased_expiries(&control_expiry).is_empty()).await;
+    assert_eq!(list_unreleased(), delayed_expiry);
     check_sql(&reader, "SELECT count(*) FROM t", "[2]").await;
     check_sql(&reader, "COMMIT", "0").await;
-    wait_until(is_released).await;
+    wait_until(|| list_unreleased().is_empty()).await;
 }
