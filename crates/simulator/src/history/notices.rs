@@ -21,7 +21,10 @@ impl History {
         let select_old_commit = |write: &Write| {
             let id = write.get_receipt()?.id;
             let limit = MAX_SILENT_STALENESS[Lane::of_origin(id.origin) as usize];
-            (write.start_time + write.latency + limit < cluster.now).then_some(id)
+            // No node may know of a commit whose only copy is destroyed.
+            let is_destroyed = cluster.replaced_nodes.get(&write.node) >= Some(&write.start_time)
+                && !cluster.mirrored_commits.contains_commit(id);
+            (write.start_time + write.latency + limit < cluster.now && !is_destroyed).then_some(id)
         };
         let missing_commits = (self.writes.iter().filter_map(select_old_commit))
             .filter(|&id| !view.get_readable_cut().vector.contains_commit(id))
@@ -30,18 +33,13 @@ impl History {
         let mut notices = None;
         for commit in missing_commits {
             let writer = commit.origin.get_node();
-            // No node may know of a commit whose only copy is destroyed.
-            let has_lost_disk = cluster.replaced_nodes.contains_key(&writer);
-            if has_lost_disk && !cluster.mirrored_commits.contains_commit(commit) {
-                continue;
-            }
             let notices =
                 notices.get_or_insert_with(|| view.choose_cut(&Cut::default(), time).notices);
             let region = format!("region {} ", cluster.get_region(writer));
-            // A commit that its node has lost is reported with the region of a node that holds it.
-            let is_applicable = |notice: &String| {
-                has_lost_disk || notice.contains(&region) || !notice.contains("region")
-            };
+            // The cut of a node that cannot write its disk lacks the new writes of every region.
+            let disk_failure = format!("node n{} cannot write its disk", node.0);
+            let is_applicable =
+                |notice: &String| notice.contains(&region) || notice.contains(&disk_failure);
             assert!(
                 notices.iter().any(is_applicable),
                 "at {:?} the cut of node {node} lacks commit {commit}, with the notices {notices:?}\n{}{view:?}",
