@@ -51,7 +51,6 @@ pub async fn take_backup(load: &Load<'_>, options: &RunOptions) -> Result<Option
             client: BACKUP_CLIENT,
             connection: 0,
             connect_time: start_time,
-            is_first: true,
             node,
             start_time,
             end_time: load.recorder.get_time(),
@@ -119,6 +118,7 @@ fn list_transactions(load: &Load) -> Vec<Vec<Query>> {
     use BasketShape::*;
     let mut transactions = vec![
         vec![Query::StoreTotals { is_joined: true }],
+        Query::list_price_join(0..=u32::MAX, false),
         vec![Query::Counters],
         vec![Query::Events { ids: 0..=u32::MAX }],
         vec![Query::Registers { keys: 0..=u32::MAX }],

@@ -24,6 +24,12 @@ use crate::{Limits, schema};
 /// The name of the record in the output directory.
 pub const HISTORY_FILE_NAME: &str = "history.json.zst";
 
+/// The number of concurrent connections of every second client that changes nodes without a token.
+const POOL_SIZE: u32 = 3;
+
+/// The difference between the client ids of a pool's connections. It exceeds all other ids.
+const POOLED_ID_OFFSET: u32 = 10_000_000;
+
 /// The parameters of the clients.
 #[derive(clap::Args)]
 pub struct LoadOptions {
@@ -102,13 +108,26 @@ impl<'a> Load<'a> {
         for id in 0..options.client_count + options.store_count {
             let kind = get_kind(id);
             let rank = (0..id).filter(|&other_id| get_kind(other_id) == kind).count();
-            let client = self.build_client(Client { id, kind }, rank % self.nodes.count_nodes());
-            let random = StdRng::seed_from_u64(options.seed.rotate_left(32) ^ u64::from(id));
-            let generator = RequestGenerator::new(random, self.counters.clone());
-            if id < options.client_count {
-                clients.spawn(client.run_mixed_workload(generator, mean_delay, stop.clone()));
-            } else {
+            let build_client = |id, kind| {
+                let client =
+                    self.build_client(Client { id, kind }, rank % self.nodes.count_nodes());
+                let random = StdRng::seed_from_u64(options.seed.rotate_left(32) ^ u64::from(id));
+                (client, RequestGenerator::new(random, self.counters.clone()))
+            };
+            let (client, generator) = build_client(id, kind);
+            if id >= options.client_count {
                 clients.spawn(client.run_store_workload(generator, schedule.clone(), stop.clone()));
+                continue;
+            }
+            clients.spawn(client.run_mixed_workload(generator, mean_delay, stop.clone()));
+            if kind == ClientKind::AddressAtAnyNode && rank.is_multiple_of(2) {
+                for index in 1..POOL_SIZE {
+                    let (client, generator) = build_client(
+                        id + index * POOLED_ID_OFFSET,
+                        ClientKind::Pooled { pool_id: id },
+                    );
+                    clients.spawn(client.run_mixed_workload(generator, mean_delay, stop.clone()));
+                }
             }
         }
         faults.await?;
@@ -170,7 +189,7 @@ impl<'a> Load<'a> {
         Ok(history)
     }
 
-    /// Every node reads the totals of all lines, the counters, events, registers and conflicts. The
+    /// Every node reads the totals of all lines, the tables that get updates, and the conflicts. The
     /// nodes divide the temporary tables among them, and the reads of each basket in each shape.
     async fn read_final_state_at_node(&self, nodes: &[usize], rank: usize) {
         let node = nodes[rank];
@@ -183,6 +202,8 @@ impl<'a> Load<'a> {
         let common_reads = [
             vec![Query::StoreTotals { is_joined: false }],
             vec![Query::StoreTotals { is_joined: true }],
+            Query::list_price_join(0..=u32::MAX, false),
+            vec![Query::ChangedStock, Query::Conflicts],
             vec![Query::Counters],
             vec![Query::Events { ids: 0..=u32::MAX }],
             vec![Query::Registers { keys: 0..=u32::MAX }, Query::Conflicts],

@@ -1,19 +1,26 @@
 //! The tables of the workload, their rows, and the SQL text of each request.
 
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 
 use itertools::Itertools;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
-use crate::history::{Answer, BasketShape, EventAction, Query, RegisterAction, Row, TableStep};
+use crate::history::{
+    Answer, BasketShape, EventAction, IncrementMethod, PriceAction, Query, RegisterAction, Row,
+    TableStep,
+};
 
 pub const COUNTER_COUNT: u32 = 32;
 pub const STORE_COUNT: u32 = 1400;
 pub const RETENTION_SECONDS: u64 = 10;
 pub const REGISTER_COLUMNS: [&str; 2] = ["first_value", "second_value"];
+pub const ITEM_COUNT: i64 = 500;
+pub const STOCK_ROW_COUNT: u32 = 5000;
+pub const KEY_LIST_LENGTH: u32 = 3;
 
-const ITEM_COUNT: i64 = 500;
+const INITIAL_QUANTITY: i64 = 10;
+const CATEGORY_COUNT: i64 = 7;
 const PROMOTED_ITEM_SHARE: f64 = 0.2;
 const FIRST_BULK_BASKET: u32 = 200;
 const BULK_BASKET_INTERVAL: u32 = 2000;
@@ -111,6 +118,15 @@ impl BasketShape {
 }
 
 impl Query {
+    /// Returns the transaction that reads a join with `prices`, and both of its inputs.
+    pub fn list_price_join(ids: RangeInclusive<u32>, is_by_category: bool) -> Vec<Self> {
+        vec![
+            Self::PricedLines { ids: ids.clone(), is_by_category },
+            Self::ItemTotals { ids },
+            Self::Prices,
+        ]
+    }
+
     pub fn format_sql(&self) -> String {
         match self {
             Self::Baskets { shape, ids } => shape.format_query(&format_condition(ids)),
@@ -122,6 +138,20 @@ impl Query {
                  FROM lines JOIN items USING (item_id) GROUP BY store_id"
                     .into()
             }
+            Self::PricedLines { ids, is_by_category } => format!(
+                "SELECT {}, count(*), sum(quantity * price) FROM lines JOIN prices USING (item_id) \
+                 WHERE {} GROUP BY 1",
+                if *is_by_category { "category" } else { "item_id" },
+                format_condition(ids)
+            ),
+            Self::ItemTotals { ids } => format!(
+                "SELECT item_id, count(*), sum(quantity) FROM lines WHERE {} GROUP BY 1",
+                format_condition(ids)
+            ),
+            Self::Prices => "SELECT item_id, price FROM prices".into(),
+            Self::ChangedStock => format!(
+                "SELECT id FROM stock WHERE quantity <> {INITIAL_QUANTITY} OR id >= {STOCK_ROW_COUNT}"
+            ),
             Self::Counters => "SELECT * FROM counters".into(),
             Self::Registers { keys } => {
                 format!("SELECT * FROM registers WHERE {}", format_condition(keys))
@@ -220,11 +250,16 @@ pub fn format_setup() -> String {
              quantity bigint NOT NULL, amount bigint NOT NULL, store_id bigint NOT NULL,
              PRIMARY KEY (id, line_number));
          CREATE TABLE items (item_id bigint PRIMARY KEY, price bigint NOT NULL);
+         CREATE TABLE prices (item_id bigint PRIMARY KEY, price bigint NOT NULL,
+             category text NOT NULL);
+         CREATE TABLE stock (id bigint PRIMARY KEY, quantity bigint NOT NULL);
          CREATE TABLE counters (id bigint PRIMARY KEY, total bigint NOT NULL);
          CREATE TABLE registers (id bigint PRIMARY KEY, first_value bigint, second_value bigint);
          CREATE TABLE events (id bigint PRIMARY KEY, created_at timestamptz NOT NULL) WITH (
              retention_column = 'created_at', retention_period = '{RETENTION_SECONDS} seconds');
-         {}{}",
+         {}{}{}{}",
+        format_price_insert((0..ITEM_COUNT).map(|item| (item, get_price(item)))),
+        format_insert("stock", (0..STOCK_ROW_COUNT).map(|id| [id.into(), INITIAL_QUANTITY])),
         format_insert("items", (0..ITEM_COUNT).map(|item| [item, get_price(item)])),
         format_insert("counters", (0..COUNTER_COUNT).map(|id| [id.into(), 0])),
     )
@@ -238,15 +273,73 @@ pub fn format_insert<const N: usize>(
     format!("INSERT INTO {table} VALUES ({values});")
 }
 
-pub fn format_increment(counter: u32, amount: u32, is_upsert: bool) -> String {
-    if is_upsert {
-        format!(
+/// Returns each counter that an increment changes, with the amount that it adds.
+pub fn list_increments(
+    counter: u32,
+    amount: u32,
+    method: IncrementMethod,
+) -> impl ExactSizeIterator<Item = (u32, u32)> {
+    let (row_count, amount_step) = match method {
+        IncrementMethod::Update | IncrementMethod::Upsert => (1, 0),
+        IncrementMethod::KeyList => (KEY_LIST_LENGTH, 0),
+        IncrementMethod::ValuesList => (KEY_LIST_LENGTH, 1),
+    };
+    (0..row_count)
+        .map(move |index| ((counter + index) % COUNTER_COUNT, amount + index * amount_step))
+}
+
+pub fn format_increment(counter: u32, amount: u32, method: IncrementMethod) -> String {
+    let rows = list_increments(counter, amount, method);
+    match method {
+        IncrementMethod::Update => {
+            format!("UPDATE counters SET total = total + {amount} WHERE id = {counter}")
+        }
+        IncrementMethod::Upsert => format!(
             "INSERT INTO counters VALUES ({counter}, {amount}) \
              ON CONFLICT (id) DO UPDATE SET total = counters.total + EXCLUDED.total"
-        )
-    } else {
-        format!("UPDATE counters SET total = total + {amount} WHERE id = {counter}")
+        ),
+        IncrementMethod::KeyList => format!(
+            "UPDATE counters SET total = total + {amount} WHERE id IN ({})",
+            rows.map(|(id, _)| id).join(", ")
+        ),
+        IncrementMethod::ValuesList => format!(
+            "UPDATE counters SET total = total + v.amount FROM (VALUES {}) v (id, amount) \
+             WHERE counters.id = v.id",
+            rows.map(|(id, amount)| format!("({id}, {amount})")).join(", ")
+        ),
     }
+}
+
+pub fn format_stock_update(key: u32, new_key: Option<u32>) -> String {
+    match new_key {
+        Some(new_key) => format!("UPDATE stock SET id = {new_key} WHERE id = {key}"),
+        None => format!("UPDATE stock SET quantity = {} WHERE id = {key}", INITIAL_QUANTITY - 1),
+    }
+}
+
+pub fn format_price_write(mut items: Range<u32>, price: u32, action: PriceAction) -> String {
+    match action {
+        PriceAction::Insert => format_price_insert(items.map(|item| (item.into(), price.into()))),
+        PriceAction::Update => format!(
+            "UPDATE prices SET price = {price}, category = '{}' WHERE item_id IN ({})",
+            format_category(price.into()),
+            items.join(", ")
+        ),
+        PriceAction::Delete => {
+            format!("DELETE FROM prices WHERE item_id IN ({})", items.join(", "))
+        }
+    }
+}
+
+/// Returns the category that a row of `prices` has together with `price`.
+pub fn format_category(price: i64) -> String {
+    format!("category {}", price % CATEGORY_COUNT)
+}
+
+fn format_price_insert(prices: impl Iterator<Item = (i64, i64)>) -> String {
+    let mut rows =
+        prices.map(|(item, price)| format!("({item}, {price}, '{}')", format_category(price)));
+    format!("INSERT INTO prices VALUES {};", rows.join(", "))
 }
 
 pub fn format_register_write(key: u32, value: u32, action: RegisterAction) -> String {
@@ -296,6 +389,7 @@ fn format_condition(ids: &RangeInclusive<u32>) -> String {
     }
 }
 
-fn get_price(item: i64) -> i64 {
+/// Returns the price in `items`, which is also the initial price in `prices`.
+pub fn get_price(item: i64) -> i64 {
     100 + item * 37 % 1009
 }

@@ -38,7 +38,7 @@ pub(super) fn check_availability(history: &History, limits: Limits, report: &mut
     visit_dependencies(history, |operation, token| {
         let reads = local_reads.entry(operation.node).or_default();
         let has_foreign_token = match (operation.client.kind, &operation.outcome) {
-            (ClientKind::AddressAtAnyNode, _) => true,
+            (ClientKind::AddressAtAnyNode | ClientKind::Pooled { .. }, _) => true,
             (ClientKind::Token, Outcome::Failed { .. }) => !was_readable(reads, operation, token),
             (ClientKind::Connection | ClientKind::AddressAtOneNode, Outcome::Answered { .. }) => {
                 reads.push(operation);
@@ -121,15 +121,6 @@ impl<'a> Circumstances<'a> {
             {
                 report.add_operation(promise, operation, "no response");
             }
-            Outcome::Acknowledged { row_count: 0, .. }
-                if matches!(operation.get_write(), Some(Write::Increment { .. })) =>
-            {
-                report.add_operation(
-                    Promise::Increments,
-                    operation,
-                    "an existing counter was not found",
-                );
-            }
             Outcome::Failed { code, message } => {
                 if let Some(promise) = self.judge_error(code, message, limits) {
                     report.add_operation(promise, operation, format!("{code} {message}"));
@@ -173,11 +164,12 @@ impl<'a> Circumstances<'a> {
             }
             _ => matches!(self.operation.get_queries(), [Query::Table { .. }]),
         };
+        let runs_query = names_created_table || matches!(write, None | Some(Write::Stock { .. }));
         // A node without its disk must not answer queries. It takes writes if a peer can supply the
         // catalog.
         let is_recovering = code == DATA_UNAVAILABLE
             && self.has_own_fault(FaultKind::affects_disk)
-            && (write.is_none() || names_created_table || !self.has_reachable_peer());
+            && (runs_query || !self.has_reachable_peer());
         let duration = self.operation.end_time - self.operation.start_time;
         let is_late = duration > convert_to_milliseconds(limits.failure_time)
             && !self.has_own_fault(|kind| kind == FaultKind::Pause);
@@ -187,7 +179,7 @@ impl<'a> Circumstances<'a> {
         if names_created_table && code == UNDEFINED_TABLE {
             return None;
         }
-        if write.is_some() && !names_created_table {
+        if !runs_query {
             return Some(Promise::WriteAvailability);
         }
         if code == DATA_UNAVAILABLE && !self.may_lack_data() {

@@ -1,15 +1,29 @@
 //! The cut of each read holds everything that the sessions of its commits had written or read.
+//! For a commit of a client without a token, it also holds that client's earlier writes.
 
 use std::collections::{BTreeMap, HashMap};
 
-use super::{Promise, Report};
+use super::tokenless::visit_earlier_writes;
+use super::{Limits, Promise, Report};
 use crate::history::{CommitId, Cut, History, Operation, Outcome};
 
 /// For each origin and each of its sequences in a cut, the dependencies of all commits up to it.
 type Dependencies = Vec<BTreeMap<u32, Cut>>;
 
-pub(super) fn check_causality(history: &History, report: &mut Report) {
-    let dependencies = accumulate_dependencies(history);
+pub(super) fn check_causality(history: &History, limits: Limits, report: &mut Report) {
+    let dependencies = accumulate_dependencies(history, |add| visit_dependencies(history, add));
+    check_cuts_are_closed(history, &dependencies, Promise::CausalConsistency, report);
+    let earlier_writes =
+        accumulate_dependencies(history, |add| visit_earlier_writes(history, limits, add));
+    check_cuts_are_closed(history, &earlier_writes, Promise::WriteOrder, report);
+}
+
+fn check_cuts_are_closed(
+    history: &History,
+    dependencies: &Dependencies,
+    promise: Promise,
+    report: &mut Report,
+) {
     let mut closed_cuts = HashMap::<_, &Cut>::new();
     for (read, cut) in list_cuts(history) {
         // The commits of a smaller cut that has passed need no second check.
@@ -22,7 +36,7 @@ pub(super) fn check_causality(history: &History, report: &mut Report) {
             Some(format!("the cut lacks {missing:?}, a dependency of the commits up to {commit:?}"))
         };
         match cut.list_last_commits().filter(is_new).find_map(describe_gap) {
-            Some(problem) => report.add_operation(Promise::CausalConsistency, read, problem),
+            Some(problem) => report.add_operation(promise, read, problem),
             None => drop(closed_cuts.insert(read.client, cut)),
         }
     }
@@ -42,13 +56,17 @@ pub(super) fn visit_dependencies<'a>(
     }
 }
 
-fn accumulate_dependencies(history: &History) -> Dependencies {
+/// `visit_writes` calls its argument with each write and the commits that it depends on.
+fn accumulate_dependencies(
+    history: &History,
+    visit_writes: impl FnOnce(&mut dyn FnMut(&Operation, &Cut)),
+) -> Dependencies {
     let mut origins = Dependencies::new();
     for commit in list_cuts(history).flat_map(|(_, cut)| cut.list_last_commits()) {
         origins.resize_with(origins.len().max(commit.origin + 1), BTreeMap::new);
         origins[commit.origin].entry(commit.sequence).or_default();
     }
-    visit_dependencies(history, |operation, dependencies| {
+    visit_writes(&mut |operation, dependencies| {
         if let Some(commit) = operation.get_commit()
             && let Some(sequences) = origins.get_mut(commit.origin)
             && let Some((_, accumulated)) = sequences.range_mut(commit.sequence..).next()

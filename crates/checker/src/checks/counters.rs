@@ -3,14 +3,23 @@
 use itertools::Itertools;
 
 use super::{Observation, Promise, Report, Visibility, list_observations};
-use crate::history::{History, Operation, Query, Write};
-use crate::schema::{COUNTER_COUNT, parse_cell};
+use crate::history::{History, Operation, Outcome, Query, Write};
+use crate::schema::{COUNTER_COUNT, list_increments, parse_cell};
 
 pub(super) fn check_counters(history: &History, report: &mut Report) {
     let mut increments = vec![Vec::new(); COUNTER_COUNT as usize];
     for operation in &history.operations {
-        if let Some(Write::Increment { counter, amount, .. }) = operation.get_write() {
-            increments[counter as usize].push((operation, i64::from(amount)));
+        if let Some(Write::Increment { counter, amount, method }) = operation.get_write() {
+            let rows = list_increments(counter, amount, method);
+            if let Outcome::Acknowledged { row_count, .. } = operation.outcome
+                && row_count != rows.len() as u64
+            {
+                let problem = format!("the row count is {row_count}; expected {}", rows.len());
+                report.add_operation(Promise::Increments, operation, problem);
+            }
+            for (counter, amount) in rows {
+                increments[counter as usize].push((operation, i64::from(amount)));
+            }
         }
     }
     for observation in

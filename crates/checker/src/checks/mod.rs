@@ -1,9 +1,9 @@
 //! The comparison of a history with each promise. All checks are pure functions of the history.
 //!
 //! Each answer comes with its cut, and each acknowledged write with its commit id. The checks of
-//! `baskets`, `totals`, `counters` and `registers` require that an answer holds exactly the writes in its cut.
-//! Those of `causality` and `sessions` require that the cut is the right one. A write without a
-//! response may or may not have happened, but only whole.
+//! `baskets`, `totals`, `prices`, `counters` and `registers` require that an answer holds exactly the
+//! writes in its cut. Those of `causality`, `sessions` and `tokenless` require that the cut is the right
+//! one. A write without a response may or may not have happened, but only whole.
 
 mod availability;
 mod baskets;
@@ -12,11 +12,14 @@ mod convergence;
 mod copies;
 mod counters;
 mod events;
+mod prices;
 mod registers;
 mod sessions;
+mod stock;
 mod tables;
 #[cfg(test)]
 mod tests;
+mod tokenless;
 mod totals;
 
 use std::fmt::Display;
@@ -41,6 +44,8 @@ pub enum Promise {
     MonotonicReads,
     /// A query reflects the acknowledged writes of the same client.
     ReadYourWrites,
+    /// The writes of a client without a token become visible in the order of their acknowledgements.
+    WriteOrder,
     /// All concurrent increments count.
     Increments,
     /// `system.conflicts` holds every value that a concurrent write has overwritten, and no resend.
@@ -65,7 +70,7 @@ pub enum Promise {
 
 impl Promise {
     /// All promises.
-    pub const ALL: [Self; 17] = [
+    pub const ALL: [Self; 18] = [
         Self::Durability,
         Self::WriteAvailability,
         Self::Atomicity,
@@ -73,6 +78,7 @@ impl Promise {
         Self::CausalConsistency,
         Self::MonotonicReads,
         Self::ReadYourWrites,
+        Self::WriteOrder,
         Self::Increments,
         Self::Conflicts,
         Self::NamedFailures,
@@ -121,6 +127,9 @@ pub struct Limits {
     pub fault_grace_time: Duration,
     /// The age from which a missing write needs a notice.
     pub staleness_time: Duration,
+    /// Whether a node without a fault may be too slow to report a client's writes to another node.
+    /// A notice that names it then justifies their omission.
+    pub may_be_overloaded: bool,
 }
 
 impl Limits {
@@ -132,6 +141,7 @@ impl Limits {
         response_time: Duration::from_secs(30),
         fault_grace_time: Duration::from_secs(5),
         staleness_time: Duration::from_secs(15),
+        may_be_overloaded: false,
     };
 }
 
@@ -142,9 +152,12 @@ pub fn check_history(history: &History, limits: Limits) -> Vec<Violation> {
     totals::check_totals(history, &mut report);
     counters::check_counters(history, &mut report);
     registers::check_registers(history, &mut report);
-    tables::check_tables(history, &mut report);
+    stock::check_stock(history, &mut report);
+    prices::check_prices(history, &mut report);
+    tables::check_tables(history, limits, &mut report);
     events::check_events(history, &mut report);
-    causality::check_causality(history, &mut report);
+    causality::check_causality(history, limits, &mut report);
+    tokenless::check_pooled_reads(history, limits, &mut report);
     sessions::check_sessions(history, limits, &mut report);
     availability::check_availability(history, limits, &mut report);
     convergence::check_convergence(history, limits, &mut report);

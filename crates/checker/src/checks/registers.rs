@@ -15,7 +15,7 @@ use super::{
     Observation, Promise, Report, Visibility, describe_operation, list_observations,
     list_read_observations,
 };
-use crate::history::{Cut, History, Operation, Query, RegisterAction, Row, Write};
+use crate::history::{Answer, Cut, History, Operation, Outcome, Query, RegisterAction, Row, Write};
 use crate::schema::{REGISTER_COLUMNS, parse_cell};
 
 struct RegisterWrite<'a> {
@@ -52,9 +52,12 @@ pub(super) fn check_registers(history: &History, report: &mut Report) {
     for observation in list_observations(history) {
         check_answer(&observation, &writes, report);
     }
+    for (&key, writes) in &writes {
+        check_row_counts(key, writes, report);
+    }
     for read in &history.operations {
         if let [registers, conflicts] = &list_read_observations(read)[..]
-            && *conflicts.query == Query::Conflicts
+            && matches!(read.get_queries(), [Query::Registers { .. }, Query::Conflicts])
         {
             let conflicts = parse_conflicts(conflicts, report);
             check_conflicts(registers, &conflicts, &writes, report);
@@ -84,6 +87,21 @@ fn check_answer(observation: &Observation, writes: &Writes, report: &mut Report)
     if is_repeated || !rows.is_empty() {
         let problem = format!("a register is repeated or was never written: {rows:?}");
         report.add_operation(Promise::ExactAnswers, observation.read, problem);
+    }
+}
+
+/// An `UPDATE` or a `DELETE` that reports no row is a read that has found none.
+fn check_row_counts(key: u32, writes: &[RegisterWrite], report: &mut Report) {
+    for RegisterWrite { operation, action, .. } in writes {
+        if let Outcome::Acknowledged { row_count: 0, cut: Some(cut), .. } = &operation.outcome
+            && matches!(action, RegisterAction::Update { .. } | RegisterAction::Delete)
+        {
+            let (query, answer) = (&Query::Registers { keys: key..=key }, &Answer::default());
+            let observation = Observation { read: operation, query, answer, cut };
+            if let Err((promise, problem)) = check_absence(&observation, writes) {
+                report.add_operation(promise, operation, format!("register {key} {problem}"));
+            }
+        }
     }
 }
 
@@ -134,6 +152,7 @@ fn check_absence(
     let is_deleted = |insert: &RegisterWrite| {
         writes.iter().any(|write| {
             write.action == RegisterAction::Delete
+                && !matches!(write.operation.outcome, Outcome::Acknowledged { row_count: 0, .. })
                 && observation.get_visibility(write.operation) != Visibility::Forbidden
                 && !insert.has_seen(write)
         })
@@ -196,7 +215,10 @@ fn is_replaced_knowingly(write: &RegisterWrite, column: usize, writes: &[Registe
 
 fn parse_conflicts(observation: &Observation, report: &mut Report) -> Conflicts {
     let mut conflicts = Conflicts::default();
-    for row in observation.answer.rows.iter().filter(|row| !is_caused_by_expiry(row)) {
+    let has_other_cause = |row: &Row| {
+        is_caused_by_expiry(row) || matches!(row[0].as_deref(), Some("stock" | "prices"))
+    };
+    for row in observation.answer.rows.iter().filter(|row| !has_other_cause(row)) {
         let parse_member =
             |index, name: &str| Some(parse_cell::<Value>(row, index)?.get(name)?.as_u64()? as u32);
         let is_register = parse_cell::<String>(row, 0).is_some_and(|table| table == "registers");

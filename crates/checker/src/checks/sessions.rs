@@ -4,8 +4,9 @@ use std::collections::{BTreeMap, HashMap};
 
 use itertools::Itertools;
 
+use super::tokenless::{is_behind_undetected_partition, may_miss_write};
 use super::{Limits, Promise, Report, convert_to_milliseconds, describe_operation};
-use crate::history::{ClientKind, Cut, History, Operation, Outcome, Query};
+use crate::history::{ClientKind, Cut, History, Operation, Outcome};
 
 /// The acknowledged writes, by origin and sequence.
 type Origins<'a> = BTreeMap<usize, BTreeMap<u32, &'a Operation>>;
@@ -15,37 +16,82 @@ pub(super) fn check_sessions(history: &History, limits: Limits, report: &mut Rep
     let mut last_cuts = HashMap::new();
     // The last write of each client to each origin stands for its earlier ones.
     let mut own_writes = HashMap::<_, HashMap<_, _>>::new();
-    for operation in &history.operations {
+    for (operation, read_cut) in list_read_cuts(history) {
         let own_writes = own_writes.entry(operation.client.id).or_default();
+        if let Some(cut) = read_cut {
+            let last_cut = last_cuts.insert(operation.get_session(), cut);
+            if let Some(commit) = last_cut.and_then(|last_cut| cut.find_missing_commit(last_cut)) {
+                let problem = format!("the cut has lost {commit:?}");
+                report.add_operation(Promise::MonotonicReads, operation, problem);
+            }
+            let writes = own_writes.values().copied();
+            check_own_writes(history, limits, operation, cut, writes, report);
+        }
         if let Some(commit) = operation.get_commit() {
-            own_writes.insert(&commit.origin, (operation, commit));
+            own_writes.insert(commit.origin, operation);
         }
-        let Outcome::Answered { cut, .. } = &operation.outcome else { continue };
-        let last_cut = last_cuts.insert(operation.get_session(), cut);
-        if let Some(commit) = last_cut.and_then(|last_cut| cut.find_missing_commit(last_cut)) {
-            report.add_operation(
-                Promise::MonotonicReads,
-                operation,
-                format!("the cut has lost {commit:?}"),
-            );
+        if let Outcome::Answered { cut, .. } = &operation.outcome {
+            check_staleness(history, limits, operation, cut, &origins, report);
         }
-        let mut omitted = own_writes.values().filter(|(_, commit)| !cut.contains(commit));
-        if let Some((write, _)) =
-            omitted.find(|(write, _)| must_reflect_write(history, operation, write))
-        {
-            report.add_operation(
-                Promise::ReadYourWrites,
-                operation,
-                format!("the cut lacks {}", describe_operation(write)),
-            );
-        }
-        check_staleness(history, limits, operation, cut, &origins, report);
+    }
+}
+
+/// Returns each operation, with its cut if it is a query or a write that has certainly read rows.
+///
+/// A write whose read has failed has a notice, and reports the cut of its session's previous read.
+pub(super) fn list_read_cuts(
+    history: &History,
+) -> impl Iterator<Item = (&Operation, Option<&Cut>)> {
+    let mut last_cuts = HashMap::new();
+    history.operations.iter().map(move |operation| {
+        let cut = operation.get_cut().filter(|&cut| {
+            let last_cut = last_cuts.insert(operation.get_session(), cut);
+            operation.get_write().is_none_or(|write| {
+                let is_new = last_cut.is_none_or(|last| last.find_missing_commit(cut).is_some());
+                write.reads_rows() && (operation.notices.is_empty() || is_new)
+            })
+        });
+        (operation, cut)
+    })
+}
+
+/// Checks that `cut`, which `read` has used, holds those of `writes` that it is promised to reflect.
+pub(super) fn check_own_writes<'a>(
+    history: &History,
+    limits: Limits,
+    read: &Operation,
+    cut: &Cut,
+    mut writes: impl Iterator<Item = &'a Operation>,
+    report: &mut Report,
+) {
+    let is_omitted = |write: &&Operation| {
+        write.get_commit().is_some_and(|commit| !cut.contains(commit))
+            && must_reflect_write(history, limits, read, write)
+    };
+    if let Some(write) = writes.find(is_omitted) {
+        let problem = format!(
+            "the cut lacks {}, with the notices {:?}",
+            describe_operation(write),
+            read.notices
+        );
+        report.add_operation(Promise::ReadYourWrites, read, problem);
     }
 }
 
 /// Returns whether `read` is promised to reflect the acknowledged `write` as its own client's.
-pub(super) fn must_reflect_write(history: &History, read: &Operation, write: &Operation) -> bool {
-    if write.client != read.client || write.end_time > read.start_time {
+pub(super) fn must_reflect_write(
+    history: &History,
+    limits: Limits,
+    read: &Operation,
+    write: &Operation,
+) -> bool {
+    // Equal times prove an order only if one task has sent both requests.
+    let is_earlier_own_write = match read.client.get_tokenless_id() {
+        _ if write.client == read.client => write.end_time <= read.start_time,
+        Some(id) => write.client.get_tokenless_id() == Some(id) && write.end_time < read.start_time,
+        None => false,
+    };
+    if !is_earlier_own_write {
         return false;
     }
     match read.client.kind {
@@ -54,16 +100,21 @@ pub(super) fn must_reflect_write(history: &History, read: &Operation, write: &Op
         }
         // The client holds a token with the write only if it has also received the commit id.
         ClientKind::Token => write.get_commit().is_some(),
-        ClientKind::AddressAtOneNode | ClientKind::AddressAtAnyNode => {
-            let is_unanswered = has_notice(read, "did not answer", &history.nodes[write.node].name);
-            write.node == read.node || (!is_unanswered && asks_other_nodes(read))
+        ClientKind::AddressAtOneNode | ClientKind::AddressAtAnyNode | ClientKind::Pooled { .. } => {
+            let has_required_notice = has_omission_notice(history, read, write)
+                || is_behind_undetected_partition(history, limits, read, write);
+            !(has_required_notice && may_miss_write(history, limits, read, write))
         }
     }
 }
 
-/// Returns whether `read` is a scan or the first request of its connection.
-fn asks_other_nodes(read: &Operation) -> bool {
-    read.get_queries().first().is_some_and(|query| !Query::is_key_lookup(query) || read.is_first)
+/// Returns whether a notice says that `operation` may lack its client's writes at the node of `write`.
+pub(super) fn has_omission_notice(
+    history: &History,
+    operation: &Operation,
+    write: &Operation,
+) -> bool {
+    has_notice(operation, "this client", &history.nodes[write.node].name)
 }
 
 fn index_commits<'a>(history: &'a History, report: &mut Report) -> Origins<'a> {

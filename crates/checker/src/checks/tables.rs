@@ -5,7 +5,9 @@ use std::collections::HashMap;
 use itertools::Itertools;
 
 use super::sessions::must_reflect_write;
-use super::{Observation, Promise, Report, Visibility, describe_operation, list_read_observations};
+use super::{
+    Limits, Observation, Promise, Report, Visibility, describe_operation, list_read_observations,
+};
 use crate::history::{ClientKind, History, Operation, Outcome, Query, TableStep, Write};
 
 pub(super) const UNDEFINED_TABLE: &str = "42P01";
@@ -13,7 +15,7 @@ pub(super) const UNDEFINED_TABLE: &str = "42P01";
 /// The steps of one table that may have committed, in their order.
 type Steps<'a> = [(TableStep, &'a Operation)];
 
-pub(super) fn check_tables(history: &History, report: &mut Report) {
+pub(super) fn check_tables(history: &History, limits: Limits, report: &mut Report) {
     let mut tables = HashMap::<_, Vec<_>>::new();
     for operation in history.operations.iter().filter(|operation| operation.may_commit()) {
         if let Some(Write::Table { id, step }) = operation.get_write() {
@@ -28,16 +30,17 @@ pub(super) fn check_tables(history: &History, report: &mut Report) {
         };
         let steps = tables.get(&id).map_or(&[][..], Vec::as_slice);
         if let [observation] = &list_read_observations(operation)[..] {
-            check_rows(history, observation, steps, is_view, report);
+            check_rows(history, limits, observation, steps, is_view, report);
         } else if matches!(&operation.outcome, Outcome::Failed { code, .. } if code == UNDEFINED_TABLE)
         {
-            check_absence(history, operation, steps, is_view, report);
+            check_absence(history, limits, operation, steps, is_view, report);
         }
     }
 }
 
 fn check_rows(
     history: &History,
+    limits: Limits,
     observation: &Observation,
     steps: &Steps,
     is_view: bool,
@@ -54,7 +57,7 @@ fn check_rows(
         return report.add_operation(Promise::Atomicity, read, problem);
     };
     for (_, write) in &steps[shown_index + 1..] {
-        if !check_omission(history, read, write, report)
+        if !check_omission(history, limits, read, write, report)
             && observation.get_visibility(write) == Visibility::Required
         {
             let problem = format!("the rows {rows:?} omit {}", describe_operation(write));
@@ -66,6 +69,7 @@ fn check_rows(
 /// A name is undefined only after a `DROP` was sent, or if its creation need not be visible.
 fn check_absence(
     history: &History,
+    limits: Limits,
     operation: &Operation,
     steps: &Steps,
     is_view: bool,
@@ -88,20 +92,21 @@ fn check_absence(
             report.add_operation(Promise::Backups, operation, problem);
         }
     } else if removal.is_none() {
-        check_omission(history, operation, creation, report);
+        check_omission(history, limits, operation, creation, report);
     }
 }
 
 /// Reports and returns whether `operation`, whose response omits `write`, had to reflect it.
 fn check_omission(
     history: &History,
+    limits: Limits,
     operation: &Operation,
     write: &Operation,
     report: &mut Report,
 ) -> bool {
     let is_final = operation.client.kind == ClientKind::Final;
     let is_required =
-        write.is_saved() && (is_final || must_reflect_write(history, operation, write));
+        write.is_saved() && (is_final || must_reflect_write(history, limits, operation, write));
     if is_required {
         let promise = if is_final { Promise::Durability } else { Promise::ReadYourWrites };
         let problem = format!("the response omits {}", describe_operation(write));

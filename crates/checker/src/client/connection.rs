@@ -78,12 +78,20 @@ impl Connection {
             Write::Basket { id, method } => {
                 return self.send_basket(&Basket::generate(id), method).await.map(|()| 1);
             }
-            Write::Increment { counter, amount, is_upsert } => {
-                let sql = schema::format_increment(counter, amount, is_upsert);
+            Write::Increment { counter, amount, method } => {
+                let sql = schema::format_increment(counter, amount, method);
                 return self.client.execute(&sql, &[]).await;
             }
             Write::Register { key, value, action } => {
                 let sql = schema::format_register_write(key, value, action);
+                return self.client.execute(&sql, &[]).await;
+            }
+            Write::Stock { key, new_key } => {
+                return self.send_stock_transaction(key, new_key).await;
+            }
+            Write::Price { first_item, item_count, price, action } => {
+                let sql =
+                    schema::format_price_write(first_item..first_item + item_count, price, action);
                 return self.client.execute(&sql, &[]).await;
             }
             Write::Event { id, action } => {
@@ -148,6 +156,14 @@ impl Connection {
     /// Returns the notices since the previous call.
     pub fn take_notices(&self) -> Vec<String> {
         std::mem::take(&mut self.notices.lock())
+    }
+
+    async fn send_stock_transaction(&self, key: u32, new_key: Option<u32>) -> Result<u64, Error> {
+        self.execute_batch(&format!("BEGIN; SELECT quantity FROM stock WHERE id = {key}")).await?;
+        tokio::time::sleep(STATEMENT_DELAY).await;
+        let row_count =
+            self.client.execute(&schema::format_stock_update(key, new_key), &[]).await?;
+        self.execute_batch("COMMIT").await.map(|()| row_count)
     }
 
     async fn send_basket(&self, basket: &Basket, method: BasketMethod) -> Result<(), Error> {

@@ -10,9 +10,12 @@ use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 
 use crate::history::{
-    BasketMethod, BasketShape, EventAction, Query, RegisterAction, Request, TableStep, Write,
+    BasketMethod, BasketShape, EventAction, IncrementMethod, PriceAction, Query, RegisterAction,
+    Request, TableStep, Write,
 };
-use crate::schema::{Basket, COUNTER_COUNT, RETENTION_SECONDS, is_bulk_basket};
+use crate::schema::{
+    Basket, COUNTER_COUNT, KEY_LIST_LENGTH, RETENTION_SECONDS, STOCK_ROW_COUNT, is_bulk_basket,
+};
 
 pub const JOIN_STRATEGIES: [&str; 4] = ["auto", "shuffle", "broadcast", "semi_join"];
 
@@ -23,6 +26,19 @@ const PREPARED_LINE_LIMIT: u64 = 20;
 const SECONDS_PER_YEAR: u64 = 365 * 86_400;
 const TABLE_STEP_PROBABILITY: f64 = 0.04;
 const TABLE_CREATION_SHARE: f64 = 0.06;
+
+const STOCK_WRITE_PROBABILITY: f64 = 0.04;
+const WRITES_PER_STOCK_ROW: u32 = 3;
+/// Of this many rows of `stock`, one gets changes of its key instead of its quantity.
+const KEY_CHANGE_INTERVAL: u32 = 4;
+
+const PRICE_REQUEST_PROBABILITY: f64 = 0.05;
+/// Only the first items change, so that each is deleted and inserted again many times.
+const CHANGING_ITEM_COUNT: u32 = 40;
+/// Exceeds all initial prices.
+const FIRST_WRITTEN_PRICE: u32 = 10_000;
+/// Prices change only in every second interval of this length, so that caches are also reused.
+const PRICE_INTERVAL_SECONDS: u64 = 3;
 
 /// The share of the scans that read all lines.
 const STORE_TOTALS_SHARE: f64 = 0.02;
@@ -37,6 +53,8 @@ pub struct IdCounters {
     register_value: AtomicU32,
     table: AtomicU32,
     event: AtomicU32,
+    stock_write: AtomicU32,
+    price: AtomicU32,
 }
 
 impl IdCounters {
@@ -87,6 +105,16 @@ impl RequestGenerator {
             && let Some(write) = self.generate_table_step()
         {
             return Request::Write(write);
+        }
+        if self.random.random_bool(STOCK_WRITE_PROBABILITY)
+            && let Some(write) = self.generate_stock_write()
+        {
+            return Request::Write(write);
+        }
+        if self.random.random_bool(PRICE_REQUEST_PROBABILITY)
+            && let Some(request) = self.generate_price_request()
+        {
+            return request;
         }
         match self.random.random_range(0..216) {
             0..4 => Request::Write(self.generate_basket(false)),
@@ -145,8 +173,51 @@ impl RequestGenerator {
         Write::Increment {
             counter: self.random.random_range(0..COUNTER_COUNT),
             amount: self.random.random_range(1..1_000_000_000),
-            is_upsert: self.random.random(),
+            method: match self.random.random_range(0..6) {
+                0..2 => IncrementMethod::Update,
+                2..4 => IncrementMethod::Upsert,
+                4 => IncrementMethod::KeyList,
+                _ => IncrementMethod::ValuesList,
+            },
         }
+    }
+
+    /// Returns `None` once all rows of `stock` have had their writes.
+    fn generate_stock_write(&mut self) -> Option<Write> {
+        let index = self.counters.stock_write.fetch_add(1, Ordering::Relaxed);
+        let (key, rank) = (index / WRITES_PER_STOCK_ROW, index % WRITES_PER_STOCK_ROW);
+        let new_key =
+            key.is_multiple_of(KEY_CHANGE_INTERVAL).then_some(key + (rank + 1) * STOCK_ROW_COUNT);
+        (key < STOCK_ROW_COUNT).then_some(Write::Stock { key, new_key })
+    }
+
+    /// Returns a join with `prices` or a write to it, or `None` instead of a write that is not due.
+    fn generate_price_request(&mut self) -> Option<Request> {
+        if self.random.random_bool(0.3) {
+            let is_full_scan = self.random.random_bool(STORE_TOTALS_SHARE);
+            let ids =
+                if is_full_scan { 0..=u32::MAX } else { self.draw_range(self.last_basket_id) };
+            // With `auto`, the fused scan fetches all rows of so small a dimension.
+            let strategy = if self.random.random_bool(0.75) { "semi_join" } else { "auto" };
+            let queries = Query::list_price_join(ids, self.random.random());
+            return Some(Request::Read {
+                queries,
+                settings: format_settings(strategy, true, true),
+            });
+        }
+        let write = Write::Price {
+            first_item: self.random.random_range(0..CHANGING_ITEM_COUNT),
+            item_count: self.random.random_range(1..=KEY_LIST_LENGTH),
+            price: FIRST_WRITTEN_PRICE + self.counters.price.fetch_add(1, Ordering::Relaxed),
+            action: match self.random.random_range(0..4) {
+                0 => PriceAction::Insert,
+                1 => PriceAction::Delete,
+                _ => PriceAction::Update,
+            },
+        };
+        (get_unix_seconds() / PRICE_INTERVAL_SECONDS)
+            .is_multiple_of(2)
+            .then_some(Request::Write(write))
     }
 
     /// Most writes are concurrent writes to the newest key. The others go to a key that is visible.
@@ -171,7 +242,7 @@ impl RequestGenerator {
 
     /// Some events are close to the bound of the expiries or below it, and a few outlast the run.
     fn generate_event_write(&mut self) -> Write {
-        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
+        let now = get_unix_seconds();
         let time = match self.random.random_range(0..50) {
             0 => now + SECONDS_PER_YEAR,
             1..25 => now - self.random.random_range(0..RETENTION_SECONDS * 3 / 2),
@@ -262,4 +333,8 @@ pub fn format_settings(join_strategy: &str, skew_handling: bool, combiner: bool)
         format_switch(skew_handling),
         format_switch(combiner)
     )
+}
+
+fn get_unix_seconds() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs()
 }

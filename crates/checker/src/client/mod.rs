@@ -46,7 +46,6 @@ pub struct RecordingClient {
     connection: Option<Connection>,
     connection_count: u32,
     connect_time: u64,
-    has_sent_request: bool,
     state: SessionState,
 }
 
@@ -58,8 +57,7 @@ impl RecordingClient {
         recorder: Arc<Recorder>,
         limits: Limits,
     ) -> Self {
-        let (connection, connection_count, connect_time, has_sent_request, state) =
-            Default::default();
+        let (connection, connection_count, connect_time, state) = Default::default();
         Self {
             identity,
             nodes,
@@ -69,7 +67,6 @@ impl RecordingClient {
             connection,
             connection_count,
             connect_time,
-            has_sent_request,
             state,
         }
     }
@@ -159,8 +156,9 @@ impl RecordingClient {
 
     /// Returns whether it has succeeded, and otherwise records the failure.
     pub async fn open_connection(&mut self) -> bool {
-        (self.connect_time, self.has_sent_request) = (self.recorder.get_time(), false);
-        let source_address = Ipv4Addr::from_bits(FIRST_SOURCE_ADDRESS.to_bits() + self.identity.id);
+        self.connect_time = self.recorder.get_time();
+        let address_offset = self.identity.get_tokenless_id().unwrap_or(self.identity.id);
+        let source_address = Ipv4Addr::from_bits(FIRST_SOURCE_ADDRESS.to_bits() + address_offset);
         let opening = async {
             let connection =
                 Connection::open(&self.nodes.get_node(self.node), source_address).await?;
@@ -169,7 +167,9 @@ impl RecordingClient {
                 ClientKind::Connection | ClientKind::Final | ClientKind::Backup => {
                     connection.set_token("").await?
                 }
-                ClientKind::AddressAtOneNode | ClientKind::AddressAtAnyNode => {}
+                ClientKind::AddressAtOneNode
+                | ClientKind::AddressAtAnyNode
+                | ClientKind::Pooled { .. } => {}
             }
             anyhow::Ok(connection)
         };
@@ -228,7 +228,6 @@ impl RecordingClient {
             client: self.identity,
             connection: self.connection_count.saturating_sub(1),
             connect_time: self.connect_time,
-            is_first: !std::mem::replace(&mut self.has_sent_request, true),
             node: self.node,
             start_time: times.start,
             end_time: times.end,

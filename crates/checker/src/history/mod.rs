@@ -58,8 +58,6 @@ pub(crate) struct Operation {
     pub connection: u32,
     /// When the client began to open that connection.
     pub connect_time: u64,
-    /// Whether this is the first request of that connection.
-    pub is_first: bool,
     pub node: usize,
     pub start_time: u64,
     pub end_time: u64,
@@ -83,8 +81,11 @@ pub(crate) enum ClientKind {
     Token,
     /// Never sets a token, and always connects to the same node.
     AddressAtOneNode,
-    /// Never sets a token, and moves from node to node.
+    /// Never sets a token, and moves from node to node, also when its node fails.
     AddressAtAnyNode,
+    /// A further connection of the `AddressAtAnyNode` client with the id `pool_id`. It has the same
+    /// source address, and sends its requests concurrently.
+    Pooled { pool_id: u32 },
     /// Reads after convergence.
     Final,
     /// Runs `rumordb backup`. Its answers come from the restored cluster, with the manifest's cut.
@@ -115,7 +116,20 @@ pub(crate) enum Write {
     Increment {
         counter: u32,
         amount: u32,
-        is_upsert: bool,
+        method: IncrementMethod,
+    },
+    /// A transaction that reads a row of `stock`. It then changes the row's key to `new_key`, or
+    /// without one sets the quantity to the value that all such transactions write.
+    Stock {
+        key: u32,
+        new_key: Option<u32>,
+    },
+    /// Changes consecutive rows of the dimension `prices`. No two writes have the same `price`.
+    Price {
+        first_item: u32,
+        item_count: u32,
+        price: u32,
+        action: PriceAction,
     },
     /// No two writes have the same `value`.
     Register {
@@ -134,6 +148,22 @@ pub(crate) enum Write {
         id: u32,
         action: EventAction,
     },
+}
+
+/// The statements that add to counters. A list also names the counters after the first one.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum IncrementMethod {
+    Update,
+    Upsert,
+    KeyList,
+    ValuesList,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum PriceAction {
+    Insert,
+    Update,
+    Delete,
 }
 
 /// The times are Unix times in seconds.
@@ -189,6 +219,19 @@ pub(crate) enum Query {
     StoreTotals {
         is_joined: bool,
     },
+    /// The count and the revenue of the lines of some baskets at the current `prices`, by item or by
+    /// category. `ItemTotals` and `Prices` follow it in the same transaction.
+    PricedLines {
+        ids: RangeInclusive<u32>,
+        is_by_category: bool,
+    },
+    /// The count and the quantity of the lines of some baskets, by item.
+    ItemTotals {
+        ids: RangeInclusive<u32>,
+    },
+    Prices,
+    /// The keys of the rows of `stock` that differ from the initial rows.
+    ChangedStock,
     Counters,
     Registers {
         keys: RangeInclusive<u32>,
@@ -259,6 +302,30 @@ impl History {
         serde_json::to_writer(&mut output, self)?;
         output.into_inner().map_err(|error| error.into_error())?.finish()?;
         Ok(())
+    }
+}
+
+impl Client {
+    /// Returns the id that the connections of a client without a token share.
+    pub fn get_tokenless_id(self) -> Option<u32> {
+        match self.kind {
+            ClientKind::AddressAtOneNode | ClientKind::AddressAtAnyNode => Some(self.id),
+            ClientKind::Pooled { pool_id } => Some(pool_id),
+            _ => None,
+        }
+    }
+}
+
+impl Write {
+    /// Returns whether the server reads the stored rows before it writes.
+    pub fn reads_rows(self) -> bool {
+        match self {
+            Self::Basket { .. } | Self::Table { .. } => false,
+            Self::Increment { .. } | Self::Stock { .. } => true,
+            Self::Price { action, .. } => action != PriceAction::Insert,
+            Self::Register { action, .. } => action != RegisterAction::Insert,
+            Self::Event { action, .. } => !matches!(action, EventAction::Insert { .. }),
+        }
     }
 }
 

@@ -18,6 +18,7 @@ const LIMITS: Limits = Limits {
     response_time: WAIT_TIMEOUT,
     fault_grace_time: Duration::from_secs(30),
     staleness_time: WAIT_TIMEOUT,
+    may_be_overloaded: true,
     ..Limits::DOCUMENTED
 };
 
@@ -57,6 +58,9 @@ async fn check_run(node_count: u16, faults: Vec<FaultKind>, resize: Vec<u16>) ->
     for event in [
         "basket acknowledged",
         "write by key acknowledged",
+        "read-modify-write acknowledged",
+        "price change acknowledged",
+        "join with changing prices answered",
         "lookup answered",
         "scan answered",
         "scan of the restored backup answered",

@@ -7,6 +7,7 @@ use crate::history::*;
 
 pub const NAMED_ERROR: &str =
     "no replica can read partition 0 (nodes n0, n1, n2) of table \"lines\"";
+pub const OMISSION_NOTICE: &str = "this client may have written at n0";
 pub const TOKEN_CLIENT: Client = Client { id: 0, kind: ClientKind::Token };
 pub const OTHER_CLIENT: Client = Client { id: 1, kind: ClientKind::Connection };
 pub const FINAL_CLIENT: Client = Client { id: 2, kind: ClientKind::Final };
@@ -85,7 +86,10 @@ pub fn add_register_write(
     action: RegisterAction,
     seen: [u32; 2],
 ) {
-    let write = add_write(history, client, node, Write::Register { key: 0, value, action });
+    set_read_cut(add_write(history, client, node, Write::Register { key: 0, value, action }), seen);
+}
+
+pub fn set_read_cut(write: &mut Operation, seen: [u32; 2]) {
     if let Outcome::Acknowledged { cut, .. } = &mut write.outcome {
         *cut = Some(build_cut(seen));
     }
@@ -153,7 +157,6 @@ pub fn add_operation(
         client,
         connection,
         connect_time: start_time,
-        is_first: false,
         node,
         start_time,
         end_time,

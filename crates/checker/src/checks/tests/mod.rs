@@ -1,6 +1,8 @@
 //! Each test builds a correct history, and plants a violation that its check must find.
 
 mod builders;
+mod tokenless;
+mod updates;
 
 use itertools::Itertools;
 
@@ -132,16 +134,17 @@ fn finds_decreasing_cut() {
 #[test]
 fn finds_omitted_own_write_of_each_kind_of_client() {
     use ClientKind::*;
-    let notice = "nodes that did not answer: n0";
+    let notice = OMISSION_NOTICE;
     // The connection, node and notice of a read that may omit the write, and of one that may not.
     for (kind, exempt, obliged) in [
         (Connection, (1, 0, ""), (0, 0, "")),
         (AddressAtOneNode, (1, 1, notice), (1, 0, notice)),
-        (AddressAtAnyNode, (1, 1, notice), (1, 1, "nodes that did not answer: n2")),
+        (AddressAtAnyNode, (1, 1, notice), (1, 1, "this client may have written at n2")),
     ] {
         assert_planted(&[ReadYourWrites], |history, is_bad| {
             let (client, (connection, node, notice)) =
                 (Client { id: 0, kind }, if is_bad { obliged } else { exempt });
+            add_fault(history, FaultKind::Partition, &[0]);
             add_basket(history, client, 0, 1);
             let read = add_scan(history, client, [0, 0], &[]);
             (read.connection, read.node, read.notices) = (connection, node, vec![notice.into()]);
@@ -215,7 +218,7 @@ fn finds_lost_and_doubled_increments() {
     for wrong_total in [10, 210] {
         assert_planted(&[Increments], |history, is_bad| {
             let build_increment =
-                |amount| Write::Increment { counter: 0, amount, is_upsert: false };
+                |amount| Write::Increment { counter: 0, amount, method: IncrementMethod::Update };
             add_write(history, TOKEN_CLIENT, 0, build_increment(10));
             add_write(history, OTHER_CLIENT, 1, build_increment(100));
             add_write(history, TOKEN_CLIENT, 0, build_increment(1000)).outcome =

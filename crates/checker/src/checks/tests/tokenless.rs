@@ -1,0 +1,44 @@
+//! Planted violations of the promises to clients without a token.
+
+use super::builders::*;
+use crate::checks::Promise::*;
+use crate::history::*;
+
+const FIRST_CONNECTION: Client = Client { id: 5, kind: ClientKind::AddressAtAnyNode };
+const SECOND_CONNECTION: Client = Client { id: 6, kind: ClientKind::Pooled { pool_id: 5 } };
+const OTHER_POOL: Client = Client { id: 7, kind: ClientKind::Pooled { pool_id: 8 } };
+
+#[test]
+fn finds_scan_and_update_that_omit_a_write_of_their_pool() {
+    let get_client = |is_bad| if is_bad { SECOND_CONNECTION } else { OTHER_POOL };
+    assert_planted(&[ReadYourWrites], |history, is_bad| {
+        add_basket(history, FIRST_CONNECTION, 1, 1);
+        add_scan(history, get_client(is_bad), [0, 0], &[]);
+    });
+    assert_planted(&[ReadYourWrites], |history, is_bad| {
+        add_basket(history, FIRST_CONNECTION, 1, 1);
+        add_register_write(history, get_client(is_bad), 0, 1, RegisterAction::Delete, [0, 0]);
+    });
+}
+
+#[test]
+fn finds_omitted_write_whose_mirror_is_running() {
+    assert_planted(&[ReadYourWrites], |history, is_bad| {
+        add_basket(history, FIRST_CONNECTION, 0, 1);
+        add_fault(history, FaultKind::Kill, if is_bad { &[0] } else { &[0, 2] });
+        let read = add_scan(history, FIRST_CONNECTION, [0, 0], &[]);
+        (read.connection, read.node, read.notices) = (1, 1, vec![OMISSION_NOTICE.into()]);
+    });
+}
+
+#[test]
+fn finds_write_that_is_visible_before_an_earlier_one() {
+    for client in [FIRST_CONNECTION, SECOND_CONNECTION] {
+        assert_planted(&[WriteOrder], |history, is_bad| {
+            add_basket(history, FIRST_CONNECTION, 0, 1);
+            add_fault(history, if is_bad { FaultKind::Kill } else { FaultKind::Partition }, &[0]);
+            add_basket(history, client, 1, 2).connection = 1;
+            add_scan(history, OTHER_CLIENT, [0, 1], &[2]);
+        });
+    }
+}

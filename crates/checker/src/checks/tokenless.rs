@@ -1,0 +1,133 @@
+//! A client without a token reads its own writes on all its connections, and its writes become
+//! visible in the order of their acknowledgements.
+//!
+//! Across nodes, both promises require that the node which took a write, or its mirror, answers. So
+//! the failure of one node justifies no omission.
+
+use std::collections::HashMap;
+
+use itertools::Itertools;
+
+use super::availability::{list_recent_faults, list_unreachable_nodes};
+use super::sessions::{check_own_writes, has_omission_notice, list_read_cuts};
+use super::{Limits, Report, convert_to_milliseconds};
+use crate::history::{Cut, FaultKind, History, Operation};
+
+/// The acknowledged writes of one client, in the order of their acknowledgements.
+type Writes<'a> = Vec<&'a Operation>;
+
+/// Checks that each read of a pool reflects the writes of the pool's other connections.
+pub(super) fn check_pooled_reads(history: &History, limits: Limits, report: &mut Report) {
+    let writes = index_writes(history);
+    let mut predecessors = HashMap::<_, Predecessors>::new();
+    for (read, cut) in list_read_cuts(history) {
+        let own_writes = read.client.get_tokenless_id().and_then(|id| writes.get(&id));
+        let Some((writes, cut)) = own_writes.zip(cut) else {
+            continue;
+        };
+        let predecessors = predecessors.entry(read.client).or_default();
+        predecessors.add_earlier_writes(writes, read);
+        let writes = predecessors.last_writes.values().filter(|write| write.client != read.client);
+        check_own_writes(history, limits, read, cut, writes.copied(), report);
+    }
+}
+
+/// Calls `visit` with each write of a client without a token, and with the commits that must not
+/// become visible after it. A commit is passed only with the first such write of each connection of
+/// a pool, because the order is transitive.
+pub(super) fn visit_earlier_writes(
+    history: &History,
+    limits: Limits,
+    mut visit: impl FnMut(&Operation, &Cut),
+) {
+    for writes in index_writes(history).values() {
+        let mut predecessors = HashMap::<_, Predecessors>::new();
+        for write in writes {
+            let predecessors = predecessors.entry(write.client).or_default();
+            predecessors.add_earlier_writes(writes, write);
+            let ordered_writes = predecessors.last_writes.extract_if(|_, earlier_write| {
+                !may_miss_write(history, limits, write, earlier_write)
+            });
+            let mut commits = Cut::default();
+            for commit in ordered_writes.filter_map(|(_, write)| write.get_commit()) {
+                commits.add_commit(commit);
+            }
+            visit(write, &commits);
+        }
+    }
+}
+
+/// Returns whether the node of `operation` may have had no answer from the node that took `write`,
+/// and none from a mirror with that write.
+pub(super) fn may_miss_write(
+    history: &History,
+    limits: Limits,
+    operation: &Operation,
+    write: &Operation,
+) -> bool {
+    if write.node == operation.node {
+        return false;
+    }
+    if limits.may_be_overloaded && has_omission_notice(history, operation, write) {
+        return true;
+    }
+    let faults = list_recent_faults(history, operation.start_time..operation.end_time, limits);
+    let is_paused = (faults.iter())
+        .any(|fault| fault.kind == FaultKind::Pause && fault.nodes.contains(&operation.node));
+    // Any node can be the mirror, and a fault at the time of the write can leave it without one.
+    let may_lack_mirror = || {
+        let faults = list_recent_faults(history, write.start_time..operation.end_time, limits);
+        faults.iter().any(|fault| {
+            fault.kind.affects_network()
+                || (fault.kind != FaultKind::RollingRestart && fault.nodes != [write.node])
+        })
+    };
+    is_paused
+        || (list_unreachable_nodes(history, &faults, operation.node).contains(&write.node)
+            && may_lack_mirror())
+}
+
+/// Returns whether `write` was made behind a network partition that began too shortly before
+/// `operation` to be detected. No notice can then name its node.
+pub(super) fn is_behind_undetected_partition(
+    history: &History,
+    limits: Limits,
+    operation: &Operation,
+    write: &Operation,
+) -> bool {
+    history.faults.iter().any(|fault| {
+        fault.kind.affects_network()
+            && fault.separates_nodes([write.node, operation.node])
+            && (fault.start_time..=fault.end_time).contains(&write.end_time)
+            && operation.start_time
+                <= fault.start_time + convert_to_milliseconds(limits.fault_grace_time)
+    })
+}
+
+fn index_writes(history: &History) -> HashMap<u32, Writes<'_>> {
+    let writes = history.operations.iter().filter(|operation| operation.get_commit().is_some());
+    let writes = writes.filter_map(|write| Some((write.client.get_tokenless_id()?, write)));
+    writes.sorted_by_key(|(_, write)| write.end_time).into_group_map()
+}
+
+/// The writes of a client that were acknowledged before the current operation of one connection.
+#[derive(Default)]
+struct Predecessors<'a> {
+    write_count: usize,
+    /// The last write to each origin. A cut that holds it also holds the earlier ones.
+    last_writes: HashMap<usize, &'a Operation>,
+}
+
+impl<'a> Predecessors<'a> {
+    fn add_earlier_writes(&mut self, writes: &Writes<'a>, operation: &Operation) {
+        let new_writes = writes[self.write_count..].iter();
+        for &write in new_writes.take_while(|write| write.end_time < operation.start_time) {
+            self.write_count += 1;
+            let Some(commit) = write.get_commit() else { continue };
+            let last_write = self.last_writes.entry(commit.origin).or_insert(write);
+            if last_write.get_commit().is_some_and(|last| last.sequence < commit.sequence) {
+                *last_write = write;
+            }
+        }
+    }
+}
