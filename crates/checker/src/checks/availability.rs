@@ -5,50 +5,69 @@ use std::ops::Range;
 
 use itertools::Itertools;
 
-use super::causality::visit_dependencies;
-use super::sessions::contains_word;
+use super::requirements::{Requirements, collect_requirements};
+use super::sessions::{Origins, contains_word};
 use super::tables::UNDEFINED_TABLE;
 use super::{Limits, Promise, Report, convert_to_milliseconds};
 use crate::history::{
-    BasketShape, ClientKind, Cut, Fault, FaultKind, History, LayoutAction, LayoutChange, Operation,
-    Outcome, Partitions, Query, Request, TableStep, Write,
+    BasketShape, ClientKind, CommitId, Fault, FaultKind, History, LayoutAction, LayoutChange,
+    Operation, Outcome, Partitions, Query, Request, TableStep, Write,
 };
 
 const DATA_UNAVAILABLE: &str = "58R01";
 const ADMIN_SHUTDOWN: &str = "57P01";
 const CANNOT_CONNECT_NOW: &str = "57P03";
 
+/// The longest delay from the recorded start of a fault until it is in effect.
+const FAULT_ONSET_MILLISECONDS: u64 = 1000;
+
 /// The faults during an operation and shortly before it.
-struct Circumstances<'a> {
+struct FaultContext<'a> {
     history: &'a History,
     operation: &'a Operation,
     faults: Vec<&'a Fault>,
     /// The earliest time at which an event can justify a failure.
     earliest_time: u64,
-    /// Whether the session may depend on a commit that its node has not yet been able to read.
-    has_foreign_token: bool,
+    requirements: Requirements,
+    origins: &'a Origins<'a>,
+    /// The earlier answers of the operation's node.
+    local_reads: &'a [&'a Operation],
 }
 
-pub(super) fn check_availability(history: &History, limits: Limits, report: &mut Report) {
+pub(super) fn check_availability(
+    history: &History,
+    limits: Limits,
+    origins: &Origins,
+    report: &mut Report,
+) {
     for exit in &history.exits {
         report.add_violation(Promise::ProcessStability, exit.time, format!("{exit:?}"));
     }
-    // The answers of each node to sessions that have never used another node.
-    let mut local_reads = HashMap::<_, Vec<&Operation>>::new();
-    visit_dependencies(history, |operation, token| {
-        let reads = local_reads.entry(operation.node).or_default();
-        let has_foreign_token = match (operation.client.kind, &operation.outcome) {
-            (ClientKind::AddressAtAnyNode | ClientKind::Pooled { .. }, _) => true,
-            (ClientKind::Token, Outcome::Failed { .. }) => !was_readable(reads, operation, token),
-            (ClientKind::Connection | ClientKind::AddressAtOneNode, Outcome::Answered { .. }) => {
-                reads.push(operation);
-                false
-            }
-            _ => false,
+    let grace_time = convert_to_milliseconds(limits.fault_grace_time);
+    let mut requirements = collect_requirements(history);
+    let mut reads_by_node = HashMap::<_, Vec<&Operation>>::new();
+    for (index, operation) in history.operations.iter().enumerate() {
+        let local_reads = reads_by_node.entry(operation.node).or_default();
+        if matches!(operation.outcome, Outcome::Answered { .. }) {
+            local_reads.push(operation);
+        }
+        let mut faults =
+            list_recent_faults(history, operation.start_time..operation.end_time, limits);
+        // By itself, a rolling restart justifies nothing at the other nodes.
+        if faults.iter().all(|fault| fault.kind == FaultKind::RollingRestart) {
+            faults.retain(|fault| fault.nodes.contains(&operation.node));
+        }
+        let context = FaultContext {
+            history,
+            operation,
+            faults,
+            earliest_time: operation.start_time.saturating_sub(grace_time),
+            requirements: requirements.remove(&index).unwrap_or_default(),
+            origins,
+            local_reads,
         };
-        Circumstances::new(history, operation, has_foreign_token, limits)
-            .check_outcome(limits, report);
-    });
+        context.check_outcome(limits, report);
+    }
 }
 
 /// Returns the faults during `times` and shortly before.
@@ -81,30 +100,7 @@ fn is_unreachable(fault: &Fault, node: usize, own_node: usize) -> bool {
     }
 }
 
-/// Returns whether the last of `reads` that ended before `operation` has covered `token`.
-fn was_readable(reads: &[&Operation], operation: &Operation, token: &Cut) -> bool {
-    let read = reads.iter().rfind(|read| read.end_time <= operation.start_time);
-    read.and_then(|read| read.get_cut()).is_some_and(|cut| cut.find_missing_commit(token).is_none())
-}
-
-impl<'a> Circumstances<'a> {
-    fn new(
-        history: &'a History,
-        operation: &'a Operation,
-        has_foreign_token: bool,
-        limits: Limits,
-    ) -> Self {
-        let mut faults =
-            list_recent_faults(history, operation.start_time..operation.end_time, limits);
-        // By itself, a rolling restart justifies nothing at the other nodes.
-        if faults.iter().all(|fault| fault.kind == FaultKind::RollingRestart) {
-            faults.retain(|fault| fault.nodes.contains(&operation.node));
-        }
-        let earliest_time =
-            operation.start_time.saturating_sub(convert_to_milliseconds(limits.fault_grace_time));
-        Self { history, operation, faults, earliest_time, has_foreign_token }
-    }
-
+impl FaultContext<'_> {
     fn check_outcome(&self, limits: Limits, report: &mut Report) {
         let operation = self.operation;
         let promise = match operation.request {
@@ -190,11 +186,10 @@ impl<'a> Circumstances<'a> {
         }
     }
 
-    /// Returns whether a partition had no reachable replica, or the client may have brought a commit
-    /// from another node that had no reachable copy.
+    /// Returns whether a partition had no reachable replica, or the client depends on a commit
+    /// that may have had no reachable copy.
     fn may_lack_data(&self) -> bool {
         let unreachable = self.list_unreachable_nodes();
-        let has_partition = self.faults.iter().any(|fault| fault.kind.affects_network());
         let is_unreadable = |nodes: &Vec<_>| {
             nodes.iter().all(|&node| unreachable.contains(&node) || self.may_lag(node, nodes))
         };
@@ -204,20 +199,82 @@ impl<'a> Circumstances<'a> {
             }
             _ => partitions.values().any(is_unreadable),
         };
-        self.list_layouts().any(lacks_replica)
-            || (self.has_foreign_token && (has_partition || unreachable.len() > 1))
+        self.list_layouts().any(lacks_replica) || self.depends_on_unreachable_write(&unreachable)
+    }
+
+    /// Returns whether the client has written or read a commit of one of the `unreachable` nodes,
+    /// which the clients that use only the operation's node could not read yet.
+    fn depends_on_unreachable_write(&self, unreachable: &BTreeSet<usize>) -> bool {
+        let is_local = |operation: &Operation| {
+            matches!(operation.client.kind, ClientKind::Connection | ClientKind::AddressAtOneNode)
+        };
+        // After the failure of one node, its mirror supplies its commits.
+        let may_lack_mirror =
+            unreachable.len() > 1 || self.faults.iter().any(|fault| fault.kind.affects_network());
+        if is_local(self.operation) || !may_lack_mirror {
+            return false;
+        }
+        let local_cut =
+            self.list_earlier_reads().find(|read| is_local(read)).and_then(Operation::get_cut);
+        let is_missing = |commit: CommitId| {
+            !local_cut.is_some_and(|cut| cut.contains(&commit))
+                && self.find_write(&commit).is_none_or(|write| unreachable.contains(&write.node))
+        };
+        let outage_start = self.faults.iter().map(|fault| fault.start_time).min().unwrap_or(0);
+        self.list_required_commits().any(is_missing)
+            || self.requirements.unknown_write_times.iter().any(|(node, time)| {
+                unreachable.contains(node) && time + self.get_grace_time() >= outage_start
+            })
+    }
+
+    /// Returns the last commit of each origin that the client has written or read.
+    fn list_required_commits(&self) -> impl Iterator<Item = CommitId> {
+        self.requirements.cut.list_last_commits().filter(|commit| commit.sequence > 0)
+    }
+
+    /// Returns the write with the id `commit`, or else the nearest recorded one of its origin.
+    fn find_write(&self, commit: &CommitId) -> Option<&Operation> {
+        let writes = self.origins.get(&commit.origin)?;
+        let write = writes.range(commit.sequence..).next().or(writes.last_key_value());
+        write.map(|(_, &write)| write)
+    }
+
+    /// Returns the answers that the node gave before the operation, the newest first.
+    fn list_earlier_reads(&self) -> impl Iterator<Item = &Operation> {
+        let reads = self.local_reads.iter().rev().copied();
+        reads.filter(|read| read.end_time <= self.operation.start_time)
+    }
+
+    fn get_grace_time(&self) -> u64 {
+        self.operation.start_time - self.earliest_time
+    }
+
+    /// Returns whether the node has scanned all partitions, at a cut with all that the client
+    /// requires, since the last fault began. Then no reachable replica lags behind that.
+    fn has_scanned_requirements(&self) -> bool {
+        let fault_start = self.faults.iter().map(|fault| fault.start_time).max().unwrap_or(0);
+        let mut reads = self.list_earlier_reads().take_while(|read| read.end_time > fault_start);
+        reads.any(|read| {
+            let is_full_scan = |query: &Query| {
+                matches!(query, Query::Counters | Query::Prices | Query::StoreTotals { .. })
+            };
+            read.start_time > fault_start + FAULT_ONSET_MILLISECONDS
+                && read.get_queries().iter().any(is_full_scan)
+                && read
+                    .get_cut()
+                    .is_some_and(|cut| cut.find_missing_commit(&self.requirements.cut).is_none())
+        })
     }
 
     /// Returns whether `replica` has missed writes that the session may have read at one of its `peers`,
     /// and later faults removed all peers before it could catch up. That takes at most as long as the
     /// first fault lasted, and at most the grace time.
     fn may_lag(&self, replica: usize, peers: &[usize]) -> bool {
-        let Operation { node, client, connect_time, .. } = self.operation;
-        let grace_time = self.operation.start_time - self.earliest_time;
+        let (node, grace_time) = (&self.operation.node, self.get_grace_time());
         let is_separated = |&peer: &usize| {
             peer == replica || self.faults.iter().any(|fault| is_unreachable(fault, peer, replica))
         };
-        if !peers.iter().all(is_separated) {
+        if !peers.iter().all(is_separated) || self.has_scanned_requirements() {
             return false;
         }
         // These faults end only when their node has caught up.
@@ -230,16 +287,21 @@ impl<'a> Circumstances<'a> {
             let catch_up_time = (first.end_time - first.start_time).min(grace_time);
             let had_access =
                 first.end_time < second.start_time || !is_unreachable(first, peer, *node);
-            // A new session gets a cut that the replica holds, unless its node has seen that as down.
-            let may_depend = client.kind != ClientKind::Connection
-                || *connect_time <= second.start_time
-                || is_unreachable(first, replica, *node);
+            let was_missed = |commit| {
+                self.find_write(&commit)
+                    .is_some_and(|write| write.end_time + grace_time >= first.start_time)
+            };
+            // A node chooses a cut that the replica holds, unless it has seen the replica as down.
+            let may_depend = || {
+                is_unreachable(first, replica, *node)
+                    || self.list_required_commits().any(was_missed)
+            };
             is_unreachable(first, replica, peer)
                 && is_unreachable(second, peer, replica)
                 && (first.start_time + 1..=first.end_time.saturating_add(catch_up_time))
                     .contains(&second.start_time)
                 && had_access
-                && may_depend
+                && may_depend()
         })
     }
 

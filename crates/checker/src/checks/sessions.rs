@@ -9,10 +9,14 @@ use super::{Limits, Promise, Report, convert_to_milliseconds, describe_operation
 use crate::history::{ClientKind, Cut, History, Operation, Outcome};
 
 /// The acknowledged writes, by origin and sequence.
-type Origins<'a> = BTreeMap<usize, BTreeMap<u32, &'a Operation>>;
+pub(super) type Origins<'a> = BTreeMap<usize, BTreeMap<u32, &'a Operation>>;
 
-pub(super) fn check_sessions(history: &History, limits: Limits, report: &mut Report) {
-    let origins = index_commits(history, report);
+pub(super) fn check_sessions(
+    history: &History,
+    limits: Limits,
+    origins: &Origins,
+    report: &mut Report,
+) {
     let mut last_cuts = HashMap::new();
     // The last write of each client to each origin stands for its earlier ones.
     let mut own_writes = HashMap::<_, HashMap<_, _>>::new();
@@ -31,7 +35,7 @@ pub(super) fn check_sessions(history: &History, limits: Limits, report: &mut Rep
             own_writes.insert(commit.origin, operation);
         }
         if let Outcome::Answered { cut, .. } = &operation.outcome {
-            check_staleness(history, limits, operation, cut, &origins, report);
+            check_staleness(history, limits, operation, cut, origins, report);
         }
     }
 }
@@ -117,7 +121,7 @@ pub(super) fn has_omission_notice(
     has_notice(operation, "this client", &history.nodes[write.node].name)
 }
 
-fn index_commits<'a>(history: &'a History, report: &mut Report) -> Origins<'a> {
+pub(super) fn index_commits<'a>(history: &'a History, report: &mut Report) -> Origins<'a> {
     let mut origins = Origins::new();
     for operation in &history.operations {
         let Some(commit) = operation.get_commit() else { continue };

@@ -1,7 +1,7 @@
 //! Short runs of the history checker, with each kind of fault that needs no privileges.
 
 use std::path::Path;
-use std::time::{Duration, SystemTime};
+use std::time::SystemTime;
 
 use rumordb_checker::{
     AttachOptions, FaultKind, Limits, LoadOptions, Promise, RunOptions, Summary,
@@ -11,12 +11,12 @@ use tempfile::TempDir;
 
 use crate::harness::{Cluster, WAIT_TIMEOUT, try_query_lines, wait_until};
 
-/// A debug build on shared cores does not meet the documented times, so they are not asserted here.
+/// A debug build on shared cores does not meet the documented response times, so they are not
+/// asserted here. The time for which a fault justifies a failure is the documented one.
 const LIMITS: Limits = Limits {
     failure_time: WAIT_TIMEOUT,
     connect_time: WAIT_TIMEOUT,
     response_time: WAIT_TIMEOUT,
-    fault_grace_time: Duration::from_secs(30),
     staleness_time: WAIT_TIMEOUT,
     may_be_overloaded: true,
     ..Limits::DOCUMENTED
