@@ -31,7 +31,31 @@ The 10 s limit is applied to a whole transaction of up to three queries, which i
 each step in the session of the previous one. So the table has five possible states, and any client's cut selects one.
 
 **Not covered:** a missing fsync (SIGKILL keeps the page cache), wrong clocks and a full disk, which the simulator has; and
-concurrent DDL on one name, `CHECK` constraints, roles, writes by predicate and several concurrent connections of one client.
+concurrent DDL on one name, `CHECK` constraints, roles and writes by predicate.
+
+## Pools, equal updates and changing prices
+
+Release 0.1.0 passed this checker, although ordinary clients broke three promises without any fault. The workload hid them: every
+value was unique, every write named one key, no client had two connections at once, and the joined dimension never changed.
+
+| promise | check | on release 0.1.0 |
+| --- | --- | --- |
+| Every read of a client without a token reflects its writes at other nodes, also the read inside an `UPDATE` | The cut holds each write that any connection of the client had acknowledged | `ReadYourWrites` 2,211 |
+| Its writes become visible in the order of their acknowledgements | The check of causality, with the client's earlier writes as dependencies | `WriteOrder` 2,437 |
+| An overwritten equal update and a concurrent change of a key are conflicts | Values cannot identify the loser. So n writes of which none has read another need n - 1 conflicts, and serial writes must have none | `Conflicts` 4,326 |
+| Increments from `VALUES` all count | The existing subset sums | `Increments` 2,800 |
+| A node that is cut off accepts lists of keys | No such write may fail | `WriteAvailability` 3 |
+| A join uses the dimension of its cut | One transaction reads the join and both inputs; the checker joins them itself. `EXPLAIN` shows the fused semi-join for three quarters of these, and the fused broadcast join for the others | held |
+
+The run was `--faults kill,partition --phase-seconds 4 --duration-seconds 40 --rows-per-second 3000 --stores 8 --seed 2001`.
+Each node's final read repeats the findings about conflicts.
+
+An omitted write of a client without a token needs a cause and a notice. The cause is that its node is unreachable, and that a
+network fault or a fault of a second node may have removed the mirror; or that the reading node was paused. The notice may be missing only for
+a write behind a partition that is under 5 s old: to know of it, a node would have to ask all others before each statement.
+
+The first run against the fixes found that an increment from `VALUES` failed with `23502` on a `NOT NULL` column whenever its rows
+were unreachable.
 
 ## 60,000 rows a second
 
@@ -190,6 +214,16 @@ time during network faults in three runs, and ca4ff42 excused two failures that 
 the reviewer's narrower rule (9%): the replica must have lost all its peers, and a disk fault or a rolling restart is no first fault.
 The review also found that an unconfirmed node counted as one of the two remote copies, and had the simulator require the expiry's
 commit id in a refusal.
+
+**A later review found six checks that were looser than their promises.**
+
+| check | now |
+| --- | --- |
+| Any network fault excused a failed query of a client that changes nodes | The client must have written or read a commit of an unreachable node. A dependency that it gains from a shared origin is no excuse |
+| A replica "may lag" after two faults | The client must require a commit from the time of the first fault, unless its node saw the replica as down. A scan that has already read those commits at that node disproves the lag |
+| The tests' grace period was 30 s, over a load of 20 s | The documented 5 s |
+| The simulator accepted any notice without a region, and exempted a node for ever once its disk was replaced | Only commits from before the replacement and without a mirror are exempt. Requiring a region in every case failed 5 of seeds 0 to 99, each at a node that could not write its disk and said that it may lack the writes of all regions. That notice is true, so it alone counts without a region |
+| The tests of backpressure and of a delayed expiry slept, and then asserted that nothing had happened | They wait for a control query and a control expiry, which prove that the work had time to happen |
 
 ## Violations
 
