@@ -55,7 +55,12 @@ network fault or a fault of a second node may have removed the mirror; or that t
 a write behind a partition that is under 5 s old: to know of it, a node would have to ask all others before each statement.
 
 The first run against the fixes found that an increment from `VALUES` failed with `23502` on a `NOT NULL` column whenever its rows
-were unreachable.
+were unreachable. With that fixed (fcef9b9), seeds 2005 and 2006 had no violation in about 170 s with 30 faults, at 500 rows/s from the stores.
+
+**Upgrades.** Six nodes of release 0.1.0 were upgraded one at a time under inserts, increments, updates and deletions. All 8,224
+acknowledged inserts and all increments survived, and the replicas exported identical bytes. An earlier build already had the new conflict
+rule, but still the old version number of the peer protocol. There the nodes exchanged deltas that they could not all decode, and every
+replica ended with another digest. So a change of any peer message must raise that number.
 
 ## 60,000 rows a second
 
