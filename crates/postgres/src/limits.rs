@@ -32,7 +32,7 @@ pub const MAX_PERMISSION_COUNT: usize = 100_000;
 /// The keys that an `UPDATE` or a `DELETE` writes without a query of its table.
 pub const MAX_LISTED_KEY_COUNT: usize = 1_000_000;
 /// The size of the writes of one transaction: compressed for bulk inserts, else as in memory.
-pub const MAX_TRANSACTION_BYTES: usize = 512 << 20;
+pub const MAX_TRANSACTION_BYTES: usize = 768 << 20;
 
 /// Fails with SQLSTATE 54001 if a statement has more than `limit` of `unit`.
 pub fn check_complexity(count: usize, limit: usize, unit: &str) -> SqlResult<()> {

@@ -7,9 +7,11 @@ use std::sync::atomic::AtomicBool;
 use itertools::Itertools;
 use quick_cache::sync::Cache;
 use quick_cache::{OptionsBuilder, Weighter};
+use roaring::RoaringBitmap;
 use rumordb_types::CommitId;
 
 use crate::commit_index::{Page, Run};
+use crate::operation::{Key, measure_values};
 
 #[derive(Debug)]
 pub(crate) struct CommitCache {
@@ -17,6 +19,8 @@ pub(crate) struct CommitCache {
     pub directories: Cache<u64, Arc<[Page]>, MemoryWeighter>,
     /// By index and first row.
     pub pages: Cache<(u64, u32), Arc<[Run]>, MemoryWeighter>,
+    /// The rows of a key that has many in one segment, by segment id and key.
+    pub key_rows: Cache<(u64, Key), Arc<RoaringBitmap>, MemoryWeighter>,
     /// Whether a read of an index has failed since this was last cleared.
     pub has_read_failure: AtomicBool,
 }
@@ -27,7 +31,8 @@ pub(crate) struct MemoryWeighter;
 impl CommitCache {
     pub fn new(capacity_bytes: u64) -> Self {
         Self {
-            directories: build_cache(capacity_bytes / 2),
+            directories: build_cache(capacity_bytes / 8 * 3),
+            key_rows: build_cache(capacity_bytes / 8),
             pages: build_cache(capacity_bytes / 2),
             has_read_failure: AtomicBool::new(false),
         }
@@ -66,6 +71,12 @@ impl Weighter<(u64, u32), Arc<[Run]>> for MemoryWeighter {
         let assignment_sizes = runs.iter().map(|run| run.first.action.measure_assignments());
         let vector_size = entry_counts.sum::<usize>() * size_of::<CommitId>();
         (size_of_val(&**runs) + vector_size + assignment_sizes.sum::<usize>()).max(1) as u64
+    }
+}
+
+impl Weighter<(u64, Key), Arc<RoaringBitmap>> for MemoryWeighter {
+    fn weight(&self, (_, key): &(u64, Key), rows: &Arc<RoaringBitmap>) -> u64 {
+        (measure_values(key) + 2 * rows.serialized_size()) as u64
     }
 }
 

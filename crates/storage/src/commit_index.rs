@@ -24,7 +24,7 @@ use crate::encoding::{
     compress_value, decompress_extended_value, decompress_value, verify_checksum,
 };
 use crate::files::{Blob, FileStore, convert_read_error};
-use crate::operation::{Action, CommitHeader, Provenance};
+use crate::operation::{Action, CommitHeader, Position, Provenance};
 
 /// A page ends at this many runs, or at this size of their assignments.
 const PAGE_RUN_COUNT: usize = 2048;
@@ -54,7 +54,7 @@ pub(crate) struct CommitSummary {
 pub(crate) struct Page {
     pub summary: CommitSummary,
     run_count: usize,
-    rows: Range<u32>,
+    pub rows: Range<u32>,
     bytes: Range<u64>,
 }
 
@@ -70,7 +70,7 @@ pub(crate) struct CommitIndexDescriptor {
 pub(crate) struct CommitIndex {
     pub descriptor: CommitIndexDescriptor,
     file: Option<Arc<dyn File>>,
-    cache: Arc<CommitCache>,
+    pub cache: Arc<CommitCache>,
     cache_id: u64,
     /// The first rows of the pages that were loaded into `cache`. They leave it with the index.
     loaded_pages: Mutex<HashSet<u32>>,
@@ -129,8 +129,12 @@ struct EncodedRun {
 
 impl Run {
     pub fn get_provenance(&self, row_index: u32) -> Provenance {
-        let ordinal = self.first.ordinal.wrapping_add((row_index - self.rows.start).into());
-        Provenance { ordinal, ..self.first.clone() }
+        Provenance { ordinal: self.get_position(row_index).2, ..self.first.clone() }
+    }
+
+    pub fn get_position(&self, row_index: u32) -> Position {
+        let (timestamp, commit, ordinal) = self.first.get_position();
+        (timestamp, commit, ordinal.wrapping_add((row_index - self.rows.start).into()))
     }
 }
 
@@ -142,6 +146,18 @@ impl CommitSummary {
     /// Returns whether `vector` holds at least one of the commits.
     pub fn intersects(&self, vector: &VersionVector) -> bool {
         self.sequences.iter().any(|(origin, range)| *range.start() <= vector.get_sequence(*origin))
+    }
+
+    /// Returns the share of the sequences that `outside` lacks, and `within` holds if it is given.
+    fn estimate_share(&self, within: Option<&VersionVector>, outside: &VersionVector) -> f64 {
+        let (mut selected_count, mut total_count) = (0.0, 0.0);
+        for (origin, range) in &self.sequences {
+            let (from, to) = (range.start().saturating_sub(1), *range.end());
+            let last = within.map_or(to, |vector| to.min(vector.get_sequence(*origin)));
+            selected_count += last.saturating_sub(from.max(outside.get_sequence(*origin))) as f64;
+            total_count += to.saturating_sub(from) as f64;
+        }
+        selected_count / f64::max(total_count, 1.0)
     }
 
     fn from_bounds(
@@ -247,6 +263,34 @@ impl CommitIndex {
             }
         }
         Ok(rows)
+    }
+
+    /// Estimates the number of rows whose commits `outside` lacks, and `within` holds if it is given.
+    pub fn estimate_row_count(
+        &self,
+        within: Option<&VersionVector>,
+        outside: &VersionVector,
+    ) -> SqlResult<u64> {
+        if self.get_summary().estimate_share(within, outside) == 0.0 {
+            return Ok(0);
+        }
+        let mut row_count = 0;
+        for page in self.read_directory()?.iter() {
+            let share = page.summary.estimate_share(within, outside);
+            // Most rows of a page with long runs may belong to one commit.
+            if 0.0 < share && share < 1.0 && page.rows.len() > 2 * PAGE_RUN_COUNT {
+                let is_selected = |id| {
+                    !outside.contains_commit(id)
+                        && within.is_none_or(|vector| vector.contains_commit(id))
+                };
+                let runs = self.read_page(page)?;
+                let runs = runs.iter().filter(|run| is_selected(run.first.commit.id));
+                row_count += runs.map(|run| run.rows.len() as u64).sum::<u64>();
+            } else {
+                row_count += (share * page.rows.len() as f64).ceil() as u64;
+            }
+        }
+        Ok(row_count)
     }
 
     fn read_value<T: serde::de::DeserializeOwned>(&self, range: &Range<u64>) -> SqlResult<T> {

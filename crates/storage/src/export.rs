@@ -18,9 +18,10 @@ use crate::digest::ProvenanceEncoder;
 use crate::encoding::encode_value;
 use crate::external_sort::ExternalSorter;
 use crate::files::FileStore;
-use crate::history::choose_key_batch_size;
+use crate::keys::MAX_KEY_BATCH_SIZE;
 use crate::operation::{Key, Position, extract_key};
 use crate::replica::{Replica, Table};
+use crate::stored_segment::SegmentKind;
 
 const FORMAT_HEADER: &[u8] = b"rumordb replica 1\n";
 
@@ -70,7 +71,9 @@ pub(crate) fn export_replica(
     })?;
     for (&id, table) in &replica.tables {
         let mut sorter = ExternalSorter::new(files, memory_limit);
-        for segment_index in 0..table.segments.len() {
+        for segment_index in
+            table.segments.iter().positions(|found| found.kind != SegmentKind::Summaries)
+        {
             add_rows(table, segment_index, replica.catalog.find_drop(id), &mut sorter)?;
         }
         write_table(id, sorter, &mut write_record)?;
@@ -98,7 +101,7 @@ fn add_rows(
 ) -> SqlResult<()> {
     let segment = &table.segments[segment_index];
     let invisible = table.expiries.find_hidden_rows(segment)? | &*segment.flags.masked;
-    let exported_rows = match seen_by_drop {
+    let mut exported_rows = match seen_by_drop {
         Some(seen) => table.find_rows_after_drop(segment, seen)?,
         None if segment.has_operations() => {
             segment.list_all_rows() - table.find_erased_rows(segment_index)?
@@ -108,9 +111,11 @@ fn add_rows(
     let columns = table.schema.columns.iter().map(|column| column.id).enumerate();
     let columns = columns.sorted_by_key(|&(_, id)| id).collect_vec();
     let mut encoder = ProvenanceEncoder::default();
-    for row_indices in &exported_rows.iter().chunks(choose_key_batch_size(table)) {
-        let row_indices = row_indices.collect_vec();
-        let rows = segment.read_rows(&table.schema, &row_indices)?;
+    while !exported_rows.is_empty() {
+        let mut row_indices = exported_rows.iter().take(MAX_KEY_BATCH_SIZE).collect_vec();
+        let rows = segment.read_first_rows(&table.schema, &row_indices)?;
+        row_indices.truncate(rows.len());
+        exported_rows.remove_smallest(rows.len() as u64);
         let mut provenances = segment.read_provenances(&row_indices)?.into_iter();
         for (row_index, row) in row_indices.into_iter().zip(rows) {
             // A replica that does not know a column yet exports the same bytes.

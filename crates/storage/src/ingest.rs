@@ -6,7 +6,6 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use itertools::Itertools;
 use rumordb_segment::SegmentSchema;
 use rumordb_types::{SqlError, SqlResult, TableId, TableSchema, VersionVector};
 
@@ -14,12 +13,13 @@ use crate::catalog::validate_schema;
 use crate::files::{FileRange, FileStore};
 use crate::merge::{Destination, write_segment};
 use crate::replica::{Replica, Table};
-use crate::resolution::resolve_new_segments;
+use crate::resolution::{Resolver, flag_pending_rows};
 use crate::segment_delta::{NewSegment, SegmentDelta, SequenceRange};
 use crate::stored_segment::{SegmentDescriptor, SegmentKind, StoredSegment};
 
 /// Collects the deltas of one replica.
 pub(crate) struct Ingestion<'a> {
+    previous: &'a Replica,
     replica: Replica,
     /// The changed tables, each with the index of its first new segment.
     tables: BTreeMap<TableId, (Table, usize)>,
@@ -27,8 +27,8 @@ pub(crate) struct Ingestion<'a> {
 }
 
 impl<'a> Ingestion<'a> {
-    pub fn new(replica: &Replica, files: &'a FileStore) -> Self {
-        Self { replica: replica.clone(), tables: BTreeMap::new(), files }
+    pub fn new(replica: &'a Replica, files: &'a FileStore) -> Self {
+        Self { previous: replica, replica: replica.clone(), tables: BTreeMap::new(), files }
     }
 
     /// Adds the commits of `delta` that follow those held, and none after a gap (I3). `locations`
@@ -55,7 +55,7 @@ impl<'a> Ingestion<'a> {
         }
         for (schema, commit) in &delta.discard_markers {
             if !ignored.contains_commit(*commit) {
-                let discarded = self.get_table(schema)?.discarded.get_or_insert_default();
+                let discarded = self.get_table(schema)?.start_discarding();
                 discarded.advance_origin(commit.origin, commit.sequence);
             }
         }
@@ -65,17 +65,34 @@ impl<'a> Ingestion<'a> {
         Ok(())
     }
 
-    /// Returns the new state. `now` is in microseconds since the Unix epoch.
-    pub fn finish_replica(mut self, now: u64) -> SqlResult<Replica> {
+    /// Returns the new state. Of each table, `resolver` resolves one slice.
+    pub fn finish_replica(mut self, resolver: &mut Resolver) -> SqlResult<Replica> {
+        let (previous, now, mut is_resolved) = (self.previous, resolver.now, true);
         for (id, (mut table, first_new_segment)) in self.tables {
             self.replica.parse_entries(id, &table.segments[first_new_segment..])?;
-            if table.discarded.is_none() {
-                resolve_new_segments(&mut table, first_new_segment, self.files)?;
-            }
             for segment in &mut table.segments[first_new_segment..] {
                 Arc::make_mut(segment).arrival_time = now;
             }
+            if table.discarded.is_none()
+                && let pending_count @ 1.. = flag_pending_rows(&mut table, first_new_segment)?
+            {
+                if let Some(previous_table) = previous.tables.get(&id) {
+                    let vectors = [&previous.vector, &self.replica.vector];
+                    table.add_version(previous_table, vectors, pending_count, now);
+                }
+                resolver.resolve_slice(&mut table, first_new_segment)?;
+                is_resolved &= !table.needs_resolution(first_new_segment);
+                table.remove_obsolete_segments();
+            }
             self.replica.tables.insert(id, Arc::new(table));
+        }
+        if !is_resolved {
+            for (origin, _) in self.replica.vector.list_changes(&previous.vector) {
+                self.replica
+                    .unreported
+                    .entry(origin)
+                    .or_insert(previous.vector.get_sequence(origin));
+            }
         }
         Ok(self.replica)
     }
@@ -108,7 +125,6 @@ impl<'a> Ingestion<'a> {
         if new.kind == SegmentKind::History {
             segment.flags.masked = Arc::new(segment.list_all_rows());
         }
-        remove_later_checkpoints(table, &segment, new.is_block)?;
         table.segments.push(Arc::new(segment));
         Ok(())
     }
@@ -125,29 +141,4 @@ impl<'a> Ingestion<'a> {
         table.merge_schema(schema)?;
         Ok(table)
     }
-}
-
-/// Removes the replay checkpoints that an operation of `segment` may precede.
-fn remove_later_checkpoints(
-    table: &mut Table,
-    segment: &StoredSegment,
-    is_block: bool,
-) -> SqlResult<()> {
-    let min_timestamp = segment.commits.get_summary().min_timestamp;
-    if table.checkpoints.values().all(|checkpoint| checkpoint.timestamp <= min_timestamp) {
-        return Ok(());
-    }
-    if is_block {
-        table.checkpoints = Arc::default();
-        return Ok(());
-    }
-    let rows = (0..segment.get_row_count()).collect_vec();
-    for (key, provenance) in segment.read_keys(&rows)?.iter().zip(segment.read_provenances(&rows)?)
-    {
-        let checkpoint = table.checkpoints.get(key);
-        if checkpoint.is_some_and(|checkpoint| provenance.commit.timestamp < checkpoint.timestamp) {
-            Arc::make_mut(&mut table.checkpoints).remove(key);
-        }
-    }
-    Ok(())
 }

@@ -2,9 +2,11 @@
 //!
 //! Every operation of every commit is a row of an immutable column segment, next to an index of
 //! its commit (`commit_index`). So the state is a function of the set of commits (I2), any cut can
-//! be read (`snapshot`), and any range of commits can be sent on (`supply`). Keys with several
-//! operations are replayed by the conflict rule (`replay`) when one arrives (`resolution`), and
-//! bitmaps mask the rows that are not current, so a scan does not pay for history.
+//! be read (`snapshot`), and any range of commits can be sent on (`supply`). When a further
+//! operation of a key arrives, the conflict rule (`replay`) applies it to a stored summary of the
+//! earlier ones (`summary`, `resolution`), and bitmaps mask the rows that are no longer current. A read
+//! at an earlier cut starts from a retained version of the table (`versions`, `lookup`). So neither
+//! writes nor reads pay for history.
 //!
 //! [`Storage::apply_deltas`] encodes deltas as small segments (`segment_delta`), adds those to a copy
 //! of the state (`ingest`), appends them to a log (`log`), and then publishes the copy.
@@ -27,9 +29,10 @@ mod external_sort;
 mod files;
 #[cfg(test)]
 mod fuzz_tests;
-mod history;
 mod ingest;
+mod keys;
 mod log;
+mod lookup;
 mod maintenance;
 mod manifest;
 mod merge;
@@ -46,7 +49,9 @@ mod state;
 mod statistics;
 mod storage;
 mod stored_segment;
+mod summary;
 mod supply;
+mod versions;
 
 pub use blocks::{BlockBuilder, build_blocks};
 pub use catalog::{

@@ -23,6 +23,8 @@ use crate::stored_segment::StoredSegment;
 const CHECKPOINT_INTERVAL_MICROSECONDS: u64 = 30_000_000;
 /// The shortest time between checkpoints that only release the inputs of merges.
 const CLEANUP_INTERVAL_MICROSECONDS: u64 = 2_000_000;
+/// The time for which a deferred key is left alone while late operations keep arriving.
+const REPLAY_DELAY_MICROSECONDS: u64 = 1_000_000;
 const RETRY_DELAY_MICROSECONDS: u64 = 5_000_000;
 
 /// The state of the thread that runs maintenance. Times are microseconds since the Unix epoch.
@@ -33,6 +35,9 @@ pub(crate) struct Maintenance {
     drop_times: HashMap<(PartitionId, TableId), u64>,
     /// The segments that have too few erased operations for a rewrite.
     checked_segment_ids: HashSet<u64>,
+    /// The number of replays of deferred keys that later arrivals made useless, and the last's end.
+    failed_replay_count: usize,
+    failed_replay_time: u64,
 }
 
 impl Storage {
@@ -48,15 +53,19 @@ impl Storage {
             return Ok(false);
         }
         self.discard_dropped_tables(&mut maintenance, now);
+        self.drop_obsolete_versions(now);
         let result = self.run_next_task(&mut maintenance, now);
         maintenance.failure_time = result.is_err().then(|| self.clock.get_unix_microseconds());
         result
     }
 
-    /// Returns whether small segments arrive faster than they are merged.
+    /// Returns whether small segments arrive faster than they are merged, or a key awaits its replay.
     pub fn has_merge_backlog(&self) -> bool {
         let policy = self.build_merge_policy();
-        self.state.load().list_tables().any(|(_, table)| policy.has_backlog(table))
+        self.state
+            .load()
+            .list_tables()
+            .any(|(_, table)| policy.has_backlog(table) || !table.deferred_keys.is_empty())
     }
 
     /// Performs the merges that the tables of `partition` need and that cost little.
@@ -112,6 +121,10 @@ impl Storage {
         writer.checkpoint_time = self.clock.get_unix_microseconds();
         drop(writer);
 
+        // The earlier versions of tables read their files through open handles.
+        let referenced_files = manifest.list_referenced_files();
+        created_files.retain(|file| !referenced_files.contains(file));
+        created_files.into_iter().for_each(|file| self.files.remove_file(file));
         manifest.remove_obsolete_files(&self.files, first_retained_number)?;
         Ok(true)
     }
@@ -129,7 +142,9 @@ impl Storage {
         if self.apply_released_expiries(now)? {
             maintenance.checked_segment_ids.clear();
         }
-        if self.reclaim_segment(&mut maintenance.checked_segment_ids)? {
+        if self.run_resolution(maintenance, now)?
+            || self.reclaim_segment(&mut maintenance.checked_segment_ids)?
+        {
             return Ok(true);
         }
         let (state, policy) = (self.state.load_full(), self.build_merge_policy());
@@ -157,6 +172,39 @@ impl Storage {
             segment.has_operations() && segment.digest.get().is_none() && policy.is_final(segment)
         });
         unhashed.map_or(Ok(false), |segment| compute_segment_digest(segment).map(|_| true))
+    }
+
+    /// Resolves pending operations that no writer is resolving, and returns whether there were any.
+    fn run_resolution(&self, maintenance: &mut Maintenance, now: u64) -> SqlResult<bool> {
+        let state = self.state.load_full();
+        let has_writer = state.replicas.values().any(|replica| !replica.unreported.is_empty());
+        let has_deferred_keys =
+            state.list_tables().any(|(_, table)| !table.deferred_keys.is_empty());
+        drop(state);
+        if !has_writer && self.resolve_pending_rows()? {
+            return Ok(true);
+        }
+        let is_due = has_deferred_keys
+            && now.abs_diff(maintenance.failed_replay_time) >= REPLAY_DELAY_MICROSECONDS;
+        if is_due && !self.replay_deferred_key(maintenance.failed_replay_count)? {
+            maintenance.failed_replay_count += 1;
+            maintenance.failed_replay_time = self.clock.get_unix_microseconds();
+        }
+        Ok(is_due)
+    }
+
+    fn drop_obsolete_versions(&self, now: u64) {
+        let (state, delay) = (self.state.load_full(), self.options.discard_delay_microseconds);
+        for (replica, table) in state.list_tables() {
+            if table.count_obsolete_versions(&state, delay, now) == 0 {
+                continue;
+            }
+            let mut writer = self.writer.lock();
+            self.change_table(&mut writer, replica.partition.id, table.schema.id, |table| {
+                let count = table.count_obsolete_versions(&state, delay, now);
+                Arc::make_mut(&mut table.versions).drain(..count);
+            });
+        }
     }
 
     pub(crate) fn run_background_merge(
@@ -188,9 +236,11 @@ impl Storage {
         created_files: &mut Vec<FileId>,
     ) -> SqlResult<HashMap<u64, StoredSegment>> {
         let mut moved = HashMap::new();
-        for segment in state.list_tables().flat_map(|(_, table)| &table.segments) {
+        for segment in state.list_tables().flat_map(|(_, table)| table.list_retained_segments()) {
             let Blob::Memory(bytes) = &segment.location else { continue };
-            if segment.log_copy.is_none() && !self.files.needs_file(segment.get_byte_count()) {
+            if moved.contains_key(&segment.id)
+                || segment.log_copy.is_none() && !self.files.needs_file(segment.get_byte_count())
+            {
                 continue;
             }
             let mut descriptor = segment.build_descriptor();
@@ -212,11 +262,14 @@ impl Storage {
     /// Makes the segments that still exist read from the files of their copies in `moved`.
     fn install_locations(&self, writer: &mut Writer, moved: &HashMap<u64, StoredSegment>) {
         for (replica, table) in self.state.load_full().list_tables() {
-            if !table.segments.iter().any(|segment| moved.contains_key(&segment.id)) {
+            if !table.list_retained_segments().any(|segment| moved.contains_key(&segment.id)) {
                 continue;
             }
             self.change_table(writer, replica.partition.id, table.schema.id, |table| {
-                for segment in &mut table.segments {
+                let versions = Arc::make_mut(&mut table.versions).iter_mut();
+                for segment in
+                    versions.flat_map(|version| &mut version.segments).chain(&mut table.segments)
+                {
                     if let Some(copy) = moved.get(&segment.id) {
                         let StoredSegment { data, commits, location, .. } = copy.clone();
                         let rest = StoredSegment::clone(segment);
@@ -248,8 +301,7 @@ impl Storage {
             if now.abs_diff(drop_time) >= self.options.discard_delay_microseconds {
                 maintenance.drop_times.remove(&(partition, id));
                 self.change_table(&mut self.writer.lock(), partition, id, |table| {
-                    table.discarded.get_or_insert_default().join(seen);
-                    table.checkpoints = Arc::default();
+                    table.start_discarding().join(seen);
                 });
             }
         }

@@ -4,20 +4,21 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use itertools::Itertools;
+use roaring::RoaringBitmap;
 use rumordb_types::error::build_corruption_error;
 use rumordb_types::{Partition, SqlError, SqlResult, TableSchema, VersionVector};
 use serde::{Deserialize, Serialize};
 
 use crate::catalog::validate_schema;
-use crate::encoding::{compress_value, decompress_value};
+use crate::encoding::{compress_value, decompress_extended_value};
 use crate::expiry::{ExpirySet, Reclamation};
 use crate::files::{FileId, FileStore};
 use crate::replica::{Replica, Table};
-use crate::stored_segment::{SegmentDescriptor, StoredSegment};
+use crate::stored_segment::{SegmentDescriptor, SegmentKind, StoredSegment};
 
 /// The first bytes of the file. The format covers the commit indexes and the catalog entries.
 const FORMAT_HEADER: &[u8] = b"rumordb storage 2\n";
-/// The header of release 0.1, whose commit indexes have no conflict rules.
+/// The header of release 0.1, which stored no [`TableExtension`]s and no conflict rules.
 const VERSION_1_HEADER: &[u8] = b"rumordb storage 1\n";
 const FORMAT_NAME: &[u8] = b"rumordb storage ";
 const DESCRIPTION: &str = "the storage manifest";
@@ -44,6 +45,16 @@ struct TableDescriptor {
     /// The commits of the expiries that the flags reflect.
     applied_expiries: VersionVector,
     reclamation: Reclamation,
+    #[serde(skip)]
+    has_unsummarized_keys: bool,
+}
+
+/// What version 2 adds to a table. The list of these follows the [`Manifest`].
+#[derive(Serialize, Deserialize)]
+struct TableExtension {
+    has_unsummarized_keys: bool,
+    /// For each segment.
+    pending_rows: Vec<Arc<RoaringBitmap>>,
 }
 
 impl Manifest {
@@ -58,6 +69,7 @@ impl Manifest {
             discarded: table.discarded.clone(),
             applied_expiries: table.expiries.commits.clone(),
             reclamation: table.reclamation.clone(),
+            has_unsummarized_keys: table.has_unsummarized_keys,
         };
         let describe_replica = |replica: &Replica| ReplicaDescriptor {
             partition: replica.partition.clone(),
@@ -79,7 +91,13 @@ impl Manifest {
             )),
             _ => build_corruption_error(DESCRIPTION, "unknown format"),
         })?;
-        decompress_value(encoded, DESCRIPTION).map(Some)
+        let (mut manifest, extensions): (Self, Option<Vec<TableExtension>>) =
+            decompress_extended_value(encoded, DESCRIPTION)?;
+        let mut extensions = extensions.into_iter().flatten();
+        for table in manifest.replicas.iter_mut().flat_map(|replica| &mut replica.tables) {
+            table.restore_extension(extensions.next());
+        }
+        Ok(Some(manifest))
     }
 
     pub fn write_to(&self, files: &FileStore) -> SqlResult<()> {
@@ -87,7 +105,9 @@ impl Manifest {
     }
 
     pub fn encode_contents(&self) -> SqlResult<Vec<u8>> {
-        Ok([FORMAT_HEADER, &compress_value(self)?].concat())
+        let tables = self.replicas.iter().flat_map(|replica| &replica.tables);
+        let extensions = tables.map(TableDescriptor::build_extension).collect_vec();
+        Ok([FORMAT_HEADER, &compress_value(&(self, extensions))?].concat())
     }
 
     pub fn list_referenced_files(&self) -> BTreeSet<FileId> {
@@ -121,16 +141,46 @@ impl Manifest {
     }
 }
 
+impl TableDescriptor {
+    fn build_extension(&self) -> TableExtension {
+        let pending_rows = self.segments.iter().map(|segment| segment.flags.pending.clone());
+        TableExtension {
+            has_unsummarized_keys: self.has_unsummarized_keys,
+            pending_rows: pending_rows.collect(),
+        }
+    }
+
+    fn restore_extension(&mut self, extension: Option<TableExtension>) {
+        let Some(TableExtension { has_unsummarized_keys, pending_rows }) = extension else {
+            self.has_unsummarized_keys =
+                self.segments.iter().any(|segment| !segment.flags.replayed.is_empty());
+            return;
+        };
+        self.has_unsummarized_keys = has_unsummarized_keys;
+        for (segment, rows) in self.segments.iter_mut().zip(pending_rows) {
+            segment.flags.pending = rows;
+        }
+    }
+}
+
 impl ReplicaDescriptor {
     fn open_replica(self, files: &FileStore) -> SqlResult<Replica> {
         let mut replica = Replica { vector: self.vector, ..Replica::new(self.partition) };
         let mut tables = BTreeMap::new();
         // The table of expiries precedes those of users, because its id is lower.
-        for TableDescriptor { schema, segments, discarded, applied_expiries, reclamation } in
-            self.tables
+        for TableDescriptor {
+            schema,
+            segments,
+            discarded,
+            applied_expiries,
+            reclamation,
+            has_unsummarized_keys,
+        } in self.tables
         {
             let mut table = Table::new(schema.clone());
-            for schema in segments.iter().map(|segment| &segment.schema).chain([&schema]) {
+            let table_segments =
+                segments.iter().filter(|found| found.kind != SegmentKind::Summaries);
+            for schema in table_segments.map(|segment| &segment.schema).chain([&schema]) {
                 (validate_schema(schema).and_then(|()| table.merge_schema(schema)))
                     .map_err(|error| build_corruption_error(DESCRIPTION, error))?;
             }
@@ -138,7 +188,16 @@ impl ReplicaDescriptor {
             let segments: Vec<_> = segments.map_ok(Arc::new).try_collect()?;
             replica.parse_entries(schema.id, &segments)?;
             table.expiries = ExpirySet::new(replica.list_expiries(schema.id, &applied_expiries));
-            tables.insert(schema.id, Arc::new(Table { segments, discarded, reclamation, ..table }));
+            tables.insert(
+                schema.id,
+                Arc::new(Table {
+                    segments,
+                    discarded,
+                    reclamation,
+                    has_unsummarized_keys,
+                    ..table
+                }),
+            );
         }
         Ok(Replica { tables, ..replica })
     }

@@ -1,8 +1,8 @@
 //! The merge of segments into one, by concatenation.
 //!
 //! Masked inserts move to a history segment; masked resolved rows and the rows of a dropped table
-//! are left out. A merge runs without a lock. Flags only grow, so those that were set meanwhile are
-//! translated to the new row indices when the result is installed.
+//! are left out. A merge runs without a lock. A masked row stays masked, so it suffices to
+//! translate the latest flags to the new row indices when the result is installed.
 
 use std::sync::Arc;
 
@@ -99,6 +99,8 @@ impl Merge {
                 masked: translate(|flags| &flags.masked),
                 replayed: translate(|flags| &flags.replayed),
                 conflicting: translate(|flags| &flags.conflicting),
+                pending: translate(|flags| &flags.pending),
+                deferred: translate(|flags| &flags.deferred),
             };
             Arc::new(StoredSegment { flags, ..segment })
         });
@@ -186,12 +188,19 @@ fn translate_rows(
     let mut translated = RoaringBitmap::new();
     let mut first_row = 0;
     for (input, excluded) in inputs.iter().zip(excluded_rows) {
-        let (mut earlier_excluded, mut earlier_count) = (excluded.iter().peekable(), 0);
-        translated.extend((select_rows(&input.flags) - excluded).into_iter().map(|row| {
-            earlier_count += earlier_excluded.peeking_take_while(|&other| other < row).count();
-            first_row + row - earlier_count as u32
-        }));
-        first_row += input.get_row_count() - excluded.len() as u32;
+        let rows = select_rows(&input.flags) - excluded;
+        let row_count = input.get_row_count() - excluded.len() as u32;
+        // The writer waits for this, and most flags are set for all rows of a history or for none.
+        if rows.len() == u64::from(row_count) {
+            translated.insert_range(first_row..first_row + row_count);
+        } else {
+            let (mut earlier_excluded, mut earlier_count) = (excluded.iter().peekable(), 0);
+            translated.extend(rows.into_iter().map(|row| {
+                earlier_count += earlier_excluded.peeking_take_while(|&other| other < row).count();
+                first_row + row - earlier_count as u32
+            }));
+        }
+        first_row += row_count;
     }
     translated.optimize();
     Arc::new(translated)

@@ -100,14 +100,20 @@ impl Action {
         Ok((action, values))
     }
 
+    /// Returns the assignments of an update or an upsert.
+    pub fn get_assignments(&self) -> Option<&[Assignment]> {
+        let (Self::Upsert(assignments) | Self::Update(assignments)) = self else { return None };
+        Some(assignments)
+    }
+
     /// Returns the size of the assignments in memory.
     pub fn measure_assignments(&self) -> usize {
-        let (Self::Upsert(assignments) | Self::Update(assignments)) = self else { return 0 };
+        let assignments = self.get_assignments().unwrap_or_default();
         let value_sizes = assignments.iter().map(|assignment| match &assignment.action {
             AssignmentAction::Set(value) => measure_heap_size(value),
             _ => 0,
         });
-        size_of_val(&**assignments) + value_sizes.sum::<usize>()
+        size_of_val(assignments) + value_sizes.sum::<usize>()
     }
 
     /// Returns whether the action writes its stored row to a key that has none. Otherwise only the
@@ -124,6 +130,11 @@ pub(crate) fn measure_heap_size(value: &Value) -> usize {
         Value::Bytes(bytes) => bytes.len(),
         _ => 0,
     }
+}
+
+/// Returns the size of `values` in memory.
+pub(crate) fn measure_values(values: &[Value]) -> usize {
+    size_of_val(values) + values.iter().map(measure_heap_size).sum::<usize>()
 }
 
 pub(crate) fn extract_key(row: &[Value], schema: &TableSchema) -> Key {

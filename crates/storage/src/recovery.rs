@@ -64,6 +64,7 @@ impl Storage {
         let is_new = state.adopt_partitions(partitions)?;
         storage.state.store(Arc::new(state));
         storage.write_checkpoint(|_| is_new)?;
+        storage.finish_resolution();
         Ok(Arc::new(storage))
     }
 
@@ -98,12 +99,13 @@ impl Storage {
         let is_later_log =
             |file: &FileId| matches!(*file, FileId::Log(number) if number > manifest_number);
         for log in stored_files.into_iter().filter(is_later_log) {
-            writer.log_byte_count +=
-                replay_log(log, &storage.files, |deltas, segment_locations| {
-                    let state = storage.compute_next_state(deltas, segment_locations)?;
-                    storage.publish_state(&mut writer, state, deltas);
-                    Ok(())
-                })?;
+            let log_byte_count = replay_log(log, &storage.files, |deltas, segment_locations| {
+                let (state, byte_count) = storage.compute_next_state(deltas, segment_locations)?;
+                writer.log_byte_count += byte_count;
+                storage.publish_state(&mut writer, state, deltas);
+                Ok(())
+            })?;
+            writer.log_byte_count += log_byte_count;
         }
         *storage.writer.lock() = writer;
         *storage.verification.lock() = Verification::new(&storage.state.load());

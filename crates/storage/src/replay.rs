@@ -7,13 +7,14 @@
 use std::fmt;
 
 use rumordb_types::{
-    Assignment, AssignmentAction, CommitId, ConflictRule, HybridTimestamp, TableSchema, Value,
+    Assignment, AssignmentAction, ColumnId, CommitId, ConflictRule, HybridTimestamp, OriginId,
+    TableSchema, Value,
 };
 use serde::{Deserialize, Serialize};
-use smallvec::{SmallVec, smallvec};
+use smallvec::SmallVec;
 
 use crate::expiry::Expiry;
-use crate::history::StoredOperation;
+use crate::keys::StoredOperation;
 use crate::operation::{Action, CommitHeader, Key, Provenance, Row};
 use crate::replica::Table;
 
@@ -56,7 +57,12 @@ pub(crate) type ColumnValues = Vec<(usize, Value)>;
 
 /// The last two commits of each origin that contributed to a value. A commit that has seen one has
 /// seen the earlier ones, unless that one is the commit itself.
-type Writers = SmallVec<[CommitId; 1]>;
+type Writers = Vec<CommitId>;
+
+/// The number of writers of a column that [`KeyState::limit_writers`] keeps.
+const MAX_WRITER_COUNT: usize = 12;
+/// Stands for any writers: no commit has seen it.
+const UNKNOWN_WRITER: CommitId = CommitId { origin: OriginId(0), sequence: u64::MAX };
 
 /// What one operation lost or overwrote.
 #[derive(Debug)]
@@ -69,17 +75,29 @@ pub(crate) struct ReplayConflict {
 }
 
 /// The state of a key after a prefix of its operations.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct KeyState {
+    #[serde(skip)]
     pub row: Option<Row>,
-    /// One entry for each column of `row`.
-    column_writers: Vec<Writers>,
+    /// The last change of `row`, until the caller takes it.
+    #[serde(skip)]
+    pub row_change: Option<RowChange>,
+    /// The commit that inserted `row`. It is the only writer of the columns that were not assigned.
+    inserter: Option<CommitId>,
+    column_writers: Vec<(ColumnId, Writers)>,
     /// Whether an update has applied since `row` was inserted.
-    is_updated: bool,
+    pub is_updated: bool,
     /// The deletions since there last was a row.
-    deleters: SmallVec<[(CommitId, HybridTimestamp); 1]>,
+    deleters: Vec<(CommitId, HybridTimestamp)>,
     /// The last of those that was a change of the primary key, with the new key.
     key_change: Option<(CommitId, Key)>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum RowChange {
+    /// The row is that of the operation.
+    Replaced,
+    Modified,
 }
 
 impl KeyState {
@@ -113,7 +131,8 @@ impl KeyState {
             (_, Some(current)) if current == row => None,
             (Action::InsertNew | Action::InsertIfAbsent, Some(current)) => {
                 let differing = (0..row.len()).filter(|&index| row[index] != current[index]);
-                let mut writers = differing.flat_map(|index| &self.column_writers[index]);
+                let mut writers =
+                    differing.flat_map(|index| self.get_writers(schema.columns[index].id));
                 let has_unseen_writer = writers.any(|&writer| !commit.has_seen(writer));
                 (has_unseen_writer || *action == Action::InsertNew).then(|| {
                     let (lost, winning) = (list_values(row), list_values(current));
@@ -121,7 +140,7 @@ impl KeyState {
                 })
             }
             (Action::Insert | Action::BulkInsert, Some(current)) => {
-                let losers = self.column_writers.iter().flatten().copied().collect();
+                let losers = self.list_writers().copied().collect();
                 let (lost, winning) = (list_values(current), list_values(row));
                 self.write_row(commit, row);
                 Some(ReplayConflict::new(ConflictKind::DuplicateKey, losers, lost, winning))
@@ -136,17 +155,44 @@ impl KeyState {
         Table { schema, expiries, .. }: &Table,
         reader: Option<(&Provenance, &[StoredOperation])>,
     ) -> Option<ReplayConflict> {
-        let mut writers = self.column_writers.iter().flatten();
         let is_applicable = |expiry: &Expiry| {
             reader.is_none_or(|(reader, later_operations)| {
-                let is_own_row = writers.clone().any(|&writer| writer == reader.commit.id);
+                let is_own_row = self.list_writers().any(|&writer| writer == reader.commit.id);
                 expiry.precedes_operation(reader, later_operations, is_own_row)
             })
         };
-        let row = self.row.take_if(|row| expiries.hides_row(schema, row, is_applicable))?;
-        writers.any(|&writer| !expiries.has_seen_writer(schema, &row, writer)).then(|| {
-            ReplayConflict::new(ConflictKind::ExpiredRow, vec![], list_values(&row), vec![])
-        })
+        self.row.as_ref().filter(|row| expiries.hides_row(schema, row, is_applicable))?;
+        let row = self.row.take()?;
+        self.list_writers().any(|&writer| !expiries.has_seen_writer(schema, &row, writer)).then(
+            || ReplayConflict::new(ConflictKind::ExpiredRow, vec![], list_values(&row), vec![]),
+        )
+    }
+
+    /// Records that `commit`, which precedes other operations, may have contributed to the columns
+    /// of `assignments`. Later operations then report at least their true conflicts.
+    pub fn add_late_writer(&mut self, commit: CommitId, assignments: &[Assignment]) {
+        for Assignment { column, .. } in assignments {
+            let writers = find_writers(&mut self.column_writers, self.inserter, *column);
+            add_commit(writers, commit, |&writer| writer);
+        }
+    }
+
+    /// Bounds the size of the state, with the same effect. Every origin may increment a counter.
+    pub fn limit_writers(&mut self) {
+        for (_, writers) in &mut self.column_writers {
+            if writers.len() > MAX_WRITER_COUNT {
+                writers.splice(..writers.len() - 1, [UNKNOWN_WRITER]);
+            }
+        }
+    }
+
+    fn get_writers(&self, column: ColumnId) -> &[CommitId] {
+        let entry = self.column_writers.iter().find(|(id, _)| *id == column);
+        entry.map_or(self.inserter.as_slice(), |(_, writers)| writers)
+    }
+
+    fn list_writers(&self) -> impl Iterator<Item = &CommitId> {
+        self.inserter.iter().chain(self.column_writers.iter().flat_map(|(_, writers)| writers))
     }
 
     fn insert_absent_row(&mut self, commit: &CommitHeader, row: &Row) -> Option<ReplayConflict> {
@@ -165,7 +211,8 @@ impl KeyState {
 
     fn write_row(&mut self, commit: &CommitHeader, row: &Row) {
         (self.row, self.is_updated, self.key_change) = (Some(row.clone()), false, None);
-        self.column_writers = vec![smallvec![commit.id]; row.len()];
+        (self.row_change, self.inserter) = (Some(RowChange::Replaced), Some(commit.id));
+        self.column_writers.clear();
     }
 
     /// Removes the row, for a deletion or for the change of its key to `new_key`.
@@ -179,7 +226,7 @@ impl KeyState {
         let conflict = match self.row.take() {
             Some(row) => {
                 self.key_change = None;
-                let losers = list_unseen(commit, self.column_writers.iter().flatten());
+                let losers = list_unseen(commit, self.list_writers());
                 let kind = ConflictKind::ConcurrentDelete;
                 (!losers.is_empty())
                     .then(|| ReplayConflict::new(kind, losers, list_values(&row), vec![]))
@@ -214,7 +261,8 @@ impl KeyState {
         !self.is_updated && self.row.as_ref() == Some(row) && assignments.iter().all(keeps_value)
     }
 
-    fn update_row(
+    /// Applies `assignments` to the row, if there is one.
+    pub fn update_row(
         &mut self,
         schema: &TableSchema,
         commit: &CommitHeader,
@@ -229,20 +277,22 @@ impl KeyState {
         self.is_updated = true;
         let (mut losers, mut lost, mut winning) = (Vec::new(), Vec::new(), Vec::new());
         for ((index, value), assignment) in results.into_iter().zip(assignments) {
-            let writers = &mut self.column_writers[index];
+            let writers = find_writers(&mut self.column_writers, self.inserter, assignment.column);
             if matches!(assignment.action, AssignmentAction::Set(_)) {
                 writers.retain(|writer| !commit.has_seen(*writer));
                 // In version 1, the unseen writers of an equal value remain its writers.
                 let is_overwritten =
                     value != row[index] || commit.dependencies.rule != ConflictRule::Version1;
                 if is_overwritten && !writers.is_empty() {
-                    losers.extend(writers.drain(..));
+                    losers.append(writers);
                     lost.push((index, row[index].clone()));
                     winning.push((index, value.clone()));
                 }
             }
             add_commit(writers, commit.id, |&writer| writer);
-            row[index] = value;
+            if row[index] != value {
+                (row[index], self.row_change) = (value, Some(RowChange::Modified));
+            }
         }
         (!losers.is_empty())
             .then(|| ReplayConflict::new(ConflictKind::ConcurrentUpdate, losers, lost, winning))
@@ -299,8 +349,24 @@ impl fmt::Display for ConflictKind {
     }
 }
 
+fn find_writers(
+    column_writers: &mut Vec<(ColumnId, Writers)>,
+    inserter: Option<CommitId>,
+    column: ColumnId,
+) -> &mut Writers {
+    let index = column_writers.iter().position(|(id, _)| *id == column).unwrap_or_else(|| {
+        column_writers.push((column, Vec::from_iter(inserter)));
+        column_writers.len() - 1
+    });
+    &mut column_writers[index].1
+}
+
 /// Adds `added` to `commits`, and keeps the last two of its origin.
-fn add_commit<T: PartialEq>(commits: &mut SmallVec<[T; 1]>, added: T, get_id: fn(&T) -> CommitId) {
+fn add_commit<T: PartialEq>(
+    commits: &mut Vec<T>,
+    added: T,
+    get_id: impl Copy + Fn(&T) -> CommitId,
+) {
     if commits.contains(&added) {
         return;
     }
@@ -342,7 +408,7 @@ fn evaluate_assignments(
     schema: &TableSchema,
     row: &Row,
     assignments: &[Assignment],
-) -> Option<ColumnValues> {
+) -> Option<SmallVec<[(usize, Value); 2]>> {
     let evaluate_assignment = |assignment: &Assignment| {
         let index = schema.find_column_by_id(assignment.column)?;
         Some((index, assignment.action.compute_value(&schema.columns[index], &row[index]).ok()?))

@@ -1,25 +1,27 @@
 //! The state of one replica. It is immutable: a writer changes a copy and publishes it.
 
 use std::borrow::Cow;
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use itertools::Itertools;
 use parking_lot::Mutex;
 use rumordb_types::{
-    Partition, SqlError, SqlResult, SqlState, TableId, TableSchema, VersionVector,
+    OriginId, Partition, SqlError, SqlResult, SqlState, TableId, TableSchema, VersionVector,
 };
 
 use crate::catalog::{CATALOG_TABLE_ID, Catalog, CatalogRecord};
 use crate::expiry::{EXPIRY_TABLE_ID, Expiry, ExpirySet, Reclamation};
-use crate::history::ReplayCheckpoint;
 use crate::operation::{Key, Provenance, Row};
 use crate::stored_segment::StoredSegment;
+use crate::versions::TableVersion;
 
 #[derive(Clone, Debug)]
 pub(crate) struct Replica {
     pub partition: Partition,
     pub vector: VersionVector,
+    /// The origins of the large deltas that are being resolved, each with the sequence before them.
+    pub unreported: BTreeMap<OriginId, u64>,
     pub tables: BTreeMap<TableId, Arc<Table>>,
     /// The parsed rows of the catalog table.
     pub catalog_records: Arc<Vec<CatalogRecord>>,
@@ -38,7 +40,12 @@ pub(crate) struct Table {
     pub schema: Arc<TableSchema>,
     /// In arrival order.
     pub segments: Vec<Arc<StoredSegment>>,
-    pub checkpoints: Arc<HashMap<Key, Arc<ReplayCheckpoint>>>,
+    /// Oldest first.
+    pub versions: Arc<Vec<TableVersion>>,
+    /// The keys whose pending operations wait for a replay by maintenance.
+    pub deferred_keys: Arc<BTreeSet<Key>>,
+    /// Whether release 0.1, which stored no summaries, has resolved some of the keys.
+    pub has_unsummarized_keys: bool,
     /// Set once a dropped table can no longer be read: the commits whose rows may be gone.
     pub discarded: Option<VersionVector>,
     /// The expiries that the flags reflect. A reader's copy also has the pending ones of its cut.
@@ -51,12 +58,24 @@ impl Replica {
         Self {
             partition,
             vector: VersionVector::default(),
+            unreported: BTreeMap::new(),
             tables: BTreeMap::new(),
             catalog_records: Arc::default(),
             catalog: Arc::default(),
             expiries: Arc::default(),
             summary_lock: Arc::default(),
         }
+    }
+
+    /// Returns the vector that replication learns. It lacks a large delta until that is resolved,
+    /// so that no query has to compute its rows.
+    pub fn build_reported_vector(&self) -> VersionVector {
+        let mut vector = self.vector.clone();
+        for (&origin, &sequence) in &self.unreported {
+            vector.remove_origin(origin);
+            vector.advance_origin(origin, sequence);
+        }
+        vector
     }
 
     /// Fails unless the replica holds every commit of `cut` (I6).
@@ -127,8 +146,45 @@ impl Replica {
 
 impl Table {
     pub fn new(schema: Arc<TableSchema>) -> Self {
-        let (segments, checkpoints, discarded, expiries, reclamation) = Default::default();
-        Self { schema, segments, checkpoints, discarded, expiries, reclamation }
+        let (segments, versions, deferred_keys, discarded, expiries, reclamation) =
+            Default::default();
+        Self {
+            schema,
+            segments,
+            versions,
+            deferred_keys,
+            has_unsummarized_keys: false,
+            discarded,
+            expiries,
+            reclamation,
+        }
+    }
+
+    /// Returns whether each key has a stored summary, unless its only resolved operation is an
+    /// insert or it has none. An expiry discards all summaries.
+    pub fn has_all_summaries(&self) -> bool {
+        !self.has_unsummarized_keys && self.expiries.is_empty()
+    }
+
+    pub fn has_pending_rows(&self) -> bool {
+        self.segments.iter().any(|segment| !segment.flags.pending.is_empty())
+    }
+
+    /// Returns whether a segment from `first_segment` on has operations that the writer must resolve.
+    pub fn needs_resolution(&self, first_segment: usize) -> bool {
+        self.discarded.is_none()
+            && self.segments[first_segment..].iter().any(|segment| segment.needs_resolution())
+    }
+
+    /// Removes the segments of resolved rows or summaries that have all been replaced.
+    pub fn remove_obsolete_segments(&mut self) {
+        self.segments.retain(|segment| segment.has_operations() || !segment.is_fully_masked());
+    }
+
+    /// Makes the table unreadable, and returns the commits whose rows may be gone.
+    pub fn start_discarding(&mut self) -> &mut VersionVector {
+        (self.versions, self.deferred_keys) = Default::default();
+        self.discarded.get_or_insert_default()
     }
 
     /// Adds the columns of `schema` that the table lacks. Older rows have their missing values.
@@ -141,7 +197,6 @@ impl Table {
                 is_compatible &= self.schema.columns[known_index].column_type == column.column_type;
             } else {
                 Arc::make_mut(&mut self.schema).columns.push(column.clone());
-                self.checkpoints = Arc::default();
             }
         }
         is_compatible.then_some(()).ok_or_else(|| {

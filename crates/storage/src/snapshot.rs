@@ -1,21 +1,25 @@
 //! Reads at a cut (I4).
 //!
-//! The stored current rows are the state at the replica's own vector. A cut differs from it only
-//! in the keys that have an operation outside the cut. If that is the key's only operation, its
-//! row is excluded. Any other such key is replayed up to the cut.
+//! The stored current rows are the state at the replica's own vector, and those of an earlier
+//! version (`versions`) the state at its vector. A cut differs from such a base only in the keys that
+//! have an operation in one but not the other. If that is the key's only operation, its row is
+//! excluded or added. The row of any other such key is computed (`lookup`).
 
-use std::collections::BTreeSet;
+use std::collections::HashSet;
 use std::sync::Arc;
 
 use itertools::Itertools;
 use roaring::RoaringBitmap;
 use rumordb_segment::Segment;
-use rumordb_types::{SqlError, SqlResult, TableSchema, VersionVector};
+use rumordb_types::{SqlResult, TableSchema, VersionVector};
 
-use crate::history::{CheckpointUse, MAX_KEY_BATCH_SIZE, choose_key_batch_size, load_histories};
-use crate::operation::{Key, Row};
+use crate::keys::{BatchSizer, KeyBatch, MAX_KEY_BATCH_SIZE};
+use crate::lookup::compute_summaries;
 use crate::replica::Table;
-use crate::stored_segment::encode_rows;
+use crate::stored_segment::{RowFlags, StoredSegment, encode_rows};
+
+/// Readers cache indexes of the newest segments, so an earlier version must save this many operations.
+const MIN_SAVED_OPERATION_COUNT: u64 = 8192;
 
 /// The rows of a table in one partition at one cut, each exactly once.
 #[derive(Clone, Debug, Default)]
@@ -52,70 +56,81 @@ impl TableSnapshot {
 }
 
 pub(crate) fn build_snapshot(table: &Table, cut: &VersionVector) -> SqlResult<TableSnapshot> {
-    let mut excluded =
-        table.segments.iter().map(|stored| stored.flags.masked.clone()).collect_vec();
-    let mut replayed_keys = BTreeSet::new();
-    for (segment, excluded) in table.segments.iter().zip(&mut excluded) {
-        let outside = segment.commits.find_rows_outside(cut)?;
-        let unresolved = table.expiries.find_unresolved_rows(segment)?;
-        let replayed = (&outside & &*segment.flags.replayed | unresolved).iter().collect_vec();
-        for row_indices in replayed.chunks(MAX_KEY_BATCH_SIZE) {
-            replayed_keys.extend(segment.read_keys(row_indices)?);
-        }
-        let invisible = outside | table.expiries.find_hidden_rows(segment)?;
-        if !invisible.is_empty() {
-            *Arc::make_mut(excluded) |= invisible;
+    let version = table.versions.get(table.find_nearest_version(cut, MIN_SAVED_OPERATION_COUNT)?);
+    let (mut segments, mut excluded) = (Vec::new(), Vec::new());
+    let mut add_part = |segment: &Arc<StoredSegment>, invisible: RoaringBitmap| -> SqlResult<()> {
+        let invisible = invisible | table.expiries.find_hidden_rows(segment)?;
+        let masked = &segment.flags.masked;
+        excluded.push(if invisible.is_empty() {
+            masked.clone()
+        } else {
+            Arc::new(invisible | &**masked)
+        });
+        segments.push(segment.clone());
+        Ok(())
+    };
+    for segment in version.iter().flat_map(|version| &version.segments) {
+        if segment.kind.has_rows() {
+            add_part(segment, segment.commits.find_rows_outside(cut)?)?;
         }
     }
-    let mut replayed_parts = Vec::new();
-    for keys in replayed_keys.into_iter().collect_vec().chunks(choose_key_batch_size(table)) {
-        let mut rows = Vec::new();
-        for history in load_histories(table, keys, CheckpointUse::Within(cut))? {
-            let mut row = history.replay_operations(table, Some(cut), |_, _| {});
-            for (address, current_row) in &history.current_rows {
-                let excluded = &mut excluded[address.segment_index];
-                if row.as_ref() == Some(current_row) && !excluded.contains(address.row_index) {
-                    row = None;
-                } else {
-                    Arc::make_mut(excluded).insert(address.row_index);
-                }
+    let mut stale_keys = HashSet::new();
+    for segment in &table.segments {
+        let RowFlags { replayed, pending, .. } = &segment.flags;
+        let outside = segment.commits.find_rows_outside(cut)?;
+        let (stale_rows, invisible) = match version {
+            None => {
+                let unresolved = table.expiries.find_unresolved_rows(segment)?;
+                (&outside & &**replayed | &**pending | unresolved, outside | &**pending)
             }
-            rows.extend(row);
+            Some(version) => {
+                let later = segment.commits.find_rows_outside(&version.vector)?;
+                let stale_rows = (&outside ^ &later) & (&**replayed | &**pending);
+                let first_inserts = later - outside - &stale_rows;
+                (stale_rows, segment.list_all_rows() - first_inserts)
+            }
+        };
+        for row_indices in &stale_rows.iter().chunks(MAX_KEY_BATCH_SIZE) {
+            stale_keys.extend(segment.read_keys(&row_indices.collect_vec())?.into_iter().dedup());
+        }
+        if segment.kind.has_rows() {
+            add_part(segment, invisible)?;
+        }
+    }
+    let mut computed_parts = Vec::new();
+    BatchSizer::default().process_keys(&table.schema, stale_keys, |batch| {
+        let summaries = compute_summaries(table, batch, cut)?;
+        let rows = summaries.into_iter().filter_map(|summary| summary.state.row).collect_vec();
+        for (segment, excluded) in segments.iter().zip(&mut excluded) {
+            exclude_keys(segment, batch, excluded)?;
         }
         if !rows.is_empty() {
             let segment = Arc::new(Segment::open_bytes(encode_rows(&table.schema, &rows)?)?);
-            replayed_parts.push(SnapshotPart { segment, excluded_rows: None });
+            computed_parts.push(SnapshotPart { segment, excluded_rows: None });
         }
-    }
-    let stored_parts = table.segments.iter().zip(excluded).filter_map(|(segment, excluded)| {
+        Ok(())
+    })?;
+    let stored_parts = segments.iter().zip(excluded).filter_map(|(segment, excluded)| {
         (excluded.len() < u64::from(segment.get_row_count())).then(|| SnapshotPart {
             segment: segment.data.clone(),
             excluded_rows: (!excluded.is_empty()).then_some(excluded),
         })
     });
-    Ok(TableSnapshot { parts: stored_parts.chain(replayed_parts).collect() })
+    Ok(TableSnapshot { parts: stored_parts.chain(computed_parts).collect() })
 }
 
-/// Returns the row of each of `keys` at `cut`, with the columns of `schema`.
-pub(crate) fn look_up_rows(
-    table: &Table,
-    schema: &TableSchema,
-    keys: &[Key],
-    cut: &VersionVector,
-) -> SqlResult<Vec<Option<Row>>> {
-    if let Some(key) = keys.iter().find(|key| key.len() != table.schema.primary_key.len()) {
-        return Err(SqlError::internal(format!(
-            "{key:?} is not a key of table \"{}\"",
-            schema.name
-        )));
+/// Adds the rows of `segment` that have the keys of `batch` to `excluded`.
+fn exclude_keys(
+    segment: &StoredSegment,
+    batch: &KeyBatch,
+    excluded: &mut Arc<RoaringBitmap>,
+) -> SqlResult<()> {
+    if excluded.len() < u64::from(segment.get_row_count()) {
+        for found in batch.find_rows(segment)?.iter_range(0..segment.get_row_count()) {
+            if !excluded.contains(found.row_index) {
+                Arc::make_mut(excluded).insert(found.row_index);
+            }
+        }
     }
-    let distinct_keys = keys.iter().sorted_unstable().dedup().cloned().collect_vec();
-    let histories = load_histories(table, &distinct_keys, CheckpointUse::Within(cut))?;
-    let convert_row = schema.build_row_converter(&table.schema);
-    let read_row = |key: &Key| {
-        let history = &histories[distinct_keys.partition_point(|other| other < key)];
-        let row = history.replay_operations(table, Some(cut), |_, _| {})?;
-        Some(convert_row(&row))
-    };
-    Ok(keys.iter().map(read_row).collect())
+    Ok(())
 }

@@ -20,10 +20,11 @@ use crate::expiry::ReleaseTimes;
 use crate::files::{FileRange, FileStore};
 use crate::ingest::Ingestion;
 use crate::log::LogWriter;
+use crate::lookup::look_up_rows;
 use crate::maintenance::Maintenance;
 use crate::replica::Replica;
 use crate::segment_delta::SegmentDelta;
-use crate::snapshot::{TableSnapshot, build_snapshot, look_up_rows};
+use crate::snapshot::{TableSnapshot, build_snapshot};
 use crate::state::State;
 use crate::statistics::{TableStatistics, merge_statistics};
 use crate::{export, supply};
@@ -81,7 +82,7 @@ pub struct Storage {
 #[derive(Debug, Default)]
 pub(crate) struct Writer {
     pub log: LogWriter,
-    /// The size of the records that the manifest does not include.
+    /// The size of the records, resolved rows and summaries that the manifest does not include.
     pub log_byte_count: u64,
     /// The number of background merges that the manifest does not include.
     pub merge_count: u64,
@@ -105,7 +106,8 @@ impl Default for StorageOptions {
 
 impl Storage {
     /// Applies `deltas`, in any order, and returns the outcome of each. They are durable on return,
-    /// by one synchronization. After an error none is applied.
+    /// by one synchronization. After an error none is applied. Other calls proceed while one resolves
+    /// the keys of a large delta.
     pub fn apply_deltas(&self, deltas: Vec<Delta>) -> SqlResult<Vec<DeltaOutcome>> {
         self.apply_mixed_deltas(deltas, Vec::new())
     }
@@ -129,28 +131,45 @@ impl Storage {
         row_deltas: Vec<Delta>,
         segment_deltas: Vec<SegmentDelta>,
     ) -> SqlResult<Vec<DeltaOutcome>> {
-        let is_log_full =
-            |writer: &Writer| writer.log_byte_count >= 2 * self.options.checkpoint_byte_count;
-        if is_log_full(&self.writer.lock()) {
-            self.write_checkpoint(is_log_full)?;
-        }
+        self.write_checkpoint_if_full()?;
+        let row_origins = row_deltas.iter().map(|delta| (delta.partition, delta.origin));
+        let origins = segment_deltas
+            .iter()
+            .flat_map(|delta| delta.ranges.iter().map(|range| (delta.partition, range.origin)));
+        let origins = origins.chain(row_origins).collect_vec();
         let mut writer = self.writer.lock();
         let (mut deltas, outcomes) =
             select_new_deltas(&self.state.load(), row_deltas, segment_deltas)?;
-        if deltas.is_empty() {
-            return Ok(outcomes);
+        if !deltas.is_empty() {
+            let record = writer.log.prepare_record(&mut deltas, &self.files)?;
+            let (state, resolved_byte_count) =
+                self.compute_next_state(&deltas, &record.segment_locations)?;
+            writer.log_byte_count +=
+                writer.log.append_record(&record, &self.files)? + resolved_byte_count;
+            self.publish_state(&mut writer, state, &deltas);
         }
-        let record = writer.log.prepare_record(&mut deltas, &self.files)?;
-        let state = self.compute_next_state(&deltas, &record.segment_locations)?;
-        writer.log_byte_count += writer.log.append_record(&record, &self.files)?;
-        self.publish_state(&mut writer, state, &deltas);
+        drop((writer, deltas));
+        let is_unreported = |(partition, origin)| {
+            self.state
+                .load()
+                .replicas
+                .get(&partition)
+                .is_some_and(|replica| replica.unreported.contains_key(&origin))
+        };
+        if origins.into_iter().any(is_unreported) {
+            self.finish_resolution();
+        }
         Ok(outcomes)
     }
 
     /// Returns the commits that the replica holds durably: none if this node does not store it.
     pub fn get_vector(&self, partition: PartitionId) -> VersionVector {
         let state = self.state.load();
-        state.replicas.get(&partition).map(|replica| replica.vector.clone()).unwrap_or_default()
+        state
+            .replicas
+            .get(&partition)
+            .map(|replica| replica.build_reported_vector())
+            .unwrap_or_default()
     }
 
     /// Returns the commits from `after` to at most `up_to`, if the replica holds any. They end early
@@ -286,7 +305,9 @@ impl Storage {
         let stored = self.get_replica(partition)?;
         let mut replica = Replica::clone(&stored);
         for table in replica.tables.values_mut() {
-            *table = Arc::new(self.apply_expiries(&stored, table, &stored.vector)?);
+            let mut resolved = stored.apply_expiries(table, &stored.vector)?;
+            self.create_resolver().resolve_table(&mut resolved)?;
+            *table = Arc::new(resolved);
         }
         export::export_replica(&replica, &self.files, self.options.cache_byte_count, output)
     }
@@ -314,25 +335,36 @@ impl Storage {
         self.state.load().get_replica(partition).cloned()
     }
 
-    /// Returns the state after `deltas`, which are sorted by partition.
+    /// Makes the caller wait for a checkpoint if maintenance has fallen behind.
+    pub(crate) fn write_checkpoint_if_full(&self) -> SqlResult<()> {
+        let is_log_full =
+            |writer: &Writer| writer.log_byte_count >= 2 * self.options.checkpoint_byte_count;
+        if is_log_full(&self.writer.lock()) {
+            self.write_checkpoint(is_log_full)?;
+        }
+        Ok(())
+    }
+
+    /// Returns the state after `deltas`, which are sorted by partition, and the size of the rows and
+    /// summaries that resolution has added to it.
     pub(crate) fn compute_next_state(
         &self,
         deltas: &[SegmentDelta],
         segment_locations: &[FileRange],
-    ) -> SqlResult<State> {
+    ) -> SqlResult<(State, u64)> {
         let mut state = State::clone(&self.state.load());
         let mut segment_locations = segment_locations.iter().cloned();
-        let mut replicas = Vec::new();
+        let (mut replicas, mut resolver) = (Vec::new(), self.create_resolver());
         for deltas in deltas.chunk_by(|left, right| left.partition == right.partition) {
             let mut ingestion =
                 Ingestion::new(state.get_replica(deltas[0].partition)?, &self.files);
             deltas
                 .iter()
                 .try_for_each(|delta| ingestion.add_delta(delta, &mut segment_locations))?;
-            replicas.push(ingestion.finish_replica(self.clock.get_unix_microseconds())?);
+            replicas.push(ingestion.finish_replica(&mut resolver)?);
         }
         state.replace_replicas(replicas);
-        Ok(state)
+        Ok((state, resolver.byte_count))
     }
 
     pub(crate) fn publish_state(&self, writer: &mut Writer, state: State, deltas: &[SegmentDelta]) {

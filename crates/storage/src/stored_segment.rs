@@ -10,7 +10,9 @@ use roaring::RoaringBitmap;
 use rumordb_segment::{Segment, SegmentSchema, SegmentWriter};
 use rumordb_types::array::{build_array, read_value};
 use rumordb_types::error::build_corruption_error;
-use rumordb_types::{ColumnDefinition, ColumnId, ColumnType, SqlResult, TableSchema, Value};
+use rumordb_types::{
+    ColumnDefinition, ColumnId, ColumnType, SqlError, SqlResult, TableSchema, Value,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::commit_index::{CommitIndex, CommitIndexDescriptor};
@@ -19,6 +21,8 @@ use crate::operation::{Key, Provenance, Row, measure_heap_size};
 
 /// The size of byte strings at which rows continue in another array, which holds at most 2 GiB.
 const MAX_ARRAY_BYTE_COUNT: usize = 16 << 20;
+/// The size of the values that [`StoredSegment::read_first_rows`] returns.
+const MAX_READ_BYTE_COUNT: usize = 8 << 20;
 
 /// What the rows of a segment are.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -29,17 +33,26 @@ pub(crate) enum SegmentKind {
     Resolved,
     /// Operations that scans never read: updates, deletions, and inserts that were masked.
     History,
+    /// The summaries of keys (`summary`), with a schema of their own. They have no commits.
+    Summaries,
 }
 
-/// Sets of rows of a segment. They only grow.
+/// Sets of rows of a segment.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct RowFlags {
     /// Rows that are not the current row of their key.
     pub masked: Arc<RoaringBitmap>,
-    /// Operations whose key needs a replay: it has several operations, or one without a row.
+    /// Resolved operations whose key has several operations, or one without a row.
     pub replayed: Arc<RoaringBitmap>,
-    /// Operations that have recorded a conflict in some replay.
+    /// Includes an operation of each key that has a conflict.
     pub conflicting: Arc<RoaringBitmap>,
+    /// Operations that the stored row and summary of their key do not yet reflect. The manifest
+    /// holds them apart from the flags of its first version.
+    #[serde(skip)]
+    pub pending: Arc<RoaringBitmap>,
+    /// The pending operations of deferred keys.
+    #[serde(skip)]
+    pub deferred: Arc<RoaringBitmap>,
 }
 
 /// What the manifest holds of a segment.
@@ -70,6 +83,13 @@ pub(crate) struct StoredSegment {
     pub log_copy: Option<FileRange>,
     /// When the newest row arrived, in microseconds since the Unix epoch; 0 if before this process.
     pub arrival_time: u64,
+}
+
+impl SegmentKind {
+    /// Returns whether scans read the unmasked rows of such a segment.
+    pub fn has_rows(self) -> bool {
+        matches!(self, Self::Inserted | Self::Resolved)
+    }
 }
 
 impl SegmentDescriptor {
@@ -111,7 +131,7 @@ impl StoredSegment {
                 Segment::open_file_range(files.open_file(*file)?, bytes.clone(), &files.page_cache)?
             }
         };
-        let flagged_rows = [&flags.masked, &flags.replayed, &flags.conflicting];
+        let flagged_rows = [&flags.masked, &flags.replayed, &flags.conflicting, &flags.pending];
         if flagged_rows.iter().any(|rows| rows.max() >= Some(data.get_row_count() as u32))
             || commits.get_byte_count() > u32::MAX.into()
         {
@@ -152,7 +172,20 @@ impl StoredSegment {
     }
 
     pub fn count_current_rows(&self) -> u64 {
-        u64::from(self.get_row_count()) - self.flags.masked.len()
+        if self.kind.has_rows() {
+            u64::from(self.get_row_count()) - self.flags.masked.len()
+        } else {
+            0
+        }
+    }
+
+    pub fn is_fully_masked(&self) -> bool {
+        self.flags.masked.len() == u64::from(self.get_row_count())
+    }
+
+    /// Returns whether the segment has pending operations that are not deferred.
+    pub fn needs_resolution(&self) -> bool {
+        self.flags.pending.len() > self.flags.deferred.len()
     }
 
     pub fn list_all_rows(&self) -> RoaringBitmap {
@@ -162,7 +195,7 @@ impl StoredSegment {
     }
 
     pub fn has_operations(&self) -> bool {
-        self.kind != SegmentKind::Resolved
+        matches!(self.kind, SegmentKind::Inserted | SegmentKind::History)
     }
 
     /// Returns whether this is a block whose only durable copy is in the log.
@@ -172,7 +205,18 @@ impl StoredSegment {
 
     /// Returns the rows at the strictly ascending `row_indices`, with the columns of `schema`.
     pub fn read_rows(&self, schema: &TableSchema, row_indices: &[u32]) -> SqlResult<Vec<Row>> {
-        self.read_columns(schema.columns.iter(), row_indices)
+        self.read_columns(schema.columns.iter(), row_indices, usize::MAX)
+    }
+
+    /// Does the same for a prefix of `row_indices` whose rows take a few megabytes, at least one.
+    pub fn read_first_rows(
+        &self,
+        schema: &TableSchema,
+        row_indices: &[u32],
+    ) -> SqlResult<Vec<Row>> {
+        let max_count = MAX_READ_BYTE_COUNT.div_ceil(size_of::<Value>() * schema.columns.len());
+        let row_indices = &row_indices[..row_indices.len().min(max_count)];
+        self.read_columns(schema.columns.iter(), row_indices, MAX_READ_BYTE_COUNT)
     }
 
     /// Returns the provenance of each of the ascending `row_indices`; none for resolved rows.
@@ -187,27 +231,44 @@ impl StoredSegment {
     /// Returns the keys of the rows at the strictly ascending `row_indices`.
     pub fn read_keys(&self, row_indices: &[u32]) -> SqlResult<Vec<Key>> {
         let columns = self.schema.primary_key.iter().map(|&index| &self.schema.columns[index]);
-        self.read_columns(columns, row_indices)
+        self.read_columns(columns, row_indices, usize::MAX)
     }
 
+    /// Returns fewer rows once the texts and byte strings of those that it has read exceed `byte_limit`.
     fn read_columns<'a>(
         &self,
         columns: impl ExactSizeIterator<Item = &'a ColumnDefinition>,
         row_indices: &[u32],
+        byte_limit: usize,
     ) -> SqlResult<Vec<Vec<Value>>> {
         let mut rows = row_indices.iter().map(|_| Vec::with_capacity(columns.len())).collect_vec();
+        let mut byte_count = 0;
         for definition in columns {
             let Some(column) = self.data.get_column(definition.id) else {
                 rows.iter_mut().for_each(|row| row.push(definition.missing_value.clone()));
                 continue;
             };
-            let mut remaining_rows = rows.iter_mut();
-            column.visit_rows(row_indices, |array| {
-                for (index, row) in (0..array.len()).zip(&mut remaining_rows) {
-                    row.push(read_value(&array, index)?);
+            let mut read_count = 0;
+            let result = column.visit_rows(&row_indices[..rows.len()], |array| {
+                for (index, row) in (0..array.len()).zip(rows.iter_mut().skip(read_count)) {
+                    let value = read_value(&array, index)?;
+                    byte_count += measure_heap_size(&value);
+                    row.push(value);
                 }
-                Ok(())
-            })?;
+                read_count += array.len();
+                while byte_count > byte_limit && rows.len() > 1 {
+                    byte_count -= rows.pop().iter().flatten().map(measure_heap_size).sum::<usize>();
+                }
+                // Only an error ends the visit early.
+                if read_count > rows.len() {
+                    Err(SqlError::internal("all rows are read"))
+                } else {
+                    Ok(())
+                }
+            });
+            if read_count < rows.len() {
+                result?;
+            }
         }
         Ok(rows)
     }

@@ -111,8 +111,8 @@ pub enum AssignmentAction {
     BoundedIncrement {
         /// The amount to add.
         amount: Value,
-        /// The lowest and the highest valid result.
-        bounds: (Value, Value),
+        /// The lowest and the highest valid result. Inline, they would nearly double every assignment.
+        bounds: Arc<(Value, Value)>,
     },
 }
 

@@ -57,20 +57,48 @@ pub fn is_within_bounds(value: &Value, (lowest, highest): &(Value, Value)) -> bo
 
 /// Returns whether a column of `column_type` can hold `value`, which has its representation.
 pub fn is_within_type_range(column_type: ColumnType, value: &Value) -> bool {
-    let fits_precision = |unscaled: i128, precision: u8| {
-        10u128.checked_pow(precision.into()).is_some_and(|limit| unscaled.unsigned_abs() < limit)
-    };
-    match (value, column_type) {
-        (&Value::Integer(value), ColumnType::SmallInt) => i16::try_from(value).is_ok(),
-        (&Value::Integer(value), ColumnType::Integer | ColumnType::Date) => {
-            i32::try_from(value).is_ok()
-        }
-        (&Value::Decimal(value), ColumnType::Numeric { precision, .. }) => {
-            fits_precision(value, precision)
-        }
-        (&Value::Decimal(value), _) => fits_precision(value, MAX_NUMERIC_PRECISION),
-        _ => true,
+    let range = get_exact_range(column_type, value).zip(convert_to_exact(value));
+    range.is_none_or(|((lowest, highest), value)| (lowest..=highest).contains(&value))
+}
+
+/// Returns an integer, or a NUMERIC without its scale. Sums of these do not depend on their order.
+pub fn convert_to_exact(value: &Value) -> Option<i128> {
+    match *value {
+        Value::Integer(value) => Some(value.into()),
+        Value::Decimal(value) => Some(value),
+        _ => None,
     }
+}
+
+/// Returns the lowest and the highest result with which the increment `action` of a column of
+/// `column_type` applies, if its amount is exact.
+pub fn get_valid_results(
+    column_type: ColumnType,
+    action: &AssignmentAction,
+) -> Option<(i128, i128)> {
+    let (lowest, highest) = get_exact_range(column_type, action.get_operand())?;
+    let AssignmentAction::BoundedIncrement { bounds, .. } = action else {
+        return Some((lowest, highest));
+    };
+    Some((lowest.max(convert_to_exact(&bounds.0)?), highest.min(convert_to_exact(&bounds.1)?)))
+}
+
+/// Returns the range of `column_type`, if `value`, which has its representation, is exact.
+fn get_exact_range(column_type: ColumnType, value: &Value) -> Option<(i128, i128)> {
+    let precision = match (value, column_type) {
+        (Value::Integer(_), ColumnType::SmallInt) => {
+            return Some((i16::MIN.into(), i16::MAX.into()));
+        }
+        (Value::Integer(_), ColumnType::Integer | ColumnType::Date) => {
+            return Some((i32::MIN.into(), i32::MAX.into()));
+        }
+        (Value::Integer(_), _) => return Some((i64::MIN.into(), i64::MAX.into())),
+        (Value::Decimal(_), ColumnType::Numeric { precision, .. }) => precision,
+        (Value::Decimal(_), _) => MAX_NUMERIC_PRECISION,
+        _ => return None,
+    };
+    let highest = 10i128.saturating_pow(precision.into()) - 1;
+    Some((-highest, highest))
 }
 
 /// Returns the sum of two values of `column_type`, or None if the type cannot hold it.

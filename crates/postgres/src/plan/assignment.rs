@@ -141,7 +141,7 @@ impl AssignmentPlan {
         dependent_columns: &[usize],
     ) -> SqlResult<Vec<Assignment>> {
         let mut computed = computed.into_iter();
-        let bind_plan = |plan: &Self| {
+        let bind_plan = |plan: &Self| -> SqlResult<_> {
             let value = plan.get_expression().and_then(|_| computed.next()).unwrap_or(Value::Null);
             if let Some(assignment) = plan.bind_directly(schema, bindings)? {
                 return Ok(assignment);
@@ -160,7 +160,12 @@ impl AssignmentPlan {
             };
             Ok(Assignment { column: column.id, action })
         };
-        plans.iter().map(bind_plan).collect()
+        // `collect` would allocate four assignments for each of millions of rows.
+        let mut assignments = Vec::with_capacity(plans.len());
+        for assignment in plans.iter().map(bind_plan) {
+            assignments.push(assignment?);
+        }
+        Ok(assignments)
     }
 
     /// Returns the column of each expression of `plans`.

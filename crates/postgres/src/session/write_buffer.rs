@@ -256,7 +256,8 @@ pub(super) fn check_transaction_size(byte_count: usize) -> SqlResult<()> {
 pub(super) fn measure_operations(operations: &[Operation]) -> usize {
     let measure_assignment = |assignment: &Assignment| match &assignment.action {
         AssignmentAction::Set(value) => {
-            size_of::<Assignment>() + measure_values(std::slice::from_ref(value))
+            size_of::<Assignment>() - size_of::<Value>()
+                + measure_values(std::slice::from_ref(value))
         }
         _ => size_of::<Assignment>(),
     };

@@ -80,7 +80,7 @@ impl Replica {
         let expiries = self.list_expiries(table.schema.id, cut);
         match table.expiries.build_superset(expiries) {
             Some(expiries) => {
-                Cow::Owned(Table { expiries, checkpoints: Arc::default(), ..table.clone() })
+                Cow::Owned(Table { expiries, versions: Arc::default(), ..table.clone() })
             }
             None => Cow::Borrowed(table),
         }

@@ -16,6 +16,7 @@ use super::rows::split_rows;
 use super::{EXPIRY_SCHEMA, Expiry, ExpiryEntry};
 use crate::catalog::{CatalogTable, build_entry_mutation};
 use crate::storage::Storage;
+use crate::stored_segment::SegmentKind;
 
 const DAY_MICROSECONDS: i64 = 86_400_000_000;
 /// A bound advances by at least the retention period divided by this, within the next two limits.
@@ -85,9 +86,13 @@ impl Storage {
         let state = self.state.load_full();
         let find_lowest_time = |probe: &TimeProbe| -> SqlResult<i64> {
             let tables = state.list_tables().filter(|(_, table)| table.schema.id == probe.table);
-            tables.flat_map(|(_, table)| &table.segments).try_fold(i64::MAX, |lowest, segment| {
-                Ok(lowest.min(split_rows(segment, &probe.column, probe.bound)?.next_time))
-            })
+            let segments = tables.flat_map(|(_, table)| &table.segments);
+            segments.filter(|segment| segment.kind != SegmentKind::Summaries).try_fold(
+                i64::MAX,
+                |lowest, segment| {
+                    Ok(lowest.min(split_rows(segment, &probe.column, probe.bound)?.next_time))
+                },
+            )
         };
         let lowest_times = probes.iter().map(find_lowest_time).try_collect()?;
         Ok(TimeReport { clock_time: self.clock.get_unix_microseconds(), lowest_times })

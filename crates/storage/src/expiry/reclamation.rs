@@ -4,6 +4,7 @@
 //! other cuts (I6), makes its flags reflect the expiry, and rewrites the segments that it has emptied.
 
 use std::collections::{BTreeMap, HashSet};
+use std::sync::Arc;
 
 use itertools::Itertools;
 use rumordb_types::{CommitId, SqlResult, VersionVector};
@@ -11,8 +12,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::merge::Omission;
 use crate::replica::{Replica, Table};
-use crate::resolution::resolve_rows;
 use crate::storage::Storage;
+use crate::stored_segment::SegmentKind;
 
 /// A segment is rewritten once one row in this many is erased.
 const ERASED_SHARE_DIVISOR: u64 = 4;
@@ -33,6 +34,23 @@ impl Reclamation {
     pub fn join(&mut self, other: &Self) {
         self.expiry_commits.join(&other.expiry_commits);
         self.erased_commits.join(&other.erased_commits);
+    }
+}
+
+impl Replica {
+    /// Returns a copy of `table` whose flags reflect the expiries in `cut`. The keys whose rows those
+    /// may change become pending, and all summaries are discarded.
+    pub fn apply_expiries(&self, table: &Table, cut: &VersionVector) -> SqlResult<Table> {
+        let mut table = self.add_expiries(table, cut).into_owned();
+        if table.discarded.is_none() && table.expiries.seen_by_pending.is_some() {
+            table.segments.retain(|segment| segment.kind != SegmentKind::Summaries);
+            for segment in &mut table.segments {
+                let rows = table.expiries.find_unresolved_rows(segment)?;
+                *Arc::make_mut(&mut Arc::make_mut(segment).flags.pending) |= rows;
+            }
+        }
+        table.expiries.seen_by_pending = None;
+        Ok(table)
     }
 }
 
@@ -96,7 +114,7 @@ impl Storage {
                 let mut writer = self.writer.lock();
                 let replica = self.get_replica(partition)?;
                 let Some(table) = replica.tables.get(&id) else { continue };
-                let mut applied = self.apply_expiries(&replica, table, &released)?;
+                let mut applied = replica.apply_expiries(table, &released)?;
                 applied.reclamation.expiry_commits.join(&released);
                 self.change_table(&mut writer, partition, id, |table| *table = applied);
                 has_applied = true;
@@ -105,33 +123,14 @@ impl Storage {
         Ok(has_applied)
     }
 
-    /// Returns a copy of `table` whose flags reflect the expiries in `cut`.
-    pub(crate) fn apply_expiries(
-        &self,
-        replica: &Replica,
-        table: &Table,
-        cut: &VersionVector,
-    ) -> SqlResult<Table> {
-        let mut table = replica.add_expiries(table, cut).into_owned();
-        if table.discarded.is_none() {
-            let segments = table.segments.iter().cloned();
-            let rows = segments.map(|segment| {
-                table.expiries.find_unresolved_rows(&segment).map(|rows| (segment, rows))
-            });
-            let rows = rows.try_collect()?;
-            resolve_rows(&mut table, rows, &self.files)?;
-        }
-        table.expiries.seen_by_pending = None;
-        Ok(table)
-    }
-
     /// Rewrites one segment without its erased operations, and returns false if none has enough.
     /// `checked_ids` are the segments that need no check until another expiry is applied.
     pub(crate) fn reclaim_segment(&self, checked_ids: &mut HashSet<u64>) -> SqlResult<bool> {
         let state = self.state.load_full();
         let tables = state.list_tables();
-        let tables =
-            tables.filter(|(_, table)| !table.expiries.is_empty() && table.discarded.is_none());
+        let tables = tables.filter(|(_, table)| {
+            !table.expiries.is_empty() && table.discarded.is_none() && !table.has_pending_rows()
+        });
         let mut stored_ids = HashSet::new();
         for (replica, table) in tables {
             for (index, segment) in table.segments.iter().enumerate() {

@@ -11,7 +11,7 @@ use rumordb_types::{ColumnDefinition, SqlResult, VersionVector};
 
 use super::rule::convert_to_time;
 use super::{ExpirySet, ExpiryState};
-use crate::history::{CheckpointUse, choose_key_batch_size, load_histories};
+use crate::keys::{BatchSizer, MAX_KEY_BATCH_SIZE, StoredOperation, visit_histories};
 use crate::replica::Table;
 use crate::stored_segment::{SegmentKind, StoredSegment};
 
@@ -32,6 +32,9 @@ impl Cacheable for TimeSplit {
 impl ExpirySet {
     /// Returns the rows of `segment` whose time is below a bound.
     pub fn find_hidden_rows(&self, segment: &StoredSegment) -> SqlResult<RoaringBitmap> {
+        if segment.kind == SegmentKind::Summaries {
+            return Ok(RoaringBitmap::new());
+        }
         self.latest.iter().try_fold(RoaringBitmap::new(), |rows, expiry| {
             let split = split_rows(segment, &expiry.entry.column, expiry.entry.times.end)?;
             Ok(rows | &split.rows_below)
@@ -97,19 +100,22 @@ impl Table {
     pub fn find_erased_rows(&self, segment_index: usize) -> SqlResult<RoaringBitmap> {
         let segment = &self.segments[segment_index];
         let mut rows = self.expiries.find_erasable_rows(segment)?;
-        for row_indices in
-            &(&rows & &*segment.flags.replayed).iter().chunks(choose_key_batch_size(self))
-        {
+        // A pending operation may belong to any key, whose other operations are not yet flagged.
+        let replayed =
+            if self.has_pending_rows() { rows.clone() } else { &rows & &*segment.flags.replayed };
+        let mut sizer = BatchSizer::default();
+        for row_indices in &replayed.iter().chunks(MAX_KEY_BATCH_SIZE) {
             let keys = segment.read_keys(&row_indices.collect_vec())?;
-            let keys = keys.into_iter().sorted_unstable().dedup().collect_vec();
-            let histories = load_histories(self, &keys, CheckpointUse::Never)?;
-            for operation in histories.iter().flat_map(|history| &history.operations) {
-                if operation.address.segment_index == segment_index
-                    && operation.expiry_state != ExpiryState::Erased
-                {
-                    rows.remove(operation.address.row_index);
-                }
-            }
+            sizer.process_keys(&self.schema, keys, |batch| {
+                visit_histories(self, batch, |StoredOperation { address, expiry_state, .. }, _| {
+                    if address.segment_index == segment_index
+                        && *expiry_state != ExpiryState::Erased
+                    {
+                        rows.remove(address.row_index);
+                    }
+                    Ok(())
+                })
+            })?;
         }
         Ok(rows)
     }

@@ -8,10 +8,10 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use itertools::Itertools;
-use rumordb_types::{AssignmentAction, CommitId, TableSchema, Value, VersionVector};
+use rumordb_types::{AssignmentAction, ColumnId, CommitId, TableSchema, Value, VersionVector};
 
 use super::{Expiry, ExpiryEntry};
-use crate::history::StoredOperation;
+use crate::keys::StoredOperation;
 use crate::operation::{Action, Provenance, Row};
 
 /// The expiries of one table at one cut.
@@ -50,6 +50,11 @@ impl ExpirySet {
 
     pub fn is_empty(&self) -> bool {
         self.expiries.is_empty()
+    }
+
+    /// Iterates over the time columns.
+    pub fn list_columns(&self) -> impl Iterator<Item = ColumnId> {
+        self.latest.iter().map(|expiry| expiry.entry.column.id)
     }
 
     /// Returns the set of `expiries`, in which those that this set lacks are pending, if any are.

@@ -185,7 +185,7 @@ fn insert_without_effect_applies_once_a_late_commit_precedes_it() {
 #[test]
 fn increment_that_breaks_a_check_is_a_conflict() {
     let sides = Sides::start();
-    let bounds = (Value::Integer(0), Value::Integer(i64::MAX));
+    let bounds = Arc::new((Value::Integer(0), Value::Integer(i64::MAX)));
     let action = AssignmentAction::BoundedIncrement { amount: Value::Integer(-7), bounds };
     let withdrawal = sides.build_update(QUANTITY, action);
     let (rows, conflicts) = sides.write_concurrently(withdrawal.clone(), withdrawal);

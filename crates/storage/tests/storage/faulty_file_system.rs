@@ -1,4 +1,4 @@
-//! An in-memory file system that counts its writes and fails one on request.
+//! An in-memory file system that counts its reads and writes, and fails a write on request.
 
 use std::io;
 use std::path::Path;
@@ -18,6 +18,7 @@ pub struct Counters {
     /// The modifying operation that takes this from 1 to 0 fails.
     pub operations_until_failure: AtomicI64,
     pub sync_count: AtomicU64,
+    pub read_byte_count: AtomicU64,
     pub written_byte_count: AtomicU64,
 }
 
@@ -82,6 +83,7 @@ impl FileSystem for FaultyFileSystem {
 
 impl File for FaultyFile {
     fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+        self.counters.read_byte_count.fetch_add(buffer.len() as u64, Ordering::Relaxed);
         self.file.read_exact_at(buffer, offset)
     }
 

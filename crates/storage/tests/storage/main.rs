@@ -6,6 +6,7 @@ mod durability;
 mod expiry;
 mod faulty_file_system;
 mod large_data;
+mod long_histories;
 mod maintenance;
 mod model;
 mod random_expiries;

@@ -163,6 +163,12 @@ impl KeyModel {
                 {
                     row[index] = Value::Integer(value + amount);
                 }
+                (
+                    AssignmentAction::BoundedIncrement { amount: Value::Integer(amount), bounds },
+                    Value::Integer(value),
+                ) if (&bounds.0..=&bounds.1).contains(&&Value::Integer(value + amount)) => {
+                    row[index] = Value::Integer(value + amount);
+                }
                 _ => {
                     let kept = assignments.iter().map(|other| old[get_index(other)].clone());
                     return Some((

@@ -24,6 +24,8 @@ struct History {
     layout: Layout,
     schemas: Vec<Arc<TableSchema>>,
     key_count: i64,
+    /// The share of the operations that are small increments, which mostly commute.
+    increment_share: f64,
     /// The commits of each origin.
     origins: Vec<Vec<Commit>>,
     /// The origin and index of a commit, a table's index, and an operation, in statement order.
@@ -32,19 +34,34 @@ struct History {
 
 impl History {
     fn generate(random: &mut StdRng) -> Self {
+        Self::create_empty(random).add_commits(random)
+    }
+
+    fn generate_counters(random: &mut StdRng) -> Self {
+        let increment_share = *[0.9, 0.98, 1.0].choose(random).unwrap();
+        let key_count = random.random_range(1..4);
+        Self { key_count, increment_share, ..Self::create_empty(random) }.add_commits(random)
+    }
+
+    fn create_empty(random: &mut StdRng) -> Self {
         let composite =
             TableDefinition { primary_key: vec![NOTE, 0], ..build_definition("composite") };
         let replicated = TableDefinition {
             distribution: Distribution::Replicated,
             ..build_definition("replicated")
         };
-        let mut history = Self {
+        Self {
             layout: Layout::build_uniform(2, 1),
             schemas: [build_definition("plain"), composite, replicated].map(build_schema).into(),
             key_count: *[1, 2, 10, 100, 2000].choose(random).unwrap(),
+            increment_share: 0.0,
             origins: vec![Vec::new(); ORIGIN_COUNT as usize],
             operations: Vec::new(),
-        };
+        }
+    }
+
+    fn add_commits(self, random: &mut StdRng) -> Self {
+        let mut history = self;
         let mut held = VersionVector::default();
         for time in 0..COMMIT_COUNT as u64 {
             let origin = random.random_range(0..ORIGIN_COUNT);
@@ -71,7 +88,7 @@ impl History {
     fn generate_mutation(&mut self, origin: usize, random: &mut StdRng) -> Mutation {
         let table = *[0, 0, 0, 1, 2].choose(random).unwrap();
         let schema = self.schemas[table].clone();
-        let (mutation, operations) = if random.random_ratio(1, 8) {
+        let (mutation, operations) = if self.increment_share == 0.0 && random.random_ratio(1, 8) {
             let rows =
                 (0..random.random_range(0..60)).map(|_| self.generate_row(random)).collect_vec();
             // A block with ascending keys stores no key index.
@@ -104,6 +121,13 @@ impl History {
     fn generate_operation(&self, schema: &TableSchema, random: &mut StdRng) -> Operation {
         let row = self.generate_row(random);
         let key = schema.primary_key.iter().map(|&index| row[index].clone()).collect();
+        if self.increment_share > 0.0 && random.random_bool(self.increment_share) {
+            let assignments = generate_counter_assignments(schema, &row, random);
+            return match random.random_range(0..4) {
+                0 => Operation::Upsert { row, assignments },
+                _ => Operation::Update { key, assignments },
+            };
+        }
         let amount = Value::Integer(*[1, 1, -1, 20_000].choose(random).unwrap());
         let quantity = match random.random_range(0..3) {
             0 => AssignmentAction::Set(row[QUANTITY].clone()),
@@ -193,6 +217,29 @@ impl History {
     }
 }
 
+/// Returns the assignments of a stock that drifts away from its lower bound, towards the upper one.
+fn generate_counter_assignments(
+    schema: &TableSchema,
+    row: &Row,
+    random: &mut StdRng,
+) -> Vec<Assignment> {
+    let amount = Value::Integer(*[-3, -1, -1, -1, 1, 2, 40].choose(random).unwrap());
+    let bounds = Arc::new((Value::Integer(0), Value::Integer(1000)));
+    let quantity = match random.random_range(0..100) {
+        0 => AssignmentAction::Set(Value::Integer(random.random_range(0..200))),
+        1..20 => AssignmentAction::Increment(amount),
+        _ => AssignmentAction::BoundedIncrement { amount, bounds },
+    };
+    let columns = [&[QUANTITY][..], &[QUANTITY], &[QUANTITY], &[QUANTITY, NOTE], &[NOTE]];
+    let columns =
+        if row[0] == Value::Integer(0) { columns[0] } else { columns.choose(random).unwrap() };
+    [(QUANTITY, quantity), (NOTE, AssignmentAction::Set(row[NOTE].clone()))]
+        .into_iter()
+        .filter(|(index, _)| !schema.primary_key.contains(index) && columns.contains(index))
+        .map(|(index, action)| Assignment { column: schema.columns[index].id, action })
+        .collect()
+}
+
 fn convert_conflict(conflict: &Conflict) -> ModelConflict {
     let list_values =
         |values: &[ConflictValue]| values.iter().map(|named| named.value.clone()).collect();
@@ -269,10 +316,19 @@ fn run_with_io_error(history: &History, node: &Node, random: &mut StdRng) {
 
 #[test]
 fn replicas_match_the_model_and_converge() {
+    check_random_histories(History::generate);
+}
+
+#[test]
+fn counters_match_the_model_and_converge() {
+    check_random_histories(History::generate_counters);
+}
+
+fn check_random_histories(generate_history: fn(&mut StdRng) -> History) {
     for seed in list_seeds(6) {
         println!("seed {seed}");
         let random = &mut StdRng::seed_from_u64(seed);
-        let history = History::generate(random);
+        let history = generate_history(random);
         let mut nodes = [start_random_node(random), start_random_node(random)];
         for _ in 0..300 {
             nodes.shuffle(random);

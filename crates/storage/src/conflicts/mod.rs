@@ -1,0 +1,150 @@
+//! The conflicts of a replica at a cut, and their deletion by users.
+//!
+//! Conflicts are not stored: they are the result of replaying the keys that are flagged as having
+//! had one. An id is the key's hash followed by a hash of the operations involved, so it is equal
+//! on all replicas, and a further lost write makes a new conflict. A deletion is a row of an
+//! internal table that is stored in the partition of that key.
+
+mod search;
+
+use std::sync::{Arc, LazyLock};
+
+use itertools::Itertools;
+use rumordb_types::hash::{hash_key, invert_integer_hash};
+use rumordb_types::{
+    ColumnType, Distribution, Mutation, MutationBody, Operation, Seals, SqlError, SqlResult,
+    SqlState, TableId, TableSchema, Value, VersionVector,
+};
+use serde::{Deserialize, Serialize};
+
+use self::search::ConflictSearch;
+use crate::catalog::build_internal_schema;
+use crate::lookup::look_up_rows;
+use crate::operation::Key;
+use crate::replay::{ColumnValues, ConflictKind};
+use crate::replica::Replica;
+
+pub(crate) const DELETION_TABLE_ID: TableId = TableId(2);
+
+static DELETION_SCHEMA: LazyLock<Arc<TableSchema>> = LazyLock::new(|| {
+    let columns = [("key", ColumnType::BigInt), ("operations_hash", ColumnType::BigInt)];
+    let distribution = Distribution::Hash(vec![0]);
+    build_internal_schema(
+        DELETION_TABLE_ID,
+        "deleted_conflicts",
+        &columns,
+        vec![0, 1],
+        distribution,
+    )
+});
+
+/// A row of `system.conflicts`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Conflict {
+    /// Equal on all replicas: 32 hexadecimal digits.
+    pub id: String,
+    /// The table's name.
+    pub table_name: String,
+    /// The primary key, column by column.
+    pub primary_key: Vec<ConflictValue>,
+    /// The cause.
+    pub kind: ConflictKind,
+    /// The values that were overwritten or not applied; of an increment, its amount. Empty if a
+    /// deletion lost.
+    pub lost_values: Vec<ConflictValue>,
+    /// The values that the row had afterwards. Empty if there was no row.
+    pub winning_values: Vec<ConflictValue>,
+}
+
+/// One column's value in a [`Conflict`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ConflictValue {
+    /// The column's name.
+    pub column_name: String,
+    /// The column's type.
+    pub column_type: ColumnType,
+    /// The value.
+    pub value: Value,
+    /// Whether a row from before the column was added has this value.
+    pub(crate) is_missing_value: bool,
+}
+
+/// Returns the write that removes the conflicts with `conflict_ids` from all replicas.
+pub fn build_conflict_deletion(conflict_ids: &[String]) -> SqlResult<Mutation> {
+    let operations = conflict_ids.iter().map(|id| Ok(Operation::Insert { row: parse_id(id)? }));
+    let body = MutationBody::Operations(operations.collect::<SqlResult<_>>()?);
+    Ok(Mutation { schema: DELETION_SCHEMA.clone(), body })
+}
+
+/// Passes the conflicts at `cut` whose key hash is in the replica's partition to `visit_conflict`.
+pub(crate) fn visit_conflicts(
+    replica: &Replica,
+    cut: &VersionVector,
+    seals: &Seals,
+    mut visit_conflict: impl FnMut(Conflict) -> SqlResult<()>,
+) -> SqlResult<()> {
+    let deletions = replica.find_readable_table(DELETION_TABLE_ID, cut)?;
+    let mut visit_batch = |conflicts: Vec<Conflict>| {
+        let Some(table) = &deletions else {
+            return conflicts.into_iter().try_for_each(&mut visit_conflict);
+        };
+        let keys: Vec<_> = conflicts.iter().map(|conflict| parse_id(&conflict.id)).try_collect()?;
+        let pairs = conflicts.into_iter().zip(look_up_rows(table, &table.schema, &keys, cut)?);
+        pairs
+            .filter(|(_, deletion)| deletion.is_none())
+            .try_for_each(|(kept, _)| visit_conflict(kept))
+    };
+    let catalog = replica.build_catalog(cut);
+    visit_batch(catalog.list_conflicts(&replica.partition.hash_range))?;
+    for table in replica.tables.values() {
+        let seen_by_drop = catalog.find_drop(table.schema.id);
+        if let Some(discarded) = &table.discarded
+            && !seen_by_drop.is_some_and(|seen| seen.covers(&seals.select_valid_commits(discarded)))
+        {
+            return Err(replica.build_discarded_error(table));
+        }
+        replica.check_expiries(table, cut)?;
+        let table = replica.add_expiries(table, cut);
+        let search = ConflictSearch::new(replica, &table, cut, seals, seen_by_drop)?;
+        search.visit_conflicts(&mut visit_batch)?;
+    }
+    Ok(())
+}
+
+/// Returns the hash that assigns `key` to a partition. For a replicated table it selects the one
+/// partition that reports the key's conflicts.
+fn hash_distribution_key(schema: &TableSchema, key: &Key) -> u64 {
+    let Distribution::Hash(columns) = &schema.distribution else { return hash_key(key) };
+    let find_position = |column| schema.primary_key.iter().position(|index| index == column);
+    hash_key(columns.iter().filter_map(find_position).map(|position| &key[position]))
+}
+
+fn name_values(schema: &TableSchema, values: ColumnValues) -> Vec<ConflictValue> {
+    let name_value = |(index, value): (usize, Value)| {
+        let column = &schema.columns[index];
+        let is_missing_value = value == column.missing_value;
+        ConflictValue {
+            column_name: column.name.clone(),
+            column_type: column.column_type,
+            value,
+            is_missing_value,
+        }
+    };
+    values.into_iter().map(name_value).collect()
+}
+
+pub(crate) fn format_id(key_hash: u64, operations_hash: u64) -> String {
+    format!("{key_hash:016x}{operations_hash:016x}")
+}
+
+/// Returns the row of the deletion table that deletes the conflict `id`.
+fn parse_id(id: &str) -> SqlResult<Key> {
+    let number = u128::from_str_radix(id, 16).map_err(|_| {
+        SqlError::new(
+            SqlState::INVALID_TEXT_REPRESENTATION,
+            format!("invalid conflict id \"{id}\""),
+        )
+    })?;
+    let key = invert_integer_hash((number >> 64) as u64);
+    Ok(vec![Value::Integer(key), Value::Integer(number as i64)])
+}

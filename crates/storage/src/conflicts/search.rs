@@ -1,0 +1,219 @@
+//! Finds the keys of a table that may have conflicts at a cut, and replays them.
+
+use std::sync::Arc;
+
+use itertools::Itertools;
+use roaring::RoaringBitmap;
+use rumordb_types::{CommitId, Seals, SqlResult, VersionVector};
+
+use super::{Conflict, format_id, hash_distribution_key, name_values};
+use crate::encoding::hash_to_integer;
+use crate::expiry::ExpiryState;
+use crate::keys::{BatchSizer, KeyBatch, MAX_KEY_BATCH_SIZE, StoredOperation, visit_histories};
+use crate::lookup::compute_summaries;
+use crate::operation::{Key, measure_heap_size};
+use crate::replay::{ConflictKind, KeyState, ReplayConflict, list_key_values};
+use crate::replica::{Replica, Table};
+use crate::stored_segment::StoredSegment;
+
+/// The size of a conflict without its texts and byte strings.
+const CONFLICT_BYTE_COUNT: usize = 1024;
+/// The number of conflicts of one key that are passed on together.
+const KEY_CONFLICT_COUNT: usize = 1024;
+
+/// Receives conflicts in batches.
+type ConflictVisitor<'a> = dyn FnMut(Vec<Conflict>) -> SqlResult<()> + 'a;
+
+/// A commit, and an index among its operations on one key. Unlike an ordinal, it is the same after
+/// a partition is split.
+type OperationId = (CommitId, usize);
+
+/// The progress of the replay of one key.
+#[derive(Clone, Default)]
+struct KeyReplay {
+    state: KeyState,
+    last_visited: Option<OperationId>,
+    last_applied: Option<OperationId>,
+}
+
+/// The search for the conflicts of one table, in batches of rows.
+pub(super) struct ConflictSearch<'a> {
+    replica: &'a Replica,
+    table: &'a Table,
+    cut: &'a VersionVector,
+    seals: &'a Seals,
+    seen_by_drop: Option<&'a VersionVector>,
+    /// For each segment. Every key with a conflict at the cut has such a row.
+    candidate_rows: Vec<RoaringBitmap>,
+}
+
+impl<'a> ConflictSearch<'a> {
+    pub fn new(
+        replica: &'a Replica,
+        table: &'a Table,
+        cut: &'a VersionVector,
+        seals: &'a Seals,
+        seen_by_drop: Option<&'a VersionVector>,
+    ) -> SqlResult<Self> {
+        let expiries = &table.expiries;
+        let find_late_rows = |segment: &StoredSegment| -> SqlResult<_> {
+            if !segment.has_operations() {
+                return Ok(RoaringBitmap::new());
+            }
+            Ok(expiries.find_hidden_rows(segment)? - expiries.find_erasable_rows(segment)?)
+        };
+        let find_rows = |segment: &Arc<StoredSegment>| match seen_by_drop {
+            Some(seen) => table.find_rows_after_drop(segment, seen),
+            None if segment.flags.replayed.is_empty() => find_late_rows(segment),
+            // An operation outside the cut may be what prevents a conflict of the others.
+            None => Ok(segment.commits.find_rows_outside(cut)? & &*segment.flags.replayed
+                | &*segment.flags.conflicting
+                | expiries.find_unresolved_rows(segment)?
+                | find_late_rows(segment)?),
+        };
+        let valid = seals.select_valid_commits(&replica.vector);
+        let add_void_rows = |segment: &Arc<StoredSegment>| -> SqlResult<_> {
+            Ok(find_rows(segment)?
+                | &*segment.flags.pending
+                | segment.commits.find_rows_outside(&valid)?)
+        };
+        let candidate_rows = table.segments.iter().map(add_void_rows).try_collect()?;
+        Ok(Self { replica, table, cut, seals, seen_by_drop, candidate_rows })
+    }
+
+    pub fn visit_conflicts(&self, visit_batch: &mut ConflictVisitor) -> SqlResult<()> {
+        let (schema, hash_range) = (&self.table.schema, &self.replica.partition.hash_range);
+        let mut sizer = BatchSizer::default();
+        let mut visited_rows = vec![RoaringBitmap::new(); self.candidate_rows.len()];
+        for (segment_index, rows) in self.candidate_rows.iter().enumerate() {
+            for row_indices in &rows.iter().chunks(MAX_KEY_BATCH_SIZE) {
+                let row_indices = row_indices.collect_vec();
+                let keys = self.table.segments[segment_index].read_keys(&row_indices)?.into_iter();
+                let keys = keys
+                    .dedup()
+                    .filter(|key| hash_range.contains(&hash_distribution_key(schema, key)));
+                sizer.process_keys(schema, keys, |batch| {
+                    self.replay_keys(&self.select_keys(batch, &visited_rows)?, visit_batch)
+                })?;
+                visited_rows[segment_index].extend(row_indices);
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the keys of `batch` that need a replay. One with a row among the `visited_rows` of
+    /// the segments has had it.
+    fn select_keys(&self, batch: &KeyBatch, visited_rows: &[RoaringBitmap]) -> SqlResult<KeyBatch> {
+        let mut are_visited = vec![false; batch.keys.len()];
+        for (segment, rows) in self.table.segments.iter().zip(visited_rows) {
+            if are_visited.contains(&false) {
+                batch.mark_keys(segment, rows, &mut are_visited)?;
+            }
+        }
+        let batch = batch
+            .select_keys(&are_visited.iter().positions(|is_visited| !is_visited).collect_vec())?;
+        let vector = &self.replica.vector;
+        // A summary knows nothing of the conflicts that these cause.
+        if self.seen_by_drop.is_some()
+            || !self.table.expiries.is_empty()
+            || self.seals.select_valid_commits(vector) != *vector
+        {
+            return Ok(batch);
+        }
+        let summaries = compute_summaries(self.table, &batch, self.cut)?;
+        batch.select_keys(
+            &summaries.iter().positions(|summary| summary.may_have_conflict).collect_vec(),
+        )
+    }
+
+    fn replay_keys(&self, batch: &KeyBatch, visit_batch: &mut ConflictVisitor) -> SqlResult<()> {
+        let (mut replays, mut conflicts) =
+            (vec![KeyReplay::default(); batch.keys.len()], Vec::new());
+        visit_histories(self.table, batch, |operation, later_operations| {
+            let (key, replay) =
+                (&batch.keys[operation.key_index], &mut replays[operation.key_index]);
+            batch.charge_bytes(operation.row.iter().map(measure_heap_size).sum())?;
+            for (id, conflict) in self.replay_operation(replay, operation, later_operations) {
+                let values = conflict.lost_values.iter().chain(&conflict.winning_values);
+                let heap_size: usize = values.map(|(_, value)| measure_heap_size(value)).sum();
+                batch.charge_bytes(CONFLICT_BYTE_COUNT + heap_size)?;
+                conflicts.push(self.build_conflict(key, id, conflict));
+            }
+            // A batch that may be repeated in parts must not report anything yet.
+            if !batch.is_divisible && conflicts.len() >= KEY_CONFLICT_COUNT {
+                visit_batch(std::mem::take(&mut conflicts))?;
+            }
+            Ok(())
+        })?;
+        for (key, mut replay) in batch.keys.iter().zip(replays) {
+            let expired =
+                replay.last_applied.zip(replay.state.remove_expired_row(self.table, None));
+            conflicts.extend(expired.map(|(id, conflict)| self.build_conflict(key, id, conflict)));
+        }
+        visit_batch(conflicts)
+    }
+
+    /// Returns the conflicts that `operation` reveals, each with the operation that it belongs to.
+    ///
+    /// Each void operation is a conflict. A dropped table also has one for each operation that no
+    /// `DROP` has seen, and no others.
+    fn replay_operation(
+        &self,
+        replay: &mut KeyReplay,
+        operation @ StoredOperation { provenance, row, expiry_state, .. }: &StoredOperation,
+        later_operations: &[StoredOperation],
+    ) -> Vec<(OperationId, ReplayConflict)> {
+        let (table, commit, mut conflicts) = (self.table, provenance.commit.id, Vec::new());
+        let is_erased = match self.seen_by_drop {
+            Some(_) => table.expiries.can_erase(&table.schema, operation),
+            None => *expiry_state == ExpiryState::Erased,
+        };
+        if is_erased {
+            return conflicts;
+        }
+        let previous =
+            replay.last_visited.filter(|(previous_commit, _)| *previous_commit == commit);
+        let id = *replay.last_visited.insert((commit, previous.map_or(0, |(_, index)| index + 1)));
+        if self.seen_by_drop.is_none() && self.cut.contains_commit(commit) {
+            let expired =
+                replay.state.remove_expired_row(table, Some((provenance, later_operations)));
+            conflicts.extend(replay.last_applied.replace(id).zip(expired));
+            // A retained update lacks its row because that is erased.
+            if let Some(conflict) = replay.state.apply_operation(&table.schema, provenance, row)
+                && (*expiry_state, conflict.kind)
+                    != (ExpiryState::Retained, ConflictKind::MissingRow)
+            {
+                conflicts.push((id, conflict));
+            }
+        }
+        let kind = match self.seen_by_drop {
+            Some(seen) if seen.contains_commit(commit) => return conflicts,
+            _ if self.seals.is_void(commit) => ConflictKind::LostCommit,
+            Some(_) if self.cut.contains_commit(commit) => ConflictKind::DroppedTable,
+            _ => return conflicts,
+        };
+        conflicts.push((
+            id,
+            ReplayConflict::from_ignored_operation(kind, &table.schema, &provenance.action, row),
+        ));
+        conflicts
+    }
+
+    fn build_conflict(
+        &self,
+        key: &Key,
+        (commit, index_in_commit): OperationId,
+        conflict: ReplayConflict,
+    ) -> Conflict {
+        let schema = &*self.table.schema;
+        let identity = (schema.id, key, commit, index_in_commit, conflict.kind, &conflict.losers);
+        Conflict {
+            id: format_id(hash_distribution_key(schema, key), hash_to_integer(&identity)),
+            table_name: schema.name.clone(),
+            primary_key: name_values(schema, list_key_values(schema, key)),
+            kind: conflict.kind,
+            lost_values: name_values(schema, conflict.lost_values),
+            winning_values: name_values(schema, conflict.winning_values),
+        }
+    }
+}

@@ -1,0 +1,145 @@
+//! The replay of keys whose operations do not commute.
+//!
+//! A sum of floats, or a stock at its bound, needs a replay for each operation that arrives out of
+//! order. The first replay of such a key starts at its first operation. It leaves a *prefix summary*,
+//! of all operations below a recent timestamp, at which the following ones start.
+
+use itertools::Itertools;
+use rumordb_types::{HybridTimestamp, SqlResult, VersionVector};
+use serde::{Deserialize, Serialize};
+
+use super::KeySummary;
+use crate::expiry::ExpiryState;
+use crate::keys::{
+    KeyBatch, OperationFilter, RowAddress, StoredOperation, visit_histories, visit_in_replay_order,
+    visit_operations,
+};
+use crate::operation::Row;
+use crate::replica::Table;
+
+/// The summary of all operations of a key whose timestamps are below `end`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct PrefixSummary {
+    end: HybridTimestamp,
+    /// Lacks its row.
+    summary: KeySummary,
+    row: Option<Row>,
+}
+
+/// The parameters and the results of the replay of one key.
+#[derive(Default)]
+pub(crate) struct KeyRebuild {
+    /// Where the replay starts. Afterwards, the latest valid prefix.
+    pub prefix: Option<Box<PrefixSummary>>,
+    /// The end of the prefix that the replay is to leave.
+    pub next_prefix_end: Option<HybridTimestamp>,
+    pub summary: KeySummary,
+    /// The operations that have recorded a conflict.
+    pub conflicting_rows: Vec<RowAddress>,
+}
+
+impl PrefixSummary {
+    pub fn get_operation_count(&self) -> u64 {
+        self.summary.operation_count
+    }
+}
+
+impl KeyRebuild {
+    /// Discards each of the prefixes of `rebuilds` below whose end `filter` selects an operation.
+    pub fn discard_prefixes(
+        table: &Table,
+        batch: &KeyBatch,
+        rebuilds: &mut [Self],
+        filter: OperationFilter,
+    ) -> SqlResult<()> {
+        let find_end = |rebuilds: &[Self]| {
+            let prefixes = rebuilds.iter().filter_map(|rebuild| rebuild.prefix.as_ref());
+            Some(prefixes.map(|prefix| prefix.end).max().unwrap_or_default())
+        };
+        filter.end_timestamp.set(find_end(rebuilds));
+        visit_operations(table, batch, &filter, |chunk| {
+            for found in chunk.operations {
+                let timestamp = found.run.first.commit.timestamp;
+                rebuilds[found.key_index].prefix.take_if(|prefix| timestamp < prefix.end);
+            }
+            filter.end_timestamp.set(find_end(rebuilds));
+            Ok(())
+        })
+    }
+
+    fn restore_prefix(&mut self, table: &Table) {
+        let Some(PrefixSummary { end, summary, row }) = self.prefix.as_deref().cloned() else {
+            return self.summary = KeySummary::default();
+        };
+        self.next_prefix_end.take_if(|next_end| *next_end <= end);
+        self.summary = summary;
+        self.summary.state.row = row.map(|mut row| {
+            let added_columns = table.schema.columns.iter().skip(row.len());
+            row.extend(added_columns.map(|column| column.missing_value.clone()));
+            row
+        });
+    }
+
+    fn append_operation(
+        &mut self,
+        table: &Table,
+        operation: &StoredOperation,
+        later_operations: &[StoredOperation],
+    ) {
+        let commit = &operation.provenance.commit;
+        if let Some(end) = self.next_prefix_end.take_if(|end| commit.timestamp >= *end) {
+            if let Some(row) = &self.summary.state.row {
+                self.summary.order.start_windows(&table.schema, end, row);
+            }
+            let mut summary = KeySummary { stored_row: None, ..self.summary.clone() };
+            let row = summary.state.row.take();
+            self.prefix = Some(Box::new(PrefixSummary { end, summary, row }));
+        }
+        // The operations that an expiry has seen are classified together, so none may follow.
+        self.prefix.take_if(|_| table.expiries.has_seen(commit.id));
+        if operation.expiry_state != ExpiryState::Erased
+            && self.summary.append_operation(table, operation.into(), later_operations)
+            // One flag marks the key, unless an expiry may erase its operation.
+            && (self.conflicting_rows.is_empty() || !table.expiries.is_empty())
+        {
+            self.conflicting_rows.push(operation.address);
+        }
+    }
+}
+
+/// Computes the summary of each of `rebuilds`, which belong to the keys of `batch`, from the
+/// operations in `cut` or from all. Each prefix must hold exactly those below its end.
+pub(crate) fn rebuild_summaries(
+    table: &Table,
+    batch: &KeyBatch,
+    cut: Option<&VersionVector>,
+    rebuilds: &mut [KeyRebuild],
+) -> SqlResult<()> {
+    let (indices, mut other_indices): (Vec<_>, Vec<_>) =
+        (0..rebuilds.len()).partition(|&index| rebuilds[index].prefix.is_some());
+    let prefixes = rebuilds.iter().filter_map(|rebuild| rebuild.prefix.as_ref());
+    let starts = prefixes.map(|prefix| prefix.end).collect_vec();
+    if let Some(&min_timestamp) = starts.iter().min() {
+        indices.iter().for_each(|&index| rebuilds[index].restore_prefix(table));
+        let filter = OperationFilter { within: cut, min_timestamp, ..Default::default() };
+        visit_in_replay_order(table, &batch.select_keys(&indices)?, &filter, |operation| {
+            let rebuild = &mut rebuilds[indices[operation.key_index]];
+            if operation.provenance.commit.timestamp >= starts[operation.key_index] {
+                rebuild.append_operation(table, &operation, &[]);
+            }
+            rebuild.summary.charge_row(batch)
+        })?;
+        other_indices = rebuilds.iter().positions(|rebuild| rebuild.prefix.is_none()).collect();
+    }
+    if other_indices.is_empty() {
+        return Ok(());
+    }
+    other_indices.iter().for_each(|&index| rebuilds[index].restore_prefix(table));
+    visit_histories(table, &batch.select_keys(&other_indices)?, |operation, later_operations| {
+        let rebuild = &mut rebuilds[other_indices[operation.key_index]];
+        if cut.is_none_or(|cut| cut.contains_commit(operation.provenance.commit.id)) {
+            rebuild.append_operation(table, operation, later_operations);
+        }
+        rebuild.summary.charge_row(batch)
+    })
+}
