@@ -11,6 +11,7 @@ use datafusion::execution::TaskContext;
 use datafusion::logical_expr::AggregateUDF;
 use datafusion::physical_expr::expressions::BinaryExpr;
 use datafusion::physical_expr::{LexOrdering, PhysicalSortExpr};
+use datafusion::physical_plan::sorts::partitioned_topk::{PartitionedTopKExec, WindowFnKind};
 use datafusion::physical_plan::{ExecutionPlan, ExecutionPlanProperties, PhysicalExpr};
 use datafusion_proto::bytes::{
     physical_plan_from_bytes_with_extension_codec, physical_plan_to_bytes_with_extension_codec,
@@ -172,6 +173,13 @@ pub(crate) enum EncodedOperator {
         /// For each sort key, whether it is descending and whether NULLs come first.
         sort_options: Vec<(bool, bool)>,
     },
+    PartitionedTopK {
+        sort_keys: Vec<Bytes>,
+        sort_options: Vec<(bool, bool)>,
+        partition_key_count: usize,
+        fetch: usize,
+        keeps_ties: bool,
+    },
     KeyFilter {
         columns: Vec<usize>,
         source: KeySource,
@@ -194,16 +202,13 @@ impl PhysicalExtensionCodec for OperatorCodec {
     ) -> Result<()> {
         let partition_count = node.output_partitioning().partition_count();
         let operator = if let Some(read) = node.downcast_ref::<ExchangeReadExec>() {
-            let ordering = node.output_ordering().into_iter().flatten();
-            let (sort_keys, sort_options): (Vec<_>, _) = ordering
-                .map(|key| (key.expr.clone(), (key.options.descending, key.options.nulls_first)))
-                .unzip();
+            let (sort_keys, sort_options) = encode_ordering(node.output_ordering(), self)?;
             EncodedOperator::ExchangeRead {
                 stage: read.get_stage(),
                 self_join_input: read.get_self_join_input(),
                 schema: protobuf::Schema::try_from(node.schema())?.encode_to_vec().into(),
                 partition_count,
-                sort_keys: encode_expressions(&sort_keys, self)?,
+                sort_keys,
                 sort_options,
             }
         } else if let Some(scan) = node.downcast_ref::<TableScanExec>() {
@@ -213,6 +218,17 @@ impl PhysicalExtensionCodec for OperatorCodec {
                 filters: encode_expressions(scan.get_filters(), self)?,
                 partition_count,
                 overlay: scan.get_overlay().cloned(),
+            }
+        } else if let Some(top) = node.downcast_ref::<PartitionedTopKExec>()
+            && !matches!(top.fn_kind(), WindowFnKind::DenseRank)
+        {
+            let (sort_keys, sort_options) = encode_ordering(Some(top.expr()), self)?;
+            EncodedOperator::PartitionedTopK {
+                sort_keys,
+                sort_options,
+                partition_key_count: top.partition_prefix_len(),
+                fetch: top.fetch(),
+                keeps_ties: matches!(top.fn_kind(), WindowFnKind::Rank),
             }
         } else if let Some(filter) = node.downcast_ref::<KeyFilterExec>() {
             EncodedOperator::KeyFilter { columns: filter.columns.clone(), source: filter.source }
@@ -242,22 +258,33 @@ impl PhysicalExtensionCodec for OperatorCodec {
                 let schema = decode_nested(&schema, || {
                     Ok(Schema::try_from(&decode_protobuf::<protobuf::Schema>(&schema)?)?)
                 })?;
-                let sort_keys = decode_expressions(&sort_keys, &schema, context, self)?;
-                let sort_keys = sort_keys.into_iter().zip(sort_options).map(
-                    |(key, (descending, nulls_first))| {
-                        PhysicalSortExpr::new(
-                            key,
-                            arrow::compute::SortOptions { descending, nulls_first },
-                        )
-                    },
-                );
+                let ordering = decode_ordering(&sort_keys, sort_options, &schema, context, self)?;
                 let read = ExchangeReadExec::new(stage, Arc::new(schema), partition_count)
                     .with_self_join_input(self_join_input);
-                Arc::new(
-                    LexOrdering::new(sort_keys)
-                        .into_iter()
-                        .fold(read, ExchangeReadExec::with_ordering),
-                )
+                Arc::new(ordering.into_iter().fold(read, ExchangeReadExec::with_ordering))
+            }
+            EncodedOperator::PartitionedTopK {
+                sort_keys,
+                sort_options,
+                partition_key_count,
+                fetch,
+                keeps_ties,
+            } => {
+                let build_error =
+                    || plan_datafusion_err!("a top-N operator lacks its input or its sort keys");
+                let input = inputs.first().ok_or_else(build_error)?;
+                let ordering =
+                    decode_ordering(&sort_keys, sort_options, &input.schema(), context, self)?
+                        .filter(|ordering| ordering.len() > partition_key_count)
+                        .ok_or_else(build_error)?;
+                let kind = if keeps_ties { WindowFnKind::Rank } else { WindowFnKind::RowNumber };
+                Arc::new(PartitionedTopKExec::try_new(
+                    input.clone(),
+                    ordering,
+                    partition_key_count,
+                    fetch,
+                    kind,
+                )?)
             }
             EncodedOperator::KeyFilter { columns, source } => {
                 let input = inputs
@@ -272,6 +299,32 @@ impl PhysicalExtensionCodec for OperatorCodec {
             }
         })
     }
+}
+
+/// The sort keys, and for each whether it is descending and whether NULLs come first.
+type EncodedOrdering = (Vec<Bytes>, Vec<(bool, bool)>);
+
+fn encode_ordering(
+    ordering: Option<&LexOrdering>,
+    codec: &dyn PhysicalExtensionCodec,
+) -> Result<EncodedOrdering> {
+    let (keys, options): (Vec<_>, _) = (ordering.into_iter().flatten())
+        .map(|key| (key.expr.clone(), (key.options.descending, key.options.nulls_first)))
+        .unzip();
+    Ok((encode_expressions(&keys, codec)?, options))
+}
+
+fn decode_ordering(
+    keys: &[Bytes],
+    options: Vec<(bool, bool)>,
+    schema: &Schema,
+    context: &TaskContext,
+    codec: &dyn PhysicalExtensionCodec,
+) -> Result<Option<LexOrdering>> {
+    let keys = decode_expressions(keys, schema, context, codec)?.into_iter().zip(options);
+    Ok(LexOrdering::new(keys.map(|(key, (descending, nulls_first))| {
+        PhysicalSortExpr::new(key, arrow::compute::SortOptions { descending, nulls_first })
+    })))
 }
 
 fn encode_expressions(

@@ -1,4 +1,4 @@
-//! The description of a distributed query: a tree of stages joined by exchanges.
+//! The description of a distributed query: an acyclic graph of stages joined by exchanges.
 
 use std::sync::Arc;
 
@@ -13,8 +13,8 @@ pub type StageIndex = usize;
 #[derive(Clone, Debug)]
 pub struct StageGraph {
     /// The stages, producers before consumers. The last one has [`Placement::Coordinator`] and
-    /// produces the result. Exactly one [`crate::ExchangeReadExec`] reads each other stage, or
-    /// one for each [`SelfJoinInput`].
+    /// produces the result. At least one [`crate::ExchangeReadExec`] reads each other stage. Except for
+    /// a broadcast, the readers of one stage have equal numbers of tasks and of partitions.
     pub stages: Vec<Stage>,
 }
 

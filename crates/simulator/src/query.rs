@@ -105,7 +105,7 @@ impl Query {
             candidates,
             is_balanced: true,
             affinity_stage: None,
-            consumer: (stage < LAST_STAGE).then_some(stage + 1),
+            consumers: Vec::from_iter((stage < LAST_STAGE).then_some(stage + 1)),
             is_gathered: stage != SCAN_STAGE,
         };
         let stages = stage_candidates.into_iter().enumerate().map(describe_stage).collect();

@@ -56,7 +56,8 @@ pub struct QueryPreparation<'a> {
     executor: &'a Executor,
     layout: Arc<Layout>,
     stages: &'a [Stage],
-    consumers: Vec<Option<Consumer>>,
+    /// The readers of each stage, in the order of their stages.
+    consumers: Vec<Vec<Consumer>>,
     /// The keys that each stage reads.
     key_sources: Vec<Vec<KeySource>>,
 }
@@ -78,7 +79,14 @@ impl<'a> QueryPreparation<'a> {
         if stages.last().is_none_or(|stage| stage.placement != Placement::Coordinator) {
             return Err(SqlError::internal("the last stage does not run on the coordinator"));
         }
-        (0..stages.len() - 1).try_for_each(|index| preparation.check_exchange(index))?;
+        for (index, consumers) in preparation.consumers[..stages.len() - 1].iter().enumerate() {
+            if consumers.is_empty() {
+                return Err(SqlError::internal(format!("stage {index} has no consumer")));
+            }
+            consumers
+                .iter()
+                .try_for_each(|&consumer| preparation.check_exchange(index, consumer))?;
+        }
         Ok(preparation)
     }
 
@@ -133,13 +141,18 @@ impl<'a> QueryPreparation<'a> {
                     .collect()
             }
         };
-        let is_local_producer =
-            |&producer: &StageIndex| keeps_rows_local(&self.stages[producer].routing);
+        let is_local_producer = |&producer: &StageIndex| {
+            keeps_rows_local(&self.stages[producer].routing) || self.consumers[producer].len() > 1
+        };
         StageDescriptor {
             candidates,
             is_balanced: !prefers_nearest,
             affinity_stage: self.list_producers(index).find(is_local_producer),
-            consumer: self.consumers[index].map(|consumer| consumer.stage),
+            consumers: self.consumers[index]
+                .iter()
+                .map(|consumer| consumer.stage)
+                .dedup()
+                .collect(),
             key_readers: self
                 .key_sources
                 .iter()
@@ -149,9 +162,15 @@ impl<'a> QueryPreparation<'a> {
         }
     }
 
-    fn check_exchange(&self, index: StageIndex) -> SqlResult<()> {
+    fn check_exchange(&self, index: StageIndex, consumer: Consumer) -> SqlResult<()> {
         let build_error = |fault| Err(SqlError::internal(format!("stage {index} {fault}")));
-        let Some(consumer) = self.consumers[index] else { return build_error("has no consumer") };
+        let count_readers =
+            |consumer: Consumer| (self.count_tasks(consumer.stage), consumer.partition_count);
+        if !matches!(self.stages[index].routing, Routing::Broadcast)
+            && count_readers(consumer) != count_readers(self.consumers[index][0])
+        {
+            return build_error("has consumers with different numbers of tasks or partitions");
+        }
         let (stage, task_count) = (&self.stages[index], self.count_tasks(index));
         if task_count == 0 {
             return build_error("has no task");
@@ -183,7 +202,9 @@ impl<'a> QueryPreparation<'a> {
     }
 
     fn describe_output(&self, index: StageIndex) -> OutputDescriptor {
-        let Some(consumer) = self.consumers[index] else {
+        let Some(&consumer) =
+            self.consumers[index].iter().max_by_key(|consumer| self.count_tasks(consumer.stage))
+        else {
             return OutputDescriptor {
                 hash_routing: None,
                 inline_limit: 0,
@@ -209,6 +230,7 @@ impl<'a> QueryPreparation<'a> {
             inline_limit: (budget / self.count_tasks(index))
                 .clamp(MIN_INLINE_LIMIT, MAX_INLINE_LIMIT),
             is_streamable: consumer.stage == self.stages.len() - 1
+                && self.consumers[index].len() == 1
                 && key_outputs.is_empty()
                 && matches!(routing, Routing::Gather),
         }
@@ -272,7 +294,7 @@ impl<'a> QueryPreparation<'a> {
 
     fn list_producers(&self, index: StageIndex) -> impl Iterator<Item = StageIndex> {
         (0..index).filter(move |&producer| {
-            self.consumers[producer].is_some_and(|consumer| consumer.stage == index)
+            self.consumers[producer].iter().any(|consumer| consumer.stage == index)
         })
     }
 
@@ -297,8 +319,8 @@ impl<'a> QueryPreparation<'a> {
     }
 }
 
-fn find_consumers(stages: &[Stage]) -> SqlResult<Vec<Option<Consumer>>> {
-    let mut consumers = vec![None; stages.len()];
+fn find_consumers(stages: &[Stage]) -> SqlResult<Vec<Vec<Consumer>>> {
+    let mut consumers = vec![Vec::new(); stages.len()];
     for (stage, Stage { plan, .. }) in stages.iter().enumerate() {
         let mut readers = Vec::new();
         let collect_reader = plan.apply(|node| {
@@ -320,14 +342,14 @@ fn find_consumers(stages: &[Stage]) -> SqlResult<Vec<Option<Consumer>>> {
                 schema.fields().iter().map(|field| field.data_type().clone()).collect::<Vec<_>>()
             };
             if producer >= stage
-                || consumers[producer].replace(consumer).is_some()
                 || list_types(&stages[producer].plan.schema()) != list_types(&node.schema())
             {
                 let message = format!(
-                    "stage {stage} is not the one later reader of stage {producer} with its types"
+                    "stage {stage} is not a later reader of stage {producer} with its types"
                 );
                 return Err(SqlError::internal(message));
             }
+            consumers[producer].push(consumer);
         }
     }
     Ok(consumers)

@@ -49,21 +49,21 @@ pub struct StageDescriptor {
     pub is_balanced: bool,
     /// The stage whose task `i` task `i` prefers to share a node with.
     pub affinity_stage: Option<StageIndex>,
-    /// The later stage that reads this one. `None` for the last stage, which has one task.
-    pub consumer: Option<StageIndex>,
+    /// The later stages that read this one. Empty for the last stage, which has one task.
+    pub consumers: Vec<StageIndex>,
     /// Whether only consumer task `i % task_count` reads task `i`, instead of all.
     pub is_gathered: bool,
-    /// The stages whose tasks each read the join keys of all tasks. Their rows flow to `consumer`.
+    /// The stages whose tasks each read the join keys of all tasks. Their rows flow to a consumer.
     pub key_readers: Vec<StageIndex>,
 }
 
 impl StageDescriptor {
     fn list_readers(&self) -> impl Iterator<Item = StageIndex> {
-        self.consumer.iter().chain(&self.key_readers).copied()
+        self.consumers.iter().chain(&self.key_readers).copied()
     }
 
     fn is_gathered_by(&self, reader: StageIndex) -> bool {
-        self.is_gathered && self.consumer == Some(reader)
+        self.is_gathered && self.consumers.contains(&reader)
     }
 }
 
@@ -300,12 +300,17 @@ impl Scheduler {
         let mut must_run = vec![Vec::new(); self.stages.len()];
         let mut is_reading = vec![Vec::<bool>::new(); self.stages.len()];
         for (stage, state) in self.stages.iter().enumerate().rev() {
-            let readers = state.descriptor.consumer.map_or(vec![true], |c| is_reading[c].clone());
-            let has_reader = readers.contains(&true);
+            let consumers = &state.descriptor.consumers;
+            let has_reader = consumers.is_empty()
+                || consumers.iter().any(|&consumer| is_reading[consumer].contains(&true));
             for (index, task) in state.tasks.iter().enumerate() {
+                let is_read_by = |&consumer: &StageIndex| {
+                    let readers: &[bool] = &is_reading[consumer];
+                    readers[index % readers.len()]
+                };
                 let is_read =
                     match state.descriptor.is_gathered && state.descriptor.key_readers.is_empty() {
-                        true => readers[index % readers.len()],
+                        true => consumers.is_empty() || consumers.iter().any(is_read_by),
                         false => has_reader,
                     };
                 let is_missing = is_read && !self.is_output_available(TaskId { stage, index });
@@ -472,7 +477,7 @@ impl Scheduler {
 
     /// Discards the streaming inputs of task `id`, which an ended attempt may have partly read.
     fn discard_consumed_streams(&mut self, id: TaskId) {
-        if self.stages[id.stage].descriptor.consumer.is_none() {
+        if self.stages[id.stage].descriptor.consumers.is_empty() {
             for input in self.list_inputs(id).collect::<Vec<_>>() {
                 if self.get_task(input).is_streaming() {
                     self.discard_output(input);

@@ -24,7 +24,7 @@ fn build_partition_stage(layout: &Layout, consumer: StageIndex, is_gathered: boo
         candidates: candidates.collect(),
         is_balanced: true,
         affinity_stage: None,
-        consumer: Some(consumer),
+        consumers: vec![consumer],
         is_gathered,
     };
     let location = if is_gathered { OutputLocation::Inline } else { OutputLocation::Stored };
@@ -41,7 +41,7 @@ fn build_last_stage() -> ModelStage {
         candidates: vec![[COORDINATOR].into()],
         is_balanced: true,
         affinity_stage: None,
-        consumer: None,
+        consumers: Vec::new(),
         is_gathered: true,
     };
     ModelStage { descriptor, location: OutputLocation::Inline, task_sizes: vec![20] }
@@ -231,7 +231,7 @@ fn query_on_300_nodes_survives_a_paused_region() {
         (1..300).step_by(3).map(|node| (100, NodeId(node), Condition::Paused)).collect_vec();
     let mut stages = build_join_stages(300);
     stages.drain(..2);
-    (stages[0].descriptor.consumer, stages[0].descriptor.affinity_stage) = (Some(1), None);
+    (stages[0].descriptor.consumers, stages[0].descriptor.affinity_stage) = (vec![1], None);
     let mut simulation = Simulation::new(stages);
     simulation.run_query(&faults).unwrap();
     assert_eq!(simulation.count_retries(), 100);
@@ -248,6 +248,8 @@ fn generate_stages(random: &mut StdRng, layout: &Layout) -> Vec<ModelStage> {
             let nodes = layout.nodes.iter().map(|node| node.id).collect();
             stage.descriptor.candidates = vec![nodes; random.random_range(1..5)];
         }
+        let is_shared = consumer < last_index && (index + consumer) % 2 == 0;
+        stage.descriptor.consumers.extend(is_shared.then_some(consumer + 1));
         let is_streamable = consumer == last_index && stage.descriptor.is_gathered;
         let locations = [OutputLocation::Inline, OutputLocation::Stored, OutputLocation::Streaming];
         stage.location = *locations[..2 + usize::from(is_streamable)].choose(random).unwrap();

@@ -210,11 +210,12 @@ impl Simulation {
         let lineage: Lineage = input_lineages.copied().chain([(task, attempt)]).collect();
         let byte_counts = stage
             .descriptor
-            .consumer
-            .map_or(Vec::new(), |consumer| self.stages[consumer].task_sizes.clone());
+            .consumers
+            .first()
+            .map_or(Vec::new(), |&consumer| self.stages[consumer].task_sizes.clone());
         let is_accepted =
             self.scheduler.handle_completion(self.now, attempt, stage.location, byte_counts);
-        if is_accepted && stage.descriptor.consumer.is_none() {
+        if is_accepted && stage.descriptor.consumers.is_empty() {
             self.result = Some(lineage);
         } else if is_accepted {
             let holder = (stage.location != OutputLocation::Inline).then_some(node);
