@@ -279,7 +279,10 @@ impl Modification {
         let (old_arrays, new_arrays) = batch.columns().split_at(plan.read_columns.len());
         let new_arrays =
             convert_computed_columns(schema, &columns, new_arrays, bindings.time_zone)?;
-        for values in read_rows(&[old_arrays, &new_arrays].concat())? {
+        let old_arrays = old_arrays.iter().zip(&plan.read_columns).map(|(array, &column)| {
+            assign_array_in_zone(array, schema.columns[column].column_type, bindings.time_zone)
+        });
+        for values in read_rows(&[old_arrays.collect::<SqlResult<_>>()?, new_arrays].concat())? {
             let mut values = values.into_iter();
             let mut old_row = expand_row(schema, &plan.read_columns, values.by_ref());
             for (column, value) in joined_columns.clone().rev().zip(values.by_ref().rev()) {
