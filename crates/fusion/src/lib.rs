@@ -1,12 +1,13 @@
 //! Semi-join over stored dictionaries, fused with aggregation.
 //!
-//! [`fuse_plan`] replaces the scan of a fact table, its joins on other tables' primary keys and the
+//! [`fuse_plan`] replaces the scan of a fact table, its joins with smaller tables and subqueries and the
 //! partial phase of the aggregate above them by one leaf, which runs once per partition. The leaf
 //! sends each segment's dictionary of join keys to the nodes that own those keys. They answer with
 //! the needed columns by position, so that the join of a row is an array access by its stored code.
 //! A frequent key is one dictionary entry like any other, and so causes no skew.
 
 mod distinct_lists;
+mod inline_rows;
 mod lookup;
 mod node;
 mod physical;

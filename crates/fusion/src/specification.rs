@@ -12,8 +12,10 @@ use datafusion::logical_expr::expr::ScalarFunction;
 use datafusion::logical_expr::{Expr, ExprSchemable};
 use datafusion_proto::bytes::Serializeable;
 use rumordb_kernels::{AggregateFunction, Bounds, get_type_bounds};
-use rumordb_types::TableSchema;
+use rumordb_types::{Distribution, TableSchema};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de, ser};
+
+use crate::inline_rows::InlineRows;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct ScanSpecification {
@@ -58,14 +60,14 @@ pub(crate) struct Aggregate {
     pub argument: Expression,
 }
 
-/// A join on the primary key of a dimension table, or a semi or anti join on the scanned table's.
+/// An equality join with a dimension, or a semi or anti join on the scanned table's primary key.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct Lookup {
     pub kind: LookupKind,
     pub method: LookupMethod,
     /// Whether the qualifying rows are estimated to fit one small message.
     pub is_small: bool,
-    /// One expression per primary key column, in key order.
+    /// One expression for each of [`Dimension::list_keys`].
     pub keys: Vec<Expression>,
     pub dimension: Dimension,
 }
@@ -74,15 +76,28 @@ pub(crate) struct Lookup {
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct Dimension {
     pub table: Arc<TableSchema>,
-    /// The integer key of [`LookupMethod::FetchKeySet`]. The other methods use the primary key.
+    pub source: DimensionSource,
+    /// The integer key of [`LookupMethod::FetchKeySet`].
     pub repeated_key: Option<Expression>,
     pub filters: Vec<Expression>,
     pub outputs: Vec<Expression>,
 }
 
+/// How the rows of a dimension are found by key.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) enum DimensionSource {
+    /// The key is the table's primary key, so its row is in the partition that stores it.
+    PrimaryKey,
+    /// The key consists of these expressions, and can have several rows. The owners of each hash
+    /// range first collect the rows whose keys are in that range.
+    Repartitioned(Vec<Expression>),
+    /// The plan contains the rows, and the table is only a name.
+    Inline(InlineRows),
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) enum LookupKind {
-    /// Keeps the rows with a match. A key has at most one, so this is also the semi join.
+    /// Repeats a row for each match. Where keys are unique, this is also the semi join.
     Inner,
     /// Keeps all rows. The outputs are NULL without a match.
     LeftOuter,
@@ -129,6 +144,12 @@ impl ScanSpecification {
 }
 
 impl Dimension {
+    /// Returns all rows of `table` by its primary key, without outputs.
+    pub fn new(table: Arc<TableSchema>) -> Self {
+        let (source, filters, outputs) = (DimensionSource::PrimaryKey, Vec::new(), Vec::new());
+        Self { table, source, repeated_key: None, filters, outputs }
+    }
+
     /// Returns the scan of the qualifying rows, without outputs.
     pub fn build_scan(&self) -> ScanSpecification {
         let steps = self.filters.iter().cloned().map(Step::Filter).collect();
@@ -136,15 +157,56 @@ impl Dimension {
     }
 
     pub fn list_output_types(&self) -> Result<Vec<DataType>> {
-        let schema = DFSchema::try_from(self.table.to_arrow())?;
-        self.outputs.iter().map(|output| output.0.get_type(&schema)).collect()
+        self.list_types(&self.outputs)
     }
 
-    /// Returns whether the primary key is one integer, whose hash then identifies it.
+    /// Returns the parts of the key by which a lookup finds rows.
+    pub fn list_keys(&self) -> Vec<Expression> {
+        let build_key = |name: &String| Expression(Column::new_unqualified(name).into());
+        match &self.source {
+            DimensionSource::PrimaryKey => {
+                let columns = self.table.primary_key.iter();
+                columns.map(|&index| build_key(&self.table.columns[index].name)).collect()
+            }
+            DimensionSource::Repartitioned(keys) => keys.clone(),
+            DimensionSource::Inline(rows) => {
+                let fields = rows.batch.schema_ref().fields().iter().take(rows.key_count);
+                fields.map(|field| build_key(field.name())).collect()
+            }
+        }
+    }
+
+    /// Returns the indices of the parts of the key whose hash finds its partition.
+    pub fn list_distribution_keys(&self) -> Vec<usize> {
+        match (&self.source, &self.table.distribution) {
+            (DimensionSource::PrimaryKey, Distribution::Hash(columns)) => {
+                let find_key = |column| self.table.primary_key.iter().position(|key| key == column);
+                columns.iter().filter_map(find_key).collect()
+            }
+            _ => (0..self.list_keys().len()).collect(),
+        }
+    }
+
+    /// Returns whether a key can have several rows.
+    pub fn has_duplicate_keys(&self) -> bool {
+        match &self.source {
+            DimensionSource::PrimaryKey => false,
+            DimensionSource::Repartitioned(_) => true,
+            DimensionSource::Inline(rows) => rows.has_duplicate_keys(),
+        }
+    }
+
+    /// Returns whether the key is one integer, whose hash then identifies it.
     pub fn has_integer_key(&self) -> bool {
-        let is_integer =
-            |&index: &usize| fits_64_bits(&self.table.columns[index].column_type.to_arrow());
-        self.table.primary_key.len() == 1 && self.table.primary_key.iter().all(is_integer)
+        matches!(self.list_types(&self.list_keys()).as_deref(), Ok([key]) if fits_64_bits(key))
+    }
+
+    fn list_types(&self, expressions: &[Expression]) -> Result<Vec<DataType>> {
+        let schema = match &self.source {
+            DimensionSource::Inline(rows) => DFSchema::try_from(rows.batch.schema())?,
+            _ => DFSchema::try_from(self.table.to_arrow())?,
+        };
+        expressions.iter().map(|expression| expression.0.get_type(&schema)).collect()
     }
 }
 

@@ -8,19 +8,22 @@ use datafusion::execution::memory_pool::{MemoryPool, MemoryReservation};
 use futures::future::try_join;
 use itertools::Itertools;
 use rumordb_execution::TaskEnvironment;
-use rumordb_kernels::{ColumnTable, KeyDictionary, count_set_bits};
+use rumordb_kernels::{ColumnTable, count_set_bits};
 use rumordb_types::{Distribution, HashRange, PartitionId, SqlError, SqlResult};
 use tokio::sync::OnceCell;
 
-use super::dimension::{DimensionIndex, MatchedEntries, decode_rows};
+use super::derived_dictionary::merge_derived_keys;
+use super::dimension::{DimensionIndex, DimensionRows, MatchedEntries, decode_rows};
 use super::entries::{Entries, SegmentKeys};
 use super::failover::OwnerCaller;
 use super::key_set::OwnKeys;
 use super::protocol::{PartitionRequest, Selection};
+use super::repartition::remove_null_keys;
+use super::row_ranges::RowCollector;
 use super::slices::KeySlices;
 use crate::resources::{reserve_memory, run_in_parallel};
-use crate::scan::{Encoding, EntryCodes, LookupTable, Matches, Program, SegmentScan};
-use crate::specification::{Lookup, LookupKind, LookupMethod};
+use crate::scan::{Encoding, EntryCodes, LookupTable, Matches, MatchingRows, Program, SegmentScan};
+use crate::specification::{DimensionSource, Lookup, LookupKind, LookupMethod};
 use crate::wire::{build_protocol_error, encode_message};
 
 const RESULT_PURPOSE: &str = "result of a lookup";
@@ -96,7 +99,7 @@ impl LookupClient {
         if self.lookup.method == LookupMethod::FetchKeySet {
             return self.match_key_set(scans).await;
         }
-        let segments = run_in_parallel(scans.iter().cloned().map(|scan| {
+        let mut segments = run_in_parallel(scans.iter().cloned().map(|scan| {
             let client = Arc::clone(self);
             async move {
                 SegmentKeys::collect_keys(&scan, client.lookup_index, &client.lookup, &client.pool)
@@ -104,20 +107,35 @@ impl LookupClient {
             }
         }))
         .await?;
+        merge_derived_keys(scans, &mut segments, &self.lookup, &self.pool)?;
         // The first list of entries is the wave's dictionary, if that is used.
         let root = self.choose_merged_dictionary(&segments);
-        let mut lists = Vec::from_iter(root.as_deref().map(Entries::from_dictionary));
+        let mut lists = Vec::from_iter(root.clone());
         let mut users = Vec::new();
-        for SegmentKeys { codes, entries, has_null_entry, merged, reservation } in segments {
+        for SegmentKeys { codes, entries, has_null_entry, merged, reservation, .. } in segments {
             let members = root.as_ref().and(merged).map(|(_, members)| members);
             lists.extend(members.is_none().then_some(entries));
             users.push((codes, has_null_entry, members, reservation));
         }
-        let mut results = self.match_lists(lists.into()).await?.into_iter();
+        let collector = match self.lookup.dimension.has_duplicate_keys() {
+            true => Some(Arc::new(RowCollector::new(&self.pool)?)),
+            false => None,
+        };
+        let mut results = self.match_lists(lists.into(), collector.as_ref()).await?.into_iter();
+        let rows = match collector {
+            Some(_) if self.lookup.method == LookupMethod::FetchRows => {
+                let columns = self.fetch_rows().await?.get_columns().to_vec();
+                Some(Arc::new(MatchingRows { columns, _reservation: None }))
+            }
+            collector => collector.map(|collector| collector.finish_rows(self.encodings.len())),
+        };
         let merged_result = root.and_then(|_| results.next()).map(Arc::new);
         for (scan, (codes, has_null_entry, members, _)) in scans.iter().zip(users) {
-            let (kind, pool) = (self.lookup.kind, Arc::clone(&self.pool));
-            let build = move |matches| build_table(codes, has_null_entry, matches, kind, &pool);
+            let (kind, pool, rows) = (self.lookup.kind, Arc::clone(&self.pool), rows.clone());
+            let build = move |matches| {
+                build_table(codes, has_null_entry, matches, kind, &pool)
+                    .map(|table| table.with_rows(rows))
+            };
             match merged_result.clone().zip(members) {
                 Some((result, members)) => scan.set_lookup_table(self.lookup_index, move || {
                     build(result.0.filter_entries(&members))
@@ -132,20 +150,23 @@ impl LookupClient {
     }
 
     /// Returns the wave's dictionary, unless the entries of its `segments` are cheaper to send.
-    fn choose_merged_dictionary(&self, segments: &[SegmentKeys]) -> Option<Arc<KeyDictionary>> {
+    fn choose_merged_dictionary(&self, segments: &[SegmentKeys]) -> Option<Entries> {
         let subsets = segments.iter().filter_map(|keys| keys.merged.as_ref());
         let (root, _) = subsets.clone().next()?;
         let entry_count: usize = subsets.map(|(_, members)| count_set_bits(members)).sum();
-        (self.lookup.method == LookupMethod::FetchRows || root.get_entry_count() <= entry_count)
-            .then(|| Arc::clone(root))
+        (self.lookup.method == LookupMethod::FetchRows || root.get_count() <= entry_count)
+            .then(|| root.clone())
     }
 
     async fn match_lists(
         self: &Arc<Self>,
         lists: Arc<[Entries]>,
+        collector: Option<&Arc<RowCollector>>,
     ) -> SqlResult<Vec<(Matches, MemoryReservation)>> {
         let replies = match self.lookup.method {
-            LookupMethod::SendKeys => self.send_keys(&lists).await?.into_iter().map(Some).collect(),
+            LookupMethod::SendKeys => {
+                self.send_keys(&lists, collector).await?.into_iter().map(Some).collect()
+            }
             _ => vec![None; lists.len()],
         };
         run_in_parallel(replies.into_iter().enumerate().map(|(index, reply)| {
@@ -176,34 +197,45 @@ impl LookupClient {
 
     async fn fetch_rows(&self) -> SqlResult<&DimensionIndex> {
         let fetch = || async {
-            let requests = self.partitions.iter().map(|&(partition, _)| PartitionRequest {
-                partition,
-                selection: Selection::AllRows,
-            });
-            let requests: Vec<_> = requests.collect();
-            let replies = if self.lookup.is_small
-                && let Some(replies) = self.caller.call_relay(&requests).await
-            {
-                replies
-            } else {
-                self.caller.call_owners(requests).await?
-            };
-            let pieces = replies.iter().map(|reply| decode_rows(reply, &self.encodings));
-            let pieces = pieces.collect::<SqlResult<_>>()?;
-            DimensionIndex::build_index(
-                &self.lookup.dimension,
-                pieces,
-                self.encodings.clone(),
-                &self.pool,
-            )
+            let (pieces, encodings) = (self.fetch_pieces().await?, self.encodings.clone());
+            DimensionIndex::build_index(&self.lookup.dimension, pieces, encodings, &self.pool)
         };
         self.fetched_rows.get_or_try_init(fetch).await
+    }
+
+    async fn fetch_pieces(&self) -> SqlResult<Vec<DimensionRows>> {
+        let selection = match &self.lookup.dimension.source {
+            DimensionSource::PrimaryKey => Selection::AllRows,
+            DimensionSource::Repartitioned(_) => Selection::RowsInRange(0..=u64::MAX),
+            DimensionSource::Inline(rows) => {
+                let (keys, outputs) = rows.batch.columns().split_at(rows.key_count);
+                let outputs = self.encodings.iter().zip(outputs);
+                let outputs = outputs.map(|(encoding, array)| encoding.encode_array(array));
+                return Ok(vec![remove_null_keys(
+                    &self.lookup.dimension,
+                    keys,
+                    outputs.try_collect()?,
+                )?]);
+            }
+        };
+        let build_request =
+            |&(partition, _): &_| PartitionRequest { partition, selection: selection.clone() };
+        let requests = self.partitions.iter().map(build_request).collect_vec();
+        let replies = if self.lookup.is_small
+            && let Some(replies) = self.caller.call_relay(&requests).await
+        {
+            replies
+        } else {
+            self.caller.call_owners(requests).await?
+        };
+        replies.iter().map(|reply| decode_rows(reply, &self.encodings)).collect()
     }
 
     /// Returns, for each of `lists`, the matches of its entries in each partition.
     async fn send_keys(
         self: &Arc<Self>,
         lists: &Arc<[Entries]>,
+        collector: Option<&Arc<RowCollector>>,
     ) -> SqlResult<Vec<Vec<MatchedEntries>>> {
         let sorted_lists = run_in_parallel((0..lists.len()).map(|index| {
             let lists = Arc::clone(lists);
@@ -219,7 +251,7 @@ impl LookupClient {
             .collect();
         let mut results = HashMap::new();
         for may_abbreviate in [true, false] {
-            results.extend(self.match_slices(&slices, may_abbreviate).await?);
+            results.extend(self.match_slices(&slices, may_abbreviate, collector).await?);
             slices.retain(|(partition, _)| !results.contains_key(partition));
         }
         if !slices.is_empty() {
@@ -241,24 +273,25 @@ impl LookupClient {
         self: &Arc<Self>,
         slices: &[(PartitionId, KeySlices)],
         may_abbreviate: bool,
+        collector: Option<&Arc<RowCollector>>,
     ) -> SqlResult<Vec<(PartitionId, Vec<MatchedEntries>)>> {
         let slices = slices.iter().cloned().sorted_by_key(|(partition, _)| *partition);
         let requests = run_in_parallel(slices.clone().map(|(partition, slices)| {
             let client = Arc::clone(self);
             async move {
-                let selection =
-                    slices.encode_selection(&client.lookup.dimension, may_abbreviate)?;
+                let selection = slices.encode_selection(&client.lookup.dimension, may_abbreviate);
                 Ok(PartitionRequest { partition, selection })
             }
         }));
         let replies = self.caller.call_owners(requests.await?).await?;
         let results =
             run_in_parallel(replies.into_iter().zip(slices).map(|(reply, (partition, slices))| {
-                let client = Arc::clone(self);
+                let (client, collector) = (Arc::clone(self), collector.cloned());
                 async move {
                     let pieces = slices.decode_reply(
                         &reply,
                         &client.encodings,
+                        collector.as_deref(),
                         client.caller.query.random_bits,
                     )?;
                     Ok(pieces.map(|pieces| (partition, pieces)))
@@ -276,7 +309,10 @@ impl LookupClient {
         pieces.iter().for_each(|piece| entries.append_buffer(&piece.matches));
         let list_pieces =
             |index: usize| pieces.iter().map(|piece| piece.columns[index].clone()).collect();
-        let column_pieces: Vec<_> = (0..self.encodings.len()).map(list_pieces).collect();
+        // The result for a key with several rows is its first row and its row count.
+        let column_count =
+            if self.lookup.dimension.has_duplicate_keys() { 2 } else { self.encodings.len() };
+        let column_pieces: Vec<_> = (0..column_count).map(list_pieces).collect();
         let columns = ColumnTable::build_table(&column_pieces);
         let reservation = reserve_memory(&self.pool, RESULT_PURPOSE, columns.get_byte_count())?;
         Ok((Matches { entries: entries.finish(), columns }, reservation))

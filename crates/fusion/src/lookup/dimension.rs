@@ -1,32 +1,31 @@
-//! The qualifying rows of a dimension table, indexed by primary key for the duration of a query.
+//! The qualifying rows of a dimension, indexed by key for the duration of a query.
 
 use std::sync::Arc;
 
 use arrow::buffer::BooleanBuffer;
-use arrow::datatypes::DataType;
-use datafusion::common::Column;
+use arrow::datatypes::ToByteSlice;
 use datafusion::execution::memory_pool::{MemoryPool, MemoryReservation};
-use datafusion::logical_expr::Expr;
 use itertools::Itertools;
 use rumordb_kernels::{
-    HashIndex, IntegerVector, NO_POSITION, PackedBits, PackedSequence, ValueInterner, build_bitmap,
-    filter_values, gather_values, list_set_bits, map_values, pack_bits, scatter_values,
-    search_sorted_hashes, take_bits,
+    IntegerVector, NO_POSITION, PackedBits, PackedSequence, build_bitmap, filter_values,
+    gather_values, list_set_bits, pack_bits, scatter_values, search_sorted_hashes, take_bits,
 };
-use rumordb_segment::{encode_hashes, sort_hashes};
 use rumordb_sql::convert_error;
 use rumordb_storage::TableSnapshot;
 use rumordb_types::SqlResult;
+use xxhash_rust::xxh3::xxh3_128_with_seed;
 
 use super::entries::Entries;
+use super::key_index::KeyIndex;
 use super::keys::{EncodedKeys, Keys, convert_key_columns};
 use super::prefixes::KeyProof;
 use super::primary_key::PrimaryKeyIndex;
 use super::protocol::{PartitionReply, ReplyColumn, ReplyMatches};
+use super::row_ranges::{RowCollector, RowRanges};
 use crate::resources::reserve_memory;
 use crate::scan::{Encoding, IntegerExpression, Program, SegmentScan};
-use crate::specification::{Dimension, Expression};
-use crate::wire::{build_protocol_error, encode_array};
+use crate::specification::Dimension;
+use crate::wire::build_protocol_error;
 
 const PURPOSE: &str = "dimension rows of a lookup";
 /// Indexing a qualifying row costs about as much as using this many rows of a cached index.
@@ -39,8 +38,12 @@ const MIN_ROWS_PER_SHARED_VALUE: usize = 2;
 const MAX_SHARED_VALUES_PER_ROW: usize = 2;
 
 pub(super) struct DimensionIndex {
-    keys: KeyIndex,
-    /// The value of each output at each position of `keys`.
+    keys: Arc<KeyIndex>,
+    /// Which positions of `keys` have a qualifying row, unless all have.
+    qualifying: Option<BooleanBuffer>,
+    /// The rows of each position, if a key can have several. Otherwise each position is a row.
+    row_ranges: Option<RowRanges>,
+    /// The value of each output in each row.
     columns: Vec<IntegerVector>,
     encodings: Vec<Encoding>,
     /// Whether the partitions of this node share each of `encodings`.
@@ -48,17 +51,11 @@ pub(super) struct DimensionIndex {
     _reservation: MemoryReservation,
 }
 
-enum KeyIndex {
-    /// An index, and which of its positions have a qualifying row, unless all have.
-    Hashes(Arc<HashIndex>, Option<BooleanBuffer>),
-    Rows(Box<parking_lot::RwLock<ValueInterner>>),
-}
-
 /// The result of a lookup for consecutive entries.
 #[derive(Clone)]
 pub(super) struct MatchedEntries {
     pub matches: BooleanBuffer,
-    /// One value per match.
+    /// One value per match: the outputs, or the [`RowRanges`] of keys that can have several rows.
     pub columns: Vec<IntegerVector>,
 }
 
@@ -73,20 +70,8 @@ impl DimensionIndex {
         pool: &Arc<dyn MemoryPool>,
     ) -> SqlResult<Self> {
         let table = &dimension.table;
-        let specification = dimension.build_scan();
-        let build_key = |&index: &usize| {
-            Expression(Expr::Column(Column::new_unqualified(&table.columns[index].name)))
-        };
-        let keys: Vec<_> = table.primary_key.iter().map(build_key).collect();
-        let (program, (keys, outputs)) =
-            Program::compile_program(&specification, pool, |compiler| {
-                Ok((
-                    compiler.compile_join_keys(&keys)?,
-                    compiler.compile_values(&dimension.outputs)?,
-                ))
-            })?;
-        let scans = SegmentScan::list_scans(&Arc::new(program), snapshot.parts);
-        let cached = match dimension.has_integer_key() && has_many_qualifying_rows(&scans)? {
+        let (scans, [keys, outputs]) = compile_dimension(dimension, snapshot, pool)?;
+        let cached = match has_many_qualifying_rows(&scans)? {
             true => Some(PrimaryKeyIndex::load_index(table, &scans[0].wave.segments, pool)?),
             false => None,
         };
@@ -124,20 +109,15 @@ impl DimensionIndex {
                 pool,
             );
         };
-        let (mut rows, mut next_rows) = (vec![NO_POSITION; index.get_hashes().len()], 0..);
+        let (mut rows, mut next_rows) = (vec![NO_POSITION; index.get_key_count()], 0..);
         scatter_values(&mut rows, &positions, &positions, |_, _| next_rows.next().unwrap_or(0));
         let qualifying =
             (positions.len() < rows.len()).then(|| pack_bits(&rows, |row| row != NO_POSITION));
-        Self::add_columns(
-            KeyIndex::Hashes(index, qualifying),
-            index_reservation,
-            &column_pieces,
-            &rows,
-            encodings,
-        )
+        let index = Self::add_columns(index, index_reservation, &column_pieces, &rows, encodings)?;
+        Ok(Self { qualifying, ..index })
     }
 
-    /// Indexes `pieces`, whose keys must be distinct.
+    /// Indexes `pieces`.
     pub fn build_index(
         dimension: &Dimension,
         pieces: Vec<DimensionRows>,
@@ -145,34 +125,27 @@ impl DimensionIndex {
         pool: &Arc<dyn MemoryPool>,
     ) -> SqlResult<Self> {
         let (keys, column_pieces): (Vec<_>, Vec<_>) = pieces.into_iter().unzip();
-        let (byte_count, keys, rows) = match Keys::concatenate_keys(dimension, &keys)? {
-            Keys::Hashes(hashes) => {
-                let (index, rows) = HashIndex::build_index(&hashes);
-                (index.get_byte_count(), KeyIndex::Hashes(Arc::new(index), None), rows)
-            }
-            Keys::Rows(rows) => {
-                let mut interner = ValueInterner::new(&DataType::Binary)?;
-                interner.intern_values(&rows)?;
-                (
-                    interner.get_byte_count(),
-                    KeyIndex::Rows(Box::new(interner.into())),
-                    (0..rows.len() as u32).collect(),
-                )
-            }
+        let keys = Keys::concatenate_keys(dimension, &keys);
+        let (index, rows, row_ranges) = if dimension.has_duplicate_keys() {
+            let (sorted, rows) = keys.sort_keys();
+            let starts = sorted.list_run_starts();
+            let (index, runs) = KeyIndex::build_index(&sorted.take_keys(&starts));
+            let row_ranges = RowRanges::new(starts, rows.len(), &runs);
+            (index, rows, Some(row_ranges))
+        } else {
+            let (index, rows) = KeyIndex::build_index(&keys);
+            (index, rows, None)
         };
-        Self::add_columns(
-            keys,
-            reserve_memory(pool, PURPOSE, byte_count)?,
-            &column_pieces,
-            &rows,
-            encodings,
-        )
+        let range_byte_count = row_ranges.as_ref().map_or(0, RowRanges::get_byte_count);
+        let reservation = reserve_memory(pool, PURPOSE, index.get_byte_count() + range_byte_count)?;
+        let index = Self::add_columns(index.into(), reservation, &column_pieces, &rows, encodings)?;
+        Ok(Self { row_ranges, ..index })
     }
 
     /// `reservation` is that of `keys`, and `rows` has the row at each of its positions. Each of
     /// `pieces` has consecutive rows of each output.
     fn add_columns(
-        keys: KeyIndex,
+        keys: Arc<KeyIndex>,
         reservation: MemoryReservation,
         pieces: &[Vec<IntegerVector>],
         rows: &[u32],
@@ -187,7 +160,15 @@ impl DimensionIndex {
             .try_grow(columns.iter().map(IntegerVector::get_byte_count).sum())
             .map_err(convert_error)?;
         let is_shared = vec![false; encodings.len()];
-        Ok(Self { keys, columns, encodings, is_shared, _reservation: reservation })
+        Ok(Self {
+            keys,
+            qualifying: None,
+            row_ranges: None,
+            columns,
+            encodings,
+            is_shared,
+            _reservation: reservation,
+        })
     }
 
     /// Converts the interned outputs whose values repeat to `shared_encodings`, so that the replies
@@ -209,35 +190,42 @@ impl DimensionIndex {
 
     /// Matches `entries` on the node that needs the result.
     pub fn match_entries(&self, entries: &Entries) -> SqlResult<MatchedEntries> {
-        let (matches, positions) = match (&self.keys, entries.read_keys()?) {
-            (KeyIndex::Hashes(index, qualifying), (Keys::Hashes(hashes), true))
-                if index.get_hashes().len() * PROBES_PER_SEARCH < hashes.len() =>
+        let (matches, positions) = match entries.read_keys()? {
+            (Keys::Hashes(hashes), true)
+                if self.keys.get_key_count() * PROBES_PER_SEARCH < hashes.len() =>
             {
-                let (own_hashes, positions) = sort_qualifying_hashes(index, qualifying);
-                let codes = search_sorted_hashes(&hashes, &own_hashes);
+                let (own_keys, positions) = self.sort_qualifying_keys();
+                let codes = search_sorted_hashes(&hashes, own_keys.get_hashes());
                 let is_found = pack_bits(&codes, |code| code != NO_POSITION);
                 (
                     build_bitmap(hashes.len(), filter_values(&codes, &is_found)),
                     filter_values(&positions, &is_found),
                 )
             }
-            (_, (keys, _)) => self.find_positions(&keys)?,
+            (keys, _) => self.find_positions(&keys),
         };
-        Ok(MatchedEntries {
-            matches,
-            columns: self.columns.iter().map(|column| column.take_values(&positions)).collect(),
-        })
+        let columns = match &self.row_ranges {
+            Some(ranges) => ranges.take_ranges(&positions),
+            None => self.columns.iter().map(|column| column.take_values(&positions)).collect(),
+        };
+        Ok(MatchedEntries { matches, columns })
+    }
+
+    /// Returns the rows that the ranges from [`Self::match_entries`] refer to.
+    pub fn get_columns(&self) -> &[IntegerVector] {
+        &self.columns
     }
 
     /// Answers a [`super::protocol::PartitionRequest`] for `keys`.
     pub fn build_reply(&self, keys: Option<&EncodedKeys>) -> SqlResult<PartitionReply> {
         let (matches, positions) = match keys {
             Some(keys) => {
-                let (matches, positions) = self.find_positions(&keys.decode_keys()?)?;
+                let (matches, positions) = self.find_positions(&keys.decode_keys()?);
                 (ReplyMatches::ByPosition(PackedBits::pack_bits(&matches)), positions)
             }
             None => {
-                self.list_keys().map(|(keys, positions)| (ReplyMatches::ByKey(keys), positions))?
+                let (keys, positions) = self.sort_qualifying_keys();
+                (ReplyMatches::ByKey(Keys::encode_lists(&[keys])), positions)
             }
         };
         self.attach_columns(matches, &positions)
@@ -249,8 +237,8 @@ impl DimensionIndex {
         lists: &[PackedSequence],
         seed: u64,
     ) -> SqlResult<PartitionReply> {
-        let KeyIndex::Hashes(index, _) = &self.keys else {
-            return Err(build_protocol_error("prefixes need an integer primary key"));
+        let Some(index) = self.keys.get_integer_index() else {
+            return Err(build_protocol_error("prefixes need an integer key"));
         };
         let prefixes = lists
             .iter()
@@ -268,6 +256,24 @@ impl DimensionIndex {
         )
     }
 
+    /// Answers a request for the fingerprints with `abbreviations`. `seed` is that of the checksum.
+    pub fn build_abbreviation_reply(
+        &self,
+        abbreviations: &EncodedKeys,
+        seed: u64,
+    ) -> SqlResult<PartitionReply> {
+        let abbreviations = abbreviations.decode_keys()?;
+        let Some(positions) = self.keys.find_abbreviations(abbreviations.get_hashes()) else {
+            return Ok(PartitionReply { matches: ReplyMatches::Ambiguous, columns: Vec::new() });
+        };
+        let matches = self.find_qualifying(&positions);
+        let positions = retain_matches(positions, &matches);
+        let checksum =
+            xxh3_128_with_seed(self.keys.take_check_words(&positions).to_byte_slice(), seed);
+        let matches = ReplyMatches::ByAbbreviation(PackedBits::pack_bits(&matches), checksum);
+        self.attach_columns(matches, &positions)
+    }
+
     fn attach_columns(
         &self,
         matches: ReplyMatches,
@@ -275,9 +281,11 @@ impl DimensionIndex {
     ) -> SqlResult<PartitionReply> {
         // A relay forwards the rows of each partition without the shared dictionaries.
         let may_share = !matches!(matches, ReplyMatches::ByKey(_));
+        let expansion = self.row_ranges.as_ref().map(|ranges| ranges.list_rows(positions));
+        let rows = expansion.as_ref().map_or(positions, |(rows, _)| rows);
         let encode_column = |(index, encoding): (usize, &Encoding)| {
-            let values = self.columns[index].take_values(positions);
-            let max_value_count = positions.len() * MAX_SHARED_VALUES_PER_ROW;
+            let values = self.columns[index].take_values(rows);
+            let max_value_count = rows.len() * MAX_SHARED_VALUES_PER_ROW;
             match may_share
                 && self.is_shared[index]
                 && encoding.count_values() <= Some(max_value_count)
@@ -286,53 +294,52 @@ impl DimensionIndex {
                 false => ReplyColumn::encode_column(&values, encoding),
             }
         };
-        let columns = self.encodings.iter().enumerate().map(encode_column);
+        let row_counts =
+            expansion.iter().map(|(_, counts)| Ok(ReplyColumn::encode_integers(counts)));
+        let columns = self.encodings.iter().enumerate().map(encode_column).chain(row_counts);
         Ok(PartitionReply { matches, columns: columns.collect::<SqlResult<_>>()? })
     }
 
     /// Returns whether each of `keys` has a qualifying row, and the position of each that has.
-    fn find_positions(&self, keys: &Keys) -> SqlResult<(BooleanBuffer, Vec<u32>)> {
-        let positions = match (&self.keys, keys) {
-            (KeyIndex::Hashes(index, _), Keys::Hashes(hashes)) => index.find_positions(hashes),
-            (KeyIndex::Rows(interner), Keys::Rows(rows)) => {
-                map_values(&interner.read().find_ids(rows)?, |id| id.unwrap_or(NO_POSITION))
-            }
-            _ => {
-                return Err(build_protocol_error(
-                    "the keys do not have the type of the primary key",
-                ));
-            }
-        };
+    fn find_positions(&self, keys: &Keys) -> (BooleanBuffer, Vec<u32>) {
+        let positions = self.keys.find_positions(keys);
         let matches = self.find_qualifying(&positions);
         let positions = retain_matches(positions, &matches);
-        Ok((matches, positions))
+        (matches, positions)
     }
 
     /// Returns whether each of `positions` has a qualifying row.
     fn find_qualifying(&self, positions: &[u32]) -> BooleanBuffer {
         let matches = pack_bits(positions, |position| position != NO_POSITION);
-        match &self.keys {
-            KeyIndex::Hashes(_, Some(qualifying)) => &matches & &take_bits(qualifying, positions),
-            _ => matches,
+        match &self.qualifying {
+            Some(qualifying) => &matches & &take_bits(qualifying, positions),
+            None => matches,
         }
     }
 
-    /// Returns the keys of the qualifying rows, and the position of each.
-    fn list_keys(&self) -> SqlResult<(EncodedKeys, Vec<u32>)> {
-        match &self.keys {
-            KeyIndex::Hashes(index, qualifying) => {
-                let (hashes, positions) = sort_qualifying_hashes(index, qualifying);
-                let mut bytes = Vec::new();
-                encode_hashes(&hashes, &mut bytes);
-                Ok((EncodedKeys::Hashes(bytes.into()), positions))
-            }
-            KeyIndex::Rows(interner) => {
-                let rows = interner.write().get_values()?;
-                let positions = (0..rows.len() as u32).collect();
-                Ok((EncodedKeys::Rows(encode_array(rows)?), positions))
-            }
-        }
+    /// Returns the keys of the qualifying rows in ascending order, and the position of each.
+    fn sort_qualifying_keys(&self) -> (Keys, Vec<u32>) {
+        let list_positions = || (0..self.keys.get_key_count() as u32).collect();
+        let positions = self.qualifying.as_ref().map_or_else(list_positions, list_set_bits);
+        let (keys, indices) = self.keys.take_keys(&positions).sort_keys();
+        (keys, gather_values(&positions, &indices, |position| position))
     }
+}
+
+/// The scans of a dimension's segments, and the expressions of its keys and of its outputs.
+type CompiledDimension = (Vec<Arc<SegmentScan>>, [Vec<IntegerExpression>; 2]);
+
+pub(super) fn compile_dimension(
+    dimension: &Dimension,
+    snapshot: TableSnapshot,
+    pool: &Arc<dyn MemoryPool>,
+) -> SqlResult<CompiledDimension> {
+    let (program, expressions) =
+        Program::compile_program(&dimension.build_scan(), pool, |compiler| {
+            let keys = compiler.compile_join_keys(&dimension.list_keys())?;
+            Ok([keys, compiler.compile_values(&dimension.outputs)?])
+        })?;
+    Ok((SegmentScan::list_scans(&Arc::new(program), snapshot.parts), expressions))
 }
 
 fn retain_matches(positions: Vec<u32>, matches: &BooleanBuffer) -> Vec<u32> {
@@ -350,27 +357,19 @@ fn has_many_qualifying_rows(scans: &[Arc<SegmentScan>]) -> SqlResult<bool> {
     Ok(estimates.sum::<SqlResult<usize>>()? * CACHED_ROWS_PER_INDEXED_ROW > stored_row_count)
 }
 
-/// Returns the hashes at the `qualifying` positions of `index` in ascending order, and the positions.
-fn sort_qualifying_hashes(
-    index: &HashIndex,
-    qualifying: &Option<BooleanBuffer>,
-) -> (Vec<u64>, Vec<u32>) {
-    let hashes = index.get_hashes();
-    let positions =
-        qualifying.as_ref().map_or_else(|| (0..hashes.len() as u32).collect(), list_set_bits);
-    let sorted = sort_hashes(&gather_values(hashes, &positions, |hash| hash));
-    (sorted.hashes, gather_values(&positions, &sorted.row_indices, |position| position))
-}
-
 impl MatchedEntries {
-    /// Decodes the reply to a request for `key_count` keys or prefixes.
+    /// Decodes the reply to a request for `key_count` keys or prefixes. If a key can have several
+    /// rows, they are added to `collector`.
     pub fn decode_reply(
         reply: &PartitionReply,
         key_count: usize,
         encodings: &[Encoding],
+        collector: Option<&RowCollector>,
     ) -> SqlResult<Self> {
         let (matches, entry_count) = match &reply.matches {
-            ReplyMatches::ByPosition(matches) => (matches, key_count),
+            ReplyMatches::ByPosition(matches) | ReplyMatches::ByAbbreviation(matches, _) => {
+                (matches, key_count)
+            }
             ReplyMatches::ByPrefix(matches, proof) => {
                 (matches, key_count + proof.alternatives.len())
             }
@@ -381,7 +380,13 @@ impl MatchedEntries {
         let matches = matches
             .unpack_bits(entry_count)?
             .unwrap_or_else(|| BooleanBuffer::new_set(entry_count));
-        Ok(Self { columns: decode_columns(reply, matches.count_set_bits(), encodings)?, matches })
+        let columns = match collector {
+            Some(collector) => {
+                collector.add_reply(&reply.columns, matches.count_set_bits(), encodings)?
+            }
+            None => decode_columns(&reply.columns, matches.count_set_bits(), encodings)?,
+        };
+        Ok(Self { matches, columns })
     }
 
     /// Returns consecutive pieces with `entry_counts`.
@@ -411,18 +416,18 @@ pub(super) fn decode_rows(
         return Err(build_protocol_error("expected the keys of the qualifying rows"));
     };
     let keys = keys.decode_keys()?;
-    let columns = decode_columns(reply, keys.get_count(), encodings)?;
+    let columns = decode_columns(&reply.columns, keys.get_count(), encodings)?;
     Ok((keys, columns))
 }
 
-fn decode_columns(
-    reply: &PartitionReply,
+pub(super) fn decode_columns(
+    columns: &[ReplyColumn],
     row_count: usize,
     encodings: &[Encoding],
 ) -> SqlResult<Vec<IntegerVector>> {
-    if reply.columns.len() != encodings.len() {
+    if columns.len() != encodings.len() {
         return Err(build_protocol_error(format!("expected {} columns", encodings.len())));
     }
-    let columns = reply.columns.iter().zip(encodings);
+    let columns = columns.iter().zip(encodings);
     columns.map(|(column, encoding)| column.decode_column(row_count, encoding)).collect()
 }

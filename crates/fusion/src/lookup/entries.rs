@@ -2,24 +2,34 @@
 
 use std::sync::Arc;
 
-use arrow::buffer::{BooleanBuffer, NullBuffer, ScalarBuffer};
+use arrow::array::ArrayRef;
+use arrow::buffer::{BooleanBuffer, ScalarBuffer};
 use datafusion::execution::memory_pool::{MemoryPool, MemoryReservation};
-use rumordb_kernels::{GroupTable, IntegerVector, KeyDictionary, list_set_bits, map_values};
+use itertools::Itertools;
+use rumordb_kernels::{GroupTable, IntegerVector, KeyDictionary, gather_values, map_values};
+use rumordb_segment::{VECTOR_SIZE, sort_hashes};
 use rumordb_sql::convert_error;
-use rumordb_types::hash::{hash_columns, hash_integer};
-use rumordb_types::{Distribution, SqlError, SqlResult};
+use rumordb_types::hash::hash_integer;
+use rumordb_types::{SqlError, SqlResult};
 
-use super::keys::{Keys, convert_key_columns};
+use super::derived_dictionary::DerivedDictionary;
+use super::keys::{
+    Keys, compute_distribution_hashes, convert_key_columns, is_distributed_by_key, list_valid_keys,
+};
 use crate::resources::reserve_memory;
 use crate::scan::{Domain, EntryCodes, IntegerExpression, SegmentScan};
-use crate::specification::{Dimension, Lookup, LookupMethod};
+use crate::specification::{Dimension, Lookup, LookupMethod, parse_lookup_column};
 
+const PURPOSE: &str = "distinct keys of a lookup";
+/// A derived dictionary is used if at least this fraction of the rows is selected, as a divisor.
+const MIN_SELECTED_ROW_DIVISOR: usize = 16;
 /// An entry, of which a merged dictionary removes most, costs about as much as scanning this many rows.
 const SCANNED_ROWS_PER_ENTRY: usize = 3;
 /// Computing a row's key costs about as much as sending and answering this many stored entries.
 const ENTRIES_PER_COMPUTED_ROW: usize = 8;
 
 /// Distinct keys without NULL, in the order of the hashes that find their partitions.
+#[derive(Clone)]
 pub(super) enum Entries {
     Stored(Domain),
     /// The keys, and those hashes.
@@ -33,7 +43,9 @@ pub(super) struct SegmentKeys {
     /// Whether a further entry after the others stands for the keys that contain a NULL.
     pub has_null_entry: bool,
     /// The dictionary of the wave, and which of its entries `entries` are.
-    pub merged: Option<(Arc<KeyDictionary>, BooleanBuffer)>,
+    pub merged: Option<(Entries, BooleanBuffer)>,
+    /// Whether `entries` are those of the segment's [`DerivedDictionary`].
+    pub is_derived: bool,
     pub reservation: Option<MemoryReservation>,
 }
 
@@ -46,21 +58,82 @@ impl SegmentKeys {
         lookup: &Lookup,
         pool: &Arc<dyn MemoryPool>,
     ) -> SqlResult<Self> {
-        let column = scan.program.lookups[lookup_index].keys[0].get_column();
-        if let Some(column) = column.filter(|_| lookup.dimension.has_integer_key())
-            && let Some(domain) = scan.find_domain(column)
-            && (domain.range_start.is_none() || lookup.method == LookupMethod::FetchRows)
-            && !has_few_selected_rows(scan, lookup_index, &domain)?
+        let (dimension, keys) = (&lookup.dimension, &scan.program.lookups[lookup_index]);
+        let estimate_rows = || scan.estimate_selected_rows(keys.preceding_steps.clone());
+        let columns = lookup.keys.iter().map(|key| key.0.try_as_col());
+        let columns = columns.collect::<Option<Vec<_>>>().unwrap_or_default();
+        let (parents, outputs): (Vec<_>, Vec<_>) =
+            columns.iter().filter_map(|column| parse_lookup_column(column)).unzip();
+        if parents.len() == lookup.keys.len()
+            && let Ok(&parent) = parents.iter().all_equal_value()
+            && scan.get_lookup_table(parent)?.entry_count <= 2 * estimate_rows()?
         {
-            return Ok(Self {
-                has_null_entry: domain.has_null(),
-                codes: EntryCodes::Stored(column, domain.clone()),
-                entries: Entries::Stored(domain),
-                merged: scan.find_merged_dictionary(column)?,
-                reservation: None,
-            });
+            return Self::chain_keys(scan, parent, &outputs, dimension, pool);
         }
-        Self::compute_keys(scan, lookup_index, &lookup.dimension, pool).await
+        if !columns.is_empty() && parents.is_empty() {
+            let column = scan.program.table.find_column_by_name(&columns[0].name);
+            let column = column.filter(|_| columns.len() == 1);
+            let domain = column.and_then(|column| scan.find_domain(column));
+            let is_selective = match &domain {
+                Some(domain) => has_few_selected_rows(scan, lookup_index, domain)?,
+                None => estimate_rows()? * MIN_SELECTED_ROW_DIVISOR < scan.segment.get_row_count(),
+            };
+            match column.zip(domain) {
+                _ if is_selective => {}
+                Some((column, domain))
+                    if dimension.has_integer_key()
+                        && (domain.range_start.is_none()
+                            || lookup.method == LookupMethod::FetchRows) =>
+                {
+                    let merged = scan.find_merged_dictionary(column)?;
+                    return Ok(Self {
+                        has_null_entry: domain.has_null(),
+                        codes: EntryCodes::Stored(column, domain.clone()),
+                        entries: Entries::Stored(domain),
+                        merged: merged
+                            .map(|(root, members)| (Entries::from_dictionary(&root), members)),
+                        is_derived: false,
+                        reservation: None,
+                    });
+                }
+                stored => return DerivedDictionary::load_keys(scan, lookup, stored.as_ref(), pool),
+            }
+        }
+        Self::compute_keys(scan, lookup_index, dimension, pool).await
+    }
+
+    /// Finds the distinct values of `outputs` of the lookup `parent` from its entries, which are fewer
+    /// than the rows. In a snowflake schema, these are the brands of a segment's items.
+    fn chain_keys(
+        scan: &SegmentScan,
+        parent: usize,
+        outputs: &[usize],
+        dimension: &Dimension,
+        pool: &Arc<dyn MemoryPool>,
+    ) -> SqlResult<Self> {
+        let table = scan.get_lookup_table(parent)?;
+        let (mut groups, mut ids) = (GroupTable::new(outputs.len()), Vec::new());
+        for start in (0..table.entry_count).step_by(VECTOR_SIZE) {
+            let entries = start..table.entry_count.min(start + VECTOR_SIZE);
+            ids.extend(groups.assign_ids(entries.len(), &table.read_outputs(outputs, entries)));
+        }
+        let reservation = reserve_memory(pool, PURPOSE, 4 * ids.len() + groups.get_byte_count())?;
+        let encodings = &scan.program.lookups[parent].encodings;
+        let columns = outputs.iter().zip(groups.read_keys());
+        let columns: Vec<_> = columns
+            .map(|(&output, values)| encodings[output].decode_vector(&values))
+            .try_collect()?;
+        let SortedEntries { entries, codes, has_null_entry } =
+            SortedEntries::sort_keys(dimension, &columns, &ids)?;
+        let codes = IntegerVector::from_offsets(codes, 0, 1, entries.get_count() as u32);
+        Ok(Self {
+            codes: EntryCodes::Chained(parent, IntegerVector::build_table(&[codes])),
+            entries,
+            has_null_entry,
+            merged: None,
+            is_derived: false,
+            reservation: Some(reservation),
+        })
     }
 
     async fn compute_keys(
@@ -72,42 +145,82 @@ impl SegmentKeys {
         let lookup = &scan.program.lookups[lookup_index];
         let mut groups = GroupTable::new(lookup.keys.len());
         let code_byte_count = 4 * scan.segment.get_row_count();
-        let reservation = reserve_memory(pool, "distinct keys of a lookup", code_byte_count)?;
-        let mut codes = vec![0; scan.segment.get_row_count()];
+        let reservation = reserve_memory(pool, PURPOSE, code_byte_count)?;
+        let (mut rows, mut ids) = (Vec::<u32>::new(), Vec::new());
         scan.visit_vectors(lookup.preceding_steps.clone(), |reader| {
             let keys = IntegerExpression::evaluate_all(&lookup.keys, reader)?;
-            let ids = groups.assign_ids(reader.get_row_count(), &keys);
-            reader.list_rows().iter().zip(ids).for_each(|(&row, id)| codes[row as usize] = id);
+            ids.extend(groups.assign_ids(reader.get_row_count(), &keys));
+            rows.extend_from_slice(&reader.list_rows());
             // Sorting the keys needs as much memory as their table.
             reservation
-                .try_resize(code_byte_count + 2 * groups.get_byte_count())
+                .try_resize(code_byte_count + 12 * rows.len() + 2 * groups.get_byte_count())
                 .map_err(convert_error)
         })
         .await?;
-        let group_keys = groups.read_keys();
-        let (ids, distribution_hashes) =
-            sort_by_distribution(dimension, &lookup.keys, &group_keys)?;
-        let mut code_of_id = vec![ids.len() as u32; groups.get_group_count().max(1)];
-        ids.iter().zip(0..).for_each(|(&id, code)| code_of_id[id as usize] = code);
-        codes.iter_mut().for_each(|code| *code = code_of_id[*code as usize]);
-        let sorted_keys: Vec<_> = group_keys.iter().map(|key| key.take_values(&ids)).collect();
-        let entries =
-            Keys::from_columns(dimension, &convert_key_columns(&lookup.keys, &sorted_keys)?)?;
-        reservation.resize(code_byte_count + 8 * ids.len() * (1 + lookup.keys.len()));
+        let columns = convert_key_columns(&lookup.keys, &groups.read_keys())?;
+        let SortedEntries { entries, codes, has_null_entry } =
+            SortedEntries::sort_keys(dimension, &columns, &ids)?;
+        // The pages of this allocation that have no selected row are never touched.
+        let mut row_codes = vec![0; scan.segment.get_row_count()];
+        rows.into_iter().zip(codes).for_each(|(row, code)| row_codes[row as usize] = code);
+        reservation.resize(code_byte_count + 24 * entries.get_count());
         Ok(Self {
             reservation: Some(reservation),
-            codes: EntryCodes::Computed(codes),
-            has_null_entry: ids.len() < groups.get_group_count(),
-            entries: Entries::Listed(entries, distribution_hashes.into()),
+            codes: EntryCodes::Computed(row_codes.into()),
+            has_null_entry,
+            entries,
             merged: None,
+            is_derived: false,
         })
     }
 }
 
+/// Entries, and the code of each row among them.
+pub(super) struct SortedEntries {
+    pub entries: Entries,
+    pub codes: Vec<u32>,
+    pub has_null_entry: bool,
+}
+
+impl SortedEntries {
+    /// Sorts the distinct keys in `columns`. Each row has the key at its element of `ids`.
+    pub fn sort_keys(dimension: &Dimension, columns: &[ArrayRef], ids: &[u32]) -> SqlResult<Self> {
+        let (keys, valid_ids) = (Keys::from_columns(dimension, columns)?, list_valid_keys(columns));
+        let valid_keys = keys.take_keys(&valid_ids);
+        let (entries, order) = if is_distributed_by_key(dimension) {
+            let (sorted, order) = valid_keys.sort_keys();
+            (Entries::from_sorted_keys(sorted), order)
+        } else {
+            let hashes = compute_distribution_hashes(dimension, columns)?;
+            let sorted = sort_hashes(&gather_values(&hashes, &valid_ids, |hash| hash));
+            let keys = valid_keys.take_keys(&sorted.row_indices);
+            (Entries::Listed(keys, sorted.hashes.into()), sorted.row_indices)
+        };
+        let mut code_of_id = vec![order.len() as u32; keys.get_count()];
+        for (&index, code) in order.iter().zip(0..) {
+            code_of_id[valid_ids[index as usize] as usize] = code;
+        }
+        let codes = gather_values(&code_of_id, ids, |code| code);
+        Ok(Self { entries, codes, has_null_entry: order.len() < keys.get_count() })
+    }
+}
+
 impl Entries {
+    /// Returns the entries of ascending `keys`, whose own hashes find their partitions.
+    pub fn from_sorted_keys(keys: Keys) -> Self {
+        let hashes = keys.get_hashes().clone();
+        Self::Listed(keys, hashes)
+    }
+
+    pub fn get_count(&self) -> usize {
+        match self {
+            Self::Stored(domain) => domain.entry_count,
+            Self::Listed(keys, _) => keys.get_count(),
+        }
+    }
+
     pub fn from_dictionary(dictionary: &KeyDictionary) -> Self {
-        let hashes = dictionary.get_hashes();
-        Self::Listed(Keys::Hashes(hashes.clone()), hashes.clone())
+        Self::from_sorted_keys(Keys::Hashes(dictionary.get_hashes().clone()))
     }
 
     /// Also returns whether the keys are ascending hashes.
@@ -131,33 +244,6 @@ impl Entries {
             _ => Err(SqlError::internal("the entries of a range are not sorted by hash")),
         }
     }
-}
-
-/// Returns the indices of the keys without a NULL, sorted by the hash that finds their partition,
-/// and those hashes.
-fn sort_by_distribution(
-    dimension: &Dimension,
-    keys: &[IntegerExpression],
-    values: &[IntegerVector],
-) -> SqlResult<(Vec<u32>, Vec<u64>)> {
-    let primary_key = &dimension.table.primary_key;
-    let distribution_columns = match &dimension.table.distribution {
-        Distribution::Hash(columns) => columns,
-        Distribution::Replicated => primary_key,
-    };
-    let key_columns = convert_key_columns(keys, values)?;
-    let find_key_column = |column| {
-        primary_key.iter().position(|key| key == column).map(|index| key_columns[index].clone())
-    };
-    let hashes =
-        hash_columns(&distribution_columns.iter().filter_map(find_key_column).collect::<Vec<_>>())?;
-    let nulls =
-        values.iter().fold(None, |nulls, key| NullBuffer::union(nulls.as_ref(), key.get_nulls()));
-    let indices = nulls
-        .map_or_else(|| (0..hashes.len() as u32).collect(), |nulls| list_set_bits(nulls.inner()));
-    let mut pairs = map_values(&indices, |index| (index, hashes[index as usize]));
-    pairs.sort_unstable_by_key(|&(_, hash)| hash);
-    Ok(pairs.into_iter().unzip())
 }
 
 fn has_few_selected_rows(

@@ -199,6 +199,7 @@ impl OwnerCaller {
             cut: self.executor.get_replication().compact_cut(&self.read_plan.cut),
             deadline: self.read_plan.deadline,
             dimension: self.encoded_dimension.clone(),
+            partition_count: self.read_plan.layout.partitions.len() as u16,
             partitions,
         }
     }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, BinaryArray, Int64Array, StringArray};
+use arrow::array::{ArrayRef, Int64Array, StringArray};
 use arrow::buffer::BooleanBuffer;
 use datafusion::execution::memory_pool::{MemoryPool, UnboundedMemoryPool};
 use rumordb_fuzz::{ARROW_ALLOCATION_LIMIT, fuzz_decoder_with_limit, fuzz_messages};
@@ -14,7 +14,7 @@ use super::keys::EncodedKeys;
 use super::protocol::{LookupRequest, LookupResponse, PartitionReply, ReplyColumn, ReplyMatches};
 use crate::scan::Encoding;
 use crate::specification::Dimension;
-use crate::wire::{decode_message, encode_array, encode_message};
+use crate::wire::{decode_message, encode_message};
 
 #[test]
 fn fuzz_lookup_messages() {
@@ -42,12 +42,13 @@ fn fuzz_reply_columns() {
         let columns = arrays.iter().zip(create_encodings()).map(encode_column).collect();
         encode_message(&PartitionReply { matches, columns }).unwrap().to_vec()
     };
-    let keys = encode_array(Arc::new(BinaryArray::from_iter_values(["x", "y", "z"]))).unwrap();
+    let keys = vec![7; 3 * 16].into();
     let bits = PackedBits::pack_bits(&BooleanBuffer::from(vec![true, false, true, true]));
-    let matches = [ReplyMatches::ByPosition(bits), ReplyMatches::ByKey(EncodedKeys::Rows(keys))];
+    let matches =
+        [ReplyMatches::ByPosition(bits), ReplyMatches::ByKey(EncodedKeys::Fingerprints(keys))];
     fuzz_decoder_with_limit(matches.map(encode_reply).into(), ARROW_ALLOCATION_LIMIT, |input| {
         let (reply, encodings) = (decode_message(input).ok()?, create_encodings());
-        let entries = MatchedEntries::decode_reply(&reply, 4, &encodings);
+        let entries = MatchedEntries::decode_reply(&reply, 4, &encodings, None);
         entries.map(drop).or_else(|_| decode_rows(&reply, &encodings).map(drop)).ok()
     });
 }

@@ -10,7 +10,7 @@ use arrow::buffer::BooleanBuffer;
 use datafusion::execution::memory_pool::{MemoryPool, MemoryReservation};
 use roaring::RoaringBitmap;
 use rumordb_kernels::{
-    ColumnTable, DistinctCollector, DistinctSet, DistinctSets, HashIndex, SortedHashes, pack_bits,
+    ColumnTable, DistinctCollector, DistinctSet, DistinctSets, SortedHashes, pack_bits,
     scatter_values, take_bits,
 };
 use rumordb_segment::{Cacheable, encode_hashes};
@@ -18,7 +18,8 @@ use rumordb_sql::convert_error;
 use rumordb_storage::TableSnapshot;
 use rumordb_types::{HashRange, SqlResult};
 
-use super::keys::{EncodedKeys, Keys};
+use super::key_index::KeyIndex;
+use super::keys::EncodedKeys;
 use super::primary_key::PrimaryKeyIndex;
 use super::protocol::{PartitionReply, ReplyMatches};
 use crate::resources::{reserve_memory, run_in_parallel};
@@ -164,7 +165,7 @@ impl OwnKeys {
         (lookup_index, kind): (usize, LookupKind),
         pool: &Arc<dyn MemoryPool>,
     ) -> SqlResult<()> {
-        let mut matches = BooleanBuffer::new_unset(self.keys.index.get_hashes().len());
+        let mut matches = BooleanBuffer::new_unset(self.keys.index.get_key_count());
         let mut replies = replies.into_iter().peekable();
         while replies.peek().is_some() {
             let batch = replies
@@ -186,16 +187,15 @@ impl OwnKeys {
 }
 
 /// Returns whether the hash at each position of `index` occurs in `reply`.
-async fn find_matches(index: Arc<HashIndex>, reply: PartitionReply) -> SqlResult<BooleanBuffer> {
+async fn find_matches(index: Arc<KeyIndex>, reply: PartitionReply) -> SqlResult<BooleanBuffer> {
     let ReplyMatches::ByKey(keys) = reply.matches else {
         return Err(build_protocol_error("expected keys"));
     };
-    let Keys::Hashes(hashes) = keys.decode_keys()? else {
-        return Err(build_protocol_error("expected hashes"));
-    };
-    let key_count = index.get_hashes().len();
+    let (keys, key_count) = (keys.decode_keys()?, index.get_key_count());
+    let index =
+        index.get_integer_index().ok_or_else(|| build_protocol_error("expected integers"))?;
     let mut flags = vec![false; key_count + 1];
-    for probes in hashes.chunks(rumordb_segment::VECTOR_SIZE) {
+    for probes in keys.get_hashes().chunks(rumordb_segment::VECTOR_SIZE) {
         index
             .find_positions(probes)
             .into_iter()

@@ -1,69 +1,148 @@
 //! The forms in which keys travel and are matched.
+//!
+//! One integer is represented by its hash, which is a bijection. Any other key, such as a text, a UUID
+//! or several columns, is represented by a *fingerprint* of 128 bits: its hash, and an independent
+//! *check word*. Two of 4e7 keys share a fingerprint with a probability below 1e-21.
 
+use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, Int64Array, new_empty_array};
-use arrow::buffer::ScalarBuffer;
-use arrow::compute::concat;
-use arrow::datatypes::DataType;
+use arrow::array::{Array, ArrayRef, Int64Array};
+use arrow::buffer::{NullBuffer, ScalarBuffer};
+use arrow::datatypes::ToByteSlice;
 use arrow::row::{RowConverter, SortField};
 use bytes::Bytes;
-use rumordb_kernels::IntegerVector;
-use rumordb_segment::decode_hashes;
+use itertools::Itertools;
+use rumordb_kernels::{IntegerVector, gather_values, list_set_bits, map_values};
+use rumordb_segment::{decode_hashes, encode_hashes, sort_hashes};
 use rumordb_types::SqlResult;
 use rumordb_types::hash::hash_columns;
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_128;
 
-use crate::scan::{Encoding, IntegerExpression};
-use crate::specification::Dimension;
-use crate::wire::decode_array;
+use crate::scan::IntegerExpression;
+use crate::specification::{Dimension, fits_64_bits};
+use crate::wire::build_protocol_error;
 
-/// Primary keys in a form whose equality is that of the keys.
+/// Join keys in a form whose equality is that of the keys.
 #[derive(Clone, Debug)]
 pub(super) enum Keys {
     /// The hashes of integers.
     Hashes(ScalarBuffer<u64>),
-    /// A binary array in Arrow's row format.
-    Rows(ArrayRef),
+    /// The hashes and the check words of other keys.
+    Fingerprints(ScalarBuffer<u64>, ScalarBuffer<u64>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) enum EncodedKeys {
     /// Lists of ascending hashes, compressed as a segment's dictionary stores them.
     Hashes(Bytes),
-    Rows(Bytes),
+    /// All hashes, and then all check words.
+    Fingerprints(Bytes),
 }
 
 impl Keys {
-    /// `columns` are the results of [`convert_key_columns`].
+    /// Converts one column for each part of the key. The result for a NULL is unspecified.
+    ///
+    /// If the whole key finds the partition, the hashes are those that find it.
     pub fn from_columns(dimension: &Dimension, columns: &[ArrayRef]) -> SqlResult<Self> {
-        if dimension.has_integer_key() {
-            return Ok(Self::Hashes(hash_columns(columns)?.into()));
+        let distribution_hashes = compute_distribution_hashes(dimension, columns)?;
+        if matches!(columns, [column] if fits_64_bits(column.data_type())) {
+            return Ok(Self::Hashes(distribution_hashes.into()));
         }
+        let columns: Vec<_> = columns.iter().map(widen_integers).try_collect()?;
         let fields = columns.iter().map(|column| SortField::new(column.data_type().clone()));
-        let rows = RowConverter::new(fields.collect())?.convert_columns(columns)?;
-        Ok(Self::Rows(Arc::new(rows.try_into_binary()?)))
+        let rows = RowConverter::new(fields.collect())?.convert_columns(&columns)?;
+        let digests = rows.iter().map(|row| xxh3_128(row.data())).collect_vec();
+        let hashes = match is_distributed_by_key(dimension) {
+            true => distribution_hashes,
+            false => map_values(&digests, |digest| (digest >> 64) as u64),
+        };
+        Ok(Self::Fingerprints(hashes.into(), map_values(&digests, |digest| digest as u64).into()))
+    }
+
+    pub fn get_hashes(&self) -> &ScalarBuffer<u64> {
+        let (Self::Hashes(hashes) | Self::Fingerprints(hashes, _)) = self;
+        hashes
+    }
+
+    /// Returns the check words. Integers have none.
+    pub fn get_check_words(&self) -> &[u64] {
+        if let Self::Fingerprints(_, check_words) = self { check_words } else { &[] }
     }
 
     pub fn get_count(&self) -> usize {
-        match self {
-            Self::Hashes(hashes) => hashes.len(),
-            Self::Rows(rows) => rows.len(),
+        self.get_hashes().len()
+    }
+
+    pub fn get_byte_count(&self) -> usize {
+        8 * (self.get_count() + self.get_check_words().len())
+    }
+
+    pub fn take_keys(&self, indices: &[u32]) -> Self {
+        self.map_buffers(|words| gather_values(words, indices, |word| word).into())
+    }
+
+    pub fn slice_keys(&self, range: Range<usize>) -> Self {
+        self.map_buffers(|words| words.slice(range.start, range.len()))
+    }
+
+    pub fn concatenate_keys(dimension: &Dimension, pieces: &[Self]) -> Self {
+        let hashes = pieces.iter().map(|keys| &keys.get_hashes()[..]).collect_vec().concat();
+        let check_words = pieces.iter().map(Self::get_check_words).collect_vec().concat();
+        match dimension.has_integer_key() {
+            true => Self::Hashes(hashes.into()),
+            false => Self::Fingerprints(hashes.into(), check_words.into()),
         }
     }
 
-    pub fn concatenate_keys(dimension: &Dimension, pieces: &[Self]) -> SqlResult<Self> {
-        let (mut hashes, mut rows) = (Vec::new(), vec![new_empty_array(&DataType::Binary)]);
-        for piece in pieces {
-            match piece {
-                Self::Hashes(piece) => hashes.extend_from_slice(piece),
-                Self::Rows(piece) => rows.push(Arc::clone(piece)),
+    /// Returns the keys in ascending order, and the index that each had.
+    pub fn sort_keys(&self) -> (Self, Vec<u32>) {
+        let sorted = sort_hashes(self.get_hashes());
+        let (hashes, mut indices) = (sorted.hashes, sorted.row_indices);
+        let Self::Fingerprints(_, check_words) = self else {
+            return (Self::Hashes(hashes.into()), indices);
+        };
+        let (mut sorted_words, mut start) = (gather_values(check_words, &indices, |word| word), 0);
+        for run in hashes.chunk_by(u64::eq) {
+            let range = start..start + run.len();
+            start = range.end;
+            if !sorted_words[range.clone()].is_sorted() {
+                indices[range.clone()].sort_by_key(|&index| check_words[index as usize]);
+                sorted_words[range].sort_unstable();
             }
         }
-        Ok(match dimension.has_integer_key() {
-            true => Self::Hashes(hashes.into()),
-            false => Self::Rows(concat(&rows.iter().map(AsRef::as_ref).collect::<Vec<_>>())?),
-        })
+        (Self::Fingerprints(hashes.into(), sorted_words.into()), indices)
+    }
+
+    /// Returns the index of the first key of each run of equal keys.
+    pub fn list_run_starts(&self) -> Vec<u32> {
+        let (hashes, check_words) = (&self.get_hashes()[..], self.get_check_words());
+        let get_key = |index: u32| (hashes[index as usize], check_words.get(index as usize));
+        let is_start = |&index: &u32| index == 0 || get_key(index) != get_key(index - 1);
+        (0..hashes.len() as u32).filter(is_start).collect()
+    }
+
+    /// Encodes the concatenation of `lists`. Each list of integer keys must be ascending.
+    pub fn encode_lists(lists: &[Self]) -> EncodedKeys {
+        if let [Self::Fingerprints(..), ..] = lists {
+            let hashes = lists.iter().flat_map(|keys| keys.get_hashes().iter());
+            let words = hashes.chain(lists.iter().flat_map(Self::get_check_words));
+            let words = words.map(|word| word.to_le()).collect_vec();
+            return EncodedKeys::Fingerprints(Bytes::copy_from_slice(words.to_byte_slice()));
+        }
+        let mut bytes = Vec::new();
+        lists.iter().for_each(|keys| encode_hashes(keys.get_hashes(), &mut bytes));
+        EncodedKeys::Hashes(bytes.into())
+    }
+
+    fn map_buffers(&self, convert: impl Fn(&ScalarBuffer<u64>) -> ScalarBuffer<u64>) -> Self {
+        match self {
+            Self::Hashes(hashes) => Self::Hashes(convert(hashes)),
+            Self::Fingerprints(hashes, words) => {
+                Self::Fingerprints(convert(hashes), convert(words))
+            }
+        }
     }
 }
 
@@ -75,22 +154,53 @@ impl EncodedKeys {
                 decode_hashes(bytes, &mut hashes)?;
                 Ok(Keys::Hashes(hashes.into()))
             }
-            Self::Rows(bytes) => Ok(Keys::Rows(decode_array(bytes)?)),
+            Self::Fingerprints(bytes) if bytes.len().is_multiple_of(16) => {
+                let words = ScalarBuffer::from(map_values(bytes.as_chunks().0, u64::from_le_bytes));
+                let count = words.len() / 2;
+                Ok(Keys::Fingerprints(words.slice(0, count), words.slice(count, count)))
+            }
+            Self::Fingerprints(_) => Err(build_protocol_error("expected fingerprints of 16 bytes")),
         }
     }
 }
 
-/// Converts the values of `keys` to arrays that hash as the stored columns do, and whose types do
-/// not depend on the widths of integers.
+/// Returns whether all parts of the key of `dimension` contribute to the choice of its partition.
+pub(super) fn is_distributed_by_key(dimension: &Dimension) -> bool {
+    dimension.list_distribution_keys().len() == dimension.list_keys().len()
+}
+
+/// Returns the hash that finds the partition of each key in `columns`.
+pub(super) fn compute_distribution_hashes(
+    dimension: &Dimension,
+    columns: &[ArrayRef],
+) -> SqlResult<Vec<u64>> {
+    let indices = dimension.list_distribution_keys().into_iter();
+    let columns: Vec<_> = indices.map(|index| widen_integers(&columns[index])).try_collect()?;
+    hash_columns(&columns)
+}
+
+/// Returns the indices of the keys in `columns` that contain no NULL.
+pub(super) fn list_valid_keys(columns: &[ArrayRef]) -> Vec<u32> {
+    let add_nulls =
+        |nulls: Option<_>, key: &ArrayRef| NullBuffer::union(nulls.as_ref(), key.nulls());
+    match columns.iter().fold(None, add_nulls) {
+        Some(nulls) => list_set_bits(nulls.inner()),
+        None => (0..columns[0].len() as u32).collect(),
+    }
+}
+
+/// Converts the values of `keys` to arrays.
 pub(super) fn convert_key_columns(
     keys: &[IntegerExpression],
     vectors: &[IntegerVector],
 ) -> SqlResult<Vec<ArrayRef>> {
-    let convert_column = |(key, vector): (&IntegerExpression, &IntegerVector)| match key.encoding {
-        Encoding::Integer(_) => {
-            Ok(Arc::new(Int64Array::new(vector.to_integers(), None)) as ArrayRef)
-        }
-        Encoding::Interned(_) => key.encoding.decode_vector(vector),
-    };
-    keys.iter().zip(vectors).map(convert_column).collect()
+    keys.iter().zip(vectors).map(|(key, vector)| key.encoding.decode_vector(vector)).collect()
+}
+
+/// Makes equal integers of different types have equal bytes.
+fn widen_integers(column: &ArrayRef) -> SqlResult<ArrayRef> {
+    if !fits_64_bits(column.data_type()) {
+        return Ok(Arc::clone(column));
+    }
+    Ok(Arc::new(Int64Array::new(IntegerVector::from_array(column)?.to_integers(), None)))
 }

@@ -2,17 +2,21 @@
 //! and receives the needed columns by position.
 
 mod client;
+mod derived_dictionary;
 mod dimension;
 mod entries;
 mod failover;
 #[cfg(test)]
 mod fuzz_tests;
+mod key_index;
 mod key_set;
 mod keys;
 mod prefixes;
 mod primary_key;
 mod protocol;
 mod relay;
+mod repartition;
+mod row_ranges;
 mod service;
 mod slices;
 

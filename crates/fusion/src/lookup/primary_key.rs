@@ -1,4 +1,4 @@
-//! The index of an integer primary key over several segments, which the page cache keeps.
+//! The index of a primary key over several segments, which the page cache keeps.
 //!
 //! It holds the keys of all stored rows, whether visible or not, so it serves every cut. A later
 //! segment that only updates or deletes rows adds no key, and leaves the index valid.
@@ -10,22 +10,26 @@ use std::sync::Arc;
 use arrow::buffer::ScalarBuffer;
 use datafusion::execution::memory_pool::{MemoryPool, MemoryReservation};
 use itertools::Itertools;
-use rumordb_kernels::{HashIndex, NO_POSITION, map_values};
-use rumordb_segment::{Cacheable, Segment, VECTOR_SIZE, sort_hashes};
-use rumordb_types::hash::hash_integer;
-use rumordb_types::{ColumnId, SqlError, SqlResult, TableSchema};
+use rumordb_kernels::NO_POSITION;
+use rumordb_segment::{Cacheable, Segment, VECTOR_SIZE};
+use rumordb_types::{SqlResult, TableSchema};
 
+use super::key_index::KeyIndex;
+use super::keys::Keys;
 use crate::resources::reserve_memory;
+use crate::specification::Dimension;
 
-/// The memory that building the index needs for each row.
-const BUILD_BYTES_PER_ROW: usize = 40;
+const ROWS_PER_READ: usize = 16 * VECTOR_SIZE;
+
+/// The memory that building the index needs for each hash and each check word.
+const BUILD_BYTES_PER_WORD: usize = 40;
 /// A cached index is used until this fraction of the rows, as a divisor, is in later segments.
 const MAX_LATER_ROW_DIVISOR: usize = 8;
 
 /// The position in `index` of the key of each row of some segments.
 #[derive(Clone)]
 pub(super) struct PrimaryKeyIndex {
-    pub index: Arc<HashIndex>,
+    pub index: Arc<KeyIndex>,
     /// By segment id.
     positions: HashMap<u64, ScalarBuffer<u32>>,
 }
@@ -46,16 +50,21 @@ impl PrimaryKeyIndex {
     ) -> SqlResult<(Self, MemoryReservation)> {
         const PURPOSE: &str = "index of a primary key";
         let column = table.columns[table.primary_key[0]].id;
+        let dimension = Dimension::new(Arc::new(table.clone()));
         let row_count: usize = segments.iter().map(|segment| segment.get_row_count()).sum();
         let later_positions = RefCell::new(Vec::new());
         let is_current = |cached: &Self| {
-            let positions =
-                cached.find_later_positions(segments, column, row_count / MAX_LATER_ROW_DIVISOR)?;
+            let positions = cached.find_later_positions(
+                segments,
+                &dimension,
+                row_count / MAX_LATER_ROW_DIVISOR,
+            )?;
             Ok(positions.map(|positions| later_positions.replace(positions)).is_some())
         };
         let build_index = || {
-            let _reservation = reserve_memory(pool, PURPOSE, BUILD_BYTES_PER_ROW * row_count)?;
-            Self::build_index(segments, column)
+            let word_count = row_count * if dimension.has_integer_key() { 1 } else { 2 };
+            let _reservation = reserve_memory(pool, PURPOSE, BUILD_BYTES_PER_WORD * word_count)?;
+            Self::build_index(segments, &dimension)
         };
         let mut index =
             Arc::unwrap_or_clone(segments[0].load_index(column, is_current, build_index)?);
@@ -68,16 +77,15 @@ impl PrimaryKeyIndex {
         &self.positions[&segment.get_id()]
     }
 
-    fn build_index(segments: &[Arc<Segment>], column: ColumnId) -> SqlResult<Self> {
-        let hashes: Vec<_> =
-            segments.iter().map(|segment| read_hashes(segment, column)).try_collect()?;
-        let mut distinct_hashes = sort_hashes(&hashes.concat()).hashes;
-        distinct_hashes.dedup();
-        let index = Arc::new(HashIndex::build_index(&distinct_hashes).0);
+    fn build_index(segments: &[Arc<Segment>], dimension: &Dimension) -> SqlResult<Self> {
+        let keys: Vec<_> =
+            segments.iter().map(|segment| read_keys(segment, dimension)).try_collect()?;
+        let (sorted, _) = Keys::concatenate_keys(dimension, &keys).sort_keys();
+        let index = Arc::new(KeyIndex::build_index(&sorted.take_keys(&sorted.list_run_starts())).0);
         let positions = segments
             .iter()
-            .zip(hashes)
-            .map(|(segment, hashes)| (segment.get_id(), index.find_positions(&hashes).into()));
+            .zip(keys)
+            .map(|(segment, keys)| (segment.get_id(), index.find_positions(&keys).into()));
         Ok(Self { positions: positions.collect(), index })
     }
 
@@ -86,7 +94,7 @@ impl PrimaryKeyIndex {
     fn find_later_positions(
         &self,
         segments: &[Arc<Segment>],
-        column: ColumnId,
+        dimension: &Dimension,
         max_row_count: usize,
     ) -> SqlResult<Option<Vec<SegmentPositions>>> {
         let (mut later_positions, mut row_count) = (Vec::new(), 0);
@@ -97,7 +105,7 @@ impl PrimaryKeyIndex {
             if row_count > max_row_count {
                 return Ok(None);
             }
-            let positions = self.index.find_positions(&read_hashes(segment, column)?);
+            let positions = self.index.find_positions(&read_keys(segment, dimension)?);
             if positions.contains(&NO_POSITION) {
                 return Ok(None);
             }
@@ -109,13 +117,14 @@ impl PrimaryKeyIndex {
 
 type SegmentPositions = (u64, ScalarBuffer<u32>);
 
-fn read_hashes(segment: &Segment, column: ColumnId) -> SqlResult<Vec<u64>> {
-    let column = segment
-        .get_column(column)
-        .ok_or_else(|| SqlError::internal("a segment lacks its key column"))?;
-    let (mut cursor, mut keys) = (column.open_cursor(), vec![0; segment.get_row_count()]);
-    for (vector_index, vector) in keys.chunks_mut(VECTOR_SIZE).enumerate() {
-        cursor.read_integers(vector_index, vector)?;
-    }
-    Ok(map_values(&keys, hash_integer))
+fn read_keys(segment: &Segment, dimension: &Dimension) -> SqlResult<Keys> {
+    let (table, row_count) = (&dimension.table, segment.get_row_count());
+    let columns = table.primary_key.iter().map(|&index| &table.columns[index]);
+    let columns = columns.map(|column| (column.id, column.column_type)).collect_vec();
+    let read_piece = |start| {
+        let rows = start..row_count.min(start + ROWS_PER_READ);
+        Keys::from_columns(dimension, &segment.read_rows(&columns, rows)?)
+    };
+    let pieces: Vec<_> = (0..row_count).step_by(ROWS_PER_READ).map(read_piece).try_collect()?;
+    Ok(Keys::concatenate_keys(dimension, &pieces))
 }

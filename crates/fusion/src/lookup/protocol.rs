@@ -26,6 +26,8 @@ pub(super) struct LookupRequest {
     pub deadline: ReadDeadline,
     /// The encoded [`crate::specification::Dimension`].
     pub dimension: Bytes,
+    /// That of the query's layout, which the owner may have replaced.
+    pub partition_count: u16,
     pub partitions: Vec<PartitionRequest>,
 }
 
@@ -37,11 +39,15 @@ pub(super) struct PartitionRequest {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) enum Selection {
-    /// The qualifying rows with these primary keys.
+    /// The qualifying rows with these keys.
     Keys(EncodedKeys),
     /// The qualifying rows whose integer keys have hashes with these upper halves.
     Prefixes(Vec<PackedSequence>),
+    /// The qualifying rows whose fingerprints have these abbreviations.
+    Abbreviations(EncodedKeys),
     AllRows,
+    /// The qualifying rows that the partition stores, and whose keys have hashes in this range.
+    RowsInRange(HashRange),
     /// The repeated keys of the qualifying rows whose hashes are in this range.
     KeysInRange(HashRange),
 }
@@ -94,7 +100,8 @@ impl NodeReply {
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) struct PartitionReply {
     pub matches: ReplyMatches,
-    /// Each output of the dimension, for the matching rows only.
+    /// Each output of the dimension, for the matching rows only. If keys can have several rows and
+    /// are matched by position, a last column has the row count of each match.
     pub columns: Vec<ReplyColumn>,
 }
 
@@ -104,7 +111,9 @@ pub(super) enum ReplyMatches {
     ByPosition(PackedBits),
     /// The same for each prefix of the request, and then for each alternative.
     ByPrefix(PackedBits, KeyProof),
-    /// Too many keys share the prefixes of the request.
+    /// The same for each abbreviation, with a checksum of the check words of the matches.
+    ByAbbreviation(PackedBits, u128),
+    /// Too many keys share the abbreviations or the prefixes of the request.
     Ambiguous,
     /// The keys of all qualifying rows.
     ByKey(EncodedKeys),
@@ -134,6 +143,14 @@ struct SharedDictionary {
 }
 
 impl ReplyColumn {
+    pub fn encode_integers(vector: &IntegerVector) -> Self {
+        Self { values: PackedVector::pack_vector(vector), dictionary: ReplyDictionary::Absent }
+    }
+
+    pub fn decode_integers(&self, length: usize) -> SqlResult<IntegerVector> {
+        self.values.unpack_vector(length)
+    }
+
     /// Encodes `ids` of an encoding that the partitions of this node share.
     pub fn encode_shared_column(ids: &IntegerVector) -> Self {
         Self { values: PackedVector::pack_vector(ids), dictionary: ReplyDictionary::Shared(None) }
@@ -142,10 +159,7 @@ impl ReplyColumn {
     /// Encodes `vector`. Of interned values, only those that occur in it are included.
     pub fn encode_column(vector: &IntegerVector, encoding: &Encoding) -> SqlResult<Self> {
         if let Encoding::Integer(_) = encoding {
-            return Ok(Self {
-                values: PackedVector::pack_vector(vector),
-                dictionary: ReplyDictionary::Absent,
-            });
+            return Ok(Self::encode_integers(vector));
         }
         let id_count = vector.get_bounds().max as usize + 1;
         let ids = vector.to_indices(0, id_count as u32);

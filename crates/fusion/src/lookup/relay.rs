@@ -47,27 +47,32 @@ pub(super) fn start_relay_service(executor: &Arc<Executor>) {
 }
 
 async fn answer_request(executor: Arc<Executor>, request: Bytes) -> SqlResult<Bytes> {
-    let LookupRequest { query, cut, deadline, dimension, partitions } = decode_message(&request)?;
-    let cut = executor.get_replication().expand_cut(&cut)?;
-    let state = executor.get_query_state::<RelayedReplies>(query);
-    let cell = Arc::clone(state.0.lock().entry(dimension.clone()).or_default());
+    let request: LookupRequest = decode_message(&request)?;
+    let state = executor.get_query_state::<RelayedReplies>(request.query);
+    let cell = Arc::clone(state.0.lock().entry(request.dimension.clone()).or_default());
     let fetch_replies = async || {
-        let nearest_replicas = executor.get_replication().choose_stable_cut(&cut);
-        let caller = OwnerCaller {
-            executor,
-            query,
-            read_plan: ReadPlan { cut, deadline, ..nearest_replicas },
-            environment: None,
-            table_name: String::new(),
-            encoded_dimension: dimension,
-        };
-        let replies = caller.call_owners(partitions).await;
+        let Ok(caller) = OwnerCaller::from_request(executor, &request) else { return Bytes::new() };
+        let replies = caller.call_owners(request.partitions).await;
         replies.and_then(|replies| encode_message(&replies)).unwrap_or_default()
     };
     Ok(cell.get_or_init(fetch_replies).await.clone())
 }
 
 impl OwnerCaller {
+    /// Returns the caller with which this node asks other nodes, in order to answer `request`.
+    pub fn from_request(executor: Arc<Executor>, request: &LookupRequest) -> SqlResult<Self> {
+        let cut = executor.get_replication().expand_cut(&request.cut)?;
+        let nearest_replicas = executor.get_replication().choose_stable_cut(&cut);
+        Ok(Self {
+            executor,
+            query: request.query,
+            read_plan: ReadPlan { cut, deadline: request.deadline, ..nearest_replicas },
+            environment: None,
+            table_name: String::new(),
+            encoded_dimension: request.dimension.clone(),
+        })
+    }
+
     /// Returns the replies to `requests`, which select all rows of all partitions, if a relay has them.
     pub async fn call_relay(&self, requests: &[PartitionRequest]) -> Option<Vec<PartitionReply>> {
         let [first, second] = self.choose_relays().filter(|_| requests.len() >= GROUP_SIZE)?;

@@ -8,16 +8,20 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use rumordb_execution::Executor;
 use rumordb_sql::convert_error;
+use rumordb_storage::TableSnapshot;
+use rumordb_types::layout::split_hash_space;
 use rumordb_types::{PartitionId, SqlError, SqlResult, SqlState};
 use tokio::sync::OnceCell;
 
 use super::dimension::DimensionIndex;
+use super::failover::OwnerCaller;
 use super::key_set::KeySet;
 use super::protocol::{LOOKUP_SERVICE, LookupRequest, LookupResponse, NodeReply, Selection};
 use super::relay::start_relay_service;
+use super::repartition::{SortedRows, collect_range, is_stored_by_key};
 use crate::resources::run_in_parallel;
 use crate::scan::Encoding;
-use crate::specification::Dimension;
+use crate::specification::{Dimension, DimensionSource};
 use crate::wire::{build_protocol_error, decode_message, encode_message};
 
 /// The dimensions of one query on one node, by their encoded form.
@@ -29,6 +33,7 @@ struct DimensionState {
     /// The encoding of each output that the partitions can share.
     shared_encodings: Vec<Encoding>,
     indexes: Mutex<HashMap<PartitionId, Arc<OnceCell<PartitionIndex>>>>,
+    sorted_rows: Mutex<HashMap<PartitionId, Arc<OnceCell<SortedRows>>>>,
 }
 
 enum PartitionIndex {
@@ -62,12 +67,23 @@ fn open_dimension(executor: &Executor, request: &LookupRequest) -> SqlResult<Arc
         return Ok(Arc::clone(state));
     }
     let dimension: Dimension = decode_message(&request.dimension)?;
-    let shared_encodings = (dimension.list_output_types().map_err(convert_error)?.iter())
-        .map(|data_type| Encoding::for_type(data_type, executor.get_memory_pool()))
-        .collect::<SqlResult<_>>()?;
-    let state = Arc::new(DimensionState { dimension, shared_encodings, indexes: Mutex::default() });
+    let shared_encodings = create_encodings(executor, &dimension)?;
+    let state = Arc::new(DimensionState {
+        dimension,
+        shared_encodings,
+        indexes: Mutex::default(),
+        sorted_rows: Mutex::default(),
+    });
     states.insert(request.dimension.clone(), Arc::clone(&state));
     Ok(state)
+}
+
+fn create_encodings(executor: &Executor, dimension: &Dimension) -> SqlResult<Vec<Encoding>> {
+    let types = dimension.list_output_types().map_err(convert_error)?;
+    types
+        .iter()
+        .map(|data_type| Encoding::for_type(data_type, executor.get_memory_pool()))
+        .collect()
 }
 
 async fn serve_request(executor: Arc<Executor>, request: Bytes) -> LookupResponse {
@@ -86,6 +102,13 @@ async fn answer_request(
         let partition = request.partitions[index].partition;
         let cell = Arc::clone(state.indexes.lock().entry(partition).or_default());
         async move {
+            if let Selection::RowsInRange(range) = &request.partitions[index].selection {
+                let cell = Arc::clone(state.sorted_rows.lock().entry(partition).or_default());
+                let rows = cell.get_or_try_init(|| {
+                    sort_partition(&executor, &request, &state.dimension, partition)
+                });
+                return rows.await?.build_reply(range);
+            }
             let partition_index =
                 cell.get_or_try_init(|| scan_partition(&executor, &request, &state, partition));
             match (partition_index.await?, &request.partitions[index].selection) {
@@ -93,6 +116,9 @@ async fn answer_request(
                 (PartitionIndex::Rows(rows), Selection::AllRows) => rows.build_reply(None),
                 (PartitionIndex::Rows(rows), Selection::Prefixes(lists)) => {
                     rows.build_prefix_reply(lists, request.query.random_bits)
+                }
+                (PartitionIndex::Rows(rows), Selection::Abbreviations(abbreviations)) => {
+                    rows.build_abbreviation_reply(abbreviations, request.query.random_bits)
                 }
                 (PartitionIndex::KeySet(keys), Selection::KeysInRange(range)) => {
                     keys.build_reply(range)
@@ -106,23 +132,53 @@ async fn answer_request(
 }
 
 async fn scan_partition(
-    executor: &Executor,
+    executor: &Arc<Executor>,
     request: &LookupRequest,
     DimensionState { dimension, shared_encodings, .. }: &DimensionState,
     partition: PartitionId,
 ) -> SqlResult<PartitionIndex> {
-    let cut = executor.get_replication().expand_cut(&request.cut)?;
-    let snapshot =
-        executor.read_snapshot(partition, &dimension.table, &cut, request.deadline).await?;
     let pool = executor.get_memory_pool();
-    Ok(match &dimension.repeated_key {
-        Some(key) => {
-            PartitionIndex::KeySet(KeySet::scan_keys(dimension, key, snapshot, pool).await?)
+    let mut index = if dimension.source == DimensionSource::PrimaryKey {
+        let snapshot = read_snapshot(executor, request, dimension, partition).await?;
+        if let Some(key) = &dimension.repeated_key {
+            return KeySet::scan_keys(dimension, key, snapshot, pool)
+                .await
+                .map(PartitionIndex::KeySet);
         }
-        None => {
-            let mut index = DimensionIndex::scan_dimension(dimension, snapshot, pool).await?;
-            index.share_encodings(shared_encodings)?;
-            PartitionIndex::Rows(Box::new(index))
-        }
-    })
+        DimensionIndex::scan_dimension(dimension, snapshot, pool).await?
+    } else if is_stored_by_key(dimension) {
+        sort_partition(executor, request, dimension, partition)
+            .await?
+            .build_index(dimension, pool)?
+    } else {
+        let mut caller = OwnerCaller::from_request(Arc::clone(executor), request)?;
+        caller.table_name.clone_from(&dimension.table.name);
+        let mut ranges = split_hash_space(request.partition_count.into()).into_iter();
+        let range = ranges.nth(partition.get_index()).ok_or_else(|| {
+            build_protocol_error(format!("the layout has no partition {partition}"))
+        })?;
+        collect_range(&caller, dimension, range, create_encodings(executor, dimension)?).await?
+    };
+    index.share_encodings(shared_encodings)?;
+    Ok(PartitionIndex::Rows(Box::new(index)))
+}
+
+async fn sort_partition(
+    executor: &Executor,
+    request: &LookupRequest,
+    dimension: &Dimension,
+    partition: PartitionId,
+) -> SqlResult<SortedRows> {
+    let snapshot = read_snapshot(executor, request, dimension, partition).await?;
+    SortedRows::scan_rows(dimension, snapshot, executor.get_memory_pool()).await
+}
+
+async fn read_snapshot(
+    executor: &Executor,
+    request: &LookupRequest,
+    dimension: &Dimension,
+    partition: PartitionId,
+) -> SqlResult<TableSnapshot> {
+    let cut = executor.get_replication().expand_cut(&request.cut)?;
+    executor.read_snapshot(partition, &dimension.table, &cut, request.deadline).await
 }

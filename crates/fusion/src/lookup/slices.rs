@@ -1,17 +1,19 @@
 //! The keys that a task sends to one partition of a dimension, and their matches.
 
 use arrow::buffer::ScalarBuffer;
-use rumordb_kernels::find_slice;
-use rumordb_segment::encode_hashes;
+use arrow::datatypes::ToByteSlice;
+use rumordb_kernels::{filter_values, find_slice};
 use rumordb_types::{HashRange, SqlResult};
+use xxhash_rust::xxh3::xxh3_128_with_seed;
 
 use super::dimension::MatchedEntries;
-use super::keys::{EncodedKeys, Keys};
+use super::key_index::abbreviate_keys;
+use super::keys::{Keys, is_distributed_by_key};
 use super::prefixes::pack_prefixes;
 use super::protocol::{PartitionReply, ReplyMatches, Selection};
+use super::row_ranges::RowCollector;
 use crate::scan::Encoding;
 use crate::specification::Dimension;
-use crate::wire::encode_array;
 
 /// One slice of each list of keys.
 #[derive(Clone)]
@@ -20,13 +22,8 @@ pub(super) struct KeySlices(Vec<Keys>);
 impl KeySlices {
     /// Each of `lists` has keys, and the ascending hashes that find their partitions.
     pub fn slice_lists(lists: &[(Keys, ScalarBuffer<u64>)], range: &HashRange) -> Self {
-        let slice_list = |(keys, hashes): &(Keys, ScalarBuffer<u64>)| {
-            let indices = find_slice(hashes, range);
-            match keys {
-                Keys::Hashes(hashes) => Keys::Hashes(hashes.slice(indices.start, indices.len())),
-                Keys::Rows(rows) => Keys::Rows(rows.slice(indices.start, indices.len())),
-            }
-        };
+        let slice_list =
+            |(keys, hashes): &(Keys, ScalarBuffer<u64>)| keys.slice_keys(find_slice(hashes, range));
         Self(lists.iter().map(slice_list).collect())
     }
 
@@ -34,22 +31,18 @@ impl KeySlices {
         self.0.iter().map(Keys::get_count).sum()
     }
 
-    /// If `may_abbreviate`, integer keys are encoded as prefixes.
-    pub fn encode_selection(
-        &self,
-        dimension: &Dimension,
-        may_abbreviate: bool,
-    ) -> SqlResult<Selection> {
-        if !dimension.has_integer_key()
-            && let Keys::Rows(rows) = Keys::concatenate_keys(dimension, &self.0)?
-        {
-            return Ok(Selection::Keys(EncodedKeys::Rows(encode_array(rows)?)));
-        } else if may_abbreviate {
-            return Ok(Selection::Prefixes(pack_prefixes(&self.list_hashes())));
+    /// If `may_abbreviate`, integers are encoded as prefixes and fingerprints as abbreviations.
+    pub fn encode_selection(&self, dimension: &Dimension, may_abbreviate: bool) -> Selection {
+        match self.0[..] {
+            [Keys::Hashes(_), ..] if may_abbreviate => {
+                Selection::Prefixes(pack_prefixes(&self.list_hashes()))
+            }
+            _ if may_abbreviate && is_distributed_by_key(dimension) => {
+                let lists = self.0.iter().map(|keys| Keys::Hashes(abbreviate_keys(keys).into()));
+                Selection::Abbreviations(Keys::encode_lists(&Vec::from_iter(lists)))
+            }
+            _ => Selection::Keys(Keys::encode_lists(&self.0)),
         }
-        let mut bytes = Vec::new();
-        self.list_hashes().iter().for_each(|hashes| encode_hashes(hashes, &mut bytes));
-        Ok(Selection::Keys(EncodedKeys::Hashes(bytes.into())))
     }
 
     /// Returns the matches of each slice, or `None` if their prefixes did not identify the keys.
@@ -58,15 +51,21 @@ impl KeySlices {
         &self,
         reply: &PartitionReply,
         encodings: &[Encoding],
+        collector: Option<&RowCollector>,
         seed: u64,
     ) -> SqlResult<Option<Vec<MatchedEntries>>> {
         if let ReplyMatches::Ambiguous = reply.matches {
             return Ok(None);
         }
-        let entries = MatchedEntries::decode_reply(reply, self.count_keys(), encodings)?;
+        let entries = MatchedEntries::decode_reply(reply, self.count_keys(), encodings, collector)?;
         let entries = match &reply.matches {
             ReplyMatches::ByPrefix(_, proof) => {
                 proof.verify_entries(&self.list_hashes(), entries, seed)?
+            }
+            ReplyMatches::ByAbbreviation(_, checksum) => {
+                let words = Vec::from_iter(self.0.iter().map(Keys::get_check_words)).concat();
+                let words = filter_values(&words, &entries.matches);
+                (xxh3_128_with_seed(words.to_byte_slice(), seed) == *checksum).then_some(entries)
             }
             _ => Some(entries),
         };
@@ -75,8 +74,6 @@ impl KeySlices {
     }
 
     fn list_hashes(&self) -> Vec<ScalarBuffer<u64>> {
-        let get_hashes =
-            |keys: &Keys| if let Keys::Hashes(hashes) = keys { Some(hashes.clone()) } else { None };
-        self.0.iter().filter_map(get_hashes).collect()
+        self.0.iter().map(|keys| keys.get_hashes().clone()).collect()
     }
 }

@@ -1,57 +1,162 @@
-//! The translation of a join on a primary key to a lookup.
+//! The translation of a join to lookups.
+//!
+//! One input, the *fact side*, is already a pipeline. If the other input is a join itself, its tables
+//! are looked up one after another: `sales JOIN (items JOIN brands)` runs as
+//! `(sales JOIN items) JOIN brands`. [`super::dimension`] translates each input that is not split so.
 
-use std::sync::Arc;
-
-use arrow::datatypes::DataType;
 use datafusion::common::NullEquality;
 use datafusion::logical_expr::{Expr, Join, JoinType, LogicalPlan, Operator, binary_expr};
-use rumordb_kernels::get_type_bounds;
 use rumordb_types::Distribution;
 
 use super::Rewriter;
+use super::dimension::{
+    JoinedInput, LookupRequest, MIN_ROWS_PER_REPEATED_KEY, find_primary_key, remove_widening_casts,
+};
 use super::pipeline::{Pipeline, inline_columns};
 use crate::specification::{
-    Dimension, Expression, Lookup, LookupKind, LookupMethod, Step, build_lookup_column,
-    fits_64_bits,
+    Dimension, Expression, Lookup, LookupKind, LookupMethod, Step, fits_64_bits,
 };
-
-/// Owners index all qualifying rows, which costs more than a plain join above this ratio.
-const MAX_DIMENSION_ROWS_PER_FACT_ROW: f64 = 0.5;
-/// Fetching and indexing a dimension row costs about as much as sending the keys of this many fact rows.
-const FACT_ROWS_PER_FETCHED_ROW: f64 = 32.0;
-/// A dimension of up to this many rows is fetched, whatever the size of the fact table.
-const SMALL_DIMENSION_ROW_COUNT: f64 = 2048.0;
-/// For this few fact rows in a task, a further stage costs more than any lookup.
-const SMALL_TASK_ROW_COUNT: f64 = 10_000.0;
-/// Keys that repeat less often rarely have a stored dictionary, and their sets are not much smaller
-/// than the rows.
-const MIN_ROWS_PER_REPEATED_KEY: f64 = 8.0;
 
 impl Rewriter<'_> {
     pub(super) fn extract_join(&self, join: &Join) -> Option<Pipeline> {
-        let (is_fact_left, kind) = match join.join_type {
-            _ if join.null_aware => return None,
-            JoinType::Inner => {
-                let estimate_rows = |plan| self.context.estimate_row_count(plan);
-                (estimate_rows(&join.left) >= estimate_rows(&join.right), LookupKind::Inner)
-            }
-            JoinType::LeftSemi => (true, LookupKind::Inner),
-            JoinType::RightSemi => (false, LookupKind::Inner),
-            JoinType::Left => (true, LookupKind::LeftOuter),
-            JoinType::Right => (false, LookupKind::LeftOuter),
-            JoinType::LeftAnti => (true, LookupKind::Anti),
-            JoinType::RightAnti => (false, LookupKind::Anti),
-            _ => return None,
+        let estimate_rows = |plan| self.context.estimate_row_count(plan);
+        let is_inner = join.join_type == JoinType::Inner;
+        let is_fact_left = match is_inner {
+            true => estimate_rows(&join.left) >= estimate_rows(&join.right),
+            false => find_lookup_kind(join, true).is_some(),
         };
+        let kind = find_lookup_kind(join, is_fact_left)?;
         // Each input is extracted once: a second attempt per level would take exponential time.
-        let inputs = (self.extract_pipeline(&join.left)?, self.extract_pipeline(&join.right)?);
-        self.extract_lookup(join, inputs.clone(), is_fact_left, kind).or_else(|| {
-            match join.join_type {
-                JoinType::Inner => self.extract_lookup(join, inputs, !is_fact_left, kind),
+        let (left, right) = (self.extract_pipeline(&join.left), self.extract_pipeline(&join.right));
+        let extend_side = |is_left, needs_primary_key| {
+            let (fact, plan) = if is_left { (&left, &join.left) } else { (&right, &join.right) };
+            let mut fact = fact.clone()?;
+            (fact.scan.table.distribution != Distribution::Replicated).then_some(())?;
+            let request = LookupRequest {
+                fact_keys: Vec::new(),
+                kind,
+                may_repeat_rows: true,
+                has_filter: false,
+                needs_primary_key,
+                fact_row_count: estimate_rows(plan),
+            };
+            let columns = std::mem::take(&mut fact.columns);
+            fact.columns = self.join_other_side(&mut fact, join, is_left, columns, &request)?;
+            Some(fact)
+        };
+        extend_side(is_fact_left, true)
+            .or_else(|| match join.join_type {
+                JoinType::Inner => extend_side(!is_fact_left, true),
                 JoinType::Left | JoinType::Right => None,
-                _ => self.extract_key_set_lookup(join, inputs, is_fact_left, kind),
+                _ => {
+                    let inputs = (left.clone()?, right.clone()?);
+                    self.extract_key_set_lookup(join, inputs, is_fact_left, kind)
+                }
+            })
+            .or_else(|| extend_side(is_fact_left, false))
+    }
+
+    /// Adds one input of `join` to `fact`, which has the other input as `columns`. Returns the columns
+    /// of the join. `outer` is the request that the join is part of. A failure leaves `fact` invalid.
+    fn join_other_side(
+        &self,
+        fact: &mut Pipeline,
+        join: &Join,
+        is_fact_left: bool,
+        columns: Vec<Expr>,
+        outer: &LookupRequest,
+    ) -> Option<Vec<Expr>> {
+        let (fact_plan, other_plan) = orient_pair((&join.left, &join.right), is_fact_left);
+        let pairs = join.on.iter().map(|pair| orient_pair(pair.clone(), is_fact_left));
+        let (fact_keys, other_keys): (Vec<_>, Vec<_>) = pairs.unzip();
+        let has_both_sides =
+            matches!(join.join_type, JoinType::Inner | JoinType::Left | JoinType::Right);
+        let request = LookupRequest {
+            fact_keys: inline_all(&fact_keys, fact_plan, &columns)?,
+            kind: find_lookup_kind(join, is_fact_left)?,
+            may_repeat_rows: outer.may_repeat_rows && has_both_sides,
+            // A lookup never matches NULL, and only a primary key is known to have none.
+            needs_primary_key: outer.needs_primary_key
+                || join.null_equality == NullEquality::NullEqualsNull,
+            has_filter: join.filter.is_some(),
+            fact_row_count: outer.fact_row_count,
+        };
+        if join.on.is_empty() || request.kind != LookupKind::Inner && join.filter.is_some() {
+            return None;
+        }
+        let other = self.join_input(fact, other_plan, &other_keys, &request)?;
+        let (left_columns, right_columns) = orient_pair((&columns, &other.columns), is_fact_left);
+        let joined_columns = [left_columns.as_slice(), right_columns].concat();
+        for condition in list_other_conditions(join, &other.key_indices) {
+            (request.kind == LookupKind::Inner).then_some(())?;
+            let joined_schema = join.left.schema().join(join.right.schema()).ok()?;
+            fact.add_filter(&inline_columns(&condition, &joined_schema, &joined_columns)?);
+        }
+        Some(if has_both_sides { joined_columns } else { columns })
+    }
+
+    /// Adds the lookups of the rows of `plan` whose `keys` equal those of `request`.
+    fn join_input(
+        &self,
+        fact: &mut Pipeline,
+        plan: &LogicalPlan,
+        keys: &[Expr],
+        request: &LookupRequest,
+    ) -> Option<JoinedInput> {
+        let mut extended = fact.clone();
+        let joined = match reads_join(plan) {
+            true => self.split_input(&mut extended, plan, keys, request),
+            false => self.join_table(&mut extended, plan, keys, request),
+        };
+        if joined.is_none() {
+            return self.join_subquery(fact, plan, keys, request);
+        }
+        *fact = extended;
+        joined
+    }
+
+    /// Does the same for the inputs of `plan`, and applies `plan` itself to the joined rows.
+    fn split_input(
+        &self,
+        fact: &mut Pipeline,
+        plan: &LogicalPlan,
+        keys: &[Expr],
+        request: &LookupRequest,
+    ) -> Option<JoinedInput> {
+        // An outer or anti join needs to know whether all of `plan` has a match.
+        (request.kind == LookupKind::Inner).then_some(())?;
+        let (input, expressions) = match plan {
+            LogicalPlan::Join(join) => {
+                let is_within = |input: &LogicalPlan, key: &Expr| {
+                    key.column_refs().iter().all(|column| input.schema().has_column(column))
+                };
+                let is_left = is_within(&join.left, &keys[0]);
+                let input = if is_left { &join.left } else { &join.right };
+                find_lookup_kind(join, is_left)?;
+                keys.iter().all(|key| is_within(input, key)).then_some(())?;
+                // A key expression may fail for a row of `input` that the join removes.
+                let is_column = |key: &Expr| key.try_as_col().is_some();
+                let needs_primary_key = request.needs_primary_key || !keys.iter().all(is_column);
+                let first_request = LookupRequest { needs_primary_key, ..request.clone() };
+                let first = self.join_input(fact, input, keys, &first_request)?;
+                let columns = self.join_other_side(fact, join, is_left, first.columns, request)?;
+                return Some(JoinedInput { columns, ..first });
             }
-        })
+            LogicalPlan::Projection(projection) => (
+                &*projection.input,
+                projection.expr.iter().cloned().map(Expr::unalias).collect::<Vec<_>>(),
+            ),
+            _ => {
+                let input = *plan.inputs().first()?;
+                (input, input.schema().columns().into_iter().map(Expr::from).collect())
+            }
+        };
+        let joined =
+            self.split_input(fact, input, &inline_all(keys, plan, &expressions)?, request)?;
+        if let LogicalPlan::Filter(filter) = plan {
+            fact.add_filter(&inline_columns(&filter.predicate, input.schema(), &joined.columns)?);
+        }
+        Some(JoinedInput { columns: inline_all(&expressions, input, &joined.columns)?, ..joined })
     }
 
     fn extract_key_set_lookup(
@@ -84,7 +189,7 @@ impl Rewriter<'_> {
         let ((mut fact, fact_key), (dimension, dimension_key)) = orient_pair(sides, is_fact_left);
         find_primary_key(&fact, std::slice::from_ref(&fact_key))
             .filter(|_| !dimension.has_lookup())?;
-        let dimension = build_dimension(Pipeline { columns: Vec::new(), ..dimension })?;
+        let dimension = Pipeline { columns: Vec::new(), ..dimension }.build_dimension()?;
         fact.inner_dimensions.push(None);
         fact.scan.steps.push(Step::Lookup(Lookup {
             kind,
@@ -95,135 +200,40 @@ impl Rewriter<'_> {
         }));
         Some(fact)
     }
+}
 
-    fn extract_lookup(
-        &self,
-        join: &Join,
-        inputs: (Pipeline, Pipeline),
-        is_fact_left: bool,
-        kind: LookupKind,
-    ) -> Option<Pipeline> {
-        let (fact_plan, dimension_plan) = orient_pair((&join.left, &join.right), is_fact_left);
-        let (mut fact, dimension) = orient_pair(inputs, is_fact_left);
-        let is_small = dimension.filtered_row_count <= SMALL_DIMENSION_ROW_COUNT;
-        let method = self.choose_method(&fact, fact_plan, &dimension)?;
-        let (fact_sides, dimension_sides): (Vec<_>, Vec<_>) =
-            join.on.iter().map(|(left, right)| orient_pair((left, right), is_fact_left)).unzip();
-        let fact_keys = fact.inline_all(fact_sides, fact_plan.schema())?;
-        let dimension_keys =
-            dimension.inline_all(dimension_sides.iter().copied(), dimension_plan.schema())?;
-        let key_indices = find_primary_key(&dimension, &dimension_keys)?;
-        let keys: Vec<_> = key_indices
-            .iter()
-            .map(|&index| Expression(remove_widening_casts(&fact, &fact_keys[index]).clone()))
-            .collect();
-        keys.iter().all(|key| self.is_lookup_key_cheap(&fact, &key.0)).then_some(())?;
-
-        let lookup_index = fact.inner_dimensions.len();
-        let build_column = |index| Expr::from(build_lookup_column(lookup_index, index));
-        let dimension_columns: Vec<_> = (0..dimension.columns.len()).map(build_column).collect();
-        let (left_columns, right_columns) =
-            orient_pair((&fact.columns, &dimension_columns), is_fact_left);
-        let joined_columns = [left_columns.as_slice(), right_columns].concat();
-        let mut conditions = list_other_conditions(join, &key_indices).peekable();
-        if kind != LookupKind::Inner && conditions.peek().is_some() {
-            return None;
-        }
-        let primary_key = key_indices.iter().map(|&index| dimension_sides[index].clone()).collect();
-        fact.inner_dimensions
-            .push((kind == LookupKind::Inner).then(|| (Arc::clone(dimension_plan), primary_key)));
-        fact.scan.steps.push(Step::Lookup(Lookup {
-            kind,
-            method,
-            is_small,
-            keys,
-            dimension: build_dimension(dimension)?,
-        }));
-        for condition in conditions {
-            let joined_schema = join.left.schema().join(join.right.schema()).ok()?;
-            fact.add_filter(&inline_columns(&condition, &joined_schema, &joined_columns)?);
-        }
-        if matches!(join.join_type, JoinType::Inner | JoinType::Left | JoinType::Right) {
-            fact.columns = joined_columns;
-        }
-        Some(fact)
+/// Returns the kind of the lookup of one input of `join`, if the other can be the fact side.
+fn find_lookup_kind(join: &Join, is_fact_left: bool) -> Option<LookupKind> {
+    use JoinType::{Inner, Left, LeftAnti, LeftSemi, Right, RightAnti, RightSemi};
+    match (join.join_type, is_fact_left) {
+        _ if join.null_aware => None,
+        (Inner, _) | (LeftSemi, true) | (RightSemi, false) => Some(LookupKind::Inner),
+        (Left, true) | (Right, false) => Some(LookupKind::LeftOuter),
+        (LeftAnti, true) | (RightAnti, false) => Some(LookupKind::Anti),
+        _ => None,
     }
+}
 
-    /// A large table has no stored dictionary of a `key` that rarely repeats, and building one costs
-    /// several times a hash join.
-    fn is_lookup_key_cheap(&self, fact: &Pipeline, key: &Expr) -> bool {
-        let column = key.try_as_col().filter(|column| column.relation.is_none());
-        let index = column.and_then(|column| fact.scan.table.find_column_by_name(&column.name));
-        self.options.is_semi_join_forced
-            || fact.filtered_row_count <= SMALL_TASK_ROW_COUNT * self.options.partition_count as f64
-            || index.is_none_or(|index| {
-                self.context.estimate_rows_per_value(&fact.scan.table, index)
-                    >= MIN_ROWS_PER_REPEATED_KEY
-            })
+/// Returns whether `plan` is a join, below any projections, filters and aliases.
+fn reads_join(mut plan: &LogicalPlan) -> bool {
+    while let LogicalPlan::Projection(_) | LogicalPlan::Filter(_) | LogicalPlan::SubqueryAlias(_) =
+        plan
+    {
+        plan = plan.inputs()[0];
     }
+    matches!(plan, LogicalPlan::Join(_))
+}
 
-    /// Returns `None` if a plain join is required or cheaper.
-    fn choose_method(
-        &self,
-        fact: &Pipeline,
-        fact_plan: &LogicalPlan,
-        dimension: &Pipeline,
-    ) -> Option<LookupMethod> {
-        let (fact_rows, dimension_rows) =
-            (self.context.estimate_row_count(fact_plan), dimension.filtered_row_count);
-        let task_rows = fact_rows / self.options.partition_count as f64;
-        if fact.scan.table.distribution == Distribution::Replicated || dimension.has_lookup() {
-            None
-        } else if self.options.is_semi_join_forced {
-            Some(LookupMethod::SendKeys)
-        } else if dimension_rows
-            <= SMALL_DIMENSION_ROW_COUNT.max(task_rows / FACT_ROWS_PER_FETCHED_ROW)
-        {
-            Some(LookupMethod::FetchRows)
-        } else {
-            (dimension_rows <= fact_rows * MAX_DIMENSION_ROWS_PER_FACT_ROW)
-                .then_some(LookupMethod::SendKeys)
-        }
-    }
+/// Replaces each column of `plan` in `expressions` by its element of `columns`.
+fn inline_all(expressions: &[Expr], plan: &LogicalPlan, columns: &[Expr]) -> Option<Vec<Expr>> {
+    expressions
+        .iter()
+        .map(|expression| inline_columns(expression, plan.schema(), columns))
+        .collect()
 }
 
 fn orient_pair<T>((left, right): (T, T), is_unchanged: bool) -> (T, T) {
     if is_unchanged { (left, right) } else { (right, left) }
-}
-
-/// Returns the index in `keys` of each primary key column of `dimension`.
-fn find_primary_key(dimension: &Pipeline, keys: &[Expr]) -> Option<Vec<usize>> {
-    let table = &dimension.scan.table;
-    let find_column = |&index: &usize| {
-        let column = &table.columns[index];
-        // Equal floats and intervals can differ in their bytes.
-        let data_type = column.column_type.to_arrow();
-        let is_comparable = !data_type.is_floating() && !matches!(data_type, DataType::Interval(_));
-        let is_column = |key| {
-            remove_widening_casts(dimension, key)
-                .try_as_col()
-                .is_some_and(|key| key.name == column.name)
-        };
-        keys.iter().position(is_column).filter(|_| is_comparable)
-    };
-    table.primary_key.iter().map(find_column).collect()
-}
-
-/// Removes the casts that change neither the 64-bit integer that represents a value, nor fail.
-fn remove_widening_casts<'a>(pipeline: &Pipeline, expression: &'a Expr) -> &'a Expr {
-    let describe_type = |expression| {
-        let data_type = pipeline.find_type(expression).filter(fits_64_bits)?;
-        let scale = if let DataType::Decimal128(_, scale) = data_type { scale } else { 0 };
-        Some((get_type_bounds(&data_type).filter(|_| data_type.is_numeric())?, scale))
-    };
-    if let Expr::Cast(cast) = expression
-        && let Some((bounds, scale)) = describe_type(expression)
-        && describe_type(&cast.expr)
-            .is_some_and(|source| bounds.contains_bounds(source.0) && scale == source.1)
-    {
-        return remove_widening_casts(pipeline, &cast.expr);
-    }
-    expression
 }
 
 /// Returns the conditions of `join` other than the equalities with `key_indices`.
@@ -236,19 +246,4 @@ fn list_other_conditions(join: &Join, key_indices: &[usize]) -> impl Iterator<It
     pairs
         .map(move |(_, (left, right))| binary_expr(left.clone(), operator, right.clone()))
         .chain(join.filter.clone())
-}
-
-fn build_dimension(pipeline: Pipeline) -> Option<Dimension> {
-    pipeline.columns.iter().all(|column| pipeline.can_intern(column)).then_some(())?;
-    let filters = pipeline.scan.steps.into_iter().filter_map(|step| match step {
-        Step::Filter(filter) => Some(filter),
-        Step::Lookup(_) => None,
-    });
-    let outputs = pipeline.columns.into_iter().map(Expression).collect();
-    Some(Dimension {
-        table: pipeline.scan.table,
-        repeated_key: None,
-        filters: filters.collect(),
-        outputs,
-    })
 }

@@ -1,24 +1,31 @@
 //! The logical rewrite. It works from the root down, and fuses the largest subtrees that it can.
 
 mod aggregate;
+mod dimension;
 mod distinct;
 mod join;
 mod pipeline;
 mod pushdown;
 
+use std::cell::RefCell;
+use std::collections::HashMap;
 use std::sync::Arc;
 
+use arrow::array::RecordBatch;
 use datafusion::common::Result;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::logical_expr::{Expr, Join, JoinType, LogicalPlan, TableScan};
 use rumordb_types::{Distribution, TableSchema};
 
 use crate::FusedScanNode;
+use crate::inline_rows::InlineRows;
 use crate::specification::Reduction;
 use pipeline::Pipeline;
 
 /// The estimated row count below which the plain plan is kept, which can prune partitions.
 const MIN_ROW_COUNT: f64 = 1000.0;
+/// In a table of this size, the joins of fewer rows are fused too: a plain join takes more stages.
+const MIN_STORED_ROW_COUNT: f64 = 1e6;
 
 /// What the rewrite needs to know of tables and their statistics.
 pub trait PlanningContext {
@@ -33,6 +40,8 @@ pub trait PlanningContext {
     fn estimate_value_span(&self, plan: &LogicalPlan, expression: &Expr) -> Option<f64>;
     /// Estimates the stored rows of `table` for each value of its column with `column_index`.
     fn estimate_rows_per_value(&self, table: &TableSchema, column_index: usize) -> f64;
+    /// Returns the rows of `plan` at the cut of the query.
+    fn run_subquery(&self, plan: LogicalPlan) -> Result<Vec<RecordBatch>>;
 }
 
 /// The settings of [`fuse_plan`].
@@ -44,6 +53,8 @@ pub struct FusionOptions {
     pub is_combiner_enabled: bool,
     /// Whether to use the semi-join wherever it is valid, whatever the statistics say.
     pub is_semi_join_forced: bool,
+    /// The estimated size up to which a task may hold the rows of keys that have several.
+    pub max_task_bytes: f64,
 }
 
 /// Replaces scans with their lookup joins and partial aggregates by [`FusedScanNode`] leaves.
@@ -53,12 +64,20 @@ pub fn fuse_plan(
     context: &dyn PlanningContext,
     options: FusionOptions,
 ) -> Result<LogicalPlan> {
-    Ok(Rewriter { context, options }.rewrite_plan(plan)?.data)
+    let rewriter = Rewriter { context, options, subquery_results: RefCell::default() };
+    let plan = rewriter.rewrite_plan(plan)?.data;
+    rewriter.subquery_results.into_inner().into_values().try_for_each(|result| result.map(drop))?;
+    Ok(plan)
 }
+
+/// The rows of each subquery with its join keys, or `None` if they were too many.
+type SubqueryResults = HashMap<(LogicalPlan, Vec<Expr>), Result<Option<InlineRows>>>;
 
 struct Rewriter<'a> {
     context: &'a dyn PlanningContext,
     options: FusionOptions,
+    /// A subtree can be extracted several times, but runs once.
+    subquery_results: RefCell<SubqueryResults>,
 }
 
 impl Rewriter<'_> {
@@ -91,7 +110,10 @@ impl Rewriter<'_> {
         self.extract_pipeline(plan).filter(|pipeline| {
             pipeline.scan.table.distribution != Distribution::Replicated
                 && (self.options.is_semi_join_forced
-                    || pipeline.filtered_row_count >= MIN_ROW_COUNT)
+                    || pipeline.filtered_row_count >= MIN_ROW_COUNT
+                    || pipeline.has_lookup()
+                        && pipeline.stored_row_count >= MIN_STORED_ROW_COUNT
+                        && !pipeline.may_prune_partitions())
         })
     }
 

@@ -10,11 +10,12 @@ use datafusion::logical_expr::utils::split_conjunction;
 use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, TableScan};
 use datafusion_proto::bytes::Serializeable;
 use rumordb_kernels::PartialAggregator;
+use rumordb_types::Distribution;
 
 use super::Rewriter;
 use super::pushdown::move_expressions_to_owners;
 use crate::FusedScanNode;
-use crate::specification::{Expression, Reduction, ScanSpecification, Step};
+use crate::specification::{Dimension, Expression, Reduction, ScanSpecification, Step};
 
 /// The highest number of nodes of an expression. Inlining nested projections can grow exponentially.
 const MAX_EXPRESSION_SIZE: usize = 2000;
@@ -28,6 +29,8 @@ pub(super) struct Pipeline {
     pub columns: Vec<Expr>,
     /// The estimated number of rows before the first lookup.
     pub filtered_row_count: f64,
+    /// The same before all filters.
+    pub stored_row_count: f64,
     /// For each lookup of an inner join: its dimension's subtree, and that subtree's primary key.
     pub inner_dimensions: Vec<Option<(Arc<LogicalPlan>, Vec<Expr>)>>,
 }
@@ -72,10 +75,12 @@ impl Rewriter<'_> {
         };
         let table_schema =
             DFSchema::try_from_qualified_schema(scan.table_name.clone(), &table.to_arrow()).ok()?;
+        let all_rows = LogicalPlan::TableScan(TableScan { filters: Vec::new(), ..scan.clone() });
         let mut pipeline = Pipeline {
             scan: ScanSpecification::new(table),
             columns: list_columns(&scan.projected_schema),
             filtered_row_count: 0.0,
+            stored_row_count: self.context.estimate_row_count(&all_rows),
             inner_dimensions: Vec::new(),
         };
         for filter in &scan.filters {
@@ -97,6 +102,7 @@ impl Pipeline {
         Some(Self {
             columns: scan.outputs.drain(..).map(|output| output.0).collect(),
             filtered_row_count: leaf.get_row_estimate(),
+            stored_row_count: leaf.get_row_estimate(),
             inner_dimensions: vec![None; scan.list_lookups().count()],
             scan,
         })
@@ -137,10 +143,27 @@ impl Pipeline {
     }
 
     pub fn can_intern(&self, expression: &Expr) -> bool {
-        self.find_type(expression).is_some_and(|data_type| {
-            let is_flat = !data_type.is_nested() && !matches!(data_type, DataType::Dictionary(..));
-            is_flat && RowConverter::supports_fields(&[SortField::new(data_type)])
-        })
+        self.find_type(expression).is_some_and(|data_type| can_intern_type(&data_type))
+    }
+
+    /// Returns the rows of this pipeline, which must have no lookup, by their primary key.
+    pub fn build_dimension(self) -> Option<Dimension> {
+        self.columns.iter().all(|column| self.can_intern(column)).then_some(())?;
+        let filters = self.scan.steps.into_iter().filter_map(|step| match step {
+            Step::Filter(filter) => Some(filter),
+            Step::Lookup(_) => None,
+        });
+        let outputs = self.columns.into_iter().map(Expression).collect();
+        Some(Dimension { filters: filters.collect(), outputs, ..Dimension::new(self.scan.table) })
+    }
+
+    /// Returns whether a filter reads a column by which the table is split into partitions.
+    pub fn may_prune_partitions(&self) -> bool {
+        let table = &self.scan.table;
+        let Distribution::Hash(columns) = &table.distribution else { return true };
+        let column = Column::new_unqualified(&table.columns[columns[0]].name);
+        let reads_column = |step: &Step| matches!(step, Step::Filter(filter) if filter.0.column_refs().contains(&column));
+        self.scan.steps.iter().any(reads_column)
     }
 
     pub fn finish_scan(
@@ -176,6 +199,11 @@ pub(super) fn inline_columns(
     };
     let is_supported = !inlined.exists(is_unsupported).ok()?;
     (is_supported && inlined.to_bytes().is_ok()).then_some(inlined)
+}
+
+pub(super) fn can_intern_type(data_type: &DataType) -> bool {
+    let is_flat = !data_type.is_nested() && !matches!(data_type, DataType::Dictionary(..));
+    is_flat && RowConverter::supports_fields(&[SortField::new(data_type.clone())])
 }
 
 fn is_row_expression(part: &Expr) -> bool {

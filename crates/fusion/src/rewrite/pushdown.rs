@@ -12,8 +12,8 @@ use itertools::Itertools;
 use rumordb_sql::match_arithmetic;
 
 use crate::specification::{
-    Expression, Lookup, LookupKind, Reduction, ScanSpecification, Step, build_lookup_column,
-    get_function_name, parse_lookup_column,
+    DimensionSource, Expression, Lookup, LookupKind, Reduction, ScanSpecification, Step,
+    build_lookup_column, get_function_name, parse_lookup_column,
 };
 
 /// Functions whose success does not depend on the text or time that they apply to.
@@ -41,7 +41,9 @@ pub(super) fn move_expressions_to_owners(mut scan: ScanSpecification) -> Result<
         let Some(lookup_index) = find_only_lookup(&part) else { return Ok(Transformed::no(part)) };
         let lookup = &lookups[lookup_index];
         // Without a match, an outer join's expression has NULL operands, but need not be NULL.
-        let is_movable = lookup.kind == LookupKind::Inner && is_infallible(&part, &schema);
+        let is_movable = lookup.kind == LookupKind::Inner
+            && !matches!(lookup.dimension.source, DimensionSource::Inline(_))
+            && is_infallible(&part, &schema);
         if !is_movable && part.try_as_col().is_none() {
             return Ok(Transformed::no(part));
         }
@@ -74,6 +76,9 @@ pub(super) fn move_expressions_to_owners(mut scan: ScanSpecification) -> Result<
     for step in &mut scan.steps {
         if let Step::Lookup(lookup) = step {
             lookup.dimension.outputs = outputs.next().unwrap_or_default();
+            if let DimensionSource::Inline(rows) = &mut lookup.dimension.source {
+                rows.retain_outputs(&lookup.dimension.outputs)?;
+            }
         }
     }
     Ok(scan)

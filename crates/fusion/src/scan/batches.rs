@@ -38,12 +38,23 @@ impl<'a> Batches<'a> {
 
     /// Makes `reader` select the next batch, which has a row. Returns whether there is one.
     pub fn select_batch(&mut self, reader: &mut VectorReader) -> SqlResult<bool> {
+        let end_step = self.steps.end;
+        if reader.select_next_pass(end_step)? {
+            return Ok(true);
+        }
         for &vector_index in self.vector_indices.by_ref() {
             reader.select_vector(vector_index);
             let mut steps = self.steps.clone();
             while reader.get_row_count() > MAX_SPARSE_ROW_COUNT {
                 let Some(step) = steps.next() else { return Ok(true) };
-                reader.apply_steps(step..step + 1)?;
+                // Deferred rows do not record which of their matches they are joined with.
+                if !reader.is_expanding_step(step)? {
+                    reader.apply_steps(step..step + 1)?;
+                } else if reader.apply_steps(step..end_step)?
+                    || reader.select_next_pass(end_step)?
+                {
+                    return Ok(true);
+                }
             }
             if reader.get_row_count() > 0 {
                 reader.defer_rows(&mut self.deferred[steps.start]);
@@ -51,7 +62,9 @@ impl<'a> Batches<'a> {
         }
         while let Some(deferred) = self.deferred.pop() {
             reader.select_deferred_rows(deferred);
-            if reader.apply_steps(self.deferred.len()..self.steps.end)? {
+            if reader.apply_steps(self.deferred.len()..end_step)?
+                || reader.select_next_pass(end_step)?
+            {
                 return Ok(true);
             }
         }

@@ -1,10 +1,13 @@
 //! The result of a lookup for one segment, by the code of each distinct key, which is an *entry*.
 
-use std::sync::LazyLock;
+use std::ops::Range;
+use std::sync::{Arc, LazyLock};
 
-use arrow::buffer::BooleanBuffer;
+use arrow::buffer::{BooleanBuffer, ScalarBuffer};
 use datafusion::execution::memory_pool::MemoryReservation;
-use rumordb_kernels::{ColumnTable, RankIndex, count_set_bits, filter_bits};
+use rumordb_kernels::{
+    ColumnTable, GatheredWords, IntegerVector, RankIndex, count_set_bits, filter_bits,
+};
 use rumordb_sql::convert_error;
 use rumordb_types::SqlResult;
 
@@ -27,8 +30,18 @@ pub(crate) struct LookupTable {
     pub(super) valid_entries: Option<BooleanBuffer>,
     /// Gives an entry's index in `columns`, unless that is its code.
     pub(super) ranks: Option<RankIndex>,
+    /// The outputs. With `rows`, the index of an entry's first row there, and its row count.
     pub(super) columns: ColumnTable,
+    pub(super) rows: Option<Arc<MatchingRows>>,
+    pub entry_count: usize,
     _reservation: MemoryReservation,
+}
+
+/// The outputs of a lookup whose keys can have several rows.
+#[derive(Debug)]
+pub(crate) struct MatchingRows {
+    pub columns: Vec<IntegerVector>,
+    pub _reservation: Option<MemoryReservation>,
 }
 
 /// The source of each row's entry in a [`LookupTable`].
@@ -37,7 +50,9 @@ pub(crate) enum EntryCodes {
     /// The codes of the stored column with this index.
     Stored(usize, Domain),
     /// One code per row of the segment.
-    Computed(Vec<u32>),
+    Computed(ScalarBuffer<u32>),
+    /// One code per entry of the earlier lookup with this index.
+    Chained(usize, IntegerVector),
     /// Each row is an entry.
     RowIndices,
 }
@@ -72,8 +87,11 @@ impl LookupTable {
             columns =
                 columns.take_entries(&ranks.find_ranks(&Vec::from_iter(0..entry_count as u32)));
         }
-        let code_byte_count =
-            if let EntryCodes::Computed(codes) = &codes { 4 * codes.len() } else { 0 };
+        let code_byte_count = match &codes {
+            EntryCodes::Computed(codes) => 4 * codes.len(),
+            EntryCodes::Chained(_, codes) => codes.get_byte_count(),
+            _ => 0,
+        };
         reservation
             .try_grow(code_byte_count + columns.get_byte_count() + entry_count / 2)
             .map_err(convert_error)?;
@@ -89,7 +107,26 @@ impl LookupTable {
             valid_entries,
             ranks,
             columns,
+            rows: None,
+            entry_count,
             _reservation: reservation,
         })
+    }
+
+    pub fn with_rows(self, rows: Option<Arc<MatchingRows>>) -> Self {
+        Self { rows, ..self }
+    }
+
+    /// Returns `outputs` of `entries`, which are NULL without a match. The table must have no `rows`.
+    pub fn read_outputs(&self, outputs: &[usize], entries: Range<usize>) -> Vec<IntegerVector> {
+        let matches = self.valid_entries.as_ref().or(self.passing_entries.as_ref());
+        let nulls = matches.map(|matches| matches.slice(entries.start, entries.len()).into());
+        let codes = Vec::from_iter(entries.start as u32..entries.end as u32);
+        let indices = self.ranks.as_ref().map(|ranks| ranks.find_ranks(&codes)).unwrap_or(codes);
+        let mut words = GatheredWords::default();
+        let read_output = |&output: &usize| {
+            self.columns.take_column(output, &indices, &mut words).with_nulls(nulls.clone())
+        };
+        outputs.iter().map(read_output).collect()
     }
 }

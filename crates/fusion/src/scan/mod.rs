@@ -18,7 +18,7 @@ mod wave;
 pub(crate) use batches::Batches;
 pub(crate) use encoding::Encoding;
 pub(crate) use expression::{IntegerExpression, Values};
-pub(crate) use lookup_table::{EntryCodes, LookupTable, Matches};
+pub(crate) use lookup_table::{EntryCodes, LookupTable, Matches, MatchingRows};
 pub(crate) use program::{Output, OutputCompiler, Program};
 pub(crate) use reader::VectorReader;
 pub(crate) use segment::{Domain, SegmentScan};

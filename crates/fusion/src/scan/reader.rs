@@ -3,6 +3,8 @@
 //! A column is read when an expression first needs it, and only its selected rows are returned.
 //! So an expression never sees a row that is deleted or that an earlier step removed.
 
+mod lookups;
+
 use std::ops::Range;
 
 use arrow::array::{ArrayRef, BooleanArray, BooleanBufferBuilder, new_null_array};
@@ -10,15 +12,16 @@ use arrow::buffer::{BooleanBuffer, NullBuffer, ScalarBuffer};
 use arrow::compute::filter;
 use itertools::Itertools;
 use rumordb_kernels::{
-    GatheredWords, GroupKey, IntegerVector, count_set_bits, expand_bits, filter_bits,
-    filter_values, list_set_bits, map_values, take_bits,
+    GroupKey, IntegerVector, count_set_bits, expand_bits, filter_bits, filter_values,
+    list_set_bits, map_values,
 };
 use rumordb_segment::{ColumnCursor, VECTOR_SIZE};
 use rumordb_types::SqlResult;
 
+use self::lookups::{Expansion, LookupState};
 use super::batches::{DeferredRows, MAX_SPARSE_ROW_COUNT};
 use super::program::CompiledStep;
-use super::{Domain, EntryCodes, SegmentScan};
+use super::{Domain, SegmentScan};
 
 pub(crate) struct VectorReader<'a> {
     scan: &'a SegmentScan,
@@ -26,6 +29,7 @@ pub(crate) struct VectorReader<'a> {
     columns: Vec<ColumnState>,
     /// The state of each lookup, for the selected rows.
     lookups: Vec<LookupState>,
+    expansion: Expansion,
     selection: Selection,
     selected_row_count: usize,
 }
@@ -36,13 +40,6 @@ enum Selection {
     Vector(usize, Option<BooleanBuffer>),
     /// Ascending indices in the segment.
     Rows(ScalarBuffer<u32>),
-}
-
-#[derive(Default)]
-struct LookupState {
-    /// The index of each selected row in the columns of the lookup's table.
-    indices: Option<ScalarBuffer<u32>>,
-    words: GatheredWords,
 }
 
 #[derive(Default)]
@@ -60,6 +57,7 @@ impl<'a> VectorReader<'a> {
             scan,
             columns: (0..column_count).map(|_| ColumnState::default()).collect(),
             lookups: scan.program.lookups.iter().map(|_| LookupState::default()).collect(),
+            expansion: Expansion::new(scan.program.lookups.len()),
             selection: Selection::Vector(0, None),
             selected_row_count: 0,
         }
@@ -85,6 +83,7 @@ impl<'a> VectorReader<'a> {
     }
 
     fn select_stored_rows(&mut self, vector_index: usize) {
+        self.expansion.clear_passes();
         self.selection = Selection::Vector(vector_index, None);
         self.selected_row_count = self.scan.count_vector_rows(vector_index);
         self.columns.iter_mut().for_each(|column| column.selected_stored = None);
@@ -112,20 +111,17 @@ impl<'a> VectorReader<'a> {
 
     /// Keeps the selected rows that pass `steps`. Returns whether there are any.
     pub(super) fn apply_steps(&mut self, steps: Range<usize>) -> SqlResult<bool> {
-        for step in &self.scan.program.steps[steps] {
+        for step in steps {
             if self.get_row_count() == 0 {
                 break;
             }
-            let passing_rows = match step {
-                CompiledStep::Filter(filter) => filter.evaluate_vector(self)?.find_true_rows(),
-                CompiledStep::Lookup(index) => {
-                    match &self.scan.get_lookup_table(*index)?.passing_entries {
-                        Some(entries) => take_bits(entries, &self.read_entry_codes(*index)?),
-                        None => continue,
-                    }
+            match &self.scan.program.steps[step] {
+                CompiledStep::Filter(filter) => {
+                    let passing_rows = filter.evaluate_vector(self)?.find_true_rows();
+                    self.retain_rows(&passing_rows);
                 }
-            };
-            self.retain_rows(&passing_rows);
+                &CompiledStep::Lookup(lookup) => self.apply_lookup(lookup, step)?,
+            }
         }
         Ok(self.get_row_count() > 0)
     }
@@ -185,16 +181,7 @@ impl<'a> VectorReader<'a> {
         let values = match index.checked_sub(self.scan.program.table.columns.len()) {
             Some(lookup_column) => {
                 let (lookup, output, _) = self.scan.program.lookup_columns[lookup_column];
-                let (table, codes) =
-                    (self.scan.get_lookup_table(lookup)?, self.read_entry_codes(lookup)?);
-                let LookupState { indices, words } = &mut self.lookups[lookup];
-                let indices = indices.get_or_insert_with(|| match &table.ranks {
-                    Some(ranks) => ranks.find_ranks(&codes).into(),
-                    None => codes.clone(),
-                });
-                let nulls =
-                    table.valid_entries.as_ref().map(|entries| take_bits(entries, &codes).into());
-                table.columns.take_column(output, indices, words).with_nulls(nulls)
+                self.read_lookup_output(lookup, output)?
             }
             None => self.read_key(index)?.decode_values(),
         };
@@ -285,16 +272,6 @@ impl<'a> VectorReader<'a> {
     fn clear_selected_values(&mut self) {
         self.lookups.fill_with(LookupState::default);
         self.columns.iter_mut().for_each(|column| column.selected_values = None);
-    }
-
-    fn read_entry_codes(&mut self, lookup: usize) -> SqlResult<ScalarBuffer<u32>> {
-        match &self.scan.get_lookup_table(lookup)?.codes {
-            EntryCodes::Stored(index, domain) => self.read_codes(*index, domain),
-            EntryCodes::RowIndices => Ok(self.list_rows()),
-            EntryCodes::Computed(codes) => {
-                Ok(map_values(&self.list_rows(), |row| codes[row as usize]).into())
-            }
-        }
     }
 
     /// Reads the selected rows of a stored column: its codes if it has a dictionary.

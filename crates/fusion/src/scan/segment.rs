@@ -197,7 +197,7 @@ impl SegmentScan {
         self.lookup_tables[index].get_or_init(|| LazyLock::new(Box::new(build_table)));
     }
 
-    pub(super) fn get_lookup_table(&self, index: usize) -> SqlResult<&LookupTable> {
+    pub fn get_lookup_table(&self, index: usize) -> SqlResult<&LookupTable> {
         let table = self.lookup_tables[index].get();
         let table = table.ok_or_else(|| {
             SqlError::internal(format!("lookup {index} is read before its reply"))

@@ -135,6 +135,74 @@ const QUERIES: &[(&str, &str)] = &[
         "SELECT store_id, sum(x), min(x), max(x), count(x) FROM (SELECT store_id, CASE store_id WHEN 1 THEN 'NaN' WHEN 2 THEN '-0' WHEN 3 THEN '-Infinity' WHEN 4 THEN NULL WHEN 5 THEN 0 ELSE 500 - weight END AS x FROM sales) t GROUP BY 1",
         "combiner",
     ),
+    // Joins, filters and projections as dimensions.
+    (
+        "SELECT country, sum(total) FROM sales s JOIN (SELECT i.id, country, price + m.id AS total FROM makers m JOIN items i ON m.id = maker_id WHERE cost > m.id OR country = 'country-1') d ON d.id = s.item_id GROUP BY 1",
+        "with makers",
+    ),
+    (
+        "SELECT country, count(*) FROM sales s JOIN (items i LEFT JOIN makers m ON m.id = maker_id) ON i.id = s.item_id GROUP BY 1",
+        "left outer semi-join with makers",
+    ),
+    (
+        "SELECT count(*) FROM sales s WHERE item_id IN (SELECT i.id FROM items i JOIN offers o ON o.store_id = maker_id)",
+        "",
+    ),
+    (
+        "SELECT b.category, count(*) $ITEMS JOIN items b ON b.id = i.id GROUP BY 1",
+        "(item_id), semi-join with items on (item_id)",
+    ),
+    // Keys of other types.
+    (
+        "SELECT label, count(*) FROM sales s LEFT JOIN shelves h ON h.code = s.code AND h.store_id = s.store_id GROUP BY 1",
+        "with shelves",
+    ),
+    (
+        "SELECT label, count(*) FROM sales s JOIN shelves h ON h.code = lower(s.code) AND h.store_id = quantity WHERE s.store_id = 3 GROUP BY 1",
+        "with shelves",
+    ),
+    // Keys with several rows.
+    (
+        "SELECT o.code, date_trunc('day', sold_at), sum(bonus) FROM sales s JOIN offers o ON o.store_id = s.store_id AND discount BETWEEN bonus / 20 AND bonus / 10 GROUP BY 1, 2",
+        "with offers",
+    ),
+    (
+        "SELECT o.store_id, count(*), sum(price) FROM sales s LEFT JOIN offers o ON o.code = s.code AND bonus < 1 JOIN items i ON i.id = s.item_id + 0 GROUP BY 1",
+        "left outer semi-join with offers",
+    ),
+    (
+        "SELECT s.id, label, bonus FROM sales s JOIN shelves h ON h.code = s.code AND h.store_id < quantity JOIN offers o ON o.store_id = s.store_id AND o.code < 'code-10'",
+        "with offers",
+    ),
+    (
+        "SELECT count(*), sum(cost) FROM sales s JOIN items i ON i.maker_id = s.quantity WHERE price < 5",
+        "with items",
+    ),
+    (
+        "SELECT count(*), sum(rate) FROM sales s JOIN offers o ON o.store_id = s.store_id JOIN codes c ON c.code = o.code WHERE s.id < 2000",
+        "with offers",
+    ),
+    // Subqueries as dimensions.
+    (
+        "SELECT upper(name), count(*) FROM sales s JOIN (VALUES (1, 'a'), (2, 'b'), (2, 'c'), (NULL, 'd')) v (k, name) ON k = quantity GROUP BY 1",
+        "with a subquery",
+    ),
+    (
+        "SELECT mean, sum(quantity * n) FROM sales s LEFT JOIN (SELECT code, avg(bonus) AS mean, count(*) AS n FROM offers GROUP BY 1) a ON a.code = s.code GROUP BY 1",
+        "with a subquery",
+    ),
+    (
+        "SELECT country, count(*) FROM sales s LEFT JOIN (items i JOIN makers m ON m.id = maker_id) ON i.id = s.item_id GROUP BY 1",
+        "with a subquery",
+    ),
+    (
+        "SELECT count(*) FROM sales s WHERE item_id IN (SELECT id FROM items ORDER BY price, id LIMIT 500)",
+        "with a subquery",
+    ),
+    (
+        "SELECT count(*) FROM sales s JOIN (SELECT max(id) AS id FROM nothing GROUP BY label) n ON n.id = s.item_id",
+        "with a subquery",
+    ),
     // The rows that would cause an error are not used.
     ("SELECT sum(100 / divisor), sum(100 / quantity) $ITEMS WHERE quantity <> 0", "combiner"),
     (

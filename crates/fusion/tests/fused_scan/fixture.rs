@@ -124,13 +124,9 @@ impl Fixture {
 
     pub async fn run_sql(&self, sql: &str, mode: Mode) -> SqlResult<Answer> {
         let plan = self.plan_sql(sql, mode).map_err(convert_error)?;
-        let (session, runner) = (build_session(), Arc::new(self.runner.clone()));
-        let planner = DefaultPhysicalPlanner::with_extension_planners(vec![runner]);
-        let plan = planner.create_physical_plan(&plan, &session).await.map_err(convert_error)?;
-        let schema = plan.schema();
+        let (schema, batches) = self.run_plan(plan).await.map_err(convert_error)?;
         let columns =
             schema.fields().iter().map(|field| format!("{} {}", field.name(), field.data_type()));
-        let batches = collect(plan, session.task_ctx()).await.map_err(convert_error)?;
         let format_row = |batch: &RecordBatch, row| {
             let format_cell = |column: &arrow::array::ArrayRef| {
                 if column.is_null(row) {
@@ -147,6 +143,16 @@ impl Fixture {
         Ok(Answer { columns: columns.collect(), rows: rows.sorted().collect() })
     }
 
+    async fn run_plan(
+        &self,
+        plan: LogicalPlan,
+    ) -> Result<(arrow::datatypes::SchemaRef, Vec<RecordBatch>)> {
+        let (session, runner) = (build_session(), Arc::new(self.runner.clone()));
+        let planner = DefaultPhysicalPlanner::with_extension_planners(vec![runner]);
+        let plan = planner.create_physical_plan(&plan, &session).await?;
+        Ok((plan.schema(), collect(plan, session.task_ctx()).await?))
+    }
+
     fn plan_sql(&self, sql: &str, mode: Mode) -> Result<LogicalPlan> {
         let session = build_session();
         let statement = Parser::parse_sql(&PostgreSqlDialect {}, sql).unwrap().remove(0);
@@ -156,6 +162,7 @@ impl Fixture {
             partition_count: self.runner.read_plan.replicas.len(),
             is_combiner_enabled: mode != Mode::WithoutCombiner,
             is_semi_join_forced: mode != Mode::FetchRows,
+            max_task_bytes: 1e9,
         };
         if mode == Mode::Plain { Ok(plan) } else { fuse_plan(plan, self, options) }
     }
@@ -171,6 +178,11 @@ impl TableResolver for Fixture {
 impl PlanningContext for Fixture {
     fn get_table_schema(&self, scan: &TableScan) -> Option<Arc<TableSchema>> {
         Some(self.tables.get(scan.table_name.table())?.0.clone())
+    }
+
+    fn run_subquery(&self, plan: LogicalPlan) -> Result<Vec<RecordBatch>> {
+        let runtime = tokio::runtime::Handle::current();
+        Ok(tokio::task::block_in_place(|| runtime.block_on(self.run_plan(plan)))?.1)
     }
 
     fn estimate_row_count(&self, plan: &LogicalPlan) -> f64 {

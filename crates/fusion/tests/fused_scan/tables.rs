@@ -128,6 +128,16 @@ pub fn generate_tables(sale_count: i64) -> Vec<Table> {
             |row, _| vec![Number(row / 30), build_text("code", row % 30), Decimal(row.into())],
         ),
         generate_table(
+            "shelves",
+            &[("store_id", BigInt), ("code", Text), ("label", Text)],
+            2,
+            Distribution::Hash(vec![1, 0]),
+            1000,
+            |row, _| {
+                vec![Number(row / 30), build_text("code", row % 30), build_text("shelf", row % 7)]
+            },
+        ),
+        generate_table(
             "nothing",
             &[("id", BigInt), ("label", Text)],
             1,

@@ -1,12 +1,14 @@
-//! The call to the fused scan, which joins onto a primary key by looking up stored dictionaries.
+//! The call to the fused scan, which joins by looking up stored dictionaries.
 
 use std::sync::Arc;
 
+use arrow::array::RecordBatch;
 use datafusion::common::Result;
 use datafusion::logical_expr::{Expr, LogicalPlan, TableScan};
 use rumordb_fusion::{FusionOptions, PlanningContext, fuse_plan};
 use rumordb_types::TableSchema;
 
+use super::scans::narrow_scans;
 use crate::JoinStrategy;
 use crate::distribute::PlanningEnvironment;
 use crate::estimate::estimate_plan;
@@ -24,6 +26,7 @@ pub(super) fn fuse_scans(
         partition_count: environment.layout.partitions.len(),
         is_combiner_enabled: environment.settings.combiner,
         is_semi_join_forced: environment.settings.join_strategy == JoinStrategy::SemiJoin,
+        max_task_bytes: environment.thresholds.max_broadcast_bytes,
     };
     fuse_plan(plan, environment, options)
 }
@@ -31,6 +34,10 @@ pub(super) fn fuse_scans(
 impl PlanningContext for PlanningEnvironment<'_> {
     fn get_table_schema(&self, scan: &TableScan) -> Option<Arc<TableSchema>> {
         find_table_schema(scan).filter(|table| !self.uncommitted.contains_key(&table.id))
+    }
+
+    fn run_subquery(&self, plan: LogicalPlan) -> Result<Vec<RecordBatch>> {
+        self.coordinator.run_plan(narrow_scans(fuse_scans(plan, self)?)?)
     }
 
     fn estimate_row_count(&self, plan: &LogicalPlan) -> f64 {

@@ -2,6 +2,7 @@
 
 mod differential;
 mod fixture;
+mod large_clusters;
 mod plans;
 mod random_queries;
 pub(crate) mod tables;

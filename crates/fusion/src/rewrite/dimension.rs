@@ -1,0 +1,343 @@
+//! The choice of the lookup for one input of a join: its source of rows, and its method.
+
+use std::sync::Arc;
+
+use arrow::compute::concat_batches;
+use arrow::datatypes::DataType;
+use datafusion::common::Result;
+use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, LogicalPlanBuilder, ident};
+use rumordb_kernels::get_type_bounds;
+use rumordb_types::{Distribution, TableId, TableSchema};
+
+use super::Rewriter;
+use super::pipeline::{Pipeline, can_intern_type};
+use crate::inline_rows::InlineRows;
+use crate::specification::{
+    Dimension, DimensionSource, Expression, Lookup, LookupKind, LookupMethod, Step,
+    build_lookup_column, fits_64_bits, parse_lookup_column,
+};
+
+/// Owners index all qualifying rows, which costs more than a plain join above this ratio.
+const MAX_DIMENSION_ROWS_PER_FACT_ROW: f64 = 0.5;
+/// The same for a dimension that each region must repartition, and for a dimension against all stored
+/// rows of a fact table of which few are selected.
+const MAX_DIMENSION_ROWS_PER_STORED_ROW: f64 = 0.125;
+/// Fetching and indexing a dimension row costs about as much as sending the keys of this many fact rows.
+const FACT_ROWS_PER_FETCHED_ROW: f64 = 32.0;
+/// A dimension of up to this many rows is fetched, whatever the size of the fact table.
+const SMALL_DIMENSION_ROW_COUNT: f64 = 2048.0;
+/// For this few fact rows in a task, a further stage costs more than any lookup.
+const SMALL_TASK_ROW_COUNT: f64 = 10_000.0;
+/// Keys that repeat less often rarely have a stored dictionary, and their sets are not much smaller
+/// than the rows.
+pub(super) const MIN_ROWS_PER_REPEATED_KEY: f64 = 8.0;
+/// With more dimension rows for each key, an aggregate below the join saves more than a lookup.
+const MAX_ROWS_PER_KEY: f64 = 4.0;
+/// The same if the join has a further condition, whose columns that aggregate would have to keep.
+const MAX_FILTERED_ROWS_PER_KEY: f64 = 256.0;
+/// The estimated rows of a subquery that travel with the plan, summed over all partitions.
+const MAX_INLINE_ROW_COUNT: f64 = 2e6;
+const MAX_INLINE_BYTES: usize = 8 << 20;
+/// A subquery that exceeds its limit by more than this factor runs again, in a plain join.
+const MAX_ESTIMATION_ERROR: f64 = 4.0;
+
+/// What a join requires of the lookups of its other input.
+#[derive(Clone)]
+pub(super) struct LookupRequest {
+    /// The fact side of each equality, over the input columns of the scan.
+    pub fact_keys: Vec<Expr>,
+    pub kind: LookupKind,
+    /// False within a semi or anti join.
+    pub may_repeat_rows: bool,
+    pub needs_primary_key: bool,
+    /// Whether the join has a condition other than its equalities.
+    pub has_filter: bool,
+    pub fact_row_count: f64,
+}
+
+impl LookupRequest {
+    fn allows_rows_per_key(&self, rows_per_key: f64) -> bool {
+        rows_per_key <= if self.has_filter { MAX_FILTERED_ROWS_PER_KEY } else { MAX_ROWS_PER_KEY }
+    }
+}
+
+/// An input that has become part of a pipeline.
+pub(super) struct JoinedInput {
+    /// Its columns, over the input columns of the scan.
+    pub columns: Vec<Expr>,
+    /// The equalities of the request that its lookup applies. The caller filters by the others.
+    pub key_indices: Vec<usize>,
+}
+
+impl Rewriter<'_> {
+    /// Adds the lookup of `plan`, a scan of one table, unless a plain join is required or cheaper.
+    pub(super) fn join_table(
+        &self,
+        fact: &mut Pipeline,
+        plan: &LogicalPlan,
+        keys: &[Expr],
+        request: &LookupRequest,
+    ) -> Option<JoinedInput> {
+        let table = self.extract_pipeline(plan).filter(|table| !table.has_lookup())?;
+        let table_keys = table.inline_all(keys, plan.schema())?;
+        let row_count = table.filtered_row_count;
+        let is_forced = self.options.is_semi_join_forced;
+        let (source, key_indices, may_send_keys) = match find_primary_key(&table, &table_keys) {
+            Some(indices) => (
+                DimensionSource::PrimaryKey,
+                indices,
+                self.is_index_cheap(fact, plan, keys, request),
+            ),
+            None if request.needs_primary_key || !request.may_repeat_rows => return None,
+            None => {
+                (has_key_types(plan, keys) && self.is_fact_large(request)).then_some(())?;
+                let counts = keys.iter().map(|key| self.context.estimate_distinct_count(plan, key));
+                let rows_per_key = (row_count / counts.product::<f64>()).max(1.0);
+                let matched_count = row_count.min(
+                    self.estimate_task_rows(request) / MIN_ROWS_PER_REPEATED_KEY * rows_per_key,
+                );
+                let byte_count = 8.0 * matched_count * table.columns.len() as f64;
+                let is_cheap = request.allows_rows_per_key(rows_per_key)
+                    && byte_count <= self.options.max_task_bytes
+                    && row_count <= request.fact_row_count * MAX_DIMENSION_ROWS_PER_STORED_ROW;
+                is_cheap.then_some(())?;
+                let build_key = |key| Expression(remove_widening_casts(&table, key).clone());
+                let source =
+                    DimensionSource::Repartitioned(table_keys.iter().map(build_key).collect());
+                (source, (0..keys.len()).collect(), true)
+            }
+        };
+        let method = if !is_forced && row_count <= self.compute_fetch_limit(request) {
+            LookupMethod::FetchRows
+        } else {
+            (is_forced || may_send_keys).then_some(LookupMethod::SendKeys)?
+        };
+        let inner_dimension = (request.kind == LookupKind::Inner
+            && source == DimensionSource::PrimaryKey)
+            .then(|| {
+                (Arc::new(plan.clone()), key_indices.iter().map(|&at| keys[at].clone()).collect())
+            });
+        let lookup = Lookup {
+            kind: request.kind,
+            method,
+            is_small: row_count <= SMALL_DIMENSION_ROW_COUNT,
+            keys: self.choose_fact_keys(fact, request, &key_indices)?,
+            dimension: Dimension { source, ..table.build_dimension()? },
+        };
+        Some(JoinedInput { columns: add_lookup(fact, lookup, inner_dimension), key_indices })
+    }
+
+    /// Runs `plan` if its result is small, and adds the lookup of that result.
+    pub(super) fn join_subquery(
+        &self,
+        fact: &mut Pipeline,
+        plan: &LogicalPlan,
+        keys: &[Expr],
+        request: &LookupRequest,
+    ) -> Option<JoinedInput> {
+        (!request.needs_primary_key && self.is_fact_large(request)).then_some(())?;
+        let row_limit = (MAX_INLINE_ROW_COUNT / self.options.partition_count as f64)
+            .min(self.compute_fetch_limit(request))
+            .min(request.fact_row_count * MAX_DIMENSION_ROWS_PER_STORED_ROW);
+        let is_suitable = self.context.estimate_row_count(plan) <= row_limit
+            && has_key_types(plan, keys)
+            && plan.schema().fields().iter().all(|field| can_intern_type(field.data_type()));
+        is_suitable.then_some(())?;
+        let key_indices = Vec::from_iter(0..keys.len());
+        let fact_keys = self.choose_fact_keys(fact, request, &key_indices)?;
+        let rows = {
+            let mut results = self.subquery_results.borrow_mut();
+            let result = results.entry((plan.clone(), keys.to_vec())).or_insert_with(|| {
+                self.run_subquery(plan, keys, (row_limit * MAX_ESTIMATION_ERROR) as usize)
+            });
+            result.as_ref().ok()?.clone()?
+        };
+        let rows_per_key = rows.batch.num_rows() as f64 / rows.distinct_key_count as f64;
+        (!rows.has_duplicate_keys()
+            || request.may_repeat_rows && request.allows_rows_per_key(rows_per_key))
+        .then_some(())?;
+        let table = TableSchema {
+            id: TableId(0),
+            name: "a subquery".into(),
+            columns: Vec::new(),
+            primary_key: Vec::new(),
+            distribution: Distribution::Replicated,
+        };
+        let fields = rows.batch.schema_ref().fields().iter().skip(keys.len());
+        let outputs = fields.map(|field| Expression(ident(field.name()))).collect();
+        let source = DimensionSource::Inline(rows);
+        let lookup = Lookup {
+            kind: request.kind,
+            method: LookupMethod::FetchRows,
+            is_small: true,
+            keys: fact_keys,
+            dimension: Dimension { source, outputs, ..Dimension::new(table.into()) },
+        };
+        Some(JoinedInput { columns: add_lookup(fact, lookup, None), key_indices })
+    }
+
+    /// Returns `keys` and the columns of `plan`, unless they have more than `row_limit` rows.
+    fn run_subquery(
+        &self,
+        plan: &LogicalPlan,
+        keys: &[Expr],
+        row_limit: usize,
+    ) -> Result<Option<InlineRows>> {
+        let columns = plan.schema().columns().into_iter().map(Expr::from);
+        let columns = keys.iter().cloned().chain(columns).enumerate();
+        let plan = LogicalPlanBuilder::new(plan.clone())
+            .project(columns.map(|(index, column)| column.alias(format!("inline{index}"))))?
+            .limit(0, Some(row_limit + 1))?
+            .build()?;
+        let schema = Arc::clone(plan.schema().inner());
+        let batches = self.context.run_subquery(plan)?;
+        let schema = batches.first().map_or(schema, arrow::array::RecordBatch::schema);
+        let batch = concat_batches(&schema, &batches)?;
+        let byte_count =
+            batch.columns().iter().map(|column| column.to_data().get_slice_memory_size());
+        let is_small = batch.num_rows() <= row_limit
+            && byte_count.sum::<Result<usize, _>>()? <= MAX_INLINE_BYTES;
+        is_small.then(|| InlineRows::new(batch, keys.len())).transpose()
+    }
+
+    /// Returns whether owners index `plan` by its primary key faster than a plain join runs.
+    ///
+    /// That also holds if few fact rows are selected: the index of the keys is cached, and a plain join
+    /// would read the whole table too. Only outputs with many distinct strings are then too slow.
+    fn is_index_cheap(
+        &self,
+        fact: &Pipeline,
+        plan: &LogicalPlan,
+        keys: &[Expr],
+        request: &LookupRequest,
+    ) -> bool {
+        let row_count = self.context.estimate_row_count(plan);
+        let has_few_values = |(column, field): (_, &Arc<arrow::datatypes::Field>)| {
+            let column = Expr::Column(column);
+            get_type_bounds(field.data_type()).is_some()
+                || keys.contains(&column)
+                || self.context.estimate_distinct_count(plan, &column)
+                    <= request.fact_row_count.max(row_count / MIN_ROWS_PER_REPEATED_KEY)
+        };
+        row_count <= request.fact_row_count * MAX_DIMENSION_ROWS_PER_FACT_ROW
+            || row_count <= fact.stored_row_count * MAX_DIMENSION_ROWS_PER_STORED_ROW
+                && plan
+                    .schema()
+                    .columns()
+                    .into_iter()
+                    .zip(plan.schema().fields())
+                    .all(has_few_values)
+    }
+
+    /// Returns the keys of `request` with `indices`, in the forms that are cheapest to look up.
+    fn choose_fact_keys(
+        &self,
+        fact: &Pipeline,
+        request: &LookupRequest,
+        indices: &[usize],
+    ) -> Option<Vec<Expression>> {
+        // A row has one key for each lookup, so the key cannot depend on which match it is joined with.
+        let first_expanding =
+            fact.scan.list_lookups().position(|lookup| lookup.dimension.has_duplicate_keys());
+        let choose_key = |&index: &usize| {
+            let key = remove_widening_casts(fact, &request.fact_keys[index]);
+            let key = find_equal_key(fact, key).unwrap_or(key);
+            let mut sources = key.column_refs().into_iter().filter_map(parse_lookup_column);
+            let is_fixed = sources.all(|(at, _)| first_expanding.is_none_or(|first| at < first));
+            (is_fixed && self.is_lookup_key_cheap(fact, key)).then(|| Expression(key.clone()))
+        };
+        indices.iter().map(choose_key).collect()
+    }
+
+    /// A large table has no stored dictionary of a `key` that rarely repeats, and building one costs
+    /// several times a hash join.
+    fn is_lookup_key_cheap(&self, fact: &Pipeline, key: &Expr) -> bool {
+        let column = key.try_as_col().filter(|column| column.relation.is_none());
+        let index = column.and_then(|column| fact.scan.table.find_column_by_name(&column.name));
+        self.options.is_semi_join_forced
+            || fact.filtered_row_count <= SMALL_TASK_ROW_COUNT * self.options.partition_count as f64
+            || index.is_none_or(|index| {
+                self.context.estimate_rows_per_value(&fact.scan.table, index)
+                    >= MIN_ROWS_PER_REPEATED_KEY
+            })
+    }
+
+    /// Returns whether the fact side justifies a round trip before the lookup.
+    fn is_fact_large(&self, request: &LookupRequest) -> bool {
+        self.options.is_semi_join_forced || self.estimate_task_rows(request) > SMALL_TASK_ROW_COUNT
+    }
+
+    /// Returns the number of dimension rows up to which each task fetches all of them.
+    fn compute_fetch_limit(&self, request: &LookupRequest) -> f64 {
+        SMALL_DIMENSION_ROW_COUNT.max(self.estimate_task_rows(request) / FACT_ROWS_PER_FETCHED_ROW)
+    }
+
+    fn estimate_task_rows(&self, request: &LookupRequest) -> f64 {
+        request.fact_row_count / self.options.partition_count as f64
+    }
+}
+
+/// Appends `lookup` to `fact`, and returns its outputs.
+fn add_lookup(
+    fact: &mut Pipeline,
+    lookup: Lookup,
+    inner_dimension: Option<(Arc<LogicalPlan>, Vec<Expr>)>,
+) -> Vec<Expr> {
+    let (lookup_index, outputs) = (fact.inner_dimensions.len(), 0..lookup.dimension.outputs.len());
+    fact.inner_dimensions.push(inner_dimension);
+    fact.scan.steps.push(Step::Lookup(lookup));
+    outputs.map(|index| build_lookup_column(lookup_index, index).into()).collect()
+}
+
+/// If `key` is the join key of an earlier inner lookup's dimension, returns the fact side's key.
+fn find_equal_key<'a>(fact: &'a Pipeline, key: &Expr) -> Option<&'a Expr> {
+    let (lookup_index, output) = parse_lookup_column(key.try_as_col()?)?;
+    let Lookup { kind, keys, dimension, .. } = fact.scan.list_lookups().nth(lookup_index)?;
+    let position =
+        dimension.list_keys().iter().position(|key| *key == dimension.outputs[output])?;
+    (*kind == LookupKind::Inner).then_some(&keys[position].0)
+}
+
+fn has_key_types(plan: &LogicalPlan, keys: &[Expr]) -> bool {
+    keys.iter().all(|key| key.get_type(plan.schema()).is_ok_and(|found| is_key_type(&found)))
+}
+
+/// Returns whether a column can have `data_type`, and equal values have equal bytes. Those of floats
+/// and intervals do not.
+fn is_key_type(data_type: &DataType) -> bool {
+    rumordb_sql::find_column_type(data_type).to_arrow() == *data_type
+        && !data_type.is_floating()
+        && !matches!(data_type, DataType::Interval(_))
+}
+
+/// Returns the index in `keys` of each primary key column of `dimension`.
+pub(super) fn find_primary_key(dimension: &Pipeline, keys: &[Expr]) -> Option<Vec<usize>> {
+    let table = &dimension.scan.table;
+    let find_column = |&index: &usize| {
+        let column = &table.columns[index];
+        let is_column = |key| {
+            remove_widening_casts(dimension, key)
+                .try_as_col()
+                .is_some_and(|key| key.relation.is_none() && key.name == column.name)
+        };
+        keys.iter().position(is_column).filter(|_| is_key_type(&column.column_type.to_arrow()))
+    };
+    table.primary_key.iter().map(find_column).collect()
+}
+
+/// Removes the casts that change neither the 64-bit integer that represents a value, nor fail.
+pub(super) fn remove_widening_casts<'a>(pipeline: &Pipeline, expression: &'a Expr) -> &'a Expr {
+    let describe_type = |expression| {
+        let data_type = pipeline.find_type(expression).filter(fits_64_bits)?;
+        let scale = if let DataType::Decimal128(_, scale) = data_type { scale } else { 0 };
+        Some((get_type_bounds(&data_type).filter(|_| data_type.is_numeric())?, scale))
+    };
+    if let Expr::Cast(cast) = expression
+        && let Some((bounds, scale)) = describe_type(expression)
+        && describe_type(&cast.expr)
+            .is_some_and(|source| bounds.contains_bounds(source.0) && scale == source.1)
+    {
+        return remove_widening_casts(pipeline, &cast.expr);
+    }
+    expression
+}

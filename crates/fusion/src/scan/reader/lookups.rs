@@ -1,0 +1,179 @@
+//! The results of lookups for the selected rows of a [`VectorReader`].
+//!
+//! If a key can have several rows, the steps after its lookup run in *passes*. The first pass joins
+//! each selected row with its first match, the second joins the rows that have a second match with
+//! that, and so on. So no batch has a row twice, and any filter can choose among the matches.
+
+use arrow::buffer::{BooleanBuffer, ScalarBuffer};
+use rumordb_kernels::{
+    GatheredWords, IntegerVector, count_set_bits, map_values, pack_bits, take_bits,
+};
+use rumordb_segment::VECTOR_SIZE;
+use rumordb_types::SqlResult;
+
+use super::{Selection, VectorReader};
+use crate::scan::EntryCodes;
+use crate::scan::program::CompiledStep;
+
+/// The columns of a lookup table whose keys can have several rows.
+const FIRST_ROW_COLUMN: usize = 0;
+const ROW_COUNT_COLUMN: usize = 1;
+
+#[derive(Default)]
+pub(super) struct LookupState {
+    /// The index of each selected row in the columns of the lookup's table.
+    indices: Option<ScalarBuffer<u32>>,
+    words: GatheredWords,
+    /// The index of each selected row's current match in the rows of the lookup's table.
+    match_rows: Option<ScalarBuffer<u32>>,
+}
+
+/// The state of the passes over one batch.
+pub(super) struct Expansion {
+    /// For each lookup, the index of the current match among those of a key.
+    match_indices: Vec<u32>,
+    passes: Vec<PendingPass>,
+}
+
+/// The state of a reader after a lookup, and which of its rows have a further match.
+struct PendingPass {
+    lookup: usize,
+    step: usize,
+    match_indices: Vec<u32>,
+    selection: Selection,
+    stored_columns: Vec<Option<IntegerVector>>,
+    remaining_rows: BooleanBuffer,
+}
+
+impl Expansion {
+    pub fn new(lookup_count: usize) -> Self {
+        Self { match_indices: vec![0; lookup_count], passes: Vec::new() }
+    }
+
+    pub fn clear_passes(&mut self) {
+        self.passes.clear();
+    }
+}
+
+impl VectorReader<'_> {
+    /// Returns whether `step` is a lookup that can repeat a row.
+    pub(in crate::scan) fn is_expanding_step(&self, step: usize) -> SqlResult<bool> {
+        Ok(match self.scan.program.steps[step] {
+            CompiledStep::Lookup(lookup) => self.scan.get_lookup_table(lookup)?.rows.is_some(),
+            CompiledStep::Filter(_) => false,
+        })
+    }
+
+    /// Runs pending passes up to `end_step` until one selects a row. Returns whether one has.
+    pub(in crate::scan) fn select_next_pass(&mut self, end_step: usize) -> SqlResult<bool> {
+        while let Some(pass) = self.expansion.passes.pop() {
+            for (column, stored) in self.columns.iter_mut().zip(pass.stored_columns) {
+                column.selected_stored = stored;
+            }
+            (self.selection, self.expansion.match_indices) = (pass.selection, pass.match_indices);
+            self.expansion.match_indices[pass.lookup] += 1;
+            self.clear_selected_values();
+            self.retain_rows(&pass.remaining_rows);
+            self.schedule_next_pass(pass.lookup, pass.step)?;
+            if self.apply_steps(pass.step + 1..end_step)? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Keeps the selected rows that pass `lookup`, which is the step with the index `step`.
+    pub(super) fn apply_lookup(&mut self, lookup: usize, step: usize) -> SqlResult<()> {
+        let table = self.scan.get_lookup_table(lookup)?;
+        if let Some(entries) = &table.passing_entries {
+            let passing_rows = take_bits(entries, &self.read_entry_codes(lookup)?);
+            self.retain_rows(&passing_rows);
+        }
+        if table.rows.is_none() || self.get_row_count() == 0 {
+            return Ok(());
+        }
+        self.expansion.match_indices[lookup] = 0;
+        self.schedule_next_pass(lookup, step)
+    }
+
+    pub(super) fn read_lookup_output(
+        &mut self,
+        lookup: usize,
+        output: usize,
+    ) -> SqlResult<IntegerVector> {
+        let table = self.scan.get_lookup_table(lookup)?;
+        let values = match &table.rows {
+            Some(rows) => rows.columns[output].take_values(&self.read_match_rows(lookup)?),
+            None => self.read_table_column(lookup, output)?,
+        };
+        Ok(values.with_nulls(self.find_matched_rows(lookup)?.map(Into::into)))
+    }
+
+    fn schedule_next_pass(&mut self, lookup: usize, step: usize) -> SqlResult<()> {
+        let next_index = self.expansion.match_indices[lookup] + 1;
+        let row_counts = self.read_table_column(lookup, ROW_COUNT_COLUMN)?.to_indices(0, 0);
+        let mut remaining_rows = pack_bits(&row_counts, move |count| count > next_index);
+        if let Some(matched_rows) = self.find_matched_rows(lookup)? {
+            remaining_rows = &remaining_rows & &matched_rows;
+        }
+        if count_set_bits(&remaining_rows) > 0 {
+            self.expansion.passes.push(PendingPass {
+                lookup,
+                step,
+                match_indices: self.expansion.match_indices.clone(),
+                selection: self.selection.clone(),
+                stored_columns: self
+                    .columns
+                    .iter()
+                    .map(|column| column.selected_stored.clone())
+                    .collect(),
+                remaining_rows,
+            });
+        }
+        Ok(())
+    }
+
+    /// Returns which selected rows have a match in an outer join, unless all have.
+    fn find_matched_rows(&mut self, lookup: usize) -> SqlResult<Option<BooleanBuffer>> {
+        let Some(entries) = &self.scan.get_lookup_table(lookup)?.valid_entries else {
+            return Ok(None);
+        };
+        Ok(Some(take_bits(entries, &self.read_entry_codes(lookup)?)))
+    }
+
+    fn read_match_rows(&mut self, lookup: usize) -> SqlResult<ScalarBuffer<u32>> {
+        if let Some(rows) = &self.lookups[lookup].match_rows {
+            return Ok(rows.clone());
+        }
+        let offset = i128::from(self.expansion.match_indices[lookup]);
+        let rows = self.read_table_column(lookup, FIRST_ROW_COLUMN)?.to_indices(-offset, 0);
+        Ok(self.lookups[lookup].match_rows.insert(rows).clone())
+    }
+
+    fn read_table_column(&mut self, lookup: usize, column: usize) -> SqlResult<IntegerVector> {
+        let table = self.scan.get_lookup_table(lookup)?;
+        let indices = match (self.lookups[lookup].indices.take(), &table.ranks) {
+            (Some(indices), _) => indices,
+            (None, Some(ranks)) => ranks.find_ranks(&self.read_entry_codes(lookup)?).into(),
+            (None, None) => self.read_entry_codes(lookup)?,
+        };
+        let state = &mut self.lookups[lookup];
+        Ok(table.columns.take_column(column, state.indices.insert(indices), &mut state.words))
+    }
+
+    fn read_entry_codes(&mut self, lookup: usize) -> SqlResult<ScalarBuffer<u32>> {
+        match (&self.scan.get_lookup_table(lookup)?.codes, &self.selection) {
+            (EntryCodes::Stored(index, domain), _) => self.read_codes(*index, domain),
+            (EntryCodes::RowIndices, _) => Ok(self.list_rows()),
+            (EntryCodes::Computed(codes), Selection::Vector(index, None)) => {
+                Ok(codes.slice(index * VECTOR_SIZE, self.get_row_count()))
+            }
+            (EntryCodes::Computed(codes), _) => {
+                Ok(map_values(&self.list_rows(), |row| codes[row as usize]).into())
+            }
+            (EntryCodes::Chained(parent, codes), _) => {
+                Ok(codes.take_values(&self.read_entry_codes(*parent)?).to_indices(0, 0))
+            }
+        }
+    }
+}

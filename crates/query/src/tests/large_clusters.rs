@@ -1,0 +1,140 @@
+//! The plans of the retail workload at 3e9 sales on 300 nodes, from estimates alone.
+
+use std::sync::Arc;
+
+use arrow::array::RecordBatch;
+use datafusion::catalog::TableProvider;
+use datafusion::common::{Result, TableReference, internal_err};
+use datafusion::logical_expr::LogicalPlan;
+use datafusion::physical_plan::ExecutionPlan;
+use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
+use datafusion::sql::sqlparser::parser::Parser;
+use rumordb_sql::{TableResolver, build_session_state, plan_query};
+use rumordb_types::ColumnType::{self, BigInt, Integer, Text, Timestamp};
+use rumordb_types::hash::hash_bytes;
+use rumordb_types::{
+    ColumnDefinition, ColumnId, Distribution, Layout, SqlResult, TableId, TableSchema, Value,
+};
+
+use crate::distribute::{Coordinator, PlanningEnvironment, Thresholds};
+use crate::estimate::{ColumnEstimate, Estimate, TableEstimates};
+use crate::rewrite::rewrite_plan;
+use crate::{QuerySettings, StoredTable};
+
+const NODE_COUNT: u16 = 300;
+const MONEY: ColumnType = ColumnType::Numeric { precision: 10, scale: 2 };
+
+/// Returns the name, type and distinct count of each column. The first is the primary key.
+fn list_columns(table: &str) -> &'static [(&'static str, ColumnType, f64)] {
+    match table {
+        "sales" => &[
+            ("sale_id", BigInt, 3e9),
+            ("store_id", Integer, 1400.0),
+            ("item_id", BigInt, 2e7),
+            ("sold_at", Timestamp, 364.0),
+            ("week", Integer, 52.0),
+            ("quantity", Integer, 20.0),
+        ],
+        "items" => &[
+            ("item_id", BigInt, 4e7),
+            ("category", Text, 200.0),
+            ("brand_id", Integer, 5e4),
+            ("price", MONEY, 2e4),
+        ],
+        "brands" => &[("brand_id", Integer, 5e4), ("country", Text, 20.0)],
+        "prices" => &[
+            ("price_id", BigInt, 1.2e8),
+            ("item_id", BigInt, 4e7),
+            ("valid_from", Timestamp, 364.0),
+            ("valid_to", Timestamp, 364.0),
+            ("price", MONEY, 2e4),
+        ],
+        _ => &[("store_id", Integer, 1400.0), ("region", Text, 6.0)],
+    }
+}
+
+struct Retail;
+
+impl TableResolver for Retail {
+    fn resolve_table(&self, name: &TableReference) -> SqlResult<Arc<dyn TableProvider>> {
+        let columns = list_columns(name.table()).iter().zip(0..);
+        let columns = columns.map(|(&(name, column_type, _), id)| ColumnDefinition {
+            id: ColumnId(id),
+            name: name.into(),
+            column_type,
+            is_nullable: false,
+            is_hidden: false,
+            missing_value: Value::Null,
+        });
+        Ok(Arc::new(StoredTable::new(Arc::new(TableSchema {
+            id: TableId(hash_bytes(name.table().as_bytes())),
+            name: name.table().into(),
+            columns: columns.collect(),
+            primary_key: vec![0],
+            distribution: Distribution::Hash(vec![0]),
+        }))))
+    }
+}
+
+impl TableEstimates for Retail {
+    fn estimate_table(&self, table: &TableSchema) -> Arc<Estimate> {
+        let columns = list_columns(&table.name);
+        let row_count = columns[0].2;
+        let columns = columns.iter().map(|&(_, _, distinct_count)| ColumnEstimate {
+            distinct_count,
+            partition_distinct_count: distinct_count.min(row_count / f64::from(NODE_COUNT)),
+            null_fraction: 0.0,
+            value_bytes: 8.0,
+            range: None,
+            heavy_hitters: Arc::default(),
+        });
+        Arc::new(Estimate { row_count, columns: columns.collect() })
+    }
+}
+
+impl Coordinator for Retail {
+    fn plan_locally(&self, plan: &LogicalPlan) -> Result<Arc<dyn ExecutionPlan>> {
+        internal_err!("unexpected local plan {plan}")
+    }
+
+    fn run_plan(&self, plan: LogicalPlan) -> Result<Vec<RecordBatch>> {
+        internal_err!("unexpected subquery {plan}")
+    }
+}
+
+#[test]
+fn star_joins_are_one_fused_scan_however_few_sales_they_select() {
+    let (session, layout) = (build_session_state(), Layout::build_uniform(NODE_COUNT, 3));
+    let environment = PlanningEnvironment {
+        session: &session,
+        layout: &layout,
+        node: layout.nodes[0].id,
+        tables: &Retail,
+        uncommitted: &Default::default(),
+        settings: QuerySettings::default(),
+        thresholds: Thresholds::new(4 << 30),
+        thread_count: 2,
+        has_backlog: false,
+        coordinator: &Retail,
+    };
+    for (key, rest) in [
+        ("region", "items USING (item_id) WHERE week = 51"),
+        ("category", "items USING (item_id) WHERE sold_at = '2026-12-22'"),
+        ("week", "items USING (item_id) WHERE store_id = 617"),
+        (
+            "category",
+            "items USING (item_id) WHERE store_id = 617 AND sold_at = '2026-12-22' AND quantity = 9",
+        ),
+        ("country", "items USING (item_id) JOIN brands USING (brand_id)"),
+        ("region", "prices USING (item_id) WHERE sold_at >= valid_from AND sold_at < valid_to"),
+    ] {
+        let sql = format!(
+            "SELECT {key}, sum(quantity * price) FROM sales JOIN stores USING (store_id) JOIN {rest} GROUP BY 1"
+        );
+        let statement = Parser::parse_sql(&PostgreSqlDialect {}, &sql).unwrap().remove(0);
+        let plan =
+            session.optimize(&plan_query(&session, statement, &Retail).unwrap().plan).unwrap();
+        let plan = rewrite_plan(plan, &environment).unwrap().to_string();
+        assert!(plan.contains(", combiner") && !plan.contains("TableScan"), "{sql}\n{plan}");
+    }
+}
