@@ -29,10 +29,14 @@ const FAILOVER_DELAY: Duration = Duration::from_millis(100);
 /// A timer that is later than this shows that the process was paused.
 const PAUSE_THRESHOLD: Duration = Duration::from_secs(1);
 
-const KEYS_PER_REQUEST: usize = 2048;
+/// A replica decodes each page once for each request, so large requests cost less for each key. Their
+/// size doubles while they return within [`MAX_GROWING_REQUEST_TIME`].
+const MIN_REQUEST_KEY_COUNT: usize = 2048;
+const MAX_REQUEST_KEY_COUNT: usize = 1 << 18;
+const MAX_GROWING_REQUEST_TIME: Duration = Duration::from_millis(500);
 const CONCURRENT_PARTITION_COUNT: usize = 64;
 
-/// The age of a request at which [`wait_for_outage`] sends its first probes.
+/// How late a request is when [`wait_for_outage`] sends its first probes.
 const PROBE_DELAY: Duration = Duration::from_millis(50);
 const PROBE_TIMEOUT: Duration = Duration::from_millis(300);
 /// The longest wait for a replica that answers probes. It may be applying a large commit.
@@ -68,8 +72,11 @@ pub async fn read_rows(
     let read_partition = async |partition: PartitionId, indices: Vec<usize>| {
         let cut = executor.get_replication().compact_cut(&read_plan.cut);
         let mut rows = Vec::with_capacity(indices.len());
-        for chunk in indices.chunks(KEYS_PER_REQUEST) {
-            let keys = chunk.iter().map(|&index| keys[index].clone()).collect();
+        let (mut key_count, mut last_time) = (MIN_REQUEST_KEY_COUNT, Duration::ZERO);
+        while rows.len() < indices.len() {
+            let (chunk, start_time) =
+                (indices[rows.len()..].iter().take(key_count), Instant::now());
+            let keys = chunk.map(|&index| keys[index].clone()).collect();
             let request = LookupRequest {
                 partition,
                 schema: schema.clone(),
@@ -80,9 +87,16 @@ pub async fn read_rows(
                     _ => timeout.unwrap_or(HEALTHY_CLUSTER_TIMEOUT),
                 },
             };
+            let expected_time = 3 * last_time;
             rows.extend(
-                read_partition_rows(executor, read_plan, request, timeout.is_none()).await?,
+                read_partition_rows(executor, read_plan, request, expected_time, timeout.is_none())
+                    .await?,
             );
+            last_time = start_time.elapsed();
+            key_count = match last_time < MAX_GROWING_REQUEST_TIME {
+                true => MAX_REQUEST_KEY_COUNT.min(2 * key_count),
+                false => key_count,
+            };
         }
         SqlResult::Ok(indices.into_iter().zip(rows))
     };
@@ -96,10 +110,9 @@ pub async fn read_rows(
     Ok(rows)
 }
 
-/// Returns once a read of `partition` is late, and a node that it depends on is unreachable or still
+/// Returns once a node that a read of `partition` depends on is unreachable or still
 /// reconciling. Those nodes are its replicas, and the nodes with unpublished commits in the cut.
 async fn wait_for_outage(executor: &Executor, read_plan: &ReadPlan, partition: PartitionId) {
-    sleep(PROBE_DELAY).await;
     loop {
         let view = executor.get_replication().get_view();
         let published = &view.get_readable_cut().vector;
@@ -141,6 +154,7 @@ async fn read_partition_rows(
     executor: &Executor,
     read_plan: &ReadPlan,
     request: LookupRequest,
+    expected_time: Duration,
     stops_at_outage: bool,
 ) -> SqlResult<Rows> {
     let replicas = executor.rank_replicas(read_plan, request.partition);
@@ -157,10 +171,14 @@ async fn read_partition_rows(
         _ => None,
     };
     let suspect_node = |node| executor.suspect_node(node);
+    let outage = async {
+        sleep(PROBE_DELAY + expected_time).await;
+        wait_for_outage(executor, read_plan, request.partition).await;
+    };
     let rows = tokio::select! {
         biased;
         rows = ask_replicas(replicas, request.timeout, call_node, accept_response, suspect_node) => rows,
-        () = wait_for_outage(executor, read_plan, request.partition), if stops_at_outage => None,
+        () = outage, if stops_at_outage => None,
     };
     let table_names = std::slice::from_ref(&request.schema.name);
     rows.ok_or_else(|| {
