@@ -28,8 +28,8 @@ use crate::values::{Row, build_batch};
 
 /// The time after which a key lookup fails with SQLSTATE 58R01.
 const LOOKUP_TIMEOUT: Duration = Duration::from_secs(8);
-/// A read before a write that fails after this time has waited for an unreachable node.
-const SLOW_FAILURE_TIME: Duration = Duration::from_millis(50);
+/// A read before a write that takes longer may be waiting for an unreachable node.
+const LATE_READ_TIME: Duration = Duration::from_millis(150);
 /// How long a transaction then writes without such reads. Membership reports the node as down
 /// within this time, and from then on a read does not wait for it.
 const READ_BACKOFF_TIME: Duration = Duration::from_secs(5);
@@ -175,13 +175,12 @@ impl Session {
         let rows = match &self.transaction.read_failure {
             Some((error, time)) if time.elapsed() < READ_BACKOFF_TIME => Err(error.clone()),
             _ => {
-                self.refresh_token(ReadKind::BeforeWrite, std::slice::from_ref(table)).await?;
-                let start_time = Instant::now();
-                let rows = self.read_keys(table, keys, ReadKind::BeforeWrite).await;
-                let error =
-                    rows.as_ref().err().filter(|_| start_time.elapsed() > SLOW_FAILURE_TIME);
-                self.transaction.read_failure = error.map(|error| (error.clone(), Instant::now()));
-                rows
+                let (replication, client) = (self.node.replication.clone(), self.client);
+                let mut read = std::pin::pin!(self.read_keys_if_reachable(table, keys));
+                match tokio::time::timeout(LATE_READ_TIME, &mut read).await {
+                    Ok(rows) => rows?,
+                    Err(_) => futures::join!(read, replication.anticipate_commit(client)).0?,
+                }
             }
         };
         if let Err(error) = &rows {
@@ -191,6 +190,20 @@ impl Session {
             ));
         }
         Ok(rows.ok())
+    }
+
+    /// The outer error fails the statement. The inner one only means that the rows are unknown.
+    async fn read_keys_if_reachable(
+        &mut self,
+        table: &Arc<CatalogTable>,
+        keys: &[Row],
+    ) -> SqlResult<SqlResult<Vec<Option<Row>>>> {
+        self.refresh_token(ReadKind::BeforeWrite, std::slice::from_ref(table)).await?;
+        let start_time = Instant::now();
+        let rows = self.read_keys(table, keys, ReadKind::BeforeWrite).await;
+        let error = rows.as_ref().err().filter(|_| start_time.elapsed() > LATE_READ_TIME);
+        self.transaction.read_failure = error.map(|error| (error.clone(), Instant::now()));
+        Ok(rows)
     }
 
     async fn read_stored_rows(

@@ -128,6 +128,12 @@ impl Replication {
         }
     }
 
+    /// Starts the waits for other nodes that a commit of `client` would begin with. If this node has
+    /// just been cut off, they then overlap with the timeout of the transaction's read.
+    pub async fn anticipate_commit(&self, client: Option<ClientId>) {
+        _ = self.send_request(Request::AnticipateCommit(client)).await;
+    }
+
     /// Fails with SQLSTATE 54000 if [`Self::commit`] would refuse encoded writes of `size` bytes.
     pub fn check_commit_size(&self, size: usize) -> SqlResult<()> {
         check_commit_size(size, self.max_commit_size)

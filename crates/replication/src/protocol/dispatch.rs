@@ -11,7 +11,7 @@ use super::event::ApplyReason;
 use super::sealing::Inventory;
 use super::{
     ApplyTicket, Event, JobResult, Lane, LogTicket, Message, Protocol, PullRequest, Request,
-    RequestId,
+    RequestId, Response,
 };
 use crate::batch::Batch;
 use crate::log::LogEntry;
@@ -50,6 +50,11 @@ impl Protocol {
             }
             Request::AnnounceWriter(client) => {
                 self.clients.announce_writer(context, client, Some(id))
+            }
+            Request::AnticipateCommit(client) => {
+                client.inspect(|&client| self.clients.announce_writer(context, client, None));
+                self.writers[Lane::Live as usize].get_mirrors().search_early(context);
+                context.send_response(id, Ok(Response::Finished));
             }
             Request::FetchClientToken(client) => self.clients.start_lookup(context, id, client),
             Request::WaitUntilVisible { mut vector, timeout } => {

@@ -64,6 +64,7 @@ pub enum Request {
     Commit(PreparedCommit),
     WaitForCut { partition: PartitionId, vector: VersionVector, timeout: Duration },
     AnnounceWriter(ClientId),
+    AnticipateCommit(Option<ClientId>),
     FetchClientToken(ClientId),
     ChangeLayout(LayoutRequest),
     WaitUntilVisible { vector: VersionVector, timeout: Duration },

@@ -31,7 +31,10 @@ const HEDGE_DURATION: Duration = Duration::from_millis(50);
 
 const SAMPLE_SIZE: usize = 8;
 const SAMPLE_TIMEOUT: Duration = Duration::from_millis(250);
-const SEARCH_TIMEOUT: Duration = Duration::from_millis(750);
+/// With the timeout of the mirrors, this keeps the first commit of an isolation under one second.
+const SEARCH_TIMEOUT: Duration = Duration::from_millis(700);
+/// The shortest time between early searches, and the time for which an unanswered one counts.
+const EARLY_SEARCH_INTERVAL: Duration = Duration::from_secs(2);
 
 /// Nodes may answer probes and still lose every batch. A batch waits for this many searches.
 const MAX_SEARCH_COUNT: u32 = 8;
@@ -50,6 +53,8 @@ pub(super) struct Mirrors {
     reply_deadlines: BTreeMap<NodeId, Duration>,
     /// The wait for the oldest batch. It starts once that batch is durable locally.
     wait: Option<Wait>,
+    /// The start of the latest search, and whether no node has answered since.
+    search: Option<(Duration, bool)>,
 }
 
 struct UnconfirmedBatch {
@@ -79,7 +84,15 @@ enum Phase {
 impl Mirrors {
     pub fn new(lane: Lane) -> Self {
         let (batches, hedge_end, reply_deadlines) = Default::default();
-        Self { lane, batches, is_abandoned: false, hedge_end, reply_deadlines, wait: None }
+        Self {
+            lane,
+            batches,
+            is_abandoned: false,
+            hedge_end,
+            reply_deadlines,
+            wait: None,
+            search: None,
+        }
     }
 
     /// Returns whether an isolation has ended that abandoned the origins. New ones must replace them.
@@ -146,6 +159,7 @@ impl Mirrors {
     pub fn handle_reply(&mut self, context: &mut Context, node: NodeId, end: CommitId) {
         self.reply_deadlines.remove(&node);
         context.peers.is_isolated = false;
+        self.record_answer();
         let has_origin = |other: &UnconfirmedBatch| other.batch.origin == end.origin;
         self.batches.retain(|other| !has_origin(other) || other.batch.get_end() > end.sequence);
         let is_sent = |other: &UnconfirmedBatch| other.receivers.contains(&node);
@@ -157,7 +171,21 @@ impl Mirrors {
         }
     }
 
+    /// Starts a search before the commit of a transaction whose read is late, so that an isolated
+    /// node waits for both at the same time.
+    pub fn search_early(&mut self, context: &mut Context) {
+        if self.search.is_none_or(|(time, _)| time + EARLY_SEARCH_INTERVAL <= context.now) {
+            self.search = Some((context.now, true));
+            send_probes(context, Phase::Sample);
+        }
+    }
+
+    fn record_answer(&mut self) {
+        self.search = self.search.map(|(time, _)| (time, false));
+    }
+
     pub fn handle_probe_reply(&mut self, context: &mut Context, node: NodeId) {
+        self.record_answer();
         let Some(wait) = self.wait.as_mut().filter(|wait| wait.vacancy_count > 0) else { return };
         wait.vacancy_count -= 1;
         wait.phase = Phase::Mirrors;
@@ -203,10 +231,15 @@ impl Mirrors {
             self.hedge_batches(context);
         }
         let Some(wait) = &mut self.wait else { return false };
-        if !context.is_due(wait.deadline) {
+        let search_time = self.search.and_then(|(time, is_unanswered)| {
+            (is_unanswered && context.now < time + EARLY_SEARCH_INTERVAL).then_some(time)
+        });
+        let has_sample_failed =
+            search_time.is_some_and(|time| context.is_due(time + SAMPLE_TIMEOUT));
+        if !(context.is_due(wait.deadline) || has_sample_failed && wait.phase == Phase::Mirrors) {
             return false;
         }
-        let mut nodes: Vec<_> = context.peers.list_live_neighbors().collect();
+        let nodes: Vec<_> = context.peers.list_live_neighbors().collect();
         if wait.phase == Phase::AllNodes || wait.search_count == MAX_SEARCH_COUNT {
             tracing::warn!("no node responds; acknowledging commits with one copy");
             nodes.into_iter().for_each(|node| context.suspect_node(node));
@@ -218,17 +251,28 @@ impl Mirrors {
             .for_each(|node| context.suspect_node(node));
         wait.vacancy_count = self.lane.get_mirror_count();
         wait.search_count += u32::from(wait.phase == Phase::Mirrors);
-        if wait.phase == Phase::Mirrors && nodes.len() > 2 * SAMPLE_SIZE {
-            let distant_nodes = nodes.split_off(SAMPLE_SIZE).into_iter();
-            nodes.extend(distant_nodes.sample(&mut context.random, SAMPLE_SIZE));
-            (wait.phase, wait.deadline) = (Phase::Sample, context.start_timer(SAMPLE_TIMEOUT));
-        } else {
-            (wait.phase, wait.deadline) = (Phase::AllNodes, context.start_timer(SEARCH_TIMEOUT));
-        }
-        for node in nodes {
-            context.send_message(node, TrafficClass::Commit, Message::Probe);
-        }
+        let search_time = search_time.unwrap_or(context.now);
+        self.search = Some((search_time, true));
+        let needs_sample = !has_sample_failed && nodes.len() > 2 * SAMPLE_SIZE;
+        let remaining_time = (search_time + SEARCH_TIMEOUT).saturating_sub(context.now);
+        (wait.phase, wait.deadline) = match wait.phase {
+            Phase::Mirrors if needs_sample => (Phase::Sample, context.start_timer(SAMPLE_TIMEOUT)),
+            _ => (Phase::AllNodes, context.start_timer(remaining_time.max(SAMPLE_TIMEOUT))),
+        };
+        send_probes(context, wait.phase);
         false
+    }
+}
+
+/// Probes all live nodes or, in [`Phase::Sample`], the nearest and as many others.
+fn send_probes(context: &mut Context, phase: Phase) {
+    let mut nodes: Vec<_> = context.peers.list_live_neighbors().collect();
+    if phase == Phase::Sample && nodes.len() > 2 * SAMPLE_SIZE {
+        let distant_nodes = nodes.split_off(SAMPLE_SIZE).into_iter();
+        nodes.extend(distant_nodes.sample(&mut context.random, SAMPLE_SIZE));
+    }
+    for node in nodes {
+        context.send_message(node, TrafficClass::Commit, Message::Probe);
     }
 }
 
