@@ -244,22 +244,27 @@ impl Rewriter<'_> {
             let key = find_equal_key(fact, key).unwrap_or(key);
             let mut sources = key.column_refs().into_iter().filter_map(parse_lookup_column);
             let is_fixed = sources.all(|(at, _)| first_expanding.is_none_or(|first| at < first));
-            (is_fixed && self.is_lookup_key_cheap(fact, key)).then(|| Expression(key.clone()))
+            is_fixed.then(|| Expression(key.clone()))
         };
-        indices.iter().map(choose_key).collect()
+        let keys: Vec<_> = indices.iter().map(choose_key).collect::<Option<_>>()?;
+        self.is_lookup_key_cheap(fact, &keys).then_some(keys)
     }
 
-    /// A large table has no stored dictionary of a `key` that rarely repeats, and building one costs
+    /// A large table has no stored dictionary of `keys` that rarely repeat, and building one costs
     /// several times a hash join.
-    fn is_lookup_key_cheap(&self, fact: &Pipeline, key: &Expr) -> bool {
-        let column = key.try_as_col().filter(|column| column.relation.is_none());
-        let index = column.and_then(|column| fact.scan.table.find_column_by_name(&column.name));
+    fn is_lookup_key_cheap(&self, fact: &Pipeline, keys: &[Expression]) -> bool {
+        let table = &fact.scan.table;
+        let columns =
+            keys.iter().filter_map(|key| key.0.try_as_col().filter(|key| key.relation.is_none()));
+        let columns: Vec<_> =
+            columns.filter_map(|column| table.find_column_by_name(&column.name)).collect();
+        let is_repeated = |&index: &usize| {
+            self.context.estimate_rows_per_value(table, index) >= MIN_ROWS_PER_REPEATED_KEY
+        };
         self.options.is_semi_join_forced
             || fact.filtered_row_count <= SMALL_TASK_ROW_COUNT * self.options.partition_count as f64
-            || index.is_none_or(|index| {
-                self.context.estimate_rows_per_value(&fact.scan.table, index)
-                    >= MIN_ROWS_PER_REPEATED_KEY
-            })
+            || columns.iter().all(is_repeated)
+                && !table.primary_key.iter().all(|index| columns.contains(index))
     }
 
     /// Returns whether the fact side justifies a round trip before the lookup.
