@@ -4,10 +4,12 @@
 //! at least 16 significant digits: 2 / 3 has 20 fractional digits, and 200 / 3 has 16. Each function
 //! here returns `None` if a divisor is 0 or if 128 bits may not suffice.
 
+use arrow::array::Decimal256Array;
 use arrow::buffer::NullBuffer;
+use arrow::datatypes::{DECIMAL256_MAX_PRECISION, i256};
 
 use crate::arithmetic::ArithmeticOperator;
-use crate::decimal::{DecimalVector, multiply_by_constant};
+use crate::decimal::{DecimalVector, get_power_of_ten, multiply_by_constant};
 use crate::loops::{gather_values, update_values, zip_values};
 use crate::vector::{Bounds, IntegerVector, Lane};
 
@@ -149,6 +151,51 @@ impl DecimalVector {
                 )
             })?;
         Some(Self { unscaled: unscaled.with_nulls(nulls), scale })
+    }
+
+    /// Returns the quotients rounded to `scale`, which needs 256 bits. As in
+    /// [`NumericDivision::divide_by_constant`], only each distinct divisor needs a wide division.
+    pub fn divide_to_scale(&self, divisors: &Self, scale: u32) -> Option<Decimal256Array> {
+        let magnitude = self.unscaled.bounds.merge_bounds(divisors.unscaled.bounds).get_magnitude();
+        (magnitude <= i64::MAX as u128 && !self.can_underflow(divisors)).then_some(())?;
+        let factor = get_power_of_ten((scale + divisors.scale).checked_sub(self.scale)?)?;
+        (factor.checked_mul(i256::from_i128(magnitude as i128))?
+            < get_power_of_ten(DECIMAL256_MAX_PRECISION.into())?)
+        .then_some(())?;
+        let nulls = find_quotient_nulls(&self.unscaled, &divisors.unscaled)?;
+        // Each entry has a divisor, and the quotient and the remainder of `factor`.
+        let mut cache = [(0, i256::ZERO, 0); 61];
+        let divide_row = |(&dividend, &divisor): (&i64, &i64)| {
+            let (numerator, denominator) = (dividend.unsigned_abs(), divisor.unsigned_abs().max(1));
+            let entry = &mut cache[denominator as usize % cache.len()];
+            if entry.0 != denominator {
+                let wide_denominator = i256::from_i128(denominator.into());
+                let whole = factor.wrapping_div(wide_denominator);
+                *entry = (
+                    denominator,
+                    whole,
+                    factor.wrapping_sub(whole.wrapping_mul(wide_denominator)).as_i128() as u64,
+                );
+            }
+            let fraction = (u128::from(numerator) * u128::from(entry.2)
+                + u128::from(denominator / 2))
+                / u128::from(denominator);
+            let quotient = entry
+                .1
+                .wrapping_mul(i256::from_parts(numerator.into(), 0))
+                .wrapping_add(i256::from_parts(fraction, 0));
+            if dividend ^ divisor < 0 { quotient.wrapping_neg() } else { quotient }
+        };
+        let quotients = self
+            .unscaled
+            .to_integers()
+            .iter()
+            .zip(&divisors.unscaled.to_integers())
+            .map(divide_row)
+            .collect();
+        Decimal256Array::new(quotients, nulls)
+            .with_precision_and_scale(DECIMAL256_MAX_PRECISION, scale as i8)
+            .ok()
     }
 
     fn can_underflow(&self, divisors: &Self) -> bool {

@@ -19,6 +19,7 @@ use crate::vector::{Bounds, IntegerVector};
 
 /// The most bits of a multiple, so that 128 bits hold the sum of 2^34 of them.
 const MULTIPLE_BIT_COUNT: u8 = 93;
+const MULTIPLE_BOUNDS: Bounds = Bounds::new(-1 << MULTIPLE_BIT_COUNT, 1 << MULTIPLE_BIT_COUNT);
 const FRACTION_BIT_COUNT: u32 = f64::MANTISSA_DIGITS - 1;
 /// The number of consecutive exponents whose floats share a unit.
 const EXPONENTS_PER_UNIT: i32 = 40;
@@ -66,19 +67,21 @@ pub fn split_wide_decimals(decimals: &Decimal256Array) -> Vec<Summands> {
 
 fn split_into_limbs(values: &[i256], nulls: Option<&NullBuffer>, scale: u32) -> Vec<Summands> {
     const MASK: i128 = (1 << MULTIPLE_BIT_COUNT) - 1;
-    // In two's complement, only the highest limb has a sign.
-    let limbs = [
-        map_values(values, |value| value.as_i128() & MASK),
-        map_values(values, |value| (value >> MULTIPLE_BIT_COUNT).as_i128() & MASK),
-        map_values(values, |value| (value >> (2 * MULTIPLE_BIT_COUNT)).as_i128()),
-    ];
-    let build_summands = |(index, limb): (u8, Vec<i128>)| {
-        let multiples = IntegerVector::measure_lanes(limb.into());
-        let unit = SummandUnit::Decimal { shift: index * MULTIPLE_BIT_COUNT, scale };
-        (index == 0 || multiples.get_constant() != Some(0))
-            .then(|| Summands { multiples: multiples.with_nulls(nulls.cloned()), unit })
+    // In two's complement, only the highest limb has a sign. Most values need two limbs.
+    let needs_third_limb =
+        |value: &i256| value.to_parts().1.unsigned_abs() >> (2 * MULTIPLE_BIT_COUNT - 129) != 0;
+    let mut limbs = vec![map_values(values, |value| value.as_i128() & MASK)];
+    if values.iter().any(needs_third_limb) {
+        limbs.push(map_values(values, |value| (value >> MULTIPLE_BIT_COUNT).as_i128() & MASK));
+        limbs.push(map_values(values, |value| (value >> (2 * MULTIPLE_BIT_COUNT)).as_i128()));
+    } else {
+        limbs.push(map_values(values, |value| (value >> MULTIPLE_BIT_COUNT).as_i128()));
+    }
+    let build_summands = |(index, limb): (u8, Vec<i128>)| Summands {
+        multiples: IntegerVector::from_lanes(limb, MULTIPLE_BOUNDS).with_nulls(nulls.cloned()),
+        unit: SummandUnit::Decimal { shift: index * MULTIPLE_BIT_COUNT, scale },
     };
-    (0..).zip(limbs).filter_map(build_summands).collect()
+    (0..).zip(limbs).map(build_summands).collect()
 }
 
 /// Returns summands that add up to `floats`, the integer form of a Float64 array. Each row is in
@@ -111,12 +114,11 @@ pub fn split_floats(floats: &IntegerVector) -> Vec<Summands> {
                 let factor = 1_i64 << (exponent - lowest).clamp(0, EXPONENTS_PER_UNIT);
                 i128::from(if bits < 0 { -mantissa } else { mantissa }) * i128::from(factor)
             });
-            let bounds = Bounds::new(-1 << MULTIPLE_BIT_COUNT, 1 << MULTIPLE_BIT_COUNT);
             let unit = f64::from_bits((lowest as u64) << FRACTION_BIT_COUNT) * f64::EPSILON;
             let rows = pack_bits(&values, move |bits| {
                 (bits == 0) | !is_special(bits) & (read_exponent(bits) >= lowest)
             });
-            (IntegerVector::from_lanes(multiples, bounds), unit.to_bits(), rows)
+            (IntegerVector::from_lanes(multiples, MULTIPLE_BOUNDS), unit.to_bits(), rows)
         };
         let multiples = multiples.with_nulls(Some((&rows & &remaining_rows).into()));
         summands.push(Summands { multiples, unit: SummandUnit::Float(unit) });

@@ -27,7 +27,7 @@ use crate::distribute::{Coordinator, PlanningEnvironment, Thresholds, distribute
 use crate::estimate::{Estimate, StatisticsCache, TableEstimates};
 use crate::rewrite::{
     evaluate_scalar_subqueries, materialize_plan, materialize_recursion_inputs,
-    materialize_shared_groups, rewrite_plan, separate_distinct_counts,
+    materialize_shared_groups, remove_needless_distincts, rewrite_plan, separate_distinct_counts,
 };
 use crate::stored_table::reads_stored_table;
 
@@ -110,6 +110,7 @@ impl QueryPlanner {
 
     /// Optimizes and distributes the analyzed `plan`.
     fn build_graph(&self, plan: LogicalPlan) -> Result<StageGraph> {
+        let plan = remove_needless_distincts(plan)?;
         let plan = separate_distinct_counts(plan, &self.build_environment())?;
         let plan = self.session.optimizer().optimize(plan, &self.session, |_, _| {})?;
         self.distribute_optimized_plan(plan)

@@ -9,12 +9,13 @@ use datafusion::common::{DFSchema, ScalarValue};
 use datafusion::logical_expr::{Expr, ExprSchemable, Operator};
 
 use crate::functions::decimal::find_decimal_size;
+use crate::functions::extraction::is_cyclic_field;
 use crate::match_arithmetic;
 
 /// The functions that have a result for all arguments.
 const TOTAL_FUNCTIONS: [&str; 9] = [
     "coalesce",
-    "date_part",
+    "date_part[double precision]",
     "date_trunc",
     "disjunction",
     "greatest",
@@ -41,6 +42,11 @@ pub(crate) fn can_operation_fail(expression: &Expr, schema: &DFSchema) -> bool {
         }
         (Expr::Cast(cast), _) => !(cast.expr.get_type(schema))
             .is_ok_and(|source| is_widening_cast(&source, cast.field.data_type())),
+        // The year of `infinity` is not an integer.
+        (Expr::ScalarFunction(call), _) if call.name() == "date_part" => !call.args[0]
+            .as_literal()
+            .and_then(|field| field.try_as_str()?)
+            .is_some_and(is_cyclic_field),
         (Expr::ScalarFunction(call), _) => {
             !call.args.is_empty() && !TOTAL_FUNCTIONS.contains(&call.name())
         }

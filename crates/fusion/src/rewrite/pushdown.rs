@@ -20,7 +20,6 @@ use crate::specification::{
 const INFALLIBLE_FUNCTIONS: &[&str] = &[
     "btrim",
     "character_length",
-    "date_part",
     "date_trunc",
     "ends_with",
     "left",
@@ -41,7 +40,7 @@ pub(super) fn move_expressions_to_owners(mut scan: ScanSpecification) -> Result<
         let Some(lookup_index) = find_only_lookup(&part) else { return Ok(Transformed::no(part)) };
         let lookup = &lookups[lookup_index];
         // Without a match, an outer join's expression has NULL operands, but need not be NULL.
-        let is_movable = lookup.kind == LookupKind::Inner
+        let is_movable = (lookup.kind == LookupKind::Inner || propagates_nulls(&part))
             && !matches!(lookup.dimension.source, DimensionSource::Inline(_))
             && is_infallible(&part, &schema);
         if !is_movable && part.try_as_col().is_none() {
@@ -103,6 +102,21 @@ pub(super) fn replace_lookup_columns(
         })
     };
     expression.transform_up(replace_part).data()
+}
+
+/// Returns whether `expression`, if it [`is_infallible`], is NULL where all of its columns are.
+fn propagates_nulls(expression: &Expr) -> bool {
+    match expression {
+        Expr::Column(_) => true,
+        Expr::BinaryExpr(binary) => {
+            binary.op.returns_null_on_null()
+                && (propagates_nulls(&binary.left) || propagates_nulls(&binary.right))
+        }
+        Expr::ScalarFunction(call) => call.args.iter().any(propagates_nulls),
+        Expr::Like(like) => propagates_nulls(&like.expr),
+        Expr::Not(operand) => propagates_nulls(operand),
+        _ => false,
+    }
 }
 
 fn is_infallible(expression: &Expr, schema: &DFSchema) -> bool {

@@ -1,15 +1,17 @@
 //! A function of other nodes. Its kernel computes it if it has one that the operands allow, and
 //! DataFusion otherwise.
 
+use std::sync::Arc;
+
 use arrow::array::ArrayRef;
 use arrow::buffer::BooleanBuffer;
 use arrow::datatypes::DataType;
 use itertools::Itertools;
-use rumordb_kernels::{DecimalVector, IntegerVector};
+use rumordb_kernels::{DecimalVector, IntegerVector, get_type_scale};
 use rumordb_types::SqlResult;
 
 use super::expression::{ArrowExpression, Node, Values};
-use super::kernel::Kernel;
+use super::kernel::{Division, Kernel};
 use super::memoization::Memoization;
 use super::{Encoding, VectorReader};
 
@@ -44,6 +46,12 @@ impl Call {
             self.kernel.and_then(|kernel| kernel.apply_kernel(&vectors)?.fit_type(&self.data_type));
         match results {
             Some(results) => Ok(Values::Vector(results)),
+            None if let (Some(Kernel::Division(Division::Nested)), Some(scale)) =
+                (self.kernel, get_type_scale(&self.data_type))
+                && let Some(quotients) = vectors[0].divide_to_scale(&vectors[1], scale) =>
+            {
+                Ok(Values::Array(Arc::new(quotients)))
+            }
             None if self.kernel.is_some() => {
                 self.apply_function(&operands, row_count).map(Values::Array)
             }

@@ -13,7 +13,9 @@ use arrow::datatypes::DataType;
 use datafusion::execution::memory_pool::{MemoryPool, MemoryReservation};
 use itertools::Itertools;
 use parking_lot::Mutex;
-use rumordb_kernels::{DecimalVector, GroupTable, IntegerVector, find_extremes, gather_values};
+use rumordb_kernels::{
+    Bounds, DecimalVector, GroupTable, IntegerVector, find_extremes, gather_values,
+};
 use rumordb_types::SqlResult;
 
 use super::Encoding;
@@ -29,6 +31,7 @@ const DECODED_COST: u64 = 300;
 const BYTES_PER_RESULT: usize = 48;
 const BYTES_PER_OPERAND: usize = 16;
 const MAX_RESULT_COUNT: usize = 120_000;
+const DIRECT_BOUNDS: Bounds = Bounds::new(0, MAX_RESULT_COUNT as i128);
 const MAX_OPERAND_COUNT: usize = 16;
 /// The result index of a combination that no row has had.
 const UNEVALUATED: u32 = u32::MAX;
@@ -53,6 +56,10 @@ struct ResultTable {
     combinations: GroupTable,
     /// The index in `results` for each combination.
     result_indices: Vec<u32>,
+    /// The same for an only operand that is a small integer, such as an id. NULL has the index 0.
+    direct_indices: Vec<u32>,
+    /// The scale of the operands in `direct_indices`.
+    direct_scale: Option<i128>,
     results: IntegerVector,
     reservation: MemoryReservation,
 }
@@ -114,7 +121,9 @@ impl Memoization {
             )?)
         })?;
         let result_count = table.result_indices.len();
-        let byte_count = result_count * (BYTES_PER_RESULT + BYTES_PER_OPERAND * keys.len());
+        let byte_count = result_count * (BYTES_PER_RESULT + BYTES_PER_OPERAND * keys.len())
+            + 4 * table.direct_indices.len()
+            + table.results.get_byte_count();
         match result_count <= MAX_RESULT_COUNT && table.reservation.try_resize(byte_count).is_ok() {
             true => self.idle_tables.lock().push(table),
             false => {
@@ -156,6 +165,8 @@ impl ResultTable {
         Ok(Self {
             combinations: GroupTable::new(key_count),
             result_indices: Vec::new(),
+            direct_indices: Vec::new(),
+            direct_scale: None,
             results: IntegerVector::repeat_value(None, 0),
             reservation: reserve_memory(pool, "results of an expression", 0)?,
         })
@@ -168,13 +179,29 @@ impl ResultTable {
         row_count: usize,
         evaluate_rows: impl FnOnce(&[u32]) -> SqlResult<IntegerVector>,
     ) -> SqlResult<IntegerVector> {
-        let ids = self.combinations.assign_dense_ids(row_count, keys);
-        self.result_indices.resize(self.combinations.get_group_count(), UNEVALUATED);
-        let mut indices = gather_values(&self.result_indices, &ids, |index| index);
+        let (ids, result_indices, id_count) = match keys {
+            [values, scale]
+                if DIRECT_BOUNDS.contains_bounds(values.get_bounds())
+                    && *self.direct_scale.get_or_insert(scale.get_bounds().min)
+                        == scale.get_bounds().min =>
+            {
+                (
+                    values.to_indices(-1, 0),
+                    &mut self.direct_indices,
+                    values.get_bounds().max as usize + 2,
+                )
+            }
+            _ => {
+                let ids = self.combinations.assign_dense_ids(row_count, keys);
+                (ids.into(), &mut self.result_indices, self.combinations.get_group_count())
+            }
+        };
+        result_indices.resize(id_count.max(result_indices.len()), UNEVALUATED);
+        let mut indices = gather_values(result_indices, &ids, |index| index);
         if find_extremes(&indices).is_some_and(|(_, highest)| highest == UNEVALUATED) {
             let mut new_rows = Vec::new();
             for (row, &id) in ids.iter().enumerate() {
-                let index = &mut self.result_indices[id as usize];
+                let index = &mut result_indices[id as usize];
                 if *index == UNEVALUATED {
                     *index = (self.results.get_length() + new_rows.len()) as u32;
                     new_rows.push(row as u32);

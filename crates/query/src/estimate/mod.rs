@@ -102,6 +102,15 @@ pub(crate) fn estimate_node(
             rest.iter().fold((*first).clone(), |union, input| union.append_rows(input))
         }
         (LogicalPlan::Values(values), _) => Estimate::unknown(values.values.len() as f64, plan),
+        // A `generate_series` with constant bounds.
+        (LogicalPlan::Unnest(unnest), [input])
+            if let LogicalPlan::Projection(projection) = &*unnest.input
+                && let [Expr::Alias(list)] = &projection.expr[..]
+                && let Some(datafusion::common::ScalarValue::List(list)) =
+                    list.expr.as_literal() =>
+        {
+            Estimate::unknown(input.row_count * f64::from(list.value_length(0).max(1)), plan)
+        }
         (LogicalPlan::EmptyRelation(_), _) => Estimate::unknown(1.0, plan),
         (_, [first, ..]) => Estimate::unknown(first.row_count, plan),
         (_, []) => match FusedScanNode::from_plan(plan) {

@@ -15,7 +15,10 @@ use datafusion::logical_expr::{
     Aggregate, Expr, ExprSchemable, Join, JoinType, LogicalPlan, Operator, cast, lit, when,
 };
 use itertools::Itertools;
-use rumordb_sql::{build_arithmetic, build_sum, has_volatile_expression, match_arithmetic};
+use rumordb_sql::{
+    build_arithmetic, build_sum, can_fail, has_volatile_expression, match_arithmetic,
+    match_rounding, match_utc_cast,
+};
 
 use super::RewriteContext;
 use super::two_level::{
@@ -46,19 +49,25 @@ pub(super) fn aggregate_eagerly(
 ) -> Result<Transformed<LogicalPlan>> {
     plan.transform_down(|node| {
         let LogicalPlan::Aggregate(aggregate) = &node else { return Ok(Transformed::no(node)) };
-        let Some((join, expressions)) = find_join_input(aggregate)? else {
-            return Ok(Transformed::no(node));
-        };
-        let (keys, calls) = expressions.split_at(aggregate.group_expr.len());
-        for is_left in [true, false] {
-            if let Some(rewritten) = LowerLevel::new(join, is_left, context)
-                .rewrite(aggregate, keys, calls, eagerness)?
-            {
-                return Ok(Transformed::yes(rewritten));
-            }
-        }
-        Ok(Transformed::no(node))
+        Ok(aggregate_below_join(aggregate, context, eagerness)?
+            .map_or(Transformed::no(node), Transformed::yes))
     })
+}
+
+/// Does the same for one `aggregate`, and only for the join directly below it.
+pub(super) fn aggregate_below_join(
+    aggregate: &Aggregate,
+    context: &RewriteContext,
+    eagerness: Eagerness,
+) -> Result<Option<LogicalPlan>> {
+    let Some((join, expressions)) = find_join_input(aggregate)? else { return Ok(None) };
+    let (keys, calls) = expressions.split_at(aggregate.group_expr.len());
+    let rewrite_input = |is_left| {
+        LowerLevel::new(join, is_left, context)
+            .rewrite(aggregate, keys, calls, eagerness)
+            .transpose()
+    };
+    [true, false].into_iter().find_map(rewrite_input).transpose()
 }
 
 /// Returns the join below `aggregate`, and the keys and calls of `aggregate` over its columns.
@@ -83,7 +92,9 @@ fn find_join_input(aggregate: &Aggregate) -> Result<Option<(&Join, Vec<Expr>)>> 
         && !has_volatile_expression(input)
         && !expressions.iter().any(Expr::is_volatile);
     Ok(match input {
-        LogicalPlan::Join(join) if is_valid && !join.on.is_empty() => Some((join, expressions)),
+        LogicalPlan::Join(join) if is_valid && (!join.on.is_empty() || join.filter.is_some()) => {
+            Some((join, expressions))
+        }
         _ => None,
     })
 }
@@ -253,6 +264,10 @@ impl<'a> LowerLevel<'a> {
     /// Returns the sum of `term` over the rows of one group that join with one other row.
     fn split_sum(&mut self, term: &Expr) -> Option<Expr> {
         let data_type = term.get_type(&self.join.schema).ok()?;
+        // Quotients add up exactly, but their products are rounded, and so cannot be split.
+        if matches!(data_type, DataType::Decimal256(..)) && self.can_evaluate_below(term) {
+            return Some(self.add_partial(build_sum(term.clone())));
+        }
         if !data_type.is_signed_integer() && !matches!(data_type, DataType::Decimal128(..)) {
             return None;
         }
@@ -315,21 +330,22 @@ impl<'a> LowerLevel<'a> {
             |operand: &Expr| operand.as_literal().is_some() || self.can_evaluate_below(operand);
         let is_safe = match (expression, match_arithmetic(expression)) {
             (Expr::Column(_), _) => true,
-            (Expr::Cast(cast), _) => {
-                *cast.field.data_type() == DataType::Decimal128(20, 0)
-                    && cast
-                        .expr
-                        .get_type(self.schema)
-                        .is_ok_and(|data_type| data_type.is_signed_integer())
-                    && is_operand(&cast.expr)
+            (Expr::Cast(cast), _) => !can_fail(expression, self.schema) && is_operand(&cast.expr),
+            (_, Some((left, _, right))) => {
+                !can_fail(expression, self.schema) && is_operand(left) && is_operand(right)
             }
-            (_, Some((left, Operator::Plus | Operator::Minus | Operator::Multiply, right))) => {
-                matches!(expression.get_type(self.schema), Ok(DataType::Decimal128(..)))
-                    && is_operand(left)
-                    && is_operand(right)
+            _ if let Some((operand, ..)) = match_rounding(expression) => is_operand(operand),
+            _ if let Some(operand) = match_utc_cast(expression) => {
+                let has_date = |part: &&Expr| {
+                    matches!(
+                        part.get_type(self.schema),
+                        Ok(DataType::Date32 | DataType::Timestamp(..))
+                    )
+                };
+                [operand, expression].iter().all(has_date) && is_operand(operand)
             }
             (Expr::ScalarFunction(call), _) => {
-                ["date_trunc", "date_part"].contains(&call.name())
+                ["date_trunc", "date_part", "date_part[double precision]"].contains(&call.name())
                     && call.args.iter().all(is_operand)
             }
             _ => false,

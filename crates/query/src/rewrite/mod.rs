@@ -7,12 +7,15 @@ mod fusion;
 mod global_window;
 mod group_reduction;
 mod join_order;
+mod nested_aggregates;
 mod outer_join_order;
+mod period_joins;
 mod scans;
 mod semi_join_pushdown;
 mod shared_groups;
 mod subqueries;
 mod two_level;
+mod unique_arguments;
 mod window_edges;
 
 use std::cell::Cell;
@@ -28,7 +31,9 @@ use self::fusion::fuse_scans;
 use self::global_window::partition_global_windows;
 use self::group_reduction::reduce_joined_groups;
 use self::join_order::reorder_joins;
+use self::nested_aggregates::remove_nested_aggregates;
 use self::outer_join_order::postpone_small_joins;
+use self::period_joins::aggregate_below_period_joins;
 use self::scans::narrow_scans;
 use self::semi_join_pushdown::push_down_semi_joins;
 pub(crate) use self::shared_groups::materialize_shared_groups;
@@ -36,6 +41,7 @@ pub(crate) use self::subqueries::{
     evaluate_scalar_subqueries, materialize_plan, materialize_recursion_inputs,
 };
 pub(crate) use self::two_level::SimpleCall;
+pub(crate) use self::unique_arguments::remove_needless_distincts;
 use crate::distribute::PlanningEnvironment;
 use crate::estimate::{ColumnEstimate, estimate_combined_row_count};
 
@@ -48,6 +54,12 @@ pub(crate) fn rewrite_plan(
     environment: &PlanningEnvironment,
 ) -> Result<LogicalPlan> {
     let context = RewriteContext { environment, name_count: Cell::new(0) };
+    let simplified = remove_nested_aggregates(plan, &context)?
+        .transform_data(|plan| aggregate_below_period_joins(plan, &context))?;
+    let plan = match simplified.transformed {
+        true => remove_unused_columns(simplified.data, environment.session)?,
+        false => simplified.data,
+    };
     let reordered = push_down_semi_joins(plan, environment.tables)?
         .transform_data(|plan| reorder_joins(plan, environment.tables))?
         .transform_data(|plan| postpone_small_joins(plan, environment.tables))?

@@ -2,13 +2,14 @@
 
 use std::sync::Arc;
 
+use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{Column, Result};
 use datafusion::logical_expr::expr::AggregateFunction;
 use datafusion::logical_expr::{
     Aggregate, Expr, ExprFunctionExt, ExprSchemable, LogicalPlan, Projection, lit, when,
 };
 use itertools::Itertools;
-use rumordb_sql::build_sum;
+use rumordb_sql::{build_sum, has_volatile_expression};
 
 /// A call of `count`, `sum`, `min` or `max` with one argument and no ordering.
 pub(crate) struct SimpleCall<'a> {
@@ -116,4 +117,26 @@ pub(super) fn refer_to(name: &str) -> Expr {
 /// Returns whether `aggregate` has `GROUPING SETS`, `ROLLUP` or `CUBE`.
 pub(super) fn has_grouping_sets(aggregate: &Aggregate) -> bool {
     aggregate.group_expr.iter().any(|key| matches!(key, Expr::GroupingSet(_)))
+}
+
+/// Returns the operator below the projections below `aggregate`, and the keys and calls of
+/// `aggregate` over the columns of that operator.
+pub(super) fn inline_projections(aggregate: &Aggregate) -> Result<(&LogicalPlan, Vec<Expr>)> {
+    let mut expressions = [&aggregate.group_expr[..], &aggregate.aggr_expr].concat();
+    let mut input = aggregate.input.as_ref();
+    while let LogicalPlan::Projection(projection) = input
+        && !has_volatile_expression(input)
+    {
+        let substitute = |expression| match &expression {
+            Expr::Column(column) => Ok(Transformed::yes(
+                projection.expr[projection.schema.index_of_column(column)?].clone().unalias(),
+            )),
+            _ => Ok(Transformed::no(expression)),
+        };
+        let substituted =
+            expressions.into_iter().map(|expression| expression.transform_up(substitute));
+        expressions = substituted.map_ok(|expression| expression.data).try_collect()?;
+        input = &projection.input;
+    }
+    Ok((input, expressions))
 }

@@ -155,7 +155,14 @@ impl Binder<'_> {
         let mut values = HashMap::<_, Expr>::new();
         let mut rewrite_expression = |expression: Expr| {
             let name = name_preserver.save(&expression);
-            let rewritten = expression.transform_up(|part| {
+            let expression = expression.transform_down(|part| {
+                let Some((joined, value)) = self.join_key_subquery(&input, &part)? else {
+                    return Ok(Transformed::no(part));
+                };
+                input = joined;
+                Ok(Transformed::yes(value))
+            })?;
+            let rewritten = expression.data.transform_up(|part| {
                 let Some(subquery) = find_complex_subquery(&part) else {
                     return Ok(Transformed::no(part));
                 };

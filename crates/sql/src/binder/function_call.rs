@@ -242,7 +242,7 @@ impl Binder<'_> {
             Implementation::DataFusion(function_name) => {
                 cast(self.call_datafusion(function_name, arguments)?, overload.result.to_arrow())
             }
-            Implementation::Rows(_) | Implementation::Bytes(_) => {
+            Implementation::Rows(_) | Implementation::Arrays(_) => {
                 self.call_datafusion(&overload.format_internal_name(), arguments)?
             }
         };

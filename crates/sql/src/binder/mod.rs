@@ -21,6 +21,7 @@ mod function_call;
 mod group_keys;
 mod grouping;
 mod inherited_order;
+mod key_subquery;
 mod limit;
 mod literal;
 pub(crate) mod naming;

@@ -36,8 +36,8 @@ pub(crate) enum Implementation {
     DataFusion(&'static str),
     /// Computes one row.
     Rows(fn(&Arguments) -> SqlResult<Value>),
-    /// Changes ASCII characters in the bytes of many texts.
-    Bytes(fn(&mut [u8])),
+    /// Computes all rows, from arrays of equal length.
+    Arrays(fn(&[ArrayRef]) -> SqlResult<ArrayRef>),
 }
 
 /// Declares overloads as `name(parameter types) -> result type = implementation;`.
@@ -175,9 +175,7 @@ impl RowFunction {
     fn compute_rows(&self, arrays: &[ArrayRef], row_count: usize) -> SqlResult<ArrayRef> {
         let compute = match self.implementation {
             Implementation::Rows(compute) => compute,
-            Implementation::Bytes(change_bytes) => {
-                return string::map_bytes(&arrays[0], change_bytes);
-            }
+            Implementation::Arrays(compute) => return compute(arrays),
             Implementation::DataFusion(name) => unreachable!("DataFusion computes {name}"),
         };
         let mut arguments = Arguments(vec![Value::Null; arrays.len()]);
@@ -225,7 +223,10 @@ impl ScalarUDFImpl for RowFunction {
         let is_constant = |argument: &ColumnarValue| matches!(argument, ColumnarValue::Scalar(_));
         let is_untyped = |argument: &ColumnarValue| argument.data_type().is_null();
         let ScalarFunctionArgs { args, number_rows, .. } = arguments;
-        if !args.is_empty() && args.iter().all(is_constant) || args.iter().any(is_untyped) {
+        if !args.is_empty() && args.iter().all(is_constant)
+            || args.iter().any(is_untyped)
+            || matches!(self.implementation, Implementation::Arrays(_))
+        {
             return apply_to_arrays(&args, |arrays| self.compute_rows(arrays, 1));
         }
         let arrays: Vec<_> = args.iter().map(|argument| argument.to_array(1)).try_collect()?;

@@ -403,6 +403,10 @@ mod tests {
             for quotients in [left.divide_numerics(&right), left.divide_exactly(&right)].into_iter().flatten() {
                 prop_assert_eq!(&convert(quotients), &expected);
             }
+            if let Some(quotients) = left.divide_to_scale(&right, ROUNDED_NUMERIC_SCALE as u32) {
+                let [left, right] = [&left, &right].map(|operand| convert(operand.clone()).unwrap());
+                prop_assert_eq!(quotients, compute_rounded(&left, Operator::Divide, &right).unwrap().with_data_type(ROUNDED_NUMERIC));
+            }
             let Some(quotients) = expected.and_then(|array| DecimalVector::from_array(&array)) else { return Ok(()) };
             for rounding in [Rounding::Nearest, Rounding::Truncate, Rounding::Floor, Rounding::Ceiling] {
                 if let Some(rounded) = left.divide_and_round(&right, digit_count, rounding) {

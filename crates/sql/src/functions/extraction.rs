@@ -70,7 +70,7 @@ fn find_integer_field(field: &str) -> Option<fn(NaiveDateTime) -> i32> {
     })
 }
 
-fn is_cyclic_field(field: &str) -> bool {
+pub(crate) fn is_cyclic_field(field: &str) -> bool {
     !matches!(field, "epoch" | "year" | "isoyear" | "decade" | "century" | "millennium")
 }
 

@@ -3,9 +3,10 @@
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, AsArray, TimestampMicrosecondArray};
+use arrow::array::{Array, ArrayRef, AsArray, TimestampMicrosecondArray};
 use arrow::datatypes::{DataType, Int64Type, IntervalMonthDayNano, TimestampMicrosecondType};
 use chrono::{DateTime, Months, TimeDelta, Utc};
+use rumordb_kernels::ValueInterner;
 use rumordb_types::{ColumnType, SqlResult, Value};
 
 use super::builtin::{Arguments, declare_builtins};
@@ -19,8 +20,8 @@ use crate::text::datetime::MICROSECONDS_PER_DAY;
 declare_builtins! {
     add_in_zone(TimestampTz, Interval, Text) -> TimestampTz = Rows(|row| add_interval(row.get_integer(0), row.get_interval(1), TimeZone::parse_name(row.get_text(2))?).map(Value::Integer));
     date_trunc(Text, TimestampTz, Text) -> TimestampTz = Rows(|row| truncate_in_zone(row, read_zone(row, 2)?));
-    timezone(Text, Timestamp) -> TimestampTz = Rows(|row| Ok(Value::Integer(read_zone(row, 0)?.convert_from_local(row.get_integer(1)))));
-    timezone(Text, TimestampTz) -> Timestamp = Rows(|row| Ok(Value::Integer(read_zone(row, 0)?.convert_to_local(row.get_integer(1)))));
+    timezone(Text, Timestamp) -> TimestampTz = Arrays(|arrays| shift_by_row_zones(arrays, TimestampTz));
+    timezone(Text, TimestampTz) -> Timestamp = Arrays(|arrays| shift_by_row_zones(arrays, Timestamp));
     timezone(Interval, Timestamp) -> TimestampTz = Rows(|row| Ok(Value::Integer(read_zone(row, 0)?.convert_from_local(row.get_integer(1)))));
     timezone(Interval, TimestampTz) -> Timestamp = Rows(|row| Ok(Value::Integer(read_zone(row, 0)?.convert_to_local(row.get_integer(1)))));
     truncate_in_zone(Text, TimestampTz, Text) -> TimestampTz = Rows(|row| truncate_in_zone(row, TimeZone::parse_name(row.get_text(2))?));
@@ -34,25 +35,67 @@ const CACHED_DAY_COUNT: usize = 512;
 
 /// Converts instants to local times if `target` is TIMESTAMP, and else local times to instants.
 pub(crate) fn shift_timestamps(array: &ArrayRef, zone: TimeZone, target: ColumnType) -> ArrayRef {
-    let find_shift = |time| match target {
-        ColumnType::Timestamp => zone.find_instant_offset(time),
-        _ => -zone.find_local_offset(time),
-    };
-    // Each entry has a day, and its shift unless the day has a transition.
-    let mut cache = [(i64::MIN, None); CACHED_DAY_COUNT];
-    let times = array.as_primitive::<TimestampMicrosecondType>();
-    let shifted = times.values().iter().map(|&time| {
+    let mut conversion = ZoneConversion::new(zone, target);
+    let times = array.as_primitive::<TimestampMicrosecondType>().values().iter();
+    let shifted = times.map(|&time| conversion.shift_time(time)).collect();
+    Arc::new(
+        TimestampMicrosecondArray::new(shifted, array.nulls().cloned())
+            .with_data_type(target.to_arrow()),
+    )
+}
+
+/// Like [`shift_timestamps`], for the `arguments` of `timezone` with a zone name in each row.
+fn shift_by_row_zones(arguments: &[ArrayRef], target: ColumnType) -> SqlResult<ArrayRef> {
+    let names = arrow::compute::cast(&arguments[0], &DataType::Utf8)?;
+    let times = arguments[1].as_primitive::<TimestampMicrosecondType>();
+    let mut interner = ValueInterner::new(&DataType::Utf8)?;
+    let ids = interner.intern_values(&names)?.with_nulls(times.nulls().cloned());
+    let mut conversions = Vec::from_iter((0..interner.get_value_count()).map(|_| None));
+    let (indices, mut shifted) = (ids.to_indices(0, 0), vec![0; times.len()]);
+    for row in ids.find_valid_rows().set_indices() {
+        let conversion = match &mut conversions[indices[row] as usize] {
+            Some(conversion) => conversion,
+            missing => {
+                let zone =
+                    TimeZone::parse_abbreviation_or_name(names.as_string::<i32>().value(row))?;
+                missing.insert(ZoneConversion::new(zone, target))
+            }
+        };
+        shifted[row] = conversion.shift_time(times.value(row));
+    }
+    Ok(Arc::new(
+        TimestampMicrosecondArray::new(shifted.into(), ids.get_nulls().cloned())
+            .with_data_type(target.to_arrow()),
+    ))
+}
+
+/// The conversion of many times in one zone to the type `target`.
+struct ZoneConversion {
+    zone: TimeZone,
+    target: ColumnType,
+    /// Each entry has a day, and its shift unless the day has a transition.
+    cache: Vec<(i64, Option<i64>)>,
+}
+
+impl ZoneConversion {
+    fn new(zone: TimeZone, target: ColumnType) -> Self {
+        Self { zone, target, cache: vec![(i64::MIN, None); CACHED_DAY_COUNT] }
+    }
+
+    fn shift_time(&mut self, time: i64) -> i64 {
+        let find_shift = |time| match self.target {
+            ColumnType::Timestamp => self.zone.find_instant_offset(time),
+            _ => -self.zone.find_local_offset(time),
+        };
         let day = time.div_euclid(MICROSECONDS_PER_DAY);
-        let entry = &mut cache[day as usize % CACHED_DAY_COUNT];
+        let entry = &mut self.cache[day as usize % CACHED_DAY_COUNT];
         if entry.0 != day {
             let [first, last] =
                 [day, day + 1].map(|day| find_shift(day.saturating_mul(MICROSECONDS_PER_DAY)));
             *entry = (day, (first == last).then_some(first));
         }
         shift_finite(time, entry.1.unwrap_or_else(|| find_shift(time)))
-    });
-    let shifted = TimestampMicrosecondArray::new(shifted.collect(), array.nulls().cloned());
-    Arc::new(shifted.with_data_type(target.to_arrow()))
+    }
 }
 
 /// Computes [`super::internal::InternalFunction::ZonePeriod`].

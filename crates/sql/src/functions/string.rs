@@ -26,7 +26,7 @@ declare_builtins! {
     left(Text, Integer) -> Text = DataFusion("left");
     length(Text) -> Integer = DataFusion("character_length");
     length(Bytea) -> Integer = Rows(|row| Ok(Value::Integer(row.get_bytes(0).len() as i64)));
-    lower(Text) -> Text = Bytes(<[u8]>::make_ascii_lowercase);
+    lower(Text) -> Text = Arrays(|arrays| map_bytes(&arrays[0], <[u8]>::make_ascii_lowercase));
     lpad(Text, Integer) -> Text = DataFusion("lpad");
     lpad(Text, Integer, Text) -> Text = DataFusion("lpad");
     ltrim(Text) -> Text = DataFusion("ltrim");
@@ -57,10 +57,11 @@ declare_builtins! {
     to_hex(BigInt) -> Text = Rows(|row| Ok(Value::Text(format!("{:x}", row.get_integer(0)))));
     to_hex(Integer) -> Text = Rows(|row| Ok(Value::Text(format!("{:x}", row.get_integer(0) as i32))));
     translate(Text, Text, Text) -> Text = DataFusion("translate");
-    upper(Text) -> Text = Bytes(<[u8]>::make_ascii_uppercase);
+    upper(Text) -> Text = Arrays(|arrays| map_bytes(&arrays[0], <[u8]>::make_ascii_uppercase));
 }
 
-pub(super) fn map_bytes(array: &ArrayRef, change_bytes: fn(&mut [u8])) -> SqlResult<ArrayRef> {
+/// Changes ASCII characters in the bytes of all texts.
+fn map_bytes(array: &ArrayRef, change_bytes: fn(&mut [u8])) -> SqlResult<ArrayRef> {
     let array = arrow::compute::cast(array, &DataType::Utf8)?;
     let texts = array.as_string::<i32>();
     let offsets = texts.value_offsets();
