@@ -26,7 +26,7 @@ use tokio::runtime::Handle;
 use crate::admission::{Admission, ProcessMemory};
 use crate::codec::PlanCodec;
 use crate::protocol::*;
-use crate::query_state::QueryRegistry;
+use crate::query_state::{QueryRegistry, QueryState};
 use crate::runtime::{CpuMeter, QueryRuntime};
 use crate::suspicion::SuspectedNodes;
 use crate::{QueryId, ResultStream, StageGraph, coordinator, exchange, forwarding, lookup, task};
@@ -81,6 +81,8 @@ pub struct Executor {
     pub(crate) options: ExecutorOptions,
     pub(crate) codec: PlanCodec,
     pub(crate) queries: Arc<QueryRegistry>,
+    /// The values that outlive queries.
+    node_state: QueryState,
     pub(crate) admission: Arc<Admission>,
     pub(crate) exchange_spill_size: AtomicU64,
     pub(crate) suspected_nodes: SuspectedNodes,
@@ -113,6 +115,7 @@ impl Executor {
             options,
             codec: PlanCodec::new(codecs),
             queries: QueryRegistry::new(query_runtime.get_handle().clone()),
+            node_state: QueryState::default(),
             suspected_nodes: SuspectedNodes::default(),
             network_runtime: Handle::current(),
             query_runtime,
@@ -187,6 +190,11 @@ impl Executor {
     /// when the query ends, or after a few seconds without use on a node that runs none of its tasks.
     pub fn get_query_state<T: Any + Default + Send + Sync>(&self, query: QueryId) -> Arc<T> {
         self.queries.open_state(query).get_value()
+    }
+
+    /// Returns this node's value of type `T`, and creates it on first use.
+    pub fn get_node_state<T: Any + Default + Send + Sync>(&self) -> Arc<T> {
+        self.node_state.get_value()
     }
 
     /// Returns the number of queries for which this node holds state.

@@ -29,7 +29,7 @@ pub struct QueryId {
 
 impl QueryId {
     /// Returns the id of a query that starts now.
-    pub(crate) fn generate_random() -> Self {
+    pub fn generate_random() -> Self {
         let start_microseconds = UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
         Self { start_microseconds, random_bits: rand::random() }
     }

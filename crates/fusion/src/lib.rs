@@ -20,7 +20,7 @@ mod specification;
 mod task;
 mod wire;
 
-pub use lookup::start_lookup_service;
+pub use lookup::{count_uncached_segments, start_dimension_cache, start_lookup_service};
 pub use node::FusedScanNode;
 pub use physical::FusionCodec;
 pub use rewrite::{FusionOptions, PlanningContext, fuse_plan};

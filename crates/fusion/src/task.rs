@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use rumordb_execution::TaskEnvironment;
 use rumordb_types::SqlResult;
 
-use crate::lookup::LookupClient;
+use crate::lookup::{CacheReader, LookupClient};
 use crate::resources::spawn_task;
 use crate::scan::{Program, SegmentScan, split_into_waves};
 use crate::sink::SinkProgram;
@@ -43,12 +43,13 @@ impl ScanTask {
         };
         let clients: Vec<_> =
             specification.list_lookups().enumerate().map(build_client).collect::<SqlResult<_>>()?;
+        let cache = Arc::new(CacheReader::new(specification, &program, &environment)?);
         let snapshot = environment.read_snapshot(&specification.table).await?;
         let program = Arc::new(program);
         let ready_segments = stream::iter(split_into_waves(snapshot.parts, pool))
             .map(move |parts| SegmentScan::list_scans(&program, parts))
             .filter(|wave| std::future::ready(!wave.is_empty()))
-            .map(move |wave| spawn_task(prepare_wave(clients.clone(), wave)))
+            .map(move |wave| spawn_task(prepare_wave(cache.clone(), clients.clone(), wave)))
             .buffered(CONCURRENT_WAVE_COUNT)
             .map_ok(|wave| stream::iter(wave).map(Ok))
             .try_flatten();
@@ -77,17 +78,24 @@ impl ScanTask {
 }
 
 async fn prepare_wave(
+    cache: Arc<CacheReader>,
     clients: Vec<Arc<LookupClient>>,
     wave: Vec<Arc<SegmentScan>>,
 ) -> SqlResult<Vec<Arc<SegmentScan>>> {
+    cache.resolve_segments(&wave).await;
+    let list_unresolved_scans = |(index, client)| {
+        let scans = wave.iter().filter(|scan| !scan.has_lookup_table(index)).cloned();
+        Some((client, scans.collect::<Vec<_>>())).filter(|(_, scans)| !scans.is_empty())
+    };
+    let lookups: Vec<_> = clients.iter().enumerate().filter_map(list_unresolved_scans).collect();
     // The keys of a lookup can depend on the results of those before it.
     let resolve_lookups = async {
-        for client in &clients {
-            client.resolve_segments(&wave).await?;
+        for (client, scans) in &lookups {
+            client.resolve_segments(scans).await?;
         }
         Ok(())
     };
-    let prefetches: Vec<_> = clients.iter().map(|client| client.prefetch_rows()).collect();
+    let prefetches: Vec<_> = lookups.iter().map(|(client, _)| client.prefetch_rows()).collect();
     try_join(try_join_all(prefetches), resolve_lookups).await?;
     Ok(wave)
 }

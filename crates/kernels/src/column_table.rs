@@ -75,6 +75,19 @@ impl ColumnTable {
         Self { words, columns }
     }
 
+    /// Returns the table of `columns`. A single column that packing would not shrink is not copied.
+    pub fn from_columns(mut columns: Vec<IntegerVector>) -> Self {
+        if let [column] = &columns[..]
+            && let width = u128::BITS - column.bounds.get_span().leading_zeros()
+            && column.get_byte_count()
+                <= column.length * width.div_ceil(8).next_power_of_two() as usize
+        {
+            let columns = vec![TableColumn::Separate(columns.remove(0))];
+            return Self { words: Words::U8(Vec::new()), columns };
+        }
+        Self::build_table(&columns.into_iter().map(|column| vec![column]).collect::<Vec<_>>())
+    }
+
     /// Returns the entries at the set bits of `mask`, which has one bit per entry.
     pub fn filter_entries(&self, mask: &BooleanBuffer) -> Self {
         let words =

@@ -5,7 +5,7 @@ use arrow::buffer::{BooleanBuffer, NullBuffer, ScalarBuffer};
 use arrow::datatypes::ArrowNativeType;
 
 use crate::loops::{find_extremes, gather_values, map_values, pack_bits, replace_unset_values};
-use crate::selection::{filter_bits, filter_values, take_bits};
+use crate::selection::{build_bitmap, filter_bits, filter_values, take_bits};
 
 /// An inclusive range of integers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -264,6 +264,52 @@ impl IntegerVector {
         );
         selected
             .with_nulls(self.nulls.as_ref().map(|nulls| filter_bits(nulls.inner(), mask).into()))
+    }
+
+    /// Sets the value at each of `indices` to that of `replacements`, in the smallest representation.
+    /// The values are copied only if they are shared or need a wider type.
+    pub fn replace_values(&mut self, indices: &[u32], replacements: &Self) {
+        fn replace_lanes<T: Lane>(
+            old: IntegerVector,
+            indices: &[u32],
+            new: &IntegerVector,
+            bounds: Bounds,
+        ) -> IntegerVector {
+            let lanes = old.to_lanes::<T>();
+            drop(old);
+            let mut lanes = Vec::from(lanes);
+            for (position, &index) in indices.iter().enumerate() {
+                lanes[index as usize] = new.get_value(position).unwrap_or(bounds.min).convert_to();
+            }
+            IntegerVector::from_lanes(lanes, bounds)
+        }
+        if indices.is_empty() {
+            return;
+        }
+        let old = std::mem::replace(self, Self::repeat_value(None, 0));
+        let changes_validity = |&(position, &index): &(usize, &u32)| {
+            old.get_value(index as usize).is_some() != replacements.get_value(position).is_some()
+        };
+        let flipped: Vec<_> =
+            indices.iter().enumerate().filter(changes_validity).map(|(_, &index)| index).collect();
+        let mut nulls = old.nulls.clone();
+        if !flipped.is_empty() {
+            let validity =
+                nulls.map_or_else(|| BooleanBuffer::new_set(old.length), NullBuffer::into_inner);
+            nulls = Some((&validity ^ &build_bitmap(old.length, flipped)).into());
+        }
+        let bounds = if replacements.has_value() {
+            old.bounds.merge_bounds(replacements.bounds)
+        } else {
+            old.bounds
+        };
+        let replaced = match u16::BOUNDS.contains_bounds(bounds) {
+            true => replace_lanes::<u16>(old, indices, replacements, bounds),
+            false => {
+                with_narrowest_lane!(bounds, T => replace_lanes::<T>(old, indices, replacements, bounds))
+            }
+        };
+        *self = replaced.with_nulls(nulls);
     }
 
     /// Returns a copy with exact bounds, in the smallest representation.

@@ -16,6 +16,7 @@
 
 mod blocks;
 mod catalog;
+mod changed_rows;
 mod commit_cache;
 mod commit_index;
 mod conflicts;
@@ -60,6 +61,7 @@ pub use catalog::{
     Permission, Privilege, RetentionDump, RetentionPeriod, RetentionPolicy, RoleDump, RoleId,
     TableChanges, TableDefinition, TableDump, ViewQuery,
 };
+pub use changed_rows::{ChangedRows, CutRange};
 pub use conflicts::{Conflict, ConflictValue, build_conflict_deletion};
 pub use digest::ReplicaSummary;
 pub use expiry::{ExpiryRound, ExpirySummary, TimeProbe, TimeReport};

@@ -4,12 +4,14 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use arrow::array::BooleanBufferBuilder;
+use arrow::buffer::ScalarBuffer;
 use datafusion::execution::memory_pool::{MemoryPool, MemoryReservation};
 use futures::future::try_join;
 use itertools::Itertools;
-use rumordb_execution::TaskEnvironment;
+use rumordb_execution::{Executor, QueryId, TaskEnvironment};
 use rumordb_kernels::{ColumnTable, count_set_bits};
-use rumordb_types::{Distribution, HashRange, PartitionId, SqlError, SqlResult};
+use rumordb_replication::ReadPlan;
+use rumordb_types::{Distribution, HashRange, PartitionId, SqlError, SqlResult, TableSchema};
 use tokio::sync::OnceCell;
 
 use super::derived_dictionary::merge_derived_keys;
@@ -17,13 +19,16 @@ use super::dimension::{DimensionIndex, DimensionRows, MatchedEntries, decode_row
 use super::entries::{Entries, SegmentKeys};
 use super::failover::OwnerCaller;
 use super::key_set::OwnKeys;
+use super::keys::Keys;
 use super::protocol::{PartitionRequest, Selection};
 use super::repartition::remove_null_keys;
 use super::row_ranges::RowCollector;
 use super::slices::KeySlices;
 use crate::resources::{reserve_memory, run_in_parallel};
 use crate::scan::{Encoding, EntryCodes, LookupTable, Matches, MatchingRows, Program, SegmentScan};
-use crate::specification::{DimensionSource, Lookup, LookupKind, LookupMethod};
+use crate::specification::{
+    Dimension, DimensionSource, Expression, Lookup, LookupKind, LookupMethod,
+};
 use crate::wire::{build_protocol_error, encode_message};
 
 const RESULT_PURPOSE: &str = "result of a lookup";
@@ -78,12 +83,64 @@ impl LookupClient {
                 query: environment.get_query_id(),
                 read_plan: environment.get_read_plan().clone(),
                 environment: Some(Arc::clone(environment)),
+                is_background: false,
                 table_name: table.name.clone(),
                 encoded_dimension: encode_message(&lookup.dimension)?,
             },
             pool: Arc::clone(environment.get_memory_pool()),
             fetched_rows: OnceCell::new(),
         })
+    }
+
+    /// Returns a client for [`Self::fetch_hashes`] of stored `columns` of the hash-split `table`.
+    pub(super) fn for_columns(
+        table: Arc<TableSchema>,
+        columns: Vec<(Expression, Encoding)>,
+        executor: &Arc<Executor>,
+        query: QueryId,
+        read_plan: &ReadPlan,
+        environment: Option<&Arc<TaskEnvironment>>,
+    ) -> SqlResult<Self> {
+        let (outputs, encodings) = columns.into_iter().unzip();
+        let dimension = Dimension { outputs, ..Dimension::new(table) };
+        let partitions = read_plan.layout.partitions.iter();
+        Ok(Self {
+            lookup_index: 0,
+            encodings,
+            partitions: partitions
+                .map(|partition| (partition.id, partition.hash_range.clone()))
+                .collect(),
+            own_partition: None,
+            caller: OwnerCaller {
+                executor: Arc::clone(executor),
+                query,
+                read_plan: read_plan.clone(),
+                environment: environment.cloned(),
+                is_background: environment.is_none(),
+                table_name: dimension.table.name.clone(),
+                encoded_dimension: encode_message(&dimension)?,
+            },
+            lookup: Lookup {
+                kind: LookupKind::Inner,
+                method: LookupMethod::SendKeys,
+                is_small: false,
+                keys: Vec::new(),
+                dimension,
+            },
+            pool: Arc::clone(
+                environment.map_or(executor.get_memory_pool(), |task| task.get_memory_pool()),
+            ),
+            fetched_rows: OnceCell::new(),
+        })
+    }
+
+    /// Returns the matches of the integer keys with the ascending `hashes`, in consecutive pieces.
+    pub(super) async fn fetch_hashes(
+        self: &Arc<Self>,
+        hashes: ScalarBuffer<u64>,
+    ) -> SqlResult<Vec<MatchedEntries>> {
+        let entries = Entries::Listed(Keys::Hashes(hashes.clone()), hashes);
+        Ok(self.send_keys(&[entries].into(), None).await?.concat())
     }
 
     /// Fetches the qualifying rows ahead of their first use, if that is the method of the lookup.

@@ -58,6 +58,8 @@ pub(super) struct OwnerCaller {
     pub read_plan: ReadPlan,
     /// The task that the calls are charged to. A relay has none.
     pub environment: Option<Arc<TaskEnvironment>>,
+    /// Whether the calls are part of no query.
+    pub is_background: bool,
     pub table_name: String,
     pub encoded_dimension: Bytes,
 }
@@ -196,6 +198,7 @@ impl OwnerCaller {
     pub fn build_request(&self, partitions: Vec<PartitionRequest>) -> LookupRequest {
         LookupRequest {
             query: self.query,
+            is_background: self.is_background,
             cut: self.executor.get_replication().compact_cut(&self.read_plan.cut),
             deadline: self.read_plan.deadline,
             dimension: self.encoded_dimension.clone(),

@@ -1,6 +1,7 @@
 //! Semi-join reduction: a scan sends distinct keys to the owners of a dimension table's partitions,
 //! and receives the needed columns by position.
 
+mod cache;
 mod client;
 mod derived_dictionary;
 mod dimension;
@@ -20,5 +21,7 @@ mod row_ranges;
 mod service;
 mod slices;
 
+pub(crate) use cache::CacheReader;
+pub use cache::{count_uncached_segments, start_dimension_cache};
 pub(crate) use client::LookupClient;
 pub use service::start_lookup_service;

@@ -24,6 +24,8 @@ pub(super) struct LookupRequest {
     pub query: QueryId,
     pub cut: CompactCut,
     pub deadline: ReadDeadline,
+    /// Whether `query` names a refresh of cached columns, which no coordinator releases.
+    pub is_background: bool,
     /// The encoded [`crate::specification::Dimension`].
     pub dimension: Bytes,
     /// That of the query's layout, which the owner may have replaced.

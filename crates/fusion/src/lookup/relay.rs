@@ -68,6 +68,7 @@ impl OwnerCaller {
             query: request.query,
             read_plan: ReadPlan { cut, deadline: request.deadline, ..nearest_replicas },
             environment: None,
+            is_background: request.is_background,
             table_name: String::new(),
             encoded_dimension: request.dimension.clone(),
         })

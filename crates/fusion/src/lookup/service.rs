@@ -2,11 +2,13 @@
 //! query's cut (I4), and answers all requests of that query from the result.
 
 use std::collections::HashMap;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use bytes::Bytes;
+use futures::FutureExt;
 use parking_lot::Mutex;
-use rumordb_execution::Executor;
+use rumordb_execution::{Executor, QueryId};
 use rumordb_sql::convert_error;
 use rumordb_storage::TableSnapshot;
 use rumordb_types::layout::split_hash_space;
@@ -23,6 +25,8 @@ use crate::resources::run_in_parallel;
 use crate::scan::Encoding;
 use crate::specification::{Dimension, DimensionSource};
 use crate::wire::{build_protocol_error, decode_message, encode_message};
+
+const BACKGROUND_RETENTION_PERIOD: Duration = Duration::from_millis(400);
 
 /// The dimensions of one query on one node, by their encoded form.
 #[derive(Default)]
@@ -60,8 +64,23 @@ pub fn start_lookup_service(executor: &Arc<Executor>) {
     });
 }
 
+/// Returns the dimensions of a background request's query. They are kept only until the nodes that
+/// refresh together have asked, because a region starts several such queries in each second.
+fn open_background_dimensions(executor: &Executor, query: QueryId) -> Arc<QueryDimensions> {
+    let slot = executor.get_query_state::<Mutex<Weak<QueryDimensions>>>(query);
+    let mut slot = slot.lock();
+    let dimensions = slot.upgrade().unwrap_or_default();
+    *slot = Arc::downgrade(&dimensions);
+    let retained = Arc::clone(&dimensions);
+    tokio::spawn(tokio::time::sleep(BACKGROUND_RETENTION_PERIOD).map(|()| drop(retained)));
+    dimensions
+}
+
 fn open_dimension(executor: &Executor, request: &LookupRequest) -> SqlResult<Arc<DimensionState>> {
-    let dimensions = executor.get_query_state::<QueryDimensions>(request.query);
+    let dimensions = match request.is_background {
+        true => open_background_dimensions(executor, request.query),
+        false => executor.get_query_state::<QueryDimensions>(request.query),
+    };
     let mut states = dimensions.0.lock();
     if let Some(state) = states.get(&request.dimension) {
         return Ok(Arc::clone(state));

@@ -268,7 +268,7 @@ fn list_outermost_parts(expression: &Expr, is_selected: impl Fn(&Expr) -> bool) 
     parts.into_iter().unique().collect()
 }
 
-pub(super) fn plan_expression(
+pub(crate) fn plan_expression(
     expression: &Expr,
     schema: &DFSchema,
 ) -> Result<Arc<dyn PhysicalExpr>> {

@@ -87,6 +87,29 @@ impl LookupTable {
             columns =
                 columns.take_entries(&ranks.find_ranks(&Vec::from_iter(0..entry_count as u32)));
         }
+        Self::from_parts(codes, Matches { entries, columns }, ranks, kind, reservation)
+    }
+
+    /// Like [`Self::build_table`], for `columns` with a value for each entry up to the last match.
+    pub fn from_entry_values(
+        codes: EntryCodes,
+        entries: BooleanBuffer,
+        columns: Vec<IntegerVector>,
+        kind: LookupKind,
+        reservation: MemoryReservation,
+    ) -> SqlResult<Self> {
+        let matches = Matches { entries, columns: ColumnTable::from_columns(columns) };
+        Self::from_parts(codes, matches, None, kind, reservation)
+    }
+
+    fn from_parts(
+        codes: EntryCodes,
+        Matches { entries, columns }: Matches,
+        ranks: Option<RankIndex>,
+        kind: LookupKind,
+        reservation: MemoryReservation,
+    ) -> SqlResult<Self> {
+        let (entry_count, match_count) = (entries.len(), count_set_bits(&entries));
         let code_byte_count = match &codes {
             EntryCodes::Computed(codes) => 4 * codes.len(),
             EntryCodes::Chained(_, codes) => codes.get_byte_count(),

@@ -16,6 +16,7 @@ mod step_function;
 mod wave;
 
 pub(crate) use batches::Batches;
+pub(crate) use compiler::plan_expression;
 pub(crate) use encoding::Encoding;
 pub(crate) use expression::{IntegerExpression, Values};
 pub(crate) use lookup_table::{EntryCodes, LookupTable, Matches, MatchingRows};

@@ -76,6 +76,16 @@ impl SegmentScan {
         scans.map(Arc::new).collect()
     }
 
+    /// Returns the scan of the vectors with the first `row_count` rows of `segment`. No step of
+    /// `program` may filter a stored column.
+    pub fn for_first_rows(program: &Arc<Program>, segment: Arc<Segment>, row_count: usize) -> Self {
+        let scan =
+            Self::list_scans(program, vec![SnapshotPart { segment, excluded_rows: None }]).pop();
+        let mut scan = scan.and_then(Arc::into_inner).expect("a scan without filters has vectors");
+        scan.vector_indices.truncate(row_count.div_ceil(VECTOR_SIZE));
+        scan
+    }
+
     /// Returns the number of rows of the vectors to scan.
     pub fn count_rows(&self) -> usize {
         self.count_rows_of(&self.vector_indices)
@@ -195,6 +205,10 @@ impl SegmentScan {
         build_table: impl FnOnce() -> SqlResult<LookupTable> + Send + 'static,
     ) {
         self.lookup_tables[index].get_or_init(|| LazyLock::new(Box::new(build_table)));
+    }
+
+    pub fn has_lookup_table(&self, index: usize) -> bool {
+        self.lookup_tables[index].get().is_some()
     }
 
     pub fn get_lookup_table(&self, index: usize) -> SqlResult<&LookupTable> {

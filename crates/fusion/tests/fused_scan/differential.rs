@@ -355,7 +355,17 @@ async fn compare_with_plain_plan(fixture: &Fixture, sql: &str, modes: &[Mode]) {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn each_kind_of_join_and_aggregate_equals_the_plain_plan() {
-    let fixture = Fixture::start(6, generate_tables(12_000), 1 << 30).await;
+    compare_each_kind(Fixture::start(6, generate_tables(12_000), 1 << 30).await).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn each_kind_of_join_with_cached_dimensions_equals_the_plain_plan() {
+    let fixture = Fixture::start(3, generate_tables(12_000), 1 << 30).await;
+    fixture.enable_dimension_cache();
+    compare_each_kind(fixture).await;
+}
+
+async fn compare_each_kind(fixture: Fixture) {
     for (sql, expected_description) in QUERIES {
         let sql = sql.replace("$ITEMS", ITEMS);
         let description = fixture.describe_leaves(&sql, Mode::SendKeys);
@@ -377,7 +387,10 @@ async fn random_queries_equal_the_plain_plan() {
     let query_count =
         std::env::var("RUMORDB_TEST_CASES").map_or(36, |count| count.parse().unwrap());
     let mut random = StdRng::seed_from_u64(1);
-    for index in 0..query_count {
+    for index in 0..query_count * 3 / 2 {
+        if index == query_count {
+            fixture.enable_dimension_cache();
+        }
         let sql = generate_query(&mut random);
         assert!(fixture.describe_leaves(&sql, Mode::FetchRows).ends_with("combiner"), "{sql}");
         compare_with_plain_plan(&fixture, &sql, &[MODES[index % MODES.len()]]).await;

@@ -11,7 +11,7 @@ use crate::tables::generate_tables;
 
 const SQL: &str =
     "SELECT category, sum(price) FROM sales s JOIN items i ON i.id = s.item_id GROUP BY 1";
-const LOOKUP_SERVICE: ServiceId = ServiceId(50);
+pub const LOOKUP_SERVICE: ServiceId = ServiceId(50);
 const RELAY_SERVICE: ServiceId = ServiceId(51);
 
 /// Scans only the first partition, and returns the replicas of the last, which are other nodes.

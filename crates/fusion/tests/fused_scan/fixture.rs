@@ -24,7 +24,8 @@ use rumordb_execution::{
     ExchangeReadExec, Executor, ExecutorOptions, Placement, Routing, Stage, StageGraph,
 };
 use rumordb_fusion::{
-    FusedScanNode, FusionCodec, FusionOptions, PlanningContext, fuse_plan, start_lookup_service,
+    FusedScanNode, FusionCodec, FusionOptions, PlanningContext, count_uncached_segments, fuse_plan,
+    start_dimension_cache, start_lookup_service,
 };
 use rumordb_replication::ReadPlan;
 use rumordb_replication::testing::TestCluster;
@@ -56,7 +57,7 @@ pub struct Answer {
 pub struct Fixture {
     pub cluster: TestCluster,
     pub runner: LeafRunner,
-    _executors: Vec<Arc<Executor>>,
+    executors: Vec<Arc<Executor>>,
     tables: HashMap<String, (Arc<TableSchema>, Arc<MemTable>)>,
 }
 
@@ -108,7 +109,19 @@ impl Fixture {
         let token = cluster.commit_visibly(changes).await;
         let read_plan = cluster.get_node(0).choose_cut(&token).await.unwrap();
         let runner = LeafRunner { executor: executors[0].clone(), read_plan, partition: None };
-        Self { cluster, runner, _executors: executors, tables: memory_tables }
+        Self { cluster, runner, executors, tables: memory_tables }
+    }
+
+    pub fn enable_dimension_cache(&self) {
+        self.executors.iter().for_each(start_dimension_cache);
+    }
+
+    pub fn count_uncached_segments(&self) -> usize {
+        self.executors.iter().map(|executor| count_uncached_segments(executor).unwrap()).sum()
+    }
+
+    pub fn get_schema(&self, table_name: &str) -> Arc<TableSchema> {
+        self.tables[table_name].0.clone()
     }
 
     /// Returns the description of each fused leaf of `sql`.

@@ -1,6 +1,7 @@
 //! Runs fused scans on in-process clusters, and compares them with DataFusion's plain plan.
 
 mod differential;
+mod dimension_cache;
 mod failures;
 mod fixture;
 mod tables;

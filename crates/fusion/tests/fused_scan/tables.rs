@@ -22,7 +22,6 @@ pub fn generate_tables(sale_count: i64) -> Vec<Table> {
     use ColumnType::*;
     use Value::{Decimal, Integer as Number};
     let build_text = |prefix: &str, number: i64| Value::Text(format!("{prefix}-{number}"));
-    let build_item_id = |rank: i64| Number(rank * 7_000_000_019 - 5_000_000_000);
     let by_first_column = Distribution::Hash(vec![0]);
     let sale_columns = [
         ("id", BigInt),
@@ -146,6 +145,10 @@ pub fn generate_tables(sale_count: i64) -> Vec<Table> {
             |_, _| Vec::new(),
         ),
     ]
+}
+
+pub fn build_item_id(rank: i64) -> Value {
+    Value::Integer(rank * 7_000_000_019 - 5_000_000_000)
 }
 
 struct Draw(StdRng);

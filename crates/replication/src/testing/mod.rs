@@ -75,6 +75,12 @@ impl TestCluster {
         token
     }
 
+    /// Commits `mutations` after `token` at the node with `index`, and returns the new token.
+    pub async fn commit_after(&self, index: usize, token: Cut, mutations: Vec<Mutation>) -> Cut {
+        let request = CommitRequest { client: None, token, read_cut: None, mutations };
+        self.get_node(index).commit(request).await.expect("the commit must succeed").token
+    }
+
     /// Stops the node with `index` as a power loss does.
     pub async fn stop_node(&mut self, index: usize) {
         self.networks.stop_node(NodeId(index as u16)).await;

@@ -107,6 +107,7 @@ impl Run {
     pub(super) fn check_expiring_rows(&mut self, plan: &ReadPlan) {
         let Some(table) = &mut self.expiring_table else { return };
         let keys = table.rows.keys().map(|&index| index as i64);
+        self.cached_tables.check_table(&self.cluster, plan, &table.schema, keys.clone());
         let Some(rows) = read_rows(&self.cluster, plan, &table.schema, keys) else { return };
         table.record_bounds(&self.cluster);
         let bounds =

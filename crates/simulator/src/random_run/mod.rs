@@ -29,6 +29,7 @@ use rumordb_types::{CommitId, Cut, NodeId, SqlState};
 use self::expiry::ExpiringTable;
 pub use self::layout_changes::FIRST_LAYOUT_CHANGE_SEED;
 use self::sessions::Session;
+use crate::cached_rows::CachedTables;
 use crate::cluster::{Cluster, FailureDetector, Traffic};
 use crate::history::History;
 use crate::node::Options;
@@ -55,6 +56,7 @@ pub type Coverage = BTreeMap<&'static str, u64>;
 struct Run {
     cluster: Cluster,
     history: History,
+    cached_tables: CachedTables,
     sessions: Vec<Session>,
     /// The running scans, each with the index of its session.
     queries: Vec<(usize, Query)>,
@@ -179,6 +181,7 @@ impl Run {
         Self {
             cluster: Cluster::start_with_options(node_count, region_count, seed, options),
             history: History::default(),
+            cached_tables: CachedTables::default(),
             sessions: (0..SESSION_COUNT).map(build_session).collect(),
             queries: Vec::new(),
             next_tick_time: Duration::ZERO,

@@ -16,7 +16,9 @@ use super::Run;
 use crate::cluster::Cluster;
 use crate::history::{BASKET, LOAD, get_client};
 use crate::query::{Query, QueryOutcome};
-use crate::tables::{REGISTER_COUNT, build_definition, build_nullable_column, read_keys};
+use crate::tables::{
+    REGISTER_COUNT, REGISTER_SCHEMA, build_definition, build_nullable_column, read_keys,
+};
 
 const FAILED_SCAN_EVENT: &str = "scans that failed as unavailable";
 
@@ -123,6 +125,13 @@ impl Run {
         self.check_client_token(self.sessions[index].node);
         self.run_for(Duration::from_millis(100));
         self.check_expiring_rows(&plan);
+        let is_checked = self.cached_tables.check_table(
+            &self.cluster,
+            &plan,
+            &REGISTER_SCHEMA,
+            0..REGISTER_COUNT,
+        );
+        self.count_event("checked joins with cached rows", is_checked.into());
         if self.history.check_rows(&self.cluster, &plan) {
             self.count_event("checked lookups of all keys", 1);
             self.sessions[index].token.join(&plan.cut);

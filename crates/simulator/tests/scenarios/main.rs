@@ -1,5 +1,6 @@
 //! Scripted faults. All durations are virtual, so the results are reproducible.
 
+mod cached_rows;
 mod cut_choice;
 mod damaged_disks;
 mod layout_changes;

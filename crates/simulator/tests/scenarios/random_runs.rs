@@ -8,6 +8,7 @@ fn promises_hold_under_random_faults() {
     assert!(failed_seeds.is_empty(), "failed seeds: {failed_seeds:?}");
     for event in [
         "checked lookups of all keys",
+        "checked joins with cached rows",
         "checked lookups after an expiry",
         "retried tasks of checked scans",
         "power losses inside a job",

@@ -1,0 +1,229 @@
+//! Builds the blocks of new segments from existing blocks, and from fetched rows for other keys.
+
+use std::cmp::Reverse;
+use std::sync::Arc;
+
+use arrow::array::BooleanBufferBuilder;
+use arrow::buffer::{BooleanBuffer, ScalarBuffer};
+use datafusion::common::Column;
+use datafusion::execution::memory_pool::{MemoryPool, MemoryReservation};
+use itertools::Itertools;
+use rumordb_kernels::{
+    IntegerVector, RankIndex, build_bitmap, filter_values, find_slice, list_set_bits,
+};
+use rumordb_types::SqlResult;
+use rumordb_types::layout::split_hash_space;
+
+use super::block::{Block, CachedColumn, EntryValues, intersect_hashes};
+use super::gather::RowCaller;
+use super::protocol::project_schema;
+use super::segment_keys::{StoredKeys, deduplicate_hashes};
+use super::state::{BlockId, CachedDimension, Contents, KeyColumn, SegmentBlock};
+use crate::lookup::LookupClient;
+use crate::resources::reserve_memory;
+use crate::specification::Expression;
+use crate::wire::build_protocol_error;
+
+/// The temporary memory for each key of a segment, and more for each column.
+const BYTES_PER_KEY: usize = 24;
+const BYTES_PER_VALUE: usize = 8;
+
+/// The number of keys that are sorted or searched together, within a core's cache. Fresh memory for
+/// whole lists would cost more in page faults than the computation does.
+const KEYS_PER_RANGE: usize = 24_000;
+
+pub(super) struct Assembly {
+    columns: Vec<Arc<CachedColumn>>,
+    segments: Vec<(BlockId, Arc<StoredKeys>)>,
+    /// For each of `segments`, which keys of the union of all their keys it has.
+    members: Vec<BooleanBuffer>,
+    /// The parts of that union, in hash order.
+    ranges: Vec<KeyRange>,
+    /// The ascending hashes of the keys that no existing block has.
+    pub unknown_keys: ScalarBuffer<u64>,
+    _reservation: MemoryReservation,
+}
+
+/// Consecutive keys of the union.
+#[derive(Default)]
+struct KeyRange {
+    /// The values that existing blocks have supplied.
+    pieces: Vec<EntryValues>,
+    /// The index of each key among the entries of `pieces` followed by the unknown keys. It is empty
+    /// if there are no pieces.
+    entries: Vec<u32>,
+    unknown_count: usize,
+}
+
+impl KeyRange {
+    /// Finds the ascending `keys` in `sources`, and appends the others to `unknown_keys`.
+    fn find_keys(keys: &[u64], sources: &[Block], unknown_keys: &mut Vec<u64>) -> Self {
+        let (mut range, mut remaining, mut next_entry) = (Self::default(), keys.to_vec(), 0..);
+        let mut indices = (0..keys.len() as u32).collect_vec();
+        for source in sources {
+            let (Some(&first), Some(&last)) = (remaining.first(), remaining.last()) else { break };
+            let slice = find_slice(&source.hashes, &(first..=last));
+            let (mut entries, found) = intersect_hashes(&source.hashes[slice.clone()], &remaining);
+            if found.is_empty() {
+                continue;
+            }
+            entries.iter_mut().for_each(|entry| *entry += slice.start as u32);
+            range.pieces.push(source.values.take_entries(&entries));
+            range.entries.resize(keys.len(), 0);
+            for (&position, entry) in found.iter().zip(&mut next_entry) {
+                range.entries[indices[position as usize] as usize] = entry;
+            }
+            let is_unknown = !&build_bitmap(remaining.len(), found);
+            (remaining, indices) =
+                (filter_values(&remaining, &is_unknown), filter_values(&indices, &is_unknown));
+        }
+        if !range.pieces.is_empty() {
+            indices
+                .iter()
+                .zip(next_entry)
+                .for_each(|(&index, entry)| range.entries[index as usize] = entry);
+        }
+        range.unknown_count = remaining.len();
+        unknown_keys.extend(remaining);
+        range
+    }
+}
+
+impl Assembly {
+    /// Reads the keys of `key_columns`, and finds their values of `columns` in `contents`.
+    pub fn start_assembly(
+        key_columns: &[KeyColumn],
+        columns: &[Arc<CachedColumn>],
+        contents: &Contents,
+        pool: &Arc<dyn MemoryPool>,
+    ) -> SqlResult<Self> {
+        let key_count: usize = key_columns.iter().map(KeyColumn::estimate_key_count).sum();
+        let byte_count = key_count * (BYTES_PER_KEY + BYTES_PER_VALUE * columns.len());
+        let reservation = reserve_memory(pool, "keys of new segments", byte_count)?;
+        let read_keys = |source: &KeyColumn| {
+            let keys = match contents.blocks.get(&source.get_block_id()) {
+                Some(stored) => Arc::clone(&stored.keys),
+                None => Arc::new(StoredKeys::read_keys(&source.segment, &source.column)?),
+            };
+            Ok((source.get_block_id(), keys))
+        };
+        let segments = key_columns.iter().map(read_keys).collect::<SqlResult<Vec<_>>>()?;
+        let sources =
+            contents.blocks.values().filter_map(|stored| stored.block.select_columns(columns));
+        let sources = sources.sorted_by_key(|source| Reverse(source.hashes.len())).collect_vec();
+        let mut members = segments.iter().map(|_| BooleanBufferBuilder::new(0)).collect_vec();
+        let (mut ranges, mut unknown_keys) = (Vec::new(), Vec::with_capacity(key_count));
+        for range in split_hash_space(1 + key_count / KEYS_PER_RANGE) {
+            let slices = segments
+                .iter()
+                .map(|(_, keys)| &keys.hashes[find_slice(&keys.hashes, &range)])
+                .collect_vec();
+            let (keys, indices) = deduplicate_hashes(&slices.concat());
+            let mut indices = indices.into_iter();
+            for (members, slice) in members.iter_mut().zip(slices) {
+                members
+                    .append_buffer(&build_bitmap(keys.len(), indices.by_ref().take(slice.len())));
+            }
+            ranges.push(KeyRange::find_keys(&keys, &sources, &mut unknown_keys));
+        }
+        Ok(Self {
+            columns: columns.to_vec(),
+            segments,
+            members: members.iter_mut().map(BooleanBufferBuilder::finish).collect(),
+            ranges,
+            unknown_keys: unknown_keys.into(),
+            _reservation: reservation,
+        })
+    }
+
+    /// Fetches the unknown keys as the ordinary lookup does: each owner scans its rows.
+    pub async fn fetch_by_scan(
+        &self,
+        dimension: &CachedDimension,
+        caller: &RowCaller,
+    ) -> SqlResult<Block> {
+        dimension.record_scan();
+        let table =
+            project_schema(&dimension.schema, self.columns.iter().map(|column| &column.definition));
+        let build_output = |column: &Arc<CachedColumn>| {
+            Expression(Column::new_unqualified(column.definition.id.to_string()).into())
+        };
+        let outputs =
+            self.columns.iter().map(|column| (build_output(column), column.encoding.clone()));
+        let RowCaller { executor, query, read_plan, environment } = caller;
+        let client = LookupClient::for_columns(
+            table,
+            outputs.collect(),
+            executor,
+            *query,
+            read_plan,
+            environment.as_ref(),
+        )?;
+        let pieces = Arc::new(client).fetch_hashes(self.unknown_keys.clone()).await?;
+        dimension.record_scan();
+        let pieces = pieces.into_iter().map(|piece| {
+            let columns = spread_values(&piece.matches, piece.columns);
+            EntryValues {
+                columns: self.columns.iter().cloned().zip(columns).collect(),
+                matches: piece.matches,
+            }
+        });
+        let values = EntryValues::concatenate_pieces(&pieces.collect_vec(), &self.columns);
+        Ok(Block { hashes: self.unknown_keys.clone(), values })
+    }
+
+    /// Returns the block of each segment, given the `fetched` block of the unknown keys.
+    pub fn finish_blocks(self, fetched: Block) -> SqlResult<Vec<(BlockId, SegmentBlock)>> {
+        if fetched.hashes != self.unknown_keys
+            || fetched.values.matches.len() != fetched.hashes.len()
+        {
+            return Err(build_protocol_error("expected a reply for each requested key"));
+        }
+        let mut unknown_entries = 0..;
+        let complete_range = |KeyRange { mut pieces, entries, unknown_count }| {
+            pieces.push(
+                fetched
+                    .values
+                    .take_entries(&unknown_entries.by_ref().take(unknown_count).collect_vec()),
+            );
+            if !entries.is_empty() {
+                pieces = vec![
+                    EntryValues::concatenate_pieces(&pieces, &self.columns).take_entries(&entries),
+                ];
+            }
+            EntryValues::concatenate_pieces(&pieces, &self.columns)
+        };
+        let values = match self.ranges.iter().all(|range| range.pieces.is_empty()) {
+            true => fetched.values.clone(),
+            false => EntryValues::concatenate_pieces(
+                &self.ranges.into_iter().map(complete_range).collect_vec(),
+                &self.columns,
+            ),
+        };
+        let build_block = |((id, keys), members): ((BlockId, Arc<StoredKeys>), BooleanBuffer)| {
+            let values = match keys.hashes.len() < KEYS_PER_RANGE {
+                true => EntryValues::concatenate_pieces(
+                    &[values.take_entries(&list_set_bits(&members))],
+                    &self.columns,
+                ),
+                false => values.filter_entries(&members),
+            };
+            (id, SegmentBlock { block: Block { hashes: keys.hashes.clone(), values }, keys })
+        };
+        Ok(self.segments.into_iter().zip(self.members).map(build_block).collect())
+    }
+}
+
+/// Converts `columns` from one value for each set bit of `matches` to one for each bit.
+pub(super) fn spread_values(
+    matches: &BooleanBuffer,
+    columns: Vec<IntegerVector>,
+) -> Vec<IntegerVector> {
+    if columns.iter().all(|column| column.get_length() == matches.len()) {
+        return columns;
+    }
+    let last_rank = columns[0].get_length().saturating_sub(1) as u32;
+    let mut ranks = RankIndex::new(matches).find_ranks(&Vec::from_iter(0..matches.len() as u32));
+    ranks.iter_mut().for_each(|rank| *rank = last_rank.min(*rank));
+    columns.iter().map(|column| column.take_values(&ranks)).collect()
+}

@@ -1,0 +1,320 @@
+//! Collects the changed and the requested rows of dimensions from their owners.
+//!
+//! Many owners are asked through a tree: for 100, the caller asks 10 *collectors*, each of which
+//! asks 10 owners. A node that fails or is slow is replaced by the next candidate, and the first
+//! response counts, since all are for the same cut.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::try_join_all;
+use futures::stream::{FuturesUnordered, StreamExt};
+use itertools::Itertools;
+use rumordb_execution::{Executor, QueryId, TaskEnvironment};
+use rumordb_kernels::{IntegerVector, find_slice, get_type_bounds};
+use rumordb_network::TrafficClass;
+use rumordb_replication::ReadPlan;
+use rumordb_storage::{CutRange, Storage};
+use rumordb_types::array::{build_array, read_value};
+use rumordb_types::hash::{hash_integer, invert_integer_hash};
+use rumordb_types::{
+    ColumnType, HashRange, NodeId, PartitionId, SqlError, SqlResult, SqlState, TableSchema, Value,
+    VersionVector,
+};
+use tokio::time::timeout;
+
+use super::protocol::{
+    EncodedResponse, KeyedRow, OwnerGroup, ROW_SERVICE, Role, RowRequest, RowResponse,
+    TableRequest, TableRows,
+};
+use crate::wire::{build_protocol_error, decode_message, encode_message};
+
+/// The highest number of owners that a node asks for changes without relays and collectors.
+const MAX_DIRECT_OWNER_COUNT: usize = 6;
+/// The time after which the next replica is asked too. Each level of the tree waits for the
+/// replacement of a node below it.
+const OWNER_HEDGE_DELAY: Duration = Duration::from_millis(80);
+const COLLECTOR_HEDGE_DELAY: Duration = Duration::from_millis(200);
+const RELAY_HEDGE_DELAY: Duration = Duration::from_millis(350);
+/// The number of nodes that are tried as a relay or as one collector.
+const CANDIDATE_COUNT: usize = 3;
+const CALL_TIMEOUT: Duration = Duration::from_secs(2);
+/// The limit on the changed rows of a table. Sending more to every node costs more than a new fetch.
+const MAX_CHANGED_ROW_COUNT: usize = 32_768;
+const MIN_CHANGED_ROW_LIMIT_PER_PARTITION: usize = 256;
+/// Reading this many rows by key costs about as much as scanning a partition of a large dimension.
+const MAX_KEY_READS_PER_PARTITION: usize = 64;
+
+/// Makes the calls of one task, relay or refresh.
+pub(super) struct RowCaller {
+    pub executor: Arc<Executor>,
+    pub query: QueryId,
+    pub read_plan: ReadPlan,
+    /// The task that the calls are charged to.
+    pub environment: Option<Arc<TaskEnvironment>>,
+}
+
+/// Sends one request to other nodes.
+#[derive(Clone, Copy)]
+pub(super) struct RequestSender<'a> {
+    pub executor: &'a Executor,
+    pub environment: Option<&'a TaskEnvironment>,
+    pub request: &'a RowRequest,
+}
+
+impl RowCaller {
+    /// Returns whether owners should read `key_count` keys one by one, instead of scanning.
+    pub fn prefers_key_reads(&self, key_count: usize) -> bool {
+        key_count <= MAX_KEY_READS_PER_PARTITION * self.read_plan.layout.partitions.len()
+    }
+
+    /// Asks the owners of all partitions that `request` concerns.
+    pub async fn gather_rows(&self, request: &RowRequest) -> SqlResult<RowResponse> {
+        let (sender, groups) = (self.build_sender(request), self.group_partitions(request));
+        if groups.len() <= 2 * MAX_DIRECT_OWNER_COUNT || request.floor.is_none() {
+            return sender.call_owners(&groups).await;
+        }
+        let calls = groups
+            .chunks(groups.len().isqrt())
+            .map(|groups| sender.call_collector(groups, self.query));
+        Ok(RowResponse::merge_responses(request, try_join_all(calls.collect_vec()).await?))
+    }
+
+    /// Does what [`Self::gather_rows`] does, through a relay of `query` or else of refreshes if the
+    /// region is large. The nodes of a region choose the same relay, because they rank replicas alike.
+    pub async fn gather_through_relay(
+        &self,
+        request: &RowRequest,
+        query: Option<QueryId>,
+    ) -> SqlResult<RowResponse> {
+        let partitions = &self.read_plan.layout.partitions;
+        if self.read_plan.layout.nodes.len()
+            <= MAX_DIRECT_OWNER_COUNT * rumordb_types::layout::REPLICA_COUNT
+        {
+            return self.gather_rows(request).await;
+        }
+        let first_index = query.map_or(0, |query| query.random_bits as usize % partitions.len());
+        let relays = (partitions.iter().cycle().skip(first_index).take(partitions.len()))
+            .filter_map(|partition| self.rank_replicas(partition.id).first().copied());
+        let relays = relays.unique().take(CANDIDATE_COUNT).collect_vec();
+        let (sender, role) =
+            (self.build_sender(request), query.map_or(Role::RefreshRelay, Role::QueryRelay));
+        sender.race_nodes(&relays, &role, RELAY_HEDGE_DELAY).await
+    }
+
+    fn build_sender<'a>(&'a self, request: &'a RowRequest) -> RequestSender<'a> {
+        RequestSender {
+            executor: &self.executor,
+            environment: self.environment.as_deref(),
+            request,
+        }
+    }
+
+    fn rank_replicas(&self, partition: PartitionId) -> Vec<NodeId> {
+        let mut replicas = self.executor.rank_replicas(&self.read_plan, partition);
+        // A replica with a backlog would pull it at once, past the limits of reconciliation.
+        let is_current = |node: &NodeId| !self.read_plan.avoided_nodes.contains(node);
+        if replicas.iter().any(is_current) {
+            replicas.retain(is_current);
+        }
+        replicas
+    }
+
+    fn group_partitions(&self, request: &RowRequest) -> Vec<OwnerGroup> {
+        let has_keys =
+            |range| request.tables.iter().any(|table| !find_slice(&table.keys, range).is_empty());
+        (self.read_plan.layout.partitions.iter())
+            .filter(|partition| request.floor.is_some() || has_keys(&partition.hash_range))
+            .map(|partition| {
+                (self.rank_replicas(partition.id), (partition.id, partition.hash_range.clone()))
+            })
+            .into_group_map()
+            .into_iter()
+            .sorted_by_key(|(_, partitions)| partitions[0].0)
+            .map(|(replicas, partitions)| OwnerGroup { replicas, partitions })
+            .collect()
+    }
+}
+
+impl RequestSender<'_> {
+    pub async fn call_owners(self, groups: &[OwnerGroup]) -> SqlResult<RowResponse> {
+        let calls = groups.iter().map(|group| self.call_owner(group)).collect_vec();
+        Ok(RowResponse::merge_responses(self.request, try_join_all(calls).await?))
+    }
+
+    async fn call_owner(self, group: &OwnerGroup) -> SqlResult<RowResponse> {
+        self.race_nodes(&group.replicas, &Role::Owner(group.partitions.clone()), OWNER_HEDGE_DELAY)
+            .await
+    }
+
+    async fn call_collector(self, groups: &[OwnerGroup], query: QueryId) -> SqlResult<RowResponse> {
+        let rotated = groups.iter().cycle().skip(query.random_bits as usize % groups.len());
+        let collectors = rotated.take(CANDIDATE_COUNT).filter_map(|group| group.replicas.first());
+        let collectors = collectors
+            .chain(&groups[0].replicas)
+            .copied()
+            .unique()
+            .take(CANDIDATE_COUNT)
+            .collect_vec();
+        self.race_nodes(&collectors, &Role::Collector(groups.to_vec()), COLLECTOR_HEDGE_DELAY).await
+    }
+
+    /// Returns the first response. Each of `nodes` is called after a failure or after `hedge_delay`.
+    async fn race_nodes(
+        self,
+        nodes: &[NodeId],
+        role: &Role,
+        hedge_delay: Duration,
+    ) -> SqlResult<RowResponse> {
+        let race_calls = async {
+            let (mut nodes, mut calls) = (nodes.iter(), FuturesUnordered::new());
+            let mut last_error = build_unavailable_error("no replica is reachable");
+            loop {
+                if let Some(&node) = nodes.next() {
+                    calls.push(self.call_node(node, role));
+                }
+                match timeout(hedge_delay, calls.next()).await {
+                    Ok(Some(Ok(response))) => return Ok(response),
+                    Ok(Some(Err(error))) => last_error = error,
+                    Ok(None) => return Err(last_error),
+                    Err(_) => {}
+                }
+            }
+        };
+        timeout(CALL_TIMEOUT, race_calls).await.map_err(build_unavailable_error)?
+    }
+
+    async fn call_node(self, node: NodeId, role: &Role) -> SqlResult<RowResponse> {
+        let contains_key = |partitions: &[(_, HashRange)], key: &u64| {
+            partitions.iter().any(|(_, range)| range.contains(key))
+        };
+        let request = self.request.encode_request(self.executor, |key| match role {
+            Role::Owner(partitions) => contains_key(partitions, key),
+            Role::Collector(groups) => {
+                groups.iter().any(|group| contains_key(&group.partitions, key))
+            }
+            Role::QueryRelay(_) | Role::RefreshRelay => true,
+        });
+        let request = encode_message(&(role, request))?;
+        let (network, request_size) = (self.executor.get_network(), request.len());
+        let call = network.call_service(node, TrafficClass::Query, ROW_SERVICE, request);
+        let response = call.await.map_err(build_unavailable_error)?;
+        if let Some(environment) = self.environment {
+            environment.add_call_metrics(node, request_size, response.len(), Duration::ZERO);
+        }
+        decode_message::<SqlResult<EncodedResponse>>(&response)??
+            .decode_response(self.executor, self.request)
+    }
+}
+
+/// Answers `request` from this node's replicas of `partitions`.
+pub(super) async fn read_partitions(
+    executor: &Executor,
+    request: RowRequest,
+    partitions: Vec<(PartitionId, HashRange)>,
+) -> SqlResult<RowResponse> {
+    let replication = executor.get_replication();
+    for (partition, _) in &partitions {
+        replication.wait_for_cut(*partition, &request.cut.vector, CALL_TIMEOUT).await?;
+    }
+    let partition_count = executor.get_network().get_layout().partitions.len().max(1);
+    let max_row_count =
+        (MAX_CHANGED_ROW_COUNT / partition_count).max(MIN_CHANGED_ROW_LIMIT_PER_PARTITION);
+    let storage = Arc::clone(replication.get_storage());
+    // All tasks of a query wait for this short read, so it does not queue on the query threads.
+    let read_task = tokio::task::spawn_blocking(move || {
+        let responses = partitions
+            .iter()
+            .map(|partition| read_partition(&storage, &request, partition, max_row_count));
+        Ok(RowResponse::merge_responses(&request, responses.collect::<SqlResult<_>>()?))
+    });
+    read_task.await.map_err(|error| SqlError::internal(error.to_string()))?
+}
+
+fn read_partition(
+    storage: &Storage,
+    request: &RowRequest,
+    (partition, hash_range): &(PartitionId, HashRange),
+    max_row_count: usize,
+) -> SqlResult<RowResponse> {
+    let (cut, mut range, mut tables) = (&request.cut.vector, None::<CutRange>, Vec::new());
+    let mut read_table = |TableRequest { schema, keys }: &TableRequest| -> SqlResult<_> {
+        let mut changed_rows = Vec::new();
+        if let Some(floor) = &request.floor {
+            let Some(changes) =
+                storage.read_changes(*partition, schema, floor, cut, max_row_count)?
+            else {
+                return Ok(None);
+            };
+            range.get_or_insert_with(|| changes.range.clone()).ceiling.meet(&changes.range.ceiling);
+            let keys = changes.rows.iter().flat_map(|(key, _)| key).collect_vec();
+            let keys = IntegerVector::from_array(&build_array(get_key_type(schema)?, keys)?)?
+                .to_integers();
+            changed_rows.extend(
+                keys.iter().zip(changes.rows).map(|(&key, (_, row))| (hash_integer(key), row)),
+            );
+        }
+        let requested_rows =
+            read_keys(storage, *partition, schema, &keys[find_slice(keys, hash_range)], cut)?;
+        Ok(Some(TableRows::new(schema, changed_rows, requested_rows)))
+    };
+    for table in &request.tables {
+        match read_table(table) {
+            // The rows of a dropped table are gone, which must not fail the other tables.
+            Err(error) if error.state == SqlState::DATA_UNAVAILABLE => {}
+            rows => tables.extend(rows?),
+        }
+    }
+    let range = range.unwrap_or_else(|| CutRange::from_cut(cut));
+    Ok(RowResponse { cut: request.cut.clone(), range, tables, query: None })
+}
+
+fn read_keys(
+    storage: &Storage,
+    partition: PartitionId,
+    schema: &TableSchema,
+    hashes: &[u64],
+    cut: &VersionVector,
+) -> SqlResult<Vec<KeyedRow>> {
+    if hashes.is_empty() {
+        return Ok(Vec::new());
+    }
+    // The column of the fact table can have a wider type than the key.
+    let data_type = get_key_type(schema)?.to_arrow();
+    let bounds = get_type_bounds(&data_type)
+        .ok_or_else(|| build_protocol_error("expected an integer key"))?;
+    let is_in_range =
+        |&hash: &u64| (bounds.min..=bounds.max).contains(&invert_integer_hash(hash).into());
+    let (hashes, other_hashes): (Vec<_>, Vec<_>) = hashes.iter().copied().partition(is_in_range);
+    let keys = IntegerVector::from_integers(
+        hashes.iter().map(|&hash| invert_integer_hash(hash)).collect(),
+    );
+    let keys = keys.to_array(&data_type)?;
+    let keys = (0..keys.len()).map(|index| Ok(vec![read_value(&keys, index)?]));
+    let rows = storage.read_rows(
+        partition,
+        schema,
+        &keys.collect::<SqlResult<Vec<Vec<Value>>>>()?,
+        cut,
+    )?;
+    Ok(hashes
+        .into_iter()
+        .zip(rows)
+        .chain(other_hashes.into_iter().map(|hash| (hash, None)))
+        .collect())
+}
+
+fn get_key_type(schema: &TableSchema) -> SqlResult<ColumnType> {
+    schema
+        .columns
+        .first()
+        .map(|column| column.column_type)
+        .ok_or_else(|| build_protocol_error("expected a key column"))
+}
+
+pub(super) fn build_unavailable_error(cause: impl std::fmt::Display) -> SqlError {
+    SqlError::new(
+        SqlState::DATA_UNAVAILABLE,
+        format!("cannot read the rows of a dimension: {cause}"),
+    )
+}

@@ -1,0 +1,61 @@
+//! The incremental semi-join: a node keeps the dimension columns that its own segments refer to.
+//!
+//! For `sales JOIN items USING (item_id)`, a node keeps one *block* for each of its segments of
+//! `sales`: the stored `price` of each distinct `item_id` of the segment, in the order of the
+//! segment's dictionary (`block`, `segment_keys`). The blocks of a dimension are labelled with the
+//! range of the cuts at which their values were read (`state`). They hold no result of a filter or
+//! an expression, so all queries share them.
+//!
+//! A task (`reader`) asks for the rows of `items` that may differ between that range and the query's
+//! cut, and applies them to a copy of the blocks. One node of the region (`relay`) collects those
+//! rows from the owners (`gather`) for all tasks. The task then evaluates the query's conditions on
+//! `items` (`evaluation`).
+//!
+//! The block of a new segment is built from the other blocks, and only the keys that none of them
+//! has are fetched (`assembly`). A background task (`refresh`) does that for all replicas of the
+//! node, also those that it scans only after a failure, and moves the label to a recent cut.
+//!
+//! Blocks can be discarded at any time. Whatever they cannot serve takes the ordinary lookup.
+
+mod assembly;
+mod block;
+mod evaluation;
+mod gather;
+mod protocol;
+mod reader;
+mod refresh;
+mod relay;
+mod segment_keys;
+mod state;
+
+use std::sync::Arc;
+
+pub(crate) use reader::CacheReader;
+use rumordb_execution::Executor;
+use rumordb_types::SqlResult;
+
+/// Makes the node of `executor` keep the dimension columns that its scans look up. All nodes of a
+/// cluster must do so, or none. Call it on the network's runtime.
+pub fn start_dimension_cache(executor: &Arc<Executor>) {
+    executor.get_node_state::<state::DimensionCache>().enable_cache(executor.get_memory_pool());
+    relay::start_row_service(executor);
+    executor.get_runtime().spawn(refresh::refresh_periodically(Arc::downgrade(executor)));
+}
+
+/// Returns the number of this node's segments that lack a cached column, once for each join.
+pub fn count_uncached_segments(executor: &Executor) -> SqlResult<usize> {
+    let count_segments = |dimension: Arc<state::CachedDimension>| {
+        let (contents, columns) = (dimension.copy_contents(), dimension.list_columns());
+        let key_columns = refresh::list_key_columns(&dimension, executor)?;
+        Ok(key_columns
+            .iter()
+            .filter(|column| !contents.has_block(column.get_block_id(), &columns))
+            .count())
+    };
+    executor
+        .get_node_state::<state::DimensionCache>()
+        .list_dimensions()
+        .into_iter()
+        .map(count_segments)
+        .sum()
+}

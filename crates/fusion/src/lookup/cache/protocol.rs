@@ -1,0 +1,251 @@
+//! The messages that ask for the changed rows of dimensions, and for the rows of a few keys.
+
+use std::sync::Arc;
+
+use itertools::Itertools;
+use rumordb_execution::{CompactCut, Executor, QueryId};
+use rumordb_network::ServiceId;
+use rumordb_storage::CutRange;
+use rumordb_types::{
+    ColumnDefinition, ColumnId, Cut, Distribution, HashRange, NodeId, OriginId, PartitionId,
+    SqlResult, TableId, TableSchema, Value, VersionVector,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::wire::build_protocol_error;
+
+/// Takes a [`Role`] and an [`EncodedRequest`], and returns an [`EncodedResponse`] or an error.
+pub(super) const ROW_SERVICE: ServiceId = ServiceId(52);
+
+/// The hash of a key, and its row if it has one.
+pub(super) type KeyedRow = (u64, Option<Vec<Value>>);
+/// The entries in which a vector differs from the cut of its message.
+type VectorDifference = Vec<(OriginId, u64)>;
+
+/// What the receiver of a request does.
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) enum Role {
+    /// Reads its replicas of these partitions.
+    Owner(Vec<(PartitionId, HashRange)>),
+    /// Asks these owners.
+    Collector(Vec<OwnerGroup>),
+    /// Asks all owners, once for the tasks of this query.
+    QueryRelay(QueryId),
+    /// Asks all owners once for the refreshes of several nodes, at a cut that it chooses.
+    RefreshRelay,
+}
+
+/// Partitions that have the same replicas.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct OwnerGroup {
+    /// The best first.
+    pub replicas: Vec<NodeId>,
+    pub partitions: Vec<(PartitionId, HashRange)>,
+}
+
+#[derive(Clone)]
+pub(super) struct RowRequest {
+    pub cut: Cut,
+    /// If set, the request also asks for the keys that have an operation outside this vector.
+    pub floor: Option<VersionVector>,
+    /// Each table occurs once.
+    pub tables: Vec<TableRequest>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct TableRequest {
+    /// A result of [`project_schema`].
+    pub schema: Arc<TableSchema>,
+    /// The ascending hashes of keys whose rows are needed, whether changed or not.
+    pub keys: Vec<u64>,
+}
+
+pub(super) struct RowResponse {
+    pub cut: Cut,
+    /// The cuts among which only the changed rows differ.
+    pub range: CutRange,
+    /// Lacks a table that has too many changed rows, or whose rows were discarded.
+    pub tables: Vec<TableRows>,
+    /// From a [`Role::RefreshRelay`], the id under which lookups at `cut` share the owners' scans.
+    pub query: Option<QueryId>,
+}
+
+/// Rows in hash order.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct TableRows {
+    pub table: TableId,
+    pub column_ids: Vec<ColumnId>,
+    pub changed_rows: Arc<Vec<KeyedRow>>,
+    pub requested_rows: Vec<KeyedRow>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) struct EncodedRequest {
+    cut: CompactCut,
+    floor: Option<VectorDifference>,
+    tables: Vec<TableRequest>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) struct EncodedResponse {
+    /// What a [`Role::RefreshRelay`] has chosen. Any other response has the cut of its request.
+    choice: Option<(QueryId, CompactCut)>,
+    floor: VectorDifference,
+    ceiling: VectorDifference,
+    tables: Vec<TableRows>,
+}
+
+impl RowRequest {
+    /// Extends the request by the columns and keys of `tables`, and lowers its floor to `floor`.
+    pub fn extend_request(&mut self, floor: Option<&VersionVector>, tables: &[TableRequest]) {
+        if let Some(floor) = floor {
+            self.floor.get_or_insert_with(|| self.cut.vector.clone()).meet(floor);
+        }
+        for table in tables {
+            match self.tables.iter_mut().find(|known| known.schema.id == table.schema.id) {
+                Some(known) => {
+                    if known.schema != table.schema {
+                        let columns = known.schema.columns.iter().chain(&table.schema.columns);
+                        known.schema = project_schema(&known.schema, columns);
+                    }
+                    known.keys = known.keys.iter().merge(&table.keys).dedup().copied().collect();
+                }
+                None => self.tables.push(table.clone()),
+            }
+        }
+    }
+
+    /// Encodes the request with those of its keys for which `is_included` holds.
+    pub fn encode_request(
+        &self,
+        executor: &Executor,
+        is_included: impl Fn(&u64) -> bool,
+    ) -> EncodedRequest {
+        let select_keys = |table: &TableRequest| TableRequest {
+            schema: Arc::clone(&table.schema),
+            keys: table.keys.iter().copied().filter(&is_included).collect(),
+        };
+        EncodedRequest {
+            cut: executor.get_replication().compact_cut(&self.cut),
+            floor: self.floor.as_ref().map(|floor| floor.list_changes(&self.cut.vector)),
+            tables: self.tables.iter().map(select_keys).collect(),
+        }
+    }
+}
+
+impl EncodedRequest {
+    pub fn decode_request(self, executor: &Executor) -> SqlResult<RowRequest> {
+        let cut = executor.get_replication().expand_cut(&self.cut)?;
+        let floor = self.floor.map(|floor| apply_difference(&cut, &floor)).transpose()?;
+        Ok(RowRequest { cut, floor, tables: self.tables })
+    }
+}
+
+impl RowResponse {
+    /// Combines the `responses` of disjoint sets of partitions to `request`.
+    pub fn merge_responses(request: &RowRequest, responses: Vec<Self>) -> Self {
+        let intersect_ranges = |mut range: CutRange, other: CutRange| {
+            range.floor.join(&other.floor);
+            range.ceiling.meet(&other.ceiling);
+            range
+        };
+        let merge_table = |TableRequest { schema, .. }: &TableRequest| {
+            let parts = responses.iter().map(|response| response.find_table(schema.id));
+            let parts = parts.collect::<Option<Vec<_>>>()?;
+            let merge_rows = |get_rows: fn(&TableRows) -> &[KeyedRow]| {
+                parts
+                    .iter()
+                    .flat_map(|part| get_rows(part))
+                    .sorted_by_key(|row| row.0)
+                    .cloned()
+                    .collect_vec()
+            };
+            let changed_rows = merge_rows(|part| &part.changed_rows);
+            Some(TableRows::new(schema, changed_rows, merge_rows(|part| &part.requested_rows)))
+        };
+        let tables = request.tables.iter().filter_map(merge_table).collect();
+        let range = responses.into_iter().map(|response| response.range).reduce(intersect_ranges);
+        let range = range.unwrap_or_else(|| CutRange::from_cut(&request.cut.vector));
+        Self { cut: request.cut.clone(), range, tables, query: None }
+    }
+
+    pub fn find_table(&self, table: TableId) -> Option<&TableRows> {
+        self.tables.iter().find(|rows| rows.table == table)
+    }
+
+    /// Encodes the tables and keys that `request` names.
+    pub fn encode_response(&self, executor: &Executor, request: &RowRequest) -> EncodedResponse {
+        let select_rows = |table: &TableRequest| {
+            let TableRows { table: id, column_ids, changed_rows, requested_rows } =
+                self.find_table(table.schema.id)?;
+            let find_row = |key| requested_rows.binary_search_by_key(key, |row| row.0).ok();
+            let indices = table.keys.iter().filter_map(find_row);
+            Some(TableRows {
+                table: *id,
+                column_ids: column_ids.clone(),
+                changed_rows: Arc::clone(changed_rows),
+                requested_rows: indices.map(|index| requested_rows[index].clone()).collect(),
+            })
+        };
+        EncodedResponse {
+            choice: self
+                .query
+                .map(|query| (query, executor.get_replication().compact_cut(&self.cut))),
+            floor: self.range.floor.list_changes(&self.cut.vector),
+            ceiling: self.range.ceiling.list_changes(&self.cut.vector),
+            tables: request.tables.iter().filter_map(select_rows).collect(),
+        }
+    }
+}
+
+impl EncodedResponse {
+    pub fn decode_response(
+        self,
+        executor: &Executor,
+        request: &RowRequest,
+    ) -> SqlResult<RowResponse> {
+        let (query, cut) = match self.choice {
+            Some((query, cut)) => (Some(query), executor.get_replication().expand_cut(&cut)?),
+            None => (None, request.cut.clone()),
+        };
+        let (floor, ceiling) =
+            (apply_difference(&cut, &self.floor)?, apply_difference(&cut, &self.ceiling)?);
+        Ok(RowResponse { cut, range: CutRange { floor, ceiling }, tables: self.tables, query })
+    }
+}
+
+impl TableRows {
+    pub fn new(
+        schema: &TableSchema,
+        changed_rows: Vec<KeyedRow>,
+        requested_rows: Vec<KeyedRow>,
+    ) -> Self {
+        let column_ids = schema.columns.iter().map(|column| column.id).collect();
+        Self { table: schema.id, column_ids, changed_rows: Arc::new(changed_rows), requested_rows }
+    }
+}
+
+/// Returns the hash-split `table` with its only key column and then `columns`. A column is named by
+/// its id, because queries at different cuts can know different columns by one name.
+pub(super) fn project_schema<'a>(
+    table: &'a TableSchema,
+    columns: impl Iterator<Item = &'a ColumnDefinition>,
+) -> Arc<TableSchema> {
+    let key_columns = table.primary_key.iter().filter_map(|&index| table.columns.get(index));
+    let columns = key_columns.chain(columns).unique_by(|column| column.id);
+    Arc::new(TableSchema {
+        id: table.id,
+        name: table.name.clone(),
+        columns: columns
+            .map(|column| ColumnDefinition { name: column.id.to_string(), ..column.clone() })
+            .collect(),
+        primary_key: vec![0],
+        distribution: Distribution::Hash(vec![0]),
+    })
+}
+
+fn apply_difference(cut: &Cut, difference: &VectorDifference) -> SqlResult<VersionVector> {
+    cut.vector
+        .apply_changes(difference)
+        .ok_or_else(|| build_protocol_error("expected sorted origins"))
+}

@@ -1,0 +1,267 @@
+//! Gives the segments of a task their lookup tables from the node's blocks, at the query's cut.
+
+use std::sync::Arc;
+
+use futures::future::{join, try_join_all};
+use itertools::Itertools;
+use rumordb_execution::TaskEnvironment;
+use rumordb_storage::CutRange;
+use rumordb_types::{Distribution, SqlResult};
+
+use super::assembly::Assembly;
+use super::block::{Block, CachedColumn};
+use super::evaluation::{Evaluator, list_input_columns};
+use super::gather::{RowCaller, build_unavailable_error};
+use super::protocol::{RowRequest, RowResponse};
+use super::state::{
+    BlockId, CachedDimension, Contents, DimensionCache, KeyColumn, SegmentBlock, extract_changes,
+};
+use crate::scan::{Program, SegmentScan};
+use crate::specification::{DimensionSource, Lookup, LookupMethod, ScanSpecification};
+
+/// A query builds a block of up to this many keys from other blocks, however few rows it selects.
+const MAX_SMALL_KEY_COUNT: usize = 262_144;
+/// It builds a larger block only if it selects a row for each so many keys.
+const MAX_KEYS_PER_SELECTED_ROW: usize = 8;
+/// A query whose cut is this much older than the stable frontier leaves the cache as it is.
+const MAX_CUT_AGE_MICROSECONDS: u64 = 10_000_000;
+
+/// Serves the lookups of one task.
+pub(crate) struct CacheReader {
+    cache: Arc<DimensionCache>,
+    caller: RowCaller,
+    environment: Arc<TaskEnvironment>,
+    lookups: Vec<CachedLookup>,
+}
+
+/// A join of a stored integer column with the primary key of a hash-split table.
+struct CachedLookup {
+    index: usize,
+    lookup: Lookup,
+    /// The index of the column in the scanned table.
+    key_column: usize,
+    dimension: Arc<CachedDimension>,
+    /// The columns that the filters and outputs of the dimension read.
+    columns: Vec<Arc<CachedColumn>>,
+}
+
+/// The segments of a wave that blocks serve for one lookup.
+struct LookupPlan<'a> {
+    lookup: &'a CachedLookup,
+    contents: Contents,
+    scans: Vec<(&'a Arc<SegmentScan>, KeyColumn)>,
+    /// The columns of those of `scans` that have no block yet.
+    new_columns: Vec<KeyColumn>,
+}
+
+/// The blocks that a query has built. Their values are those at its cut or at one of the label.
+#[derive(Default)]
+struct NewBlocks {
+    blocks: Vec<(BlockId, SegmentBlock)>,
+    /// Whether the owners have scanned the dimension for them. The others are cheap to build again.
+    is_scanned: bool,
+}
+
+impl CacheReader {
+    pub fn new(
+        specification: &ScanSpecification,
+        program: &Program,
+        environment: &Arc<TaskEnvironment>,
+    ) -> SqlResult<Self> {
+        let (executor, table) = (environment.get_executor(), &specification.table);
+        let (cache, mut lookups) = (executor.get_node_state::<DimensionCache>(), Vec::new());
+        for (index, lookup) in specification.list_lookups().enumerate() {
+            let schema = &lookup.dimension.table;
+            if cache.is_enabled()
+                && lookup.method != LookupMethod::FetchKeySet
+                && lookup.dimension.source == DimensionSource::PrimaryKey
+                && lookup.dimension.has_integer_key()
+                && schema.distribution != Distribution::Replicated
+                && let Some(key_column) = program.lookups[index].keys[0].get_column()
+                && let Some(key_definition) = table.columns.get(key_column)
+            {
+                let dimension = cache.open_dimension(schema);
+                let definitions = list_input_columns(&lookup.dimension).into_iter();
+                let columns = dimension.register_use(table, key_definition.id, definitions)?;
+                lookups.push(CachedLookup {
+                    index,
+                    lookup: lookup.clone(),
+                    key_column,
+                    dimension,
+                    columns,
+                });
+            }
+        }
+        let caller = RowCaller {
+            executor: Arc::clone(executor),
+            query: environment.get_query_id(),
+            read_plan: environment.get_read_plan().clone(),
+            environment: Some(Arc::clone(environment)),
+        };
+        Ok(Self { cache, caller, environment: Arc::clone(environment), lookups })
+    }
+
+    /// Sets those lookup tables of `wave` that blocks can supply. After a failure the ordinary
+    /// lookup sets the others, or reports which data is unavailable.
+    pub async fn resolve_segments(&self, wave: &[Arc<SegmentScan>]) {
+        // The second attempt follows the discarding of blocks, and fetches new ones.
+        for _ in 0..2 {
+            match self.try_resolve_segments(wave).await {
+                Ok(true) => return,
+                Ok(false) => {}
+                Err(error) => {
+                    return tracing::debug!(%error, "cannot use the cached dimension columns");
+                }
+            }
+        }
+    }
+
+    /// Returns false if the blocks of a dimension were discarded because it has too many changes.
+    async fn try_resolve_segments(&self, wave: &[Arc<SegmentScan>]) -> SqlResult<bool> {
+        let plans = self.lookups.iter().map(|lookup| self.plan_lookup(lookup, wave));
+        let plans: Vec<_> = plans.filter_ok(|plan| !plan.scans.is_empty()).try_collect()?;
+        let builds = try_join_all(plans.iter().map(|plan| self.build_blocks(plan)).collect_vec());
+        let (response, new_blocks) = join(self.fetch_changes(&plans), builds).await;
+        let (response, mut is_complete) = (response?, true);
+        for (mut plan, NewBlocks { mut blocks, is_scanned }) in plans.into_iter().zip(new_blocks?) {
+            let CachedLookup { dimension, columns, .. } = plan.lookup;
+            let changes = match self.find_other_label(&plan).zip(response.as_ref()) {
+                None => Block::from_rows(
+                    &[],
+                    &columns.iter().map(|column| column.definition.id).collect_vec(),
+                    columns,
+                )?,
+                Some((label, response)) => {
+                    match extract_changes(response, dimension.schema.id, label, columns)? {
+                        Some(changes) => changes,
+                        None => {
+                            if self.is_cut_recent()
+                                && response.find_table(dimension.schema.id).is_none()
+                            {
+                                dimension
+                                    .record_incomplete_changes(response, plan.contents.generation);
+                                is_complete = false;
+                            }
+                            continue;
+                        }
+                    }
+                }
+            };
+            if is_scanned && self.is_cut_recent() {
+                blocks.iter_mut().for_each(|(_, new)| new.block.apply_changes(&changes));
+                dimension.insert_blocks(&blocks, &self.caller.read_plan.cut.vector);
+            }
+            plan.contents.blocks.extend(blocks);
+            self.set_lookup_tables(plan, changes)?;
+        }
+        Ok(is_complete)
+    }
+
+    fn plan_lookup<'a>(
+        &self,
+        lookup: &'a CachedLookup,
+        wave: &'a [Arc<SegmentScan>],
+    ) -> SqlResult<LookupPlan<'a>> {
+        let contents = lookup.dimension.copy_contents();
+        let has_sources = contents.blocks.keys().any(|&id| contents.has_block(id, &lookup.columns));
+        let mut free_size = self.cache.get_capacity().saturating_sub(self.cache.measure_size());
+        let (mut scans, mut new_columns) = (Vec::new(), Vec::new());
+        for scan in wave.iter().filter(|scan| !scan.has_lookup_table(lookup.index)) {
+            let column_id = scan.program.table.columns[lookup.key_column].id;
+            let Some(column) = KeyColumn::find_column(&scan.segment, column_id) else { continue };
+            if !contents.has_block(column.get_block_id(), &lookup.columns) {
+                let (key_count, size) =
+                    (column.estimate_key_count(), column.estimate_block_size(lookup.columns.len()));
+                let filters = scan.program.lookups[0].preceding_steps.clone();
+                let is_cheaper = has_sources && key_count <= MAX_SMALL_KEY_COUNT
+                    || lookup.lookup.method == LookupMethod::SendKeys
+                        && key_count
+                            <= scan.estimate_selected_rows(filters)? * MAX_KEYS_PER_SELECTED_ROW;
+                if !is_cheaper || size > free_size {
+                    continue;
+                }
+                free_size -= size;
+                new_columns.push(column.clone());
+            }
+            scans.push((scan, column));
+        }
+        Ok(LookupPlan { lookup, contents, scans, new_columns })
+    }
+
+    /// Returns the label of the blocks of `plan`, unless they are all at the query's cut.
+    fn find_other_label<'a>(&self, plan: &'a LookupPlan) -> Option<&'a CutRange> {
+        let cut = &self.caller.read_plan.cut.vector;
+        plan.contents.label.as_ref().filter(|label| label.floor != *cut || label.ceiling != *cut)
+    }
+
+    async fn fetch_changes(&self, plans: &[LookupPlan<'_>]) -> SqlResult<Option<RowResponse>> {
+        let mut request = self.build_empty_request();
+        for plan in plans {
+            if let Some(label) = self.find_other_label(plan) {
+                let table = plan.lookup.dimension.build_request(&plan.lookup.columns, &[]);
+                request.extend_request(Some(&label.floor), &[table]);
+            }
+        }
+        if request.tables.is_empty() {
+            return Ok(None);
+        }
+        self.caller.gather_through_relay(&request, Some(self.caller.query)).await.map(Some)
+    }
+
+    async fn build_blocks(&self, plan: &LookupPlan<'_>) -> SqlResult<NewBlocks> {
+        if plan.new_columns.is_empty() {
+            return Ok(NewBlocks::default());
+        }
+        let (CachedLookup { dimension, columns, .. }, pool) =
+            (plan.lookup, self.environment.get_memory_pool());
+        let assembly = Assembly::start_assembly(&plan.new_columns, columns, &plan.contents, pool)?;
+        let is_scanned = plan.contents.blocks.is_empty()
+            || !self.caller.prefers_key_reads(assembly.unknown_keys.len());
+        let fetched = if is_scanned {
+            assembly.fetch_by_scan(dimension, &self.caller).await?
+        } else {
+            let tables = vec![dimension.build_request(columns, &assembly.unknown_keys)];
+            let response = self
+                .caller
+                .gather_rows(&RowRequest { tables, ..self.build_empty_request() })
+                .await?;
+            let rows = response.find_table(dimension.schema.id);
+            let rows =
+                rows.ok_or_else(|| build_unavailable_error("an owner has discarded them"))?;
+            Block::from_rows(&rows.requested_rows, &rows.column_ids, columns)?
+        };
+        Ok(NewBlocks { blocks: assembly.finish_blocks(fetched)?, is_scanned })
+    }
+
+    fn set_lookup_tables(&self, plan: LookupPlan, changes: Block) -> SqlResult<()> {
+        let CachedLookup { index, lookup, key_column, columns, .. } = plan.lookup;
+        let pool = self.environment.get_memory_pool();
+        let evaluator =
+            Evaluator::compile_lookup(lookup, *index, &plan.scans[0].0.program, columns, pool)?;
+        let shared = Arc::new((evaluator, changes));
+        for (scan, column) in plan.scans {
+            let SegmentBlock { keys, block } = &plan.contents.blocks[&column.get_block_id()];
+            let Some(mut block) = block.select_columns(columns) else { continue };
+            let (shared, keys, key_column) = (Arc::clone(&shared), Arc::clone(keys), *key_column);
+            scan.set_lookup_table(*index, move || {
+                let (evaluator, changes) = &*shared;
+                block.apply_changes(changes);
+                let values =
+                    keys.get_code_entries().map(|entries| block.values.take_entries(entries));
+                let codes = keys.build_codes(key_column, column.column.clone());
+                evaluator.build_table(codes, values.unwrap_or(block.values), column)
+            });
+        }
+        Ok(())
+    }
+
+    fn build_empty_request(&self) -> RowRequest {
+        RowRequest { cut: self.caller.read_plan.cut.clone(), floor: None, tables: Vec::new() }
+    }
+
+    fn is_cut_recent(&self) -> bool {
+        let stable_time = self.caller.executor.get_replication().get_stable_cut().timestamp;
+        stable_time.0.saturating_sub(self.caller.read_plan.cut.timestamp.0)
+            < MAX_CUT_AGE_MICROSECONDS
+    }
+}

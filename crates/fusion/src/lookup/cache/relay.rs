@@ -1,0 +1,146 @@
+//! The service that answers requests for rows, and the relays that combine those of a region.
+//!
+//! The tasks of a query need the same changes, so their relay gathers them once. Refreshes have no
+//! cut of their own: their relay waits for a batch of them, and chooses one cut for all. So the
+//! nodes of a region have equal labels.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::{BoxFuture, FutureExt, Shared};
+use parking_lot::Mutex;
+use rumordb_execution::{Executor, QueryId};
+use rumordb_replication::ReadPlan;
+use rumordb_types::{Cut, SqlResult};
+use tokio::time::{Instant, sleep_until};
+
+use super::gather::{RequestSender, RowCaller, build_unavailable_error, read_partitions};
+use super::protocol::{
+    EncodedRequest, EncodedResponse, ROW_SERVICE, Role, RowRequest, RowResponse,
+};
+use super::refresh::{REFRESH_INTERVAL, RecentCuts};
+use crate::wire::{decode_message, encode_message};
+
+/// The time for which a batch of refreshes accepts more. The nodes got their last responses at one
+/// time, so their next requests arrive together.
+const BATCH_WINDOW: Duration = Duration::from_millis(40);
+
+type SharedResult = SqlResult<Arc<RowResponse>>;
+
+/// The last request that this node has gathered for the tasks of one query, and its result.
+#[derive(Default)]
+struct QueryRelay(tokio::sync::Mutex<Option<(RowRequest, SharedResult)>>);
+
+#[derive(Default)]
+struct RefreshRelay(Mutex<RefreshRelayState>);
+
+#[derive(Default)]
+struct RefreshRelayState {
+    /// The union of the requests of the open batch, and its future result.
+    batch: Option<(RowRequest, Shared<BoxFuture<'static, SharedResult>>)>,
+    last_start_time: Option<Instant>,
+}
+
+pub(super) fn start_row_service(executor: &Arc<Executor>) {
+    let weak_executor = Arc::downgrade(executor);
+    executor.get_network().register_handler(ROW_SERVICE, move |_, request: Bytes| {
+        let executor = weak_executor.upgrade();
+        async move {
+            let response = match executor {
+                Some(executor) => answer_request(executor, request).await,
+                None => Err(build_unavailable_error("the node is shutting down")),
+            };
+            encode_message(&response).unwrap_or_default()
+        }
+    });
+}
+
+async fn answer_request(executor: Arc<Executor>, request: Bytes) -> SqlResult<EncodedResponse> {
+    let (role, request): (Role, EncodedRequest) = decode_message(&request)?;
+    let request = request.decode_request(&executor)?;
+    let response = match role {
+        Role::Owner(partitions) => {
+            read_partitions(&executor, request.clone(), partitions).await?.into()
+        }
+        Role::Collector(groups) => {
+            let sender =
+                RequestSender { executor: &executor, environment: None, request: &request };
+            sender.call_owners(&groups).await?.into()
+        }
+        Role::QueryRelay(query) => relay_query(&executor, query, &request).await?,
+        Role::RefreshRelay => join_refresh_batch(&executor, &request).await?,
+    };
+    Ok(response.encode_response(&executor, &request))
+}
+
+async fn relay_query(
+    executor: &Arc<Executor>,
+    query: QueryId,
+    request: &RowRequest,
+) -> SharedResult {
+    let relay = executor.get_query_state::<QueryRelay>(query);
+    let mut last_gather = relay.0.lock().await;
+    let mut union = request.clone();
+    match &*last_gather {
+        Some((gathered, result)) if result.is_err() || includes_request(gathered, request) => {
+            return result.clone();
+        }
+        Some((gathered, _)) => union.extend_request(gathered.floor.as_ref(), &gathered.tables),
+        // The other tasks' nodes can be one refresh behind that of the first.
+        None => union
+            .extend_request(executor.get_node_state::<RecentCuts>().compute_floor().as_ref(), &[]),
+    }
+    let read_plan = ReadPlan {
+        cut: request.cut.clone(),
+        ..executor.get_replication().choose_stable_cut(&request.cut)
+    };
+    let caller = RowCaller { executor: Arc::clone(executor), query, read_plan, environment: None };
+    let result = caller.gather_rows(&union).await.map(Arc::new);
+    last_gather.insert((union, result)).1.clone()
+}
+
+/// Returns whether the response to `gathered` has all changes that `request` asks for.
+fn includes_request(gathered: &RowRequest, request: &RowRequest) -> bool {
+    let floors = request.floor.as_ref().zip(gathered.floor.as_ref());
+    floors.is_some_and(|(floor, gathered_floor)| floor.covers(gathered_floor))
+        && request.tables.iter().all(|table| {
+            let known = gathered.tables.iter().find(|known| known.schema.id == table.schema.id);
+            known.is_some_and(|known| {
+                table.schema.columns.iter().all(|column| known.schema.columns.contains(column))
+            })
+        })
+}
+
+fn join_refresh_batch(
+    executor: &Arc<Executor>,
+    request: &RowRequest,
+) -> Shared<BoxFuture<'static, SharedResult>> {
+    let relay = executor.get_node_state::<RefreshRelay>();
+    let RefreshRelayState { batch, last_start_time } = &mut *relay.0.lock();
+    let (union, result) = batch.get_or_insert_with(|| {
+        // A node that has missed a batch waits for the next, and is then in step with the others.
+        let earliest_time =
+            last_start_time.map_or_else(Instant::now, |time| time + REFRESH_INTERVAL);
+        let start_time = *last_start_time.insert(earliest_time.max(Instant::now()) + BATCH_WINDOW);
+        let task = tokio::spawn(gather_refresh_batch(Arc::clone(executor), start_time));
+        (
+            request.clone(),
+            task.map(|result| result.map_err(build_unavailable_error)?).boxed().shared(),
+        )
+    });
+    union.extend_request(request.floor.as_ref(), &request.tables);
+    result.clone()
+}
+
+async fn gather_refresh_batch(executor: Arc<Executor>, start_time: Instant) -> SharedResult {
+    sleep_until(start_time).await;
+    let batch = executor.get_node_state::<RefreshRelay>().0.lock().batch.take();
+    let (request, _) = batch.expect("only this task closes its batch");
+    let read_plan = executor.get_replication().choose_cut(&Cut::default()).await?;
+    let request = RowRequest { cut: read_plan.cut.clone(), ..request };
+    let caller =
+        RowCaller { executor, query: QueryId::generate_random(), read_plan, environment: None };
+    let response = caller.gather_rows(&request).await?;
+    Ok(Arc::new(RowResponse { query: Some(caller.query), ..response }))
+}

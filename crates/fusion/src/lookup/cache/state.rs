@@ -1,0 +1,294 @@
+//! The blocks that a node keeps, their labels, and the limit on their memory.
+
+use std::collections::HashMap;
+use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant};
+
+use datafusion::execution::memory_pool::{MemoryPool, UnboundedMemoryPool};
+use parking_lot::Mutex;
+use rumordb_segment::{Column, Segment};
+use rumordb_storage::CutRange;
+use rumordb_types::{ColumnDefinition, ColumnId, SqlResult, TableId, TableSchema, VersionVector};
+
+use super::block::{Block, CachedColumn};
+use super::protocol::{RowResponse, TableRequest, project_schema};
+use super::segment_keys::StoredKeys;
+use crate::resources::get_memory_limit;
+use crate::scan::Encoding;
+
+/// The capacity, as a divisor of the memory limit of the node's queries.
+const MEMORY_LIMIT_DIVISOR: usize = 4;
+/// The time after which a column that no query uses is discarded.
+const RETENTION_PERIOD: Duration = Duration::from_secs(3600);
+/// The same while the cache is full.
+const FULL_RETENTION_PERIOD: Duration = Duration::from_secs(60);
+const MAX_FAILURE_COUNT: usize = 8;
+const ESTIMATED_BYTES_PER_KEY: usize = 9;
+const ESTIMATED_BYTES_PER_VALUE: usize = 4;
+
+/// The id of a segment of a fact table, and its column of keys.
+pub(super) type BlockId = (u64, ColumnId);
+
+/// A stored column of a fact table that refers to a dimension.
+#[derive(Clone)]
+pub(super) struct KeyColumn {
+    pub segment: Arc<Segment>,
+    pub column: Column,
+    id: ColumnId,
+}
+
+#[derive(Clone)]
+pub(super) struct SegmentBlock {
+    pub keys: Arc<StoredKeys>,
+    pub block: Block,
+}
+
+/// The cached dimensions of one node.
+#[derive(Default)]
+pub(super) struct DimensionCache {
+    /// The pool of the node's queries. It is unset if the cache is disabled.
+    query_pool: OnceLock<Arc<dyn MemoryPool>>,
+    dimensions: Mutex<HashMap<TableId, Arc<CachedDimension>>>,
+}
+
+pub(super) struct CachedDimension {
+    pub schema: Arc<TableSchema>,
+    /// Measures the interned values of the columns.
+    interner_pool: Arc<dyn MemoryPool>,
+    state: Mutex<DimensionState>,
+}
+
+#[derive(Default)]
+struct DimensionState {
+    contents: Contents,
+    /// Each column with the time of its last use.
+    columns: Vec<(Arc<CachedColumn>, Instant)>,
+    /// The columns of fact tables that queries have joined with this dimension.
+    references: HashMap<(TableId, ColumnId), Arc<TableSchema>>,
+    last_use_time: Option<Instant>,
+    /// The number of consecutive responses that have lacked changes.
+    failure_count: usize,
+    /// When this node last began or ended a fetch that makes the owners scan the dimension.
+    last_scan_time: Option<Instant>,
+}
+
+/// The blocks of a dimension at one moment.
+#[derive(Clone, Default)]
+pub(super) struct Contents {
+    pub blocks: HashMap<BlockId, SegmentBlock>,
+    /// Each value of `blocks` is that at some cut of this range. `None` if there has been no block.
+    pub label: Option<CutRange>,
+    /// The number of times that all blocks were discarded.
+    pub generation: u64,
+}
+
+impl KeyColumn {
+    /// Returns `None` unless `segment` stores the column `id` as integers.
+    pub fn find_column(segment: &Arc<Segment>, id: ColumnId) -> Option<Self> {
+        let column = segment.get_column(id).filter(|column| column.has_integer_values())?.clone();
+        Some(Self { segment: Arc::clone(segment), column, id })
+            .filter(|column| column.estimate_key_count() <= segment.get_row_count())
+    }
+
+    pub fn get_block_id(&self) -> BlockId {
+        (self.segment.get_id(), self.id)
+    }
+
+    pub fn estimate_key_count(&self) -> usize {
+        StoredKeys::estimate_key_count(&self.segment, &self.column)
+    }
+
+    pub fn estimate_block_size(&self, column_count: usize) -> usize {
+        self.estimate_key_count()
+            * (ESTIMATED_BYTES_PER_KEY + ESTIMATED_BYTES_PER_VALUE * column_count)
+    }
+}
+
+impl DimensionCache {
+    pub fn enable_cache(&self, query_pool: &Arc<dyn MemoryPool>) {
+        self.query_pool.get_or_init(|| Arc::clone(query_pool));
+    }
+
+    pub fn is_enabled(&self) -> bool {
+        self.query_pool.get().is_some()
+    }
+
+    pub fn open_dimension(&self, schema: &Arc<TableSchema>) -> Arc<CachedDimension> {
+        let create_dimension = || {
+            let interner_pool = Arc::new(UnboundedMemoryPool::default());
+            Arc::new(CachedDimension {
+                schema: Arc::clone(schema),
+                interner_pool,
+                state: Mutex::default(),
+            })
+        };
+        Arc::clone(self.dimensions.lock().entry(schema.id).or_insert_with(create_dimension))
+    }
+
+    pub fn list_dimensions(&self) -> Vec<Arc<CachedDimension>> {
+        self.dimensions.lock().values().cloned().collect()
+    }
+
+    /// Returns the limit of the size. It shrinks while queries need the memory.
+    pub fn get_capacity(&self) -> usize {
+        self.query_pool.get().map_or(0, |pool| {
+            let limit = get_memory_limit(pool);
+            (limit / MEMORY_LIMIT_DIVISOR).min(limit.saturating_sub(pool.reserved()))
+        })
+    }
+
+    pub fn measure_size(&self) -> usize {
+        self.list_dimensions().iter().map(|dimension| dimension.measure_size()).sum()
+    }
+
+    /// Discards unused columns and dimensions, and then whole dimensions until the rest fits.
+    pub fn evict_dimensions(&self) {
+        let capacity = self.get_capacity();
+        let is_full = self.measure_size() > capacity / 8 * 7;
+        let period = if is_full { FULL_RETENTION_PERIOD } else { RETENTION_PERIOD };
+        self.dimensions.lock().retain(|_, dimension| {
+            let mut state = dimension.state.lock();
+            state.columns.retain(|(_, use_time)| use_time.elapsed() < period);
+            state.last_use_time.is_none_or(|time| time.elapsed() < period)
+        });
+        while self.measure_size() > capacity {
+            let mut dimensions = self.dimensions.lock();
+            let oldest =
+                dimensions.values().min_by_key(|dimension| dimension.state.lock().last_use_time);
+            let Some(id) = oldest.map(|dimension| dimension.schema.id) else { return };
+            dimensions.remove(&id);
+        }
+    }
+}
+
+impl CachedDimension {
+    /// Records that a query joins `key_column` of `fact_table` with the columns `definitions`.
+    pub fn register_use<'a>(
+        &self,
+        fact_table: &Arc<TableSchema>,
+        key_column: ColumnId,
+        definitions: impl Iterator<Item = &'a ColumnDefinition>,
+    ) -> SqlResult<Vec<Arc<CachedColumn>>> {
+        let (mut state, now) = (self.state.lock(), Instant::now());
+        state.references.insert((fact_table.id, key_column), Arc::clone(fact_table));
+        state.last_use_time = Some(now);
+        state.last_scan_time.get_or_insert(now);
+        let open_column = |definition: &ColumnDefinition| {
+            let known =
+                state.columns.iter_mut().find(|(column, _)| column.definition.id == definition.id);
+            if let Some((column, use_time)) = known {
+                *use_time = now;
+                return Ok(Arc::clone(column));
+            }
+            let encoding =
+                Encoding::for_type(&definition.column_type.to_arrow(), &self.interner_pool)?;
+            let column = Arc::new(CachedColumn { definition: definition.clone(), encoding });
+            state.columns.push((Arc::clone(&column), now));
+            Ok(column)
+        };
+        definitions.map(open_column).collect()
+    }
+
+    pub fn list_columns(&self) -> Vec<Arc<CachedColumn>> {
+        self.state.lock().columns.iter().map(|(column, _)| Arc::clone(column)).collect()
+    }
+
+    pub fn list_references(&self) -> Vec<(Arc<TableSchema>, ColumnId)> {
+        let state = self.state.lock();
+        state.references.iter().map(|((_, column), table)| (Arc::clone(table), *column)).collect()
+    }
+
+    pub fn copy_contents(&self) -> Contents {
+        self.state.lock().contents.clone()
+    }
+
+    pub fn build_request(&self, columns: &[Arc<CachedColumn>], keys: &[u64]) -> TableRequest {
+        let schema = project_schema(&self.schema, columns.iter().map(|column| &column.definition));
+        TableRequest { schema, keys: keys.to_vec() }
+    }
+
+    pub fn record_scan(&self) {
+        self.state.lock().last_scan_time = Some(Instant::now());
+    }
+
+    pub fn measure_time_since_scan(&self) -> Duration {
+        self.state.lock().last_scan_time.map_or(Duration::ZERO, |time| time.elapsed())
+    }
+
+    /// Adds `blocks`, whose values are those at `cut`. An existing block keeps its other columns.
+    pub fn insert_blocks(&self, blocks: &[(BlockId, SegmentBlock)], cut: &VersionVector) {
+        let contents = &mut self.state.lock().contents;
+        contents.label.get_or_insert_with(|| CutRange::from_cut(cut)).add_cut(cut);
+        for (id, new) in blocks {
+            let mut new = new.clone();
+            let old = contents.blocks.remove(id);
+            for (column, values) in old.into_iter().flat_map(|old| old.block.values.columns) {
+                if new.block.values.find_column(&column).is_none() {
+                    new.block.values.columns.push((column, values));
+                }
+            }
+            contents.blocks.insert(*id, new);
+        }
+    }
+
+    /// Brings all blocks to `cut`, if `changes` has every difference among the cuts of `range` and
+    /// that range contains the label.
+    pub fn advance_blocks(&self, changes: &Block, range: &CutRange, cut: &VersionVector) {
+        let DimensionState { contents, failure_count, .. } = &mut *self.state.lock();
+        *failure_count = 0;
+        if let Some(label) = contents.label.as_mut().filter(|label| range.contains_range(label)) {
+            contents.blocks.values_mut().for_each(|stored| stored.block.apply_changes(changes));
+            *label = CutRange::from_cut(cut);
+        }
+    }
+
+    pub fn remove_blocks(&self, ids: &[BlockId]) {
+        let contents = &mut self.state.lock().contents;
+        ids.iter().for_each(|id| drop(contents.blocks.remove(id)));
+    }
+
+    /// Records that `response` lacks changes that the blocks of `generation` need. They are discarded
+    /// if the changes are too many. If instead an owner lacks a commit of the label, it usually
+    /// receives that soon, but never if the commit has become void.
+    pub fn record_incomplete_changes(&self, response: &RowResponse, generation: u64) {
+        let mut state = self.state.lock();
+        state.failure_count += 1;
+        let is_lasting = response.find_table(self.schema.id).is_none()
+            || state.failure_count > MAX_FAILURE_COUNT;
+        if is_lasting && state.contents.generation == generation {
+            if state.failure_count > MAX_FAILURE_COUNT {
+                // The table may have been dropped, so only a query resumes the building of blocks.
+                state.references.clear();
+                state.failure_count = 0;
+            }
+            state.contents = Contents { generation: generation + 1, ..Contents::default() };
+            state.last_scan_time = Some(Instant::now());
+        }
+    }
+
+    fn measure_size(&self) -> usize {
+        let state = self.state.lock();
+        let blocks = state.contents.blocks.values();
+        let sizes = blocks
+            .map(|stored| stored.keys.get_byte_count() + stored.block.values.get_byte_count());
+        self.interner_pool.reserved() + sizes.sum::<usize>()
+    }
+}
+
+impl Contents {
+    pub fn has_block(&self, id: BlockId, columns: &[Arc<CachedColumn>]) -> bool {
+        self.blocks.get(&id).is_some_and(|stored| stored.block.values.has_columns(columns))
+    }
+}
+
+/// Returns the changes in `response` that bring values of `table` with `label` to the response's cut.
+/// Returns `None` if the response may lack some.
+pub(super) fn extract_changes(
+    response: &RowResponse,
+    table: TableId,
+    label: &CutRange,
+    columns: &[Arc<CachedColumn>],
+) -> SqlResult<Option<Block>> {
+    let rows = response.find_table(table).filter(|_| response.range.contains_range(label));
+    rows.map(|rows| Block::from_rows(&rows.changed_rows, &rows.column_ids, columns)).transpose()
+}

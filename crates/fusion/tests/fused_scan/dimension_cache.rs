@@ -1,0 +1,161 @@
+//! Joins that use cached dimension columns, while both tables change.
+
+use std::time::Duration;
+
+use itertools::Itertools;
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
+use rumordb_types::{
+    Assignment, AssignmentAction, ColumnId, Cut, Mutation, MutationBody, Operation, Value,
+};
+
+use crate::failures::LOOKUP_SERVICE;
+use crate::fixture::{Answer, Fixture, Mode};
+use crate::tables::{build_item_id, generate_tables};
+
+/// `$KEY` is the column of `sales` that refers to `items`.
+const QUERIES: [&str; 6] = [
+    "SELECT region, sum(quantity * price) FROM sales s JOIN items i ON i.id = $KEY \
+     JOIN stores st ON st.id = s.store_id GROUP BY 1",
+    "SELECT category, sum(price - cost), count(*) FROM sales s JOIN items i ON i.id = $KEY GROUP BY 1",
+    "SELECT count(*), sum(cost) FROM sales s JOIN items i ON i.id = $KEY WHERE category = 'category-3'",
+    "SELECT upper(category), count(*) FROM sales s JOIN items i ON i.id = $KEY WHERE price > cost * 90 GROUP BY 1",
+    "SELECT category, count(i.id), sum(price) FROM sales s LEFT JOIN items i ON i.id = $KEY GROUP BY 1",
+    "SELECT count(*) FROM sales s WHERE NOT EXISTS (SELECT 1 FROM items i WHERE i.id = $KEY)",
+];
+
+async fn start_fixture(node_count: u16) -> Fixture {
+    let fixture = Fixture::start(node_count, generate_tables(6000), 1 << 30).await;
+    fixture.enable_dimension_cache();
+    fixture
+}
+
+/// Returns the answer of the ordinary lookup: no block serves a computed key.
+async fn run_uncached(fixture: &Fixture, sql: &str) -> Answer {
+    fixture.run_sql(&sql.replace("$KEY", "s.item_id + s.id - s.id"), Mode::SendKeys).await.unwrap()
+}
+
+async fn compare_with_uncached(fixture: &Fixture, sql: &str, mode: Mode) {
+    let actual = fixture.run_sql(&sql.replace("$KEY", "s.item_id"), mode).await.unwrap();
+    assert_eq!(actual, run_uncached(fixture, sql).await, "{sql}");
+}
+
+fn build_mutation(fixture: &Fixture, table_name: &str, operations: Vec<Operation>) -> Mutation {
+    Mutation { schema: fixture.get_schema(table_name), body: MutationBody::Operations(operations) }
+}
+
+fn build_update(id: Value, column: u64, value: Value) -> Operation {
+    let assignment = Assignment { column: ColumnId(column), action: AssignmentAction::Set(value) };
+    Operation::Update { key: vec![id], assignments: vec![assignment] }
+}
+
+/// Updates, deletes and inserts items, and inserts sales of known, new and missing items.
+fn generate_mutations(fixture: &Fixture, random: &mut StdRng) -> Vec<Mutation> {
+    let (mut items, mut sales) = (Vec::new(), Vec::new());
+    for _ in 0..12 {
+        let [id, sold_id] = [(); 2].map(|()| {
+            build_item_id(if random.random() {
+                random.random_range(0..20_i64).pow(2)
+            } else {
+                random.random_range(10_990..11_010)
+            })
+        });
+        // Some prices need a wider integer type than the cached ones.
+        let price =
+            Value::Decimal(random.random_range(-9..100) * 100_i128.pow(random.random_range(0..5)));
+        let category = Value::Text(format!("category-{}", random.random_range(0..20)));
+        items.push(match random.random_range(0..6) {
+            0 => Operation::Delete { key: vec![id] },
+            1 => Operation::Insert {
+                row: [id, category, price].into_iter().pad_using(7, |_| Value::Null).collect(),
+            },
+            2 => build_update(id, 1, category),
+            3 => build_update(id, random.random_range(1..4), Value::Null),
+            _ => build_update(id, random.random_range(2..4), price),
+        });
+        let mut row = vec![Value::Null; 11];
+        (row[0], row[1]) = (Value::Integer(random.random_range(5000..100_000)), sold_id);
+        (row[2], row[6]) = (Value::Integer(random.random_range(0..60)), Value::Integer(2));
+        sales.push(Operation::Insert { row });
+    }
+    let region = Value::Text(format!("region-{}", random.random_range(0..9)));
+    let stores = vec![build_update(Value::Integer(random.random_range(0..40)), 1, region)];
+    let tables = [("items", items), ("sales", sales), ("stores", stores)];
+    tables.map(|(name, operations)| build_mutation(fixture, name, operations)).into()
+}
+
+/// Commits at any node after any earlier cut, so that the cuts of the queries are old, new and concurrent.
+async fn check_random_history(node_count: u16, step_count: usize) {
+    let (mut fixture, mut random) =
+        (start_fixture(node_count).await, StdRng::seed_from_u64(node_count.into()));
+    let mut cuts = vec![fixture.runner.read_plan.cut.clone()];
+    let mut node_tokens = vec![Cut::default(); node_count.into()];
+    for _ in
+        0..std::env::var("RUMORDB_TEST_CASES").map_or(step_count, |count| count.parse().unwrap())
+    {
+        let node_index = random.random_range(0..node_tokens.len());
+        let token = &mut node_tokens[node_index];
+        token.join(cuts.choose(&mut random).unwrap());
+        let mutations = generate_mutations(&fixture, &mut random);
+        *token = fixture.cluster.commit_after(node_index, token.clone(), mutations).await;
+        cuts.push(token.clone());
+        for cut in [&*token, cuts.choose(&mut random).unwrap()] {
+            fixture.runner.read_plan.cut = cut.clone();
+            let mode = *[Mode::SendKeys, Mode::FetchRows].choose(&mut random).unwrap();
+            compare_with_uncached(&fixture, QUERIES.choose(&mut random).unwrap(), mode).await;
+        }
+    }
+    fixture.cluster.shutdown().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn cached_join_is_exact_at_every_cut_of_a_random_history() {
+    check_random_history(6, 25).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn cached_join_is_exact_through_relays_and_collectors() {
+    check_random_history(39, 4).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn cached_join_is_exact_before_and_after_too_many_changes() {
+    let mut fixture = start_fixture(3).await;
+    compare_with_uncached(&fixture, QUERIES[0], Mode::SendKeys).await;
+    let updates =
+        (0..36_000).map(|rank| build_update(build_item_id(rank), 2, Value::Decimal(rank.into())));
+    let new_cut = fixture
+        .cluster
+        .commit_visibly(vec![build_mutation(&fixture, "items", updates.collect())])
+        .await;
+    let old_cut = fixture.runner.read_plan.cut.clone();
+    for cut in [&new_cut, &old_cut, &new_cut] {
+        fixture.runner.read_plan.cut = cut.clone();
+        compare_with_uncached(&fixture, QUERIES[0], Mode::SendKeys).await;
+    }
+    fixture.cluster.shutdown().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn node_that_takes_over_a_partition_needs_no_scan_of_the_dimension() {
+    let mut fixture = start_fixture(6).await;
+    compare_with_uncached(&fixture, QUERIES[0], Mode::SendKeys).await;
+    let wait_for_blocks = async {
+        while fixture.count_uncached_segments() > 0 {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(120), wait_for_blocks).await.unwrap();
+    let mutations = generate_mutations(&fixture, &mut StdRng::seed_from_u64(1));
+    let token = fixture.cluster.commit_visibly(mutations).await;
+    fixture.runner.read_plan.cut.join(&token);
+    let expected = run_uncached(&fixture, QUERIES[0]).await;
+    fixture.cluster.stop_node(4).await;
+    for node in fixture.cluster.list_nodes() {
+        node.get_network().register_handler(LOOKUP_SERVICE, |_, _| async { Default::default() });
+    }
+    let sql = QUERIES[0].replace("$KEY", "s.item_id");
+    assert_eq!(fixture.run_sql(&sql, Mode::SendKeys).await.unwrap(), expected);
+    fixture.cluster.shutdown().await;
+}

@@ -1,0 +1,108 @@
+//! The rows in which cuts of a table can differ, for readers that keep rows between queries.
+//!
+//! The row of a key at a cut depends only on the key's operations in that cut, and on the expiries
+//! in it. Let a *floor* be a vector that two cuts both cover, and let a replica hold both cuts. If
+//! all operations of a key in that replica are in the floor, the key has the same row at both cuts.
+//! Neither cut needs to precede the other.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use itertools::Itertools;
+use rumordb_segment::Segment;
+use rumordb_types::{PartitionId, SqlResult, TableSchema, Value, VersionVector};
+
+use crate::Storage;
+
+/// A few keys can have many recent operations, so this many are read for each permitted key.
+const MAX_OPERATIONS_PER_KEY: usize = 4;
+
+/// The cuts that cover `floor` and that `ceiling` covers.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct CutRange {
+    /// The commits that all cuts of the range hold.
+    pub floor: VersionVector,
+    /// The commits that any cut of the range may hold.
+    pub ceiling: VersionVector,
+}
+
+/// The keys whose rows may differ between the cuts of `range`. No other key's row does.
+#[derive(Clone, Debug)]
+pub struct ChangedRows {
+    /// Contains the cut of `rows`.
+    pub range: CutRange,
+    /// Each key with its row, or with `None` if it has none at the cut.
+    pub rows: Vec<(Vec<Value>, Option<Vec<Value>>)>,
+}
+
+impl CutRange {
+    /// Returns the range that contains only `cut`.
+    pub fn from_cut(cut: &VersionVector) -> Self {
+        Self { floor: cut.clone(), ceiling: cut.clone() }
+    }
+
+    /// Widens the range until it contains `cut`.
+    pub fn add_cut(&mut self, cut: &VersionVector) {
+        self.floor.meet(cut);
+        self.ceiling.join(cut);
+    }
+
+    /// Returns whether every cut of `other` is in this range.
+    pub fn contains_range(&self, other: &Self) -> bool {
+        other.floor.covers(&self.floor) && self.ceiling.covers(&other.ceiling)
+    }
+}
+
+impl Storage {
+    /// Returns the rows at `cut` that may differ from those at another cut which covers `floor`.
+    /// Returns `None` if there are more than `max_key_count`, or if an expiry may have removed rows.
+    pub fn read_changes(
+        &self,
+        partition: PartitionId,
+        schema: &TableSchema,
+        floor: &VersionVector,
+        cut: &VersionVector,
+        max_key_count: usize,
+    ) -> SqlResult<Option<ChangedRows>> {
+        let replica = self.get_replica(partition)?;
+        let mut range = CutRange { floor: floor.clone(), ceiling: replica.vector.clone() };
+        range.floor.meet(cut);
+        let Some(table) = replica.find_readable_table(schema.id, cut)? else {
+            return Ok(Some(ChangedRows { range, rows: Vec::new() }));
+        };
+        let count_expiries = |vector| replica.list_expiries(schema.id, vector).len();
+        if count_expiries(&range.floor) < count_expiries(&range.ceiling) {
+            return Ok(None);
+        }
+        let (mut keys, mut operation_count) = (BTreeSet::new(), 0);
+        for segment in table.segments.iter().filter(|segment| segment.has_operations()) {
+            let row_indices = segment.commits.find_rows_outside(&range.floor)?;
+            operation_count += row_indices.len() as usize;
+            if operation_count > max_key_count * MAX_OPERATIONS_PER_KEY {
+                return Ok(None);
+            } else if !row_indices.is_empty() {
+                keys.extend(segment.read_keys(&row_indices.iter().collect_vec())?);
+            }
+        }
+        let keys = keys.into_iter().collect_vec();
+        let rows = match keys.len() {
+            0 => Vec::new(),
+            key_count if key_count > max_key_count => return Ok(None),
+            _ => self.read_rows(partition, schema, &keys, cut)?,
+        };
+        Ok(Some(ChangedRows { range, rows: keys.into_iter().zip(rows).collect() }))
+    }
+
+    /// Returns the stored segments that a scan of the newest rows of a table would read.
+    pub fn list_scanned_segments(
+        &self,
+        partition: PartitionId,
+        schema: &TableSchema,
+    ) -> SqlResult<Vec<Arc<Segment>>> {
+        let replica = self.get_replica(partition)?;
+        (replica.tables.get(&schema.id).into_iter().flat_map(|table| table.segments.iter()))
+            .filter(|segment| segment.count_current_rows() > 0)
+            .map(|segment| segment.data.add_missing_columns(schema))
+            .collect()
+    }
+}
