@@ -167,7 +167,7 @@ impl Executor {
         deadline: ReadDeadline,
     ) -> SqlResult<TableSnapshot> {
         let timeout = deadline.limit_timeout(CUT_TIMEOUT);
-        self.replication.wait_for_cut(partition, &cut.vector, timeout).await?;
+        self.replication.catch_up_to_cut(partition, &cut.vector, timeout).await?;
         self.replication.get_storage().read_snapshot(partition, schema, &cut.vector)
     }
 

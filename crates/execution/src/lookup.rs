@@ -12,7 +12,7 @@ use futures::future::try_join_all;
 use futures::stream::{self, FuturesUnordered};
 use futures::{FutureExt, StreamExt};
 use rumordb_network::{NetworkError, TrafficClass};
-use rumordb_replication::{CompactCut, ReadPlan};
+use rumordb_replication::{CATCH_UP_CALL_TIMEOUT, CompactCut, ReadPlan};
 use rumordb_types::hash::hash_key;
 use rumordb_types::{Distribution, NodeId, PartitionId, SqlError, SqlResult, TableSchema, Value};
 use serde::{Deserialize, Serialize};
@@ -171,13 +171,14 @@ async fn read_partition_rows(
         _ => None,
     };
     let suspect_node = |node| executor.suspect_node(node);
+    let timeout = if stops_at_outage { request.timeout } else { CATCH_UP_CALL_TIMEOUT };
     let outage = async {
         sleep(PROBE_DELAY + expected_time).await;
         wait_for_outage(executor, read_plan, request.partition).await;
     };
     let rows = tokio::select! {
         biased;
-        rows = ask_replicas(replicas, request.timeout, call_node, accept_response, suspect_node) => rows,
+        rows = ask_replicas(replicas, timeout, call_node, accept_response, suspect_node) => rows,
         () = outage, if stops_at_outage => None,
     };
     let table_names = std::slice::from_ref(&request.schema.name);
@@ -240,7 +241,7 @@ pub async fn serve_lookup(executor: Arc<Executor>, request: Bytes) -> Bytes {
     let read = async {
         let LookupRequest { partition, schema, keys, cut, timeout } = decode_message(&request)?;
         let vector = executor.get_replication().expand_cut(&cut)?.vector;
-        executor.get_replication().wait_for_cut(partition, &vector, timeout).await?;
+        executor.get_replication().catch_up_to_cut(partition, &vector, timeout).await?;
         let storage = executor.get_replication().get_storage().clone();
         let read = move || storage.read_rows(partition, &schema, &keys, &vector);
         executor.network_runtime.spawn_blocking(read).await.map_err(convert_join_error)?

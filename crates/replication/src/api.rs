@@ -10,6 +10,10 @@ use rumordb_types::{
 };
 use serde::{Deserialize, Serialize};
 
+/// The timeout of a call that waits in [`crate::Replication::catch_up_to_cut`] at another node. It can
+/// be long: the replica refuses if its data is unreachable, and the network if the replica is.
+pub const CATCH_UP_CALL_TIMEOUT: Duration = Duration::from_secs(3600);
+
 /// One transaction to commit.
 #[derive(Clone, Debug, Default)]
 pub struct CommitRequest {

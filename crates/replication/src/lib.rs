@@ -22,8 +22,8 @@ pub mod testing;
 pub mod worker;
 
 pub use api::{
-    ClientToken, CommitReceipt, CommitRequest, NodeState, ReadDeadline, ReadPlan,
-    ReplicationOptions,
+    CATCH_UP_CALL_TIMEOUT, ClientToken, CommitReceipt, CommitRequest, NodeState, ReadDeadline,
+    ReadPlan, ReplicationOptions,
 };
 pub use batch::{MAX_COMMIT_SIZE, PreparedCommit};
 pub use driver::{Replication, ThreadPriority};

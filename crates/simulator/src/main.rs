@@ -5,7 +5,7 @@ use std::process::ExitCode;
 use clap::Parser;
 use rumordb_simulator::random_run::run_seeds;
 use rumordb_simulator::region_cut::simulate_region_cut;
-use rumordb_simulator::scaling::{REFERENCE_ROWS_PER_SECOND, measure_scaling};
+use rumordb_simulator::scaling::{REFERENCE_ROWS_PER_SECOND, StoreBehavior, measure_scaling};
 use tracing_subscriber::EnvFilter;
 
 #[global_allocator]
@@ -29,9 +29,8 @@ enum Command {
         /// The number of boots in which each node writes.
         #[arg(long, default_value_t = 1)]
         boots: u32,
-        /// Makes each commit depend on a whole frontier, as after a read.
-        #[arg(long)]
-        read_before_write: bool,
+        #[command(flatten)]
+        behavior: StoreBehavior,
     },
     /// Cuts one region off, heals the network and measures the reconciliation.
     RegionCut {
@@ -63,11 +62,8 @@ fn main() -> ExitCode {
             println!("seeds {seeds:?}: {} failed {failed_seeds:?}", failed_seeds.len());
             return ExitCode::from(u8::from(!failed_seeds.is_empty()));
         }
-        Command::Scaling { nodes, boots, read_before_write } => {
-            println!(
-                "{:#?}",
-                measure_scaling(nodes, boots, REFERENCE_ROWS_PER_SECOND, read_before_write)
-            )
+        Command::Scaling { nodes, boots, behavior } => {
+            println!("{:#?}", measure_scaling(nodes, boots, REFERENCE_ROWS_PER_SECOND, behavior))
         }
         Command::RegionCut { nodes, regions, minutes, rows } => {
             println!("{:#?}", simulate_region_cut(nodes, regions, minutes, rows))

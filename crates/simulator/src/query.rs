@@ -247,7 +247,7 @@ impl Query {
                     return start_work(cluster, node);
                 }
                 let (vector, timeout) = (self.cut.vector.clone(), CUT_TIMEOUT);
-                let request = Request::WaitForCut { partition, vector, timeout };
+                let request = Request::CatchUpToCut { partition, vector, timeout };
                 AttemptState::WaitingForCut(cluster.send_request(node, request))
             }
             AttemptState::WaitingForCut(request) => match cluster.responses.remove(&request) {

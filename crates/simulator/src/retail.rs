@@ -14,14 +14,14 @@ use rumordb_workload::{Dataset, SALES_SCHEMA, STORE_COUNT};
 use crate::cluster::{Cluster, FailureDetector};
 use crate::node::Options;
 use crate::query::{self, Query, QueryOutcome};
+use crate::scaling::StoreBehavior;
 
 pub const BASKET_SIZE: u64 = 10;
 pub const DATASET: Dataset = Dataset { scale: 1.0, seed: 1, is_wide: true };
 
 pub struct RetailLoad {
     pub cluster: Cluster,
-    /// Whether a store reads before each write, so that its commits depend on a whole frontier.
-    pub is_reading: bool,
+    pub behavior: StoreBehavior,
     pub basket_count: u64,
     pub acknowledged: VersionVector,
     pub commit_latencies: Vec<Duration>,
@@ -49,7 +49,7 @@ impl RetailLoad {
         cluster.nodes.iter_mut().for_each(|node| node.clock_offset = Duration::from_secs(3600));
         Self {
             cluster,
-            is_reading: false,
+            behavior: StoreBehavior::default(),
             basket_count: 0,
             acknowledged: VersionVector::default(),
             commit_latencies: Vec::new(),
@@ -73,9 +73,10 @@ impl RetailLoad {
 
     fn start_basket(&mut self) {
         let store = self.cluster.random.random_range(0..self.tokens.len());
-        let node = NodeId((store % self.cluster.nodes.len()) as u16);
+        let offset = usize::from(self.behavior.is_roaming && self.cluster.random.random());
+        let node = NodeId(((store + offset) % self.cluster.nodes.len()) as u16);
         let mut token = self.tokens[store].clone();
-        if self.is_reading {
+        if self.behavior.is_reading {
             token = self.cluster.get_view(node).unwrap().choose_cut(&token, 0).cut;
         }
         let first_row = self.basket_count * BASKET_SIZE;

@@ -11,10 +11,23 @@ use crate::retail::RetailLoad;
 
 pub const REFERENCE_ROWS_PER_SECOND: u64 = 60_000;
 
+/// What the stores' commits depend on, besides each store's own earlier commits.
+#[derive(Clone, Copy, Default, clap::Args)]
+pub struct StoreBehavior {
+    /// Makes each commit depend on a whole frontier, as after a read.
+    #[arg(long = "read-before-write")]
+    pub is_reading: bool,
+    /// Sends each commit to one of two nodes, so that each store needs an origin at both.
+    #[arg(long = "roam")]
+    pub is_roaming: bool,
+}
+
 /// The means per node and second.
 #[derive(Debug)]
 pub struct NodeCost {
     pub message_count: u64,
+    /// Pushes, forwards and their replies.
+    pub delta_message_count: u64,
     pub byte_count: u64,
     pub mirror_byte_count: u64,
     pub delta_byte_count: u64,
@@ -36,15 +49,15 @@ pub struct ScalingReport {
 }
 
 /// Measures a cluster of `node_count` nodes in three regions, each of which has written in
-/// `boot_count` boots. With `is_reading` every commit depends on a whole frontier.
+/// `boot_count` boots.
 pub fn measure_scaling(
     node_count: u16,
     boot_count: u32,
     rows_per_second: u64,
-    is_reading: bool,
+    behavior: StoreBehavior,
 ) -> ScalingReport {
     let mut load = RetailLoad::start(node_count, 3);
-    load.is_reading = is_reading;
+    load.behavior = behavior;
     let write_for = |load: &mut RetailLoad, seconds| {
         load.write_rows(rows_per_second * seconds, Duration::from_secs(seconds))
     };
@@ -91,6 +104,7 @@ fn measure_cost(load: &mut RetailLoad, run: impl FnOnce(&mut RetailLoad)) -> Nod
     };
     NodeCost {
         message_count: compute_rate(traffic.message_count),
+        delta_message_count: compute_rate(traffic.delta_message_count),
         byte_count: compute_rate(traffic.byte_count),
         mirror_byte_count: compute_class_rate(Some(TrafficClass::Commit)),
         delta_byte_count: compute_class_rate(Some(TrafficClass::Delta)),

@@ -41,7 +41,7 @@ impl Session {
                 let replication = self.node.replication.clone();
                 let mut cut = replication.expand_cut(&cut)?;
                 replication.check_token(&mut cut)?;
-                replication.wait_for_cut(partition, &cut.vector, CUT_TIMEOUT).await?;
+                replication.catch_up_to_cut(partition, &cut.vector, CUT_TIMEOUT).await?;
                 reservation.resize_buffer(&self.node, 2 * ROW_GROUP_BYTES)?;
                 let open =
                     move || open_export(replication.get_storage(), partition, &cut.vector, subject);

@@ -221,7 +221,7 @@ impl Session {
         }
         if is_lagging() {
             let timeout = self.freshness.deadline.limit_timeout(DDL_TIMEOUT);
-            let arrival = replication.wait_for_cut(partition, version, timeout).await;
+            let arrival = replication.catch_up_to_cut(partition, version, timeout).await;
             arrival.map_err(|error| build_lag_error(cause, &error))?;
         }
         self.freshness.restricted_catalog = None;

@@ -8,7 +8,9 @@ use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use rumordb_execution::ask_replicas;
 use rumordb_network::{NetworkError, ServiceId, TrafficClass};
-use rumordb_replication::{CompactCut, NodeState, ReadPlan, Replication, ReplicationHealth};
+use rumordb_replication::{
+    CATCH_UP_CALL_TIMEOUT, CompactCut, NodeState, ReadPlan, Replication, ReplicationHealth,
+};
 use rumordb_storage::{Conflict, ReplicaSummary, Storage, TimeProbe, TimeReport};
 use rumordb_types::{
     Layout, NodeId, PartitionId, SqlError, SqlResult, SqlState, Value, VersionVector,
@@ -38,7 +40,7 @@ const NODE_TIMEOUT: Duration = Duration::from_secs(5);
 enum Request {
     SummarizeReplica(PartitionId),
     ReadConflicts(PartitionId, CompactCut),
-    ReadCatalogVersion(PartitionId, CompactCut, Vec<String>),
+    ReadCatalogVersion(PartitionId, CompactCut, Vec<String>, Duration),
     ReadCatalog,
     MeasureHealth,
     ListQueries,
@@ -184,9 +186,14 @@ pub async fn fetch_catalog_version(
         partition,
         replication.compact_cut(&read_plan.cut),
         names.to_vec(),
+        read_plan.deadline.limit_timeout(CATALOG_TIMEOUT),
     );
-    let timeout = read_plan.deadline.limit_timeout(CATALOG_TIMEOUT);
-    let version = call_any_node(replication, read_plan.get_replicas(partition), &request, timeout);
+    let version = call_any_node(
+        replication,
+        read_plan.get_replicas(partition),
+        &request,
+        CATCH_UP_CALL_TIMEOUT,
+    );
     let table_name = names.first().map_or("catalog", String::as_str);
     (version.await)
         .map_err(|cause| build_unavailable_error(&read_plan.layout, table_name, partition, &cause))
@@ -318,9 +325,9 @@ async fn answer_request(node: Weak<Node>, request: Bytes) -> SqlResult<Bytes> {
         Request::SummarizeReplica(partition) => {
             read_storage(&replication, move |storage| storage.summarize_replica(partition)).await
         }
-        Request::ReadCatalogVersion(partition, cut, names) => {
+        Request::ReadCatalogVersion(partition, cut, names, timeout) => {
             let cut = replication.expand_cut(&cut)?.vector;
-            replication.wait_for_cut(partition, &cut, CATALOG_TIMEOUT).await?;
+            replication.catch_up_to_cut(partition, &cut, timeout).await?;
             Ok(encode_message(&read_catalog_version(replication.get_storage(), &cut, &names)))
         }
         Request::ReadCatalog => {
@@ -329,7 +336,7 @@ async fn answer_request(node: Weak<Node>, request: Bytes) -> SqlResult<Bytes> {
         }
         Request::ReadConflicts(partition, cut) => {
             let cut = replication.expand_cut(&cut)?.vector;
-            replication.wait_for_cut(partition, &cut, CUT_TIMEOUT).await?;
+            replication.catch_up_to_cut(partition, &cut, CUT_TIMEOUT).await?;
             read_storage(&replication, move |storage| storage.read_conflicts(partition, &cut)).await
         }
     }

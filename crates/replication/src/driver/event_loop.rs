@@ -92,7 +92,7 @@ impl EventLoop {
                     Input::Received(event, _reservation) => events.push(event),
                     Input::Fetched(event, reservation) => {
                         let reservation = Arc::new(reservation);
-                        if matches!(event, Event::Message(_, Message::Push { .. })) {
+                        if matches!(event, Event::Message(_, Message::Pushes(_))) {
                             reservations.pushes.push(reservation.clone());
                         }
                         reservations.all.push(reservation);

@@ -203,12 +203,30 @@ impl Replication {
         vector: &VersionVector,
         timeout: Duration,
     ) -> SqlResult<()> {
-        if self.view.load().is_ready() && self.storage.get_vector(partition).covers(vector) {
-            return Ok(());
+        if !self.covers_vector(partition, vector) {
+            self.send_request(Request::WaitForCut { partition, vector: vector.clone(), timeout })
+                .await?;
         }
-        self.send_request(Request::WaitForCut { partition, vector: vector.clone(), timeout })
-            .await
-            .map(drop)
+        Ok(())
+    }
+
+    /// Waits as [`Self::wait_for_cut`] does, and beyond `timeout` for as long as the replica is
+    /// catching up from reachable nodes.
+    pub async fn catch_up_to_cut(
+        &self,
+        partition: PartitionId,
+        vector: &VersionVector,
+        timeout: Duration,
+    ) -> SqlResult<()> {
+        if !self.covers_vector(partition, vector) {
+            self.send_request(Request::CatchUpToCut { partition, vector: vector.clone(), timeout })
+                .await?;
+        }
+        Ok(())
+    }
+
+    fn covers_vector(&self, partition: PartitionId, vector: &VersionVector) -> bool {
+        self.view.load().is_ready() && self.storage.get_vector(partition).covers(vector)
     }
 
     /// Returns the token of the last writes of `client` at this node, also before a restart.

@@ -135,7 +135,7 @@ impl Transport {
             // The receiver has asked for it, and has one pull in flight for each partition.
             Message::PullReply { .. } => None,
             Message::Mirror { .. } => Some(Stage::Mirror),
-            Message::Push { .. } => Some(Stage::Push),
+            Message::Pushes(_) => Some(Stage::Push),
             _ => Some(Stage::Apply),
         };
         let response = if let Some(stage) = stage {

@@ -4,6 +4,9 @@
 //! log without waiting for the next push. So a session reads its own write after one round trip and
 //! one fsync. If that node is silent, its mirrors get the demand too.
 //! Everything else, and whatever a demand has not brought, is pulled from peers.
+//!
+//! A read fails only if data is unreachable. So it waits beyond its timeout while reachable nodes hold
+//! all that its replica lacks (`sources`), unless the replica stops making progress.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -13,6 +16,7 @@ use rumordb_types::{OriginId, PartitionId, SqlError, SqlState, VersionVector};
 use super::context::Context;
 use super::frontier::Frontier;
 use super::replicas::Replicas;
+use super::sources::Sources;
 use super::{Lane, Message, RequestId, Response, SetId};
 
 const DEMAND_TIMEOUT: Duration = Duration::from_millis(200);
@@ -21,8 +25,16 @@ const MAX_RUN_INTERVAL: Duration = Duration::from_millis(1500);
 /// After a pause, each waiter has at least this long for the peers to reconnect.
 const RESUMPTION_TIMEOUT: Duration = Duration::from_secs(2);
 
+/// The search for the sources of the missing commits starts this long before the timeout.
+const SOURCE_SEARCH_TIME: Duration = Duration::from_secs(1);
+/// A replica that has applied none of the missing commits for this long is not catching up.
+const STALL_TIMEOUT: Duration = Duration::from_secs(4);
+/// The same while a large commit is on its way, or storage is busy.
+const BUSY_STALL_TIMEOUT: Duration = Duration::from_secs(120);
+
 #[derive(Default)]
 pub(super) struct CutWaiters {
+    pub sources: Sources,
     waiters: Vec<Waiter>,
     last_run_time: Duration,
     /// The demands in flight: the sequence that each will bring at least, and its deadline.
@@ -37,6 +49,10 @@ struct Waiter {
     /// When the waiter stops relying on demands and pushes alone.
     pull_time: Duration,
     deadline: Duration,
+    /// Whether the wait continues after `deadline` while the replica catches up.
+    is_extensible: bool,
+    /// The number of missing commits at the last check, and when it last fell.
+    progress: (u64, Duration),
 }
 
 impl CutWaiters {
@@ -44,9 +60,9 @@ impl CutWaiters {
         &mut self,
         context: &Context,
         request: RequestId,
-        partition: PartitionId,
-        vector: &VersionVector,
+        (partition, vector): (PartitionId, &VersionVector),
         timeout: Duration,
+        is_extensible: bool,
     ) {
         let (pull_time, deadline) =
             (context.now + DEMAND_TIMEOUT, context.now.saturating_add(timeout));
@@ -56,7 +72,14 @@ impl CutWaiters {
             missing: vector.iter().collect(),
             pull_time,
             deadline,
+            is_extensible,
+            progress: (u64::MAX, context.now),
         });
+    }
+
+    /// Ends the current waits at their timeouts, because storage has failed to apply deltas.
+    pub fn enforce_timeouts(&mut self) {
+        self.waiters.iter_mut().for_each(|waiter| waiter.is_extensible = false);
     }
 
     /// Answers the finished waiters, sends demands, and returns the vectors to pull urgently.
@@ -70,9 +93,12 @@ impl CutWaiters {
         {
             for waiter in &mut self.waiters {
                 waiter.deadline = waiter.deadline.max(context.now + RESUMPTION_TIMEOUT);
+                waiter.progress.1 = context.now;
             }
         }
-        self.waiters.retain_mut(|waiter| !waiter.finish_if_due(context, replicas));
+        self.sources.expire_replies(context);
+        self.waiters.retain_mut(|waiter| !waiter.finish_if_due(context, replicas, &self.sources));
+        self.search_sources(context, replicas);
         self.demands
             .retain(|_, (_, deadline)| !self.waiters.is_empty() && !context.is_due(*deadline));
         let mut urgent_vectors = BTreeMap::<_, VersionVector>::new();
@@ -111,11 +137,54 @@ impl CutWaiters {
         }
         urgent_vectors
     }
+
+    /// Asks for the sources of what the reads lack that are about to time out.
+    fn search_sources(&mut self, context: &mut Context, replicas: &Replicas) {
+        let mut missing = BTreeMap::<_, VersionVector>::new();
+        for waiter in self.waiters.iter().filter(|waiter| waiter.is_extensible) {
+            if context
+                .is_due(waiter.deadline.saturating_sub(SOURCE_SEARCH_TIME).max(waiter.pull_time))
+            {
+                missing
+                    .entry(waiter.partition)
+                    .or_default()
+                    .join(&waiter.missing.iter().copied().collect());
+            }
+        }
+        for (partition, missing) in missing {
+            if let Some(replica) = replicas.get_replica(partition) {
+                self.sources.request_sources(context, partition, &replica.vector, &missing);
+            }
+        }
+    }
 }
 
 impl Waiter {
+    /// Returns whether the replica, which has `held`, will get all missing commits.
+    fn is_catching_up(
+        &self,
+        context: &mut Context,
+        held: &VersionVector,
+        sources: &Sources,
+        is_storage_busy: bool,
+    ) -> bool {
+        let is_bulk = self.missing.iter().any(|&(origin, _)| Lane::of_origin(origin) == Lane::Bulk);
+        let stall_timeout =
+            if is_bulk || is_storage_busy { BUSY_STALL_TIMEOUT } else { STALL_TIMEOUT };
+        self.is_extensible
+            && !context.is_due(self.progress.1 + stall_timeout)
+            && sources
+                .compute_reachable_vector(self.partition, held)
+                .covers(&self.missing.iter().copied().collect())
+    }
+
     /// Sends the response if the wait is over, and returns whether it is.
-    fn finish_if_due(&mut self, context: &mut Context, replicas: &Replicas) -> bool {
+    fn finish_if_due(
+        &mut self,
+        context: &mut Context,
+        replicas: &Replicas,
+        sources: &Sources,
+    ) -> bool {
         let problem = match replicas.get_replica(self.partition) {
             None => "does not store it".to_owned(),
             Some(_) if context.peers.states.recovering.contains(context.node) => {
@@ -128,7 +197,19 @@ impl Waiter {
                     context.send_response(self.request, Ok(Response::Finished));
                     return true;
                 };
-                if !context.is_due(self.deadline) {
+                let gaps = self
+                    .missing
+                    .iter()
+                    .map(|&(origin, sequence)| sequence - replica.vector.get_sequence(origin));
+                self.progress = self.progress.min((gaps.fold(0, u64::saturating_add), context.now));
+                if !context.is_due(self.deadline)
+                    || self.is_catching_up(
+                        context,
+                        &replica.vector,
+                        sources,
+                        replicas.has_queued_deltas(),
+                    )
+                {
                     return false;
                 }
                 let writer = context.topology.get_node_name(origin.get_node());

@@ -8,6 +8,7 @@ use rumordb_types::{CommitId, NodeId, OriginId, PartitionId, SqlResult, VersionV
 
 use super::context::INTERNAL_REQUEST;
 use super::event::ApplyReason;
+use super::message::PushReply;
 use super::sealing::Inventory;
 use super::{
     ApplyTicket, Event, JobResult, Lane, LogTicket, Message, Protocol, PullRequest, Request,
@@ -46,7 +47,10 @@ impl Protocol {
             },
             Request::ChangeLayout(request) => self.handle_layout_request(id, request),
             Request::WaitForCut { partition, vector, timeout } => {
-                self.cut_waiters.add_waiter(context, id, partition, &vector, timeout);
+                self.cut_waiters.add_waiter(context, id, (partition, &vector), timeout, false);
+            }
+            Request::CatchUpToCut { partition, vector, timeout } => {
+                self.cut_waiters.add_waiter(context, id, (partition, &vector), timeout, true);
             }
             Request::AnnounceWriter(client) => {
                 self.clients.announce_writer(context, client, Some(id))
@@ -241,15 +245,26 @@ impl Protocol {
         let Self { context, replicas, .. } = self;
         let is_local = |set| context.topology.is_member(set, context.node);
         match message {
-            Message::Push { id, set, lane, range } if is_local(set) => {
-                self.relay.queue_push(sender, id, set, lane, range);
+            Message::Pushes(pushes) => {
+                let pushes = pushes.into_iter().filter(|push| is_local(push.set));
+                pushes.for_each(|push| self.relay.queue_push(sender, push));
             }
-            Message::PushReply { id, set, origin, sequences } => {
-                if let Some(pusher) =
-                    self.holders.get_mut(&origin).and_then(|holder| holder.pusher.as_mut())
-                {
-                    pusher.handle_reply(context, set, id, &sequences);
+            Message::PushReplies(replies) => {
+                for PushReply { id, set, origin, sequences } in replies {
+                    if let Some(pusher) =
+                        self.holders.get_mut(&origin).and_then(|holder| holder.pusher.as_mut())
+                    {
+                        pusher.handle_reply(context, set, id, &sequences);
+                    }
                 }
+            }
+            Message::SourceRequest { partition, origins } => {
+                let ranges = self.list_supplied_ranges(partition, &origins);
+                self.context
+                    .send_control_message(sender, Message::SourceReply { partition, ranges });
+            }
+            Message::SourceReply { partition, ranges } => {
+                self.cut_waiters.sources.handle_reply(context.now, (partition, sender), ranges)
             }
             Message::Forward { id, set, lane, ranges } if is_local(set) => {
                 replicas.handle_forward(context, sender, id, (set, lane), ranges);
@@ -402,10 +417,12 @@ impl Protocol {
             JobResult::LogWritten { tickets, result } => {
                 tickets.into_iter().for_each(|ticket| self.handle_log_write(lane, ticket, &result));
             }
-            JobResult::DeltasBuilt { origin, results } => {
-                self.holders
-                    .entry(origin)
-                    .and_modify(|holder| holder.handle_built_deltas(context, results));
+            JobResult::DeltasBuilt(built) => {
+                for (origin, results) in built {
+                    self.holders
+                        .entry(origin)
+                        .and_modify(|holder| holder.handle_built_deltas(context, results));
+                }
             }
             JobResult::BatchesRead { range, batches } => {
                 self.log_exporter.send_batches(context, range, batches)
@@ -416,7 +433,10 @@ impl Protocol {
                 let reply = Message::PullReply { id, partition, lane, payload, is_pulling };
                 context.send_message(requester, lane.get_pull_class(), reply);
             }
-            JobResult::DeltasApplied { ticket, vectors } => {
+            JobResult::DeltasApplied { ticket, vectors, has_failed } => {
+                if has_failed {
+                    self.cut_waiters.enforce_timeouts();
+                }
                 self.handle_applied_deltas(lane, &ticket, vectors)
             }
             JobResult::ReplicaScrubbed { requester, id, result } => {

@@ -11,7 +11,7 @@ use super::message::{Message, PullRequest};
 use super::{Lane, LogRange, ScrubResult, SetId, Topology, View, WriterLease};
 use crate::batch::{Batch, PreparedCommit};
 use crate::codec::CompressedDeltas;
-use crate::worker::{BuiltDeltas, Destination, Job};
+use crate::worker::{DeltaResults, Job};
 use crate::{ClientToken, CommitReceipt, LayoutRequest};
 
 /// The two clocks of a node at one moment.
@@ -62,6 +62,7 @@ pub enum Action {
 #[expect(missing_docs, reason = "those methods describe the variants and their fields")]
 pub enum Request {
     Commit(PreparedCommit),
+    CatchUpToCut { partition: PartitionId, vector: VersionVector, timeout: Duration },
     WaitForCut { partition: PartitionId, vector: VersionVector, timeout: Duration },
     AnnounceWriter(ClientId),
     AnticipateCommit(Option<ClientId>),
@@ -89,14 +90,18 @@ pub enum Response {
 pub enum JobResult {
     /// The entries with `tickets` are all durable, or none counts as written.
     LogWritten { tickets: Vec<LogTicket>, result: SqlResult<()> },
-    /// The deltas for each destination, where the log could supply them.
-    DeltasBuilt { origin: OriginId, results: Vec<(Destination, Option<BuiltDeltas>)> },
+    /// The deltas of each requested origin.
+    DeltasBuilt(Vec<(OriginId, DeltaResults)>),
     /// The first batches of `range`, or none if the log cannot supply them.
     BatchesRead { range: LogRange, batches: Vec<Arc<Batch>> },
     /// What the local replica has for the `request` of `requester`.
     DeltasRead { requester: NodeId, request: PullRequest, payload: Option<CompressedDeltas> },
     /// The durable vectors of the set's partitions, whether or not the deltas could be applied.
-    DeltasApplied { ticket: ApplyTicket, vectors: Vec<(PartitionId, VersionVector)> },
+    DeltasApplied {
+        ticket: ApplyTicket,
+        vectors: Vec<(PartitionId, VersionVector)>,
+        has_failed: bool,
+    },
     /// A replica holds DDL of a void commit, which this commit repeats.
     VoidDdlFound(PreparedCommit),
     /// The answer to the scrub request `id` of `requester`.

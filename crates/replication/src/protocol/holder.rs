@@ -13,9 +13,9 @@ use rumordb_types::{CommitId, NodeId, OriginId};
 use super::context::Context;
 use super::frontier::{Entry, Frontier};
 use super::held_ranges::HeldRanges;
-use super::pusher::Pusher;
+use super::pusher::{Pusher, RoundUrgency};
 use super::{Lane, Message, SetId};
-use crate::worker::{BuiltDeltas, Destination, Job};
+use crate::worker::{BuiltDeltas, DeltaRequest, Destination};
 
 const ORIGIN_QUESTION_TIMEOUT: Duration = Duration::from_millis(500);
 const FRONTIER_QUESTION_INTERVAL: Duration = Duration::from_secs(1);
@@ -101,14 +101,20 @@ impl Holder {
         }
     }
 
-    /// Starts the next transfers.
-    pub fn advance_transfers(&mut self, context: &mut Context) {
+    /// Handles the timeouts, and returns how soon this origin needs a round of pushes.
+    pub fn prepare_round(&mut self, context: &mut Context) -> Option<RoundUrgency> {
         self.advance_takeover(context);
-        if let Some(pusher) = &mut self.pusher {
-            pusher.expire_pushes(context);
-        }
+        self.pusher.as_mut()?.prepare_round(context, &self.held).filter(|_| !self.is_building)
+    }
+
+    /// Returns the deltas to build for the demands and, with `is_round_due`, for the prepared round.
+    pub fn start_transfers(
+        &mut self,
+        context: &mut Context,
+        is_round_due: bool,
+    ) -> Option<DeltaRequest> {
         if self.is_building {
-            return;
+            return None;
         }
         let demands = std::mem::take(&mut self.demands).into_iter();
         let mut destinations: Vec<_> = demands
@@ -119,16 +125,12 @@ impl Holder {
                 is_confirmed: None,
             })
             .collect();
-        if let Some(pusher) = &mut self.pusher {
+        if let Some(pusher) = self.pusher.as_mut().filter(|_| is_round_due) {
             destinations.extend(pusher.start_round(context, &self.held));
         }
-        if !destinations.is_empty() {
-            self.is_building = true;
-            let (origin, up_to) = (self.origin, self.held.get_end());
-            let lane = Lane::of_origin(origin);
-            let weight_limit = lane.get_transfer_size(context.buffer_size);
-            context.run_job(lane, Job::BuildDeltas { origin, up_to, weight_limit, destinations });
-        }
+        self.is_building = !destinations.is_empty();
+        let (origin, up_to) = (self.origin, self.held.get_end());
+        self.is_building.then_some(DeltaRequest { origin, up_to, destinations })
     }
 
     fn advance_takeover(&mut self, context: &mut Context) {

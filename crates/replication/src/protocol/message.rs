@@ -39,9 +39,9 @@ pub enum Message {
     OriginReply { origin: OriginId, is_pushing: bool },
 
     /// Asks a replica to apply deltas and to forward them to the rest of its set.
-    Push { id: u64, set: SetId, lane: Lane, range: PushedRange },
-    /// The durable sequence of `origin` at each replica that answered in time.
-    PushReply { id: u64, set: SetId, origin: OriginId, sequences: Vec<(NodeId, u64)> },
+    Pushes(Vec<Push>),
+    /// What the replica sets hold after those pushes.
+    PushReplies(Vec<PushReply>),
     /// The pushes that a replica has received since its previous forward.
     Forward { id: u64, set: SetId, lane: Lane, ranges: Vec<PushedRange> },
     /// The sender's durable sequence of the origin of each forwarded range.
@@ -125,6 +125,11 @@ pub enum Message {
     /// The sender does.
     HandoverReply(Handover),
 
+    /// Asks which commits of `origins` the receiver can supply to a replica of `partition`.
+    SourceRequest { partition: PartitionId, origins: Vec<OriginId> },
+    /// The sender's replica or log holds `ranges`.
+    SourceReply { partition: PartitionId, ranges: Vec<LogRange> },
+
     /// The sender was removed as dead, and its log holds these ranges.
     LogOffer(Vec<LogRange>),
     /// What the sender has of each offered range.
@@ -142,9 +147,8 @@ impl Message {
     /// Returns the id of a push, forward or pull, for [`super::Event::SendFailed`].
     pub fn get_transfer_id(&self) -> Option<u64> {
         match self {
-            Self::Push { id, .. }
-            | Self::Forward { id, .. }
-            | Self::Pull(PullRequest { id, .. }) => Some(*id),
+            Self::Pushes(pushes) => pushes.first().map(|push| push.id),
+            Self::Forward { id, .. } | Self::Pull(PullRequest { id, .. }) => Some(*id),
             _ => None,
         }
     }
@@ -175,6 +179,24 @@ impl Message {
     pub fn decode(bytes: &[u8]) -> SqlResult<Self> {
         decode_value(bytes, "a replication message")
     }
+}
+
+/// The deltas of one origin for a replica set.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Push {
+    pub(crate) id: u64,
+    pub(crate) set: SetId,
+    pub(crate) lane: Lane,
+    pub(crate) range: PushedRange,
+}
+
+/// The durable sequence of `origin` at each replica that has answered the push `id` in time.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PushReply {
+    pub(crate) id: u64,
+    pub(crate) set: SetId,
+    pub(crate) origin: OriginId,
+    pub(crate) sequences: Vec<(NodeId, u64)>,
 }
 
 /// Commits of `origin` up to sequence `to`. Without a payload it only asks for the sequences.

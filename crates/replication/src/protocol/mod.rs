@@ -8,7 +8,7 @@
 //! lost message needs no other handling than a deadline. A commit passes the parts in this order:
 //!
 //! 1. `writer`, `origins` and `mirrors` make it durable twice and acknowledge it.
-//! 2. `holder`, `pusher`, `relay` and `replicas` bring it to the replicas of its partitions.
+//! 2. `holder`, `push_rounds`, `pusher`, `relay` and `replicas` bring it to the replicas of its partitions.
 //! 3. `frontier` and `gossip` publish it; `checkpoint`, `retained` and `view` make it visible.
 //! 4. `anti_entropy` and `cut_waiters` fetch it for the replicas that it has not reached.
 //! 5. `release` lets the log drop it. If the log is lost before that, `sealing` ends its origin.
@@ -40,6 +40,7 @@ mod mirrors;
 mod node_set;
 mod origins;
 mod peers;
+mod push_rounds;
 mod pusher;
 mod rate_limiter;
 mod recovery;
@@ -51,6 +52,7 @@ mod retirement;
 mod returns;
 mod scrub;
 mod sealing;
+mod sources;
 mod takeovers;
 mod topology;
 mod view;
@@ -98,7 +100,7 @@ use self::takeovers::Takeovers;
 pub use self::topology::{SetId, Topology};
 pub use self::view::View;
 use self::visibility::Visibility;
-use self::writer::{Admission, Writer, acknowledge_batch};
+use self::writer::{Writer, acknowledge_batch};
 use crate::ReplicationOptions;
 use crate::batch::Batch;
 
@@ -110,6 +112,8 @@ pub struct Protocol {
     /// The weight of other nodes' batches that waits for the log of each lane.
     mirror_queue_weights: [u64; 2],
     holders: BTreeMap<OriginId, Holder>,
+    /// When the next regular round of pushes of each lane starts.
+    push_round_times: [Duration; 2],
     takeovers: Takeovers,
     relay: Relay,
     replicas: Replicas,
@@ -174,6 +178,7 @@ impl Protocol {
             last_timestamp,
             mirror_queue_weights: [0; 2],
             holders: recovered.origins.into_iter().map(build_holder).collect(),
+            push_round_times: Default::default(),
             takeovers: Takeovers::default(),
             relay: Relay::default(),
             anti_entropy: AntiEntropy::new(&context, &replicas),
@@ -244,7 +249,7 @@ impl Protocol {
             if is_settled {
                 self.restrict_removed_node();
                 self.retirement.compact_messages(&mut self.context.actions);
-                return std::mem::take(&mut self.context.actions);
+                return push_rounds::merge_pushes(std::mem::take(&mut self.context.actions));
             }
             while let Some(message) = self.context.local_messages.pop_front() {
                 self.handle_message(self.context.node, message);
@@ -263,32 +268,27 @@ impl Protocol {
                 self.hold_batch(&batch);
             }
         }
-        let (mut stalled, mut stall_starts) = (Vec::new(), Vec::new());
+        Lane::ALL.into_iter().for_each(|lane| self.advance_transfers(lane));
+        let mut stall_starts = Vec::new();
         for (&origin, holder) in &mut self.holders {
-            holder.advance_transfers(&mut self.context);
             if let Some(entry) = holder.build_entry(&mut self.context, self.gossiper.get_frontier())
             {
                 self.gossiper.publish_entry(origin, &entry);
             }
-            if let Some(time) = holder.detect_stall(&mut self.context, self.gossiper.get_frontier())
-            {
-                stalled.push(origin);
-                stall_starts.push(time);
-            }
+            stall_starts
+                .extend(holder.detect_stall(&mut self.context, self.gossiper.get_frontier()));
         }
         self.gossiper.set_stall_start(&mut self.context, stall_starts.into_iter().min());
         for lane in Lane::ALL {
-            self.writers[lane as usize].choose_group(&mut self.context);
+            self.writers[lane as usize].replace_abandoned_origins(&mut self.context);
             if self.writers[lane as usize].can_start_batch()
-                && self.compute_debt(lane) < lane.get_window_size()
+                && self.compute_unpushed_weight(lane) < lane.get_window_size()
             {
-                let admission = Admission {
-                    view: &self.view,
-                    stalled: &stalled,
-                    holders: &self.holders,
-                    last_timestamp: &mut self.last_timestamp,
-                };
-                self.writers[lane as usize].start_batches(&mut self.context, admission);
+                self.writers[lane as usize].start_batches(
+                    &mut self.context,
+                    &self.view,
+                    &mut self.last_timestamp,
+                );
             }
         }
     }
@@ -301,7 +301,7 @@ impl Protocol {
             .or_insert_with(|| Holder::new(context, origin, HeldRanges::default(), is_own));
         holder.held.add_batch(batch, self.gossiper.get_frontier());
         if let Some(pusher) = holder.pusher.as_mut().filter(|_| is_own) {
-            pusher.add_debt(batch.get_weight());
+            pusher.add_unpushed_weight(batch.get_weight());
         }
         // A mirror's copy may arrive after its release.
         if batch.from < self.checkpointer.release.get_vector().get_sequence(origin) {
@@ -309,10 +309,11 @@ impl Protocol {
         }
     }
 
-    fn compute_debt(&self, lane: Lane) -> u64 {
-        let origins = self.writers[lane as usize].get_origins().list_origins();
-        let pushers = origins.filter_map(|origin| self.holders.get(&origin)?.pusher.as_ref());
-        pushers.map(|pusher| pusher.get_debt()).sum()
+    fn compute_unpushed_weight(&self, lane: Lane) -> u64 {
+        let pool = self.writers[lane as usize].get_origins();
+        let holders = self.holders.iter().filter(|(origin, _)| pool.contains_origin(**origin));
+        let pushers = holders.filter_map(|(_, holder)| holder.pusher.as_ref());
+        pushers.map(|pusher| pusher.get_unpushed_weight()).sum()
     }
 
     /// Forgets the released commits, and the closed origins of which nothing remains.

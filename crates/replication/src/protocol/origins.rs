@@ -1,68 +1,40 @@
-//! The open origins of one lane, and the choice of an origin for a commit.
+//! The open origins of one lane, and the rule that assigns a commit to one of them.
 //!
-//! An origin is published in order, so a commit whose dependencies are unavailable hides all later
-//! ones. The main origin therefore takes a commit only if it and the stable frontier cover the
-//! commit's dependencies. Any other commit enters a deferred origin that has no higher [`Risk`]
-//! than its own: one whose last commit it depends on anyway or that is already stable, else the
-//! least recently used. So a session that stays at one node never follows an unavailable commit.
+//! An origin is published in order, and the token of a commit holds all earlier commits of its origin
+//! with their dependencies. So a commit *inherits* those, and waits for whatever they wait for.
 //!
-//! After an isolation whose backlog is too large to be mirrored (`mirrors`), commits move to a new
-//! *group* of a main origin and deferred ones.
+//! A *slow dependency* is a commit outside the stable frontier that another node has taken, or that
+//! is large. The first kind can become unreachable, and the second takes seconds to apply.
+//!
+//! **The rule: a commit inherits no slow dependency that its own token lacks.**
+//!
+//! For example, a session moves from node A to this node, and writes before its last commit at A is
+//! stable. Its new commit enters origin 1. A session that has never left this node cannot follow it
+//! there, and uses origin 0. If A now fails, only the first session waits. Once the commit of A is
+//! stable, origin 1 has no slow dependency left, and any commit may use it again.
+//!
+//! A small commit without slow dependencies always enters the *main origin*, which takes no others. If no
+//! origin admits one of the others, it enters the *overflow origin*, which is exempt from the rule.
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use rumordb_types::{CommitId, HybridTimestamp, OriginId, Seals, VersionVector};
 
 use super::context::Context;
-use super::frontier::Frontier;
-use super::holder::Holder;
-use super::{Lane, RequestId};
+use super::{Lane, RequestId, View};
 use crate::batch::{Batch, PreparedCommit};
 
-/// A main origin and its deferred ones.
-const GROUP_SIZE: usize = 13;
+/// The origins of a lane. Only those that have commits take an entry in version vectors.
+const ORIGIN_COUNT: u8 = 64;
 const MAIN_INDEX: usize = 0;
-
-/// The deferred origins that take only commits below [`Risk::Pending`]. The last one is a spare for
-/// [`Risk::None`].
-const RESERVED_ORIGIN_COUNT: usize = 3;
-
-/// The deferred origins over which the commits of each other risk spread.
-const SHARED_ORIGIN_COUNT: usize = 3;
-
-/// How likely the dependencies of a commit are to delay its publication, or a read of it.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Risk {
-    /// They are readable here, or commits of this node that are published or in its log.
-    None,
-    /// Some have been readable here and no longer are, so any session may have read them.
-    Regressed,
-    /// Others exist, all of responsive nodes.
-    Pending,
-    /// One is of an unresponsive node, or already waits for another node.
-    Blocked,
-}
-
-/// What this node knows about the dependencies of new commits.
-pub(super) struct Availability<'a> {
-    pub context: &'a Context,
-    pub stable: &'a VersionVector,
-    pub readable: &'a VersionVector,
-    pub once_readable: &'a VersionVector,
-    pub published: &'a Frontier,
-    pub seals: &'a Seals,
-    /// The origins of this node whose publication is overdue.
-    pub stalled: &'a [OriginId],
-    pub holders: &'a BTreeMap<OriginId, Holder>,
-}
+const OVERFLOW_INDEX: usize = ORIGIN_COUNT as usize - 1;
 
 pub(super) struct OriginPool {
-    lane: Lane,
-
-    first_slot: usize,
-    /// The current group, its main origin first. An origin enters vectors with its first commit.
     origins: Vec<OpenOrigin>,
+    classifier: DependencyClassifier,
+    /// The batches that have ended since the last call of [`Self::take_batches`].
+    batches: Vec<(Arc<Batch>, Vec<Requester>)>,
 }
 
 /// The request of a commit.
@@ -75,57 +47,88 @@ pub(super) struct Requester {
 struct OpenOrigin {
     id: OriginId,
     sequence: u64,
-
-    last_timestamp: HybridTimestamp,
     /// The dependencies on other origins of all commits so far.
     closure: Arc<VersionVector>,
+    /// The slow dependencies that the next commit would inherit.
+    slow_dependencies: Vec<CommitId>,
     /// The commits of the next batch, which end at `sequence`, and their requests.
     commits: Vec<(HybridTimestamp, PreparedCommit)>,
     requests: Vec<Requester>,
 }
 
+/// Finds the slow dependencies in a version vector.
+struct DependencyClassifier {
+    /// Identifies the origins of the pool, by its node and boot id.
+    main_origin: OriginId,
+    stable: VersionVector,
+    seals: Seals,
+    /// The commits of the pool that exceed its lane's window, until they are stable.
+    large_commits: BTreeSet<CommitId>,
+}
+
 impl OriginPool {
+    /// Opens the origins of `lane`, with a new random boot id.
     pub fn new(context: &mut Context, lane: Lane) -> Self {
-        Self::open_group(context, lane, 0)
+        Self::open_slots(context, lane, 0)
     }
 
-    /// Opens origins with a new random boot id. Their slots differ from those of the previous groups,
-    /// which may still be pushed (`push_prefixes`).
-    fn open_group(context: &mut Context, lane: Lane, first_slot: usize) -> Self {
+    /// Replaces all origins. The new ones have other slots, because `push_prefixes` identifies a
+    /// stream by its slot, and the old origins may still be pushed.
+    pub fn replace_origins(&mut self, context: &mut Context) {
+        let main_origin = self.classifier.main_origin;
+        let first_slot = (main_origin.get_index() / 2) ^ ORIGIN_COUNT;
+        *self = Self::open_slots(context, Lane::of_origin(main_origin), first_slot);
+    }
+
+    fn open_slots(context: &mut Context, lane: Lane, first_slot: u8) -> Self {
         let boot_id = context.generate_id();
         let open_origin = |slot| {
-            let id = lane.build_origin(context.node, boot_id, (slot % 128) as u8);
+            let id = lane.build_origin(context.node, boot_id, slot);
             context.open_origins.insert(id);
-            OpenOrigin {
-                id,
-                sequence: 0,
-                last_timestamp: HybridTimestamp::default(),
-                closure: Arc::default(),
-                commits: Vec::new(),
-                requests: Vec::new(),
-            }
+            let (sequence, closure, slow_dependencies, commits, requests) = Default::default();
+            OpenOrigin { id, sequence, closure, slow_dependencies, commits, requests }
         };
-        let origins = (first_slot..first_slot + GROUP_SIZE).map(open_origin).collect();
-        Self { lane, first_slot, origins }
+        let origins: Vec<_> = (first_slot..first_slot + ORIGIN_COUNT).map(open_origin).collect();
+        let (main_origin, (stable, seals, large_commits)) =
+            (origins[MAIN_INDEX].id, Default::default());
+        let classifier = DependencyClassifier { main_origin, stable, seals, large_commits };
+        Self { origins, classifier, batches: Vec::new() }
     }
 
-    pub fn list_origins(&self) -> impl Iterator<Item = OriginId> {
-        self.origins.iter().map(|origin| origin.id)
+    /// Returns whether `origin` is one of the pool's.
+    pub fn contains_origin(&self, origin: OriginId) -> bool {
+        self.classifier.is_in_pool(origin)
     }
 
-    pub fn replace_group(&mut self, context: &mut Context) {
-        *self = Self::open_group(context, self.lane, self.first_slot + GROUP_SIZE);
+    /// Forgets the dependencies that are stable or void in `view`.
+    pub fn adopt_view(&mut self, view: &View) {
+        let DependencyClassifier { stable, seals, large_commits, .. } = &mut self.classifier;
+        stable.join(&view.get_stable_cut().vector);
+        seals.clone_from(view.get_seals());
+        large_commits.retain(|&commit| !stable.contains_commit(commit));
+        for origin in &mut self.origins {
+            origin.slow_dependencies.retain(|&commit| !self.classifier.is_settled(commit));
+        }
     }
 
-    /// Gives `commit` the next sequence of a suitable origin.
+    /// Gives `commit` the next sequence of an origin that admits it.
     pub fn add_commit(
         &mut self,
         request: Requester,
         timestamp: HybridTimestamp,
         mut commit: PreparedCommit,
-        availability: &Availability,
     ) {
-        let index = self.choose_origin(&commit.token.vector, availability);
+        let mut slow_dependencies = self.classifier.list_slow_dependencies(&commit.token.vector);
+        let is_large = commit.weight > commit.lane.get_window_size();
+        let index = match is_large || !slow_dependencies.is_empty() {
+            true => self.choose_origin(&commit.token.vector),
+            false => MAIN_INDEX,
+        };
+        slow_dependencies.retain(|&dependency| !self.origins[index].contains_commit(dependency));
+        // The commits of a batch share one closure, so the earlier ones would inherit from this one.
+        if is_large || !slow_dependencies.is_empty() {
+            self.finish_batch(index);
+        }
         let origin = &mut self.origins[index];
         let is_new = |(id, sequence)| id != origin.id && sequence > origin.closure.get_sequence(id);
         if commit.token.vector.iter().any(is_new) {
@@ -139,97 +142,85 @@ impl OriginPool {
             commit.token.vector.advance_origin(origin.id, origin.sequence);
         }
         origin.sequence += 1;
-        origin.last_timestamp = timestamp;
+        if is_large {
+            let id = CommitId { origin: origin.id, sequence: origin.sequence };
+            self.classifier.large_commits.insert(id);
+            slow_dependencies.push(id);
+        }
+        // A dependency replaces the earlier ones of the same origin, which it implies.
+        let is_implied =
+            |old: &CommitId| slow_dependencies.iter().any(|new| new.origin == old.origin);
+        origin.slow_dependencies.retain(|old| !is_implied(old));
+        origin.slow_dependencies.extend(slow_dependencies);
         origin.commits.push((timestamp, commit));
         origin.requests.push(request);
     }
 
-    fn choose_origin(&self, token: &VersionVector, availability: &Availability) -> usize {
-        let (main_id, stable) = (self.origins[MAIN_INDEX].id, availability.stable);
-        if token.iter().all(|(id, sequence)| id == main_id || stable.get_sequence(id) >= sequence) {
-            return MAIN_INDEX;
-        }
-        let is_covered = |&index: &usize| {
-            let OpenOrigin { id, sequence, .. } = self.origins[index];
-            token.get_sequence(id).max(stable.get_sequence(id)) >= sequence
-        };
-        let candidates = self.list_candidates(availability.classify(token), availability);
-        let candidates = candidates.into_iter();
-        (candidates.clone().find(is_covered))
-            .or_else(|| candidates.min_by_key(|&index| self.origins[index].last_timestamp))
-            .unwrap_or(MAIN_INDEX)
+    /// Returns the index of an origin whose slow dependencies are all in `token`. It prefers the one
+    /// with the most, which leaves the others to the sessions that lack those.
+    fn choose_origin(&self, token: &VersionVector) -> usize {
+        let get_dependencies = |index: usize| &self.origins[index].slow_dependencies;
+        (MAIN_INDEX + 1..OVERFLOW_INDEX)
+            .filter(|&index| {
+                get_dependencies(index).iter().all(|&commit| token.contains_commit(commit))
+            })
+            .min_by_key(|&index| std::cmp::Reverse(get_dependencies(index).len()))
+            .unwrap_or(OVERFLOW_INDEX)
     }
 
-    /// Returns the indices of the deferred origins that a commit with `risk` may share.
-    fn list_candidates(&self, risk: Risk, availability: &Availability) -> Vec<usize> {
-        let first_shared = MAIN_INDEX + 1 + RESERVED_ORIGIN_COUNT;
-        let indices = match risk {
-            Risk::None => MAIN_INDEX + 1..first_shared,
-            Risk::Regressed => return (MAIN_INDEX + 1..first_shared - 1).collect(),
-            _ => first_shared..GROUP_SIZE,
-        };
-        let (suitable, others): (Vec<_>, Vec<_>) = indices.partition(|&index| {
-            let OpenOrigin { id, closure, .. } = &self.origins[index];
-            let origin_risk = availability.classify(closure);
-            match risk {
-                Risk::None => origin_risk == Risk::None,
-                _ => origin_risk < Risk::Blocked && !availability.stalled.contains(id),
-            }
-        });
-        let spare = suitable.get(SHARED_ORIGIN_COUNT).or(suitable.last());
-        match risk {
-            _ if suitable.is_empty() => others,
-            Risk::None => suitable.into_iter().take(RESERVED_ORIGIN_COUNT - 1).collect(),
-            Risk::Blocked if others.len() >= SHARED_ORIGIN_COUNT => others,
-            Risk::Blocked => others.into_iter().chain(spare.copied()).collect(),
-            _ => suitable.into_iter().take(SHARED_ORIGIN_COUNT).collect(),
-        }
-    }
-
-    /// Returns the commits added since the last call, as one batch per origin.
+    /// Returns the commits added since the last call, as batches in the order of their sequences.
     pub fn take_batches(&mut self) -> Vec<(Arc<Batch>, Vec<Requester>)> {
-        let take_batch = |origin: &mut OpenOrigin| {
-            let commits = std::mem::take(&mut origin.commits);
-            let from = origin.sequence - commits.len() as u64;
-            let batch = Batch::new(origin.id, from, origin.closure.clone(), commits);
-            (Arc::new(batch), std::mem::take(&mut origin.requests))
-        };
-        self.origins
-            .iter_mut()
-            .filter(|origin| !origin.commits.is_empty())
-            .map(take_batch)
-            .collect()
+        (0..self.origins.len()).for_each(|index| self.finish_batch(index));
+        std::mem::take(&mut self.batches)
+    }
+
+    /// Ends the batch of the origin at `index`, if it has commits, and asserts the rule for each.
+    fn finish_batch(&mut self, index: usize) {
+        let origin = &mut self.origins[index];
+        if origin.commits.is_empty() {
+            return;
+        }
+        let commits = std::mem::take(&mut origin.commits);
+        let from = origin.sequence - commits.len() as u64;
+        let mut inherited = VersionVector::clone(&origin.closure);
+        inherited.advance_origin(origin.id, from);
+        for dependency in self.classifier.list_slow_dependencies(&inherited) {
+            let mut tokens = commits.iter().map(|(_, commit)| &commit.token.vector);
+            assert!(
+                index == OVERFLOW_INDEX || tokens.all(|token| token.contains_commit(dependency)),
+                "a commit of origin {} after sequence {from} inherits the slow dependency {dependency}",
+                origin.id
+            );
+        }
+        let batch = Batch::new(origin.id, from, origin.closure.clone(), commits);
+        self.batches.push((Arc::new(batch), std::mem::take(&mut origin.requests)));
     }
 }
 
-impl Availability<'_> {
-    fn is_own_commit_available(&self, commit @ CommitId { origin, sequence }: CommitId) -> bool {
-        let is_held = |holder: &Holder| holder.held.get_end() >= sequence;
-        self.context.is_open_origin(origin)
-            || (origin.get_node() == self.context.node
-                && (self.published.covers_commit(commit)
-                    || self.holders.get(&origin).is_some_and(is_held)))
+impl OpenOrigin {
+    /// Returns whether `commit` belongs to this origin or to its dependencies.
+    fn contains_commit(&self, commit: CommitId) -> bool {
+        commit.origin == self.id || self.closure.contains_commit(commit)
+    }
+}
+
+impl DependencyClassifier {
+    fn is_in_pool(&self, origin: OriginId) -> bool {
+        let get_boot = |origin: OriginId| (origin.get_node(), origin.get_boot_id());
+        get_boot(origin) == get_boot(self.main_origin)
     }
 
-    fn classify(&self, dependencies: &VersionVector) -> Risk {
-        let unreadable = dependencies
-            .iter()
-            .filter(|&(origin, sequence)| self.readable.get_sequence(origin) < sequence)
-            .filter(|&(origin, sequence)| !self.seals.is_void(CommitId { origin, sequence }));
-        let (mut risk, mut has_stalled_origin) = (Risk::None, false);
-        for (origin, sequence) in unreadable {
-            has_stalled_origin |= self.stalled.contains(&origin);
-            let commit = CommitId { origin, sequence };
-            if self.is_own_commit_available(commit) {
-                continue;
-            } else if self.once_readable.contains_commit(commit) {
-                risk = risk.max(Risk::Regressed);
-            } else if self.context.peers.is_responsive(origin.get_node()) {
-                risk = Risk::Pending;
-            } else {
-                return Risk::Blocked;
-            }
-        }
-        if risk == Risk::Pending && has_stalled_origin { Risk::Blocked } else { risk }
+    /// Returns whether nothing can wait for `commit` any longer.
+    fn is_settled(&self, commit: CommitId) -> bool {
+        self.stable.contains_commit(commit) || self.seals.is_void(commit)
+    }
+
+    /// Returns the slow dependencies in `vector`. The origins that this node has outside the pool count
+    /// as those of another node: they hold loads, the backlog of an outage, or commits of a lost disk.
+    fn list_slow_dependencies(&self, vector: &VersionVector) -> Vec<CommitId> {
+        let ends = vector.iter().map(|(origin, sequence)| CommitId { origin, sequence });
+        let foreign = ends.filter(|&end| !self.is_in_pool(end.origin) && !self.is_settled(end));
+        let large = self.large_commits.iter().filter(|&&commit| vector.contains_commit(commit));
+        foreign.chain(large.copied()).collect()
     }
 }

@@ -2,11 +2,11 @@
 //!
 //! Each set has a stream with at most one push in flight. A push goes to the nearest responsive
 //! replica, which forwards it and replies for the whole set. The stream advances once any replica
-//! has applied it; the others are lagging, and catch up by anti-entropy. Rounds start once per push
-//! interval, at once after an idle period, and back to back while there is a backlog.
+//! has applied it; the others are lagging, and catch up by anti-entropy. Rounds (`push_rounds`) start
+//! once per push interval, at once after an idle period, and back to back while there is a backlog.
 //!
-//! Each working stream has a debt: the weight that was committed and is not yet pushed. The writer
-//! waits while a debt exceeds the window. A failure clears the debt, so no write waits for a fault.
+//! Each working stream counts the weight that was committed and is not yet pushed. The writer waits
+//! while that exceeds the window. A failure resets the count, so no write waits for a fault.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -16,7 +16,7 @@ use rumordb_types::{NodeId, OriginId};
 
 use super::context::{Context, compute_backoff};
 use super::held_ranges::HeldRanges;
-use super::message::PushedRange;
+use super::message::{self, PushedRange};
 use super::node_set::NodeSet;
 use super::{Lane, Message, SetId};
 use crate::worker::{BuiltDeltas, Destination};
@@ -38,10 +38,20 @@ const VERIFICATION_INTERVAL: Duration = Duration::from_secs(10);
 /// A query waits this long for a push of a backlog before it gets a copy of its own.
 const DEMANDED_PUSH_TIMEOUT: Duration = Duration::from_secs(1);
 
+/// How soon an origin needs a round.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum RoundUrgency {
+    Regular,
+    Immediate,
+}
+
 pub(super) struct Pusher {
     origin: OriginId,
     streams: BTreeMap<SetId, Stream>,
-    next_round_time: Duration,
+    /// The sets that the next round serves, as of the last call of [`Self::prepare_round`].
+    ready_sets: Vec<SetId>,
+    /// Whether the log held no commit and no push was in flight at that call.
+    is_idle: bool,
     /// Whether the next round starts as soon as the previous one has ended.
     is_urgent: bool,
 }
@@ -54,7 +64,7 @@ struct Stream {
     state: StreamState,
     failure_count: u32,
     verification_time: Duration,
-    debt: u64,
+    unpushed_weight: u64,
     /// Whether the stream carries the backlog of an outage, which is reconciliation traffic.
     is_reconciling: bool,
     /// Whether a query waits for the next push, which the rate limit then does not delay.
@@ -81,8 +91,8 @@ struct Push {
 
 impl Pusher {
     pub fn new(context: &Context, origin: OriginId, is_open: bool) -> Self {
-        let (streams, next_round_time) = Default::default();
-        let mut pusher = Self { origin, streams, next_round_time, is_urgent: false };
+        let (streams, ready_sets) = Default::default();
+        let mut pusher = Self { origin, streams, ready_sets, is_idle: false, is_urgent: false };
         pusher.open_streams(context, is_open.then_some(0));
         pusher
     }
@@ -101,7 +111,7 @@ impl Pusher {
                 state: StreamState::Idle { retry_time: Duration::ZERO },
                 failure_count: 0,
                 verification_time: context.now + VERIFICATION_INTERVAL,
-                debt: 0,
+                unpushed_weight: 0,
                 is_reconciling: false,
                 is_demanded: false,
             };
@@ -113,16 +123,20 @@ impl Pusher {
         self.streams.get(&set).and_then(|stream| stream.position).unwrap_or(0)
     }
 
-    pub fn get_debt(&self) -> u64 {
-        self.streams.values().map(|stream| stream.debt).max().unwrap_or(0)
+    pub fn get_unpushed_weight(&self) -> u64 {
+        self.streams.values().map(|stream| stream.unpushed_weight).max().unwrap_or(0)
     }
 
     /// Records new commits of `weight`.
-    pub fn add_debt(&mut self, weight: u64) {
+    pub fn add_unpushed_weight(&mut self, weight: u64) {
         let is_working = |stream: &&mut Stream| stream.failure_count == 0 && !stream.is_reconciling;
-        self.streams.values_mut().filter(is_working).for_each(|stream| stream.debt += weight);
+        self.streams
+            .values_mut()
+            .filter(is_working)
+            .for_each(|stream| stream.unpushed_weight += weight);
         let lane = Lane::of_origin(self.origin);
-        self.is_urgent |= lane == Lane::Bulk || self.get_debt() > lane.get_window_size() / 4;
+        self.is_urgent |=
+            lane == Lane::Bulk || self.get_unpushed_weight() > lane.get_window_size() / 4;
     }
 
     pub fn expedite_round(&mut self) {
@@ -138,9 +152,7 @@ impl Pusher {
             && stream.failure_count == 0
             && !is_stuck
             && stream.position <= Some(after);
-        if is_working {
-            (stream.is_demanded, self.next_round_time) = (true, Duration::ZERO);
-        }
+        stream.is_demanded |= is_working;
         is_working
     }
 
@@ -155,7 +167,7 @@ impl Pusher {
     }
 
     /// Gives up the pushes whose replica is down or has missed its deadline.
-    pub fn expire_pushes(&mut self, context: &mut Context) {
+    fn expire_pushes(&mut self, context: &mut Context) {
         for stream in self.streams.values_mut() {
             let StreamState::Pushing(push) = &mut stream.state else { continue };
             if context.peers.is_down(push.head) || context.is_due(push.deadline) {
@@ -184,23 +196,37 @@ impl Pusher {
         }
     }
 
-    /// Starts a round if one is due, and returns the sets whose deltas must be built for it.
-    pub fn start_round(&mut self, context: &mut Context, held: &HeldRanges) -> Vec<Destination> {
+    /// Finds the sets that lack commits of `held` and can take a push. Returns `None` without any.
+    pub fn prepare_round(
+        &mut self,
+        context: &mut Context,
+        held: &HeldRanges,
+    ) -> Option<RoundUrgency> {
         let end = held.get_end();
-        let mut ready_sets = Vec::new();
-        let mut is_round_running = false;
+        if self.is_idle && end == 0 {
+            return None;
+        }
+        self.expire_pushes(context);
+        self.ready_sets.clear();
+        let (mut is_round_running, mut is_demanded) = (false, false);
         for (&set, stream) in &mut self.streams {
             is_round_running |= !matches!(stream.state, StreamState::Idle { .. });
-            ready_sets.extend(stream.is_ready(context, end).then_some(set));
+            if stream.is_ready(context, end) {
+                self.ready_sets.push(set);
+                is_demanded |= stream.is_demanded;
+            }
         }
-        let is_expedited = self.is_urgent && !is_round_running;
-        if ready_sets.is_empty() || !(is_expedited || context.is_due(self.next_round_time)) {
-            return Vec::new();
-        }
-        self.is_urgent = false;
-        self.next_round_time = context.now + context.topology.push_interval;
+        self.is_idle = end == 0 && !is_round_running;
+        let is_immediate = is_demanded || (self.is_urgent && !is_round_running);
+        let urgency = if is_immediate { RoundUrgency::Immediate } else { RoundUrgency::Regular };
+        (!self.ready_sets.is_empty()).then_some(urgency)
+    }
+
+    /// Starts the prepared round, and returns the sets whose deltas must be built for it.
+    pub fn start_round(&mut self, context: &mut Context, held: &HeldRanges) -> Vec<Destination> {
+        self.is_urgent &= self.ready_sets.is_empty();
         let mut destinations = Vec::new();
-        for set in ready_sets {
+        for set in self.ready_sets.drain(..) {
             let Some(stream) = self.streams.get_mut(&set) else { continue };
             match stream.position.filter(|&position| held.find_contiguous_end(position) > position)
             {
@@ -259,7 +285,8 @@ impl Pusher {
         stream.state = StreamState::Idle { retry_time: Duration::ZERO };
         stream.failure_count = 0;
         // Repaying a backlog at half its weight slows the writer until the backlog is gone.
-        stream.debt = stream.debt.saturating_sub(weight >> u32::from(is_partial));
+        stream.unpushed_weight =
+            stream.unpushed_weight.saturating_sub(weight >> u32::from(is_partial));
         let is_caught_up = to.is_some() && !is_partial;
         stream.is_reconciling &= !is_caught_up;
         self.is_urgent |= !is_caught_up;
@@ -286,14 +313,14 @@ impl Stream {
     fn is_ready(&mut self, context: &mut Context, end: u64) -> bool {
         let StreamState::Idle { retry_time } = self.state else { return false };
         if self.position.unwrap_or(0) >= end {
-            (self.debt, self.failure_count, self.is_reconciling) = (0, 0, false);
+            (self.unpushed_weight, self.failure_count, self.is_reconciling) = (0, 0, false);
             if end == 0 || !context.is_due(self.verification_time) {
                 return false;
             }
             self.position = None;
         }
         if self.replicas.iter().all(|&(node, _)| context.peers.is_down(node)) {
-            (self.debt, self.is_reconciling) = (0, true);
+            (self.unpushed_weight, self.is_reconciling) = (0, true);
             return false;
         }
         context.is_due(retry_time)
@@ -346,7 +373,11 @@ impl Stream {
             to: push.to.unwrap_or(0),
             payload: built.map(|built| built.payload),
         };
-        context.send_message(head, class, Message::Push { id: push.id, set, lane, range });
+        context.send_message(
+            head,
+            class,
+            Message::Pushes(vec![message::Push { id: push.id, set, lane, range }]),
+        );
         self.state = StreamState::Pushing(push);
         self.is_demanded = false;
     }
@@ -378,6 +409,6 @@ impl Stream {
         let backoff = compute_backoff(INITIAL_BACKOFF, self.failure_count);
         self.state = StreamState::Idle { retry_time: context.now + backoff };
         self.failure_count += 1;
-        self.debt = 0;
+        self.unpushed_weight = 0;
     }
 }

@@ -11,7 +11,7 @@ use rumordb_network::TrafficClass;
 use rumordb_types::{NodeId, OriginId};
 
 use super::context::Context;
-use super::message::PushedRange;
+use super::message::{Push, PushReply, PushedRange};
 use super::{Lane, Message, SetId};
 
 const MAX_FORWARD_INTERVAL: Duration = Duration::from_millis(100);
@@ -49,14 +49,7 @@ struct Forward {
 }
 
 impl Relay {
-    pub fn queue_push(
-        &mut self,
-        holder: NodeId,
-        id: u64,
-        set: SetId,
-        lane: Lane,
-        range: PushedRange,
-    ) {
+    pub fn queue_push(&mut self, holder: NodeId, Push { id, set, lane, range }: Push) {
         let queue = self.queues.entry((set, lane)).or_default();
         queue.pushes.push((holder, id, range.origin));
         queue.ranges.push(range);
@@ -138,7 +131,8 @@ impl Forward {
         for (index, &(holder, id, origin)) in self.pushes.iter().enumerate() {
             let sequences =
                 self.replies.iter().map(|(&node, reply)| (node, reply[index])).collect();
-            let message = Message::PushReply { id, set: self.set, origin, sequences };
+            let message =
+                Message::PushReplies(vec![PushReply { id, set: self.set, origin, sequences }]);
             context.send_message(holder, TrafficClass::Delta, message);
         }
         true

@@ -72,6 +72,11 @@ impl Replicas {
         self.replicas.iter().map(|(&partition, replica)| (partition, &replica.vector))
     }
 
+    /// Returns whether storage has yet to apply some deltas.
+    pub fn has_queued_deltas(&self) -> bool {
+        self.queued_sizes != [0; 2]
+    }
+
     pub fn get_common_vector(&self) -> &VersionVector {
         &self.common_vector
     }

@@ -52,8 +52,6 @@ pub struct View {
     readable: (Cut, Snapshot),
     pub(super) newest: Snapshot,
     universal_vector: VersionVector,
-    /// The commits that have been readable, or may have been in an earlier boot.
-    pub(super) once_readable: VersionVector,
     /// The nodes with commits that have been readable and are not now. Those may be of any age.
     regressed_nodes: NodeSet,
     seals: Seals,
@@ -95,7 +93,6 @@ impl View {
             readable: add_cut(&choice.readable),
             newest: choice.newest.clone(),
             universal_vector: checkpointer.universal_vector.clone(),
-            once_readable: checkpointer.once_readable.clone(),
             bases: checkpointer.bases.clone(),
             seals: choice.newest.frontier.build_seals(),
         }

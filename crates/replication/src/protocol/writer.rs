@@ -7,16 +7,15 @@
 //! A failed write fails all waiting commits and refuses new ones. The batch is written again until
 //! that succeeds, because mirrors may hold it and an origin has no gaps.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use rumordb_types::{CommitId, HybridTimestamp, OriginId, Seals, SqlError, SqlResult};
+use rumordb_types::{CommitId, HybridTimestamp, Seals, SqlError, SqlResult};
 
 use super::context::Context;
-use super::holder::Holder;
 use super::mirrors::Mirrors;
-use super::origins::{Availability, OriginPool, Requester};
+use super::origins::{OriginPool, Requester};
 use super::{Lane, LogTicket, RequestId, Response, View};
 use crate::CommitReceipt;
 use crate::batch::{Batch, PreparedCommit};
@@ -50,15 +49,6 @@ enum WriteState {
     Durable,
 }
 
-/// The state outside the writer that a new batch depends on.
-pub(super) struct Admission<'a> {
-    pub view: &'a View,
-    pub stalled: &'a [OriginId],
-    pub holders: &'a BTreeMap<OriginId, Holder>,
-
-    pub last_timestamp: &'a mut HybridTimestamp,
-}
-
 impl Writer {
     pub fn new(context: &mut Context, lane: Lane) -> Self {
         Self {
@@ -75,9 +65,9 @@ impl Writer {
         &self.origins
     }
 
-    pub fn choose_group(&mut self, context: &mut Context) {
+    pub fn replace_abandoned_origins(&mut self, context: &mut Context) {
         if self.mirrors.take_abandonment(context) {
-            self.origins.replace_group(context);
+            self.origins.replace_origins(context);
         }
     }
 
@@ -107,34 +97,25 @@ impl Writer {
     }
 
     /// Starts a batch for each origin that receives queued commits.
-    pub fn start_batches(&mut self, context: &mut Context, admission: Admission) {
-        let availability = Availability {
-            context,
-            stable: &admission.view.get_stable_cut().vector,
-            readable: &admission.view.get_readable_cut().vector,
-            once_readable: &admission.view.once_readable,
-            published: &admission.view.newest.frontier,
-            seals: admission.view.get_seals(),
-            stalled: admission.stalled,
-            holders: admission.holders,
-        };
-        let rule = admission.view.build_conflict_rule(context.unix_microseconds);
+    pub fn start_batches(
+        &mut self,
+        context: &mut Context,
+        view: &View,
+        last_timestamp: &mut HybridTimestamp,
+    ) {
+        self.origins.adopt_view(view);
+        let rule = view.build_conflict_rule(context.unix_microseconds);
         let mut weight = 0;
         while weight < self.lane.get_transfer_size(context.buffer_size)
             && let Some((id, mut commit)) = self.queue.pop_front()
         {
             weight += commit.weight;
             commit.rule = rule.clone();
-            let timestamp = (commit.token.timestamp.max(*admission.last_timestamp))
+            let timestamp = (commit.token.timestamp.max(*last_timestamp))
                 .compute_successor(context.unix_microseconds);
-            *admission.last_timestamp = timestamp;
-            let void_commit = availability.seals.remove_void_commits(&mut commit.token.vector);
-            self.origins.add_commit(
-                Requester { id, void_commit },
-                timestamp,
-                commit,
-                &availability,
-            );
+            *last_timestamp = timestamp;
+            let void_commit = view.get_seals().remove_void_commits(&mut commit.token.vector);
+            self.origins.add_commit(Requester { id, void_commit }, timestamp, commit);
         }
         for (batch, requests) in self.origins.take_batches() {
             write_batch(context, self.lane, &batch);

@@ -13,6 +13,17 @@ use crate::codec::{CompressedDeltas, encode_value};
 use crate::log::CommitLog;
 use crate::protocol::{Lane, SetId, Topology};
 
+/// Asks for the deltas of `origin` up to sequence `up_to`, for each of `destinations`.
+#[derive(Debug)]
+pub struct DeltaRequest {
+    pub(crate) origin: OriginId,
+    pub(crate) up_to: u64,
+    pub(crate) destinations: Vec<Destination>,
+}
+
+/// The deltas for each destination of a [`DeltaRequest`], where the log could supply them.
+pub type DeltaResults = Vec<(Destination, Option<BuiltDeltas>)>;
+
 /// A replica set that needs the commits of an origin after a sequence.
 #[derive(Clone, Copy, Debug)]
 pub struct Destination {
@@ -60,7 +71,7 @@ impl DeltaBuilder<'_> {
         &self,
         mut destinations: Vec<Destination>,
         weight_limit: u64,
-    ) -> Vec<(Destination, Option<BuiltDeltas>)> {
+    ) -> DeltaResults {
         destinations.sort_by_key(|destination| destination.after);
         let mut range = SplitRange::default();
         let mut results = Vec::new();

@@ -12,12 +12,10 @@ use std::sync::Arc;
 use arc_swap::ArcSwap;
 use rumordb_filesystem::FileSystem;
 use rumordb_storage::Storage;
-use rumordb_types::{
-    NodeId, OriginId, PartitionId, Seals, SqlError, SqlResult, SqlState, VersionVector,
-};
+use rumordb_types::{NodeId, PartitionId, Seals, SqlError, SqlResult, SqlState, VersionVector};
 
 use self::delta_builder::DeltaBuilder;
-pub use self::delta_builder::{BuiltDeltas, Destination};
+pub use self::delta_builder::{BuiltDeltas, DeltaRequest, DeltaResults, Destination};
 pub(crate) use self::push_prefixes::PrefixLink;
 use self::push_prefixes::PushPrefixes;
 use crate::codec::CompressedDeltas;
@@ -39,9 +37,8 @@ pub enum Job {
     WriteLog { ticket: LogTicket, entry: LogEntry },
     /// Drops the log files that `checkpoint` releases.
     TruncateLog { checkpoint: Arc<Checkpoint> },
-    /// Builds the deltas of `origin` up to sequence `up_to` for each destination, from the log.
-    /// They end early at commits of `weight_limit`.
-    BuildDeltas { origin: OriginId, up_to: u64, weight_limit: u64, destinations: Vec<Destination> },
+    /// Builds the deltas of `requests` from the log. Each ends early at commits of `weight_limit`.
+    BuildDeltas { requests: Vec<DeltaRequest>, weight_limit: u64 },
     /// Reads the first batches of `range` from the log, up to `weight_limit`.
     ReadBatches { range: LogRange, weight_limit: u64 },
     /// Reads what a peer's `request` asks for from the local replica.
@@ -150,9 +147,13 @@ impl Workers {
             match job {
                 Job::WriteLog { ticket, entry } => writes.push((ticket, entry)),
                 Job::TruncateLog { checkpoint } => truncation = Some((checkpoint, writes.len())),
-                Job::BuildDeltas { origin, up_to, weight_limit, destinations } => {
-                    let results = self.build_deltas((origin, up_to), weight_limit, destinations);
-                    emit_result(JobResult::DeltasBuilt { origin, results });
+                Job::BuildDeltas { requests, weight_limit } => {
+                    let build_request = |request: DeltaRequest| {
+                        (request.origin, self.build_deltas(request, weight_limit))
+                    };
+                    emit_result(JobResult::DeltasBuilt(
+                        requests.into_iter().map(build_request).collect(),
+                    ));
                 }
                 Job::ReadBatches { range, weight_limit } => {
                     let log = self.get_log(Lane::of_origin(range.origin));
@@ -217,12 +218,8 @@ impl Workers {
         self.storage.has_merge_backlog()
     }
 
-    fn build_deltas(
-        &self,
-        (origin, up_to): (OriginId, u64),
-        weight_limit: u64,
-        mut destinations: Vec<Destination>,
-    ) -> Vec<(Destination, Option<BuiltDeltas>)> {
+    fn build_deltas(&self, request: DeltaRequest, weight_limit: u64) -> DeltaResults {
+        let DeltaRequest { origin, up_to, mut destinations } = request;
         let (topology, mut results) = (self.topology.load_full(), Vec::new());
         for layout in topology.state.list_layouts() {
             let builder = DeltaBuilder {
@@ -314,14 +311,17 @@ impl Workers {
         let row_deltas: Vec<_> = payloads.clone().filter_map(decode).flatten().collect();
         let segment_deltas: Vec<_> =
             payloads.flat_map(|payload| payload.segment_deltas.clone()).collect();
-        if !(row_deltas.is_empty() && segment_deltas.is_empty()) {
-            report_failure(
-                "applying deltas",
-                self.storage.apply_mixed_deltas(row_deltas, segment_deltas),
-            );
-        }
+        let has_deltas = !(row_deltas.is_empty() && segment_deltas.is_empty());
+        let has_failed = has_deltas && {
+            let result = self.storage.apply_mixed_deltas(row_deltas, segment_deltas);
+            report_failure("applying deltas", result).is_none()
+        };
         for (ticket, set, _) in applications {
-            emit_result(JobResult::DeltasApplied { ticket, vectors: self.list_vectors(set) });
+            emit_result(JobResult::DeltasApplied {
+                ticket,
+                vectors: self.list_vectors(set),
+                has_failed,
+            });
         }
     }
 

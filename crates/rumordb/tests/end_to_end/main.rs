@@ -11,6 +11,7 @@ mod conformance;
 mod faults;
 mod harness;
 mod history;
+mod independent_sessions;
 mod layout_changes;
 mod load;
 mod monitoring;

@@ -37,6 +37,7 @@ pub struct NetworkFaults {
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Traffic {
     pub message_count: u64,
+    pub delta_message_count: u64,
     pub byte_count: u64,
     /// The bytes by [`TrafficClass`] code, and those of membership under `None`.
     pub class_byte_counts: BTreeMap<Option<u8>, u64>,
@@ -209,6 +210,7 @@ fn is_call(class: TrafficClass) -> bool {
 impl Traffic {
     fn add_message(&mut self, now: Duration, class: Option<TrafficClass>, bytes: &[u8]) {
         self.message_count += 1;
+        self.delta_message_count += u64::from(class == Some(TrafficClass::Delta));
         self.max_message_size = self.max_message_size.max(bytes.len());
         self.byte_count += bytes.len() as u64;
         *self.class_byte_counts.entry(class.map(|class| class as u8)).or_default() +=

@@ -5,6 +5,7 @@ mod cut_choice;
 mod damaged_disks;
 mod layout_changes;
 mod lost_logs;
+mod origins;
 mod pooled_clients;
 mod random_runs;
 mod replication;

@@ -1,7 +1,7 @@
 //! Small instances of `rumordb-simulator scaling` and `rumordb-simulator region-cut`.
 
 use rumordb_simulator::region_cut::simulate_region_cut;
-use rumordb_simulator::scaling::measure_scaling;
+use rumordb_simulator::scaling::{StoreBehavior, measure_scaling};
 
 use crate::support::SECOND;
 
@@ -20,7 +20,8 @@ fn a_cut_off_region_keeps_working_and_reconciles_cheaply() {
 /// Each node takes as many rows as one of 300 does at the reference rate.
 #[test]
 fn traffic_stays_within_its_budget() {
-    let report = measure_scaling(12, 2, 12 * 200, true);
+    let report =
+        measure_scaling(12, 2, 12 * 200, StoreBehavior { is_reading: true, is_roaming: false });
     assert!(
         report.ingest.message_count < 360 && report.ingest.byte_count < 1_000_000,
         "{report:?}"
@@ -30,7 +31,8 @@ fn traffic_stays_within_its_budget() {
 
 #[test]
 fn gossip_and_cuts_do_not_grow_with_restarts() {
-    let [first, later] = [2, 10].map(|boot_count| measure_scaling(9, boot_count, 9 * 100, false));
+    let [first, later] =
+        [2, 10].map(|boot_count| measure_scaling(9, boot_count, 9 * 100, StoreBehavior::default()));
     assert!(later.vector_entry_count >= 10 * 9);
     assert!(later.cut_byte_count < first.cut_byte_count + 10, "{first:?} {later:?}");
     for (first, later) in [(first.ingest, later.ingest), (first.idle, later.idle)] {
@@ -39,4 +41,16 @@ fn gossip_and_cuts_do_not_grow_with_restarts() {
             "{first:?} {later:?}"
         );
     }
+}
+
+#[test]
+fn more_origins_cost_no_more_pushes() {
+    let [staying, roaming] = [false, true].map(|is_roaming| {
+        measure_scaling(12, 1, 12 * 400, StoreBehavior { is_reading: false, is_roaming })
+    });
+    assert!(roaming.vector_entry_count > 2 * staying.vector_entry_count, "{staying:?} {roaming:?}");
+    assert!(
+        roaming.ingest.delta_message_count <= staying.ingest.delta_message_count * 11 / 10,
+        "{staying:?} {roaming:?}"
+    );
 }

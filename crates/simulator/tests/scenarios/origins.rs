@@ -1,0 +1,109 @@
+//! One session's unavailable or large dependency neither delays nor fails other sessions.
+
+use std::collections::BTreeSet;
+
+use rumordb_replication::protocol::{Lane, Request};
+use rumordb_replication::worker::Role;
+use rumordb_simulator::history::{BASKET, LOAD};
+use rumordb_types::{Cut, NodeId, PartitionId, SqlState};
+
+use crate::support::{FIRST, MILLISECOND, SECOND, start_cluster, wait_until_visible};
+
+const SHARED_NODE: NodeId = NodeId(1);
+
+#[test]
+fn a_session_inherits_nothing_from_sessions_that_come_from_another_region() {
+    let (mut cluster, mut history) = start_cluster(6, 3);
+    // The first session alternates between nodes 2 and 1, and the others between nodes 0 and 1.
+    let other_nodes = [2, 0, 0, 0, 0].map(NodeId);
+    let mut tokens = vec![Cut::default(); other_nodes.len()];
+    for round in 0..60 {
+        if round == 30 {
+            cluster.partition_nodes(&cluster.list_region_nodes("r0"));
+        }
+        let nodes = if round % 2 == 0 { other_nodes } else { [SHARED_NODE; 5] };
+        let indices: Vec<_> = nodes
+            .iter()
+            .zip(&tokens)
+            .map(|(&node, token)| history.start_write(&mut cluster, node, token, BASKET))
+            .collect();
+        for (token, index) in tokens.iter_mut().zip(indices) {
+            *token = history.wait_for_outcome(&mut cluster, index).unwrap().token;
+        }
+        cluster.run_for(20 * MILLISECOND);
+    }
+    wait_until_visible(&mut cluster, &[SHARED_NODE], &tokens[0].vector, 10 * SECOND);
+    history.check_convergence(&mut cluster);
+}
+
+#[test]
+fn a_commit_inherits_nothing_from_a_later_commit_of_its_group_commit() {
+    let (mut cluster, mut history) = start_cluster(3, 3);
+    cluster.partition_nodes(&[FIRST]);
+    let foreign = history.execute_write(&mut cluster, FIRST, &Cut::default()).unwrap();
+    let shared_token =
+        history.execute_write(&mut cluster, NodeId(2), &Cut::default()).unwrap().token;
+    let mut larger_token = foreign.token;
+    larger_token.join(&shared_token);
+    // The first write occupies the log, so that the others start together.
+    let indices = [&Cut::default(), &shared_token, &larger_token]
+        .map(|token| history.start_write(&mut cluster, SHARED_NODE, token, BASKET));
+    let [_, earlier, later] =
+        indices.map(|index| history.wait_for_outcome(&mut cluster, index).unwrap());
+    assert_eq!(earlier.id.origin, later.id.origin);
+    wait_until_visible(&mut cluster, &[SHARED_NODE], &earlier.token.vector, 10 * SECOND);
+}
+
+#[test]
+fn origins_are_capped_and_reused_and_a_local_session_never_overflows() {
+    let (mut cluster, mut history) = start_cluster(3, 3);
+    let mut origins = BTreeSet::new();
+    for _ in 0..2 {
+        cluster.partition_nodes(&[FIRST]);
+        let receipts =
+            [(); 70].map(|()| history.execute_write(&mut cluster, FIRST, &Cut::default()).unwrap());
+        // Each token lacks a commit of all those before it.
+        for receipt in receipts.iter().rev() {
+            origins.insert(
+                history.execute_write(&mut cluster, SHARED_NODE, &receipt.token).unwrap().id.origin,
+            );
+        }
+        let local = history.execute_write(&mut cluster, SHARED_NODE, &Cut::default()).unwrap();
+        origins.insert(local.id.origin);
+        assert_eq!(origins.len(), 64);
+        wait_until_visible(&mut cluster, &[SHARED_NODE], &local.token.vector, 10 * SECOND);
+        history.check_convergence(&mut cluster);
+    }
+}
+
+#[test]
+fn a_slow_large_commit_delays_only_its_own_session_and_fails_no_read() {
+    let (mut cluster, mut history) = start_cluster(3, 3);
+    cluster.worker_delays.insert((Lane::Bulk, Role::Read), 20 * SECOND);
+    let index = history.start_write(&mut cluster, SHARED_NODE, &Cut::default(), LOAD);
+    let large = history.wait_for_outcome(&mut cluster, index).unwrap();
+    let dependent = history.execute_write(&mut cluster, SHARED_NODE, &large.token).unwrap();
+    let remote = history.execute_write(&mut cluster, FIRST, &Cut::default()).unwrap();
+    let small = history.execute_write(&mut cluster, SHARED_NODE, &remote.token).unwrap();
+    wait_until_visible(&mut cluster, &[FIRST], &small.token.vector, SECOND);
+
+    let (partition, vector) = (PartitionId(0), dependent.token.vector);
+    cluster
+        .execute_request(FIRST, Request::CatchUpToCut { partition, vector, timeout: 3 * SECOND })
+        .unwrap();
+}
+
+#[test]
+fn a_read_that_is_catching_up_fails_soon_after_its_source_becomes_unreachable() {
+    let (mut cluster, mut history) = start_cluster(6, 3);
+    cluster.worker_delays.insert((Lane::Bulk, Role::Read), 60 * SECOND);
+    let index = history.start_write(&mut cluster, SHARED_NODE, &Cut::default(), LOAD);
+    let vector = history.wait_for_outcome(&mut cluster, index).unwrap().token.vector;
+    let request = Request::CatchUpToCut { partition: PartitionId(0), vector, timeout: 3 * SECOND };
+    let id = cluster.send_request(FIRST, request);
+    cluster.run_for(12 * SECOND);
+    assert!(!cluster.responses.contains_key(&id));
+    cluster.partition_nodes(&cluster.list_region_nodes("r1"));
+    cluster.run_for(2 * SECOND);
+    assert_eq!(cluster.responses[&id].0.as_ref().unwrap_err().state, SqlState::DATA_UNAVAILABLE);
+}
