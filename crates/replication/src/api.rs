@@ -151,7 +151,7 @@ pub struct ReplicationOptions {
     /// The compressed bytes per second at which this node copies whole replicas. It pulls a backlog
     /// at half that rate.
     pub reconciliation_bytes_per_second: u64,
-    /// The compressed bytes per second that all nodes of a region pull from other regions, at most.
+    /// The capacity of the link between two regions, in each direction.
     pub region_link_bytes_per_second: u64,
     /// The size in bytes at which a file of the commit log ends.
     pub log_file_size: u64,
@@ -177,7 +177,7 @@ impl Default for ReplicationOptions {
     fn default() -> Self {
         Self {
             reconciliation_bytes_per_second: 32 << 20,
-            region_link_bytes_per_second: 100 << 20,
+            region_link_bytes_per_second: 125_000_000,
             log_file_size: 4 << 20,
             scrub_interval: Duration::from_secs(24 * 3600),
             memory_limit: 8 << 30,

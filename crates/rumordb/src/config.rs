@@ -45,6 +45,8 @@ pub struct NodeConfig {
     pub thread_count: Option<NonZeroUsize>,
     /// The memory for queries and caches. The default is half of the machine's.
     pub memory_limit_mib: Option<usize>,
+    /// The capacity of the link between two regions, in each direction. The default is 1,000.
+    pub region_link_mbit_per_second: Option<NonZeroUsize>,
     /// The rows of a full segment. Tests lower it, so that small tables have many segments.
     pub segment_row_count: Option<NonZeroUsize>,
     /// The rows that justify one more thread or task in a stage. Tests lower it, so that small

@@ -65,6 +65,7 @@ pub fn write_cluster_files(
             memory_limit_mib: None,
             segment_row_count: None,
             task_row_count: None,
+            region_link_mbit_per_second: None,
             blocked_nodes_file: None,
             nodes: members.to_vec(),
         };

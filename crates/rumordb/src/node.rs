@@ -98,7 +98,7 @@ impl ResourceBudget {
         let thread_count = thread_count.min(memory_mib / MIN_MIB_PER_THREAD);
         let memory_size = memory_mib.saturating_mul(1 << 20);
         let query_memory_size = memory_size / 8 * 5;
-        let storage = StorageOptions::default();
+        let (storage, replication) = (StorageOptions::default(), ReplicationOptions::default());
         let mut thresholds = Thresholds::new(query_memory_size);
         if let Some(row_count) = config.task_row_count {
             thresholds.bytes_per_task *= row_count.get() as f64 / thresholds.rows_per_thread;
@@ -108,7 +108,12 @@ impl ResourceBudget {
             thresholds,
             replication: ReplicationOptions {
                 memory_limit: memory_size as u64,
-                ..ReplicationOptions::default()
+                region_link_bytes_per_second: config
+                    .region_link_mbit_per_second
+                    .map_or(replication.region_link_bytes_per_second, |rate| {
+                        (rate.get() as u64).saturating_mul(125_000)
+                    }),
+                ..replication
             },
             network_thread_count: (thread_count / 2).clamp(2, 8),
             executor: ExecutorOptions {

@@ -2,6 +2,7 @@
 
 mod budget;
 mod event_loop;
+mod paced_transfer;
 mod priority;
 mod threads;
 mod transport;

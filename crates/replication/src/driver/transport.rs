@@ -19,6 +19,7 @@ use tokio::task::spawn_blocking;
 
 use super::budget::{Budget, Reservation};
 use super::event_loop::{Input, InputSender, SharedReservations};
+use super::paced_transfer::PacedTransfers;
 use crate::codec::{decode_value, encode_value, measure_encoding};
 use crate::protocol::{Event, Message};
 
@@ -50,6 +51,7 @@ pub(super) struct Transport {
     receive_budgets: [Budget; 3],
     send_budgets: [Budget; 3],
     offers: Mutex<HashMap<u64, Offer>>,
+    paced_transfers: Arc<PacedTransfers>,
 }
 
 struct Offer {
@@ -80,6 +82,11 @@ impl Transport {
             receive_budgets: std::array::from_fn(|_| Budget::new(buffer_size)),
             send_budgets: std::array::from_fn(|_| Budget::new(buffer_size)),
             offers: Mutex::default(),
+            paced_transfers: PacedTransfers::new(network.clone()),
+        });
+        let this = transport.clone();
+        transport.paced_transfers.register_handlers(move |sender, payload| {
+            this.receive_message(sender, &payload);
         });
         let this = transport.clone();
         network.register_message_handler(MESSAGE_SERVICE, move |sender, payload| {
@@ -132,6 +139,11 @@ impl Transport {
         let size = measure_encoding(&message);
         let stage = match message {
             _ if size < MIN_OFFERED_SIZE => None,
+            Message::PullReply { bytes_per_second: Some(bytes_per_second), .. } => {
+                let payload = spawn_blocking(move || message.encode()).await.ok()?;
+                self.paced_transfers.send_payload(node, payload, bytes_per_second).await;
+                return None;
+            }
             // The receiver has asked for it, and has one pull in flight for each partition.
             Message::PullReply { .. } => None,
             Message::Mirror { .. } => Some(Stage::Mirror),

@@ -16,6 +16,7 @@ use rumordb_types::{NodeId, PartitionId, VersionVector};
 
 use super::context::{Context, compute_backoff};
 use super::message::PullRequest;
+use super::rate_limiter::LinkReservation;
 use super::replicas::{Replica, Replicas};
 use super::{Lane, Message, SetId};
 
@@ -68,6 +69,8 @@ struct Pull {
     deadline: Duration,
     /// The replica's vector at the start, to tell whether the reply advanced it.
     after: VersionVector,
+    /// Covers the largest possible reply, until the actual size is known.
+    reservation: Option<LinkReservation>,
 }
 
 impl AntiEntropy {
@@ -188,6 +191,7 @@ impl AntiEntropy {
         is_source_pulling: bool,
     ) {
         let Some(puller) = self.find_puller(partition, id) else { return };
+        puller.release_link(context);
         match (size, &mut puller.in_flight) {
             (Some(size), Some(pull)) if puller.lane == Lane::Bulk => {
                 context.charge_transfer(pull.source, pull.start_time, size);
@@ -248,6 +252,7 @@ impl Puller {
                 return context.watch_transfer(source, id, start_time, question_time);
             }
             context.suspect_node(source);
+            self.release_link(context);
             self.finish_pull(false);
         }
         let Some(goal) = goal else {
@@ -360,23 +365,27 @@ impl Puller {
         let (id, after) = (context.generate_id(), replica.vector.clone());
         let timeout = if self.lane == Lane::Live { URGENT_PULL_TIMEOUT } else { PULL_TIMEOUT };
         let deadline = context.start_timer(timeout);
-        self.in_flight = Some(Pull {
-            id,
-            source,
-            start_time: context.now,
-            question_time: Duration::ZERO,
-            deadline,
-            after: after.clone(),
-        });
+        let link_share = context.compute_link_share(source).filter(|_| self.lane == Lane::Bulk);
         let request = PullRequest {
             id,
             partition: self.partition,
             lane: self.lane,
             hash_range,
-            after,
+            after: after.clone(),
             up_to,
+            bytes_per_second: link_share.map(|rate| rate as u64),
         };
+        let reservation = link_share
+            .and_then(|_| context.reserve_link(source, context.now, request.compute_byte_limit()));
+        let (start_time, question_time) = (context.now, Duration::ZERO);
+        self.in_flight =
+            Some(Pull { id, source, start_time, question_time, deadline, after, reservation });
         context.send_message(source, self.lane.get_pull_class(), Message::Pull(request));
+    }
+
+    fn release_link(&mut self, context: &mut Context) {
+        let reservation = self.in_flight.as_mut().and_then(|pull| pull.reservation.take());
+        reservation.into_iter().for_each(|reservation| context.release_link(reservation));
     }
 
     fn finish_pull(&mut self, has_advanced: bool) {

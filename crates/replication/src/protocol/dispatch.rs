@@ -315,7 +315,7 @@ impl Protocol {
             Message::Pull(request) => {
                 context.run_job(request.lane, Job::ReadDeltas { requester: sender, request });
             }
-            Message::PullReply { id, partition, lane, payload, is_pulling }
+            Message::PullReply { id, partition, lane, payload, is_pulling, .. }
                 if replicas.get_replica(partition).is_some() =>
             {
                 let size = payload.as_ref().map(|payload| payload.get_size());
@@ -428,9 +428,16 @@ impl Protocol {
                 self.log_exporter.send_batches(context, range, batches)
             }
             JobResult::DeltasRead { requester, request, payload } => {
-                let PullRequest { id, partition, .. } = request;
+                let PullRequest { id, partition, bytes_per_second, .. } = request;
                 let is_pulling = self.anti_entropy.is_pulling_remotely(context, partition);
-                let reply = Message::PullReply { id, partition, lane, payload, is_pulling };
+                let reply = Message::PullReply {
+                    id,
+                    partition,
+                    lane,
+                    payload,
+                    is_pulling,
+                    bytes_per_second,
+                };
                 context.send_message(requester, lane.get_pull_class(), reply);
             }
             JobResult::DeltasApplied { ticket, vectors, has_failed } => {

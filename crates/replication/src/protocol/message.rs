@@ -56,13 +56,14 @@ pub enum Message {
     /// Asks a replica for the commits that the sender lacks.
     Pull(PullRequest),
     /// The oldest of those commits, or `None` if the sender has none. With `is_pulling` the
-    /// sender is itself pulling from another region.
+    /// sender is itself pulling from another region. `bytes_per_second` is that of the request.
     PullReply {
         id: u64,
         partition: PartitionId,
         lane: Lane,
         payload: Option<CompressedDeltas>,
         is_pulling: bool,
+        bytes_per_second: Option<u64>,
     },
 
     /// The sender's frontier. It is sent as [`Self::CompactGossip`].
@@ -217,6 +218,16 @@ pub struct PullRequest {
     pub(crate) hash_range: HashRange,
     pub(crate) after: VersionVector,
     pub(crate) up_to: Option<VersionVector>,
+    /// For a pull that no query waits for, the sender's share of the link between the two regions.
+    pub(crate) bytes_per_second: Option<u64>,
+}
+
+impl PullRequest {
+    /// Returns the stored bytes at which the reply ends. Live deltas wait while the receiver applies
+    /// them, and a slow link carries them within about a second.
+    pub(crate) fn compute_byte_limit(&self) -> usize {
+        self.bytes_per_second.unwrap_or(u64::MAX).clamp(256 << 10, 2 << 20) as usize
+    }
 }
 
 /// The state that spreads by gossip.

@@ -1,6 +1,7 @@
 //! The limits on reconciliation traffic: one for this node, and one for the link to each region.
 //!
-//! A transfer is charged when its size is known, and delays the next one. The budget of a link is
+//! A transfer is charged when its size is known, and delays the next one. Until then a pull reserves
+//! the link for its size limit, so that the partitions of a node take turns. The budget of a link is
 //! shared equally, without coordination, among the nodes of this region that are catching up, which
 //! gossip tells. So a single replaced node gets the whole link.
 
@@ -15,6 +16,9 @@ use crate::ReplicationOptions;
 /// After a heal all nodes catch up at once, while a refill or a layout change loads few of them.
 const BACKLOG_RATE_DIVISOR: f64 = 2.0;
 
+/// The part of a link that reconciliation may use. The rest is for queries and live writes.
+const LINK_FRACTION: f64 = 0.75;
+
 pub(super) struct RateLimiter {
     /// Bytes per second.
     node_rate: f64,
@@ -24,11 +28,17 @@ pub(super) struct RateLimiter {
     link_ready_times: BTreeMap<Option<u16>, Duration>,
 }
 
+/// The time for which a pull without a reply occupies the link to a region.
+pub(super) struct LinkReservation {
+    region: Option<u16>,
+    duration: Duration,
+}
+
 impl RateLimiter {
     pub fn new(options: &ReplicationOptions) -> Self {
         Self {
             node_rate: options.reconciliation_bytes_per_second.max(1) as f64,
-            link_rate: options.region_link_bytes_per_second.max(1) as f64,
+            link_rate: options.region_link_bytes_per_second.max(1) as f64 * LINK_FRACTION,
             node_ready_time: Duration::ZERO,
             link_ready_times: BTreeMap::new(),
         }
@@ -43,20 +53,39 @@ impl Context {
         *link_ready_time.map_or(node_ready_time, |time| time.max(node_ready_time))
     }
 
+    /// Returns the bytes per second that this node may exchange with `peer`, if that is in another region.
+    pub fn compute_link_share(&self, peer: NodeId) -> Option<f64> {
+        let is_remote = self.topology.get_distance(self.node, peer) == 2;
+        is_remote.then(|| self.rate_limiter.link_rate / self.count_link_users().max(1) as f64)
+    }
+
     /// Charges `size` bytes that started to travel to or from `peer` at `start_time`.
     pub fn charge_transfer(&mut self, peer: NodeId, start_time: Duration, size: usize) {
-        let delay_time = |time: &mut Duration, rate: f64| {
-            *time = start_time.max(*time) + Duration::from_secs_f64(size as f64 / rate);
-        };
         let is_copying_replicas =
             self.peers.states.recovering.contains(self.node) || !self.topology.state.is_settled();
         let divisor = if is_copying_replicas { 1.0 } else { BACKLOG_RATE_DIVISOR };
-        delay_time(&mut self.rate_limiter.node_ready_time, self.rate_limiter.node_rate / divisor);
-        if self.topology.get_distance(self.node, peer) == 2 {
-            let rate = self.rate_limiter.link_rate / self.count_link_users() as f64;
-            let region = self.topology.get_region(peer);
-            delay_time(self.rate_limiter.link_ready_times.entry(region).or_default(), rate);
-        }
+        let RateLimiter { node_rate, node_ready_time, .. } = &mut self.rate_limiter;
+        delay_ready_time(node_ready_time, start_time, size as f64 * divisor / *node_rate);
+        self.reserve_link(peer, start_time, size);
+    }
+
+    /// Occupies the link to the region of `peer`, if that is another one, for `size` bytes.
+    pub fn reserve_link(
+        &mut self,
+        peer: NodeId,
+        start_time: Duration,
+        size: usize,
+    ) -> Option<LinkReservation> {
+        let (region, rate) = (self.topology.get_region(peer), self.compute_link_share(peer)?);
+        let ready_time = self.rate_limiter.link_ready_times.entry(region).or_default();
+        Some(LinkReservation {
+            region,
+            duration: delay_ready_time(ready_time, start_time, size as f64 / rate),
+        })
+    }
+
+    pub fn release_link(&mut self, LinkReservation { region, duration }: LinkReservation) {
+        self.rate_limiter.link_ready_times.entry(region).and_modify(|time| *time -= duration);
     }
 
     /// A node that is not known to be catching up cannot tell which others are sending or receiving,
@@ -73,6 +102,13 @@ impl Context {
     }
 }
 
+/// Moves `ready_time` to `seconds` after itself or `start_time`, and returns that duration.
+fn delay_ready_time(ready_time: &mut Duration, start_time: Duration, seconds: f64) -> Duration {
+    let duration = Duration::from_secs_f64(seconds);
+    *ready_time = start_time.max(*ready_time) + duration;
+    duration
+}
+
 #[cfg(test)]
 mod tests {
     use std::sync::Arc;
@@ -85,8 +121,8 @@ mod tests {
     #[test]
     fn each_link_is_shared_by_the_nodes_that_are_catching_up() {
         let options = ReplicationOptions {
-            reconciliation_bytes_per_second: 50,
-            region_link_bytes_per_second: 100,
+            reconciliation_bytes_per_second: 150,
+            region_link_bytes_per_second: 400,
             ..ReplicationOptions::default()
         };
         let state = crate::LayoutState::new(Arc::new(Layout::build_uniform(30, 3)));
@@ -95,7 +131,7 @@ mod tests {
             let mut context =
                 Context::new(NodeId(0), topology.clone(), &options, 1, Time::default());
             context.peers.states.recovering = (0..recovering_count).map(NodeId).collect();
-            context.charge_transfer(NodeId(1), Duration::ZERO, 100);
+            context.charge_transfer(NodeId(1), Duration::ZERO, 300);
             let times = [4, 2].map(|index| context.get_transfer_time(NodeId(index)).as_secs());
             assert_eq!(times, [expected_seconds, if recovering_count == 0 { 4 } else { 2 }]);
         }

@@ -1,7 +1,7 @@
 //! An immutable summary of the retained frontiers and the peers, from which queries choose their
 //! cuts without a request to the state machine.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use chrono::DateTime;
@@ -25,6 +25,11 @@ const NOTICE_DELAY_MICROSECONDS: u64 = 2_000_000;
 
 /// Membership reports an outage at most this long after it began.
 pub(super) const DETECTION_DELAY_MICROSECONDS: u64 = 15_000_000;
+
+/// Queries avoid a whole region while more than one in this many of its nodes have a backlog. A scan
+/// looks up its join keys in its own region, and would have to send those of the lagging replicas
+/// over the links that reconciliation is using.
+const RECONCILING_REGION_DIVISOR: usize = 20;
 
 /// The errors that a missing write or DDL statement can cause.
 const DISK_DEPENDENT_STATES: [SqlState; 8] = [
@@ -274,12 +279,7 @@ impl View {
         cut.join(token);
         self.seals.remove_void_commits(&mut cut.vector);
         let replicas = self.topology.layout.partitions.iter().map(list_replicas).collect();
-        // A brief lag costs less than a second task on another replica.
-        let is_avoided = |&node: &NodeId| {
-            self.states.suspected.contains(node)
-                || (snapshot.lagging.contains(node) && self.states.backlogged.contains(node))
-        };
-        let avoided_nodes = self.topology.list_nodes().filter(is_avoided).collect();
+        let avoided_nodes = self.list_avoided_nodes(snapshot);
         ReadPlan {
             cut,
             layout: self.topology.query_layout.clone(),
@@ -294,6 +294,44 @@ impl View {
         let times = self.list_completeness_times(unix_microseconds);
         let late_since = HybridTimestamp(times.values().copied().min().unwrap_or(0));
         RuleContext { read_cut: None, late_nodes: times.into_keys().collect(), late_since }.into()
+    }
+
+    /// Returns the nodes that get only those tasks of a query at `snapshot` that no other can run.
+    fn list_avoided_nodes(&self, snapshot: &Snapshot) -> BTreeSet<NodeId> {
+        // A brief lag costs less than a second task on another replica.
+        let has_backlog =
+            |node| snapshot.lagging.contains(node) && self.states.backlogged.contains(node);
+        let mut region_counts = BTreeMap::<_, (usize, usize)>::new();
+        for node in self.topology.list_nodes().filter(|_| !snapshot.lagging.is_empty()) {
+            let (node_count, backlog_count) =
+                region_counts.entry(self.topology.get_region(node)).or_default();
+            *node_count += 1;
+            *backlog_count += usize::from(has_backlog(node) && self.states.is_up(node));
+        }
+        region_counts.retain(|_, (node_count, backlog_count)| {
+            *backlog_count > node_count.div_ceil(RECONCILING_REGION_DIVISOR)
+        });
+        let is_avoided = |&node: &NodeId| {
+            self.states.suspected.contains(node)
+                || has_backlog(node)
+                || region_counts.contains_key(&self.topology.get_region(node))
+        };
+        let mut avoided_nodes: BTreeSet<_> =
+            self.topology.list_nodes().filter(is_avoided).collect();
+        // The last replicas that hold the cut must stay preferable to those with a backlog.
+        for (_, set) in self.topology.list_read_sets().filter(|_| !region_counts.is_empty()) {
+            if set
+                .nodes
+                .iter()
+                .all(|node| avoided_nodes.contains(node) || !self.states.is_up(*node))
+            {
+                let is_usable = |node: &&NodeId| {
+                    !has_backlog(**node) && !self.states.suspected.contains(**node)
+                };
+                set.nodes.iter().filter(is_usable).for_each(|node| _ = avoided_nodes.remove(node));
+            }
+        }
+        avoided_nodes
     }
 
     /// Returns all commits that this node knows to be published.

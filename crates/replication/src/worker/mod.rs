@@ -26,9 +26,6 @@ use crate::protocol::{
 };
 use crate::{CommitRequest, LayoutState, PreparedCommit};
 
-/// The stored bytes in the reply to one pull. Live deltas wait while the receiver applies them.
-const PULL_BYTE_LIMIT: usize = 2 << 20;
-
 /// A piece of blocking work.
 #[derive(Debug)]
 #[expect(missing_docs, reason = "the variants' documentation describes the fields")]
@@ -294,7 +291,7 @@ impl Workers {
             (*partition, hash_range),
             after,
             &up_to,
-            PULL_BYTE_LIMIT,
+            request.compute_byte_limit(),
         )?;
         Ok(delta.map(CompressedDeltas::from))
     }

@@ -9,11 +9,6 @@ use rumordb_types::{Cut, NodeId};
 
 use crate::support::*;
 
-fn start_with_failure_detector(node_count: u16, seed: u64) -> (Cluster, History) {
-    let options = Options { failure_detector: FailureDetector::Production, ..Options::default() };
-    (Cluster::start_with_options(node_count, 3, seed, options), History::default())
-}
-
 #[test]
 fn the_receiving_side_of_a_one_way_partition_chooses_only_cuts_that_it_holds() {
     let (mut cluster, mut history) = start_cluster(6, 3);
@@ -316,4 +311,18 @@ fn a_session_at_a_restarted_bridge_does_not_inherit_a_roaming_token() {
     let foreign = history.execute_write(&mut cluster, side[0], &Cut::default()).unwrap();
     assert_separate_origins(&mut cluster, &mut history, bridge, &own.token, &foreign);
     history.check_convergence(&mut cluster);
+}
+
+#[test]
+fn queries_avoid_a_region_until_nearly_all_of_it_has_caught_up() {
+    let (mut cluster, mut history) = start_cluster(12, 3);
+    let region = cluster.list_region_nodes("r2");
+    for (lagging_count, avoided_count) in [(2, 4), (1, 1), (0, 0)] {
+        for (index, &node) in region.iter().enumerate() {
+            cluster.get_node(node).disk.set_full(index < lagging_count);
+        }
+        history.run_writes(&mut cluster, &[FIRST], BASKET, (SECOND, 15 * SECOND));
+        let avoided_nodes = choose_cut(&mut cluster, FIRST).avoided_nodes;
+        assert_eq!(Vec::from_iter(avoided_nodes), region[..avoided_count]);
+    }
 }

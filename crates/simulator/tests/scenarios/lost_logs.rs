@@ -55,6 +55,9 @@ fn a_lost_log_does_not_block_its_dependents_or_show_a_part_of_a_commit() {
     assert!(choose_cut(&mut cluster, FIRST).cut.vector.contains_commit(dependent.id));
     assert!((1..44).contains(&count_lost_rows(&mut cluster)), "44 rows were lost, some entirely");
 
+    cluster.run_until("gossip has brought the seal to node 1", SECOND, |cluster| {
+        cluster.get_view(NodeId(1)).unwrap().get_seals().is_void(lost.id)
+    });
     // The loss is reported to the next query, also if a write comes first.
     let mut token = history.execute_write(&mut cluster, NodeId(1), &lost.token).unwrap().token;
     let view = cluster.get_view(NodeId(1)).unwrap();

@@ -8,7 +8,7 @@ use rumordb_simulator::cluster::Cluster;
 use rumordb_simulator::history::{History, get_client};
 use rumordb_types::{CommitId, Cut, NodeId};
 
-use crate::support::{FIRST, MILLISECOND, SECOND, start_cluster};
+use crate::support::{FIRST, MILLISECOND, SECOND, start_cluster, start_with_failure_detector};
 
 const READER: NodeId = NodeId(1);
 /// The other node in the region of [`FIRST`], in a cluster of six.
@@ -73,7 +73,8 @@ fn a_mirror_answers_for_a_paused_node_after_one_timeout_and_after_its_own_restar
 
 #[test]
 fn a_node_that_was_paused_during_an_announcement_finds_the_write() {
-    let (mut cluster, mut history) = start_cluster(6, 3);
+    // The oracle can report a paused node as down at once, which no real detector does.
+    let (mut cluster, mut history) = start_with_failure_detector(6, 1);
     fetch_token(&mut cluster, READER);
     cluster.pause_node(READER, 600 * MILLISECOND);
     let commit = write_as_session(&mut cluster, &mut history);

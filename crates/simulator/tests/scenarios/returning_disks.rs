@@ -1,22 +1,19 @@
 //! Nodes return with a disk that the cluster has given up, or with an old copy of their disk.
 
 use rumordb_replication::CommitReceipt;
-use rumordb_simulator::cluster::{Cluster, FailureDetector};
+use rumordb_simulator::cluster::Cluster;
 use rumordb_simulator::history::{BASKET, History, LOAD, Shape};
-use rumordb_simulator::node::Options;
 use rumordb_types::{Cut, NodeId};
 
 use crate::support::{
     FIRST, MILLISECOND, SECOND, choose_cut, create_table, get_catalog, start_cluster,
-    wait_until_visible,
+    start_with_failure_detector, wait_until_visible,
 };
 
 const DEAD_NODE: NodeId = NodeId(3);
 
 fn start_with_isolated_nodes(isolated_nodes: &[NodeId], seed: u64) -> (Cluster, History) {
-    let options = Options { failure_detector: FailureDetector::Production, ..Options::default() };
-    let (mut cluster, mut history) =
-        (Cluster::start_with_options(6, 3, seed, options), History::default());
+    let (mut cluster, mut history) = start_with_failure_detector(6, seed);
     let nodes = cluster.list_nodes();
     history.run_writes(&mut cluster, &nodes, BASKET, (100 * MILLISECOND, SECOND));
     cluster.run_for(SECOND);

@@ -6,8 +6,9 @@ use std::time::Duration;
 
 use rumordb_replication::protocol::{Request, Response};
 use rumordb_replication::{CommitRequest, PreparedCommit, ReadPlan};
-use rumordb_simulator::cluster::Cluster;
+use rumordb_simulator::cluster::{Cluster, FailureDetector};
 use rumordb_simulator::history::History;
+use rumordb_simulator::node::Options;
 use rumordb_simulator::tables::build_definition;
 use rumordb_storage::Catalog;
 use rumordb_types::{
@@ -20,6 +21,12 @@ pub const FIRST: NodeId = NodeId(0);
 
 pub fn start_cluster(node_count: u16, region_count: u16) -> (Cluster, History) {
     (Cluster::start(node_count, region_count, 1), History::default())
+}
+
+/// Starts nodes in three regions, with the production failure detector.
+pub fn start_with_failure_detector(node_count: u16, seed: u64) -> (Cluster, History) {
+    let options = Options { failure_detector: FailureDetector::Production, ..Options::default() };
+    (Cluster::start_with_options(node_count, 3, seed, options), History::default())
 }
 
 pub fn choose_cut(cluster: &mut Cluster, node: NodeId) -> ReadPlan {
