@@ -29,7 +29,9 @@ use crate::protocol::*;
 use crate::query_state::{QueryRegistry, QueryState};
 use crate::runtime::{CpuMeter, QueryRuntime};
 use crate::suspicion::SuspectedNodes;
-use crate::{QueryId, ResultStream, StageGraph, coordinator, exchange, forwarding, lookup, task};
+use crate::{
+    QueryId, ResultStream, StageGraph, coordinator, exchange, forwarding, lookup, relay, task,
+};
 
 /// How long a scan waits for its replica to cover the cut before another replica is tried.
 pub(crate) const CUT_TIMEOUT: Duration = Duration::from_secs(3);
@@ -121,6 +123,7 @@ impl Executor {
             query_runtime,
         });
         executor.register_services();
+        tokio::spawn(relay::maintain_connections(Arc::downgrade(&executor)));
         Ok(executor)
     }
 
@@ -341,6 +344,8 @@ impl Executor {
 
     fn register_services(self: &Arc<Self>) {
         self.register_service(TASK_SERVICE, task::serve_task);
+        self.register_service(BATCH_SERVICE, relay::serve_batch);
+        self.register_service(AWAIT_SERVICE, relay::serve_await);
         self.register_service(FETCH_SERVICE, exchange::serve_fetch);
         self.register_service(LOOKUP_SERVICE, lookup::serve_lookup);
         self.register_service(FORWARD_SERVICE, forwarding::serve_forwarded_call);
@@ -350,11 +355,9 @@ impl Executor {
             }
             ready(Bytes::new())
         });
-        let queries = self.queries.clone();
+        let executor = Arc::downgrade(self);
         self.get_network().register_message_handler(RELEASE_SERVICE, move |_, message| {
-            if let Ok(query) = decode_message(&message) {
-                queries.release_state(query);
-            }
+            executor.upgrade().inspect(|executor| relay::handle_release(executor, &message));
         });
     }
 

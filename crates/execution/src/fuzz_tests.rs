@@ -8,12 +8,15 @@ use crate::codec::{EncodedFragment, EncodedOperator};
 use crate::exchange::{FetchRequest, FetchResponse};
 use crate::lookup::{LookupRequest, Rows};
 use crate::protocol::{decode_message, encode_message};
+use crate::relay::{BatchReply, BatchRequest};
 use crate::task::{TaskReply, TaskRequest};
 
 #[test]
 fn fuzz_query_messages() {
     fuzz_type::<TaskRequest>();
     fuzz_type::<TaskReply>();
+    fuzz_type::<BatchRequest>();
+    fuzz_type::<BatchReply>();
     fuzz_type::<EncodedFragment>();
     fuzz_type::<EncodedOperator>();
     fuzz_type::<FetchRequest>();

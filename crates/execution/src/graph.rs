@@ -32,6 +32,9 @@ pub struct Stage {
     /// The keys of its output that a [`crate::KeyFilterExec`] reads. That must be in a stage from
     /// which rows flow to the consumer of this one, and on which this one does not depend.
     pub key_outputs: Vec<KeyOutput>,
+    /// A plan that reads this stage and has its schema. It may replace the outputs of any tasks on
+    /// their way to the consumer, which must gather them on the coordinator.
+    pub combiner: Option<Arc<dyn ExecutionPlan>>,
 }
 
 /// The distinct values of some columns of a stage's output.

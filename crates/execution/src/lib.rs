@@ -26,6 +26,7 @@ mod nesting;
 mod operators;
 mod protocol;
 mod query_state;
+mod relay;
 mod runtime;
 mod scan;
 pub mod scheduler;
@@ -45,7 +46,7 @@ pub use graph::{
 };
 pub use key_filter::{KeyFilterExec, rewrite_key_sources};
 pub use lookup::ask_replicas;
-pub use metrics::{MetricsHandle, NodeMetrics, QueryMetrics, StageMetrics};
+pub use metrics::{LastTask, MetricsHandle, NodeMetrics, QueryMetrics, StageMetrics};
 pub use nesting::decode_nested;
 pub use query_state::QueryId;
 pub use rumordb_replication::{CompactCut, ReadDeadline};

@@ -52,6 +52,25 @@ pub struct StageMetrics {
     pub wall_time: Duration,
     /// The use of each node that took part.
     pub nodes: BTreeMap<NodeId, NodeMetrics>,
+    /// The time from the start of the query to that of the first attempt.
+    pub start_time: Duration,
+    /// The stages whose rows or keys this one reads.
+    pub inputs: Vec<StageIndex>,
+    /// The wall time of each accepted attempt on its node, in the order of acceptance.
+    pub run_times: Vec<Duration>,
+    /// The attempt that was accepted last, and so determined [`Self::wall_time`].
+    pub last_task: Option<LastTask>,
+}
+
+/// Where the last task of a stage ran.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct LastTask {
+    /// The node of its accepted attempt.
+    pub node: NodeId,
+    /// The time from the start of the stage to the dispatch of that attempt, if it was not the first.
+    pub retry_delay: Option<Duration>,
+    /// The relay whose batch returned its output, and the wall time of the combiner there.
+    pub relay: Option<(NodeId, Duration)>,
 }
 
 /// The resources that one query used.
@@ -104,7 +123,7 @@ impl MetricsHandle {
 }
 
 /// What one attempt used and produced since its previous report.
-#[derive(Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct TaskReport {
     pub nodes: BTreeMap<NodeId, NodeMetrics>,
     pub output_row_count: u64,

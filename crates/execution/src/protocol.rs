@@ -18,6 +18,10 @@ pub const RELEASE_SERVICE: ServiceId = ServiceId(33);
 pub const LOOKUP_SERVICE: ServiceId = ServiceId(34);
 /// Calls a service of another node. The response is empty if that fails.
 pub const FORWARD_SERVICE: ServiceId = ServiceId(35);
+/// Runs a batch of attempts through a relay.
+pub const BATCH_SERVICE: ServiceId = ServiceId(40);
+/// Returns the end of one attempt of a batch. Dropping the call cancels it.
+pub const AWAIT_SERVICE: ServiceId = ServiceId(41);
 
 /// The first byte of each message. It also covers the batches and plans inside.
 const PROTOCOL_VERSION: u8 = 1;

@@ -1,16 +1,18 @@
 //! Runs one attempt of a task that is not the last stage's.
 
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use datafusion::physical_plan::{ExecutionPlan, PhysicalExpr};
+use rumordb_network::{NetworkError, ServiceId, TrafficClass};
 use rumordb_replication::{ReadDeadline, ReadPlan};
-use rumordb_types::{NodeId, PartitionId, SqlResult};
+use rumordb_types::{NodeId, PartitionId, SqlError, SqlResult, SqlState};
 use serde::{Deserialize, Serialize};
 
 use crate::exchange::{OutputDescriptor, OutputSummary, StageInput, write_output};
 use crate::metrics::TaskReport;
-use crate::protocol::{decode_message, encode_message};
+use crate::protocol::{TASK_SERVICE, decode_message, encode_message};
 use crate::scheduler::{AttemptFailure, AttemptId};
 use crate::{Executor, KeySource, QueryId, TaskEnvironment};
 
@@ -41,6 +43,12 @@ pub struct TaskAssignment {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct TaskRequest {
     pub assignment: TaskAssignment,
+    pub stage: StageRequest,
+}
+
+/// What the requests of all attempts of a stage share.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct StageRequest {
     /// The result of [`encode_read_plan`].
     pub read_plan: Bytes,
     pub deadline: ReadDeadline,
@@ -53,11 +61,13 @@ pub struct TaskRequest {
 pub struct TaskReply {
     pub report: TaskReport,
     pub outcome: Result<OutputSummary, AttemptFailure>,
+    /// The wall time of the attempt on its node.
+    pub run_time: Duration,
 }
 
 impl From<AttemptFailure> for TaskReply {
     fn from(failure: AttemptFailure) -> Self {
-        Self { report: TaskReport::default(), outcome: Err(failure) }
+        Self { report: TaskReport::default(), outcome: Err(failure), run_time: Duration::ZERO }
     }
 }
 
@@ -72,22 +82,68 @@ pub fn encode_read_plan(executor: &Executor, read_plan: &ReadPlan) -> Bytes {
 
 /// The handler of [`crate::protocol::TASK_SERVICE`].
 pub async fn serve_task(executor: Arc<Executor>, request: Bytes) -> Bytes {
-    let reply = match open_environment(executor.clone(), &request) {
+    encode_message(&match decode_message(&request) {
+        Ok(request) => run_request(executor, request).await,
+        Err(error) => AttemptFailure::Refused(error).into(),
+    })
+}
+
+/// Runs `request` on this node.
+pub async fn run_request(executor: Arc<Executor>, request: TaskRequest) -> TaskReply {
+    match open_environment(executor.clone(), request) {
         Ok((environment, fragment)) => {
             let decode =
                 move || executor.codec.decode_fragment(&fragment, executor.get_task_context());
             run_attempt(environment, decode).await
         }
         Err(error) => AttemptFailure::Refused(error).into(),
+    }
+}
+
+/// Runs `request` on `node`.
+pub async fn call_task_service(
+    executor: Arc<Executor>,
+    node: NodeId,
+    request: TaskRequest,
+) -> TaskReply {
+    request_task_reply(executor, node, TASK_SERVICE, encode_message(&request)).await
+}
+
+/// Calls a `service` whose response is a [`TaskReply`], and counts both messages in its report.
+pub async fn request_task_reply(
+    executor: Arc<Executor>,
+    node: NodeId,
+    service: ServiceId,
+    request: Bytes,
+) -> TaskReply {
+    let request_size = request.len();
+    let response = match executor
+        .get_network()
+        .call_service(node, TrafficClass::Query, service, request)
+        .await
+    {
+        Ok(response) => response,
+        Err(error @ NetworkError::PayloadTooLarge { .. }) => {
+            let error = SqlError::new(
+                SqlState::PROGRAM_LIMIT_EXCEEDED,
+                format!("cannot send a task: {error}"),
+            );
+            return AttemptFailure::Fatal(error).into();
+        }
+        Err(_) => return AttemptFailure::Unreachable.into(),
     };
-    encode_message(&reply)
+    let mut reply: TaskReply =
+        decode_message(&response).unwrap_or_else(|_| AttemptFailure::Unreachable.into());
+    reply.report.add_transfer(executor.get_node_id(), node, request_size);
+    reply.report.add_transfer(node, executor.get_node_id(), response.len());
+    reply
 }
 
 fn open_environment(
     executor: Arc<Executor>,
-    request: &[u8],
+    TaskRequest { assignment, stage }: TaskRequest,
 ) -> SqlResult<(Arc<TaskEnvironment>, Bytes)> {
-    let TaskRequest { assignment, read_plan, deadline, fragment } = decode_message(request)?;
+    let StageRequest { read_plan, deadline, fragment } = stage;
     let (cut, layout_version, replicas, avoided_nodes) = decode_message(&read_plan)?;
     let layout = executor.get_replication().find_layout(layout_version)?;
     let read_plan = Arc::new(ReadPlan {
@@ -106,6 +162,7 @@ pub async fn run_attempt(
     environment: Arc<TaskEnvironment>,
     build_fragment: impl FnOnce() -> SqlResult<Fragment> + Clone + Send + Sync + 'static,
 ) -> TaskReply {
+    let start_time = Instant::now();
     let attempt = environment.run_restartable(|| {
         let (environment, build_fragment) = (environment.clone(), build_fragment.clone());
         async move { write_output(environment, build_fragment()?).await }
@@ -114,5 +171,5 @@ pub async fn run_attempt(
         Some(result) => result.map_err(|error| environment.classify_error(error)),
         None => Err(AttemptFailure::Unreachable),
     };
-    TaskReply { report: environment.take_report(), outcome }
+    TaskReply { report: environment.take_report(), outcome, run_time: start_time.elapsed() }
 }

@@ -36,6 +36,7 @@ pub(crate) fn build_explanation(
         let mut nodes = metrics.sum_by_node();
         layout.nodes.iter().for_each(|node| _ = nodes.entry(node.id).or_default());
         lines.push(format!("All stages: {}", describe_load(nodes.iter(), layout)));
+        lines.extend(describe_critical_path(&metrics.stages, layout));
         lines.push(format!("Planning time: {}", format_duration(stages.planning_time)));
         lines.push(format!("Execution time: {}", format_duration(metrics.wall_time)));
     }
@@ -126,6 +127,55 @@ fn describe_metrics(metrics: &StageMetrics, layout: &Layout) -> [String; 2] {
         format_duration(metrics.wall_time),
     );
     [output, format!("  {}", describe_load(metrics.nodes.iter(), layout))]
+}
+
+/// Describes the chain of stages that determined the execution time: each is the input that its
+/// successor waited for longest.
+fn describe_critical_path(stages: &[StageMetrics], layout: &Layout) -> Vec<String> {
+    let get_end_time = |index: &usize| stages[*index].start_time + stages[*index].wall_time;
+    let find_last_input =
+        |&index: &usize| stages[index].inputs.iter().copied().max_by_key(get_end_time);
+    let path = std::iter::successors(stages.len().checked_sub(1), find_last_input).collect_vec();
+    let describe_stage = |index: usize| {
+        let [start, end] = [stages[index].start_time, get_end_time(&index)].map(format_duration);
+        let steps = describe_last_task(&stages[index], layout);
+        format!(
+            "  stage {index}, {start} to {end}: {}",
+            steps.as_deref().unwrap_or("on the coordinator")
+        )
+    };
+    ["Critical path:".to_owned()]
+        .into_iter()
+        .chain(path.into_iter().rev().map(describe_stage))
+        .collect()
+}
+
+/// Divides the wall time of `stage` among the steps of the task that ended last.
+fn describe_last_task(stage: &StageMetrics, layout: &Layout) -> Option<String> {
+    let (task, &run_time) = stage.last_task.zip(stage.run_times.last())?;
+    let get_name = |node| layout.get_node(node).map_or("?", |node| &node.name);
+    let median = stage.run_times.iter().sorted().nth(stage.run_times.len() / 2)?;
+    let mut steps =
+        Vec::from_iter(task.retry_delay.map(|delay| (delay, "before a retry".to_owned())));
+    steps.push((
+        run_time,
+        format!(
+            "in the last task on {} (median {})",
+            get_name(task.node),
+            format_duration(*median)
+        ),
+    ));
+    steps.extend(
+        task.relay.map(|(node, time)| (time, format!("merging on relay {}", get_name(node)))),
+    );
+    let other_time = stage.wall_time.saturating_sub(steps.iter().map(|step| step.0).sum());
+    steps.push((other_time, "in messages and queues".to_owned()));
+    Some(
+        steps
+            .into_iter()
+            .map(|(time, step)| format!("{} {step}", format_duration(time)))
+            .join(", "),
+    )
 }
 
 /// Describes the bytes that `nodes` received and their CPU time, each with its busiest node.

@@ -124,6 +124,7 @@ impl QueryPlanner {
                 placement,
                 routing,
                 key_outputs: Vec::new(),
+                combiner: None,
                 description: String::new(),
             };
             return Ok(StageGraph { stages: vec![stage] });

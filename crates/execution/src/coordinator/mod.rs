@@ -1,24 +1,25 @@
 //! Drives the [`Scheduler`] of one query: turns its actions into calls, and replies into events.
 
+mod batches;
 mod prepare;
 mod result;
 mod sent_rows;
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use datafusion::physical_plan::execution_plan::reset_plan_states;
-use futures::future::{AbortHandle, BoxFuture, abortable};
+use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use itertools::Itertools;
-use rumordb_network::{NetworkError, TrafficClass};
 use rumordb_replication::ReadPlan;
 use rumordb_sql::convert_error;
 use rumordb_types::{NodeId, SqlError, SqlResult, SqlState};
 use tokio::sync::mpsc;
+use tokio_util::sync::{CancellationToken, DropGuard};
 use tokio_util::task::AbortOnDropHandle;
 
 use self::prepare::{PreparedStage, QueryPreparation};
@@ -27,14 +28,15 @@ use self::result::{HeldResult, ResultPart, SharedSentRows};
 use self::sent_rows::SentRows;
 use crate::exchange::{ExchangeKind, OutputSummary, StageInput};
 use crate::metrics::TaskReport;
-use crate::protocol::{RELEASE_SERVICE, TASK_SERVICE, decode_message, encode_message};
+use crate::relay::BatchReply;
 use crate::scheduler::*;
 use crate::suspicion::probe_node;
 use crate::task::{
-    Fragment, TaskAssignment, TaskReply, TaskRequest, encode_read_plan, run_attempt,
+    Fragment, StageRequest, TaskAssignment, TaskReply, TaskRequest, call_task_service,
+    encode_read_plan, run_attempt,
 };
 use crate::{
-    Executor, KeySource, MetricsHandle, QueryId, StageGraph, StageIndex, StageMetrics,
+    Executor, KeySource, LastTask, MetricsHandle, QueryId, StageGraph, StageIndex, StageMetrics,
     TaskEnvironment,
 };
 
@@ -57,12 +59,19 @@ pub fn start_query(
     let descriptors =
         indices.map(|index| preparation.describe_stage(index, query, &read_plan)).collect_vec();
     let metrics = MetricsHandle::default();
-    let build_stage_metrics = |stage: &StageDescriptor| StageMetrics {
-        task_count: stage.candidates.len(),
-        ..StageMetrics::default()
-    };
+    let build_stage_metrics =
+        |(stage, descriptor): (&PreparedStage, &StageDescriptor)| StageMetrics {
+            task_count: descriptor.candidates.len(),
+            inputs: stage
+                .key_sources
+                .iter()
+                .map(|keys| keys.stage)
+                .chain(stage.producers.clone())
+                .collect(),
+            ..StageMetrics::default()
+        };
     metrics.update_query(|metrics| {
-        metrics.stages = descriptors.iter().map(build_stage_metrics).collect()
+        metrics.stages = stages.iter().zip(&descriptors).map(build_stage_metrics).collect()
     });
     let suspected_nodes = executor.suspected_nodes.list_nodes(executor.get_network());
     let schema = stages[stages.len() - 1].fragment.plan.schema();
@@ -80,7 +89,7 @@ pub fn start_query(
         stages,
         attempts: HashMap::new(),
         events: FuturesUnordered::new(),
-        participants: BTreeSet::new(),
+        participants: HashMap::new(),
         metrics: metrics.clone(),
         sender,
         sent_rows: SharedSentRows::default(),
@@ -101,8 +110,8 @@ struct Coordinator {
     attempts: HashMap<AttemptId, AttemptRecord>,
     /// The calls in flight. A cancelled one yields `None`.
     events: FuturesUnordered<BoxFuture<'static, Option<Event>>>,
-    /// The nodes that may hold state of the query.
-    participants: BTreeSet<NodeId>,
+    /// The nodes that may hold state of the query, each with its relay or else itself.
+    participants: HashMap<NodeId, NodeId>,
     metrics: MetricsHandle,
     sender: mpsc::Sender<SqlResult<ResultPart>>,
     sent_rows: SharedSentRows,
@@ -113,13 +122,16 @@ struct Coordinator {
 struct AttemptRecord {
     task: TaskId,
     node: NodeId,
-    cancellation: AbortHandle,
+    /// Cancels the call that awaits it, once all attempts of that call have dropped this.
+    call: Option<Arc<DropGuard>>,
+    retry_delay: Option<Duration>,
     /// Set once the scheduler has accepted it.
     output: Option<OutputSummary>,
 }
 
 enum Event {
     TaskEnded(AttemptId, TaskReply),
+    BatchEnded { relay: NodeId, attempts: Vec<AttemptId>, reply: Option<BatchReply> },
     LastStageEnded(AttemptId, Arc<TaskEnvironment>, SqlResult<HeldResult>),
     ProbeEnded { node: NodeId, has_answered: bool },
     ResultSent(Arc<TaskEnvironment>, SqlResult<ResultPart>),
@@ -143,9 +155,8 @@ impl Coordinator {
         let (mut now, mut last_instant) = (Duration::ZERO, Instant::now());
         loop {
             let actions = self.scheduler.poll_actions(now);
-            for action in actions.map_err(|failure| self.describe_failure(failure))? {
-                self.perform_action(action)?;
-            }
+            let actions = actions.map_err(|failure| self.describe_failure(failure))?;
+            self.perform_actions(actions)?;
             let mut next_event = tokio::select! {
                 Some(event) = self.events.next() => Some(event),
                 () = tokio::time::sleep(TICK_INTERVAL) => None,
@@ -163,14 +174,17 @@ impl Coordinator {
 
     fn handle_event(&mut self, now: Duration, event: Event) -> Option<SqlResult<ResultPart>> {
         match event {
-            Event::TaskEnded(attempt, reply) => self.handle_reply(now, attempt, reply),
+            Event::TaskEnded(attempt, reply) => self.handle_reply(now, attempt, reply, None),
+            Event::BatchEnded { relay, attempts, reply } => {
+                self.handle_batch_reply(now, relay, attempts, reply)
+            }
             Event::ProbeEnded { node, has_answered } => {
                 self.scheduler.handle_probe_result(now, node, has_answered)
             }
             Event::LastStageEnded(attempt, environment, Err(error)) => {
                 let report = environment.take_report();
-                let outcome = Err(environment.classify_error(error));
-                self.handle_reply(now, attempt, TaskReply { report, outcome });
+                let reply = TaskReply { report, ..environment.classify_error(error).into() };
+                self.handle_reply(now, attempt, reply, None);
             }
             Event::LastStageEnded(attempt, environment, Ok(result)) => {
                 if self.scheduler.handle_completion(
@@ -207,7 +221,8 @@ impl Coordinator {
         &mut self,
         now: Duration,
         attempt: AttemptId,
-        TaskReply { report, outcome }: TaskReply,
+        TaskReply { report, outcome, run_time }: TaskReply,
+        relay: Option<(NodeId, Duration)>,
     ) {
         let record = self.attempts.get_mut(&attempt).expect("a reply follows its dispatch");
         let stage = record.task.stage;
@@ -220,6 +235,11 @@ impl Coordinator {
                     output.get_row_share_sizes().to_vec(),
                 ) {
                     record.output = Some(output);
+                    let (node, retry_delay) = (record.node, record.retry_delay);
+                    self.metrics.update_stage(stage, |metrics| {
+                        metrics.run_times.push(run_time);
+                        metrics.last_task = Some(LastTask { node, retry_delay, relay });
+                    });
                     return self.record_output(stage, report);
                 }
             }
@@ -237,59 +257,89 @@ impl Coordinator {
         self.metrics.update_stage(stage, |metrics| metrics.wall_time = wall_time);
     }
 
-    fn perform_action(&mut self, action: Action) -> SqlResult<()> {
-        match action {
-            Action::Start(dispatch) => self.start_attempt(dispatch)?,
-            Action::Cancel(attempt) => self.attempts[&attempt].cancellation.abort(),
-            Action::Suspect(node) => self.executor.suspect_node(node),
-            Action::Probe(node) => {
-                let (network, query) = (self.executor.get_network().clone(), self.query);
-                self.events.push(Box::pin(async move {
-                    let has_answered = probe_node(&network, node, Some(query)).await.is_ok();
-                    Some(Event::ProbeEnded { node, has_answered })
-                }));
+    fn perform_actions(&mut self, actions: Vec<Action>) -> SqlResult<()> {
+        let mut dispatches = Vec::new();
+        for action in actions {
+            match action {
+                Action::Start(dispatch) => dispatches.push(dispatch),
+                Action::Cancel(attempt) => {
+                    self.attempts.entry(attempt).and_modify(|record| record.call = None);
+                }
+                Action::Suspect(node) => self.executor.suspect_node(node),
+                Action::Probe(node) => {
+                    let (network, query) = (self.executor.get_network().clone(), self.query);
+                    self.events.push(Box::pin(async move {
+                        let has_answered = probe_node(&network, node, Some(query)).await.is_ok();
+                        Some(Event::ProbeEnded { node, has_answered })
+                    }));
+                }
             }
         }
+        self.start_attempts(dispatches)
+    }
+
+    /// Starts an attempt without a relay.
+    fn start_attempt(&mut self, dispatch: &Dispatch) -> SqlResult<()> {
+        let Dispatch { attempt, task, node, .. } = *dispatch;
+        let assignment = self.build_assignment(dispatch)?;
+        let call = match self.build_stage_request(task.stage) {
+            Some(stage) => {
+                let request = TaskRequest { assignment, stage };
+                let reply = call_task_service(self.executor.clone(), node, request);
+                self.start_call(reply.map(move |reply| Event::TaskEnded(attempt, reply)))
+            }
+            None => self.start_call(self.run_local_attempt(task, assignment)),
+        };
+        self.record_attempt(dispatch, node, call);
         Ok(())
     }
 
-    fn start_attempt(&mut self, dispatch: Dispatch) -> SqlResult<()> {
-        let Dispatch { attempt, task, node, is_retry, .. } = dispatch;
+    /// Runs `call` until it yields its event, or until the returned guard is dropped.
+    fn start_call(&self, call: impl Future<Output = Event> + Send + 'static) -> Arc<DropGuard> {
+        let cancellation = CancellationToken::new();
+        self.events.push(cancellation.clone().run_until_cancelled_owned(call).boxed());
+        Arc::new(cancellation.drop_guard())
+    }
+
+    /// Records that `call`, to `receiver`, has started the attempt of `dispatch`.
+    fn record_attempt(&mut self, dispatch: &Dispatch, receiver: NodeId, call: Arc<DropGuard>) {
+        let Dispatch { attempt, task, node, is_retry, .. } = *dispatch;
+        let stage_start = *self.stage_start_times[task.stage].get_or_insert_with(Instant::now);
+        let (call, retry_delay) = (Some(call), is_retry.then(|| stage_start.elapsed()));
+        self.attempts
+            .insert(attempt, AttemptRecord { task, node, call, retry_delay, output: None });
+        self.participants.insert(node, receiver);
+        self.metrics.update_stage(task.stage, |metrics| {
+            metrics.start_time = stage_start - self.started_at;
+            metrics.nodes.entry(node).or_default().retry_count += u64::from(is_retry);
+        });
+    }
+
+    /// Returns `None` for a stage on the coordinator.
+    fn build_stage_request(&self, stage: StageIndex) -> Option<StageRequest> {
+        Some(StageRequest {
+            fragment: self.stages[stage].encoded_fragment.clone()?,
+            read_plan: self.encoded_read_plan.clone(),
+            deadline: self.read_plan.deadline,
+        })
+    }
+
+    fn build_assignment(&self, dispatch: &Dispatch) -> SqlResult<TaskAssignment> {
+        let Dispatch { attempt, task, .. } = *dispatch;
         let stage = &self.stages[task.stage];
-        let assignment = TaskAssignment {
+        Ok(TaskAssignment {
             query: self.query,
             coordinator: self.executor.get_node_id(),
             attempt,
             task_index: task.index,
             partition: stage.partitions.get(task.index).copied(),
-            inputs: self.build_inputs(&dispatch)?,
+            inputs: self.build_inputs(dispatch)?,
             key_inputs: stage
                 .key_sources
                 .iter()
-                .filter_map(|&source| Some((source, self.build_key_input(&dispatch, source)?)))
+                .filter_map(|&source| Some((source, self.build_key_input(dispatch, source)?)))
                 .collect(),
-        };
-        let (event, cancellation) = abortable(match stage.encoded_fragment.clone() {
-            Some(fragment) => {
-                let request = TaskRequest {
-                    assignment,
-                    read_plan: self.encoded_read_plan.clone(),
-                    deadline: self.read_plan.deadline,
-                    fragment,
-                };
-                let reply = call_task_service(self.executor.clone(), node, request);
-                reply.map(move |reply| Event::TaskEnded(attempt, reply)).boxed()
-            }
-            None => self.run_local_attempt(task, assignment),
-        });
-        self.events.push(event.map(Result::ok).boxed());
-        self.attempts.insert(attempt, AttemptRecord { task, node, cancellation, output: None });
-        self.participants.insert(node);
-        self.stage_start_times[task.stage].get_or_insert_with(Instant::now);
-        self.metrics.update_stage(task.stage, |metrics| {
-            metrics.nodes.entry(node).or_default().retry_count += u64::from(is_retry);
-        });
-        Ok(())
+        })
     }
 
     fn build_inputs(&self, dispatch: &Dispatch) -> SqlResult<Vec<StageInput>> {
@@ -394,40 +444,6 @@ impl Drop for Coordinator {
     fn drop(&mut self) {
         self.events.clear();
         self.executor.queries.release_state(self.query);
-        let (network, message) = (self.executor.get_network(), encode_message(&self.query));
-        for &node in self.participants.iter().filter(|&&node| node != network.get_node_id()) {
-            // If the message is lost, the query's lease expires.
-            let _ =
-                network.send_message(node, TrafficClass::Query, RELEASE_SERVICE, message.clone());
-        }
+        self.release_participants();
     }
-}
-
-async fn call_task_service(
-    executor: Arc<Executor>,
-    node: NodeId,
-    request: TaskRequest,
-) -> TaskReply {
-    let request = encode_message(&request);
-    let request_size = request.len();
-    let response = match executor
-        .get_network()
-        .call_service(node, TrafficClass::Query, TASK_SERVICE, request)
-        .await
-    {
-        Ok(response) => response,
-        Err(error @ NetworkError::PayloadTooLarge { .. }) => {
-            let error = SqlError::new(
-                SqlState::PROGRAM_LIMIT_EXCEEDED,
-                format!("cannot send a task: {error}"),
-            );
-            return AttemptFailure::Fatal(error).into();
-        }
-        Err(_) => return AttemptFailure::Unreachable.into(),
-    };
-    let mut reply: TaskReply =
-        decode_message(&response).unwrap_or_else(|_| AttemptFailure::Unreachable.into());
-    reply.report.add_transfer(executor.get_node_id(), node, request_size);
-    reply.report.add_transfer(node, executor.get_node_id(), response.len());
-    reply
 }

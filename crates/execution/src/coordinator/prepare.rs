@@ -12,6 +12,7 @@ use rumordb_types::layout::split_hash_space;
 use rumordb_types::{Layout, NodeId, PartitionId, SqlError, SqlResult};
 
 use crate::exchange::{ExchangeKind, HashRouting, OutputDescriptor, ShareMapping};
+use crate::relay::MAX_DIRECT_TASK_COUNT;
 use crate::scheduler::StageDescriptor;
 use crate::task::Fragment;
 use crate::{
@@ -24,6 +25,8 @@ use crate::{
 const RELAY_BUDGET: usize = 2 << 20;
 /// The bytes of one stage's output that arrive with completion messages for the coordinator itself.
 const COORDINATOR_BUDGET: usize = 16 << 20;
+/// The same for a stage with a combiner, whose relays share these bytes.
+const COMBINER_BUDGET: usize = 64 << 20;
 /// Whatever the budget, an output this small costs less than a call for it.
 const MIN_INLINE_LIMIT: usize = 1 << 10;
 const MAX_INLINE_LIMIT: usize = 1 << 20;
@@ -35,6 +38,8 @@ pub struct PreparedStage {
     pub fragment: Fragment,
     /// `None` for a stage on the coordinator.
     pub encoded_fragment: Option<Bytes>,
+    pub encoded_combiner: Option<Bytes>,
+    pub uses_relays: bool,
     pub kind: ExchangeKind,
     /// The stages that this one reads.
     pub producers: Vec<StageIndex>,
@@ -111,7 +116,11 @@ impl<'a> QueryPreparation<'a> {
             Placement::Partitions { table_names, .. } => table_names.clone(),
             _ => Vec::new(),
         };
+        let encoded_combiner = self.encode_combiner(index)?;
         Ok(PreparedStage {
+            uses_relays: encoded_combiner.is_some()
+                || self.count_tasks(index) > MAX_DIRECT_TASK_COUNT,
+            encoded_combiner,
             fragment,
             encoded_fragment,
             kind,
@@ -120,6 +129,19 @@ impl<'a> QueryPreparation<'a> {
             partitions: self.list_partitions(index),
             table_names,
         })
+    }
+
+    /// Combined outputs can be discarded only together. So a stage does without its combiner if it
+    /// gathers another, of which one lost task discards one output.
+    fn encode_combiner(&self, index: StageIndex) -> SqlResult<Option<Bytes>> {
+        let is_gathered =
+            |producer| matches!(self.stages[producer], Stage { routing: Routing::Gather, .. });
+        let combiner = self.stages[index].combiner.clone();
+        let Some(plan) = combiner.filter(|_| !self.list_producers(index).any(is_gathered)) else {
+            return Ok(None);
+        };
+        let output = Arc::new(OutputDescriptor { inline_limit: usize::MAX, ..Default::default() });
+        self.executor.codec.encode_fragment(&Fragment { plan, keys: Vec::new(), output }).map(Some)
     }
 
     pub fn describe_stage(
@@ -214,6 +236,7 @@ impl<'a> QueryPreparation<'a> {
         };
         let routing = &self.stages[index].routing;
         let budget = match (&self.stages[consumer.stage].placement, routing) {
+            _ if self.stages[index].combiner.is_some() => COMBINER_BUDGET,
             (Placement::Coordinator, _) => COORDINATOR_BUDGET,
             (_, Routing::Broadcast) => RELAY_BUDGET / self.count_tasks(consumer.stage),
             _ => RELAY_BUDGET,

@@ -54,7 +54,7 @@ impl From<Bytes> for Chunk {
 }
 
 /// How the tasks of a stage deliver their output.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct OutputDescriptor {
     pub hash_routing: Option<HashRouting>,
     /// An output of at most this many bytes travels with the completion message.
@@ -66,7 +66,7 @@ pub(crate) struct OutputDescriptor {
 }
 
 /// What the coordinator learns of an attempt's output.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct OutputSummary {
     pub location: OutputLocation,
     /// The size of each share.
@@ -78,7 +78,7 @@ pub(crate) struct OutputSummary {
 }
 
 /// Where one consumer task finds its rows of one stage.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct StageInput {
     pub stage: StageIndex,
     pub kind: ExchangeKind,

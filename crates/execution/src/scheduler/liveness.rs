@@ -86,6 +86,11 @@ impl Liveness {
         }
     }
 
+    /// Counts the silence of `node` from `now`, because nothing was expected of it earlier.
+    pub fn postpone_probe(&mut self, now: Duration, node: NodeId) {
+        self.nodes.entry(node).or_default().checked_at = now;
+    }
+
     /// Records that a message from `node` arrived.
     pub fn record_contact(&mut self, now: Duration, node: NodeId) {
         let state = self.nodes.entry(node).or_default();

@@ -11,6 +11,7 @@
 //! `LIMIT` without an order.
 
 mod liveness;
+mod relays;
 mod stage;
 #[cfg(test)]
 mod tests;
@@ -193,6 +194,7 @@ impl Scheduler {
     ) -> bool {
         let Some((id, attempt)) = self.remove_attempt(attempt) else { return false };
         self.liveness.record_contact(now, attempt.node);
+        attempt.relay.inspect(|&relay| self.liveness.record_contact(now, relay));
         if self.is_output_available(id) {
             return false;
         }
@@ -210,7 +212,8 @@ impl Scheduler {
 
     /// Reports that `attempt` failed.
     pub fn handle_failure(&mut self, now: Duration, attempt: AttemptId, failure: AttemptFailure) {
-        let Some((id, Attempt { node, started_at, .. })) = self.remove_attempt(attempt) else {
+        let Some((id, Attempt { node, started_at, relay, .. })) = self.remove_attempt(attempt)
+        else {
             return;
         };
         let task = self.get_task(id);
@@ -237,7 +240,10 @@ impl Scheduler {
             }
             AttemptFailure::Unreachable => {
                 self.get_task_mut(id).failed_nodes.push(node);
-                self.liveness.suspect_node(now, node, &mut self.actions);
+                // The fault may be that of the relay, or of its link.
+                if relay.is_none() {
+                    self.liveness.suspect_node(now, node, &mut self.actions);
+                }
             }
             AttemptFailure::InputLost(input) => {
                 // Either end of the link may be at fault, so both become less preferred.
@@ -270,6 +276,7 @@ impl Scheduler {
             return Err(failure.clone());
         }
         self.liveness.expire_probes(now, &mut self.actions);
+        self.cancel_relayed_attempts(None);
         let mut watched_nodes = Vec::new();
         let demand = self.compute_demand(&mut watched_nodes);
         let mut running_counts = self.count_running_attempts();
@@ -289,7 +296,7 @@ impl Scheduler {
             }
         }
         self.check_availability(now, &demand, &mut watched_nodes)?;
-        watched_nodes.extend(running_counts.keys());
+        watched_nodes.extend(self.list_awaited_nodes());
         self.liveness.send_probes(now, watched_nodes, &mut self.actions);
         Ok(std::mem::take(&mut self.actions))
     }
@@ -406,10 +413,14 @@ impl Scheduler {
             input_size = input_size.saturating_add(output.get_byte_count(task.index));
         }
         let is_retry = self.get_task(task).has_started;
-        let state = Attempt { id: attempt, node, started_at: now, input_size };
+        let state =
+            Attempt { id: attempt, node, started_at: now, input_size, relay: None, is_late: false };
         self.stages[task.stage].add_attempt(task.index, state);
         self.attempt_tasks.push(task);
         self.liveness.add_participant(now, node);
+        if is_retry && !running_counts.contains_key(&node) {
+            self.liveness.postpone_probe(now, node);
+        }
         *running_counts.entry(node).or_default() += 1;
         self.actions.push(Action::Start(Dispatch { attempt, task, node, inputs, is_retry }));
     }

@@ -17,6 +17,8 @@ const STRAGGLER_RATIO: f64 = 1.5;
 const STRAGGLER_MARGIN: Duration = Duration::from_millis(300);
 /// The ratio in a stage that is kept in one region, where a hedge sends its rows between regions.
 const REGIONAL_STRAGGLER_RATIO: f64 = 3.0;
+/// A task that its relay reports as late is hedged at once, if it reads fewer bytes from exchanges.
+const MAX_PROMPT_HEDGE_INPUT_SIZE: u64 = 1 << 20;
 
 #[derive(Debug)]
 pub(super) struct StageState {
@@ -50,6 +52,9 @@ pub(super) struct Attempt {
     pub started_at: Duration,
     /// The bytes that it reads from exchanges.
     pub input_size: u64,
+    pub relay: Option<NodeId>,
+    /// Whether its relay has stopped waiting for it.
+    pub is_late: bool,
 }
 
 #[derive(Debug)]
@@ -158,6 +163,10 @@ impl StageState {
             (expected_seconds * ratio).max(expected_seconds + STRAGGLER_MARGIN.as_secs_f64());
         self.hedged_tasks.len() < hedge_budget
             && (!self.tasks[index].failed_nodes.is_empty()
+                || (attempt.is_late
+                    && self.descriptor.is_balanced
+                    && size_ratio < STRAGGLER_RATIO
+                    && attempt.input_size < MAX_PROMPT_HEDGE_INPUT_SIZE)
                 || now.saturating_sub(attempt.started_at).as_secs_f64() > limit_seconds)
     }
 }

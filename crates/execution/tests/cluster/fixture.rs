@@ -195,7 +195,14 @@ pub fn build_row(id: i64) -> Row {
 }
 
 pub fn build_stage(plan: Plan, placement: Placement, routing: Routing) -> Stage {
-    Stage { plan, placement, routing, key_outputs: Vec::new(), description: String::new() }
+    Stage {
+        plan,
+        placement,
+        routing,
+        key_outputs: Vec::new(),
+        combiner: None,
+        description: String::new(),
+    }
 }
 
 pub fn build_partition_stage(plan: Plan, routing: Routing) -> Stage {

@@ -240,6 +240,7 @@ impl ExtensionPlanner for LeafRunner {
             placement,
             routing: Routing::Gather,
             key_outputs: Vec::new(),
+            combiner: None,
             description: String::new(),
         };
         let stages = vec![

@@ -38,6 +38,8 @@ const MAX_COMBINED_FRACTION: f64 = 0.7;
 /// The same for a regional combiner. The next stage is sized for this fraction, because a merged
 /// state can be larger than each of its parts.
 const MAX_REGIONAL_FRACTION: f64 = 0.5;
+/// Relays merge the groups if all of them fit in this fraction of one task's bytes.
+const MAX_RELAYED_FRACTION: f64 = 0.25;
 
 /// The physical form of one logical aggregate, from which each of its phases is built.
 struct Aggregation {
@@ -136,6 +138,15 @@ impl Distributor<'_> {
             }
             return self.merge_by_hash(aggregation, states);
         }
+        if self.fits_relays(&states, output) {
+            let states = states.add_note("merged by relays in each region");
+            let states = self.exchange_rows(states, Routing::Gather, Location::Coordinator, 1)?;
+            let combiner =
+                aggregation.build_phase(AggregateMode::PartialReduce, states.plan.clone())?;
+            self.stages.last_mut().expect("the exchange has closed a stage").combiner =
+                Some(combiner);
+            return states.map_plan(|plan| aggregation.build_phase(AggregateMode::Final, plan));
+        }
         loop {
             let location = self.choose_merge_location(&states);
             let is_last_level = location == Location::Coordinator;
@@ -190,7 +201,15 @@ impl Distributor<'_> {
         let producer_count = self.count_tasks(&states.location).min(thresholds.merge_fan_in);
         let byte_count =
             states.estimate.get_byte_count().min(output.get_byte_count() * producer_count as f64);
-        byte_count <= thresholds.bytes_per_task
+        byte_count <= thresholds.bytes_per_task || self.fits_relays(states, output)
+    }
+
+    /// Returns whether the relays that start the many tasks of `states` should also merge them, which
+    /// needs no further stage.
+    fn fits_relays(&self, states: &Fragment, output: &Estimate) -> bool {
+        let thresholds = self.environment.thresholds;
+        self.count_tasks(&states.location) > thresholds.merge_fan_in
+            && output.get_byte_count() <= MAX_RELAYED_FRACTION * thresholds.bytes_per_task
     }
 
     fn lower_aggregate(

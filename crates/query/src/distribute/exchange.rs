@@ -163,6 +163,7 @@ impl Distributor<'_> {
         self.transfer_costs.push(compute_transfer_cost(&fragment.estimate));
         self.stages.push(Stage {
             key_outputs: Vec::new(),
+            combiner: None,
             plan,
             placement,
             routing,

@@ -65,7 +65,7 @@ async fn strategies_follow_statistics_and_settings() {
         ),
         ("SELECT * FROM sales WHERE id = 5", AUTO, "1 of 9 partitions"),
         ("SELECT tag, count(*) FROM sales GROUP BY 1", SHUFFLE, "combiner"),
-        ("SELECT tag, count(*) FROM sales GROUP BY 1", SHUFFLE, "on 3 nodes"),
+        ("SELECT tag, count(*) FROM sales GROUP BY 1", SHUFFLE, "merged by relays"),
         ("SELECT tag, count(*) FROM sales GROUP BY 1", RAW_SHUFFLE, "salted hash shuffle"),
         (
             "SELECT id % 300, count(*), sum(amount), avg(quantity), max(tag), min(amount) FROM sales GROUP BY 1",
@@ -152,7 +152,9 @@ async fn skew_handling_balances_bytes_and_the_combiner_reduces_them() {
     );
 
     assert!(
-        analysis.contains("times the mean") && analysis.contains("actual output: 1 rows"),
+        analysis.contains("in the last task on n")
+            && analysis.contains("times the mean")
+            && analysis.contains("actual output: 1 rows"),
         "{analysis}"
     );
     fixture.shutdown().await;

@@ -77,7 +77,10 @@ fn a_node_that_was_paused_during_an_announcement_finds_the_write() {
     let (mut cluster, mut history) = start_with_failure_detector(6, 1);
     fetch_token(&mut cluster, READER);
     cluster.pause_node(READER, 600 * MILLISECOND);
+    let resumption_time = cluster.now + 599 * MILLISECOND;
     let commit = write_as_session(&mut cluster, &mut history);
+    // A session can run as soon as the process resumes, before the state machine does.
+    cluster.run_for(resumption_time.saturating_sub(cluster.now));
     assert!(needs_lookup(&mut cluster, READER));
     assert!(fetch_token(&mut cluster, READER).0.token.vector.contains_commit(commit));
 }

@@ -238,6 +238,21 @@ fn query_on_300_nodes_survives_a_paused_region() {
     assert!(simulation.now < Duration::from_millis(1500), "{:?}", simulation.now);
 }
 
+#[test]
+fn fault_of_a_relay_or_of_its_member_delays_a_scan_on_300_nodes_briefly() {
+    let conditions = [Condition::Killed, Condition::Paused, Condition::Running { slowdown: 10 }];
+    let mut scan = build_partition_stage(&Layout::build_uniform(300, 3), 1, true);
+    scan.task_sizes.fill(100);
+    for (condition, (node, limit)) in itertools::iproduct!(conditions, [(4, 300), (1, 800)]) {
+        let mut simulation = Simulation::new(vec![scan.clone(), build_last_stage()]);
+        simulation.uses_relays = true;
+        simulation.run_query(&[(50, NodeId(node), condition)]).unwrap();
+        println!("{condition:?} node {node}: {:?}", simulation.now);
+        assert!(simulation.now < Duration::from_millis(limit));
+        assert!(simulation.probe_count < 5, "{} probes", simulation.probe_count);
+    }
+}
+
 /// Returns a random tree of stages.
 fn generate_stages(random: &mut StdRng, layout: &Layout) -> Vec<ModelStage> {
     let last_index = random.random_range(1..5);
@@ -262,7 +277,17 @@ fn generate_stages(random: &mut StdRng, layout: &Layout) -> Vec<ModelStage> {
 
 #[test]
 fn seeded_faults_never_mix_attempts_and_fail_only_without_a_replica() {
-    let (mut retry_count, mut failure_count) = (0, 0);
+    run_seeded_faults(false);
+}
+
+#[test]
+fn seeded_faults_of_relays_never_mix_attempts_and_fail_only_without_a_replica() {
+    assert!(run_seeded_faults(true) > 0, "expected a merged output that repeats a task");
+}
+
+/// Returns the number of merged outputs that were rejected.
+fn run_seeded_faults(uses_relays: bool) -> usize {
+    let (mut retry_count, mut failure_count, mut rejected_batch_count) = (0, 0, 0);
     for seed in 0..1000 {
         let mut random = StdRng::seed_from_u64(seed);
         let node_count = random.random_range(3..10);
@@ -284,6 +309,7 @@ fn seeded_faults_never_mix_attempts_and_fail_only_without_a_replica() {
         }
         let stages = generate_stages(&mut random, &layout);
         let mut simulation = Simulation::new(stages.clone());
+        simulation.uses_relays = uses_relays;
         if let Err(failure) = simulation.run_query(&faults) {
             let QueryFailure::Unavailable { tasks, .. } = failure else {
                 panic!("seed {seed}: {failure:?}")
@@ -302,9 +328,11 @@ fn seeded_faults_never_mix_attempts_and_fail_only_without_a_replica() {
             failure_count += 1;
         }
         retry_count += simulation.count_retries();
+        rejected_batch_count += simulation.rejected_batch_count;
     }
     assert!(
         retry_count > 1000 && failure_count > 0,
         "{retry_count} retries, {failure_count} failures"
     );
+    rejected_batch_count
 }

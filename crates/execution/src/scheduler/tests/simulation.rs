@@ -40,6 +40,8 @@ type Lineage = BTreeSet<(TaskId, AttemptId)>;
 struct ModelAttempt {
     dispatch: Dispatch,
     remaining_work: Duration,
+    /// Until it has replied to the batch.
+    relay: Option<NodeId>,
 }
 
 struct ModelOutput {
@@ -61,6 +63,10 @@ pub struct Simulation {
     pub now: Duration,
     pub dispatches: Vec<Dispatch>,
     pub probe_count: usize,
+    /// Whether each first attempt passes through the first node of its region.
+    pub uses_relays: bool,
+    /// The merged outputs that could not be used.
+    pub rejected_batch_count: usize,
 }
 
 impl Simulation {
@@ -77,6 +83,8 @@ impl Simulation {
             now: Duration::ZERO,
             dispatches: Vec::new(),
             probe_count: 0,
+            uses_relays: false,
+            rejected_batch_count: 0,
         }
     }
 
@@ -102,6 +110,7 @@ impl Simulation {
                 .collect::<Vec<_>>()
                 .into_iter()
                 .for_each(|id| self.advance_attempt(id));
+            (0..3).for_each(|relay| self.advance_relay(NodeId(relay)));
         }
         let tasks: Vec<_> = self.result.iter().flatten().map(|(task, _)| *task).collect();
         assert_eq!(tasks, self.scheduler.list_tasks().collect::<Vec<_>>());
@@ -147,7 +156,14 @@ impl Simulation {
                     _ => Duration::from_millis(stage.task_sizes[dispatch.task.index]),
                 };
                 self.dispatches.push(dispatch.clone());
-                self.attempts.insert(dispatch.attempt, ModelAttempt { dispatch, remaining_work });
+                let relay = NodeId(dispatch.node.0 % 3);
+                let is_relayed =
+                    self.uses_relays && !dispatch.is_retry && stage.descriptor.candidates.len() > 1;
+                if is_relayed {
+                    self.scheduler.set_relay(dispatch.attempt, relay);
+                }
+                let (id, relay) = (dispatch.attempt, is_relayed.then_some(relay));
+                self.attempts.insert(id, ModelAttempt { dispatch, remaining_work, relay });
             }
             // Some cancellations arrive too late, and the attempt completes anyway.
             Action::Cancel(attempt) if attempt.0 % 2 == 0 => drop(self.attempts.remove(&attempt)),
@@ -194,7 +210,38 @@ impl Simulation {
                 let error = SqlError::new(SqlState::DATA_UNAVAILABLE, "the replica lags");
                 self.fail_attempt(id, AttemptFailure::Refused(error));
             }
+            (true, _) if self.attempts[&id].relay.is_some() => {}
             (true, _) => self.complete_attempt(dispatch),
+        }
+    }
+
+    /// Every 100 ms, once half of its attempts are complete, `relay` delivers those together.
+    fn advance_relay(&mut self, relay: NodeId) {
+        let batch = self.attempts.iter().filter(|(_, attempt)| attempt.relay == Some(relay));
+        let (complete, running): (Vec<_>, Vec<_>) =
+            (batch.map(|(&id, _)| id)).partition(|id| self.attempts[id].remaining_work.is_zero());
+        match self.get_condition(relay) {
+            Condition::Killed if complete.len() + running.len() > 0 => {
+                self.attempts.retain(|_, attempt| attempt.relay != Some(relay));
+                return self.scheduler.handle_relay_failure(self.now, relay);
+            }
+            Condition::Paused => return,
+            _ if complete.len() < running.len() || !self.now.as_millis().is_multiple_of(100) => {
+                return;
+            }
+            _ => {}
+        }
+        for &id in complete.iter().chain(&running) {
+            self.attempts.entry(id).and_modify(|attempt| attempt.relay = None);
+        }
+        running.into_iter().for_each(|id| self.scheduler.handle_straggler(id));
+        if !self.scheduler.would_accept_all(&complete) {
+            self.rejected_batch_count += 1;
+            return;
+        }
+        for id in complete {
+            self.complete_attempt(self.attempts[&id].dispatch.clone());
+            assert!(self.outputs.contains_key(&id), "a part of a merged output was rejected");
         }
     }
 

@@ -1,0 +1,71 @@
+//! The division of the nodes into groups, each of which gets its tasks through one relay.
+
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use futures::future::join_all;
+use itertools::Itertools;
+use rumordb_network::{Network, TrafficClass};
+use rumordb_types::{Layout, NodeId};
+
+use super::MAX_DIRECT_TASK_COUNT;
+use crate::protocol::{PROBE_SERVICE, encode_message};
+use crate::{Executor, QueryId};
+
+const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(12);
+
+/// Returns groups of about the square root of the node count, each within one region. The relay of
+/// a group is its first node that has a task, so all coordinators use the same few connections.
+pub fn list_groups(layout: &Layout) -> Vec<Vec<NodeId>> {
+    let max_size = layout.nodes.len().isqrt().max(2);
+    let regions = layout.nodes.iter().map(|node| (&node.region, node.id)).into_group_map();
+    let split_region = |nodes: Vec<NodeId>| {
+        let size = nodes.len().div_ceil(nodes.len().div_ceil(max_size));
+        nodes.chunks(size).map(<[_]>::to_vec).collect_vec()
+    };
+    regions.into_values().flat_map(split_region).collect()
+}
+
+/// Keeps the connections to all relays open and in use, and those of a relay to its group. The first
+/// query of a coordinator would otherwise wait two more round trips for handshakes.
+pub async fn maintain_connections(executor: Weak<Executor>) {
+    let mut interval = tokio::time::interval(KEEPALIVE_INTERVAL);
+    interval.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
+    interval.reset_after(KEEPALIVE_INTERVAL / 4);
+    loop {
+        interval.tick().await;
+        let Some(network) = executor.upgrade().map(|executor| executor.get_network().clone())
+        else {
+            return;
+        };
+        _ = tokio::time::timeout(KEEPALIVE_INTERVAL, probe_peers(network)).await;
+    }
+}
+
+async fn probe_peers(network: Arc<Network>) {
+    let layout = network.get_layout();
+    if layout.nodes.len() <= MAX_DIRECT_TASK_COUNT {
+        return;
+    }
+    let peers = list_groups(&layout).into_iter().flat_map(|group| {
+        let peer_count = if group[0] == network.get_node_id() { group.len() } else { 1 };
+        group.into_iter().take(peer_count)
+    });
+    let request = encode_message(&None::<QueryId>);
+    let probe =
+        |node| network.call_service(node, TrafficClass::Query, PROBE_SERVICE, request.clone());
+    join_all(peers.map(probe)).await;
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn groups_cover_all_nodes_and_stay_within_a_region() {
+        let groups = list_groups(&Layout::build_uniform(300, 3));
+        assert_eq!(groups.len(), 18);
+        assert!(groups.iter().flatten().map(|node| node.0).sorted().eq(0..300));
+        assert!(groups.iter().all(|group| group.iter().map(|node| node.0 % 3).all_equal()));
+    }
+}

@@ -1,0 +1,65 @@
+//! The attempts whose request and reply pass through another node, their *relay*.
+//!
+//! The query watches the relay in place of their nodes. If the relay fails, they are cancelled, and
+//! their tasks start again without one.
+
+use std::time::Duration;
+
+use rumordb_types::NodeId;
+
+use super::stage::Attempt;
+use super::{Action, AttemptId, Scheduler};
+
+impl Scheduler {
+    /// Reports that `attempt` was started through `relay`.
+    pub fn set_relay(&mut self, attempt: AttemptId, relay: NodeId) {
+        self.find_attempt(attempt).into_iter().for_each(|attempt| attempt.relay = Some(relay));
+    }
+
+    /// Reports that `attempt` is much slower than the others of its relay.
+    pub fn handle_straggler(&mut self, attempt: AttemptId) {
+        self.find_attempt(attempt).into_iter().for_each(|attempt| attempt.is_late = true);
+    }
+
+    /// Reports that a call to `relay` has failed.
+    pub fn handle_relay_failure(&mut self, now: Duration, relay: NodeId) {
+        self.liveness.suspect_node(now, relay, &mut self.actions);
+        self.cancel_relayed_attempts(Some(relay));
+    }
+
+    /// Returns whether the completion of each of `attempts` would be accepted now. Only then may their
+    /// merged output be used: it would otherwise repeat the rows of a task (I7).
+    pub fn would_accept_all(&mut self, attempts: &[AttemptId]) -> bool {
+        attempts.iter().all(|&attempt| {
+            self.find_attempt(attempt).is_some()
+                && !self.is_output_available(self.attempt_tasks[attempt.0 as usize])
+        })
+    }
+
+    /// Returns whether `node` is neither suspected nor slow.
+    pub fn is_reliable(&self, node: NodeId) -> bool {
+        self.liveness.is_responsive(node) && !self.slow_nodes.contains(&node)
+    }
+
+    /// Cancels the attempts whose relay is `failed_relay` or suspected.
+    pub(super) fn cancel_relayed_attempts(&mut self, failed_relay: Option<NodeId>) {
+        let has_failed = |relay| Some(relay) == failed_relay || !self.liveness.is_responsive(relay);
+        let is_lost = |attempt: &mut Attempt| attempt.relay.is_some_and(has_failed);
+        let tasks = self.stages.iter_mut().flat_map(|stage| &mut stage.tasks);
+        let lost_attempts = tasks.flat_map(|task| task.attempts.extract_if(.., is_lost));
+        self.actions.extend(lost_attempts.map(|attempt| Action::Cancel(attempt.id)));
+    }
+
+    /// Iterates over the nodes from which the running attempts must be heard.
+    pub(super) fn list_awaited_nodes(&self) -> impl Iterator<Item = NodeId> {
+        self.list_tasks().flat_map(|id| &self.get_task(id).attempts).flat_map(|attempt| {
+            let is_watched = attempt.relay.is_none() || attempt.is_late;
+            attempt.relay.into_iter().chain(is_watched.then_some(attempt.node))
+        })
+    }
+
+    fn find_attempt(&mut self, attempt: AttemptId) -> Option<&mut Attempt> {
+        let id = *self.attempt_tasks.get(attempt.0 as usize)?;
+        self.get_task_mut(id).attempts.iter_mut().find(|running| running.id == attempt)
+    }
+}

@@ -1,0 +1,42 @@
+//! Stages whose tasks start through relays, which combine their outputs.
+
+use datafusion::physical_plan::limit::GlobalLimitExec;
+use rumordb_execution::*;
+
+use crate::fixture::*;
+use crate::gate::add_gate;
+
+/// Returns a gated scan whose combiner passes all rows on. Nodes 0, 1 and 2 of nine are its relays.
+fn build_relayed_scan(fixture: &Fixture) -> Vec<Stage> {
+    let mut stages =
+        vec![build_partition_stage(add_gate(fixture.build_scan(&[ID])), Routing::Gather)];
+    stages[0].combiner = Some(build_reader(&stages, 0, 1));
+    stages
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn relays_run_the_combiner() {
+    let fixture = Fixture::start(9, 1000).await;
+    let mut stages = build_relayed_scan(&fixture);
+    let reader = build_reader(&stages, 0, 1);
+    stages[0].combiner = Some(std::sync::Arc::new(GlobalLimitExec::new(reader, 0, Some(1))));
+    let (rows, _) = fixture.run_query(stages).await.unwrap();
+    assert!((3..700).contains(&rows.len()), "{} rows", rows.len());
+    fixture.wait_until_released().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn stalled_or_stopped_member_or_relay_changes_no_row() {
+    let mut fixture = Fixture::start(9, 1000).await;
+    for (node, is_stopped) in [(4, false), (1, false), (5, true), (1, true)] {
+        fixture.gates[node].set_closed(true);
+        let stream = fixture.start_query(build_relayed_scan(&fixture)).unwrap();
+        if is_stopped {
+            fixture.cluster.stop_node(node).await;
+        }
+        let (rows, metrics) = collect_sorted_rows(stream).await.unwrap();
+        assert_eq!(rows, fixture.list_rows(&[ID]));
+        assert!(sum_metrics(&metrics).retry_count > 0);
+        fixture.gates[node].set_closed(false);
+    }
+}
