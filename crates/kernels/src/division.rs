@@ -148,6 +148,7 @@ impl DecimalVector {
                 division.divide_rows(
                     &self.unscaled.replace_nulls(0),
                     &divisors.unscaled.replace_nulls(1),
+                    bounds.get_magnitude(),
                 )
             })?;
         Some(Self { unscaled: unscaled.with_nulls(nulls), scale })
@@ -227,12 +228,46 @@ impl NumericDivision {
         POWERS_OF_TEN.get((scale + self.divisor_scale - self.dividend_scale) as usize).copied()
     }
 
+    /// Returns [`Self::find_scale`] for each row, whose operands do not exceed `magnitude`.
+    fn find_row_scales(&self, dividends: &[i64], divisors: &[i64], magnitude: u128) -> Vec<u32> {
+        let lowest = self.dividend_scale.max(self.divisor_scale);
+        if 1000 * magnitude >= FLOAT_LIMIT {
+            return zip_values(dividends, divisors, |dividend, divisor| match dividend {
+                0 => lowest,
+                _ => self.find_scale(dividend.unsigned_abs().into(), divisor.unsigned_abs().into()),
+            });
+        }
+        // The same rule by comparisons of floats, which vectorize. Each operand first gets a whole
+        // number of fractional digits in base 10,000.
+        let scales = [self.dividend_scale, self.divisor_scale];
+        let factors =
+            scales.map(|scale| POWERS_OF_TEN[(scale.next_multiple_of(4) - scale) as usize] as f64);
+        let base_scale =
+            20 + scales[0].next_multiple_of(4) as i32 - scales[1].next_multiple_of(4) as i32;
+        zip_values(dividends, divisors, move |dividend, divisor| {
+            let (dividend, divisor) =
+                ((dividend as f64).abs() * factors[0], (divisor as f64).abs() * factors[1]);
+            let (mut scale, mut divisor_unit) = (base_scale, 1.0);
+            for unit in [1e4, 1e8, 1e12] {
+                (scale, divisor_unit) =
+                    if divisor >= unit { (scale + 4, unit) } else { (scale, divisor_unit) };
+            }
+            let next_digit = (divisor / divisor_unit).floor() + 1.0;
+            for unit in [1.0, 1e4, 1e8, 1e12] {
+                scale -= 4 * i32::from(dividend >= next_digit * unit);
+            }
+            if dividend == 0.0 { lowest } else { scale.max(lowest as i32) as u32 }
+        })
+    }
+
     /// A divisor is 0 only in a row whose dividend is 0.
-    fn divide_rows(&self, dividends: &[i64], divisors: &[i64]) -> Option<DecimalVector> {
-        let scales = zip_values(dividends, divisors, |dividend, divisor| match dividend {
-            0 => self.dividend_scale,
-            _ => self.find_scale(dividend.unsigned_abs().into(), divisor.unsigned_abs().into()),
-        });
+    fn divide_rows(
+        &self,
+        dividends: &[i64],
+        divisors: &[i64],
+        magnitude: u128,
+    ) -> Option<DecimalVector> {
+        let scales = self.find_row_scales(dividends, divisors, magnitude);
         let scale = scales.iter().copied().max()?;
         let mut quotients = Vec::with_capacity(scales.len());
         for ((&dividend, &divisor), row_scale) in dividends.iter().zip(divisors).zip(scales) {

@@ -23,7 +23,7 @@ const PARTIAL_QUALIFIER: &str = "partial aggregate";
 /// The distinct count of a join key from which the grouping keys that it determines are deferred.
 const MIN_DEFERRING_KEY_COUNT: f64 = 10_000.0;
 /// Aggregates are split by [`PartialPhase::Grouping`] only if that leaves at most this share of the rows.
-const MAX_GROUPED_FRACTION: f64 = 0.02;
+const MAX_GROUPED_FRACTION: f64 = 0.005;
 
 /// What the leaf does for one aggregate.
 enum PartialPhase {

@@ -1,6 +1,7 @@
 //! The logical rewrite. It works from the root down, and fuses the largest subtrees that it can.
 
 mod aggregate;
+mod aggregate_inputs;
 mod dimension;
 mod distinct;
 mod join;
@@ -87,6 +88,7 @@ impl Rewriter<'_> {
             && let Some(fused) = self
                 .fuse_distinct_count(aggregate)?
                 .map_or_else(|| self.fuse_aggregate(aggregate), |fused| Ok(Some(fused)))?
+                .map_or_else(|| self.fuse_aggregate_inputs(aggregate), |fused| Ok(Some(fused)))?
         {
             return Ok(Transformed::yes(fused));
         }

@@ -79,6 +79,17 @@ impl Compiler<'_> {
         }
     }
 
+    /// Returns whether `expression` is a text that only the rows of dimensions or a period determine.
+    pub fn has_repeated_texts(&self, expression: &Expr) -> bool {
+        let is_period = || {
+            self.find_only_stored_column(expression).is_some()
+                && list_determinants(expression, self.schema).is_some()
+        };
+        matches!(expression.get_type(self.schema), Ok(DataType::Utf8))
+            && (expression.column_refs().iter().all(|column| column.relation.is_some())
+                || is_period())
+    }
+
     pub fn compile_arrow(&self, expression: &Expr) -> Result<ArrowExpression> {
         ArrowExpression::new(expression.clone(), self.schema)
     }
@@ -220,7 +231,8 @@ impl Compiler<'_> {
                 && (is_number || list_determinants(part, self.schema).is_some())
         };
         part.try_as_col().is_some()
-            || Kernel::match_expression(part, self.schema).is_some()
+            || !matches!(part, Expr::Cast(_))
+                && Kernel::match_expression(part, self.schema).is_some()
             || !position.is_below_single_column && is_precomputed()
     }
 

@@ -32,6 +32,8 @@ const BYTES_PER_RESULT: usize = 48;
 const BYTES_PER_OPERAND: usize = 16;
 const MAX_RESULT_COUNT: usize = 120_000;
 const DIRECT_BOUNDS: Bounds = Bounds::new(0, MAX_RESULT_COUNT as i128);
+/// Longer texts are not kept.
+const MAX_BYTES_PER_RESULT: usize = 256;
 const MAX_OPERAND_COUNT: usize = 16;
 /// The result index of a combination that no row has had.
 const UNEVALUATED: u32 = u32::MAX;
@@ -110,21 +112,28 @@ impl Memoization {
         };
         let idle_table = self.idle_tables.lock().pop();
         let mut table = idle_table.map_or_else(|| ResultTable::new(keys.len(), &self.pool), Ok)?;
+        let mut has_large_results = false;
         let results = table.find_results(&keys, row_count, |new_rows| {
             let take_rows = |operand: DecimalVector| DecimalVector {
                 unscaled: operand.unscaled.take_values(new_rows),
                 ..operand
             };
-            self.encoding.encode_array(&apply_function(
-                operands.into_iter().map(take_rows).collect(),
-                new_rows.len(),
-            )?)
-        })?;
+            let results =
+                apply_function(operands.into_iter().map(take_rows).collect(), new_rows.len())?;
+            has_large_results =
+                results.get_buffer_memory_size() > MAX_BYTES_PER_RESULT * (new_rows.len() + 64);
+            self.encoding.encode_array(&results)
+        });
+        // After an error the caller evaluates the expression anew, and would do so for each vector.
+        let results = results.inspect_err(|_| self.is_enabled.store(false, Ordering::Relaxed))?;
         let result_count = table.result_indices.len();
         let byte_count = result_count * (BYTES_PER_RESULT + BYTES_PER_OPERAND * keys.len())
             + 4 * table.direct_indices.len()
             + table.results.get_byte_count();
-        match result_count <= MAX_RESULT_COUNT && table.reservation.try_resize(byte_count).is_ok() {
+        match !has_large_results
+            && result_count <= MAX_RESULT_COUNT
+            && table.reservation.try_resize(byte_count).is_ok()
+        {
             true => self.idle_tables.lock().push(table),
             false => {
                 self.is_enabled.store(false, Ordering::Relaxed);

@@ -81,10 +81,14 @@ impl OutputCompiler<'_, '_> {
 
     pub fn compile_outputs(&mut self, outputs: &[Expression]) -> Result<Vec<Output>> {
         let compile_output = |Expression(output): &Expression| {
-            Ok(match has_vector_form(&output.get_type(self.0.schema)?) {
-                true => Output::Integer(self.0.compile_number(output)?),
-                false => Output::Arrow(self.0.compile_arrow(output)?),
-            })
+            Ok(
+                match has_vector_form(&output.get_type(self.0.schema)?)
+                    || self.0.has_repeated_texts(output)
+                {
+                    true => Output::Integer(self.0.compile_number(output)?),
+                    false => Output::Arrow(self.0.compile_arrow(output)?),
+                },
+            )
         };
         outputs.iter().map(compile_output).collect()
     }

@@ -2,6 +2,7 @@
 
 mod distinct;
 mod distinct_branches;
+mod distinct_windows;
 mod eager_aggregation;
 mod fusion;
 mod global_window;
@@ -15,6 +16,7 @@ mod semi_join_pushdown;
 mod shared_groups;
 mod subqueries;
 mod two_level;
+mod union_aggregates;
 mod unique_arguments;
 mod window_edges;
 
@@ -26,6 +28,7 @@ use rumordb_sql::remove_unused_columns;
 
 use self::distinct::{deduplicate_inner_inputs, split_distinct_aggregates};
 pub(crate) use self::distinct_branches::separate_distinct_counts;
+use self::distinct_windows::group_distinct_windows;
 use self::eager_aggregation::{Eagerness, aggregate_eagerly};
 use self::fusion::fuse_scans;
 use self::global_window::partition_global_windows;
@@ -41,6 +44,7 @@ pub(crate) use self::subqueries::{
     evaluate_scalar_subqueries, materialize_plan, materialize_recursion_inputs,
 };
 pub(crate) use self::two_level::SimpleCall;
+use self::union_aggregates::aggregate_union_inputs;
 pub(crate) use self::unique_arguments::remove_needless_distincts;
 use crate::distribute::PlanningEnvironment;
 use crate::estimate::{ColumnEstimate, estimate_combined_row_count};
@@ -55,6 +59,8 @@ pub(crate) fn rewrite_plan(
 ) -> Result<LogicalPlan> {
     let context = RewriteContext { environment, name_count: Cell::new(0) };
     let simplified = remove_nested_aggregates(plan, &context)?
+        .transform_data(|plan| group_distinct_windows(plan, &context))?
+        .transform_data(|plan| aggregate_union_inputs(plan, &context))?
         .transform_data(|plan| aggregate_below_period_joins(plan, &context))?;
     let plan = match simplified.transformed {
         true => remove_unused_columns(simplified.data, environment.session)?,

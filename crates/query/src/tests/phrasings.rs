@@ -37,6 +37,26 @@ const QUERIES: &[(&str, bool)] = &[
         "SELECT v, sum(i.amount) FROM (VALUES (1), (9)) t(v) LEFT JOIN sales s ON s.quantity = v LEFT JOIN items i ON i.id = coalesce(s.k, 1) GROUP BY 1",
         false,
     ),
+    (
+        "SELECT tag, sum(x), count(x), max(x) FROM (SELECT i.tag, s.amount * i.amount AS x FROM sales s JOIN items i ON i.id = s.k UNION ALL SELECT tag, -quantity FROM sales) t GROUP BY 1",
+        true,
+    ),
+    (
+        "SELECT DISTINCT left(i.tag, 3), avg(s.amount) OVER w, count(*) OVER w FROM sales s JOIN items i ON i.id = s.k WINDOW w AS (PARTITION BY i.tag)",
+        true,
+    ),
+    (
+        "SELECT DISTINCT s.tag, sum(s.amount) OVER (PARTITION BY i.tag) FROM sales s JOIN items i ON i.id = s.k",
+        false,
+    ),
+    (
+        "SELECT DISTINCT i.tag, sum(s.amount) OVER (PARTITION BY i.tag ROWS BETWEEN UNBOUNDED PRECEDING AND UNBOUNDED FOLLOWING EXCLUDE CURRENT ROW) FROM sales s JOIN items i ON i.id = s.k",
+        false,
+    ),
+    (
+        "SELECT upper(i.tag) || s.quantity, bit_xor(s.id + 1), bit_xor(100 / (s.quantity - 1)) FILTER (WHERE s.quantity > 1) FROM sales s JOIN items i ON i.id = s.k GROUP BY 1",
+        false,
+    ),
 ];
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

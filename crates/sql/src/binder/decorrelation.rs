@@ -105,7 +105,9 @@ impl Binder<'_> {
         let mut rewrite_expression = |expression: Expr| {
             let name = name_preserver.save(&expression);
             let rewritten = expression.transform_down(|part| {
-                if find_subquery(&part).is_none() {
+                if find_subquery(&part).is_none()
+                    && self.match_key_subquery(&input, &part).is_none()
+                {
                     return Ok(Transformed::no(part));
                 }
                 let column = Column::new_unqualified(self.create_name("subquery"));
@@ -242,6 +244,9 @@ impl Binder<'_> {
             && let Some(extended) = Domain::extend_rows(self, &join.left, &subquery.subquery)?
         {
             return extended.filter(join.filter.unwrap_or_else(|| lit(true)))?.build();
+        }
+        if let Some(joined) = self.join_lateral_by_key(&join, &subquery.subquery)? {
+            return Ok(joined);
         }
         let (left, row_number) = match has_correlated_volatile_call(&subquery.subquery) {
             true => self.identify_rows(LogicalPlan::clone(&join.left))?,

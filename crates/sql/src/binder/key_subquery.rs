@@ -1,14 +1,15 @@
-//! Scalar subqueries that read a column of one row by its primary key.
+//! Scalar and lateral subqueries that read columns of one row by its primary key.
 //!
 //! `(SELECT price FROM items WHERE items.item_id = sales.item_id)` has at most one row for each outer
 //! row, so it is a plain `LEFT JOIN items`. It needs neither a domain nor the check for a second row.
 
 use datafusion::common::tree_node::{Transformed, TreeNode};
-use datafusion::common::{Column, DFSchema, Result};
+use datafusion::common::{Column, Result};
 use datafusion::logical_expr::utils::split_conjunction;
 use datafusion::logical_expr::{
-    BinaryExpr, Expr, Filter, JoinType, LogicalPlan, LogicalPlanBuilder, Operator,
+    BinaryExpr, Expr, Filter, Join, JoinType, LogicalPlan, LogicalPlanBuilder, Operator,
 };
+use itertools::Itertools;
 
 use super::Binder;
 use super::decorrelation::has_subquery;
@@ -23,38 +24,106 @@ impl Binder<'_> {
         input: &LogicalPlan,
         expression: &Expr,
     ) -> Result<Option<(LogicalPlan, Expr)>> {
-        let found = match_column_subquery(expression, input.schema());
-        let Some((value, filter)) = found.filter(|(_, filter)| self.selects_by_key(filter)) else {
+        let Some((value, filter)) = self.match_key_subquery(input, expression) else {
             return Ok(None);
         };
+        let name = self.create_name("subquery");
+        let joined =
+            self.join_table(input, filter, vec![value.clone().alias(&name)], JoinType::Left, None)?;
+        Ok(Some((joined.build()?, Column::new_unqualified(name).into())))
+    }
+
+    pub(super) fn match_key_subquery<'a>(
+        &self,
+        input: &LogicalPlan,
+        expression: &'a Expr,
+    ) -> Option<(&'a Expr, &'a Filter)> {
+        let [Expr::ScalarSubquery(subquery)] =
+            InternalFunction::OnlyElement.match_call(expression)?
+        else {
+            return None;
+        };
+        // The binder has put an `array_agg`, and a projection of that, above the query.
+        let (columns, filter) =
+            self.match_key_query(input, subquery.subquery.inputs().first()?.inputs().first()?)?;
+        Some((columns.into_iter().exactly_one().ok()?, filter))
+    }
+
+    /// Returns the plain form of `join`, whose right input is the lateral `query`, if it has one.
+    pub(super) fn join_lateral_by_key(
+        &self,
+        join: &Join,
+        query: &LogicalPlan,
+    ) -> Result<Option<LogicalPlan>> {
+        let Some((columns, filter)) = self.match_key_query(&join.left, query) else {
+            return Ok(None);
+        };
+        let outputs = columns.into_iter().zip(query.schema().columns());
+        let outputs =
+            outputs.map(|(column, name)| column.clone().alias_qualified(name.relation, name.name));
+        let joined = self.join_table(
+            &join.left,
+            filter,
+            outputs.collect(),
+            join.join_type,
+            join.filter.clone(),
+        )?;
+        joined.project(join.schema.columns().into_iter().map(Expr::Column))?.build().map(Some)
+    }
+
+    /// Returns the selected columns and the filter if `query` reads a row by the columns of `input`.
+    fn match_key_query<'a>(
+        &self,
+        input: &LogicalPlan,
+        query: &'a LogicalPlan,
+    ) -> Option<(Vec<&'a Expr>, &'a Filter)> {
+        let LogicalPlan::Projection(projection) = query else { return None };
+        let LogicalPlan::Filter(filter) = &*projection.input else { return None };
+        let columns = projection
+            .expr
+            .iter()
+            .map(|output| if let Expr::Alias(alias) = output { &*alias.expr } else { output })
+            .collect_vec();
+        let is_match = columns.iter().all(|column| column.try_as_col().is_some())
+            && list_outer_columns(query).iter().all(|column| input.schema().has_column(column))
+            && self.selects_by_key(filter);
+        is_match.then_some((columns, filter))
+    }
+
+    /// Joins `input` with `outputs` of the table of `filter`, on its predicate and on `condition`.
+    fn join_table(
+        &self,
+        input: &LogicalPlan,
+        filter: &Filter,
+        outputs: Vec<Expr>,
+        join_type: JoinType,
+        condition: Option<Expr>,
+    ) -> Result<LogicalPlanBuilder> {
         // New names let a query join several copies of one subquery.
         let schema = filter.input.schema();
         let names = Vec::from_iter(schema.iter().map(|_| self.create_name("subquery")));
-        let rename_columns = |expression: &Expr| {
-            let renamed = expression.clone().transform_up(|part| {
-                Ok(Transformed::yes(match part {
-                    Expr::Column(column) => {
-                        Column::new_unqualified(&names[schema.index_of_column(&column)?]).into()
-                    }
-                    Expr::OuterReferenceColumn(_, column) => Expr::Column(column),
-                    other => other,
-                }))
-            });
-            renamed.map(|renamed| renamed.data)
-        };
-        let outputs = schema
+        let predicate = filter.predicate.clone().transform_up(|part| {
+            Ok(Transformed::yes(match part {
+                Expr::Column(column) => {
+                    Column::new_unqualified(&names[schema.index_of_column(&column)?]).into()
+                }
+                Expr::OuterReferenceColumn(_, column) => Expr::Column(column),
+                other => other,
+            }))
+        })?;
+        let renamed = schema
             .columns()
             .into_iter()
             .zip(&names)
             .map(|(column, name)| Expr::Column(column).alias(name));
-        let table =
-            LogicalPlanBuilder::new_from_arc(filter.input.clone()).project(outputs)?.build()?;
-        let joined = LogicalPlanBuilder::new(input.clone()).join_on(
+        let table = LogicalPlanBuilder::new_from_arc(filter.input.clone())
+            .project(renamed.chain(outputs))?
+            .build()?;
+        LogicalPlanBuilder::new(input.clone()).join_on(
             table,
-            JoinType::Left,
-            [rename_columns(&filter.predicate)?],
-        )?;
-        Ok(Some((joined.build()?, rename_columns(value)?)))
+            join_type,
+            [predicate.data].into_iter().chain(condition),
+        )
     }
 
     /// Returns whether `filter` compares each column of its table's primary key with one value.
@@ -86,28 +155,4 @@ impl Binder<'_> {
                 .iter()
                 .any(|key| !key.is_empty() && key.iter().all(is_fixed))
     }
-}
-
-/// Returns the column and the filter if `expression` is `(SELECT column FROM ... WHERE ...)`, and
-/// `outer_schema` has all of its outer columns.
-fn match_column_subquery<'a>(
-    expression: &'a Expr,
-    outer_schema: &DFSchema,
-) -> Option<(&'a Expr, &'a Filter)> {
-    let [Expr::ScalarSubquery(subquery)] = InternalFunction::OnlyElement.match_call(expression)?
-    else {
-        return None;
-    };
-    // The binder has put an `array_agg`, and a projection of that, above the query.
-    let LogicalPlan::Projection(query) = subquery.subquery.inputs().first()?.inputs().first()?
-    else {
-        return None;
-    };
-    let ([output], LogicalPlan::Filter(filter)) = (&query.expr[..], &*query.input) else {
-        return None;
-    };
-    let value = if let Expr::Alias(alias) = output { &alias.expr } else { output };
-    let is_resolved =
-        list_outer_columns(&subquery.subquery).iter().all(|column| outer_schema.has_column(column));
-    (is_resolved && value.try_as_col().is_some()).then_some((value, filter))
 }
