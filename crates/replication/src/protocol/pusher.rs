@@ -50,10 +50,21 @@ pub(super) struct Pusher {
     streams: BTreeMap<SetId, Stream>,
     /// The sets that the next round serves, as of the last call of [`Self::prepare_round`].
     ready_sets: Vec<SetId>,
-    /// Whether the log held no commit and no push was in flight at that call.
-    is_idle: bool,
+    /// The result of that call. Each change of a stream removes it.
+    last_scan: Option<Scan>,
     /// Whether the next round starts as soon as the previous one has ended.
     is_urgent: bool,
+}
+
+/// The result of a pass over all streams. With a hundred sets and many origins, a pass for each event
+/// would take a third of the node's time.
+#[derive(Clone, Copy)]
+struct Scan {
+    /// The last held sequence.
+    end: u64,
+    urgency: Option<RoundUrgency>,
+    /// The earliest deadline of any stream.
+    expiry_time: Option<Duration>,
 }
 
 struct Stream {
@@ -92,13 +103,14 @@ struct Push {
 impl Pusher {
     pub fn new(context: &Context, origin: OriginId, is_open: bool) -> Self {
         let (streams, ready_sets) = Default::default();
-        let mut pusher = Self { origin, streams, ready_sets, is_idle: false, is_urgent: false };
+        let mut pusher = Self { origin, streams, ready_sets, last_scan: None, is_urgent: false };
         pusher.open_streams(context, is_open.then_some(0));
         pusher
     }
 
     /// Keeps one stream for each set to which writes go. The new ones start at `position`.
     pub fn open_streams(&mut self, context: &Context, position: Option<u64>) {
+        self.last_scan = None;
         let mut previous = std::mem::take(&mut self.streams);
         for (id, set) in context.topology.list_sets() {
             let mut replicas: Vec<_> = set.nodes.iter().map(|&node| (node, 0)).collect();
@@ -129,6 +141,7 @@ impl Pusher {
 
     /// Records new commits of `weight`.
     pub fn add_unpushed_weight(&mut self, weight: u64) {
+        self.last_scan = None;
         let is_working = |stream: &&mut Stream| stream.failure_count == 0 && !stream.is_reconciling;
         self.streams
             .values_mut()
@@ -140,12 +153,14 @@ impl Pusher {
     }
 
     pub fn expedite_round(&mut self) {
+        self.last_scan = None;
         self.is_urgent = true;
     }
 
     /// Returns whether a working stream is bringing `set` a backlog from sequence `after` on. It then
     /// sends the rest without delay, so that a query's demand need not send it a second time.
     pub fn expedite_backlog(&mut self, now: Duration, set: SetId, after: u64) -> bool {
+        self.last_scan = None;
         let Some(stream) = self.streams.get_mut(&set) else { return false };
         let is_stuck = matches!(&stream.state, StreamState::Pushing(push) if push.start_time + DEMANDED_PUSH_TIMEOUT <= now);
         let is_working = stream.is_reconciling
@@ -158,6 +173,7 @@ impl Pusher {
 
     /// Ends all backoffs, because a node has come back.
     pub fn reset_backoffs(&mut self) {
+        self.last_scan = None;
         for stream in self.streams.values_mut() {
             if let StreamState::Idle { retry_time } = &mut stream.state {
                 *retry_time = Duration::ZERO;
@@ -187,6 +203,7 @@ impl Pusher {
 
     /// Makes the push `id` overdue.
     pub fn expire_push(&mut self, id: u64) {
+        self.last_scan = None;
         for stream in self.streams.values_mut() {
             if let StreamState::Pushing(push) = &mut stream.state
                 && push.id == id
@@ -203,9 +220,21 @@ impl Pusher {
         held: &HeldRanges,
     ) -> Option<RoundUrgency> {
         let end = held.get_end();
-        if self.is_idle && end == 0 {
-            return None;
-        }
+        let is_current = |scan: &Scan| {
+            scan.end == end
+                && !context.peers.is_changed
+                && scan.expiry_time.is_none_or(|time| context.now < time)
+        };
+        let scan = self.last_scan.filter(is_current).unwrap_or_else(|| {
+            let wake_time = context.wake_time.take();
+            let urgency = self.scan_streams(context, end);
+            Scan { end, urgency, expiry_time: std::mem::replace(&mut context.wake_time, wake_time) }
+        });
+        scan.expiry_time.into_iter().for_each(|time| _ = context.is_due(time));
+        self.last_scan.insert(scan).urgency
+    }
+
+    fn scan_streams(&mut self, context: &mut Context, end: u64) -> Option<RoundUrgency> {
         self.expire_pushes(context);
         self.ready_sets.clear();
         let (mut is_round_running, mut is_demanded) = (false, false);
@@ -216,7 +245,6 @@ impl Pusher {
                 is_demanded |= stream.is_demanded;
             }
         }
-        self.is_idle = end == 0 && !is_round_running;
         let is_immediate = is_demanded || (self.is_urgent && !is_round_running);
         let urgency = if is_immediate { RoundUrgency::Immediate } else { RoundUrgency::Regular };
         (!self.ready_sets.is_empty()).then_some(urgency)
@@ -224,6 +252,7 @@ impl Pusher {
 
     /// Starts the prepared round, and returns the sets whose deltas must be built for it.
     pub fn start_round(&mut self, context: &mut Context, held: &HeldRanges) -> Vec<Destination> {
+        self.last_scan = None;
         self.is_urgent &= self.ready_sets.is_empty();
         let mut destinations = Vec::new();
         for set in self.ready_sets.drain(..) {
@@ -248,6 +277,7 @@ impl Pusher {
         set: SetId,
         built: Option<BuiltDeltas>,
     ) {
+        self.last_scan = None;
         if let Some(stream) = self.streams.get_mut(&set)
             && matches!(stream.state, StreamState::Building)
         {
@@ -262,6 +292,7 @@ impl Pusher {
         id: u64,
         sequences: &[(NodeId, u64)],
     ) {
+        self.last_scan = None;
         let Some(stream) = self.streams.get_mut(&set) else { return };
         let StreamState::Pushing(Push { id: expected_id, to, weight, is_partial, .. }) =
             stream.state
