@@ -15,7 +15,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 #[derive(Parser)]
 enum Command {
     /// Checks the invariants under random faults, for each seed of a range. From seed 1000000000 on,
-    /// nodes are also added and removed.
+    /// nodes are also added and removed. From seed 2000000000 on, dead nodes return with their disks.
     Faults {
         #[arg(long, default_value_t = 0)]
         first_seed: u64,

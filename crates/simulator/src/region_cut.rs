@@ -11,7 +11,7 @@ use parquet::arrow::ArrowWriter;
 use parquet::basic::{Compression, ZstdLevel};
 use parquet::file::properties::WriterProperties;
 use rand::seq::IndexedRandom;
-use rumordb_types::{NodeId, Partition, VersionVector};
+use rumordb_types::{NodeId, Partition};
 use rumordb_workload::{SALES_SCHEMA, Table};
 
 use crate::cluster::Cluster;
@@ -87,7 +87,7 @@ pub fn simulate_region_cut(
     run_live_load(&mut load, &sides, |cluster| {
         catch_up_time = cluster.now - heal_time;
         assert!(catch_up_time < 120 * SECOND, "the replicas do not catch up");
-        is_held_everywhere(cluster, &earlier_commits)
+        cluster.is_held_everywhere(&earlier_commits)
     });
     // A side that lacked partitions can answer only once it has pushed its backlog to them.
     let complete_sides =
@@ -167,14 +167,6 @@ fn check_side(load: &mut RetailLoad, side: &[NodeId]) -> usize {
     let named = load.query_failures.pop().map(|(_, partitions)| partitions);
     assert_eq!(named.as_ref(), Some(&expected).filter(|expected| !expected.is_empty()));
     expected.len()
-}
-
-fn is_held_everywhere(cluster: &Cluster, commits: &VersionVector) -> bool {
-    cluster.layout.partitions.iter().all(|partition| {
-        let mut processes =
-            partition.replicas.iter().map(|&node| cluster.get_process(node).unwrap());
-        processes.all(|process| process.storage.get_vector(partition.id).covers(commits))
-    })
 }
 
 /// Returns the sum over all replicas of their rows. No region has two replicas of a partition.

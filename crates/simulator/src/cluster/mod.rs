@@ -168,6 +168,15 @@ impl Cluster {
             .all(|node| self.get_view(node).is_some_and(|view| view.is_ready()))
     }
 
+    /// Returns whether all replicas hold `commits`. Their nodes must be running.
+    pub fn is_held_everywhere(&self, commits: &VersionVector) -> bool {
+        self.layout.partitions.iter().all(|partition| {
+            let mut processes =
+                partition.replicas.iter().map(|&node| self.get_process(node).unwrap());
+            processes.all(|process| process.storage.get_vector(partition.id).covers(commits))
+        })
+    }
+
     /// Returns what `node` would find on its disk after a power loss at this moment.
     pub fn recover_durable_state(&self, node: NodeId) -> RecoveredState {
         let mut copy = Node::new(node, Duration::ZERO);

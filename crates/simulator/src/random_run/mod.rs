@@ -27,7 +27,7 @@ use rumordb_filesystem::MemoryFileSystem;
 use rumordb_types::{CommitId, Cut, NodeId, SqlState};
 
 use self::expiry::ExpiringTable;
-pub use self::layout_changes::FIRST_LAYOUT_CHANGE_SEED;
+pub use self::layout_changes::{FIRST_LAYOUT_CHANGE_SEED, FIRST_RETURNING_NODE_SEED};
 use self::sessions::Session;
 use crate::cached_rows::CachedTables;
 use crate::cluster::{Cluster, FailureDetector, Traffic};
@@ -64,6 +64,9 @@ struct Run {
     /// One in this many commits drops a table, and the other DDL is similarly frequent.
     ddl_period: u32,
     has_layout_changes: bool,
+    has_returning_nodes: bool,
+    /// The writes of the history that nodes took in isolation, just before their removal as dead.
+    isolated_write_indices: Vec<usize>,
     /// A lower bound of the stable frontier of each node, while it answers queries.
     stable_cuts: BTreeMap<NodeId, Cut>,
     /// A node and an earlier state of its disk.
@@ -139,6 +142,9 @@ pub fn run_seed(seed: u64) -> (Traffic, Coverage) {
         }
     }
     run.check_convergence();
+    if run.has_returning_nodes {
+        run.check_returning_nodes();
+    }
     run.check_catalogs();
     run.check_query_availability();
     run.check_notices_end();
@@ -187,6 +193,8 @@ impl Run {
             next_tick_time: Duration::ZERO,
             ddl_period: if seed.is_multiple_of(4) { 10 } else { 40 },
             has_layout_changes: seed >= FIRST_LAYOUT_CHANGE_SEED,
+            has_returning_nodes: seed >= FIRST_RETURNING_NODE_SEED,
+            isolated_write_indices: Vec::new(),
             stable_cuts: BTreeMap::new(),
             old_disk: None,
             convergence_time: Duration::ZERO,
