@@ -41,3 +41,18 @@ node would make all 300 ask all others, 180,000 messages, just when queries must
   the writes at a node that had only restarted. The reply now says whether its sender saw the asking node down too.
 - At first every commit after 30 idle seconds waited for an announcement. In the simulated region cut, where stores write rarely, the
   commit p99 rose from 31 to 511 ms. A connection now announces its client once, before its first commit, and holds a lease.
+
+## A pool across a partition between regions
+
+`rumordb demo` writes at all six nodes as one client, and cuts a region off. Its queries then failed with `58R01` on both sides: its
+last commit at each node depended on commits of the other side from the last 200 ms, which only a node and its nearby mirror held.
+
+| option | why not |
+| --- | --- |
+| Drop the dependency when the partition is detected | A commit's dependencies are part of the replicated state. |
+| Reply with a token only once its commits are published | Each commit of the pool would wait for a round of pushes, up to 1 s. |
+| Send the unpublished batches with the token | A token also names commits of third nodes, so n nodes would exchange n² copies of each. |
+| **The asking node follows the writer, and gets each batch with the mirror** (chosen) | At most four more copies of the writer's live log. The batches before the first request have no such copy. |
+
+Links do not all fail at one instant, so a token can still arrive over one link and name a commit whose copy was lost on another. A
+lookup therefore discards the reply of a writer that falls silent before the lookup ends, and asks its mirrors.

@@ -9,6 +9,7 @@ use rand::{RngExt, SeedableRng};
 use rumordb_network::TrafficClass;
 use rumordb_types::{NodeId, OriginId, PartitionId, SqlResult};
 
+use super::followers::Followers;
 use super::peers::Peers;
 use super::rate_limiter::RateLimiter;
 use super::{Action, Lane, Message, RequestId, Response, SetId, Time, Topology};
@@ -28,6 +29,7 @@ pub(super) struct Context {
     pub now: Duration,
     pub unix_microseconds: u64,
     pub peers: Peers,
+    pub followers: Followers,
     pub rate_limiter: RateLimiter,
     /// The unit of the sizes of transfers and queues, in bytes.
     pub buffer_size: u64,
@@ -55,6 +57,7 @@ impl Context {
             now: time.monotonic,
             unix_microseconds: time.unix_microseconds,
             peers: Peers::new(node, &topology),
+            followers: Followers::default(),
             rate_limiter: RateLimiter::new(options),
             buffer_size: options.compute_buffer_size(),
             topology,

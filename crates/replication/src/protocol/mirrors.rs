@@ -119,7 +119,13 @@ impl Mirrors {
         if now >= self.hedge_end {
             mirrors.truncate(1);
         }
-        mirrors.into_iter().for_each(|node| self.send_copy(context, node, self.batches.len() - 1));
+        let index = self.batches.len() - 1;
+        for node in context.list_followers() {
+            if self.lane == Lane::Live && !mirrors.contains(&node) {
+                self.send_mirror_message(context, node, index);
+            }
+        }
+        mirrors.into_iter().for_each(|node| self.send_copy(context, node, index));
     }
 
     fn choose_mirrors(&self, context: &Context) -> Vec<NodeId> {
@@ -146,9 +152,13 @@ impl Mirrors {
 
     fn send_copy(&mut self, context: &mut Context, node: NodeId, index: usize) {
         self.batches[index].receivers.push(node);
-        let batch = self.batches[index].batch.clone();
-        let timeout = 2 * self.lane.get_mirror_timeout(batch.get_weight());
+        let timeout = 2 * self.lane.get_mirror_timeout(self.batches[index].weight);
         self.reply_deadlines.entry(node).or_insert(context.now + timeout);
+        self.send_mirror_message(context, node, index);
+    }
+
+    fn send_mirror_message(&self, context: &mut Context, node: NodeId, index: usize) {
+        let batch = self.batches[index].batch.clone();
         let oldest = self.batches.iter().find(|other| other.batch.origin == batch.origin);
         let confirmed_sequence = oldest.map_or(batch.from, |oldest| oldest.batch.from);
         let class = self.lane.select_class(TrafficClass::Commit);

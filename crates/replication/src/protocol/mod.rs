@@ -27,6 +27,7 @@ mod cut_waiters;
 mod disk_check;
 mod dispatch;
 mod event;
+mod followers;
 mod frontier;
 mod gossip;
 mod held_ranges;

@@ -8,7 +8,9 @@ use rumordb_simulator::cluster::Cluster;
 use rumordb_simulator::history::{History, get_client};
 use rumordb_types::{CommitId, Cut, NodeId};
 
-use crate::support::{FIRST, MILLISECOND, SECOND, start_cluster, start_with_failure_detector};
+use crate::support::{
+    FIRST, MILLISECOND, SECOND, start_cluster, start_with_failure_detector, wait_until_visible,
+};
 
 const READER: NodeId = NodeId(1);
 /// The other node in the region of [`FIRST`], in a cluster of six.
@@ -104,4 +106,19 @@ fn a_write_beyond_a_partition_is_found_or_its_node_is_reported() {
         cluster.run_for(50 * MILLISECOND);
     }
     assert!(is_found);
+}
+
+#[test]
+fn a_client_that_writes_in_two_regions_can_read_on_its_side_of_a_partition() {
+    for round_count in 20..30 {
+        let (mut cluster, mut history) = start_with_failure_detector(6, 1);
+        let mut token = Cut::default();
+        for _ in 0..round_count {
+            write_as_session(&mut cluster, &mut history);
+            token.join(&fetch_token(&mut cluster, READER).0.token);
+            token = history.execute_write(&mut cluster, READER, &token).unwrap().token;
+        }
+        cluster.partition_nodes(&[FIRST, MIRROR]);
+        wait_until_visible(&mut cluster, &[READER], &token.vector, 8 * SECOND);
+    }
 }

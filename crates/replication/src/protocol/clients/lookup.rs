@@ -21,7 +21,7 @@ use crate::protocol::{RequestId, Response, View};
 pub(super) struct Lookup {
     request: RequestId,
     client: ClientId,
-    /// The join of the replies so far.
+    /// The writes of the client at this node.
     token: Cut,
     writers: BTreeMap<NodeId, WriterRequests>,
 }
@@ -30,6 +30,8 @@ pub(super) struct Lookup {
 #[derive(Default)]
 struct WriterRequests {
     send_time: Duration,
+    /// The join of the replies so far.
+    token: Cut,
     awaited_nodes: BTreeSet<NodeId>,
     /// The nodes that later lookups ask. It is `None` if the request went to the writer itself.
     mirrors: Option<BTreeSet<NodeId>>,
@@ -67,8 +69,8 @@ impl Lookup {
         let (client, mut is_finished) = (self.client, true);
         for (writer, entry) in directory.list_entries(client) {
             let is_silent = overdue_nodes.is_silent(context, writer);
-            let has_failed =
-                |requests: &WriterRequests| is_silent && requests.awaited_nodes.contains(&writer);
+            // The reply of a writer that has fallen silent since may name unreachable commits.
+            let has_failed = |requests: &WriterRequests| is_silent && requests.mirrors.is_none();
             if self.writers.get(&writer).is_none_or(has_failed) {
                 let mut requests = WriterRequests { send_time: context.now, ..Default::default() };
                 let mut nodes = vec![writer];
@@ -127,7 +129,7 @@ impl Lookup {
         if let Some(mirrors) = requests.mirrors.as_mut().filter(|_| !token.vector.is_empty()) {
             mirrors.insert(sender);
         }
-        self.token.join(&token);
+        requests.token.join(&token);
     }
 
     /// Answers the request, and removes the entries that later lookups do not need.
@@ -135,6 +137,7 @@ impl Lookup {
         let Self { request, client, mut token, writers } = self;
         let mut unanswered_nodes: BTreeSet<_> = directory.list_incomplete_nodes(context).collect();
         for (writer, requests) in writers {
+            token.join(&requests.token);
             if requests.is_incomplete || requests.mirrors.is_some() {
                 unanswered_nodes.insert(writer);
             }

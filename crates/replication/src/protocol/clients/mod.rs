@@ -197,6 +197,9 @@ impl Clients {
                         outage_age: measure_outage_age(context, sender),
                         ..self.find_last_writes(context, bases, client, writer)
                     };
+                    if writer == context.node && writes.is_active {
+                        context.add_follower(sender);
+                    }
                     ClientMessage::TokenReply { id, writer, writes }
                 }
                 _ => continue,
