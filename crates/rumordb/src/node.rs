@@ -42,6 +42,8 @@ const THREAD_STACK_SIZE: usize = 8 << 20;
 
 /// The memory that a merge needs for each row of its result.
 const MERGE_BYTES_PER_ROW: usize = 80;
+/// A thread that resolves a large commit takes up to about a tenth of this.
+const MEMORY_PER_STORAGE_THREAD: usize = 512 << 20;
 
 /// The allocator keeps several MiB for each thread, so a small memory limit allows few threads.
 const MIN_MIB_PER_THREAD: usize = 64;
@@ -128,6 +130,7 @@ impl ResourceBudget {
                     NonZeroUsize::get,
                 ),
                 cache_byte_count: memory_size / 4,
+                thread_count: thread_count.min(memory_size / MEMORY_PER_STORAGE_THREAD).clamp(1, 8),
                 checkpoint_byte_count: storage.checkpoint_byte_count.min(memory_size as u64 / 16),
                 ..storage
             },

@@ -73,7 +73,7 @@ fn encode_inputs(inputs: Vec<(PartitionId, SequenceRange, Input)>) -> SqlResult<
         }
         if !row_deltas.is_empty() {
             let deltas = row_deltas.iter().map(|(delta, from)| (delta, *from));
-            encoded.push(SegmentDelta::encode_deltas(partition, deltas)?);
+            encoded.push(SegmentDelta::encode_deltas(partition, deltas, 1)?);
         }
     }
     Ok(encoded)

@@ -7,7 +7,11 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 pub(crate) fn encode_value(value: &impl Serialize) -> Vec<u8> {
-    postcard::to_vec(value).expect("stored types have no fallible serializer")
+    append_encoding(Vec::new(), value)
+}
+
+pub(crate) fn append_encoding(bytes: Vec<u8>, value: &impl Serialize) -> Vec<u8> {
+    postcard::serialize_with_flavor(value, bytes).expect("stored types have no fallible serializer")
 }
 
 /// Decodes `bytes`. An error names them as `description`.

@@ -11,7 +11,7 @@
 //! [`Storage::apply_deltas`] encodes deltas as small segments (`segment_delta`), adds those to a copy
 //! of the state (`ingest`), appends them to a log (`log`), and then publishes the copy.
 //! [`Storage::run_maintenance`] merges segments (`merge_policy`, `merge`) and writes checkpoints
-//! (`maintenance`, `manifest`), and removes expired rows (`expiry`). The crate starts no thread, and
+//! (`maintenance`, `manifest`), and removes expired rows (`expiry`). No thread outlives a call, and the crate
 //! reaches files and time only through its parameters.
 
 mod blocks;
@@ -39,6 +39,7 @@ mod manifest;
 mod merge;
 mod merge_policy;
 mod operation;
+mod parallel;
 mod partitions;
 mod recovery;
 mod replay;

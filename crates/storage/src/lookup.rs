@@ -15,8 +15,8 @@ use crate::replica::Table;
 use crate::resolution::build_pending_filter;
 use crate::stored_segment::SegmentKind;
 use crate::summary::{
-    KeyRebuild, KeySummary, Transition, find_current_rows, load_stored_keys, read_rows,
-    rebuild_summaries,
+    KeyRebuild, KeySummary, Transition, discard_prefixes, find_current_rows, load_stored_keys,
+    read_rows, rebuild_summaries,
 };
 
 /// A replay of this many operations is cheaper than the search for a version that avoids it.
@@ -172,22 +172,22 @@ fn replay_keys(
     cut: &VersionVector,
     max_length: Option<u64>,
 ) -> SqlResult<Vec<Option<KeySummary>>> {
-    let mut rebuilds = Vec::new();
+    let mut prefixes = Vec::new();
     for stored in load_stored_keys(table, &table.segments, batch)? {
-        let operation_count = stored.summary.map_or(0, |summary| summary.operation_count);
         let prefix = stored.prefix.filter(|prefix| {
-            let length = operation_count.saturating_sub(prefix.get_operation_count());
+            let length = stored.operation_count.saturating_sub(prefix.get_operation_count());
             table.expiries.seen_by_pending.is_none() && length <= max_length.unwrap_or(u64::MAX)
         });
-        rebuilds.push(KeyRebuild { prefix, ..Default::default() });
+        prefixes.push(prefix);
     }
     let surplus = OperationFilter { outside: Some(cut), ..Default::default() };
     for filter in [surplus, OperationFilter { within: Some(cut), ..build_pending_filter() }] {
-        KeyRebuild::discard_prefixes(table, batch, &mut rebuilds, filter)?;
+        discard_prefixes(table, batch, &mut prefixes, filter)?;
     }
-    let is_selected = |rebuild: &KeyRebuild| max_length.is_none() || rebuild.prefix.is_some();
-    let indices = rebuilds.iter().positions(is_selected).collect_vec();
-    rebuilds.retain(is_selected);
+    let indices =
+        prefixes.iter().positions(|prefix| max_length.is_none() || prefix.is_some()).collect_vec();
+    let mut rebuilds =
+        indices.iter().map(|&index| KeyRebuild::from(prefixes[index].take())).collect_vec();
     rebuild_summaries(table, &batch.select_keys(&indices)?, Some(cut), &mut rebuilds)?;
     let mut summaries = vec![None; batch.keys.len()];
     indices

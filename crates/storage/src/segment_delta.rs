@@ -19,10 +19,13 @@ use crate::catalog::validate_schema;
 use crate::commit_index::{CommitIndexDescriptor, CommitIndexWriter};
 use crate::expiry::Reclamation;
 use crate::operation::{Action, CommitHeader, Provenance};
+use crate::parallel::map_in_parallel;
 use crate::stored_segment::{SegmentKind, encode_rows};
 
 /// The highest row count of a segment that is built from row operations.
 const MAX_PENDING_ROW_COUNT: usize = 65_536;
+/// The number of operations from which on a mutation of existing rows is stored in key order.
+const MIN_SORTED_OPERATION_COUNT: usize = 4096;
 
 /// The commits of one partition in one range of each of some origins, as segments.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -74,7 +77,7 @@ struct PendingRows<'a> {
 impl SegmentDelta {
     /// Encodes `delta`.
     pub fn encode_delta(delta: &Delta) -> SqlResult<Self> {
-        Self::encode_deltas(delta.partition, [(delta, delta.from)])
+        Self::encode_deltas(delta.partition, [(delta, delta.from)], 1)
     }
 
     /// Returns the last sequence of each range.
@@ -93,6 +96,7 @@ impl SegmentDelta {
     pub(crate) fn encode_deltas<'a>(
         partition: PartitionId,
         deltas: impl IntoIterator<Item = (&'a Delta, u64)>,
+        thread_count: usize,
     ) -> SqlResult<Self> {
         let mut ranges = Vec::<SequenceRange>::new();
         let mut tables = BTreeMap::new();
@@ -106,7 +110,7 @@ impl SegmentDelta {
                 for mutation @ Mutation { schema, .. } in &commit.mutations {
                     let table =
                         tables.entry(schema.id).or_insert_with(|| TableEncoder::new(schema));
-                    table.add_mutation(commit, mutation)?;
+                    table.add_mutation(commit, mutation, thread_count)?;
                 }
             }
         }
@@ -131,13 +135,28 @@ impl<'a> TableEncoder<'a> {
         Self { segments, schema, inserted, history, next_ordinal: None }
     }
 
-    fn add_mutation(&mut self, commit: &Commit, mutation: &'a Mutation) -> SqlResult<()> {
+    fn add_mutation(
+        &mut self,
+        commit: &Commit,
+        mutation: &'a Mutation,
+        thread_count: usize,
+    ) -> SqlResult<()> {
         if self.next_ordinal.is_none() || *self.schema != mutation.schema {
             validate_schema(&mutation.schema)?;
             self.flush_pending_rows()?;
         }
         self.schema = &mutation.schema;
+        let is_insert = |operation: &Operation| {
+            use Operation::*;
+            matches!(operation, Insert { .. } | InsertNew { .. } | InsertIfAbsent { .. })
+        };
         match &mutation.body {
+            MutationBody::Operations(operations)
+                if operations.len() >= MIN_SORTED_OPERATION_COUNT
+                    && !operations.iter().any(is_insert) =>
+            {
+                self.add_in_key_order(commit, operations, thread_count)
+            }
             MutationBody::Operations(operations) => {
                 operations.iter().try_for_each(|operation| self.add_operation(commit, operation))
             }
@@ -145,6 +164,34 @@ impl<'a> TableEncoder<'a> {
                 blocks.iter().try_for_each(|block| self.add_block(commit, block))
             }
         }
+    }
+
+    /// Adds `operations` in the order of their first key column; those of one key keep theirs. The
+    /// slices that resolve them then have disjoint key ranges, so each probes few of the new segments.
+    fn add_in_key_order(
+        &mut self,
+        commit: &Commit,
+        operations: &'a [Operation],
+        thread_count: usize,
+    ) -> SqlResult<()> {
+        self.flush_pending_rows()?;
+        let (schema, mut sorted) = (self.schema, Vec::from_iter(operations));
+        sorted.sort_by_cached_key(|operation| operation.iter_key(schema).next().cloned());
+        let first_ordinal = self.allocate_ordinals(commit, sorted.len() as u64);
+        let ordinals = (first_ordinal..).step_by(MAX_PENDING_ROW_COUNT);
+        let chunks: Vec<_> = sorted.chunks(MAX_PENDING_ROW_COUNT).zip(ordinals).collect();
+        let encode_chunk = |&(operations, ordinal): &(&[&'a Operation], u64)| -> SqlResult<_> {
+            let mut encoder =
+                Self { next_ordinal: Some((commit.id, ordinal)), ..Self::new(schema) };
+            operations.iter().try_for_each(|operation| encoder.add_operation(commit, operation))?;
+            encoder.flush_pending_rows().map(|()| encoder.segments)
+        };
+        for chunks in chunks.chunks(thread_count.max(1)) {
+            for segments in map_in_parallel(chunks, encode_chunk) {
+                self.segments.extend(segments?);
+            }
+        }
+        Ok(())
     }
 
     fn add_operation(&mut self, commit: &Commit, operation: &'a Operation) -> SqlResult<()> {
@@ -193,10 +240,16 @@ impl<'a> TableEncoder<'a> {
         action: Action,
         row_count: u32,
     ) -> Provenance {
+        let ordinal = self.allocate_ordinals(commit, row_count.into());
+        Provenance { commit: CommitHeader::from_commit(commit), ordinal, action }
+    }
+
+    /// Returns the first of the next `count` ordinals of `commit`.
+    fn allocate_ordinals(&mut self, commit: &Commit, count: u64) -> u64 {
         let next_ordinal = self.next_ordinal.filter(|(id, _)| *id == commit.id);
         let ordinal = next_ordinal.map_or(0, |(_, ordinal)| ordinal);
-        self.next_ordinal = Some((commit.id, ordinal + u64::from(row_count)));
-        Provenance { commit: CommitHeader::from_commit(commit), ordinal, action }
+        self.next_ordinal = Some((commit.id, ordinal + count));
+        ordinal
     }
 
     fn flush_pending_rows(&mut self) -> SqlResult<()> {

@@ -48,6 +48,8 @@ pub struct StorageOptions {
     pub embedded_byte_count: u64,
     /// How long queries at earlier cuts can still read a dropped table, or expired rows.
     pub discard_delay_microseconds: u64,
+    /// The number of threads that encode or resolve one large delta, including the caller.
+    pub thread_count: usize,
 }
 
 /// What [`Storage::apply_deltas`] did with one delta.
@@ -100,6 +102,7 @@ impl Default for StorageOptions {
             cache_byte_count: 256 << 20,
             embedded_byte_count: 64 << 10,
             discard_delay_microseconds: 60_000_000,
+            thread_count: 1,
         }
     }
 }
@@ -122,6 +125,15 @@ impl Storage {
             _ => threshold,
         });
         row_counts.sum::<usize>() >= threshold
+    }
+
+    /// Does what [`SegmentDelta::encode_delta`] does, on several threads if `delta` is large.
+    pub fn encode_delta(&self, delta: &Delta) -> SqlResult<SegmentDelta> {
+        SegmentDelta::encode_deltas(
+            delta.partition,
+            [(delta, delta.from)],
+            self.options.thread_count,
+        )
     }
 
     /// Applies deltas of both forms as [`Self::apply_deltas`] does. The outcomes of `row_deltas`

@@ -33,6 +33,8 @@ pub struct ModifyPlan {
     pub query: Arc<ast::Statement>,
     /// The primary key and the incremented columns, or all columns if the statement needs them.
     pub read_columns: Vec<usize>,
+    /// Whether the statement joins other tables, so that its query can return a row several times.
+    pub has_join: bool,
     pub returning: Option<Returning>,
 }
 
@@ -179,6 +181,7 @@ impl ModifyPlan {
         let returning = Returning::build(&scope, returning)?;
         let conditions = plan_conditions(&scope.table.definition)?;
         Ok(Self {
+            has_join: !joined_tables.is_empty(),
             table: scope.table,
             conditions,
             assignments,

@@ -257,7 +257,7 @@ impl Modification {
         bindings: &Bindings,
         batch: &RecordBatch,
         dependent_columns: &[usize],
-        modified_keys: &mut HashSet<Row>,
+        modified_keys: &mut HashSet<EncodedKey>,
     ) -> SqlResult<Self> {
         let (plans, joined_columns) =
             (plan.get_assignments(), plan.table.schema.columns.len()..schema.columns.len());
@@ -288,7 +288,7 @@ impl Modification {
             for (column, value) in joined_columns.clone().rev().zip(values.by_ref().rev()) {
                 old_row[column] = value;
             }
-            if modified_keys.insert(extract_key(schema, &old_row)) {
+            if !plan.has_join || modified_keys.insert(encode_key(schema, &old_row)?) {
                 let assignments = AssignmentPlan::bind_list(
                     plans,
                     schema,
@@ -328,6 +328,24 @@ impl Modification {
         });
         Ok(())
     }
+}
+
+/// A primary key. Most fit inline, so a set of millions grows without following pointers.
+#[derive(PartialEq, Eq, Hash)]
+enum EncodedKey {
+    Inline([u8; 23]),
+    Allocated(Box<[u8]>),
+}
+
+fn encode_key(schema: &TableSchema, row: &Row) -> SqlResult<EncodedKey> {
+    let key: Vec<_> = schema.primary_key.iter().map(|&column| &row[column]).collect();
+    let bytes = postcard::to_vec(&key).map_err(|error| SqlError::internal(error.to_string()))?;
+    let mut inline = [0; 23];
+    let Some(prefix) = inline.get_mut(..bytes.len()) else {
+        return Ok(EncodedKey::Allocated(bytes.into()));
+    };
+    prefix.copy_from_slice(&bytes);
+    Ok(EncodedKey::Inline(inline))
 }
 
 /// Returns the row that has `values` in `columns`, and NULL in all others.

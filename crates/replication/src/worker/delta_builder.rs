@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use rumordb_storage::{SegmentDelta, Storage, split_blocks};
+use rumordb_storage::{Storage, split_blocks};
 use rumordb_types::{Commit, Delta, Layout, NodeId, OriginId, PartitionId, SqlResult};
 
 use super::{PushPrefixes, report_failure};
@@ -130,8 +130,10 @@ impl DeltaBuilder<'_> {
             None => CompressedDeltas::compress_encoding(&encode_value(&small), &[]),
         };
         let payload = payload.and_then(|mut payload| {
-            payload.segment_deltas =
-                large.iter().map(SegmentDelta::encode_delta).collect::<SqlResult<_>>()?;
+            payload.segment_deltas = large
+                .iter()
+                .map(|delta| self.storage.encode_delta(delta))
+                .collect::<SqlResult<_>>()?;
             Ok(payload)
         });
         if !is_last_use {

@@ -50,6 +50,7 @@ pub(crate) enum KeyRows {
 }
 
 /// Chooses the number of keys of each batch from the memory that the previous one took.
+#[derive(Clone, Copy)]
 pub(crate) struct BatchSizer {
     pub key_count: usize,
     max_key_count: usize,

@@ -1,15 +1,12 @@
-//! Sets and clears the flag of the operations that await resolution.
+//! Finds the new operations that await resolution.
 
 use std::sync::Arc;
 
 use itertools::Itertools;
 use roaring::RoaringBitmap;
-use rumordb_segment::{KeyMatch, KeyProbe};
+use rumordb_segment::KeyProbe;
 use rumordb_types::SqlResult;
-use rumordb_types::error::build_corruption_error;
 
-use super::{Outcome, add_rows};
-use crate::keys::{KeyBatch, RowAddress};
 use crate::replica::Table;
 use crate::stored_segment::{SegmentKind, StoredSegment, list_key_columns};
 
@@ -27,51 +24,6 @@ pub(crate) fn flag_pending_rows(table: &mut Table, first_new_segment: usize) -> 
         Arc::make_mut(&mut table.segments[index]).flags.pending = Arc::new(rows);
     }
     Ok(row_count)
-}
-
-/// Updates the flags of the pending operations of the keys of `batch`, which have `outcomes`.
-pub(super) fn clear_pending_rows(
-    table: &mut Table,
-    batch: &KeyBatch,
-    outcomes: &[Outcome],
-) -> SqlResult<()> {
-    let mut has_progress = false;
-    for (segment_index, segment) in table.segments.iter_mut().enumerate() {
-        let pending = &segment.flags.pending;
-        let Some((first_row, last_row)) = pending.min().zip(pending.max()) else { continue };
-        let [mut resolved, mut deferred, mut current, mut conflicting] = [const { Vec::new() }; 4];
-        let key_rows = batch.find_rows(segment)?;
-        let matches = key_rows.iter_range(first_row..last_row + 1);
-        for KeyMatch { key_index, row_index } in
-            matches.filter(|found| pending.contains(found.row_index))
-        {
-            let Outcome::Resolved { current_row, needs_conflict_flag } =
-                outcomes[key_index as usize]
-            else {
-                deferred.push(row_index);
-                continue;
-            };
-            resolved.push(row_index);
-            current.extend(
-                (current_row == Some(RowAddress { segment_index, row_index })).then_some(row_index),
-            );
-            conflicting.extend(needs_conflict_flag.then_some(row_index));
-        }
-        let [resolved, deferred, current, conflicting] =
-            [resolved, deferred, current, conflicting].map(RoaringBitmap::from_iter);
-        if resolved.is_empty() && deferred.is_subset(&segment.flags.deferred) {
-            continue;
-        }
-        has_progress = true;
-        let flags = &mut Arc::make_mut(segment).flags;
-        *Arc::make_mut(&mut flags.pending) -= &resolved;
-        flags.deferred = Arc::new((&*flags.deferred - &resolved) | deferred);
-        add_rows(&mut flags.replayed, &resolved);
-        add_rows(&mut flags.conflicting, &conflicting);
-        add_rows(&mut flags.masked, &(resolved - current));
-    }
-    let cause = "its key index lacks a pending operation";
-    if has_progress { Ok(()) } else { Err(build_corruption_error("a segment", cause)) }
 }
 
 /// Returns rows of the segment with `index` that include all whose key occurs twice in it, or has a

@@ -5,12 +5,12 @@ use std::sync::Arc;
 use parking_lot::MutexGuard;
 use rumordb_types::{PartitionId, SqlResult};
 
-use super::{Resolver, plan_prefixes};
+use super::{Resolver, build_pending_filter, plan_rebuilds};
 use crate::keys::{KeyBatch, OperationFilter};
 use crate::replica::Table;
 use crate::state::State;
 use crate::storage::{Storage, Writer};
-use crate::summary::{KeyRebuild, load_stored_keys, rebuild_summaries};
+use crate::summary::{discard_prefixes, load_stored_keys, rebuild_summaries};
 
 impl Storage {
     pub(crate) fn create_resolver(&self) -> Resolver<'_> {
@@ -66,9 +66,9 @@ impl Storage {
             return Ok(false);
         };
         let batch = &KeyBatch::new(&table.schema, vec![key.clone()])?;
-        let prefix = load_stored_keys(table, &table.segments, batch)?.remove(0).prefix;
-        let mut rebuilds = [KeyRebuild { prefix, ..Default::default() }];
-        plan_prefixes(table, batch, &mut rebuilds)?;
+        let mut prefixes = vec![load_stored_keys(table, &table.segments, batch)?.remove(0).prefix];
+        discard_prefixes(table, batch, &mut prefixes, build_pending_filter())?;
+        let mut rebuilds = plan_rebuilds(table, batch, prefixes)?;
         rebuild_summaries(table, batch, None, &mut rebuilds)?;
         // The writer replays what follows the prefix, so that must end near the last operation.
         rebuilds[0].next_prefix_end =
@@ -82,8 +82,8 @@ impl Storage {
             return Ok(false);
         };
         let arrivals = OperationFilter { outside: Some(&replica.vector), ..Default::default() };
-        KeyRebuild::discard_prefixes(&current, batch, &mut rebuilds, arrivals)?;
-        let [KeyRebuild { prefix, .. }] = rebuilds;
+        let mut prefix = rebuilds.remove(0).prefix;
+        discard_prefixes(&current, batch, std::slice::from_mut(&mut prefix), arrivals)?;
         if had_prefix && prefix.is_none() {
             return Ok(false);
         }

@@ -17,7 +17,7 @@ use rumordb_types::{Assignment, HybridTimestamp, SqlResult};
 use serde::{Deserialize, Serialize};
 
 use self::commutation::UpdateOrder;
-pub(crate) use self::rebuild::{KeyRebuild, PrefixSummary, rebuild_summaries};
+pub(crate) use self::rebuild::{KeyRebuild, PrefixSummary, discard_prefixes, rebuild_summaries};
 pub(crate) use self::stored::{
     StoredKey, build_summary_schema, find_current_rows, load_stored_keys, read_rows,
 };

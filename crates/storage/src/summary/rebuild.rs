@@ -44,29 +44,34 @@ impl PrefixSummary {
     }
 }
 
-impl KeyRebuild {
-    /// Discards each of the prefixes of `rebuilds` below whose end `filter` selects an operation.
-    pub fn discard_prefixes(
-        table: &Table,
-        batch: &KeyBatch,
-        rebuilds: &mut [Self],
-        filter: OperationFilter,
-    ) -> SqlResult<()> {
-        let find_end = |rebuilds: &[Self]| {
-            let prefixes = rebuilds.iter().filter_map(|rebuild| rebuild.prefix.as_ref());
-            Some(prefixes.map(|prefix| prefix.end).max().unwrap_or_default())
-        };
-        filter.end_timestamp.set(find_end(rebuilds));
-        visit_operations(table, batch, &filter, |chunk| {
-            for found in chunk.operations {
-                let timestamp = found.run.first.commit.timestamp;
-                rebuilds[found.key_index].prefix.take_if(|prefix| timestamp < prefix.end);
-            }
-            filter.end_timestamp.set(find_end(rebuilds));
-            Ok(())
-        })
-    }
+/// Discards each of the `prefixes` of the keys of `batch` below whose end `filter` selects an operation.
+pub(crate) fn discard_prefixes(
+    table: &Table,
+    batch: &KeyBatch,
+    prefixes: &mut [Option<Box<PrefixSummary>>],
+    filter: OperationFilter,
+) -> SqlResult<()> {
+    let find_end = |prefixes: &[Option<Box<PrefixSummary>>]| {
+        Some(prefixes.iter().flatten().map(|prefix| prefix.end).max().unwrap_or_default())
+    };
+    filter.end_timestamp.set(find_end(prefixes));
+    visit_operations(table, batch, &filter, |chunk| {
+        for found in chunk.operations {
+            prefixes[found.key_index]
+                .take_if(|prefix| found.run.first.commit.timestamp < prefix.end);
+        }
+        filter.end_timestamp.set(find_end(prefixes));
+        Ok(())
+    })
+}
 
+impl From<Option<Box<PrefixSummary>>> for KeyRebuild {
+    fn from(prefix: Option<Box<PrefixSummary>>) -> Self {
+        Self { prefix, ..Self::default() }
+    }
+}
+
+impl KeyRebuild {
     fn restore_prefix(&mut self, table: &Table) {
         let Some(PrefixSummary { end, summary, row }) = self.prefix.as_deref().cloned() else {
             return self.summary = KeySummary::default();

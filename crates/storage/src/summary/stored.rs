@@ -12,7 +12,7 @@ use rumordb_types::{ColumnType, Distribution, SqlResult, TableSchema, Value};
 
 use super::{KeySummary, OperationReference, PrefixSummary};
 use crate::catalog::build_internal_schema;
-use crate::encoding::{decode_value, encode_value};
+use crate::encoding::{append_encoding, decode_value};
 use crate::keys::{KeyBatch, RowAddress};
 use crate::operation::{Key, Row, measure_values};
 use crate::replica::Table;
@@ -28,12 +28,17 @@ pub(crate) struct StoredKey {
     /// None if the key may have operations, but has no stored summary.
     pub summary: Option<KeySummary>,
     pub prefix: Option<Box<PrefixSummary>>,
+    /// The number of operations in the stored summary.
+    pub operation_count: u64,
+    /// Whether one of them is flagged as conflicting.
+    pub has_conflict_flag: bool,
 }
 
 impl KeySummary {
     /// Returns the row that stores this summary of `key`, and its `prefix`.
     pub fn encode_row(&self, key: &Key, prefix: Option<&PrefixSummary>) -> Row {
-        key.iter().cloned().chain([Value::Bytes(encode_value(&(self, prefix)))]).collect()
+        let bytes = append_encoding(Vec::with_capacity(128), &(self, prefix));
+        key.iter().cloned().chain([Value::Bytes(bytes)]).collect()
     }
 }
 
@@ -76,6 +81,8 @@ pub(crate) fn load_stored_keys(
                 let (mut summary, prefix): (KeySummary, _) = decode_value(bytes, DESCRIPTION)?;
                 (summary.state.row, summary.stored_row) = (rows[index].take(), row_address);
                 summary.charged_byte_count = summary.state.row.as_deref().map_or(0, measure_values);
+                stored.operation_count = summary.operation_count;
+                stored.has_conflict_flag = summary.may_have_conflict;
                 (stored.summary, stored.prefix) = (Some(summary), prefix);
             }
             Some(_) => return Err(build_corruption_error(DESCRIPTION, "it is not a byte string")),

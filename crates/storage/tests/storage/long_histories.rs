@@ -174,3 +174,30 @@ fn update_beside_large_texts_keeps_them() {
     let parts = fixture.node.read_snapshot(PARTITION, &fixture.schema).parts;
     assert!(parts.iter().all(|part| part.segment.get_value_byte_count() <= 16 << 20));
 }
+
+#[test]
+fn large_commit_keeps_the_order_of_each_key_while_small_ones_apply() {
+    const ROW_COUNT: i64 = 5000;
+    let rows = (0..ROW_COUNT).map(|id| build_row(id, 0, "")).collect_vec();
+    let fixture @ Fixture { node, schema } = &Fixture::start(ColumnType::BigInt, &rows);
+    let [set, increment] =
+        [AssignmentAction::Set, AssignmentAction::Increment].map(|build| build(Value::Integer(1)));
+    let updates = (0..ROW_COUNT).rev().flat_map(|id| [(id, set.clone()), (id, increment.clone())]);
+    let mutations = fixture.build_updates(updates);
+    let mut small_commits = node.get_vector();
+    std::thread::scope(|scope| {
+        scope.spawn(|| commit_at(node, 1, SECOND, mutations));
+        for sequence in 1..=20 {
+            commit_at(
+                node,
+                2,
+                SECOND + sequence,
+                fixture.build_updates([(0, increment.clone())].into_iter()),
+            );
+            small_commits.advance_origin(OriginId(2), sequence);
+            assert_eq!(fixture.read_quantity(&small_commits), Value::Integer(sequence as i64));
+        }
+    });
+    let expected = (0..ROW_COUNT).map(|id| build_row(id, if id == 0 { 22 } else { 2 }, ""));
+    assert!(node.read_table(schema) == expected.collect_vec());
+}

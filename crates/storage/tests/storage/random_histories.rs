@@ -274,7 +274,8 @@ pub fn start_random_node(random: &mut StdRng) -> Node {
         embedded_byte_count: *[0, 500, 1 << 20].choose(random).unwrap(),
         ..Default::default()
     };
-    Node::start(2, options)
+    let thread_count = if options.embedded_byte_count == 500 { 3 } else { 1 };
+    Node::start(2, StorageOptions { thread_count, ..options })
 }
 
 /// Applies random deltas, and checks the outcomes against the vectors.
