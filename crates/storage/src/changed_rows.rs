@@ -15,7 +15,7 @@ use rumordb_types::{PartitionId, SqlResult, TableSchema, Value, VersionVector};
 use crate::Storage;
 
 /// A few keys can have many recent operations, so this many are read for each permitted key.
-const MAX_OPERATIONS_PER_KEY: usize = 4;
+const MAX_OPERATIONS_PER_KEY: usize = 16;
 
 /// The cuts that cover `floor` and that `ceiling` covers.
 #[derive(Clone, Debug, PartialEq, Eq)]

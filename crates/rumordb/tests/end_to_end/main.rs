@@ -8,6 +8,7 @@ mod clients;
 mod commands;
 mod configuration;
 mod conformance;
+mod dimension_cache;
 mod faults;
 mod harness;
 mod history;
