@@ -21,7 +21,6 @@ use super::keys::{EncodedKeys, Keys, convert_key_columns};
 use super::prefixes::KeyProof;
 use super::primary_key::PrimaryKeyIndex;
 use super::protocol::{PartitionReply, ReplyColumn, ReplyMatches};
-use super::remembered::{NamedList, RememberedLists};
 use super::row_ranges::{RowCollector, RowRanges};
 use crate::resources::reserve_memory;
 use crate::scan::{Encoding, IntegerExpression, Program, SegmentScan};
@@ -230,20 +229,6 @@ impl DimensionIndex {
             }
         };
         self.attach_columns(matches, &positions)
-    }
-
-    /// Answers a request for `lists`, which `remembered` may have.
-    pub fn build_list_reply(
-        &self,
-        lists: &[NamedList],
-        remembered: &RememberedLists,
-    ) -> SqlResult<PartitionReply> {
-        let Some(positions) = remembered.find_positions(lists, &self.keys)? else {
-            return self.attach_columns(ReplyMatches::Ambiguous, &[]);
-        };
-        let matches = self.find_qualifying(&positions);
-        let positions = retain_matches(positions, &matches);
-        self.attach_columns(ReplyMatches::ByPosition(PackedBits::pack_bits(&matches)), &positions)
     }
 
     /// Answers a request for `lists` of prefixes. `seed` is that of the checksum.

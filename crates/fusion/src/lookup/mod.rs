@@ -16,7 +16,6 @@ mod prefixes;
 mod primary_key;
 mod protocol;
 mod relay;
-mod remembered;
 mod repartition;
 mod row_ranges;
 mod service;

@@ -47,8 +47,6 @@ pub(super) enum Selection {
     Prefixes(Vec<PackedSequence>),
     /// The qualifying rows whose fingerprints have these abbreviations.
     Abbreviations(EncodedKeys),
-    /// The qualifying rows with the keys of these lists.
-    NamedLists(Vec<super::remembered::NamedList>),
     AllRows,
     /// The qualifying rows that the partition stores, and whose keys have hashes in this range.
     RowsInRange(HashRange),

@@ -139,9 +139,6 @@ async fn answer_request(
                 (PartitionIndex::Rows(rows), Selection::Abbreviations(abbreviations)) => {
                     rows.build_abbreviation_reply(abbreviations, request.query.random_bits)
                 }
-                (PartitionIndex::Rows(rows), Selection::NamedLists(lists)) => {
-                    rows.build_list_reply(lists, &executor.get_node_state())
-                }
                 (PartitionIndex::KeySet(keys), Selection::KeysInRange(range)) => {
                     keys.build_reply(range)
                 }

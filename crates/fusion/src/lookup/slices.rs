@@ -11,7 +11,6 @@ use super::key_index::abbreviate_keys;
 use super::keys::{Keys, is_distributed_by_key};
 use super::prefixes::pack_prefixes;
 use super::protocol::{PartitionReply, ReplyMatches, Selection};
-use super::remembered::{DESIGN, NamedList};
 use super::row_ranges::RowCollector;
 use crate::scan::Encoding;
 use crate::specification::Dimension;
@@ -35,11 +34,6 @@ impl KeySlices {
     /// If `may_abbreviate`, integers are encoded as prefixes and fingerprints as abbreviations.
     pub fn encode_selection(&self, dimension: &Dimension, may_abbreviate: bool) -> Selection {
         match self.0[..] {
-            [Keys::Hashes(_), ..] if DESIGN.as_deref() == Some("remembered") => {
-                Selection::NamedLists(
-                    self.0.iter().map(|keys| NamedList::new(keys, may_abbreviate)).collect(),
-                )
-            }
             [Keys::Hashes(_), ..] if may_abbreviate => {
                 Selection::Prefixes(pack_prefixes(&self.list_hashes()))
             }

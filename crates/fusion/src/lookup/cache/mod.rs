@@ -37,9 +37,6 @@ use rumordb_types::SqlResult;
 /// Makes the node of `executor` keep the dimension columns that its scans look up. All nodes of a
 /// cluster must do so, or none. Call it on the network's runtime.
 pub fn start_dimension_cache(executor: &Arc<Executor>) {
-    if super::remembered::DESIGN.is_some() {
-        return;
-    }
     executor.get_node_state::<state::DimensionCache>().enable_cache(executor.get_memory_pool());
     relay::start_row_service(executor);
     executor.get_runtime().spawn(refresh::refresh_periodically(Arc::downgrade(executor)));
