@@ -156,8 +156,9 @@ pub(super) fn merge_derived_keys(
     };
     let id = identify_key(&first_scan.program.table, lookup);
     let union = wave[0].load_index(id, is_current, build_union)?;
-    for (scan, keys) in scans.iter().zip(segments).filter(|(_, keys)| keys.is_derived) {
-        let members = union.members.get(&scan.segment.get_id());
+    // A wave sends one union, so this one replaces that of the stored dictionaries.
+    for (scan, keys) in scans.iter().zip(segments) {
+        let members = union.members.get(&scan.segment.get_id()).filter(|_| keys.is_derived);
         keys.merged = members.map(|members| (union.entries.clone(), members.clone()));
     }
     Ok(())
