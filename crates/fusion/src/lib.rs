@@ -7,6 +7,7 @@
 //! A frequent key is one dictionary entry like any other, and so causes no skew.
 
 mod distinct_lists;
+mod grouped_rows;
 mod inline_rows;
 mod lookup;
 mod node;

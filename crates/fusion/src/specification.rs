@@ -15,6 +15,7 @@ use rumordb_kernels::{AggregateFunction, Bounds, get_type_bounds};
 use rumordb_types::{Distribution, TableSchema};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de, ser};
 
+use crate::grouped_rows::{GroupedRows, format_column_name};
 use crate::inline_rows::InlineRows;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -91,6 +92,8 @@ pub(crate) enum DimensionSource {
     /// The key consists of these expressions, and can have several rows. The owners of each hash
     /// range first collect the rows whose keys are in that range.
     Repartitioned(Vec<Expression>),
+    /// The owners of each hash range compute its rows from repartitioned ones.
+    Grouped(Box<GroupedRows>),
     /// The plan contains the rows, and the table is only a name.
     Inline(InlineRows),
 }
@@ -169,6 +172,11 @@ impl Dimension {
                 columns.map(|&index| build_key(&self.table.columns[index].name)).collect()
             }
             DimensionSource::Repartitioned(keys) => keys.clone(),
+            DimensionSource::Grouped(rows) => rows
+                .key_columns
+                .iter()
+                .map(|&index| build_key(&format_column_name(index)))
+                .collect(),
             DimensionSource::Inline(rows) => {
                 let fields = rows.batch.schema_ref().fields().iter().take(rows.key_count);
                 fields.map(|field| build_key(field.name())).collect()
@@ -187,11 +195,17 @@ impl Dimension {
         }
     }
 
+    /// Returns whether owners evaluate the outputs, which may then be any expressions of the table.
+    pub fn has_computed_outputs(&self) -> bool {
+        matches!(self.source, DimensionSource::PrimaryKey | DimensionSource::Repartitioned(_))
+    }
+
     /// Returns whether a key can have several rows.
     pub fn has_duplicate_keys(&self) -> bool {
         match &self.source {
             DimensionSource::PrimaryKey => false,
             DimensionSource::Repartitioned(_) => true,
+            DimensionSource::Grouped(rows) => rows.has_duplicate_keys,
             DimensionSource::Inline(rows) => rows.has_duplicate_keys(),
         }
     }
@@ -204,6 +218,7 @@ impl Dimension {
     fn list_types(&self, expressions: &[Expression]) -> Result<Vec<DataType>> {
         let schema = match &self.source {
             DimensionSource::Inline(rows) => DFSchema::try_from(rows.batch.schema())?,
+            DimensionSource::Grouped(rows) => DFSchema::try_from(rows.empty_result.batch.schema())?,
             _ => DFSchema::try_from(self.table.to_arrow())?,
         };
         expressions.iter().map(|expression| expression.0.get_type(&schema)).collect()

@@ -21,11 +21,13 @@ use super::failover::OwnerCaller;
 use super::key_set::OwnKeys;
 use super::keys::Keys;
 use super::protocol::{PartitionRequest, Selection};
-use super::repartition::remove_null_keys;
+use super::repartition::convert_batch;
 use super::row_ranges::RowCollector;
 use super::slices::KeySlices;
 use crate::resources::{reserve_memory, run_in_parallel};
-use crate::scan::{Encoding, EntryCodes, LookupTable, Matches, MatchingRows, Program, SegmentScan};
+use crate::scan::{
+    Encoding, EntryCodes, LookupTable, MatchPruner, Matches, MatchingRows, Program, SegmentScan,
+};
 use crate::specification::{
     Dimension, DimensionSource, Expression, Lookup, LookupKind, LookupMethod,
 };
@@ -189,9 +191,16 @@ impl LookupClient {
         let merged_result = root.and_then(|_| results.next()).map(Arc::new);
         for (scan, (codes, has_null_entry, members, _)) in scans.iter().zip(users) {
             let (kind, pool, rows) = (self.lookup.kind, Arc::clone(&self.pool), rows.clone());
+            let pruner =
+                MatchPruner::new(scan, self.lookup_index).filter(|_| kind == LookupKind::Inner);
             let build = move |matches| {
-                build_table(codes, has_null_entry, matches, kind, &pool)
-                    .map(|table| table.with_rows(rows))
+                let (matches, rows) = match pruner.zip(rows.as_ref()) {
+                    Some((pruner, rows)) => pruner
+                        .prune_matches(&matches, rows, &pool)
+                        .map(|(matches, rows)| (matches, Some(rows)))?,
+                    None => (matches, rows),
+                };
+                Ok(build_table(codes, has_null_entry, matches, kind, &pool)?.with_rows(rows))
             };
             match merged_result.clone().zip(members) {
                 Some((result, members)) => scan.set_lookup_table(self.lookup_index, move || {
@@ -264,14 +273,14 @@ impl LookupClient {
         let selection = match &self.lookup.dimension.source {
             DimensionSource::PrimaryKey => Selection::AllRows,
             DimensionSource::Repartitioned(_) => Selection::RowsInRange(0..=u64::MAX),
+            DimensionSource::Grouped(_) => {
+                return Err(SqlError::internal("a grouped dimension cannot be fetched whole"));
+            }
             DimensionSource::Inline(rows) => {
-                let (keys, outputs) = rows.batch.columns().split_at(rows.key_count);
-                let outputs = self.encodings.iter().zip(outputs);
-                let outputs = outputs.map(|(encoding, array)| encoding.encode_array(array));
-                return Ok(vec![remove_null_keys(
+                return Ok(vec![convert_batch(
                     &self.lookup.dimension,
-                    keys,
-                    outputs.try_collect()?,
+                    &rows.batch,
+                    &self.encodings,
                 )?]);
             }
         };

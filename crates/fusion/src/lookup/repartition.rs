@@ -6,6 +6,7 @@
 
 use std::sync::Arc;
 
+use arrow::array::{ArrayRef, RecordBatch};
 use datafusion::execution::memory_pool::{MemoryPool, MemoryReservation};
 use itertools::Itertools;
 use rumordb_kernels::{IntegerVector, find_slice};
@@ -13,13 +14,14 @@ use rumordb_sql::convert_error;
 use rumordb_storage::TableSnapshot;
 use rumordb_types::{Distribution, HashRange, SqlResult};
 
-use super::dimension::{DimensionIndex, DimensionRows, compile_dimension, decode_rows};
+use super::dimension::{DimensionRows, compile_dimension, decode_rows};
 use super::failover::OwnerCaller;
 use super::keys::{Keys, convert_key_columns, list_valid_keys};
 use super::protocol::{PartitionReply, PartitionRequest, ReplyColumn, ReplyMatches, Selection};
 use crate::resources::reserve_memory;
 use crate::scan::{Encoding, IntegerExpression};
-use crate::specification::Dimension;
+use crate::specification::{Dimension, Expression};
+use crate::wire::build_protocol_error;
 
 /// The qualifying rows of one partition, in the order of their join keys' hashes.
 pub(super) struct SortedRows {
@@ -72,18 +74,25 @@ impl SortedRows {
         Ok(PartitionReply { matches, columns })
     }
 
-    /// Indexes these rows, if [`is_stored_by_key`] holds for their `dimension`.
-    pub fn build_index(
-        self,
-        dimension: &Dimension,
-        pool: &Arc<dyn MemoryPool>,
-    ) -> SqlResult<DimensionIndex> {
-        DimensionIndex::build_index(
-            dimension,
-            vec![(self.keys, self.columns)],
-            self.encodings,
-            pool,
-        )
+    pub fn into_rows(self) -> RangeRows {
+        RangeRows { pieces: vec![(self.keys, self.columns)], encodings: self.encodings }
+    }
+}
+
+/// All rows of a dimension whose keys are in one hash range.
+pub(super) struct RangeRows {
+    pub pieces: Vec<DimensionRows>,
+    pub encodings: Vec<Encoding>,
+}
+
+impl RangeRows {
+    /// Returns the values of each output.
+    pub fn decode_outputs(self) -> SqlResult<Vec<ArrayRef>> {
+        let decode_output = |(index, encoding): (usize, &Encoding)| {
+            let pieces = self.pieces.iter().map(|(_, columns)| columns[index].clone());
+            encoding.decode_vector(&IntegerVector::build_table(&pieces.collect_vec()))
+        };
+        self.encodings.iter().enumerate().map(decode_output).collect()
     }
 }
 
@@ -95,25 +104,40 @@ pub(super) fn is_stored_by_key(dimension: &Dimension) -> bool {
     key_columns.eq(columns.iter().copied().map(Some))
 }
 
-/// Fetches and indexes the rows of `dimension` whose keys have hashes in `range`.
+/// Fetches the rows of the dimension of `caller` whose keys have hashes in `range`.
 pub(super) async fn collect_range(
     caller: &OwnerCaller,
-    dimension: &Dimension,
     range: HashRange,
     encodings: Vec<Encoding>,
-) -> SqlResult<DimensionIndex> {
+) -> SqlResult<RangeRows> {
     let selection = Selection::RowsInRange(range);
     let requests = (caller.read_plan.layout.partitions.iter().map(|source| source.id).sorted())
         .map(|partition| PartitionRequest { partition, selection: selection.clone() });
     let replies = caller.call_owners(requests.collect()).await?;
     let pieces = replies.iter().map(|reply| decode_rows(reply, &encodings)).try_collect()?;
-    DimensionIndex::build_index(dimension, pieces, encodings, caller.executor.get_memory_pool())
+    Ok(RangeRows { pieces, encodings })
+}
+
+/// Returns the rows of `batch`, whose columns the keys and outputs of `dimension` name.
+pub(super) fn convert_batch(
+    dimension: &Dimension,
+    batch: &RecordBatch,
+    encodings: &[Encoding],
+) -> SqlResult<DimensionRows> {
+    let find_array = |Expression(column): &Expression| {
+        let array = column.try_as_col().and_then(|column| batch.column_by_name(&column.name));
+        array.cloned().ok_or_else(|| build_protocol_error(format!("no column is called {column}")))
+    };
+    let keys: Vec<_> = dimension.list_keys().iter().map(find_array).try_collect()?;
+    let outputs = encodings.iter().zip(&dimension.outputs);
+    let outputs = outputs.map(|(encoding, output)| encoding.encode_array(&find_array(output)?));
+    remove_null_keys(dimension, &keys, outputs.try_collect()?)
 }
 
 /// Returns the rows with `key_columns` and `outputs` whose keys contain no NULL.
-pub(super) fn remove_null_keys(
+fn remove_null_keys(
     dimension: &Dimension,
-    key_columns: &[arrow::array::ArrayRef],
+    key_columns: &[ArrayRef],
     outputs: Vec<IntegerVector>,
 ) -> SqlResult<DimensionRows> {
     let keys = Keys::from_columns(dimension, key_columns)?;

@@ -14,7 +14,7 @@ use rumordb_types::SqlResult;
 use super::dimension::decode_columns;
 use super::protocol::ReplyColumn;
 use crate::resources::reserve_memory;
-use crate::scan::{Encoding, MatchingRows};
+use crate::scan::{Encoding, MatchingRows, build_index_vector, expand_ranges};
 use crate::wire::build_protocol_error;
 
 /// The first row and the row count of each position of an index.
@@ -35,26 +35,17 @@ impl RowRanges {
     /// Returns the first rows and the row counts of `positions`.
     pub fn take_ranges(&self, positions: &[u32]) -> Vec<IntegerVector> {
         let starts = gather_values(&self.0, positions, |(start, _)| start);
-        vec![build_vector(starts), build_vector(gather_values(&self.0, positions, |range| range.1))]
+        vec![
+            build_index_vector(starts),
+            build_index_vector(gather_values(&self.0, positions, |range| range.1)),
+        ]
     }
 
     /// Returns all rows of `positions`, and the row count of each position.
     pub fn list_rows(&self, positions: &[u32]) -> (Vec<u32>, IntegerVector) {
         let counts = gather_values(&self.0, positions, |(_, count)| count);
         let starts = gather_values(&self.0, positions, |(start, _)| start);
-        // Each element is first the step from the previous row, which avoids a branch for each key.
-        let mut rows = vec![1_u32; counts.iter().map(|&count| count as usize).sum()];
-        let (mut offset, mut last_row) = (0, 0);
-        for (&start, &count) in starts.iter().zip(&counts) {
-            rows[offset] = start.wrapping_sub(last_row);
-            (offset, last_row) = (offset + count as usize, start + count - 1);
-        }
-        let mut sum = 0_u32;
-        for row in &mut rows {
-            sum = sum.wrapping_add(*row);
-            *row = sum;
-        }
-        (rows, build_vector(counts))
+        (expand_ranges(&starts, &counts), build_index_vector(counts))
     }
 }
 
@@ -99,7 +90,7 @@ impl RowCollector {
             next_row += count;
             next_row - count
         };
-        Ok(vec![build_vector(counts.iter().map(take_start).collect()), count_vector])
+        Ok(vec![build_index_vector(counts.iter().map(take_start).collect()), count_vector])
     }
 
     /// Returns the rows, which have `output_count` columns.
@@ -115,9 +106,4 @@ impl RowCollector {
         reservation.grow(columns.iter().map(IntegerVector::get_byte_count).sum());
         Arc::new(MatchingRows { columns, _reservation: Some(reservation) })
     }
-}
-
-fn build_vector(values: Vec<u32>) -> IntegerVector {
-    let max_value = values.iter().copied().max().unwrap_or(0);
-    IntegerVector::from_offsets(values, 0, 1, max_value)
 }

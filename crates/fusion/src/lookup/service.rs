@@ -20,8 +20,8 @@ use super::failover::OwnerCaller;
 use super::key_set::KeySet;
 use super::protocol::{LOOKUP_SERVICE, LookupRequest, LookupResponse, NodeReply, Selection};
 use super::relay::start_relay_service;
-use super::repartition::{SortedRows, collect_range, is_stored_by_key};
-use crate::resources::run_in_parallel;
+use super::repartition::{RangeRows, SortedRows, collect_range, convert_batch, is_stored_by_key};
+use crate::resources::{reserve_memory, run_in_parallel};
 use crate::scan::Encoding;
 use crate::specification::{Dimension, DimensionSource};
 use crate::wire::{build_protocol_error, decode_message, encode_message};
@@ -165,21 +165,48 @@ async fn scan_partition(
                 .map(PartitionIndex::KeySet);
         }
         DimensionIndex::scan_dimension(dimension, snapshot, pool).await?
-    } else if is_stored_by_key(dimension) {
-        sort_partition(executor, request, dimension, partition)
-            .await?
-            .build_index(dimension, pool)?
     } else {
-        let mut caller = OwnerCaller::from_request(Arc::clone(executor), request)?;
-        caller.table_name.clone_from(&dimension.table.name);
-        let mut ranges = split_hash_space(request.partition_count.into()).into_iter();
-        let range = ranges.nth(partition.get_index()).ok_or_else(|| {
-            build_protocol_error(format!("the layout has no partition {partition}"))
-        })?;
-        collect_range(&caller, dimension, range, create_encodings(executor, dimension)?).await?
+        let rows = match &dimension.source {
+            DimensionSource::Grouped(grouped) => {
+                let input = read_range(executor, request, &grouped.input, partition).await?;
+                let columns = input.decode_outputs()?;
+                let byte_count =
+                    columns.iter().map(|array| 2 * array.get_array_memory_size()).sum();
+                let _reservation =
+                    reserve_memory(pool, "input of a grouped dimension", byte_count)?;
+                let batch = grouped.compute_rows(columns, executor.get_task_context().clone());
+                let (batch, encodings) =
+                    (batch.await.map_err(convert_error)?, create_encodings(executor, dimension)?);
+                RangeRows { pieces: vec![convert_batch(dimension, &batch, &encodings)?], encodings }
+            }
+            _ => read_range(executor, request, dimension, partition).await?,
+        };
+        DimensionIndex::build_index(dimension, rows.pieces, rows.encodings, pool)?
     };
     index.share_encodings(shared_encodings)?;
     Ok(PartitionIndex::Rows(Box::new(index)))
+}
+
+/// Returns the rows of the repartitioned `dimension` whose keys are in the range of `partition`.
+async fn read_range(
+    executor: &Arc<Executor>,
+    request: &LookupRequest,
+    dimension: &Dimension,
+    partition: PartitionId,
+) -> SqlResult<RangeRows> {
+    if is_stored_by_key(dimension) {
+        return Ok(sort_partition(executor, request, dimension, partition).await?.into_rows());
+    }
+    let caller = OwnerCaller {
+        table_name: dimension.table.name.clone(),
+        encoded_dimension: encode_message(dimension)?,
+        ..OwnerCaller::from_request(Arc::clone(executor), request)?
+    };
+    let range =
+        split_hash_space(request.partition_count.into()).into_iter().nth(partition.get_index());
+    let range = range
+        .ok_or_else(|| build_protocol_error(format!("the layout has no partition {partition}")))?;
+    collect_range(&caller, range, create_encodings(executor, dimension)?).await
 }
 
 async fn sort_partition(

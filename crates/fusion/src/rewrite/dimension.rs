@@ -37,6 +37,7 @@ const MAX_ROWS_PER_KEY: f64 = 4.0;
 const MAX_FILTERED_ROWS_PER_KEY: f64 = 256.0;
 /// The estimated rows of a subquery that travel with the plan, summed over all partitions.
 const MAX_INLINE_ROW_COUNT: f64 = 2e6;
+const MAX_SUBQUERY_ROW_COUNT: f64 = 60_000.0;
 const MAX_INLINE_BYTES: usize = 8 << 20;
 /// A subquery that exceeds its limit by more than this factor runs again, in a plain join.
 const MAX_ESTIMATION_ERROR: f64 = 4.0;
@@ -78,7 +79,7 @@ impl Rewriter<'_> {
         keys: &[Expr],
         request: &LookupRequest,
     ) -> Option<JoinedInput> {
-        let table = self.extract_pipeline(plan).filter(|table| !table.has_lookup())?;
+        let table = self.extract_table(plan)?;
         let table_keys = table.inline_all(keys, plan.schema())?;
         let row_count = table.filtered_row_count;
         let is_forced = self.options.is_semi_join_forced;
@@ -90,17 +91,7 @@ impl Rewriter<'_> {
             ),
             None if request.needs_primary_key || !request.may_repeat_rows => return None,
             None => {
-                (has_key_types(plan, keys) && self.is_fact_large(request)).then_some(())?;
-                let counts = keys.iter().map(|key| self.context.estimate_distinct_count(plan, key));
-                let rows_per_key = (row_count / counts.product::<f64>()).max(1.0);
-                let matched_count = row_count.min(
-                    self.estimate_task_rows(request) / MIN_ROWS_PER_REPEATED_KEY * rows_per_key,
-                );
-                let byte_count = 8.0 * matched_count * table.columns.len() as f64;
-                let is_cheap = request.allows_rows_per_key(rows_per_key)
-                    && byte_count <= self.options.max_task_bytes
-                    && row_count <= request.fact_row_count * MAX_DIMENSION_ROWS_PER_STORED_ROW;
-                is_cheap.then_some(())?;
+                self.is_repartition_cheap(plan, keys, row_count, request).then_some(())?;
                 let build_key = |key| Expression(remove_widening_casts(&table, key).clone());
                 let source =
                     DimensionSource::Repartitioned(table_keys.iter().map(build_key).collect());
@@ -137,6 +128,7 @@ impl Rewriter<'_> {
     ) -> Option<JoinedInput> {
         (!request.needs_primary_key && self.is_fact_large(request)).then_some(())?;
         let row_limit = (MAX_INLINE_ROW_COUNT / self.options.partition_count as f64)
+            .min(MAX_SUBQUERY_ROW_COUNT)
             .min(self.compute_fetch_limit(request))
             .min(request.fact_row_count * MAX_DIMENSION_ROWS_PER_STORED_ROW);
         let is_suitable = self.context.estimate_row_count(plan) <= row_limit
@@ -200,6 +192,27 @@ impl Rewriter<'_> {
         is_small.then(|| InlineRows::new(batch, keys.len())).transpose()
     }
 
+    /// Returns whether owners should index `plan` by `keys`, after they repartition `input_row_count` rows.
+    pub(super) fn is_repartition_cheap(
+        &self,
+        plan: &LogicalPlan,
+        keys: &[Expr],
+        input_row_count: f64,
+        request: &LookupRequest,
+    ) -> bool {
+        let row_count = self.context.estimate_row_count(plan);
+        let counts = keys.iter().map(|key| self.context.estimate_distinct_count(plan, key));
+        let rows_per_key = (row_count / counts.product::<f64>()).max(1.0);
+        let task_key_count = self.estimate_task_rows(request) / MIN_ROWS_PER_REPEATED_KEY;
+        let value_count =
+            row_count.min(task_key_count * rows_per_key) * plan.schema().fields().len() as f64;
+        has_key_types(plan, keys)
+            && self.is_fact_large(request)
+            && request.allows_rows_per_key(rows_per_key)
+            && 8.0 * value_count <= self.options.max_task_bytes
+            && input_row_count <= request.fact_row_count * MAX_DIMENSION_ROWS_PER_STORED_ROW
+    }
+
     /// Returns whether owners index `plan` by its primary key faster than a plain join runs.
     ///
     /// That also holds if few fact rows are selected: the index of the keys is cached, and a plain join
@@ -230,7 +243,7 @@ impl Rewriter<'_> {
     }
 
     /// Returns the keys of `request` with `indices`, in the forms that are cheapest to look up.
-    fn choose_fact_keys(
+    pub(super) fn choose_fact_keys(
         &self,
         fact: &Pipeline,
         request: &LookupRequest,
@@ -283,7 +296,7 @@ impl Rewriter<'_> {
 }
 
 /// Appends `lookup` to `fact`, and returns its outputs.
-fn add_lookup(
+pub(super) fn add_lookup(
     fact: &mut Pipeline,
     lookup: Lookup,
     inner_dimension: Option<(Arc<LogicalPlan>, Vec<Expr>)>,
@@ -309,7 +322,7 @@ fn has_key_types(plan: &LogicalPlan, keys: &[Expr]) -> bool {
 
 /// Returns whether a column can have `data_type`, and equal values have equal bytes. Those of floats
 /// and intervals do not.
-fn is_key_type(data_type: &DataType) -> bool {
+pub(super) fn is_key_type(data_type: &DataType) -> bool {
     rumordb_sql::find_column_type(data_type).to_arrow() == *data_type
         && !data_type.is_floating()
         && !matches!(data_type, DataType::Interval(_))

@@ -56,6 +56,13 @@ impl Rewriter<'_> {
             .or_else(|| extend_side(is_fact_left, false))
     }
 
+    /// Returns the pipeline of `plan` if it reads one table.
+    pub(super) fn extract_table(&self, plan: &LogicalPlan) -> Option<Pipeline> {
+        (!reads_join(plan))
+            .then(|| self.extract_pipeline(plan))?
+            .filter(|table| !table.has_lookup())
+    }
+
     /// Adds one input of `join` to `fact`, which has the other input as `columns`. Returns the columns
     /// of the join. `outer` is the request that the join is part of. A failure leaves `fact` invalid.
     fn join_other_side(
@@ -109,7 +116,8 @@ impl Rewriter<'_> {
             false => self.join_table(&mut extended, plan, keys, request),
         };
         if joined.is_none() {
-            return self.join_subquery(fact, plan, keys, request);
+            let inline = self.join_subquery(fact, plan, keys, request);
+            return inline.or_else(|| self.join_groups(fact, plan, keys, request));
         }
         *fact = extended;
         joined

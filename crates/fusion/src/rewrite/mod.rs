@@ -4,6 +4,7 @@ mod aggregate;
 mod aggregate_inputs;
 mod dimension;
 mod distinct;
+mod grouped;
 mod join;
 mod pipeline;
 mod pushdown;

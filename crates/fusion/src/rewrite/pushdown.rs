@@ -41,7 +41,7 @@ pub(super) fn move_expressions_to_owners(mut scan: ScanSpecification) -> Result<
         let lookup = &lookups[lookup_index];
         // Without a match, an outer join's expression has NULL operands, but need not be NULL.
         let is_movable = (lookup.kind == LookupKind::Inner || propagates_nulls(&part))
-            && !matches!(lookup.dimension.source, DimensionSource::Inline(_))
+            && lookup.dimension.has_computed_outputs()
             && is_infallible(&part, &schema);
         if !is_movable && part.try_as_col().is_none() {
             return Ok(Transformed::no(part));

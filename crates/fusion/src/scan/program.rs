@@ -14,6 +14,7 @@ use rumordb_types::{SqlResult, TableSchema};
 use super::compiler::{Compiler, plan_expression};
 use super::expression::ArrowExpression;
 use super::kernel::has_vector_form;
+use super::match_pruning::{OutputComparison, list_comparisons};
 use super::{Encoding, IntegerExpression, VectorReader};
 use crate::specification::{Expression, ScanSpecification, Step};
 
@@ -41,6 +42,7 @@ pub(crate) struct CompiledLookup {
     pub preceding_steps: Range<usize>,
     pub keys: Vec<IntegerExpression>,
     pub encodings: Vec<Encoding>,
+    pub(super) comparisons: Vec<OutputComparison>,
 }
 
 /// An output column of a scan without aggregation.
@@ -146,7 +148,8 @@ impl Program {
                     compiler.lookup_encodings.extend(encodings.iter().cloned());
                     let preceding_steps = 0..steps.len();
                     steps.push(CompiledStep::Lookup(lookups.len()));
-                    lookups.push(CompiledLookup { preceding_steps, keys, encodings });
+                    let comparisons = list_comparisons(specification, lookups.len());
+                    lookups.push(CompiledLookup { preceding_steps, keys, encodings, comparisons });
                 }
             }
         }

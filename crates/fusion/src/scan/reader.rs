@@ -106,6 +106,7 @@ impl<'a> VectorReader<'a> {
             column.selected_stored = is_complete.then(|| IntegerVector::build_table(&pieces));
         }
         (self.selected_row_count, self.selection) = (rows.len(), Selection::Rows(rows.into()));
+        self.expansion.clear_passes();
         self.clear_selected_values();
     }
 
@@ -246,6 +247,7 @@ impl<'a> VectorReader<'a> {
         if self.selected_row_count == passing_rows.len() {
             return;
         }
+        self.expansion.retain_rows(passing_rows);
         let indices =
             (self.selected_row_count <= MAX_SPARSE_ROW_COUNT).then(|| list_set_bits(passing_rows));
         for stored in self.columns.iter_mut().flat_map(|column| &mut column.selected_stored) {

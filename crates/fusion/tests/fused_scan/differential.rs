@@ -182,6 +182,35 @@ const QUERIES: &[(&str, &str)] = &[
         "SELECT count(*), sum(rate) FROM sales s JOIN offers o ON o.store_id = s.store_id JOIN codes c ON c.code = o.code WHERE s.id < 2000",
         "with offers",
     ),
+    // A price history, and aggregates and windows over it.
+    (
+        "SELECT total, count(*) FROM sales s LEFT JOIN (SELECT item_id, avg(amount) * 2 AS total FROM prices WHERE amount > 1 GROUP BY 1 HAVING count(*) > 1) p USING (item_id) GROUP BY 1",
+        "left outer semi-join with prices",
+    ),
+    (
+        "SELECT sum(amount) FROM sales s JOIN (SELECT DISTINCT ON (item_id) item_id, amount FROM prices ORDER BY item_id, valid_from DESC) p USING (item_id)",
+        "with prices",
+    ),
+    (
+        "SELECT sum(amount) FROM sales s JOIN (SELECT *, lead(valid_from) OVER (PARTITION BY item_id ORDER BY valid_from) AS next FROM prices) p ON p.item_id = s.item_id AND sold_at >= valid_from AND (sold_at < next OR next IS NULL)",
+        "with prices",
+    ),
+    (
+        "SELECT count(*) FROM sales s WHERE item_id IN (SELECT item_id FROM prices GROUP BY 1 HAVING max(amount) > 8)",
+        "with prices",
+    ),
+    (
+        "SELECT sum(n) FROM sales s JOIN (SELECT item_id, count(*) OVER (PARTITION BY amount) AS n FROM prices) p USING (item_id)",
+        "",
+    ),
+    (
+        "SELECT s.id, amount FROM sales s JOIN prices p ON p.item_id = s.item_id AND valid_from <= sold_at AND (valid_to IS NULL OR sold_at < valid_to)",
+        "with prices",
+    ),
+    (
+        "SELECT category, sum(amount) $ITEMS JOIN prices p ON p.item_id = i.id AND sold_at BETWEEN valid_from AND valid_to GROUP BY 1",
+        "with prices on (item_id)",
+    ),
     // Subqueries as dimensions.
     (
         "SELECT upper(name), count(*) FROM sales s JOIN (VALUES (1, 'a'), (2, 'b'), (2, 'c'), (NULL, 'd')) v (k, name) ON k = quantity GROUP BY 1",

@@ -37,6 +37,8 @@ use rumordb_types::{Mutation, MutationBody, Operation, SqlResult, TableSchema, V
 use crate::tables::Table;
 
 const WORKER_COUNT: usize = 3;
+/// The estimate of `prices`, which is too large to travel with a plan.
+const PRICE_COUNT: f64 = 1e6;
 
 /// How the rewrite is steered, through its options and its estimates.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -199,14 +201,20 @@ impl PlanningContext for Fixture {
     }
 
     fn estimate_row_count(&self, plan: &LogicalPlan) -> f64 {
-        let is_sales = |plan: &LogicalPlan| {
-            Ok(matches!(plan, LogicalPlan::TableScan(scan) if scan.table_name.table() == "sales"))
+        let reads_table = |name| {
+            let is_scan = |plan: &LogicalPlan| {
+                Ok(matches!(plan, LogicalPlan::TableScan(scan) if scan.table_name.table() == name))
+            };
+            plan.exists(is_scan).unwrap()
         };
-        if plan.exists(is_sales).unwrap() { 1e9 } else { 10.0 }
+        [("sales", 1e9), ("prices", PRICE_COUNT)]
+            .into_iter()
+            .find(|(name, _)| reads_table(*name))
+            .map_or(10.0, |table| table.1)
     }
 
-    fn estimate_distinct_count(&self, _: &LogicalPlan, _: &Expr) -> f64 {
-        20_000.0
+    fn estimate_distinct_count(&self, plan: &LogicalPlan, _: &Expr) -> f64 {
+        if self.estimate_row_count(plan) == PRICE_COUNT { PRICE_COUNT / 3.0 } else { 20_000.0 }
     }
 
     /// Distinct values are divided by value, except those of `item_id`, which are divided by hash.

@@ -136,6 +136,29 @@ pub fn generate_tables(sale_count: i64) -> Vec<Table> {
                 vec![Number(row / 30), build_text("code", row % 30), build_text("shelf", row % 7)]
             },
         ),
+        // The ranges of an item overlap or leave gaps.
+        generate_table(
+            "prices",
+            &[
+                ("item_id", BigInt),
+                ("valid_from", Timestamp),
+                ("valid_to", Timestamp),
+                ("amount", MONEY),
+            ],
+            2,
+            Distribution::Hash(vec![0, 1]),
+            9000,
+            |row, draw| {
+                let day = row % 3 * 8 - draw.choose_below(8);
+                let end = Number((day + draw.choose_below(12)) * DAY_MICROSECONDS);
+                vec![
+                    build_item_id(row / 3),
+                    Number(day * DAY_MICROSECONDS),
+                    draw.add_null(end),
+                    Decimal(draw.choose_below(1000).into()),
+                ]
+            },
+        ),
         generate_table(
             "nothing",
             &[("id", BigInt), ("label", Text)],

@@ -6,7 +6,7 @@
 
 use arrow::buffer::{BooleanBuffer, ScalarBuffer};
 use rumordb_kernels::{
-    GatheredWords, IntegerVector, count_set_bits, map_values, pack_bits, take_bits,
+    GatheredWords, IntegerVector, count_set_bits, filter_values, map_values, pack_bits, take_bits,
 };
 use rumordb_segment::VECTOR_SIZE;
 use rumordb_types::SqlResult;
@@ -24,14 +24,12 @@ pub(super) struct LookupState {
     /// The index of each selected row in the columns of the lookup's table.
     indices: Option<ScalarBuffer<u32>>,
     words: GatheredWords,
-    /// The index of each selected row's current match in the rows of the lookup's table.
-    match_rows: Option<ScalarBuffer<u32>>,
 }
 
 /// The state of the passes over one batch.
 pub(super) struct Expansion {
-    /// For each lookup, the index of the current match among those of a key.
-    match_indices: Vec<u32>,
+    /// For each lookup that can repeat rows, the index of each selected row's current match.
+    match_rows: Vec<Option<ScalarBuffer<u32>>>,
     passes: Vec<PendingPass>,
 }
 
@@ -39,7 +37,9 @@ pub(super) struct Expansion {
 struct PendingPass {
     lookup: usize,
     step: usize,
-    match_indices: Vec<u32>,
+    match_rows: Vec<Option<ScalarBuffer<u32>>>,
+    /// The number of matches of each row, from the current one on.
+    match_counts: ScalarBuffer<u32>,
     selection: Selection,
     stored_columns: Vec<Option<IntegerVector>>,
     remaining_rows: BooleanBuffer,
@@ -47,11 +47,19 @@ struct PendingPass {
 
 impl Expansion {
     pub fn new(lookup_count: usize) -> Self {
-        Self { match_indices: vec![0; lookup_count], passes: Vec::new() }
+        Self { match_rows: vec![None; lookup_count], passes: Vec::new() }
     }
 
     pub fn clear_passes(&mut self) {
+        self.match_rows.fill(None);
         self.passes.clear();
+    }
+
+    /// `passing_rows` has one bit per selected row.
+    pub fn retain_rows(&mut self, passing_rows: &BooleanBuffer) {
+        for rows in self.match_rows.iter_mut().flatten() {
+            *rows = filter_values(rows, passing_rows).into();
+        }
     }
 }
 
@@ -70,11 +78,17 @@ impl VectorReader<'_> {
             for (column, stored) in self.columns.iter_mut().zip(pass.stored_columns) {
                 column.selected_stored = stored;
             }
-            (self.selection, self.expansion.match_indices) = (pass.selection, pass.match_indices);
-            self.expansion.match_indices[pass.lookup] += 1;
+            (self.selection, self.expansion.match_rows) = (pass.selection, pass.match_rows);
             self.clear_selected_values();
             self.retain_rows(&pass.remaining_rows);
-            self.schedule_next_pass(pass.lookup, pass.step)?;
+            let rows = map_values(self.get_match_rows(pass.lookup), |row| row + 1);
+            let counts = filter_values(&pass.match_counts, &pass.remaining_rows);
+            self.start_pass(
+                pass.lookup,
+                pass.step,
+                rows.into(),
+                map_values(&counts, |count| count - 1).into(),
+            );
             if self.apply_steps(pass.step + 1..end_step)? {
                 return Ok(true);
             }
@@ -92,8 +106,15 @@ impl VectorReader<'_> {
         if table.rows.is_none() || self.get_row_count() == 0 {
             return Ok(());
         }
-        self.expansion.match_indices[lookup] = 0;
-        self.schedule_next_pass(lookup, step)
+        // Every pass needs these columns.
+        for comparison in &self.scan.program.lookups[lookup].comparisons {
+            self.read_selected(comparison.column)?;
+        }
+        let nulls = self.find_matched_rows(lookup)?.map(Into::into);
+        let rows = self.read_table_column(lookup, FIRST_ROW_COLUMN)?;
+        let counts = self.read_table_column(lookup, ROW_COUNT_COLUMN)?.with_nulls(nulls);
+        self.start_pass(lookup, step, rows.to_indices(0, 0), counts.to_indices(0, 0));
+        Ok(())
     }
 
     pub(super) fn read_lookup_output(
@@ -103,24 +124,28 @@ impl VectorReader<'_> {
     ) -> SqlResult<IntegerVector> {
         let table = self.scan.get_lookup_table(lookup)?;
         let values = match &table.rows {
-            Some(rows) => rows.columns[output].take_values(&self.read_match_rows(lookup)?),
+            Some(rows) => rows.columns[output].take_values(self.get_match_rows(lookup)),
             None => self.read_table_column(lookup, output)?,
         };
         Ok(values.with_nulls(self.find_matched_rows(lookup)?.map(Into::into)))
     }
 
-    fn schedule_next_pass(&mut self, lookup: usize, step: usize) -> SqlResult<()> {
-        let next_index = self.expansion.match_indices[lookup] + 1;
-        let row_counts = self.read_table_column(lookup, ROW_COUNT_COLUMN)?.to_indices(0, 0);
-        let mut remaining_rows = pack_bits(&row_counts, move |count| count > next_index);
-        if let Some(matched_rows) = self.find_matched_rows(lookup)? {
-            remaining_rows = &remaining_rows & &matched_rows;
-        }
+    /// Joins the selected rows with the matches `rows`, and schedules the next pass if one is needed.
+    fn start_pass(
+        &mut self,
+        lookup: usize,
+        step: usize,
+        rows: ScalarBuffer<u32>,
+        match_counts: ScalarBuffer<u32>,
+    ) {
+        self.expansion.match_rows[lookup] = Some(rows);
+        let remaining_rows = pack_bits(&match_counts, |count| count > 1);
         if count_set_bits(&remaining_rows) > 0 {
             self.expansion.passes.push(PendingPass {
                 lookup,
                 step,
-                match_indices: self.expansion.match_indices.clone(),
+                match_rows: self.expansion.match_rows.clone(),
+                match_counts,
                 selection: self.selection.clone(),
                 stored_columns: self
                     .columns
@@ -130,7 +155,6 @@ impl VectorReader<'_> {
                 remaining_rows,
             });
         }
-        Ok(())
     }
 
     /// Returns which selected rows have a match in an outer join, unless all have.
@@ -141,13 +165,8 @@ impl VectorReader<'_> {
         Ok(Some(take_bits(entries, &self.read_entry_codes(lookup)?)))
     }
 
-    fn read_match_rows(&mut self, lookup: usize) -> SqlResult<ScalarBuffer<u32>> {
-        if let Some(rows) = &self.lookups[lookup].match_rows {
-            return Ok(rows.clone());
-        }
-        let offset = i128::from(self.expansion.match_indices[lookup]);
-        let rows = self.read_table_column(lookup, FIRST_ROW_COLUMN)?.to_indices(-offset, 0);
-        Ok(self.lookups[lookup].match_rows.insert(rows).clone())
+    fn get_match_rows(&self, lookup: usize) -> &[u32] {
+        self.expansion.match_rows[lookup].as_deref().unwrap_or_default()
     }
 
     fn read_table_column(&mut self, lookup: usize, column: usize) -> SqlResult<IntegerVector> {
