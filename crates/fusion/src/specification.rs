@@ -70,6 +70,8 @@ pub(crate) struct Lookup {
     pub is_small: bool,
     /// One expression for each of [`Dimension::list_keys`].
     pub keys: Vec<Expression>,
+    /// What a match of an outer join whose keys can have several rows must satisfy besides its key.
+    pub condition: Option<Box<Expression>>,
     pub dimension: Dimension,
 }
 

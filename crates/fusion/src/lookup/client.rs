@@ -123,6 +123,7 @@ impl LookupClient {
                 encoded_dimension: encode_message(&dimension)?,
             },
             lookup: Lookup {
+                condition: None,
                 kind: LookupKind::Inner,
                 method: LookupMethod::SendKeys,
                 is_small: false,
@@ -191,8 +192,7 @@ impl LookupClient {
         let merged_result = root.and_then(|_| results.next()).map(Arc::new);
         for (scan, (codes, has_null_entry, members, _)) in scans.iter().zip(users) {
             let (kind, pool, rows) = (self.lookup.kind, Arc::clone(&self.pool), rows.clone());
-            let pruner =
-                MatchPruner::new(scan, self.lookup_index).filter(|_| kind == LookupKind::Inner);
+            let pruner = MatchPruner::new(scan, self.lookup_index);
             let build = move |matches| {
                 let (matches, rows) = match pruner.zip(rows.as_ref()) {
                     Some((pruner, rows)) => pruner

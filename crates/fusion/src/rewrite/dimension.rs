@@ -111,6 +111,7 @@ impl Rewriter<'_> {
         let lookup = Lookup {
             kind: request.kind,
             method,
+            condition: None,
             is_small: row_count <= SMALL_DIMENSION_ROW_COUNT,
             keys: self.choose_fact_keys(fact, request, &key_indices)?,
             dimension: Dimension { source, ..table.build_dimension()? },
@@ -161,6 +162,7 @@ impl Rewriter<'_> {
         let lookup = Lookup {
             kind: request.kind,
             method: LookupMethod::FetchRows,
+            condition: None,
             is_small: true,
             keys: fact_keys,
             dimension: Dimension { source, outputs, ..Dimension::new(table.into()) },

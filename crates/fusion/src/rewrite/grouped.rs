@@ -34,6 +34,7 @@ impl Rewriter<'_> {
         let lookup = Lookup {
             kind: request.kind,
             method: LookupMethod::SendKeys,
+            condition: None,
             is_small: false,
             keys: self.choose_fact_keys(fact, request, &key_indices)?,
             dimension: Dimension { source, outputs: outputs.collect(), ..Dimension::new(table) },
@@ -138,9 +139,11 @@ fn translate_operator(node: &LogicalPlan) -> Option<Operator> {
         LogicalPlan::Projection(projection) => {
             Operator::Projection(translate_all(&projection.expr)?)
         }
-        LogicalPlan::SubqueryAlias(_) => Operator::Projection(translate_all(&Vec::from_iter(
-            schema.columns().into_iter().map(Expr::from),
-        ))?),
+        LogicalPlan::SubqueryAlias(_) | LogicalPlan::Sort(Sort { fetch: None, .. }) => {
+            Operator::Projection(translate_all(&Vec::from_iter(
+                schema.columns().into_iter().map(Expr::from),
+            ))?)
+        }
         LogicalPlan::Filter(filter) => Operator::Filter(translate(&filter.predicate)?),
         LogicalPlan::Aggregate(aggregate) => Operator::Aggregate {
             keys: translate_all(&aggregate.group_expr)?,

@@ -5,7 +5,9 @@
 //! `(sales JOIN items) JOIN brands`. [`super::dimension`] translates each input that is not split so.
 
 use datafusion::common::NullEquality;
-use datafusion::logical_expr::{Expr, Join, JoinType, LogicalPlan, Operator, binary_expr};
+use datafusion::logical_expr::utils::conjunction;
+use datafusion::logical_expr::{Expr, Join, JoinType, LogicalPlan, Operator, binary_expr, when};
+use rumordb_sql::can_fail;
 use rumordb_types::Distribution;
 
 use super::Rewriter;
@@ -88,16 +90,31 @@ impl Rewriter<'_> {
             has_filter: join.filter.is_some(),
             fact_row_count: outer.fact_row_count,
         };
-        if join.on.is_empty() || request.kind != LookupKind::Inner && join.filter.is_some() {
+        if join.on.is_empty() || request.kind == LookupKind::Anti && join.filter.is_some() {
             return None;
         }
         let other = self.join_input(fact, other_plan, &other_keys, &request)?;
         let (left_columns, right_columns) = orient_pair((&columns, &other.columns), is_fact_left);
-        let joined_columns = [left_columns.as_slice(), right_columns].concat();
-        for condition in list_other_conditions(join, &other.key_indices) {
-            (request.kind == LookupKind::Inner).then_some(())?;
+        let mut joined_columns = [left_columns.as_slice(), right_columns].concat();
+        if let Some(condition) = conjunction(list_other_conditions(join, &other.key_indices)) {
             let joined_schema = join.left.schema().join(join.right.schema()).ok()?;
-            fact.add_filter(&inline_columns(&condition, &joined_schema, &joined_columns)?);
+            // The condition of an outer join is also evaluated for rows without a match.
+            let is_valid = request.kind == LookupKind::Inner
+                || request.kind == LookupKind::LeftOuter && !can_fail(&condition, &joined_schema);
+            let condition =
+                inline_columns(&condition, &joined_schema, &joined_columns).filter(|_| is_valid)?;
+            match fact.scan.steps.last_mut() {
+                _ if request.kind == LookupKind::Inner => fact.add_filter(&condition),
+                Some(Step::Lookup(lookup)) if lookup.dimension.has_duplicate_keys() => {
+                    lookup.condition = Some(Expression(condition).into())
+                }
+                _ => {
+                    let start = if is_fact_left { columns.len() } else { 0 };
+                    for column in &mut joined_columns[start..][..other.columns.len()] {
+                        *column = when(condition.clone(), column.clone()).end().ok()?;
+                    }
+                }
+            }
         }
         Some(if has_both_sides { joined_columns } else { columns })
     }
@@ -202,6 +219,7 @@ impl Rewriter<'_> {
         fact.scan.steps.push(Step::Lookup(Lookup {
             kind,
             method: LookupMethod::FetchKeySet,
+            condition: None,
             is_small: false,
             keys: vec![Expression(fact_key)],
             dimension: Dimension { repeated_key: Some(Expression(dimension_key)), ..dimension },

@@ -58,8 +58,10 @@ pub(super) fn move_expressions_to_owners(mut scan: ScanSpecification) -> Result<
         Ok(Transformed::new(column, true, TreeNodeRecursion::Jump))
     };
     let step_expressions = scan.steps.iter_mut().flat_map(|step| match step {
-        Step::Filter(filter) => std::slice::from_mut(filter),
-        Step::Lookup(lookup) => &mut lookup.keys,
+        Step::Filter(filter) => vec![filter],
+        Step::Lookup(lookup) => {
+            lookup.keys.iter_mut().chain(lookup.condition.as_deref_mut()).collect()
+        }
     });
     let arguments = match &mut scan.reduction {
         Reduction::None => Vec::new(),

@@ -19,7 +19,9 @@ use rumordb_types::SqlResult;
 
 use super::{Matches, MatchingRows, SegmentScan};
 use crate::resources::reserve_memory;
-use crate::specification::{ScanSpecification, Step, fits_64_bits, parse_lookup_column};
+use crate::specification::{
+    Lookup, LookupKind, ScanSpecification, Step, fits_64_bits, parse_lookup_column,
+};
 
 /// A filter that compares a stored integer column with an output of a lookup.
 #[derive(Clone, Copy, Debug)]
@@ -33,11 +35,14 @@ pub(crate) struct OutputComparison {
 /// The comparisons of a lookup, each with the bounds of its column in one segment.
 pub(crate) struct MatchPruner(Vec<(OutputComparison, (i64, i64))>);
 
-/// Returns the comparisons with outputs of `lookup`. Each may also accept an output that is NULL.
-pub(super) fn list_comparisons(scan: &ScanSpecification, lookup: usize) -> Vec<OutputComparison> {
-    let match_step = |step: &Step| {
-        let Step::Filter(filter) = step else { return None };
-        let (null_tests, others): (Vec<_>, Vec<_>) = (split_binary(&filter.0, Operator::Or)
+/// Returns the comparisons that a match of `lookup` must pass. Each may also accept an output that is NULL.
+pub(super) fn list_comparisons(
+    scan: &ScanSpecification,
+    lookup: &Lookup,
+    lookup_index: usize,
+) -> Vec<OutputComparison> {
+    let match_filter = |filter: &Expr| {
+        let (null_tests, others): (Vec<_>, Vec<_>) = (split_binary(filter, Operator::Or)
             .into_iter())
         .partition(|alternative| matches!(alternative, Expr::IsNull(_)));
         let [Expr::BinaryExpr(BinaryExpr { left, op, right })] = others[..] else { return None };
@@ -51,16 +56,23 @@ pub(super) fn list_comparisons(scan: &ScanSpecification, lookup: usize) -> Vec<O
         let (source, output) = parse_lookup_column(bound.try_as_col()?)?;
         let stored = stored.try_as_col().filter(|column| column.relation.is_none())?;
         let column = scan.table.find_column_by_name(&stored.name)?;
-        let is_valid = source == lookup
+        let is_valid = source == lookup_index
             && fits_64_bits(&scan.table.columns[column].column_type.to_arrow())
             && null_tests.iter().all(|test| **test == Expr::IsNull(bound.clone()));
         is_valid.then_some(OutputComparison { column, output, is_lower_bound })
     };
-    scan.steps.iter().filter_map(match_step).collect()
+    let filters = scan.steps.iter().filter_map(|step| match step {
+        Step::Filter(filter) if lookup.kind == LookupKind::Inner => Some(filter),
+        _ => None,
+    });
+    let conjuncts = filters
+        .chain(lookup.condition.as_deref())
+        .flat_map(|filter| split_binary(&filter.0, Operator::And));
+    conjuncts.filter_map(match_filter).collect()
 }
 
 impl MatchPruner {
-    /// Returns the pruner of the inner join `lookup` in `scan`, if it has a comparison.
+    /// Returns the pruner of `lookup` in `scan`, if it has a comparison.
     pub fn new(scan: &SegmentScan, lookup: usize) -> Option<Self> {
         let comparisons = scan.program.lookups[lookup].comparisons.iter();
         let pairs = comparisons.filter_map(|&pair| Some((pair, scan.find_bounds(pair.column)?)));

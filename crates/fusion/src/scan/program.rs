@@ -42,6 +42,7 @@ pub(crate) struct CompiledLookup {
     pub preceding_steps: Range<usize>,
     pub keys: Vec<IntegerExpression>,
     pub encodings: Vec<Encoding>,
+    pub(super) condition: Option<IntegerExpression>,
     pub(super) comparisons: Vec<OutputComparison>,
 }
 
@@ -148,8 +149,19 @@ impl Program {
                     compiler.lookup_encodings.extend(encodings.iter().cloned());
                     let preceding_steps = 0..steps.len();
                     steps.push(CompiledStep::Lookup(lookups.len()));
-                    let comparisons = list_comparisons(specification, lookups.len());
-                    lookups.push(CompiledLookup { preceding_steps, keys, encodings, comparisons });
+                    let comparisons = list_comparisons(specification, lookup, lookups.len());
+                    let condition = lookup
+                        .condition
+                        .as_ref()
+                        .map(|condition| compiler.compile_value(&condition.0))
+                        .transpose()?;
+                    lookups.push(CompiledLookup {
+                        preceding_steps,
+                        keys,
+                        encodings,
+                        condition,
+                        comparisons,
+                    });
                 }
             }
         }

@@ -211,6 +211,14 @@ const QUERIES: &[(&str, &str)] = &[
         "SELECT category, sum(amount) $ITEMS JOIN prices p ON p.item_id = i.id AND sold_at BETWEEN valid_from AND valid_to GROUP BY 1",
         "with prices on (item_id)",
     ),
+    (
+        "SELECT s.id, amount, valid_to IS NULL FROM sales s LEFT JOIN prices p ON p.item_id = s.item_id AND valid_from <= sold_at AND (valid_to IS NULL OR sold_at < valid_to)",
+        "left outer semi-join with prices",
+    ),
+    (
+        "SELECT count(*), count(amount) FROM prices p RIGHT JOIN sales s ON p.item_id = s.item_id AND (amount IS NULL OR amount > quantity) WHERE valid_to IS NULL OR sold_at < valid_to",
+        "left outer semi-join with prices",
+    ),
     // Subqueries as dimensions.
     (
         "SELECT upper(name), count(*) FROM sales s JOIN (VALUES (1, 'a'), (2, 'b'), (2, 'c'), (NULL, 'd')) v (k, name) ON k = quantity GROUP BY 1",

@@ -6,7 +6,8 @@
 
 use arrow::buffer::{BooleanBuffer, ScalarBuffer};
 use rumordb_kernels::{
-    GatheredWords, IntegerVector, count_set_bits, filter_values, map_values, pack_bits, take_bits,
+    GatheredWords, IntegerVector, NO_POSITION, count_set_bits, filter_bits, filter_values,
+    map_values, pack_bits, take_bits,
 };
 use rumordb_segment::VECTOR_SIZE;
 use rumordb_types::SqlResult;
@@ -38,11 +39,17 @@ struct PendingPass {
     lookup: usize,
     step: usize,
     match_rows: Vec<Option<ScalarBuffer<u32>>>,
-    /// The number of matches of each row, from the current one on.
-    match_counts: ScalarBuffer<u32>,
+    progress: MatchProgress,
     selection: Selection,
     stored_columns: Vec<Option<IntegerVector>>,
     remaining_rows: BooleanBuffer,
+}
+
+struct MatchProgress {
+    /// The number of matches of each row, from the current one on.
+    counts: ScalarBuffer<u32>,
+    /// The rows for which no match has satisfied the condition of an outer join yet.
+    unmatched_rows: BooleanBuffer,
 }
 
 impl Expansion {
@@ -82,13 +89,12 @@ impl VectorReader<'_> {
             self.clear_selected_values();
             self.retain_rows(&pass.remaining_rows);
             let rows = map_values(self.get_match_rows(pass.lookup), |row| row + 1);
-            let counts = filter_values(&pass.match_counts, &pass.remaining_rows);
-            self.start_pass(
-                pass.lookup,
-                pass.step,
-                rows.into(),
-                map_values(&counts, |count| count - 1).into(),
-            );
+            let counts = filter_values(&pass.progress.counts, &pass.remaining_rows);
+            let progress = MatchProgress {
+                counts: map_values(&counts, |count| count - 1).into(),
+                unmatched_rows: filter_bits(&pass.progress.unmatched_rows, &pass.remaining_rows),
+            };
+            self.start_pass(pass.lookup, pass.step, rows.into(), progress)?;
             if self.apply_steps(pass.step + 1..end_step)? {
                 return Ok(true);
             }
@@ -113,8 +119,11 @@ impl VectorReader<'_> {
         let nulls = self.find_matched_rows(lookup)?.map(Into::into);
         let rows = self.read_table_column(lookup, FIRST_ROW_COLUMN)?;
         let counts = self.read_table_column(lookup, ROW_COUNT_COLUMN)?.with_nulls(nulls);
-        self.start_pass(lookup, step, rows.to_indices(0, 0), counts.to_indices(0, 0));
-        Ok(())
+        let progress = MatchProgress {
+            counts: counts.to_indices(0, 0),
+            unmatched_rows: BooleanBuffer::new_set(self.get_row_count()),
+        };
+        self.start_pass(lookup, step, rows.to_indices(0, 0), progress)
     }
 
     pub(super) fn read_lookup_output(
@@ -127,7 +136,11 @@ impl VectorReader<'_> {
             Some(rows) => rows.columns[output].take_values(self.get_match_rows(lookup)),
             None => self.read_table_column(lookup, output)?,
         };
-        Ok(values.with_nulls(self.find_matched_rows(lookup)?.map(Into::into)))
+        let matched_rows = match self.scan.program.lookups[lookup].condition {
+            Some(_) => Some(pack_bits(self.get_match_rows(lookup), |row| row != NO_POSITION)),
+            None => self.find_matched_rows(lookup)?,
+        };
+        Ok(values.with_nulls(matched_rows.map(Into::into)))
     }
 
     /// Joins the selected rows with the matches `rows`, and schedules the next pass if one is needed.
@@ -136,16 +149,21 @@ impl VectorReader<'_> {
         lookup: usize,
         step: usize,
         rows: ScalarBuffer<u32>,
-        match_counts: ScalarBuffer<u32>,
-    ) {
+        mut progress: MatchProgress,
+    ) -> SqlResult<()> {
         self.expansion.match_rows[lookup] = Some(rows);
-        let remaining_rows = pack_bits(&match_counts, |count| count > 1);
+        let mut remaining_rows = pack_bits(&progress.counts, |count| count > 1);
+        let passing_rows = self.test_condition(lookup, &progress.counts)?;
+        if let Some(passing_rows) = &passing_rows {
+            progress.unmatched_rows = &progress.unmatched_rows & &!passing_rows;
+            remaining_rows = &remaining_rows | &progress.unmatched_rows;
+        }
         if count_set_bits(&remaining_rows) > 0 {
             self.expansion.passes.push(PendingPass {
                 lookup,
                 step,
                 match_rows: self.expansion.match_rows.clone(),
-                match_counts,
+                progress,
                 selection: self.selection.clone(),
                 stored_columns: self
                     .columns
@@ -155,6 +173,23 @@ impl VectorReader<'_> {
                 remaining_rows,
             });
         }
+        passing_rows.inspect(|passing_rows| self.retain_rows(passing_rows));
+        Ok(())
+    }
+
+    /// If `lookup` has a condition, returns which selected rows this pass emits. Those whose element of
+    /// `match_counts` is zero have failed with all their matches, and are joined with NULLs.
+    fn test_condition(
+        &mut self,
+        lookup: usize,
+        match_counts: &[u32],
+    ) -> SqlResult<Option<BooleanBuffer>> {
+        let Some(condition) = &self.scan.program.lookups[lookup].condition else { return Ok(None) };
+        let rows = self.get_match_rows(lookup).iter().zip(match_counts);
+        let rows = rows.map(|(&row, &count)| if count == 0 { NO_POSITION } else { row });
+        self.expansion.match_rows[lookup] = Some(rows.collect());
+        let true_rows = condition.evaluate_vector(self)?.find_true_rows();
+        Ok(Some(&true_rows | &pack_bits(match_counts, |count| count == 0)))
     }
 
     /// Returns which selected rows have a match in an outer join, unless all have.
