@@ -1,5 +1,6 @@
 //! The serialization of plan fragments, with datafusion-proto.
 
+use std::num::NonZeroU16;
 use std::sync::Arc;
 
 use arrow::datatypes::Schema;
@@ -11,7 +12,6 @@ use datafusion::execution::TaskContext;
 use datafusion::logical_expr::AggregateUDF;
 use datafusion::physical_expr::expressions::BinaryExpr;
 use datafusion::physical_expr::{LexOrdering, PhysicalSortExpr};
-use datafusion::physical_plan::sorts::partitioned_topk::{PartitionedTopKExec, WindowFnKind};
 use datafusion::physical_plan::{ExecutionPlan, ExecutionPlanProperties, PhysicalExpr};
 use datafusion_proto::bytes::{
     physical_plan_from_bytes_with_extension_codec, physical_plan_to_bytes_with_extension_codec,
@@ -31,7 +31,10 @@ use crate::exchange::OutputDescriptor;
 use crate::nesting::{MAX_NESTING_DEPTH, decode_nested, encode_nested};
 use crate::protocol::{decode_message, encode_message};
 use crate::task::Fragment;
-use crate::{ExchangeReadExec, KeyFilterExec, KeySource, StageIndex, TableOverlay, TableScanExec};
+use crate::{
+    ExchangeReadExec, KeyFilterExec, KeySource, RankFilterExec, StageIndex, TableOverlay,
+    TableScanExec,
+};
 
 /// The nesting of operators and expressions that any thread's stack can serialize.
 const SHALLOW_DEPTH: usize = 30;
@@ -173,12 +176,11 @@ pub(crate) enum EncodedOperator {
         /// For each sort key, whether it is descending and whether NULLs come first.
         sort_options: Vec<(bool, bool)>,
     },
-    PartitionedTopK {
-        sort_keys: Vec<Bytes>,
-        sort_options: Vec<(bool, bool)>,
-        partition_key_count: usize,
-        fetch: usize,
-        keeps_ties: bool,
+    RankFilter {
+        partition_keys: Vec<Bytes>,
+        ordering: EncodedOrdering,
+        limit: NonZeroU16,
+        is_dense: bool,
     },
     KeyFilter {
         columns: Vec<usize>,
@@ -219,16 +221,12 @@ impl PhysicalExtensionCodec for OperatorCodec {
                 partition_count,
                 overlay: scan.get_overlay().cloned(),
             }
-        } else if let Some(top) = node.downcast_ref::<PartitionedTopKExec>()
-            && !matches!(top.fn_kind(), WindowFnKind::DenseRank)
-        {
-            let (sort_keys, sort_options) = encode_ordering(Some(top.expr()), self)?;
-            EncodedOperator::PartitionedTopK {
-                sort_keys,
-                sort_options,
-                partition_key_count: top.partition_prefix_len(),
-                fetch: top.fetch(),
-                keeps_ties: matches!(top.fn_kind(), WindowFnKind::Rank),
+        } else if let Some(filter) = node.downcast_ref::<RankFilterExec>() {
+            EncodedOperator::RankFilter {
+                partition_keys: encode_expressions(&filter.partition_keys, self)?,
+                ordering: encode_ordering(Some(&filter.ordering), self)?,
+                limit: filter.limit,
+                is_dense: filter.is_dense,
             }
         } else if let Some(filter) = node.downcast_ref::<KeyFilterExec>() {
             EncodedOperator::KeyFilter { columns: filter.columns.clone(), source: filter.source }
@@ -263,28 +261,20 @@ impl PhysicalExtensionCodec for OperatorCodec {
                     .with_self_join_input(self_join_input);
                 Arc::new(ordering.into_iter().fold(read, ExchangeReadExec::with_ordering))
             }
-            EncodedOperator::PartitionedTopK {
-                sort_keys,
-                sort_options,
-                partition_key_count,
-                fetch,
-                keeps_ties,
+            EncodedOperator::RankFilter {
+                partition_keys,
+                ordering: (keys, options),
+                limit,
+                is_dense,
             } => {
                 let build_error =
-                    || plan_datafusion_err!("a top-N operator lacks its input or its sort keys");
-                let input = inputs.first().ok_or_else(build_error)?;
-                let ordering =
-                    decode_ordering(&sort_keys, sort_options, &input.schema(), context, self)?
-                        .filter(|ordering| ordering.len() > partition_key_count)
-                        .ok_or_else(build_error)?;
-                let kind = if keeps_ties { WindowFnKind::Rank } else { WindowFnKind::RowNumber };
-                Arc::new(PartitionedTopKExec::try_new(
-                    input.clone(),
-                    ordering,
-                    partition_key_count,
-                    fetch,
-                    kind,
-                )?)
+                    || plan_datafusion_err!("a rank filter lacks its input or its sort keys");
+                let input = inputs.first().ok_or_else(build_error)?.clone();
+                let partition_keys =
+                    decode_expressions(&partition_keys, &input.schema(), context, self)?;
+                let ordering = decode_ordering(&keys, options, &input.schema(), context, self)?
+                    .ok_or_else(build_error)?;
+                Arc::new(RankFilterExec { input, partition_keys, ordering, limit, is_dense })
             }
             EncodedOperator::KeyFilter { columns, source } => {
                 let input = inputs

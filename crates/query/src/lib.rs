@@ -7,6 +7,7 @@ mod explain;
 mod planning;
 mod rewrite;
 mod settings;
+mod shared_plan;
 mod stored_table;
 #[cfg(test)]
 mod tests;

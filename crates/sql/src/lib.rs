@@ -33,6 +33,11 @@ pub use error::{convert_error, defer_data_error, wrap_error};
 pub use fallibility::can_fail;
 pub use functions::arithmetic::{build_arithmetic, match_arithmetic};
 pub use functions::numeric::{match_rounding, match_square};
+pub use functions::ordered_set::{OrderedSetCall, remove_float_cast};
+pub use functions::ranges::{
+    KeyPrefix, build_key_sample, build_logarithmic_bucket, build_range_bounds, build_range_index,
+    encode_key_prefixes,
+};
 pub use functions::result_size::{
     MAX_UNRESERVED_SIZE, PendingAllocation, RowSlice, check_allocation, compute_in_slices,
     set_free_size_source, split_by_size,

@@ -49,6 +49,8 @@ struct Aggregation {
     input_schema: SchemaRef,
     /// For each expression in the key of every group, the input column that it repeats.
     key_columns: Vec<Option<usize>>,
+    /// The index of the one key by which the last exchange hashes, or `None` for all keys.
+    shuffle_key: Option<usize>,
 }
 
 impl Distributor<'_> {
@@ -57,8 +59,10 @@ impl Distributor<'_> {
         aggregate: &Aggregate,
         mut input: Fragment,
         output: &Estimate,
+        preferred_columns: &[usize],
     ) -> Result<Fragment> {
-        let aggregation = self.lower_aggregate(aggregate, input.plan.schema())?;
+        let mut aggregation = self.lower_aggregate(aggregate, input.plan.schema())?;
+        aggregation.shuffle_key = self.choose_shuffle_key(aggregate, &input, preferred_columns);
         input.evaluate_once();
         let keys = input.estimate.estimate_group_keys(aggregate);
         let row_count = input.estimate.row_count;
@@ -116,7 +120,11 @@ impl Distributor<'_> {
         input: Fragment,
         location: Location,
     ) -> Result<Fragment> {
-        let rows = self.shuffle_rows(input, aggregation.group_by.input_exprs(), location)?;
+        let rows = self.shuffle_rows(
+            input,
+            aggregation.select_shuffle_keys(aggregation.group_by.input_exprs()),
+            location,
+        )?;
         let rows =
             rows.map_plan(|plan| aggregation.build_phase(AggregateMode::SinglePartitioned, plan))?;
         Ok(Fragment { split: aggregation.get_shuffled_split(), ..rows }
@@ -176,7 +184,11 @@ impl Distributor<'_> {
 
     fn merge_by_hash(&mut self, aggregation: &Aggregation, states: Fragment) -> Result<Fragment> {
         let location = self.choose_location(states.estimate.get_byte_count());
-        let states = self.shuffle_rows(states, aggregation.list_state_keys(), location)?;
+        let states = self.shuffle_rows(
+            states,
+            aggregation.select_shuffle_keys(aggregation.list_state_keys()),
+            location,
+        )?;
         let rows = states
             .map_plan(|plan| aggregation.build_phase(AggregateMode::FinalPartitioned, plan))?;
         Ok(Fragment { split: aggregation.get_shuffled_split(), ..rows })
@@ -257,7 +269,14 @@ impl Distributor<'_> {
                 aggregate.group_expr.iter().map(|key| find_key_column(key, schema)).collect(),
             )
         };
-        Ok(Aggregation { group_by, functions, filters, input_schema, key_columns })
+        Ok(Aggregation {
+            group_by,
+            functions,
+            filters,
+            input_schema,
+            key_columns,
+            shuffle_key: None,
+        })
     }
 }
 
@@ -335,10 +354,18 @@ impl Aggregation {
         self.group_by.output_exprs()
     }
 
-    /// Returns the split of the final rows after an exchange by the whole group key.
+    /// Returns those of `keys`, which has an element for each key, by which the last exchange hashes.
+    fn select_shuffle_keys<T>(&self, mut keys: Vec<T>) -> Vec<T> {
+        match self.shuffle_key {
+            Some(index) => vec![keys.swap_remove(index)],
+            None => keys,
+        }
+    }
+
+    /// Returns the split of the final rows after the last exchange.
     fn get_shuffled_split(&self) -> Option<HashSplit> {
         let columns = (0..self.group_by.num_group_exprs()).map(Some).collect_vec();
-        HashSplit::from_columns(&columns, true)
+        HashSplit::from_columns(&self.select_shuffle_keys(columns), true)
     }
 }
 

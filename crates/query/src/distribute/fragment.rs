@@ -10,6 +10,7 @@ use rumordb_types::PartitionId;
 use crate::estimate::Estimate;
 
 /// The physical plan of a stage that has no consumer yet.
+#[derive(Clone)]
 pub(super) struct Fragment {
     pub plan: Arc<dyn ExecutionPlan>,
     pub location: Location,

@@ -15,22 +15,26 @@ mod join;
 mod join_strategy;
 mod local_join;
 mod lowering;
+mod preferred_split;
+mod rank_limit;
 mod region;
 mod scan;
 mod self_join;
 mod semi_join;
+mod shared;
 mod skew;
 mod sort;
 mod window;
 
 use std::collections::HashMap;
+use std::num::NonZeroU16;
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::FieldRef;
 use datafusion::common::{Result, not_impl_err};
 use datafusion::execution::SessionState;
-use datafusion::logical_expr::{Aggregate, Filter, LogicalPlan, Projection, Unnest};
+use datafusion::logical_expr::{Aggregate, Filter, LogicalPlan, Projection, Unnest, Window};
 use datafusion::physical_optimizer::PhysicalOptimizerRule;
 use datafusion::physical_optimizer::ensure_coop::EnsureCooperative;
 use datafusion::physical_plan::ExecutionPlan;
@@ -38,7 +42,7 @@ use datafusion::physical_plan::filter::FilterExec;
 use datafusion::physical_plan::union::UnionExec;
 use datafusion::physical_plan::unnest::{ListUnnest, UnnestExec};
 use itertools::Itertools;
-use rumordb_execution::{Routing, Stage, StageGraph, TableOverlay};
+use rumordb_execution::{Routing, Stage, StageGraph, StageIndex, TableOverlay};
 use rumordb_fusion::FusedScanNode;
 use rumordb_sql::{PushDownColumnSelection, has_volatile_expression, is_fence};
 use rumordb_types::{Layout, NodeId, TableId};
@@ -46,9 +50,13 @@ use rumordb_types::{Layout, NodeId, TableId};
 use self::fragment::{Fragment, Location};
 pub(crate) use self::join::ignores_unmatched_rows;
 use self::lowering::{find_key_column, project_columns, rename_columns};
+use self::preferred_split::derive_preferred_columns;
+pub(crate) use self::rank_limit::find_rank_limit;
+pub(crate) use self::window::find_window_call;
 use crate::QuerySettings;
 use crate::estimate::{Estimate, TableEstimates, estimate_node};
 use crate::rewrite::SimpleCall;
+use crate::shared_plan::SharedPlan;
 use crate::stored_table::{contains_node, find_table_schema};
 
 /// The sizes at which the planner spreads work.
@@ -111,8 +119,10 @@ pub(crate) fn distribute_plan(
         stages: Vec::new(),
         transfer_costs: Vec::new(),
         scanned_row_count: 0.0,
+        shared_stages: HashMap::new(),
+        rank_limits: HashMap::new(),
     };
-    let root = distributor.distribute_node(plan)?;
+    let root = distributor.distribute_node(plan, &[])?;
     let root = distributor.gather_on_coordinator(root)?;
     distributor.close_stage(root, Routing::Gather)?;
     distributor.choose_regions();
@@ -127,24 +137,47 @@ struct Distributor<'a> {
     transfer_costs: Vec<f64>,
     /// The stored rows of the tables that `stages` scan.
     scanned_row_count: f64,
+    /// By the name of each [`SharedPlan`]: its stage, and the fragment that reads that stage.
+    shared_stages: HashMap<String, (StageIndex, Fragment)>,
+    /// By the address of a window operator: the highest rank that the query needs of it.
+    rank_limits: HashMap<*const Window, NonZeroU16>,
 }
 
 impl Distributor<'_> {
-    /// Returns a fragment whose columns have the names of the schema of `plan`.
+    /// Returns a fragment whose columns have the names of the schema of `plan`. The consumer would
+    /// gain from a split by one of the output columns `preferred_columns`.
     #[recursive::recursive]
-    fn distribute_node(&mut self, plan: &LogicalPlan) -> Result<Fragment> {
+    fn distribute_node(
+        &mut self,
+        plan: &LogicalPlan,
+        preferred_columns: &[usize],
+    ) -> Result<Fragment> {
+        if let Some(shared) = SharedPlan::from_plan(plan) {
+            return self.read_shared_plan(shared, preferred_columns);
+        }
+        self.rank_limits.extend(
+            find_rank_limit(plan).map(|(window, limit)| (std::ptr::from_ref(window), limit)),
+        );
         let children = match plan {
             LogicalPlan::RecursiveQuery(_) => Vec::new(),
             _ => plan.inputs(),
         };
-        let mut inputs: Vec<_> =
-            children.into_iter().map(|child| self.distribute_node(child)).try_collect()?;
+        let mut inputs: Vec<_> = children
+            .into_iter()
+            .enumerate()
+            .map(|(index, child)| {
+                self.distribute_node(
+                    child,
+                    &derive_preferred_columns(plan, index, preferred_columns),
+                )
+            })
+            .try_collect()?;
         let input_estimates = inputs.iter().map(|input| &input.estimate).collect_vec();
         let estimate = estimate_node(plan, &input_estimates, self.environment.tables);
         if has_volatile_expression(plan) {
             inputs.iter_mut().for_each(Fragment::evaluate_once);
         }
-        let mut fragment = self.distribute_operator(plan, inputs, &estimate)?;
+        let mut fragment = self.distribute_operator(plan, inputs, &estimate, preferred_columns)?;
         fragment.plan = rename_columns(fragment.plan, plan.schema())?;
         fragment.estimate = estimate;
         Ok(fragment)
@@ -155,6 +188,7 @@ impl Distributor<'_> {
         plan: &LogicalPlan,
         mut inputs: Vec<Fragment>,
         estimate: &Estimate,
+        preferred_columns: &[usize],
     ) -> Result<Fragment> {
         if matches!(plan, LogicalPlan::Union(_)) {
             return self.distribute_union(inputs);
@@ -167,7 +201,7 @@ impl Distributor<'_> {
             (LogicalPlan::Unnest(unnest), None) => apply_unnest(unnest, input),
             (LogicalPlan::SubqueryAlias(_), None) => Ok(input),
             (LogicalPlan::Aggregate(aggregate), None) => {
-                self.distribute_aggregate(aggregate, input, estimate)
+                self.distribute_aggregate(aggregate, input, estimate, preferred_columns)
             }
             (LogicalPlan::Sort(sort), None) => self.distribute_sort(sort, input),
             (LogicalPlan::Limit(_), None) if is_fence(plan) => Ok(input),
@@ -255,6 +289,7 @@ pub(crate) fn is_repeatable(plan: &LogicalPlan) -> bool {
         LogicalPlan::Limit(_) | LogicalPlan::Window(_) | LogicalPlan::RecursiveQuery(_) => true,
         LogicalPlan::Sort(sort) => sort.fetch.is_some(),
         LogicalPlan::Aggregate(aggregate) if depends_on_row_order(aggregate) => true,
+        _ if let Some(shared) = SharedPlan::from_plan(node) => !is_repeatable(&shared.plan),
         _ => has_volatile_expression(node),
     })
 }

@@ -103,7 +103,7 @@ impl Distributor<'_> {
         let (mut input, mut other) = if side == LEFT { (left, right) } else { (right, left) };
         let mut keys = reduction.keys.clone();
         keys.retain(|columns| {
-            list_exchanges(&input.plan, &columns[side]).is_ok_and(|stages| !stages.is_empty())
+            self.list_exchanges(&input.plan, &columns[side]).is_ok_and(|stages| !stages.is_empty())
         });
         let is_reachable = !keys.is_empty();
         let has_fixed_tasks =
@@ -153,13 +153,13 @@ impl Distributor<'_> {
         source: KeySource,
         remaining_fraction: f64,
     ) -> Result<()> {
-        for (stage, columns) in list_exchanges(plan, columns)? {
+        for (stage, columns) in self.list_exchanges(plan, columns)? {
             let plan = self.stages[stage].plan.clone();
             self.filter_stages(&plan, &columns, source, remaining_fraction)?;
             self.transfer_costs[stage] *= remaining_fraction;
             self.stages[stage].plan =
                 rewrite_key_sources(&plan, &columns, true, &mut |input, columns| {
-                    Ok(match find_filterable_stage(input).is_some() {
+                    Ok(match self.find_filterable_stage(input).is_some() {
                         true => input.clone(),
                         false => {
                             Arc::new(KeyFilterExec::new(input.clone(), columns.to_vec(), source))
@@ -176,7 +176,29 @@ impl Distributor<'_> {
             Ok(self.transfer_costs[stage]
                 + self.sum_exchange_costs(&self.stages[stage].plan, &columns)?)
         };
-        list_exchanges(plan, columns)?.into_iter().map(compute_cost).sum()
+        self.list_exchanges(plan, columns)?.into_iter().map(compute_cost).sum()
+    }
+
+    /// Returns the stages from which `plan` directly reads its `columns`, with their indices there.
+    fn list_exchanges(
+        &self,
+        plan: &Arc<dyn ExecutionPlan>,
+        columns: &[usize],
+    ) -> Result<Vec<(StageIndex, Vec<usize>)>> {
+        let mut exchanges = Vec::new();
+        rewrite_key_sources(plan, columns, true, &mut |source, columns| {
+            exchanges
+                .extend(self.find_filterable_stage(source).map(|stage| (stage, columns.to_vec())));
+            Ok(source.clone())
+        })?;
+        Ok(exchanges)
+    }
+
+    /// Returns the stage of which `plan` is the only reader.
+    fn find_filterable_stage(&self, plan: &Arc<dyn ExecutionPlan>) -> Option<StageIndex> {
+        let reader = plan.downcast_ref::<ExchangeReadExec>()?;
+        Some(reader.get_stage())
+            .filter(|&stage| reader.get_self_join_input().is_none() && !self.is_shared_stage(stage))
     }
 
     /// Returns what a task pays to reduce `side`, whatever the number of keys.
@@ -229,23 +251,4 @@ impl Reduction {
         });
         combined.or_else(|| (!positions.is_empty()).then(|| build_reduction(&positions)))
     }
-}
-
-/// Returns the stages from which `plan` directly reads its `columns`, with their indices there.
-fn list_exchanges(
-    plan: &Arc<dyn ExecutionPlan>,
-    columns: &[usize],
-) -> Result<Vec<(StageIndex, Vec<usize>)>> {
-    let mut exchanges = Vec::new();
-    rewrite_key_sources(plan, columns, true, &mut |source, columns| {
-        exchanges.extend(find_filterable_stage(source).map(|stage| (stage, columns.to_vec())));
-        Ok(source.clone())
-    })?;
-    Ok(exchanges)
-}
-
-/// Returns the stage of which `plan` is the only reader.
-fn find_filterable_stage(plan: &Arc<dyn ExecutionPlan>) -> Option<StageIndex> {
-    let reader = plan.downcast_ref::<ExchangeReadExec>()?;
-    reader.get_self_join_input().is_none().then(|| reader.get_stage())
 }

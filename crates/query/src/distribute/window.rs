@@ -32,7 +32,13 @@ impl Distributor<'_> {
             .map(|function| create_window_expr(function, &window.schema, properties, &context))
             .try_collect()?;
         let partition_keys = functions[0].partition_by().to_vec();
-        self.colocate_window_partitions(window, input)?.map_plan(|plan| {
+        let thread_count = self.count_tasks(&input.location) * input.get_thread_count();
+        let input = match self.environment.settings.combiner && thread_count > 1 {
+            true => self.apply_rank_limit(window, functions[0].as_ref(), input, thread_count)?,
+            false => input,
+        };
+        let input = self.colocate_window_partitions(window, input)?;
+        self.apply_rank_limit(window, functions[0].as_ref(), input, 1)?.map_plan(|plan| {
             let operator: Arc<dyn ExecutionPlan> =
                 if functions.iter().all(|function| function.uses_bounded_memory()) {
                     let mode = InputOrderMode::Sorted;
@@ -106,7 +112,7 @@ fn sort_window_input(
 }
 
 /// Returns the `PARTITION BY` expressions that all `functions` share.
-fn list_common_partition_keys(functions: &[Expr]) -> Vec<&Expr> {
+pub(super) fn list_common_partition_keys(functions: &[Expr]) -> Vec<&Expr> {
     let mut keys = functions.first().map_or(&[][..], get_partition_keys).iter().collect_vec();
     keys.retain(|key| functions.iter().all(|function| get_partition_keys(function).contains(key)));
     keys
@@ -117,7 +123,7 @@ fn get_partition_keys(function: &Expr) -> &[Expr] {
 }
 
 /// Returns the call that `expression` is, or is an alias of.
-fn find_window_call(expression: &Expr) -> Option<&WindowFunction> {
+pub(crate) fn find_window_call(expression: &Expr) -> Option<&WindowFunction> {
     match expression {
         Expr::Alias(alias) => find_window_call(&alias.expr),
         Expr::WindowFunction(call) => Some(call),

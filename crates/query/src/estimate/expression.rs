@@ -66,6 +66,24 @@ pub(super) fn limit_distinct_count(
     }
 }
 
+/// Returns the typical number of values of `expression`, if it divides its operands into ranges.
+pub(super) fn count_ranges(expression: &Expr) -> Option<f64> {
+    match expression {
+        Expr::Alias(alias) => count_ranges(&alias.expr),
+        Expr::Case(_) => count_constant_results(expression),
+        Expr::ScalarFunction(call) => match (call.name(), &call.args[..]) {
+            ("range_index", _) => Some(1000.0),
+            // Amounts span about a dozen factors of two.
+            (
+                "logarithmic_bucket",
+                [_, Expr::Literal(ScalarValue::Int32(Some(precision)), _), ..],
+            ) => Some(12.0 * 2_f64.powi(*precision)),
+            _ => None,
+        },
+        _ => None,
+    }
+}
+
 /// Returns the number of results of nested `CASE` expressions, if all are literals.
 fn count_constant_results(expression: &Expr) -> Option<f64> {
     let Expr::Case(case) = expression else { return expression.as_literal().map(|_| 1.0) };

@@ -9,6 +9,9 @@ use super::{
 /// An anti join is assumed to keep at least this fraction, since an underestimate costs more.
 const MIN_UNMATCHED_FRACTION: f64 = 0.1;
 
+/// The same for the rows that an outer join pads with NULLs.
+const MIN_PADDED_FRACTION: f64 = 0.02;
+
 /// Estimates the output of `join`.
 pub(super) fn estimate_join(join: &Join, left: &Estimate, right: &Estimate) -> Estimate {
     let (left_schema, right_schema) = (join.left.schema(), join.right.schema());
@@ -42,6 +45,21 @@ pub(super) fn estimate_join(join: &Join, left: &Estimate, right: &Estimate) -> E
             }
         }
     }
+    for (output, is_padded, match_fraction) in [
+        (&mut left_output, is_right_preserved, right_fraction),
+        (&mut right_output, is_left_preserved, left_fraction),
+    ] {
+        for column in output.columns.iter_mut().filter(|_| is_padded) {
+            column.null_fraction =
+                column.null_fraction.max((1.0 - match_fraction).clamp(MIN_PADDED_FRACTION, 0.999));
+        }
+    }
+    // In a self-join, the columns of the two inputs come from different rows of their table.
+    for column in &mut right_output.columns {
+        column
+            .source_table
+            .take_if(|table| left.columns.iter().any(|other| other.source_table == Some(*table)));
+    }
     let selectivity = estimate_key_selectivity(&left_keys, left, &right_keys, right);
     let matches = Estimate {
         row_count: (left.row_count * right.row_count * selectivity).max(1.0),
@@ -62,6 +80,8 @@ fn equate_columns(inputs: [&ColumnEstimate; 2], outputs: [&mut ColumnEstimate; 2
     for output in outputs {
         output.distinct_count = inputs[0].distinct_count.min(inputs[1].distinct_count);
         output.null_fraction = 0.0;
+        let tables = inputs.iter().filter_map(|input| input.source_table);
+        output.source_table = tables.min_by_key(|&(_, row_count)| row_count as u64);
         output.heavy_hitters = inputs[usize::from(!is_first_more_skewed)].heavy_hitters.clone();
     }
 }

@@ -11,19 +11,22 @@ mod statistics;
 use std::sync::Arc;
 
 use arrow::datatypes::DataType;
-use datafusion::common::DFSchema;
+use datafusion::common::{DFSchema, ScalarValue};
 use datafusion::logical_expr::utils::{conjunction, split_conjunction};
 use datafusion::logical_expr::{
-    Aggregate, Expr, ExprSchemable, FetchType, LogicalPlan, TableScan, lit,
+    Aggregate, Expr, ExprSchemable, FetchType, LogicalPlan, TableScan, Window, lit,
 };
 use itertools::Itertools;
 use rumordb_fusion::FusedScanNode;
-use rumordb_types::TableSchema;
+use rumordb_types::{TableId, TableSchema};
 
-use self::expression::limit_distinct_count;
+use self::expression::{count_ranges, limit_distinct_count};
 pub(crate) use self::join::{estimate_key_selectivity, estimate_match_fraction};
 pub(crate) use self::selectivity::estimate_selectivity;
 pub(crate) use self::statistics::StatisticsCache;
+use crate::distribute::find_window_call;
+use crate::rewrite::SimpleCall;
+use crate::shared_plan::SharedPlan;
 use crate::stored_table::{find_table_schema, list_projection};
 
 /// The row count assumed for a table that is not stored, such as a system table.
@@ -53,6 +56,9 @@ pub(crate) struct ColumnEstimate {
     pub range: Option<(f64, f64)>,
     /// The hashes of the most frequent values, each with its fraction of all rows.
     pub heavy_hitters: Arc<[(u64, f64)]>,
+    /// The stored table of which one row determines the value, and its row count. Keys from one table
+    /// have no more combinations than it has rows.
+    pub source_table: Option<(TableId, f64)>,
 }
 
 /// The source of the estimates of stored tables.
@@ -95,9 +101,8 @@ pub(crate) fn estimate_node(
             Ok(FetchType::Literal(fetch)) => input.limit_rows(fetch),
             _ => (*input).clone(),
         },
-        (LogicalPlan::SubqueryAlias(_) | LogicalPlan::Window(_), [input]) => {
-            (*input).clone().fill_columns(plan.schema())
-        }
+        (LogicalPlan::SubqueryAlias(_), [input]) => (*input).clone(),
+        (LogicalPlan::Window(window), [input]) => estimate_window(window, input),
         (LogicalPlan::Union(_), [first, rest @ ..]) => {
             rest.iter().fold((*first).clone(), |union, input| union.append_rows(input))
         }
@@ -113,6 +118,7 @@ pub(crate) fn estimate_node(
         }
         (LogicalPlan::EmptyRelation(_), _) => Estimate::unknown(1.0, plan),
         (_, [first, ..]) => Estimate::unknown(first.row_count, plan),
+        (_, []) if let Some(shared) = SharedPlan::from_plan(plan) => shared.estimate.clone(),
         (_, []) => match FusedScanNode::from_plan(plan) {
             Some(scan) => estimate_fused_scan(scan, plan, tables),
             None => Estimate::unknown(UNKNOWN_ROW_COUNT, plan),
@@ -158,6 +164,24 @@ fn estimate_fused_scan(
     estimate.set_row_count(scan.get_row_estimate())
 }
 
+fn estimate_window(window: &Window, input: &Estimate) -> Estimate {
+    let mut output = input.clone().fill_columns(&window.schema);
+    for (call, column) in window.window_expr.iter().zip(&mut output.columns[input.columns.len()..])
+    {
+        let Some(call) = find_window_call(call) else { continue };
+        let keys = input.estimate_expressions(&call.params.partition_by, window.input.schema());
+        let highest_value = match (call.fun.name(), &call.params.args[..]) {
+            ("dense_rank" | "rank" | "row_number", _) => {
+                input.row_count / estimate_group_count(&keys, input.row_count)
+            }
+            ("ntile", [Expr::Literal(ScalarValue::Int64(Some(count @ 1..)), _)]) => *count as f64,
+            _ => continue,
+        };
+        (column.distinct_count, column.range) = (highest_value, Some((0.0, highest_value)));
+    }
+    output
+}
+
 fn estimate_aggregate(aggregate: &Aggregate, input: &Estimate) -> Estimate {
     let groups = input.estimate_group_keys(aggregate);
     let row_count = estimate_group_count(&groups, input.row_count);
@@ -167,12 +191,29 @@ fn estimate_aggregate(aggregate: &Aggregate, input: &Estimate) -> Estimate {
         heavy_hitters: Arc::default(),
         ..group
     });
-    Estimate { row_count, columns: columns.collect() }.fill_columns(&aggregate.schema)
+    let mut output =
+        Estimate { row_count, columns: columns.collect() }.fill_columns(&aggregate.schema);
+    // Counts are close to the mean size of a group, so `count(*) = 1` can select many groups.
+    for (call, column) in aggregate.aggr_expr.iter().rev().zip(output.columns.iter_mut().rev()) {
+        if SimpleCall::parse(call).is_some_and(|call| call.get_name() == "count") {
+            column.distinct_count = row_count.min(2.0 * input.row_count / row_count);
+        }
+    }
+    output
 }
 
 /// Estimates the number of distinct combinations of `keys` in `row_count` rows.
 pub(crate) fn estimate_group_count(keys: &[ColumnEstimate], row_count: f64) -> f64 {
-    count_combinations(keys.iter().map(|key| key.distinct_count), row_count)
+    let mut factors: Vec<(Option<(TableId, f64)>, f64)> = Vec::new();
+    for key in keys {
+        match factors.iter_mut().find(|factor| factor.0 == key.source_table) {
+            Some((Some((_, table_row_count)), count)) => {
+                *count = table_row_count.min(*count * key.distinct_count)
+            }
+            _ => factors.push((key.source_table, key.distinct_count)),
+        }
+    }
+    count_combinations(factors.into_iter().map(|factor| factor.1), row_count)
 }
 
 /// Estimates the rows that remain of `row_count` if each of `task_count` tasks groups by `keys`.
@@ -187,6 +228,17 @@ pub(crate) fn estimate_combined_row_count(
             .min(key.count_sampled_values(row_count, 1.0 / task_count as f64))
     });
     count_combinations(counts, task_row_count) * task_count as f64
+}
+
+/// Returns whether hashing rows by `key` gives each of `task_count` tasks about the same load.
+pub(crate) fn is_evenly_hashed(
+    key: &ColumnEstimate,
+    task_count: usize,
+    rows_per_thread: f64,
+) -> bool {
+    let task_count = task_count as f64;
+    key.distinct_count >= task_count * rows_per_thread / 100.0
+        && key.get_top_fraction() * task_count <= 0.5
 }
 
 fn count_combinations(distinct_counts: impl Iterator<Item = f64>, row_count: f64) -> f64 {
@@ -255,8 +307,9 @@ impl Estimate {
         let indices = indices.filter_map(|column| schema.maybe_index_of_column(column));
         let arguments = self.select_columns(&indices.collect_vec()).columns;
         let only_argument = arguments.iter().exactly_one().ok();
-        let limit =
-            only_argument.and_then(|column| limit_distinct_count(expression, column, schema));
+        let limit = only_argument
+            .and_then(|column| limit_distinct_count(expression, column, schema))
+            .or_else(|| count_ranges(expression));
         let distinct_count =
             estimate_group_count(&arguments, self.row_count).min(limit.unwrap_or(f64::INFINITY));
         let data_type = expression.get_type(schema).unwrap_or(DataType::Null);
@@ -331,6 +384,7 @@ impl ColumnEstimate {
             value_bytes,
             range: None,
             heavy_hitters: Arc::default(),
+            source_table: None,
         }
     }
 }

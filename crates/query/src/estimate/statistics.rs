@@ -106,6 +106,7 @@ fn scale_samples(
             value_bytes: (merged.byte_count as f64 / sample_row_count).max(1.0),
             range,
             heavy_hitters: heavy_hitters.collect(),
+            source_table: Some((table.id, row_count)),
         }
     };
     let columns = (0..table.columns.len()).map(estimate_column).collect();

@@ -7,14 +7,13 @@
 
 use std::sync::Arc;
 
+use datafusion::common::Result;
 use datafusion::common::tree_node::{Transformed, TreeNode};
-use datafusion::common::{JoinConstraint, NullEquality, Result};
-use datafusion::logical_expr::{
-    Aggregate, Expr, ExprSchemable, Join, JoinType, LogicalPlan, Projection,
-};
+use datafusion::logical_expr::{Aggregate, Expr, ExprSchemable, LogicalPlan, Projection};
 use itertools::Itertools;
 
-use super::two_level::{SimpleCall, has_grouping_sets, refer_to};
+use super::RewriteContext;
+use super::two_level::{SimpleCall, has_grouping_sets, join_on_keys, refer_to};
 use crate::distribute::{PlanningEnvironment, is_repeatable};
 use crate::estimate::{estimate_group_count, estimate_plan};
 use crate::stored_table::contains_node;
@@ -44,6 +43,44 @@ pub(crate) fn separate_distinct_counts(
         }
     })?;
     Ok(rewritten.data)
+}
+
+/// Splits each large aggregate of the optimized `plan` so that [`super::distinct`] can compute each
+/// part in two levels: a part has one `DISTINCT` argument, and only functions that can be merged.
+pub(super) fn separate_distinct_arguments(
+    plan: LogicalPlan,
+    context: &RewriteContext,
+) -> Result<Transformed<LogicalPlan>> {
+    plan.transform_up(|node| {
+        let LogicalPlan::Aggregate(aggregate) = &node else { return Ok(Transformed::no(node)) };
+        let calls = aggregate.aggr_expr.iter().map(SimpleCall::parse).collect_vec();
+        let distinct_calls = calls.iter().flatten().filter(|call| call.call.params.distinct);
+        let arguments = distinct_calls
+            .map(|call| (call.argument, &call.call.params.filter))
+            .unique()
+            .collect_vec();
+        let find_branch = |&index: &usize| match &calls[index] {
+            Some(call) if !call.call.params.distinct => Some(0),
+            Some(call) => arguments
+                .iter()
+                .position(|known| *known == (call.argument, &call.call.params.filter)),
+            None => None,
+        };
+        let branches =
+            (0..calls.len()).into_group_map_by(find_branch).into_values().sorted().collect_vec();
+        if arguments.is_empty()
+            || branches.len() < 2
+            || has_grouping_sets(aggregate)
+            || estimate_plan(&aggregate.input, context.environment.tables).row_count
+                < context.environment.thresholds.rows_per_thread
+        {
+            return Ok(Transformed::no(node));
+        }
+        let mut aggregate = aggregate.clone();
+        aggregate.input =
+            context.prepare_for_rereading(Arc::unwrap_or_clone(aggregate.input))?.into();
+        join_branches(&aggregate, &branches).map(Transformed::yes)
+    })
 }
 
 fn is_large_distinct_count(
@@ -86,30 +123,14 @@ fn join_branches(aggregate: &Aggregate, branches: &[Vec<usize>]) -> Result<Logic
             .iter()
             .map(|&index| aggregate.aggr_expr[index].clone().unalias().alias(name_call(index)));
         let branch = Aggregate::try_new(aggregate.input.clone(), keys.collect(), calls.collect());
-        branch.map(|branch| Arc::new(LogicalPlan::Aggregate(branch)))
+        branch.map(LogicalPlan::Aggregate)
     };
-    let mut joined = build_branch(0)?;
-    for branch in 1..branches.len() {
-        let keys = (0..key_count)
-            .map(|index| (refer_to(&name_key(0, index)), refer_to(&name_key(branch, index))));
-        let (constraint, null_equality) = (JoinConstraint::On, NullEquality::NullEqualsNull);
-        let join = Join::try_new(
-            joined,
-            build_branch(branch)?,
-            keys.collect(),
-            None,
-            JoinType::Inner,
-            constraint,
-            null_equality,
-            false,
-        )?;
-        joined = Arc::new(LogicalPlan::Join(join));
-    }
+    let joined = join_on_keys((0..branches.len()).map(build_branch).try_collect()?, key_count)?;
     let names = (0..key_count)
         .map(|index| name_key(0, index))
         .chain((0..aggregate.aggr_expr.len()).map(name_call));
     let columns = names.zip(aggregate.schema.iter()).map(|(name, (qualifier, field))| {
         refer_to(&name).alias_qualified(qualifier.cloned(), field.name())
     });
-    Ok(LogicalPlan::Projection(Projection::try_new(columns.collect(), joined)?))
+    Ok(LogicalPlan::Projection(Projection::try_new(columns.collect(), Arc::new(joined))?))
 }

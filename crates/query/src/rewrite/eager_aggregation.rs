@@ -20,10 +20,11 @@ use rumordb_sql::{
     match_rounding, match_utc_cast,
 };
 
-use super::RewriteContext;
 use super::two_level::{
-    SimpleCall, UpperCall, build_upper_level, has_grouping_sets, project_upper_level, refer_to,
+    SimpleCall, UpperCall, build_upper_level, has_grouping_sets, inline_projections,
+    project_upper_level, refer_to,
 };
+use super::{MAX_REMAINING_FRACTION, RewriteContext};
 use crate::estimate::{estimate_group_count, estimate_plan};
 use crate::stored_table::contains_primary_key;
 
@@ -72,22 +73,7 @@ pub(super) fn aggregate_below_join(
 
 /// Returns the join below `aggregate`, and the keys and calls of `aggregate` over its columns.
 fn find_join_input(aggregate: &Aggregate) -> Result<Option<(&Join, Vec<Expr>)>> {
-    let mut expressions = [&aggregate.group_expr[..], &aggregate.aggr_expr].concat();
-    let mut input = aggregate.input.as_ref();
-    while let LogicalPlan::Projection(projection) = input
-        && !has_volatile_expression(input)
-    {
-        let substitute = |expression| match &expression {
-            Expr::Column(column) => Ok(Transformed::yes(
-                projection.expr[projection.schema.index_of_column(column)?].clone().unalias(),
-            )),
-            _ => Ok(Transformed::no(expression)),
-        };
-        let substituted =
-            expressions.into_iter().map(|expression| expression.transform_up(substitute));
-        expressions = substituted.map_ok(|expression| expression.data).try_collect()?;
-        input = &projection.input;
-    }
+    let (input, expressions) = inline_projections(aggregate)?;
     let is_valid = !has_grouping_sets(aggregate)
         && !has_volatile_expression(input)
         && !expressions.iter().any(Expr::is_volatile);
@@ -151,12 +137,20 @@ impl<'a> LowerLevel<'a> {
         let joined_row_count =
             estimate_plan(&aggregate.input, self.context.environment.tables).row_count;
         let key_estimates = estimate.estimate_expressions(&self.keys, self.schema);
+        // If the lower level has the same groups as the whole, then it adds no shuffle, and the columns
+        // of the other input are joined after the exchange.
+        let has_fewer_groups = eagerness == Eagerness::BeforeFusion
+            && self.context.environment.settings.combiner
+            && estimate.row_count >= self.context.environment.thresholds.rows_per_thread
+            && estimate_group_count(&key_estimates, estimate.row_count)
+                <= MAX_REMAINING_FRACTION * joined_row_count.min(estimate.row_count);
         if self.keys.is_empty()
-            || !self.context.is_combiner_useful(
-                &key_estimates,
-                estimate.row_count,
-                joined_row_count,
-            )
+            || !has_fewer_groups
+                && !self.context.is_combiner_useful(
+                    &key_estimates,
+                    estimate.row_count,
+                    joined_row_count,
+                )
         {
             return Ok(None);
         }
@@ -212,8 +206,12 @@ impl<'a> LowerLevel<'a> {
             let input = estimate_plan(&aggregate.input, environment.tables);
             let group_count =
                 estimate_group_count(&input.estimate_group_keys(aggregate), input.row_count);
-            self.keys.len() == self.join.on.len()
-                && key_count <= MAX_JOIN_KEYS_PER_GROUP * group_count
+            let lower = estimate_plan(
+                if self.is_left { &self.join.left } else { &self.join.right },
+                environment.tables,
+            );
+            let keys = lower.estimate_expressions(&self.keys, self.schema);
+            estimate_group_count(&keys, lower.row_count) <= MAX_JOIN_KEYS_PER_GROUP * group_count
         };
         key_count >= MIN_JOIN_KEY_COUNT.min(environment.thresholds.rows_per_thread)
             && (has_whole_groups || has_small_groups())
@@ -258,7 +256,7 @@ impl<'a> LowerLevel<'a> {
             "count" => when(argument.clone().is_not_null(), self.count_rows()?).end().ok()?,
             _ => argument.clone(),
         };
-        call.merge_partials(partial, None).ok()
+        Some(call.merge_partials(partial))
     }
 
     /// Returns the sum of `term` over the rows of one group that join with one other row.
@@ -269,7 +267,8 @@ impl<'a> LowerLevel<'a> {
             return Some(self.add_partial(build_sum(term.clone())));
         }
         if !data_type.is_signed_integer() && !matches!(data_type, DataType::Decimal128(..)) {
-            return None;
+            let is_movable = data_type.is_decimal() && self.can_evaluate_below(term);
+            return is_movable.then(|| self.add_partial(build_sum(term.clone())));
         }
         // A sum of BIGINT values can overflow where a NUMERIC sum that it is part of does not.
         let widened = if data_type == DataType::Int64 {
@@ -350,13 +349,22 @@ impl<'a> LowerLevel<'a> {
             }
             _ => false,
         };
-        is_safe && self.reads_lower_input(expression)
+        let is_total = || {
+            !self.is_padded
+                && expression.column_refs().iter().all(|column| self.schema.has_column(column))
+                && !can_fail(expression, self.schema)
+        };
+        (is_safe || is_total()) && self.reads_lower_input(expression)
     }
 
+    /// Returns whether the operands of `term` from the lower input are never NULL. An operand from the
+    /// other input is the same for a whole group, so if it is NULL, the group's sum is rightly NULL.
     fn is_never_null(&self, term: &Expr) -> bool {
         match match_arithmetic(term) {
             Some((left, _, right)) => self.is_never_null(left) && self.is_never_null(right),
-            None => matches!(term.nullable(&self.join.schema), Ok(false)),
+            None => {
+                !self.reads_lower_input(term) || matches!(term.nullable(self.schema), Ok(false))
+            }
         }
     }
 }

@@ -1,7 +1,7 @@
 //! Window functions without `PARTITION BY` over a large input.
 //!
-//! A sample splits the first sort key into ranges, and each range is a window partition of its own.
-//! A second evaluation of the input, the *summary*, aggregates each range. The value of a row is its
+//! A sample splits the sort keys into ranges, and each range is a window partition of its own.
+//! A second pass over the input, the *summary*, aggregates each range. The value of a row is its
 //! value within its range, combined with the summary of the preceding ranges. The functions that
 //! read neighboring rows are in [`super::window_edges`].
 
@@ -16,17 +16,17 @@ use datafusion::functions_window::row_number::row_number_udwf;
 use datafusion::logical_expr::expr::{AggregateFunction, WindowFunction};
 use datafusion::logical_expr::{
     Expr, JoinType, LogicalPlan, LogicalPlanBuilder, Operator, SortExpr, Window, WindowFrame,
-    WindowFrameBound, WindowFrameUnits, WindowFunctionDefinition, cast, ident, lit, when,
+    WindowFrameBound, WindowFrameUnits, WindowFunctionDefinition, cast, ident, lit,
 };
 use itertools::Itertools;
-use rumordb_sql::build_arithmetic;
+use rumordb_sql::{build_arithmetic, build_key_sample, build_range_bounds, build_range_index};
 
 use super::window_edges::NeighborCalls;
 use super::{RewriteContext, prune_columns};
-use crate::distribute::is_repeatable;
+use crate::distribute::find_rank_limit;
 use crate::estimate::estimate_plan;
 
-/// The input that is worth three evaluations, in multiples of the rows for one thread.
+/// The input that is worth three passes, in multiples of the rows for one thread.
 const MIN_THREAD_LOAD: f64 = 20.0;
 /// Ranges are assigned to tasks by hash, so a balanced load needs several for each task.
 const RANGES_PER_PARTITION: usize = 16;
@@ -37,8 +37,12 @@ pub(super) fn partition_global_windows(
     plan: LogicalPlan,
     context: &RewriteContext,
 ) -> Result<Transformed<LogicalPlan>> {
+    // Whether the query needs only the first rows of the next window operator, which one node can rank.
+    let mut has_rank_limit = false;
     plan.transform_down(|node| {
+        has_rank_limit |= context.environment.settings.combiner && find_rank_limit(&node).is_some();
         if let LogicalPlan::Window(window) = &node
+            && !std::mem::take(&mut has_rank_limit)
             && let Some(rewritten) = rewrite_window(window, context)?
         {
             return Ok(Transformed::new(rewritten, true, TreeNodeRecursion::Jump));
@@ -56,7 +60,8 @@ fn rewrite_window(window: &Window, context: &RewriteContext) -> Result<Option<Lo
     let Some(calls) = window.window_expr.iter().map(parse_call).collect::<Option<Vec<_>>>() else {
         return Ok(None);
     };
-    let row_count = estimate_plan(&window.input, environment.tables).row_count;
+    let estimate = estimate_plan(&window.input, environment.tables);
+    let row_count = estimate.row_count;
     if environment.layout.nodes.len() == 1
         || row_count < MIN_THREAD_LOAD * environment.thresholds.rows_per_thread
         || !calls.iter().map(|call| &call.params.order_by).all_equal()
@@ -71,33 +76,32 @@ fn rewrite_window(window: &Window, context: &RewriteContext) -> Result<Option<Lo
         let Some(value) = parts.split_call(call, field.data_type())? else { return Ok(None) };
         outputs.push(cast(value, field.data_type().clone()).alias(field.name()));
     }
-    let key = calls[0].params.order_by.first().filter(|key| key.expr.any_column_refs());
-    if key.is_none() && !(parts.range_calls.is_empty() && parts.neighbor_calls.is_empty()) {
+    let keys = calls[0].params.order_by.iter().filter(|key| key.expr.any_column_refs());
+    let keys = keys.cloned().collect_vec();
+    if keys.is_empty() && !(parts.range_calls.is_empty() && parts.neighbor_calls.is_empty()) {
         return Ok(None);
     }
-    let operands = window.window_expr.iter().flat_map(Expr::column_refs).sorted().dedup();
-    let operands = operands.cloned().map(Expr::Column).collect_vec();
-    let source = LogicalPlanBuilder::from(window.input.clone()).project(operands.clone())?;
-    let source = prune_columns(source.build()?, environment)?;
-    if !is_repeatable(&source) || window.window_expr.iter().any(Expr::is_volatile) {
-        return Ok(None);
-    }
-    let range = match key {
-        Some(key) => {
-            let mut bounds = sample_bounds(&source, key, row_count, context)?;
-            parts.neighbor_calls.widen_ranges(&mut bounds, key, row_count);
-            build_range_index(key, &bounds)?
+    let source = context.prepare_for_rereading(LogicalPlan::clone(&window.input))?;
+    let (input, range) = match keys.first() {
+        Some(first_key) => {
+            let key = estimate.estimate_expression(&first_key.expr, window.input.schema());
+            let range_count = (RANGES_PER_PARTITION * environment.layout.partitions.len())
+                .min(MAX_RANGE_COUNT)
+                .min(parts.neighbor_calls.limit_range_count(&key, row_count));
+            let bounds = context.share_plan(sample_bounds(
+                &source,
+                &keys,
+                row_count,
+                range_count,
+                context,
+            )?)?;
+            let range = build_range_index(Expr::from(bounds.schema().qualified_field(0)), &keys)?;
+            (LogicalPlanBuilder::new(source).cross_join(bounds)?, range)
         }
-        None => lit(0),
+        None => (LogicalPlanBuilder::new(source), lit(0)),
     };
-    let add_range = |input: LogicalPlan, columns: Vec<Expr>| {
-        LogicalPlanBuilder::new(input)
-            .project(columns.into_iter().chain([range.clone().alias(&range_name)]))
-    };
-    let input = add_range(
-        partition_global_windows(LogicalPlan::clone(&window.input), context)?.data,
-        columns,
-    )?;
+    let input = input.project(columns.into_iter().chain([range.alias(&range_name)]))?;
+    let summary_input = input.clone();
     let rows = match parts.neighbor_calls.is_empty() {
         true => add_window(input, parts.range_calls.clone())?,
         false => parts.neighbor_calls.add_windows(
@@ -110,7 +114,7 @@ fn rewrite_window(window: &Window, context: &RewriteContext) -> Result<Option<Lo
     if parts.summary_calls.is_empty() {
         return rows.project(outputs)?.build().map(Some);
     }
-    let summary = parts.build_summary(add_range(source, operands)?)?;
+    let summary = parts.build_summary(summary_input)?;
     let keys = (
         vec![Column::new_unqualified(&range_name)],
         vec![Column::from(summary.schema().qualified_field(0))],
@@ -122,52 +126,23 @@ fn add_window(input: LogicalPlanBuilder, calls: Vec<Expr>) -> Result<LogicalPlan
     if calls.is_empty() { Ok(input) } else { input.window(calls) }
 }
 
-/// Returns values of `key`, in its order, that split the rows of `input` into similar parts.
+/// Returns a plan of one value: the bounds that split `input` into `range_count` ranges of `keys`.
 fn sample_bounds(
     input: &LogicalPlan,
-    key: &SortExpr,
+    keys: &[SortExpr],
     row_count: f64,
+    range_count: usize,
     context: &RewriteContext,
-) -> Result<Vec<ScalarValue>> {
-    let environment = context.environment;
-    let range_count =
-        (RANGES_PER_PARTITION * environment.layout.partitions.len()).min(MAX_RANGE_COUNT);
+) -> Result<LogicalPlan> {
     let sample_count = SAMPLES_PER_RANGE * range_count as f64;
     // The limit only guards against a row count that is estimated far too low.
-    let sample = LogicalPlanBuilder::new(input.clone())
-        .project([key.expr.clone().alias("key")])?
-        .filter(ident("key").is_not_null().and(random().lt(lit(sample_count / row_count))))?
+    LogicalPlanBuilder::new(input.clone())
+        .filter(random().lt(lit(sample_count / row_count)))?
         .limit(0, Some(100 * sample_count as usize))?
-        .sort([key.with_expr(ident("key"))])?;
-    let batches = environment.coordinator.run_plan(prune_columns(sample.build()?, environment)?)?;
-    let rows = batches
-        .iter()
-        .flat_map(|batch| (0..batch.num_rows()).map(move |row| (batch, row)))
-        .collect_vec();
-    let bounds = rows.iter().step_by(rows.len().div_ceil(range_count).max(1));
-    let bounds: Vec<_> = bounds
-        .map(|(batch, row)| ScalarValue::try_from_array(batch.column(0), *row))
-        .try_collect()?;
-    Ok(bounds.into_iter().dedup().collect())
-}
-
-/// Returns an integer that never decreases in the order of `key`.
-fn build_range_index(key: &SortExpr, bounds: &[ScalarValue]) -> Result<Expr> {
-    let null_index = if key.nulls_first { -1 } else { bounds.len() as i32 + 1 };
-    when(key.expr.clone().is_null(), lit(null_index))
-        .otherwise(build_binary_search(key, bounds, 0)?)
-}
-
-fn build_binary_search(key: &SortExpr, bounds: &[ScalarValue], first_index: usize) -> Result<Expr> {
-    let (before, [bound, after @ ..]) = bounds.split_at(bounds.len() / 2) else {
-        return Ok(lit(first_index as i32));
-    };
-    let precedes = if key.asc { Expr::lt } else { Expr::gt };
-    when(
-        precedes(key.expr.clone(), lit(bound.clone())),
-        build_binary_search(key, before, first_index)?,
-    )
-    .otherwise(build_binary_search(key, after, first_index + before.len() + 1)?)
+        .aggregate(Vec::<Expr>::new(), [build_key_sample(keys)?.alias("sample")])?
+        .project([build_range_bounds(ident("sample"), range_count)?
+            .alias(context.generate_name("bounds"))])?
+        .build()
 }
 
 /// The calls into which the functions of one window are split.

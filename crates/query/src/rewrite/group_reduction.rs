@@ -12,7 +12,6 @@ use datafusion::logical_expr::{Expr, Join, JoinType, LogicalPlan, Projection};
 
 use super::RewriteContext;
 use super::two_level::{has_grouping_sets, refer_to};
-
 use crate::distribute::{ignores_unmatched_rows, is_repeatable};
 use crate::estimate::estimate_plan;
 
@@ -159,7 +158,7 @@ fn find_column<'a>(expression: &Expr, plan: &'a Arc<LogicalPlan>) -> Option<Plan
     }
 }
 
-fn count_leaf_rows(plan: &LogicalPlan, context: &RewriteContext) -> f64 {
+pub(super) fn count_leaf_rows(plan: &LogicalPlan, context: &RewriteContext) -> f64 {
     match &plan.inputs()[..] {
         [] => estimate_plan(plan, context.environment.tables).row_count,
         inputs => inputs.iter().map(|input| count_leaf_rows(input, context)).sum(),

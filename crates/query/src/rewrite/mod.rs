@@ -1,15 +1,20 @@
 //! Rewrites of logical plans that DataFusion's optimizer does not have.
 
+mod common_aggregates;
 mod distinct;
 mod distinct_branches;
 mod distinct_windows;
 mod eager_aggregation;
+mod fingerprint;
 mod fusion;
 mod global_window;
 mod group_reduction;
 mod join_order;
 mod nested_aggregates;
+mod outer_aggregation;
 mod outer_join_order;
+mod outer_join_pullup;
+mod percentiles;
 mod period_joins;
 mod scans;
 mod semi_join_pushdown;
@@ -23,10 +28,13 @@ mod window_edges;
 use std::cell::Cell;
 
 use datafusion::common::Result;
+use datafusion::common::tree_node::Transformed;
 use datafusion::logical_expr::LogicalPlan;
 use rumordb_sql::remove_unused_columns;
 
+use self::common_aggregates::share_common_aggregates;
 use self::distinct::{deduplicate_inner_inputs, split_distinct_aggregates};
+use self::distinct_branches::separate_distinct_arguments;
 pub(crate) use self::distinct_branches::separate_distinct_counts;
 use self::distinct_windows::group_distinct_windows;
 use self::eager_aggregation::{Eagerness, aggregate_eagerly};
@@ -35,7 +43,10 @@ use self::global_window::partition_global_windows;
 use self::group_reduction::reduce_joined_groups;
 use self::join_order::reorder_joins;
 use self::nested_aggregates::remove_nested_aggregates;
+use self::outer_aggregation::aggregate_inner_joins;
 use self::outer_join_order::postpone_small_joins;
+use self::outer_join_pullup::pull_up_outer_joins;
+use self::percentiles::count_percentile_values;
 use self::period_joins::aggregate_below_period_joins;
 use self::scans::narrow_scans;
 use self::semi_join_pushdown::push_down_semi_joins;
@@ -46,8 +57,10 @@ pub(crate) use self::subqueries::{
 pub(crate) use self::two_level::SimpleCall;
 use self::union_aggregates::aggregate_union_inputs;
 pub(crate) use self::unique_arguments::remove_needless_distincts;
-use crate::distribute::PlanningEnvironment;
-use crate::estimate::{ColumnEstimate, estimate_combined_row_count};
+use crate::distribute::{PlanningEnvironment, is_repeatable};
+use crate::estimate::{ColumnEstimate, estimate_combined_row_count, estimate_plan};
+use crate::shared_plan::SharedPlan;
+use crate::stored_table::contains_node;
 
 /// An additional level of aggregation must leave at most this fraction of the rows.
 const MAX_REMAINING_FRACTION: f64 = 0.5;
@@ -62,30 +75,9 @@ pub(crate) fn rewrite_plan(
         .transform_data(|plan| group_distinct_windows(plan, &context))?
         .transform_data(|plan| aggregate_union_inputs(plan, &context))?
         .transform_data(|plan| aggregate_below_period_joins(plan, &context))?;
-    let plan = match simplified.transformed {
-        true => remove_unused_columns(simplified.data, environment.session)?,
-        false => simplified.data,
-    };
-    let reordered = push_down_semi_joins(plan, environment.tables)?
-        .transform_data(|plan| reorder_joins(plan, environment.tables))?
-        .transform_data(|plan| postpone_small_joins(plan, environment.tables))?
-        .transform_data(|plan| reduce_joined_groups(plan, &context))?
-        .transform_data(|plan| partition_global_windows(plan, &context))?;
-    let plan = match reordered.transformed {
-        true => remove_unused_columns(reordered.data, environment.session)?,
-        false => reordered.data,
-    };
-    let plan = split_distinct_aggregates(plan, &context)?;
-    let plan = aggregate_eagerly(plan, &context, Eagerness::BeforeFusion)?.data;
-    // A fused scan is faster than the general combiners below, so it takes what it can first.
-    let plan = fuse_scans(plan, environment)?;
-    let plan = deduplicate_inner_inputs(plan, &context)?;
-    let combined = aggregate_eagerly(plan, &context, Eagerness::AfterFusion)?;
-    let plan = match combined.transformed {
-        true => fuse_scans(combined.data, environment)?,
-        false => combined.data,
-    };
-    narrow_scans(plan)
+    let plan = context.remove_unused_columns(simplified)?;
+    let plan = share_common_aggregates(plan, &context)?;
+    context.rewrite_aggregates(context.rewrite_joins(plan)?)
 }
 
 /// Makes the scans of `plan` read only the columns that its output depends on.
@@ -102,6 +94,64 @@ struct RewriteContext<'a> {
 }
 
 impl RewriteContext<'_> {
+    /// The first half of the rewrites, which orders the joins of `plan`.
+    fn rewrite_joins(&self, plan: LogicalPlan) -> Result<LogicalPlan> {
+        let tables = self.environment.tables;
+        let reordered = aggregate_inner_joins(plan, self)?
+            .transform_data(|plan| pull_up_outer_joins(plan, tables))?
+            .transform_data(|plan| push_down_semi_joins(plan, tables))?
+            .transform_data(|plan| reorder_joins(plan, tables))?
+            .transform_data(|plan| postpone_small_joins(plan, tables))?
+            .transform_data(|plan| reduce_joined_groups(plan, self))?;
+        self.remove_unused_columns(reordered)
+    }
+
+    /// The second half, which splits the windows and aggregates of `plan`, and fuses its scans.
+    fn rewrite_aggregates(&self, plan: LogicalPlan) -> Result<LogicalPlan> {
+        let plan = self.remove_unused_columns(count_percentile_values(plan, self)?)?;
+        let plan = self.remove_unused_columns(partition_global_windows(plan, self)?)?;
+        let plan = self.remove_unused_columns(separate_distinct_arguments(plan, self)?)?;
+        let plan = split_distinct_aggregates(plan, self)?;
+        let plan = aggregate_eagerly(plan, self, Eagerness::BeforeFusion)?.data;
+        // A fused scan is faster than the general combiners below, so it takes what it can first.
+        let plan = fuse_scans(plan, self.environment)?;
+        let plan = deduplicate_inner_inputs(plan, self)?;
+        let combined = aggregate_eagerly(plan, self, Eagerness::AfterFusion)?;
+        narrow_scans(match combined.transformed {
+            true => fuse_scans(combined.data, self.environment)?,
+            false => combined.data,
+        })
+    }
+
+    fn remove_unused_columns(&self, plan: Transformed<LogicalPlan>) -> Result<LogicalPlan> {
+        match plan.transformed {
+            true => remove_unused_columns(plan.data, self.environment.session),
+            false => Ok(plan.data),
+        }
+    }
+
+    /// Returns a leaf whose copies read one evaluation of `plan`, whose joins are already ordered.
+    fn share_plan(&self, plan: LogicalPlan) -> Result<LogicalPlan> {
+        let estimate = estimate_plan(&plan, self.environment.tables);
+        let plan =
+            self.rewrite_aggregates(remove_unused_columns(plan, self.environment.session)?)?;
+        Ok(SharedPlan { name: self.generate_name("shared"), plan: plan.into(), estimate }
+            .into_plan())
+    }
+
+    /// Returns a plan whose copies all have the same rows of `plan`. A scan, also with the lookups of
+    /// a fused scan, runs again, which costs less than storing its rows. Any other plan is shared.
+    fn prepare_for_rereading(&self, plan: LogicalPlan) -> Result<LogicalPlan> {
+        let is_costly =
+            |node: &LogicalPlan| matches!(node, LogicalPlan::Aggregate(_) | LogicalPlan::Join(_));
+        match is_repeatable(&plan)
+            && !contains_node(&fuse_scans(plan.clone(), self.environment)?, is_costly)
+        {
+            true => Ok(plan),
+            false => self.share_plan(plan),
+        }
+    }
+
     /// Returns whether grouping `row_count` rows by `keys` in each partition leaves far fewer rows
     /// than they are, and than the `consumed_row_count` that the operator above them passes on.
     fn is_combiner_useful(

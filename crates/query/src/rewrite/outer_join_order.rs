@@ -51,7 +51,10 @@ fn swap_joins(plan: &LogicalPlan, tables: &dyn TableEstimates) -> Option<Logical
     Projection::try_new(columns, replace_inputs(inner, inputs)?).ok().map(LogicalPlan::Projection)
 }
 
-fn replace_inputs(join: &Join, [left, right]: [Arc<LogicalPlan>; 2]) -> Option<Arc<LogicalPlan>> {
+pub(super) fn replace_inputs(
+    join: &Join,
+    [left, right]: [Arc<LogicalPlan>; 2],
+) -> Option<Arc<LogicalPlan>> {
     let schema = build_join_schema(left.schema(), right.schema(), &join.join_type).ok()?.into();
     Some(Arc::new(LogicalPlan::Join(Join { left, right, schema, ..join.clone() })))
 }

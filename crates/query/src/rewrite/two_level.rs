@@ -3,10 +3,11 @@
 use std::sync::Arc;
 
 use datafusion::common::tree_node::{Transformed, TreeNode};
-use datafusion::common::{Column, Result};
+use datafusion::common::{Column, NullEquality, Result};
 use datafusion::logical_expr::expr::AggregateFunction;
 use datafusion::logical_expr::{
-    Aggregate, Expr, ExprFunctionExt, ExprSchemable, LogicalPlan, Projection, lit, when,
+    Aggregate, Expr, ExprSchemable, JoinType, LogicalPlan, LogicalPlanBuilder, Projection, lit,
+    when,
 };
 use itertools::Itertools;
 use rumordb_sql::{build_sum, has_volatile_expression};
@@ -47,15 +48,11 @@ impl<'a> SimpleCall<'a> {
         self.call.func.call(vec![argument])
     }
 
-    /// Returns the function that merges the values of this call in `partial`, where `filter` holds.
-    pub(super) fn merge_partials(&self, partial: Expr, filter: Option<Expr>) -> Result<UpperCall> {
+    /// Returns the function that merges the values of this call in `partial`.
+    pub(super) fn merge_partials(&self, partial: Expr) -> UpperCall {
         let is_count = self.get_name() == "count";
         let function = if is_count { build_sum(partial) } else { self.apply_to(partial) };
-        let function = match filter {
-            Some(filter) => function.filter(filter).build()?,
-            None => function,
-        };
-        Ok(UpperCall { function, is_count })
+        UpperCall { function, is_count }
     }
 }
 
@@ -93,20 +90,47 @@ pub(super) fn project_upper_level(
 }
 
 /// Projects `input` to `values`, with the names and types of `original`. A flag marks each count.
-fn restore_columns(
+pub(super) fn restore_columns(
     original: &Aggregate,
     input: LogicalPlan,
     values: impl Iterator<Item = (Expr, bool)>,
 ) -> Result<LogicalPlan> {
     let mut columns = Vec::new();
-    for ((mut value, is_count), (qualifier, field)) in values.zip(original.schema.iter()) {
-        if is_count {
-            value = when(value.clone().is_not_null(), value).otherwise(lit(0_i64))?;
-        }
-        let value = value.cast_to(field.data_type(), input.schema())?;
+    for ((value, is_count), (qualifier, field)) in values.zip(original.schema.iter()) {
+        let value =
+            replace_null_count(value, is_count)?.cast_to(field.data_type(), input.schema())?;
         columns.push(value.alias_qualified(qualifier.cloned(), field.name()));
     }
     Ok(LogicalPlan::Projection(Projection::try_new(columns, Arc::new(input))?))
+}
+
+/// Returns `value`, or 0 if it is NULL and `is_count`.
+pub(super) fn replace_null_count(value: Expr, is_count: bool) -> Result<Expr> {
+    if is_count {
+        when(value.clone().is_not_null(), value).otherwise(lit(0_i64))
+    } else {
+        Ok(value)
+    }
+}
+
+/// Joins `branches`, which have the same groups, on their first `key_count` columns.
+pub(super) fn join_on_keys(branches: Vec<LogicalPlan>, key_count: usize) -> Result<LogicalPlan> {
+    let mut branches = branches.into_iter();
+    let first = branches.next().unwrap_or_default();
+    branches.try_fold(first, |joined, branch| {
+        let keys = [&joined, &branch].map(|input| input.schema().columns()[..key_count].to_vec());
+        match key_count {
+            0 => LogicalPlanBuilder::new(joined).cross_join(branch),
+            _ => LogicalPlanBuilder::new(joined).join_detailed(
+                branch,
+                JoinType::Inner,
+                keys.into(),
+                None,
+                NullEquality::NullEqualsNull,
+            ),
+        }?
+        .build()
+    })
 }
 
 /// Returns a reference to the unqualified column `name`.

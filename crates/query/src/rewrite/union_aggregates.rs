@@ -68,7 +68,7 @@ fn split_aggregate(aggregate: &Aggregate, context: &RewriteContext) -> Result<Op
         Union::try_new(union.inputs.iter().map(aggregate_branch).collect::<Result<_>>()?)?;
     let mut columns = names.iter().map(|name| refer_to(name));
     let upper_keys = columns.by_ref().take(keys.len()).collect();
-    let merges = calls.iter().zip(columns).map(|(call, column)| call.merge_partials(column, None));
-    build_upper_level(aggregate, LogicalPlan::Union(partials), upper_keys, merges.try_collect()?)
+    let merges = calls.iter().zip(columns).map(|(call, column)| call.merge_partials(column));
+    build_upper_level(aggregate, LogicalPlan::Union(partials), upper_keys, merges.collect())
         .map(Some)
 }

@@ -11,14 +11,15 @@ use datafusion::functions_window::rank::dense_rank_udwf;
 use datafusion::functions_window::row_number::row_number_udwf;
 use datafusion::logical_expr::expr::WindowFunction;
 use datafusion::logical_expr::{
-    Expr, LogicalPlanBuilder, Operator, SortExpr, WindowFrame, WindowFrameBound, WindowFrameUnits,
-    cast, ident, lit, when,
+    Expr, LogicalPlanBuilder, Operator, WindowFrame, WindowFrameBound, WindowFrameUnits, cast,
+    ident, lit, when,
 };
 use itertools::Itertools;
 use rumordb_sql::build_arithmetic;
 
 use super::RewriteContext;
 use super::global_window::add_output;
+use crate::estimate::ColumnEstimate;
 
 /// The index of the partition of the edges. No range has it.
 const EDGE_PARTITION: i32 = -2;
@@ -51,28 +52,25 @@ impl NeighborCalls {
         Some(ident(name))
     }
 
-    /// Removes the `bounds` of `key` that would make a range too narrow for the frames.
-    pub fn widen_ranges(&self, bounds: &mut Vec<ScalarValue>, key: &SortExpr, row_count: f64) {
-        for NeighborCall { units, distance, .. } in &self.0 {
-            if let (
-                WindowFrameUnits::Rows | WindowFrameUnits::Groups,
-                &ScalarValue::Int64(Some(count)),
-            ) = (units, distance)
-            {
-                let step =
-                    MIN_FRAMES_PER_RANGE as f64 * count as f64 * bounds.len() as f64 / row_count;
-                *bounds = bounds.drain(..).step_by(step.ceil().max(1.0) as usize).collect();
-                continue;
+    /// Returns the most ranges of `row_count` rows that are each wide enough for the frames. `key` is
+    /// the first sort key.
+    pub fn limit_range_count(&self, key: &ColumnEstimate, row_count: f64) -> usize {
+        let count_frames = |NeighborCall { units, distance, .. }: &NeighborCall| {
+            let span = match units {
+                WindowFrameUnits::Rows => row_count,
+                WindowFrameUnits::Groups => key.distinct_count,
+                WindowFrameUnits::Range => key.range.map(|(lowest, highest)| highest - lowest)?,
+            };
+            match (distance, distance.cast_to(&DataType::Float64)) {
+                (ScalarValue::IntervalMonthDayNano(Some(interval)), _) => {
+                    Some(span * 1e9 / interval.nanoseconds as f64)
+                }
+                (_, Ok(ScalarValue::Float64(Some(distance)))) => Some(span / distance),
+                _ => None,
             }
-            bounds.dedup_by(|next, previous| {
-                let (low, high) = if key.asc { (previous, next) } else { (next, previous) };
-                let limit = (0..MIN_FRAMES_PER_RANGE)
-                    .try_fold(low.clone(), |sum, _| sum.add_checked(distance));
-                !limit
-                    .and_then(|limit| limit.cast_to(&high.data_type()))
-                    .is_ok_and(|limit| limit <= *high)
-            });
-        }
+        };
+        let frame_count = self.0.iter().filter_map(count_frames).fold(f64::MAX, f64::min);
+        (frame_count as usize / MIN_FRAMES_PER_RANGE).max(1)
     }
 
     /// Computes `range_calls` and these calls. `range` is the column of `input` that has the range.

@@ -81,6 +81,7 @@ impl TableEstimates for Retail {
         let columns = list_columns(&table.name);
         let row_count = columns[0].2;
         let columns = columns.iter().map(|&(_, _, distinct_count)| ColumnEstimate {
+            source_table: None,
             distinct_count,
             partition_distinct_count: distinct_count.min(row_count / f64::from(NODE_COUNT)),
             null_fraction: 0.0,

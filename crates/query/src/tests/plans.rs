@@ -63,6 +63,26 @@ async fn strategies_follow_statistics_and_settings() {
             AUTO,
             "DataSourceExec",
         ),
+        (
+            "WITH g AS (SELECT k, count(*) AS n FROM sales GROUP BY k) SELECT * FROM g a JOIN g b ON a.n = b.k",
+            AUTO,
+            "computed once for several readers",
+        ),
+        (
+            "SELECT percentile_cont(0.5) WITHIN GROUP (ORDER BY id) FROM sales",
+            AUTO,
+            "logarithmic_bucket",
+        ),
+        (
+            "SELECT * FROM (SELECT id, rank() OVER (PARTITION BY tag ORDER BY amount) AS n FROM sales) r WHERE n <= 3",
+            AUTO,
+            "RankFilterExec",
+        ),
+        (
+            "SELECT s.id FROM sales s LEFT JOIN returns r ON r.amount = s.amount WHERE r.id IS NULL",
+            SHUFFLE,
+            "LeftAnti join",
+        ),
         ("SELECT * FROM sales WHERE id = 5", AUTO, "1 of 9 partitions"),
         ("SELECT tag, count(*) FROM sales GROUP BY 1", SHUFFLE, "combiner"),
         ("SELECT tag, count(*) FROM sales GROUP BY 1", SHUFFLE, "merged by relays"),
@@ -76,7 +96,7 @@ async fn strategies_follow_statistics_and_settings() {
         (
             "SELECT count(DISTINCT k), count(DISTINCT amount) FROM sales",
             SHUFFLE,
-            "hash shuffle by value_0",
+            "hash shuffle by value@",
         ),
         (
             "SELECT sum(s.amount * t.amount) FROM sales s JOIN items t ON s.quantity = t.k",

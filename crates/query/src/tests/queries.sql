@@ -156,3 +156,24 @@ SELECT id, sum(id) OVER (ORDER BY amount RANGE BETWEEN 0.5 PRECEDING AND 0.25 FO
 SELECT id, lag(k, 2, id) OVER (ORDER BY id), max(k) OVER (ORDER BY id GROUPS BETWEEN 2 FOLLOWING AND 3 FOLLOWING) FROM sales
 SELECT id, sum(amount) OVER (ORDER BY id ROWS BETWEEN 1 PRECEDING AND 1 FOLLOWING EXCLUDE CURRENT ROW) FROM sales
 SELECT id, max(ARRAY[quantity, k]) OVER (ORDER BY id) FROM sales
+SELECT tag, percentile_cont(0.3) WITHIN GROUP (ORDER BY amount), percentile_disc(0.9) WITHIN GROUP (ORDER BY amount DESC), count(k), max(id) FROM sales GROUP BY 1
+SELECT percentile_cont(ARRAY[0, 0.5, NULL, 1]) WITHIN GROUP (ORDER BY k - 70), mode() WITHIN GROUP (ORDER BY quantity), count(DISTINCT tag) FROM sales
+SELECT percentile_disc(0.5) WITHIN GROUP (ORDER BY amount), count(*) FROM sales WHERE id + k < -5
+SELECT quantity, percentile_cont(0.5) WITHIN GROUP (ORDER BY amount::float8 - 3) FILTER (WHERE quantity > 2), bool_or(k = 7) FROM sales GROUP BY 1 HAVING mode() WITHIN GROUP (ORDER BY tag) > ''
+SELECT percentile_disc(0.25) WITHIN GROUP (ORDER BY total), percentile_disc(0.5) WITHIN GROUP (ORDER BY n) FROM (SELECT sum(amount) AS total, count(*) AS n FROM sales GROUP BY k) g
+WITH g AS (SELECT k, tag, sum(amount) AS total, count(*) AS n FROM sales GROUP BY 1, 2) SELECT a.k, a.tag, a.total, a.n, b.n FROM g a JOIN g b ON a.k = b.k AND a.tag < b.tag
+WITH g AS (SELECT k, count(*) AS n FROM sales GROUP BY 1) SELECT k, n FROM g WHERE NOT EXISTS (SELECT FROM g h WHERE h.k = g.n) UNION ALL SELECT n, k FROM g
+SELECT k, sum(amount) FROM sales GROUP BY k HAVING sum(amount) > (SELECT avg(total) FROM (SELECT sum(amount) AS total FROM sales GROUP BY k) g)
+SELECT a.n, b.n FROM (SELECT k, count(tag) AS n FROM sales GROUP BY k) a JOIN (SELECT k, count(quantity) AS n FROM sales GROUP BY k) b USING (k)
+SELECT k, tag, ntile(4) OVER (ORDER BY sum(amount), k, tag), sum(count(*)) OVER (ORDER BY count(*) DESC, k NULLS FIRST, tag) FROM sales GROUP BY 1, 2
+SELECT i.tag, count(s.id), count(DISTINCT s.tag), sum(s.quantity * i.amount - s.amount) FROM items i LEFT JOIN sales s ON s.k = i.id AND i.quantity > 4 GROUP BY 1
+SELECT i.tag, count(*), sum(s.amount * i.quantity - s.amount), sum(s.amount - s.quantity * i.amount) FROM items i LEFT JOIN sales s ON s.k = i.id GROUP BY 1
+SELECT s.id, r.id, i.tag FROM sales s LEFT JOIN returns r ON r.id = s.id JOIN items i ON i.id = s.k AND i.quantity = 1
+SELECT s.id, r.id, i.tag FROM sales s LEFT JOIN returns r ON r.id = s.id JOIN items i ON i.id = r.k
+SELECT s.id, i.tag FROM sales s LEFT JOIN returns r ON r.k = s.k JOIN items i ON i.id = s.k WHERE r.k IS NULL
+SELECT * FROM (SELECT id, row_number() OVER (PARTITION BY k ORDER BY amount DESC, id) AS n FROM sales) r WHERE n = 2
+SELECT * FROM (SELECT id, rank() OVER w AS n, dense_rank() OVER w AS m FROM sales WINDOW w AS (PARTITION BY tag ORDER BY k DESC)) r WHERE m < 4
+SELECT * FROM (SELECT id, rank() OVER (ORDER BY repeat('x', 40) || k) AS n FROM sales) r WHERE n <= 5
+SELECT id, rank() OVER (ORDER BY k) FROM sales ORDER BY 2, 1 LIMIT 7
+SELECT id, k, dense_rank() OVER (ORDER BY k DESC NULLS LAST) FROM sales ORDER BY k DESC NULLS LAST, id LIMIT 20
+SELECT k, count(DISTINCT tag), count(DISTINCT quantity) FILTER (WHERE id > 9), sum(amount), bool_and(id > 50) FROM sales GROUP BY 1

@@ -17,8 +17,8 @@ use datafusion::logical_expr::{
 use rumordb_types::{SqlError, SqlResult, SqlState};
 
 use super::{
-    apply_to_arrays, build_preimage, decimal, long_list, numeric, ordered_set, ordering, regex,
-    series, string, temporal_cast,
+    apply_to_arrays, build_preimage, decimal, long_list, numeric, ordered_set, ordering, ranges,
+    regex, series, string, temporal_cast,
 };
 use crate::TimeZone;
 use crate::cast::cast_array_in_zone;
@@ -71,10 +71,18 @@ pub(crate) enum InternalFunction {
     ZonePeriod,
     /// `(SQLSTATE, message)`: raises that error.
     Raise,
+    /// `(value, is ascending, has NULLs first, ...)`: the leading bytes of a sort key.
+    KeyPrefix,
+    /// `(list of key prefixes, range count)`: those that divide the list into equal ranges.
+    RangeBounds,
+    /// `(range bounds, value, is ascending, has NULLs first, ...)`: the index of a sort key's range.
+    RangeIndex,
+    /// `(number, precision)`: an integer that never decreases with the number.
+    LogarithmicBucket,
 }
 
 /// The functions with their names, in the order of their declaration.
-const FUNCTION_NAMES: [(InternalFunction, &str); 23] = [
+const FUNCTION_NAMES: [(InternalFunction, &str); 27] = [
     (InternalFunction::ArrayFunction, "array_function"),
     (InternalFunction::Cast, "cast_value"),
     (InternalFunction::OrderKey, "order_key"),
@@ -98,6 +106,10 @@ const FUNCTION_NAMES: [(InternalFunction, &str); 23] = [
     (InternalFunction::Square, "square"),
     (InternalFunction::ZonePeriod, "zone_period"),
     (InternalFunction::Raise, "raise_error"),
+    (InternalFunction::KeyPrefix, "key_prefix"),
+    (InternalFunction::RangeBounds, "range_bounds"),
+    (InternalFunction::RangeIndex, "range_index"),
+    (InternalFunction::LogarithmicBucket, "logarithmic_bucket"),
 ];
 
 pub(super) static INTERNAL_FUNCTIONS: LazyLock<[Arc<ScalarUDF>; FUNCTION_NAMES.len()]> =
@@ -166,6 +178,10 @@ impl InternalFunction {
             Self::RoundNumeric => numeric::round_values(arguments, result_type),
             Self::NumericFunction => numeric::apply_function(arguments),
             Self::OnlyElement => ordered_set::take_only_elements(arguments[0].as_list()),
+            Self::KeyPrefix => ranges::compute_key_prefixes(arguments),
+            Self::RangeBounds => Ok(ranges::compute_range_bounds(arguments)),
+            Self::RangeIndex => ranges::compute_range_indices(arguments),
+            Self::LogarithmicBucket => ranges::compute_logarithmic_buckets(arguments),
             Self::Mode => ordered_set::compute_modes(arguments),
             Self::DiscretePercentile => {
                 ordered_set::compute_percentiles(arguments, false, result_type)

@@ -1,17 +1,67 @@
 //! The selection of one value from the list of a group's values.
+//!
+//! A call can have a further list as its last argument, with the number of occurrences of each value.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, Float64Array, ListArray, UInt32Array};
 use arrow::buffer::OffsetBuffer;
 use arrow::compute::{SortOptions, partition, sort_to_indices, take};
-use arrow::datatypes::{DataType, Float64Type};
-use datafusion::logical_expr::Operator;
+use arrow::datatypes::{DataType, Float64Type, Int64Type};
+use datafusion::common::DFSchema;
+use datafusion::logical_expr::expr::ScalarFunction;
+use datafusion::logical_expr::{Expr, ExprSchemable, Operator};
 use rumordb_types::{SqlError, SqlResult, SqlState};
 
+use super::internal::InternalFunction;
 use super::ordering::{compute_order_keys, normalize_nan};
 use super::temporal;
 use crate::cast::cast_array;
+
+/// A call of `mode`, `percentile_cont` or `percentile_disc` on the result of an `array_agg`.
+pub struct OrderedSetCall<'a> {
+    /// The list of a group's values.
+    pub values: &'a Expr,
+    /// The literal `true` if the values are sorted in ascending order, else `false`.
+    pub is_ascending: &'a Expr,
+    /// The fraction or the list of fractions. `None` for `mode`.
+    pub fractions: Option<&'a Expr>,
+    call: &'a ScalarFunction,
+}
+
+impl<'a> OrderedSetCall<'a> {
+    /// Returns the call that `expression` is, unless it already has counts.
+    pub fn parse(expression: &'a Expr) -> Option<Self> {
+        let Expr::ScalarFunction(call) = expression else { return None };
+        if let Some([values, is_ascending]) = InternalFunction::Mode.match_call(expression) {
+            return Some(Self { values, is_ascending, fractions: None, call });
+        }
+        let arguments = (InternalFunction::DiscretePercentile.match_call(expression))
+            .or_else(|| InternalFunction::ContinuousPercentile.match_call(expression))?;
+        let [values, is_ascending, fractions] = arguments else { return None };
+        Some(Self { values, is_ascending, fractions: Some(fractions), call })
+    }
+
+    /// Returns the call in which the list `counts` holds the number of occurrences of each value.
+    pub fn with_counts(&self, counts: Expr) -> Expr {
+        let mut call = self.call.clone();
+        call.args.insert(call.args.len() - 1, counts);
+        Expr::ScalarFunction(call)
+    }
+}
+
+/// Returns the number that `expression` converts to DOUBLE PRECISION, or else `expression`.
+pub fn remove_float_cast<'a>(expression: &'a Expr, schema: &DFSchema) -> &'a Expr {
+    let operand = match (expression, InternalFunction::Cast.match_call(expression)) {
+        (Expr::Cast(cast), _) => &cast.expr,
+        (_, Some([operand, ..])) => operand,
+        _ => expression,
+    };
+    let is_float_cast = matches!(expression.get_type(schema), Ok(DataType::Float64))
+        && operand.get_type(schema).is_ok_and(|source| source.is_numeric());
+    if is_float_cast { operand } else { expression }
+}
 
 pub(super) fn take_only_elements(lists: &ListArray) -> SqlResult<ArrayRef> {
     let find_index = |row| match lists.is_valid(row).then(|| lists.value_length(row)) {
@@ -35,9 +85,15 @@ pub(super) fn compute_modes(arguments: &[ArrayRef]) -> SqlResult<ArrayRef> {
     let find_mode = |row| {
         let indices = sort_list(arguments, row)?;
         let runs = partition(&[compute_order_keys(&take(values, &indices, None)?)?])?.ranges();
+        let count_run = |run: &Range<usize>| {
+            indices.values()[run.clone()]
+                .iter()
+                .map(|&index| get_count(arguments, 2, row, index))
+                .sum::<i64>()
+        };
         Ok(runs
             .iter()
-            .min_by_key(|run| std::cmp::Reverse(run.len()))
+            .min_by_key(|run| std::cmp::Reverse(count_run(run)))
             .map(|run| indices.value(run.start)))
     };
     let indices = (0..arguments[0].len()).map(find_mode).collect::<SqlResult<UInt32Array>>()?;
@@ -52,23 +108,28 @@ pub(super) fn compute_percentiles(
 ) -> SqlResult<ArrayRef> {
     let fraction_lists = arguments[2].as_list_opt::<i32>();
     let (mut neighbors, mut weights, mut lengths) = (Vec::new(), Vec::new(), Vec::new());
+    let mut end_ranks = Vec::new();
     for row in 0..arguments[0].len() {
         let indices = sort_list(arguments, row)?;
+        // For each sorted value, the number of occurrences of it and of all earlier ones.
+        let mut total_count = 0;
+        end_ranks.clear();
+        end_ranks.extend(indices.values().iter().map(|&index| {
+            total_count += get_count(arguments, 3, row, index);
+            total_count
+        }));
+        let find_index =
+            |rank: f64| indices.value(end_ranks.partition_point(|&end| end <= rank as i64));
         let fractions =
             fraction_lists.map_or_else(|| arguments[2].slice(row, 1), |lists| lists.value(row));
         lengths.push((fractions.len(), !indices.is_empty() && arguments[2].is_valid(row)));
         for fraction in fractions.as_primitive::<Float64Type>() {
-            let fraction =
-                fraction.map(check_fraction).transpose()?.filter(|_| !indices.is_empty());
+            let fraction = fraction.map(check_fraction).transpose()?.filter(|_| total_count > 0);
             let rank = fraction.map(|fraction| match is_continuous {
-                true => fraction * (indices.len() - 1) as f64,
-                false => (fraction * indices.len() as f64).ceil().max(1.0) - 1.0,
+                true => fraction * (total_count - 1) as f64,
+                false => (fraction * total_count as f64).ceil().max(1.0) - 1.0,
             });
-            neighbors.push(
-                rank.map(|rank| {
-                    [rank.floor(), rank.ceil()].map(|rank| indices.value(rank as usize))
-                }),
-            );
+            neighbors.push(rank.map(|rank| [rank.floor(), rank.ceil()].map(find_index)));
             weights.push(rank.map(f64::fract));
         }
     }
@@ -84,6 +145,17 @@ pub(super) fn compute_percentiles(
     let nulls = lengths.iter().map(|entry| entry.1).collect();
     let percentiles = cast_array(&percentiles, field.data_type())?;
     Ok(Arc::new(ListArray::try_new(field.clone(), offsets, percentiles, Some(nulls))?))
+}
+
+/// Returns the occurrences of a value of the list at `row`, given its `index` among the values of all
+/// lists. The counts are the argument at `position`, if there is one.
+fn get_count(arguments: &[ArrayRef], position: usize, row: usize, index: u32) -> i64 {
+    let Some(counts) = arguments.get(position).map(AsArray::as_list::<i32>) else { return 1 };
+    let offset = index as i32 - arguments[0].as_list::<i32>().value_offsets()[row];
+    counts
+        .values()
+        .as_primitive::<Int64Type>()
+        .value((counts.value_offsets()[row] + offset) as usize)
 }
 
 /// Returns `low + (high - low) * weights`, for floating-point numbers or intervals.
