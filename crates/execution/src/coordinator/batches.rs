@@ -19,21 +19,24 @@ use crate::task::request_task_reply;
 const MAX_BATCHED_INPUT_SIZE: u64 = 16 << 10;
 
 impl Coordinator {
-    /// Starts the first attempts of wide stages in batches, and all others directly.
+    /// Starts the first attempts in batches: one for each group of nodes if their stage is wide, else
+    /// one for each node.
     pub(super) fn start_attempts(&mut self, dispatches: Vec<Dispatch>) -> SqlResult<()> {
         let (batched, direct): (Vec<_>, Vec<_>) =
             dispatches.into_iter().partition(|dispatch| self.is_batched(dispatch));
         direct.iter().try_for_each(|dispatch| self.start_attempt(dispatch))?;
-        if batched.is_empty() {
-            return Ok(());
-        }
-        let mut groups = list_groups(&self.read_plan.layout);
+        let uses_relays = self.stages.iter().map(|stage| stage.uses_relays).collect_vec();
+        let needs_groups = batched.iter().any(|dispatch| uses_relays[dispatch.task.stage]);
+        let mut groups =
+            if needs_groups { list_groups(&self.read_plan.layout) } else { Vec::new() };
         groups.sort_by_cached_key(|group| Reverse(self.executor.compute_distance(group[0])));
         let group_indices: HashMap<_, _> = (groups.iter().enumerate())
             .flat_map(|(index, group)| group.iter().map(move |&node| (node, index)))
             .collect();
-        let get_key =
-            |dispatch: &Dispatch| (dispatch.task.stage, group_indices.get(&dispatch.node));
+        let get_key = |&Dispatch { task, node, .. }: &Dispatch| {
+            let group_index = group_indices.get(&node).filter(|_| uses_relays[task.stage]);
+            (task.stage, group_index.ok_or(node))
+        };
         let batched = batched
             .iter()
             .sorted_by_key(|dispatch| (get_key(dispatch), dispatch.node))
@@ -57,7 +60,6 @@ impl Coordinator {
             output.byte_counts.get(share).filter(|_| output.location == OutputLocation::Inline)
         };
         !dispatch.is_retry
-            && self.stages[dispatch.task.stage].uses_relays
             && dispatch.inputs.iter().filter_map(measure_inline_share).sum::<u64>()
                 <= MAX_BATCHED_INPUT_SIZE
     }
@@ -141,6 +143,12 @@ impl Coordinator {
             let call = self.start_call(reply.map(move |reply| Event::TaskEnded(attempt, reply)));
             self.attempts.entry(attempt).and_modify(|record| record.call = Some(call));
         }
+    }
+
+    /// Suspects the relays whose batch was overtaken. The query can end before their probes time out,
+    /// and the next one would wait for a paused relay again.
+    pub(super) fn suspect_overtaken_relays(&self) {
+        self.scheduler.list_overtaken_relays().for_each(|relay| self.executor.suspect_node(relay));
     }
 
     /// Frees the state of the query at each node, through the relay that gave it a task.

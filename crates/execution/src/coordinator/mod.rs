@@ -445,5 +445,6 @@ impl Drop for Coordinator {
         self.events.clear();
         self.executor.queries.release_state(self.query);
         self.release_participants();
+        self.suspect_overtaken_relays();
     }
 }

@@ -141,6 +141,8 @@ pub struct Scheduler {
     liveness: Liveness,
     /// The nodes whose attempt a later one overtook. Later stages avoid them.
     slow_nodes: BTreeSet<NodeId>,
+    /// The relays that have not replied since one of their attempts was overtaken.
+    overtaken_relays: BTreeSet<NodeId>,
     /// The task of every attempt, by attempt id.
     attempt_tasks: Vec<TaskId>,
     actions: Vec<Action>,
@@ -160,6 +162,7 @@ impl Scheduler {
             stages,
             liveness,
             slow_nodes: BTreeSet::new(),
+            overtaken_relays: BTreeSet::new(),
             attempt_tasks: vec![],
             actions: vec![],
             failure: None,
@@ -194,13 +197,18 @@ impl Scheduler {
     ) -> bool {
         let Some((id, attempt)) = self.remove_attempt(attempt) else { return false };
         self.liveness.record_contact(now, attempt.node);
-        attempt.relay.inspect(|&relay| self.liveness.record_contact(now, relay));
+        if let Some(relay) = attempt.relay {
+            self.liveness.record_contact(now, relay);
+            self.overtaken_relays.remove(&relay);
+        }
         if self.is_output_available(id) {
             return false;
         }
         let other_attempts = self.stages[id.stage].tasks[id.index].attempts.iter();
         let overtaken_attempts =
             other_attempts.filter(|other| other.started_at < attempt.started_at);
+        let unreported_attempts = overtaken_attempts.clone().filter(|other| !other.is_late);
+        self.overtaken_relays.extend(unreported_attempts.filter_map(|other| other.relay));
         self.slow_nodes.extend(overtaken_attempts.map(|other| other.node));
         self.stages[id.stage].refund_hedge(id.index, attempt);
         self.discard_output(id);

@@ -36,6 +36,11 @@ impl Scheduler {
         })
     }
 
+    /// Iterates over the relays that have not replied since one of their attempts was overtaken.
+    pub fn list_overtaken_relays(&self) -> impl Iterator<Item = NodeId> {
+        self.overtaken_relays.iter().copied()
+    }
+
     /// Returns whether `node` is neither suspected nor slow.
     pub fn is_reliable(&self, node: NodeId) -> bool {
         self.liveness.is_responsive(node) && !self.slow_nodes.contains(&node)

@@ -249,6 +249,10 @@ fn fault_of_a_relay_or_of_its_member_delays_a_scan_on_300_nodes_briefly() {
         simulation.run_query(&[(50, NodeId(node), condition)]).unwrap();
         println!("{condition:?} node {node}: {:?}", simulation.now);
         assert!(simulation.now < Duration::from_millis(limit));
+        let is_paused_relay = (condition, node) == (Condition::Paused, 1);
+        assert!(
+            simulation.scheduler.list_overtaken_relays().eq(is_paused_relay.then_some(NodeId(1)))
+        );
         assert!(simulation.probe_count < 5, "{} probes", simulation.probe_count);
     }
 }

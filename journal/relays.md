@@ -1,0 +1,71 @@
+# Dispatching and merging through relays
+
+## Problem
+
+On 300 machines a query without `items` needed 0.04 s of the cores and took 0.33 s. The coordinator made 300 calls for the scan,
+then 17 for a stage that merged the partial aggregates, which all passed through it twice, and then sent 300 messages to release the
+query. A round trip costs those machines 0.2 to 0.5 ms of CPU, so the calls alone are 60 to 160 ms on one node (computed). A client
+without a token paid for [299 more](clients-without-tokens.md).
+
+## Options
+
+Only the last was built.
+
+| option | why not |
+| --- | --- |
+| A coordinator in each region, with a scheduler of its own | It does not know which replicas in other regions are idle. The top cannot tell a slow member from a slow coordinator, so a hedge repeats a whole group. |
+| Tasks push their outputs to a merge task that was started in advance | A retry must be announced to that task, and it must then decide which attempt counts (I7). |
+| **Relays only carry and merge; the one scheduler still sees every task** | |
+
+A merged output is accepted only if the scheduler would accept each attempt in it. Otherwise the coordinator asks the relay for the
+separate outputs. The 1,000 seeded schedules of the scheduler's model run with relays too, and reach that case.
+
+## Results
+
+Measured with the main query on 99 local nodes and 3e6 sales, on a 32-core machine with a load average above 100. One binary ran both
+designs alternately, three times 15 queries each. The figures are the coordinator's, for each query. Its CPU time includes planning,
+its own scan and its background work.
+
+| design | query messages sent | kB sent | CPU, ms | median latency, ms |
+| --- | --- | --- | --- | --- |
+| direct calls and a merge stage | 204, 205, 206 | 283 | 43, 40, 43 | 174, 157, 158 |
+| relays | 28, 26, 25 | 26 to 27 | 23, 19, 21 | 182, 136, 154 |
+
+The latencies do not differ there: all nodes wait for the same busy cores, and no link has a delay. The same cluster, eight queries
+after each fault, every answer checked:
+
+| fault | member, ms | relay, ms |
+| --- | --- | --- |
+| SIGKILL | 132 to 242 | 172 to 284 |
+| SIGSTOP | 190 to 279 | 442 to 490 |
+
+## What went wrong
+
+- **A paused relay delayed all eight queries,** not one. Each ended through its hedges before a probe had timed out, so the coordinator
+  never suspected the node. It now suspects a relay whose batch was overtaken. Another coordinator still pays once.
+- **Rows in requests crossed the network twice.** A small shuffle travels inside the tasks' requests, and a test of the balance
+  of bytes found relays with twice the mean. A task with more than 16 KiB of them is now called directly. Broadcast rows and join keys
+  are equal for all tasks, and travel once for each batch.
+- **Hedges caused probes.** A node that had finished its task counted as silent once it got another, so 100 retries sent 100 probes
+  in the model. Silence now counts from the retry.
+
+## Not built: replicas that share a scan
+
+A query waits for its slowest replica set. If the three nodes of a set shared their three scans perfectly and at no cost, a set would
+take the harmonic mean of their times. Computed for 100 sets, as the median of 500 random fleets:
+
+| time of a machine | slowest machine | slowest set |
+| --- | --: | --: |
+| uniform between 1 and 2 | 2.00 | 1.88 |
+| 2 for a third of the machines, else 1 | 2.00 | 2.00 |
+| 2 for one in twenty, else 1 | 2.00 | 1.50 |
+
+So sharing gains at most a quarter of a scan of about 0.1 s, and the replicas are a round trip of 30 ms apart. It would gain more
+for long scans, and a quarter while a node or a region is down. A machine that is far slower than the rest is hedged instead: its relay
+reports it after twice the median of its group, or 80 ms more than that median if that is later.
+
+## Small aggregates
+
+In a profile of the coordinator of two small aggregates on 12 nodes, binding had 7% of the samples, planning 19%, decoding plans 4%
+and system calls 26%. No single cause stood out. The tasks of a narrow stage that share a node now also share a call, which makes 3 of
+9 for a small table (computed). The machine was too busy to measure a p99.
