@@ -142,7 +142,6 @@ impl Assembly {
         dimension: &CachedDimension,
         caller: &RowCaller,
     ) -> SqlResult<Block> {
-        dimension.record_scan();
         let table =
             project_schema(&dimension.schema, self.columns.iter().map(|column| &column.definition));
         let build_output = |column: &Arc<CachedColumn>| {
@@ -160,7 +159,6 @@ impl Assembly {
             environment.as_ref(),
         )?;
         let pieces = Arc::new(client).fetch_hashes(self.unknown_keys.clone()).await?;
-        dimension.record_scan();
         let pieces = pieces.into_iter().map(|piece| {
             let columns = spread_values(&piece.matches, piece.columns);
             EntryValues {

@@ -36,14 +36,17 @@ const MAX_DIRECT_OWNER_COUNT: usize = 6;
 const OWNER_HEDGE_DELAY: Duration = Duration::from_millis(80);
 const COLLECTOR_HEDGE_DELAY: Duration = Duration::from_millis(200);
 const RELAY_HEDGE_DELAY: Duration = Duration::from_millis(350);
+/// A refresh can also wait for the next batch of its relay.
+const REFRESH_HEDGE_DELAY: Duration = Duration::from_millis(800);
 /// The number of nodes that are tried as a relay or as one collector.
 const CANDIDATE_COUNT: usize = 3;
 const CALL_TIMEOUT: Duration = Duration::from_secs(2);
 /// The limit on the changed rows of a table. Sending more to every node costs more than a new fetch.
 const MAX_CHANGED_ROW_COUNT: usize = 32_768;
 const MIN_CHANGED_ROW_LIMIT_PER_PARTITION: usize = 256;
-/// Reading this many rows by key costs about as much as scanning a partition of a large dimension.
-const MAX_KEY_READS_PER_PARTITION: usize = 64;
+/// All nodes of a region request keys at once, so each owner reads about as many as each node
+/// requests. This many reads cost as much as one scan of a large dimension, which all would share.
+const MAX_KEY_READ_COUNT: usize = 768;
 
 /// Makes the calls of one task, relay or refresh.
 pub(super) struct RowCaller {
@@ -63,11 +66,6 @@ pub(super) struct RequestSender<'a> {
 }
 
 impl RowCaller {
-    /// Returns whether owners should read `key_count` keys one by one, instead of scanning.
-    pub fn prefers_key_reads(&self, key_count: usize) -> bool {
-        key_count <= MAX_KEY_READS_PER_PARTITION * self.read_plan.layout.partitions.len()
-    }
-
     /// Asks the owners of all partitions that `request` concerns.
     pub async fn gather_rows(&self, request: &RowRequest) -> SqlResult<RowResponse> {
         let (sender, groups) = (self.build_sender(request), self.group_partitions(request));
@@ -99,7 +97,8 @@ impl RowCaller {
         let relays = relays.unique().take(CANDIDATE_COUNT).collect_vec();
         let (sender, role) =
             (self.build_sender(request), query.map_or(Role::RefreshRelay, Role::QueryRelay));
-        sender.race_nodes(&relays, &role, RELAY_HEDGE_DELAY).await
+        let hedge_delay = query.map_or(REFRESH_HEDGE_DELAY, |_| RELAY_HEDGE_DELAY);
+        sender.race_nodes(&relays, &role, hedge_delay).await
     }
 
     fn build_sender<'a>(&'a self, request: &'a RowRequest) -> RequestSender<'a> {
@@ -205,6 +204,11 @@ impl RequestSender<'_> {
         decode_message::<SqlResult<EncodedResponse>>(&response)??
             .decode_response(self.executor, self.request)
     }
+}
+
+/// Returns whether owners should read `key_count` keys one by one, instead of scanning.
+pub(super) fn prefers_key_reads(key_count: usize) -> bool {
+    key_count <= MAX_KEY_READ_COUNT
 }
 
 /// Answers `request` from this node's replicas of `partitions`.

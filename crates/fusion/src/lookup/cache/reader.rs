@@ -11,7 +11,7 @@ use rumordb_types::{Distribution, SqlResult};
 use super::assembly::Assembly;
 use super::block::{Block, CachedColumn};
 use super::evaluation::{Evaluator, list_input_columns};
-use super::gather::{RowCaller, build_unavailable_error};
+use super::gather::{RowCaller, build_unavailable_error, prefers_key_reads};
 use super::protocol::{RowRequest, RowResponse};
 use super::state::{
     BlockId, CachedDimension, Contents, DimensionCache, KeyColumn, SegmentBlock, extract_changes,
@@ -215,10 +215,16 @@ impl CacheReader {
         let (CachedLookup { dimension, columns, .. }, pool) =
             (plan.lookup, self.environment.get_memory_pool());
         let assembly = Assembly::start_assembly(&plan.new_columns, columns, &plan.contents, pool)?;
-        let is_scanned = plan.contents.blocks.is_empty()
-            || !self.caller.prefers_key_reads(assembly.unknown_keys.len());
+        let is_scanned =
+            plan.contents.blocks.is_empty() || !prefers_key_reads(assembly.unknown_keys.len());
         let fetched = if is_scanned {
-            assembly.fetch_by_scan(dimension, &self.caller).await?
+            // The background work waits for a large fetch. Frequent small ones must not starve it.
+            let is_large = assembly.unknown_keys.len() > MAX_SMALL_KEY_COUNT;
+            let defer_refresh = || is_large.then(|| dimension.record_scan());
+            defer_refresh();
+            let fetched = assembly.fetch_by_scan(dimension, &self.caller).await?;
+            defer_refresh();
+            fetched
         } else {
             let tables = vec![dimension.build_request(columns, &assembly.unknown_keys)];
             let response = self

@@ -15,7 +15,7 @@ use rumordb_types::{SqlResult, VersionVector};
 
 use super::assembly::Assembly;
 use super::block::{Block, CachedColumn};
-use super::gather::RowCaller;
+use super::gather::{RowCaller, prefers_key_reads};
 use super::protocol::{RowRequest, RowResponse};
 use super::state::{BlockId, CachedDimension, DimensionCache, KeyColumn, extract_changes};
 
@@ -25,8 +25,6 @@ pub(super) const REFRESH_INTERVAL: Duration = Duration::from_millis(300);
 const SCAN_INTERVAL: Duration = Duration::from_secs(2);
 /// The rounds in between build only blocks of at most this many keys.
 const MAX_SMALL_KEY_COUNT: usize = 16_384;
-/// The limit on the keys that a node adds to the batch of its relay.
-const MAX_RELAYED_KEY_COUNT: usize = 2048;
 /// A round builds blocks until it has this many keys, or this part of all missing ones as a divisor.
 /// Small rounds delay no query, and reuse each other's memory.
 const KEYS_PER_ROUND: usize = 500_000;
@@ -165,10 +163,9 @@ impl Refresh {
         let pool = caller.executor.get_memory_pool();
         let start_assembly = || Assembly::start_assembly(&key_columns, &columns, &contents, pool);
         let assembly = (!key_columns.is_empty()).then(start_assembly).transpose()?;
-        let needs_scan = assembly.as_ref().is_some_and(|assembly| {
-            !caller.prefers_key_reads(assembly.unknown_keys.len())
-                || assembly.unknown_keys.len() > MAX_RELAYED_KEY_COUNT
-        });
+        let needs_scan = assembly
+            .as_ref()
+            .is_some_and(|assembly| !prefers_key_reads(assembly.unknown_keys.len()));
         Ok(Self {
             dimension,
             columns,
@@ -203,7 +200,9 @@ impl Refresh {
         if let Some((assembly, rows)) = self.assembly.zip(response.find_table(dimension.schema.id))
         {
             let fetched = if self.needs_scan {
-                assembly.fetch_by_scan(dimension, caller).await?
+                let fetched = assembly.fetch_by_scan(dimension, caller).await;
+                dimension.record_scan();
+                fetched?
             } else {
                 Block::from_rows(&rows.requested_rows, &rows.column_ids, columns)?
             };

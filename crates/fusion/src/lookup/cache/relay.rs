@@ -28,18 +28,18 @@ const BATCH_WINDOW: Duration = Duration::from_millis(40);
 
 type SharedResult = SqlResult<Arc<RowResponse>>;
 
+type BatchResult = Shared<BoxFuture<'static, SharedResult>>;
+
 /// The last request that this node has gathered for the tasks of one query, and its result.
 #[derive(Default)]
 struct QueryRelay(tokio::sync::Mutex<Option<(RowRequest, SharedResult)>>);
 
 #[derive(Default)]
-struct RefreshRelay(Mutex<RefreshRelayState>);
-
-#[derive(Default)]
-struct RefreshRelayState {
+struct RefreshRelay {
     /// The union of the requests of the open batch, and its future result.
-    batch: Option<(RowRequest, Shared<BoxFuture<'static, SharedResult>>)>,
-    last_start_time: Option<Instant>,
+    batch: Mutex<Option<(RowRequest, BatchResult)>>,
+    /// When the last batch ended. It is locked while a batch is gathered.
+    last_end_time: tokio::sync::Mutex<Option<Instant>>,
 }
 
 pub(super) fn start_row_service(executor: &Arc<Executor>) {
@@ -112,18 +112,11 @@ fn includes_request(gathered: &RowRequest, request: &RowRequest) -> bool {
         })
 }
 
-fn join_refresh_batch(
-    executor: &Arc<Executor>,
-    request: &RowRequest,
-) -> Shared<BoxFuture<'static, SharedResult>> {
+fn join_refresh_batch(executor: &Arc<Executor>, request: &RowRequest) -> BatchResult {
     let relay = executor.get_node_state::<RefreshRelay>();
-    let RefreshRelayState { batch, last_start_time } = &mut *relay.0.lock();
+    let mut batch = relay.batch.lock();
     let (union, result) = batch.get_or_insert_with(|| {
-        // A node that has missed a batch waits for the next, and is then in step with the others.
-        let earliest_time =
-            last_start_time.map_or_else(Instant::now, |time| time + REFRESH_INTERVAL);
-        let start_time = *last_start_time.insert(earliest_time.max(Instant::now()) + BATCH_WINDOW);
-        let task = tokio::spawn(gather_refresh_batch(Arc::clone(executor), start_time));
+        let task = tokio::spawn(gather_refresh_batch(Arc::clone(executor)));
         (
             request.clone(),
             task.map(|result| result.map_err(build_unavailable_error)?).boxed().shared(),
@@ -133,14 +126,19 @@ fn join_refresh_batch(
     result.clone()
 }
 
-async fn gather_refresh_batch(executor: Arc<Executor>, start_time: Instant) -> SharedResult {
-    sleep_until(start_time).await;
-    let batch = executor.get_node_state::<RefreshRelay>().0.lock().batch.take();
+async fn gather_refresh_batch(executor: Arc<Executor>) -> SharedResult {
+    let relay = executor.get_node_state::<RefreshRelay>();
+    let mut last_end_time = relay.last_end_time.lock().await;
+    // A node that has missed a batch waits for the next, and is then in step with the others.
+    let earliest_time = last_end_time.map_or_else(Instant::now, |time| time + REFRESH_INTERVAL);
+    sleep_until(earliest_time.max(Instant::now()) + BATCH_WINDOW).await;
+    let batch = relay.batch.lock().take();
     let (request, _) = batch.expect("only this task closes its batch");
     let read_plan = executor.get_replication().choose_cut(&Cut::default()).await?;
     let request = RowRequest { cut: read_plan.cut.clone(), ..request };
     let caller =
         RowCaller { executor, query: QueryId::generate_random(), read_plan, environment: None };
-    let response = caller.gather_rows(&request).await?;
-    Ok(Arc::new(RowResponse { query: Some(caller.query), ..response }))
+    let response = caller.gather_rows(&request).await;
+    *last_end_time = Some(Instant::now());
+    Ok(Arc::new(RowResponse { query: Some(caller.query), ..response? }))
 }

@@ -68,7 +68,7 @@ struct DimensionState {
     last_use_time: Option<Instant>,
     /// The number of consecutive responses that have lacked changes.
     failure_count: usize,
-    /// When this node last began or ended a fetch that makes the owners scan the dimension.
+    /// When this node last began or ended a large fetch, for which the owners scan the dimension.
     last_scan_time: Option<Instant>,
 }
 
@@ -184,6 +184,7 @@ impl CachedDimension {
                 Encoding::for_type(&definition.column_type.to_arrow(), &self.interner_pool)?;
             let column = Arc::new(CachedColumn { definition: definition.clone(), encoding });
             state.columns.push((Arc::clone(&column), now));
+            state.last_scan_time = Some(now);
             Ok(column)
         };
         definitions.map(open_column).collect()
