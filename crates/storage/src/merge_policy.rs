@@ -179,10 +179,11 @@ fn measure_size(segment: &StoredSegment) -> u64 {
         .max(segment.commits.get_byte_count() / COMMIT_BYTES_PER_SIZE_UNIT)
 }
 
-/// Groups the segments that can be merged with each other.
+/// Groups the segments that can be merged with each other. One that is being resolved waits: in a
+/// larger segment, each slice would also find the older operations of its keys.
 fn list_groups(table: &Table) -> impl Iterator<Item = MergeInputs> {
     let mut groups: Vec<MergeInputs> = Vec::new();
-    for segment in &table.segments {
+    for segment in table.segments.iter().filter(|segment| !segment.needs_resolution()) {
         let is_match = |group: &&mut MergeInputs| {
             group[0].kind == segment.kind && group[0].schema == segment.schema
         };
