@@ -62,6 +62,7 @@ Replaying a counter from its first operation at every increment is quadratic. A 
 checkpoint in memory, 5 s behind its last operation; an older arrival removes it. With 1,500 upserts/s on about 25 keys,
 a call took a median of 19 ms in the first minute (`counter:600`) and 17 ms over five minutes (`counter:3000`): level,
 but high, because each call replays the last 5 s. After a restart the first access replays everything.
+[Stored summaries](key-summaries.md) have since replaced these checkpoints.
 
 ## What the tests found
 
