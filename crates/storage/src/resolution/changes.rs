@@ -137,7 +137,13 @@ impl Changes {
         outcomes: &[Option<Outcome>],
     ) -> SqlResult<()> {
         let mut has_progress = false;
-        for (segment_index, segment) in table.segments.iter().enumerate() {
+        let mut keys = batch.keys.iter().zip(outcomes);
+        let ends_deferral =
+            keys.any(|(key, outcome)| outcome.is_some() && table.deferred_keys.contains(key));
+        let segments = table.segments.iter().enumerate();
+        for (segment_index, segment) in
+            segments.filter(|(_, found)| ends_deferral || found.needs_resolution())
+        {
             let pending = &segment.flags.pending;
             let Some((first_row, last_row)) = pending.min().zip(pending.max()) else { continue };
             let key_rows = batch.find_rows(segment)?;

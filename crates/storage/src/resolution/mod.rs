@@ -95,8 +95,14 @@ impl<'a> Resolver<'a> {
                 keys.extend(segment.read_keys(&rows.take(row_count - keys.len()).collect_vec())?);
             }
         }
-        let keys = keys.into_iter().sorted_unstable().dedup().collect_vec();
-        let results = map_in_parallel(keys.chunks(self.sizer.key_count), |keys| -> SqlResult<_> {
+        // In a batch with other keys, all pending operations of a deferred key would be read.
+        let (deferred_keys, keys): (Vec<_>, Vec<_>) = keys
+            .into_iter()
+            .sorted_unstable()
+            .dedup()
+            .partition(|key| table.deferred_keys.contains(key));
+        let batches = [&deferred_keys, &keys].map(|keys| keys.chunks(self.sizer.key_count));
+        let results = map_in_parallel(batches.into_iter().flatten(), |keys| -> SqlResult<_> {
             let (mut sizer, mut changes) = (self.sizer, Changes::default());
             sizer.process_first_batch(&table.schema, keys, |batch| {
                 self.resolve_keys(table, batch).map(|computed| changes = computed)
