@@ -149,7 +149,7 @@ impl UpdateOrder {
         Some(has_overwrite)
     }
 
-    /// Reverses [`Self::insert_update`]. Returns whether the update had set a value.
+    /// Reverses [`Self::insert_update`]. The result has the same meaning.
     pub fn remove_update(
         &mut self,
         schema: &TableSchema,
@@ -157,20 +157,21 @@ impl UpdateOrder {
         assignments: &[Assignment],
         row: &mut Row,
     ) -> Option<bool> {
-        let (position, mut has_set) = (StoredPosition::from(position), false);
+        let (position, mut has_overwrite) = (StoredPosition::from(position), false);
         for Assignment { column, action } in assignments {
             let (index, order) = (schema.find_column_by_id(*column)?, self.get_column(*column));
             if order.last_set.is_some_and(|last_set| last_set.commit == position.commit) {
                 return None;
             } else if matches!(action, AssignmentAction::Set(_)) {
-                has_set = true;
+                has_overwrite = true;
                 order.skip_overwritten_set(position)?;
             } else {
+                has_overwrite |= Some(position) < order.last_set;
                 let amount = convert_to_exact(action.get_operand())?.checked_neg()?;
                 order.shift_values(position, amount, (i128::MIN, i128::MAX), &mut row[index])?;
             }
         }
-        Some(has_set)
+        Some(has_overwrite)
     }
 
     /// Starts new windows at `timestamp`, which follows all operations, whose result is `row`.

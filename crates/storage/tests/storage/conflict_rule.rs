@@ -88,6 +88,22 @@ fn concurrent_update_with_an_equal_value_is_a_conflict_from_version_2_on() {
 }
 
 #[test]
+fn update_of_version_1_is_a_conflict_at_a_cut_without_the_increment_that_made_it_equal() {
+    let sides @ Sides { left, schema, .. } = &Sides::start();
+    commit_at(left, 1, 10, vec![build_mutation(schema, vec![sides.build_increment(1)])]);
+    commit_at(left, 3, 15, vec![build_mutation(schema, vec![sides.build_increment(1)])]);
+    let update = vec![build_mutation(schema, vec![sides.build_set(12)])];
+    let mut commit = build_commit((2, 1), 20, &VersionVector::default(), update);
+    commit.dependencies.rule = ConflictRule::Version1;
+    left.apply_commit(&commit);
+    assert_eq!(left.read_conflicts(), []);
+    let mut cut = left.get_vector();
+    cut.remove_origin(OriginId(3));
+    let read_partition = |id| left.storage.read_conflicts(id, &cut).unwrap();
+    assert_eq!(left.list_partitions().flat_map(read_partition).count(), 1);
+}
+
+#[test]
 fn resent_upsert_of_a_new_row_is_no_conflict() {
     let sides = Sides::start();
     let Operation::Update { assignments, .. } = sides.build_set(1) else { unreachable!() };
