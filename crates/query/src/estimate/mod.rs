@@ -11,6 +11,7 @@ mod statistics;
 use std::sync::Arc;
 
 use arrow::datatypes::DataType;
+use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::common::{DFSchema, ScalarValue};
 use datafusion::logical_expr::utils::{conjunction, split_conjunction};
 use datafusion::logical_expr::{
@@ -309,7 +310,11 @@ impl Estimate {
         let only_argument = arguments.iter().exactly_one().ok();
         let limit = only_argument
             .and_then(|column| limit_distinct_count(expression, column, schema))
-            .or_else(|| count_ranges(expression));
+            .or_else(|| count_ranges(expression))
+            .or_else(|| {
+                (arguments.len() > 1)
+                    .then(|| self.count_operand_combinations(expression, schema))?
+            });
         let distinct_count =
             estimate_group_count(&arguments, self.row_count).min(limit.unwrap_or(f64::INFINITY));
         let data_type = expression.get_type(schema).unwrap_or(DataType::Null);
@@ -320,6 +325,19 @@ impl Estimate {
                 .and_then(|column| column.range),
             ..ColumnEstimate::unknown(distinct_count, &data_type)
         }
+    }
+
+    /// Bounds a text such as `region || to_char(sold_at, 'IW')` by the values of its operands.
+    fn count_operand_combinations(&self, expression: &Expr, schema: &DFSchema) -> Option<f64> {
+        (expression.get_type(schema).ok()?.is_string()
+            && expression::reads_time(expression, schema))
+        .then_some(())?;
+        let mut count = 1.0;
+        let multiply_count = |operand| {
+            count *= self.estimate_expression(operand, schema).distinct_count;
+            Ok(TreeNodeRecursion::Continue)
+        };
+        expression.apply_children(multiply_count).ok().map(|_| count)
     }
 
     fn set_row_count(mut self, row_count: f64) -> Self {
