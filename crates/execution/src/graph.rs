@@ -101,6 +101,17 @@ pub enum Routing {
         /// The key expressions, over the output of the producer's plan.
         keys: Vec<Arc<dyn PhysicalExpr>>,
     },
+    /// Delivers what [`Self::Hash`] does, without traffic between regions. The producer runs once in
+    /// each region for each partition, and each run keeps only the rows for the consumers in its region.
+    ///
+    /// Both stages must run on all partitions. The producer may read only broadcasts, must have no key
+    /// outputs, and must produce equivalent rows for a key in every run.
+    RegionSplitHash {
+        /// The key expressions, over the output of the producer's plan.
+        keys: Vec<Arc<dyn PhysicalExpr>>,
+        /// The keys that are not routed by hash.
+        heavy_hitters: Option<HeavyHitters>,
+    },
     /// As [`Self::Hash`], but producer task `i` sends each row `i` consumer tasks further. This
     /// spreads the rows of few keys evenly, so equal keys of different producers do not meet.
     SaltedHash {

@@ -94,9 +94,12 @@ fn describe_routing(routing: &Routing) -> String {
         Routing::RegionalHash { keys } => {
             return format!("hash shuffle within regions by {}", keys.iter().join(", "));
         }
-        Routing::Hash { keys, heavy_hitters } => (keys, heavy_hitters),
+        Routing::Hash { keys, heavy_hitters }
+        | Routing::RegionSplitHash { keys, heavy_hitters } => (keys, heavy_hitters),
     };
-    let text = format!("hash shuffle by {}", keys.iter().join(", "));
+    let scope =
+        if matches!(routing, Routing::Hash { .. }) { "" } else { ", split among the regions" };
+    let text = format!("hash shuffle by {}{scope}", keys.iter().join(", "));
     let Some(heavy_hitters) = heavy_hitters else { return text };
     let action = match heavy_hitters.routing {
         HeavyHitterRouting::KeepLocal | HeavyHitterRouting::SelfJoin => "kept local",

@@ -15,6 +15,6 @@ mod usage;
 
 pub use distribute::Thresholds;
 pub use engine::{QueryEngine, QueryOutput, QueryRequest};
-pub use settings::{JoinStrategy, QuerySettings};
+pub use settings::{JoinStrategy, QuerySettings, ShuffleScope};
 pub use stored_table::StoredTable;
 pub use usage::QueryUsage;

@@ -141,6 +141,7 @@ impl QueryPlanner {
             session: &self.session,
             layout: &self.read_plan.layout,
             node: self.executor.get_network().get_node_id(),
+            read_plan: &self.read_plan,
             tables: self,
             uncommitted: &self.request.uncommitted,
             settings: self.request.settings,

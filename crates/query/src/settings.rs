@@ -5,7 +5,7 @@ use std::str::FromStr;
 
 use rumordb_types::{SqlError, SqlResult, SqlState};
 
-/// The values of `rumordb.join_strategy`, `rumordb.skew_handling` and `rumordb.combiner`.
+/// The values of the session parameters `rumordb.NAME`, for each field `NAME`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct QuerySettings {
     /// The strategy to use for every join where it is valid.
@@ -14,11 +14,18 @@ pub struct QuerySettings {
     pub skew_handling: bool,
     /// Whether rows are aggregated before they move.
     pub combiner: bool,
+    /// The nodes among which a large hash shuffle moves rows.
+    pub shuffle_scope: ShuffleScope,
 }
 
 impl Default for QuerySettings {
     fn default() -> Self {
-        Self { join_strategy: JoinStrategy::Auto, skew_handling: true, combiner: true }
+        Self {
+            join_strategy: JoinStrategy::Auto,
+            skew_handling: true,
+            combiner: true,
+            shuffle_scope: ShuffleScope::Auto,
+        }
     }
 }
 
@@ -71,4 +78,24 @@ impl FromStr for JoinStrategy {
                 .with_hint(format!("Available values: {names}."))
         })
     }
+}
+
+/// A value of `rumordb.shuffle_scope`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ShuffleScope {
+    /// The scope with the lowest estimated time.
+    Auto,
+    /// Rows move among the nodes of all regions.
+    Cluster,
+    /// The query runs in the coordinator's region alone.
+    OneRegion,
+    /// Every region scans all partitions, and keeps the rows of its part of the keys.
+    EachRegion,
+}
+
+impl ShuffleScope {
+    /// Every value of the setting.
+    pub const ALL: [Self; 4] = [Self::Auto, Self::Cluster, Self::OneRegion, Self::EachRegion];
+    /// The name of each of [`Self::ALL`].
+    pub const NAMES: [&str; 4] = ["auto", "cluster", "one_region", "each_region"];
 }

@@ -11,7 +11,9 @@ use rumordb_sql::convert_error;
 use rumordb_types::layout::split_hash_space;
 use rumordb_types::{Layout, NodeId, PartitionId, SqlError, SqlResult};
 
-use crate::exchange::{ExchangeKind, HashRouting, OutputDescriptor, ShareMapping};
+use crate::exchange::{
+    ExchangeKind, HashRouting, OutputDescriptor, ShareMapping, find_split_group,
+};
 use crate::relay::MAX_DIRECT_TASK_COUNT;
 use crate::scheduler::StageDescriptor;
 use crate::task::Fragment;
@@ -101,6 +103,7 @@ impl<'a> QueryPreparation<'a> {
             Routing::Gather => (ExchangeKind::Gather, Vec::new()),
             Routing::Broadcast => (ExchangeKind::Broadcast, Vec::new()),
             Routing::Hash { keys, .. }
+            | Routing::RegionSplitHash { keys, .. }
             | Routing::SaltedHash { keys }
             | Routing::RegionalHash { keys } => (ExchangeKind::Hash, keys.clone()),
         };
@@ -156,6 +159,9 @@ impl<'a> QueryPreparation<'a> {
         let candidates = match stage.placement {
             Placement::Coordinator => vec![[self.executor.get_node_id()].into()],
             Placement::Tasks(task_count) => vec![self.rank_nodes(query); task_count],
+            Placement::Partitions { .. } if self.is_split(index) => {
+                self.rank_split_replicas(index, read_plan)
+            }
             Placement::Partitions { .. } => {
                 let partitions = self.list_partitions(index).into_iter();
                 partitions
@@ -168,7 +174,7 @@ impl<'a> QueryPreparation<'a> {
         };
         StageDescriptor {
             candidates,
-            is_balanced: !prefers_nearest,
+            is_balanced: !prefers_nearest && !self.is_split(index),
             affinity_stage: self.list_producers(index).find(is_local_producer),
             consumers: self.consumers[index]
                 .iter()
@@ -201,6 +207,7 @@ impl<'a> QueryPreparation<'a> {
             Routing::Gather => task_count.div_ceil(self.count_tasks(consumer.stage).max(1)),
             Routing::Broadcast => task_count,
             Routing::Hash { keys, .. }
+            | Routing::RegionSplitHash { keys, .. }
             | Routing::SaltedHash { keys }
             | Routing::RegionalHash { keys }
                 if keys.is_empty() =>
@@ -262,6 +269,10 @@ impl<'a> QueryPreparation<'a> {
     fn describe_hash_routing(&self, index: StageIndex, consumer: Consumer) -> Option<HashRouting> {
         let (heavy_hitters, share_mapping) = match &self.stages[index].routing {
             Routing::Hash { heavy_hitters, .. } => (heavy_hitters.clone(), ShareMapping::Identity),
+            Routing::RegionSplitHash { heavy_hitters, .. } => (
+                heavy_hitters.clone(),
+                ShareMapping::Split(self.layout.group_partitions_by_region()),
+            ),
             Routing::SaltedHash { .. } => (None, ShareMapping::Salted),
             Routing::RegionalHash { .. } => {
                 (None, ShareMapping::Grouped(self.layout.group_partitions_by_region()))
@@ -315,6 +326,29 @@ impl<'a> QueryPreparation<'a> {
         nodes.into()
     }
 
+    /// Returns the eligible replicas of each task of the split stage `index`, those in the region of
+    /// its consumers first.
+    fn rank_split_replicas(&self, index: StageIndex, read_plan: &ReadPlan) -> Vec<Arc<[NodeId]>> {
+        let groups = self.layout.group_partitions_by_region();
+        let get_region = |node| self.layout.get_node(node).map(|node| &node.region);
+        let rank_task_replicas = |(task_index, partition)| {
+            let consumer = &self.layout.partitions[find_split_group(&groups, task_index)[0]];
+            let mut nodes = self.rank_replicas(partition, read_plan, false).to_vec();
+            nodes.sort_by_key(|&node| get_region(node) != get_region(consumer.replicas[0]));
+            nodes.into()
+        };
+        self.list_partitions(index).into_iter().enumerate().map(rank_task_replicas).collect()
+    }
+
+    fn is_split(&self, index: StageIndex) -> bool {
+        matches!(self.stages[index].routing, Routing::RegionSplitHash { .. })
+    }
+
+    /// Returns how many tasks of stage `index` read each partition.
+    fn count_copies(&self, index: StageIndex) -> usize {
+        if self.is_split(index) { self.layout.group_partitions_by_region().len() } else { 1 }
+    }
+
     fn list_producers(&self, index: StageIndex) -> impl Iterator<Item = StageIndex> {
         (0..index).filter(move |&producer| {
             self.consumers[producer].iter().any(|consumer| consumer.stage == index)
@@ -324,18 +358,22 @@ impl<'a> QueryPreparation<'a> {
     fn list_partitions(&self, index: StageIndex) -> Vec<PartitionId> {
         match &self.stages[index].placement {
             Placement::Partitions { partitions: Some(partitions), .. } => partitions.clone(),
-            Placement::Partitions { .. } => {
-                self.layout.partitions.iter().map(|partition| partition.id).collect()
-            }
+            Placement::Partitions { .. } => self
+                .layout
+                .partitions
+                .iter()
+                .map(|partition| partition.id)
+                .collect_vec()
+                .repeat(self.count_copies(index)),
             _ => Vec::new(),
         }
     }
 
     fn count_tasks(&self, index: StageIndex) -> usize {
         match &self.stages[index].placement {
-            Placement::Partitions { partitions, .. } => {
-                partitions.as_ref().map_or(self.layout.partitions.len(), Vec::len)
-            }
+            Placement::Partitions { partitions, .. } => partitions
+                .as_ref()
+                .map_or(self.layout.partitions.len() * self.count_copies(index), Vec::len),
             Placement::Tasks(task_count) => *task_count,
             Placement::Coordinator => 1,
         }

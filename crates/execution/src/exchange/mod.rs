@@ -29,7 +29,7 @@ pub(crate) use self::fetch::{FetchRequest, FetchResponse};
 pub use self::key_hash::hash_keys;
 pub(crate) use self::keys::read_key_set;
 pub use self::read::ExchangeReadExec;
-pub(crate) use self::router::{HashRouting, ShareMapping};
+pub(crate) use self::router::{HashRouting, ShareMapping, find_split_group};
 pub(crate) use self::spill::SpilledRows;
 pub(crate) use self::write::write_output;
 use crate::scheduler::{AttemptId, OutputLocation};

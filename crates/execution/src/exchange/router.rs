@@ -48,6 +48,20 @@ pub enum ShareMapping {
     Salted,
     /// One of the listed group of shares that has the producer's index.
     Grouped(Vec<Vec<usize>>),
+    /// The identity, but each partition has one producer task for each listed group of shares, and
+    /// that task drops the rows of the other groups. See [`find_split_group`].
+    Split(Vec<Vec<usize>>),
+}
+
+/// Returns the group of shares whose rows producer `task_index` of a [`ShareMapping::Split`] keeps.
+///
+/// Task `copy * share_count + partition` keeps the group that comes `copy` groups after that of its
+/// partition. So copy 0 keeps its own share, and it also keeps the rows that are not routed by hash.
+pub fn find_split_group(groups: &[Vec<usize>], task_index: usize) -> &[usize] {
+    let share_count = groups.iter().map(Vec::len).sum::<usize>().max(1);
+    let (copy, partition) = (task_index / share_count, task_index % share_count);
+    let own_group = groups.iter().position(|group| group.binary_search(&partition).is_ok());
+    own_group.map_or(&[], |index| &groups[(index + copy) % groups.len()])
 }
 
 impl HashRouting {
@@ -65,13 +79,26 @@ impl HashRouting {
     fn list_range_shares(&self, own_share: usize) -> Vec<usize> {
         let count = self.get_share_count();
         let find_share = |range: usize| match &self.share_mapping {
-            ShareMapping::Identity => range,
+            ShareMapping::Identity | ShareMapping::Split(_) => range,
             ShareMapping::Salted => (range + own_share) % count,
             ShareMapping::Grouped(groups) => (groups.iter())
                 .find(|group| group.binary_search(&own_share).is_ok())
                 .map_or(range, |group| group[range * group.len() / count]),
         };
         (0..count).map(find_share).collect()
+    }
+
+    /// Returns, for each destination of a [`Router`], whether producer `task_index` sends its rows.
+    fn list_kept_destinations(&self, task_index: usize) -> Vec<bool> {
+        let share_count = self.get_share_count();
+        let ShareMapping::Split(groups) = &self.share_mapping else {
+            return vec![true; share_count * self.bucket_count + 2];
+        };
+        let group = find_split_group(groups, task_index);
+        let destinations = 0..share_count * self.bucket_count;
+        let is_kept =
+            destinations.map(|index| group.binary_search(&(index / self.bucket_count)).is_ok());
+        is_kept.chain([task_index < share_count; 2]).collect()
     }
 
     fn find_share(&self, hash: u64) -> usize {
@@ -136,6 +163,7 @@ pub struct Router {
     /// The producer task's index modulo the share count.
     own_share: usize,
     range_shares: Vec<usize>,
+    is_destination_kept: Vec<bool>,
     /// Rotates the destinations of heavy hitters, so that remainders do not favor one.
     flush_count: usize,
     pending_batches: Vec<RecordBatch>,
@@ -159,6 +187,7 @@ impl Router {
             heavy_hashes: heavy_hashes.copied().collect(),
             own_share,
             range_shares: routing.list_range_shares(own_share),
+            is_destination_kept: routing.list_kept_destinations(task_index),
             flush_count: 0,
             unevenness: routing.measure_unevenness(),
             routing,
@@ -282,14 +311,25 @@ impl Router {
         self.pending_destinations
             .iter()
             .for_each(|&destination| positions[destination as usize] += 1);
-        let mut start = 0;
-        positions.iter_mut().for_each(|position| start += std::mem::replace(position, start));
+        // The dropped rows are sorted after the kept ones, so that the loop over the rows has no branch.
+        let (mut kept_count, mut dropped_start) = (0, self.pending_destinations.len());
+        let mut ends = Vec::with_capacity(positions.len());
+        for (position, &is_kept) in positions.iter_mut().zip(&self.is_destination_kept) {
+            if is_kept {
+                kept_count += std::mem::replace(position, kept_count);
+            } else {
+                dropped_start -= *position;
+                *position = dropped_start;
+            }
+            ends.push(kept_count);
+        }
         let mut row_indices = vec![0; self.pending_destinations.len()];
         for (row, &destination) in self.pending_destinations.iter().enumerate() {
             row_indices[positions[destination as usize]] = row as u32;
             positions[destination as usize] += 1;
         }
-        (row_indices.into(), positions)
+        row_indices.truncate(kept_count);
+        (row_indices.into(), ends)
     }
 
     fn count_destinations(&self) -> usize {

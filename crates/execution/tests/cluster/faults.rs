@@ -153,3 +153,19 @@ async fn dead_coordinator_frees_the_other_nodes() {
     drop(stream);
     fixture.wait_until_released().await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn shuffle_that_is_split_among_regions_counts_each_row_once_when_a_region_is_lost() {
+    let fixture = Fixture::start(3, 80_000).await;
+    fixture.gates[2].set_closed(true);
+    let mut stages = build_random_shuffle(&fixture);
+    let keys = vec![build_expression(col("note"), stages[0].plan.schema())];
+    stages[0].routing = Routing::RegionSplitHash { keys, heavy_hitters: None };
+    let stream = fixture.start_query(stages).unwrap();
+    let metrics = stream.get_metrics_handle();
+    wait_until(|| metrics.get_metrics().stages[1].output_row_count > 0).await;
+    fixture.cluster.get_networks().partition_nodes(&[NodeId(2)]);
+    let (rows, metrics) = collect_sorted_rows(stream).await.unwrap();
+    assert!(rows == fixture.list_rows(&[ID, NOTE]), "{} rows", rows.len());
+    assert!(sum_metrics(&metrics).retry_count > 0);
+}

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use rumordb_query::{JoinStrategy, QuerySettings};
+use rumordb_query::{JoinStrategy, QuerySettings, ShuffleScope};
 use rumordb_sql::{TimeZone, parse_text};
 use rumordb_types::{ColumnType, SqlError, SqlResult, SqlState, Value};
 
@@ -58,6 +58,7 @@ const DEFINITIONS: &[Definition] = &[
     ("password_encryption", "scram-sha-256", Domain::Synonyms(&["scram-sha-256"]), false),
     ("rumordb.combiner", "on", Domain::Boolean, false),
     ("rumordb.join_strategy", "auto", Domain::JoinStrategy, false),
+    ("rumordb.shuffle_scope", "auto", Domain::OneOf(&ShuffleScope::NAMES), false),
     ("rumordb.skew_handling", "on", Domain::Boolean, false),
     (
         "search_path",
@@ -187,7 +188,10 @@ impl Settings {
         let is_enabled = |name| self.values.get(name).is_none_or(|value| value == "on");
         let join_strategy =
             self.values.get("rumordb.join_strategy").and_then(|name| name.parse().ok());
+        let scope_name = self.values.get("rumordb.shuffle_scope").map(String::as_str);
+        let scope_index = ShuffleScope::NAMES.iter().position(|&name| Some(name) == scope_name);
         QuerySettings {
+            shuffle_scope: ShuffleScope::ALL[scope_index.unwrap_or(0)],
             join_strategy: join_strategy.unwrap_or(JoinStrategy::Auto),
             skew_handling: is_enabled("rumordb.skew_handling"),
             combiner: is_enabled("rumordb.combiner"),

@@ -12,6 +12,7 @@ use super::Distributor;
 
 use super::fragment::{Fragment, Location};
 use super::join_strategy::compute_transfer_cost;
+use super::region::StageWork;
 use crate::estimate::Estimate;
 
 impl Distributor<'_> {
@@ -145,9 +146,15 @@ impl Distributor<'_> {
         fragment: Fragment,
         routing: Routing,
     ) -> Result<StageIndex> {
-        if !fragment.table_names.is_empty() {
-            self.scanned_row_count += fragment.input_row_count;
-        }
+        self.stage_work.push(StageWork {
+            scanned_row_count: if fragment.table_names.is_empty() {
+                0.0
+            } else {
+                fragment.input_row_count
+            },
+            transfer_cost: compute_transfer_cost(&fragment.estimate),
+            is_repeatable: fragment.is_repeatable,
+        });
         let placement = match fragment.location {
             Location::Replicated | Location::Coordinator => Placement::Coordinator,
             Location::Tasks(task_count) => Placement::Tasks(task_count),
@@ -160,7 +167,6 @@ impl Distributor<'_> {
         };
         let lines = fragment.notes.into_iter().chain([describe_estimate(&fragment.estimate)]);
         let plan = self.optimize_stage(fragment.plan)?;
-        self.transfer_costs.push(compute_transfer_cost(&fragment.estimate));
         self.stages.push(Stage {
             key_outputs: Vec::new(),
             combiner: None,

@@ -22,6 +22,8 @@ pub(super) struct Fragment {
     pub input_row_count: f64,
     /// The hash-split tables that the stage scans.
     pub table_names: Vec<String>,
+    /// Whether every run of a task is known to produce the same rows, or partial aggregates of them.
+    pub is_repeatable: bool,
     /// The decisions that `EXPLAIN` shows for the stage.
     pub notes: Vec<String>,
 }
@@ -58,6 +60,7 @@ impl Fragment {
             input_row_count: estimate.row_count,
             estimate,
             table_names: Vec::new(),
+            is_repeatable: false,
             notes: Vec::new(),
         }
     }

@@ -44,6 +44,7 @@ use datafusion::physical_plan::unnest::{ListUnnest, UnnestExec};
 use itertools::Itertools;
 use rumordb_execution::{Routing, Stage, StageGraph, StageIndex, TableOverlay};
 use rumordb_fusion::FusedScanNode;
+use rumordb_replication::ReadPlan;
 use rumordb_sql::{PushDownColumnSelection, has_volatile_expression, is_fence};
 use rumordb_types::{Layout, NodeId, TableId};
 
@@ -90,6 +91,7 @@ pub(crate) struct PlanningEnvironment<'a> {
     pub session: &'a SessionState,
     pub layout: &'a Layout,
     pub node: NodeId,
+    pub read_plan: &'a ReadPlan,
     pub tables: &'a dyn TableEstimates,
     pub uncommitted: &'a HashMap<TableId, Arc<TableOverlay>>,
     pub settings: QuerySettings,
@@ -117,8 +119,7 @@ pub(crate) fn distribute_plan(
     let mut distributor = Distributor {
         environment,
         stages: Vec::new(),
-        transfer_costs: Vec::new(),
-        scanned_row_count: 0.0,
+        stage_work: Vec::new(),
         shared_stages: HashMap::new(),
         rank_limits: HashMap::new(),
     };
@@ -133,10 +134,8 @@ struct Distributor<'a> {
     environment: &'a PlanningEnvironment<'a>,
     /// The closed stages, producers before consumers.
     stages: Vec<Stage>,
-    /// The estimated cost of sending the output of each of `stages`.
-    transfer_costs: Vec<f64>,
-    /// The stored rows of the tables that `stages` scan.
-    scanned_row_count: f64,
+    /// One entry for each of `stages`.
+    stage_work: Vec<region::StageWork>,
     /// By the name of each [`SharedPlan`]: its stage, and the fragment that reads that stage.
     shared_stages: HashMap<String, (StageIndex, Fragment)>,
     /// By the address of a window operator: the highest rank that the query needs of it.
@@ -180,6 +179,8 @@ impl Distributor<'_> {
         let mut fragment = self.distribute_operator(plan, inputs, &estimate, preferred_columns)?;
         fragment.plan = rename_columns(fragment.plan, plan.schema())?;
         fragment.estimate = estimate;
+        fragment.is_repeatable =
+            fragment.location == Location::Partitions(None) && is_repeatable(plan);
         Ok(fragment)
     }
 

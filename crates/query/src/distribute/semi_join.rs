@@ -156,7 +156,7 @@ impl Distributor<'_> {
         for (stage, columns) in self.list_exchanges(plan, columns)? {
             let plan = self.stages[stage].plan.clone();
             self.filter_stages(&plan, &columns, source, remaining_fraction)?;
-            self.transfer_costs[stage] *= remaining_fraction;
+            self.stage_work[stage].transfer_cost *= remaining_fraction;
             self.stages[stage].plan =
                 rewrite_key_sources(&plan, &columns, true, &mut |input, columns| {
                     Ok(match self.find_filterable_stage(input).is_some() {
@@ -173,7 +173,7 @@ impl Distributor<'_> {
     /// Returns the transfer cost of the exchanges that `columns` of `plan` have passed.
     fn sum_exchange_costs(&self, plan: &Arc<dyn ExecutionPlan>, columns: &[usize]) -> Result<f64> {
         let compute_cost = |(stage, columns): (StageIndex, Vec<usize>)| {
-            Ok(self.transfer_costs[stage]
+            Ok(self.stage_work[stage].transfer_cost
                 + self.sum_exchange_costs(&self.stages[stage].plan, &columns)?)
         };
         self.list_exchanges(plan, columns)?.into_iter().map(compute_cost).sum()

@@ -11,7 +11,7 @@ use super::fixture::{Fixture, TINY_THRESHOLDS};
 use super::random_queries::generate_query;
 use super::tables::generate_tables;
 use crate::distribute::Thresholds;
-use crate::{JoinStrategy, QuerySettings};
+use crate::{JoinStrategy, QuerySettings, ShuffleScope};
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn queries_on_one_node_equal_the_reference() {
@@ -48,7 +48,7 @@ async fn joins_that_spill_equal_the_reference() {
     let settings = QuerySettings {
         join_strategy: JoinStrategy::Shuffle,
         combiner: false,
-        skew_handling: true,
+        ..QuerySettings::default()
     };
     for (node_count, condition) in
         [(1, "a.k = b.k AND a.tag <= b.tag"), (2, "a.k = b.k AND a.tag = b.tag")]
@@ -121,11 +121,15 @@ async fn volatile_keys_are_evaluated_once_per_row() {
         ),
     ];
     let fixture = Fixture::start(4, TINY_THRESHOLDS, generate_tables(1)).await;
-    for ((sql, expected), join_strategy, combiner) in
-        iproduct!(cases, [JoinStrategy::Auto, JoinStrategy::Shuffle], [true, false])
-    {
+    for ((sql, expected), join_strategy, combiner, shuffle_scope) in iproduct!(
+        cases,
+        [JoinStrategy::Auto, JoinStrategy::Shuffle],
+        [true, false],
+        [ShuffleScope::Auto, ShuffleScope::EachRegion]
+    ) {
         let sql = sql.replace("$KEY", "floor(s.id * 0 + random() * 5)::bigint");
-        let settings = QuerySettings { join_strategy, combiner, skew_handling: true };
+        let settings =
+            QuerySettings { join_strategy, combiner, skew_handling: true, shuffle_scope };
         let actual = fixture.run_query(&sql, settings).await;
         assert_eq!(actual.unwrap(), [expected], "{sql} with {settings:?}");
     }
@@ -190,8 +194,9 @@ async fn compare_queries(node_count: u16, thresholds: Thresholds, queries: Vec<S
 }
 
 fn choose_settings(rotation: usize) -> Vec<QuerySettings> {
-    let all = iproduct!([true, false], [true, false], JoinStrategy::ALL)
-        .map(|(skew_handling, combiner, join_strategy)| QuerySettings {
+    let all = iproduct!(ShuffleScope::ALL, [true, false], [true, false], JoinStrategy::ALL)
+        .map(|(shuffle_scope, skew_handling, combiner, join_strategy)| QuerySettings {
+            shuffle_scope,
             join_strategy,
             skew_handling,
             combiner,
@@ -200,7 +205,7 @@ fn choose_settings(rotation: usize) -> Vec<QuerySettings> {
     if std::env::var_os("RUMORDB_EXHAUSTIVE_TESTS").is_some() {
         return all;
     }
-    vec![all[rotation % 4], all[4 + rotation * 5 % 12]]
+    vec![all[rotation % 4], all[4 + rotation * 5 % 12], all[32 + rotation * 7 % 32]]
 }
 
 type Rows = rumordb_types::SqlResult<Vec<String>>;

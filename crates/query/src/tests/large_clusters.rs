@@ -107,6 +107,7 @@ impl Coordinator for Retail {
 fn star_joins_are_one_fused_scan_however_few_sales_they_select() {
     let (session, layout) = (build_session_state(), Layout::build_uniform(NODE_COUNT, 3));
     let environment = PlanningEnvironment {
+        read_plan: &Default::default(),
         session: &session,
         layout: &layout,
         node: layout.nodes[0].id,

@@ -11,7 +11,7 @@ use rumordb_types::{Operation, Value};
 use super::fixture::{Fixture, TINY_THRESHOLDS};
 use super::tables::generate_tables;
 use crate::distribute::Thresholds;
-use crate::{JoinStrategy, QueryRequest, QuerySettings};
+use crate::{JoinStrategy, QueryRequest, QuerySettings, ShuffleScope};
 
 const THRESHOLDS: Thresholds = Thresholds {
     bytes_per_task: 10_000.0,
@@ -19,8 +19,12 @@ const THRESHOLDS: Thresholds = Thresholds {
     merge_fan_in: 4,
     max_broadcast_bytes: 1e6,
 };
-const AUTO: QuerySettings =
-    QuerySettings { join_strategy: JoinStrategy::Auto, skew_handling: true, combiner: true };
+const AUTO: QuerySettings = QuerySettings {
+    join_strategy: JoinStrategy::Auto,
+    skew_handling: true,
+    combiner: true,
+    shuffle_scope: ShuffleScope::Auto,
+};
 const SHUFFLE: QuerySettings = QuerySettings { join_strategy: JoinStrategy::Shuffle, ..AUTO };
 const RAW_SHUFFLE: QuerySettings = QuerySettings { combiner: false, ..SHUFFLE };
 
@@ -91,6 +95,11 @@ async fn strategies_follow_statistics_and_settings() {
             "SELECT id % 300, count(*), sum(amount), avg(quantity), max(tag), min(amount) FROM sales GROUP BY 1",
             SHUFFLE,
             "regional combiner",
+        ),
+        (
+            "SELECT id + 1, count(*) FROM sales GROUP BY 1",
+            QuerySettings { shuffle_scope: ShuffleScope::EachRegion, ..AUTO },
+            "split among the regions",
         ),
         ("SELECT id + 1, count(*) FROM sales GROUP BY 1", SHUFFLE, "aggregate of raw rows"),
         (
