@@ -283,6 +283,7 @@ impl Binder<'_> {
         list: &[ast::Expr],
         scope: &Scope,
     ) -> Result<Expr> {
+        check_repetition(&fields, list.len())?;
         let mut rows: Vec<_> = list.iter().map(|row| self.bind_row(row, scope)).try_collect()?;
         let mut matches = Vec::new();
         if rows.len() > MAX_EXPANDED_LIST_LENGTH {
@@ -300,7 +301,6 @@ impl Binder<'_> {
                 matches.push(self.build_row_membership(&fields, group.collect())?);
             }
         }
-        check_repetition(&fields, rows.len())?;
         for row in rows {
             matches.push(self.compare_rows(fields.clone(), Operator::Eq, row)?);
         }
