@@ -16,19 +16,23 @@ def main() -> None:
     parser.add_argument("results_directory", type=Path)
     results_directory = parser.parse_args().results_directory
     requests = [request for path in results_directory.iterdir() for request in read_requests(path)]
-    (phases_path,) = results_directory.glob("*/phases.txt")
-    faulty_nodes = {
-        fields[0]: fields[1]
-        for fields in (path.read_text().split() for path in results_directory.glob("*/faults.txt"))
-    }
+    phases_path = next(results_directory.glob("*/phases.txt"))
+    faults = [
+        line.split()
+        for path in results_directory.glob("*/faults.txt")
+        for line in path.read_text().splitlines()
+    ]
     print("| phase | request | count | median, ms | p99, ms | maximum, ms |")
     print("| --- | --- | --: | --: | --: | --: |")
     for name, start_time, end_time in map(str.split, phases_path.read_text().splitlines()):
+        faulty_nodes = {
+            node for _, node, time, _ in faults if int(start_time) <= float(time) < int(end_time)
+        }
         phase_requests = [
             request
             for request in requests
             if int(start_time) <= request.due_time < int(end_time)
-            and request.node != faulty_nodes.get(name)
+            and request.node not in faulty_nodes
         ]
         kinds = [request.kind for request in phase_requests]
         for kind in sorted(set(kinds)):
