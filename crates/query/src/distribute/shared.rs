@@ -42,7 +42,7 @@ impl Distributor<'_> {
         let thread_count = self.choose_thread_count(rows.estimate.row_count, &location);
         let rows = rows.add_note("computed once for several readers");
         let mut reader = self.exchange_rows(rows, Routing::Gather, location, 1)?;
-        self.transfer_costs[self.stages.len() - 1] = 0.0;
+        self.stage_work[self.stages.len() - 1].transfer_cost = 0.0;
         if thread_count > 1 {
             let columns = list_columns(&reader.plan);
             let partitioning = match split.as_ref().filter(|split| split.is_split_among_threads) {
