@@ -89,7 +89,7 @@ cache lines, and one row of states per group instead of one array per aggregate.
   microbenchmark on a table of 1.5 MB, a value cost 1.4 ns with a clamped index, 0.77 unrolled after one vectorized range
   check, 0.83 with the gather instruction and 0.91 with prefetching. Prefetching helped only updates: 1.7 to 1.2 ns.
 - I expected the reuse of freed vectors to remove the allocator's 5 to 12% of the samples. Those were cache misses on the
-  free lists of small blocks, and about half remain with those reused too. Its gain in total time is not established.
+  free lists of small blocks, and about half remain with those reused too. [Its gain](expressions.md#the-allocator) is about 10%.
 - The owner's probe was 1% of the profile here, and 17% on 300 machines. There a request has 10,000 keys for a partition of
   133,000, so each streams the whole index through the cache. Hence the tags, which cut it from 22 to about 7 bytes a key.
 - The group table used the key hash, of which a partition or a shard has only a narrow range. It now has its own hash.
