@@ -1,6 +1,8 @@
 //! A short share of the seeds that `rumordb-simulator faults` runs.
 
-use rumordb_simulator::random_run::{FIRST_LAYOUT_CHANGE_SEED, run_seed, run_seeds};
+use rumordb_simulator::random_run::{
+    FIRST_LAYOUT_CHANGE_SEED, FIRST_RETURNING_NODE_SEED, run_seed, run_seeds,
+};
 
 #[test]
 fn promises_hold_under_random_faults() {
@@ -26,6 +28,14 @@ fn promises_hold_under_random_faults_and_layout_changes() {
     for event in ["added nodes", "removed nodes", "finished layout changes"] {
         assert!(coverage[event] > 0, "expected some {event}");
     }
+}
+
+#[test]
+fn promises_hold_when_dead_nodes_return() {
+    let (failed_seeds, coverage) =
+        run_seeds(FIRST_RETURNING_NODE_SEED..FIRST_RETURNING_NODE_SEED + 12);
+    assert!(failed_seeds.is_empty(), "failed seeds: {failed_seeds:?}");
+    assert!(coverage["commits of dead nodes that were imported"] > 0);
 }
 
 #[test]
