@@ -1,4 +1,4 @@
-//! Encodes cuts and frontiers as their differences from a *base*: the entries of closed origins.
+//! Encodes cuts and frontiers as their differences from a *base*: the entries of idle origins.
 //!
 //! A base is immutable, and its id is a hash. It is stored as a layer of entries over its parent.
 //! Decoding returns exactly the encoded value, or fails if the base is unknown, so no invariant
@@ -59,6 +59,11 @@ impl Layers {
         id == BaseId::default() || self.0.contains_key(&id)
     }
 
+    /// Returns the number of layers with an entry of `origin`.
+    pub(super) fn count_entries(&self, origin: OriginId) -> u32 {
+        self.0.values().filter(|layer| layer.1.get_entry(origin).is_some()).count() as u32
+    }
+
     /// Adds a child of the newest base.
     pub(super) fn add_layer(&mut self, entries: Frontier) {
         let layer = (self.get_newest_id(), Arc::new(entries));
@@ -83,7 +88,9 @@ pub struct Bases {
 impl Bases {
     pub(super) fn new(layers: Layers, id: BaseId) -> Self {
         let ancestors = std::iter::successors(layers.0.get(&id), |layer| layers.0.get(&layer.0));
-        let frontier: Frontier = ancestors.flat_map(|layer| layer.1.iter()).collect();
+        // The entry of a later layer replaces that of an earlier one.
+        let oldest_first = Vec::from_iter(ancestors).into_iter().rev();
+        let frontier: Frontier = oldest_first.flat_map(|layer| layer.1.iter()).collect();
         Self { layers, id, vector: frontier.build_vector(), frontier }
     }
 

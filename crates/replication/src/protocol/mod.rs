@@ -430,7 +430,7 @@ impl Protocol {
 
     fn advance_retirement(&mut self) {
         let Self { context, retirement, gossiper, checkpointer, .. } = self;
-        retirement.retire_closed_origins(context, gossiper.get_frontier());
+        retirement.retire_idle_origins(context, gossiper.get_frontier());
         if retirement.advance_adoption(context, checkpointer.stored_base) {
             gossiper.restart_rounds();
         }

@@ -1,4 +1,5 @@
-//! Moves the entries of closed origins into a base, so that messages do not grow with restarts.
+//! Moves the entries of closed and idle origins into a base, so that messages do not grow with
+//! restarts, or with the origins that a load or a failover has used.
 //!
 //! The node with the lowest id adds a layer (`bases`). Gossip names the newest base and the nodes that
 //! have stored it, and a node that lacks it asks the sender. A base is used only once all nodes have
@@ -20,6 +21,10 @@ use super::node_set::NodeSet;
 use super::{Action, Lane, Message};
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(3);
+/// An origin that may still be open is retired after this long without a commit.
+const IDLE_TIME: Duration = Duration::from_secs(20);
+/// Layers are never dropped, so each retirement of an origin multiplies its next wait by this.
+const IDLE_TIME_FACTOR: u32 = 4;
 const MIN_LAYER_SIZE: usize = 8;
 const QUESTION_INTERVAL: Duration = Duration::from_millis(200);
 
@@ -43,8 +48,8 @@ pub(super) struct Retirement {
     adoption: Adoption,
     /// Whether `adoption` has changed since the last call of [`Self::advance_adoption`].
     is_changed: bool,
-    /// The closed origins outside the base at the last check.
-    candidates: Frontier,
+    /// The sequence of each origin that differs from the base, and the first check that found it.
+    candidates: BTreeMap<OriginId, (u64, Duration)>,
     check_time: Duration,
     question_time: Duration,
 }
@@ -134,8 +139,8 @@ impl Retirement {
         std::mem::take(&mut self.is_changed)
     }
 
-    /// Adds a layer of the closed origins that have not changed in `frontier` since the last check.
-    pub fn retire_closed_origins(&mut self, context: &mut Context, frontier: &Frontier) {
+    /// Adds a layer of the origins that have not changed in `frontier` for long enough.
+    pub fn retire_idle_origins(&mut self, context: &mut Context, frontier: &Frontier) {
         if context.topology.list_nodes().next() != Some(context.node)
             || self.bases.id != self.bases.layers.get_newest_id()
             || !context.is_due(self.check_time)
@@ -143,29 +148,40 @@ impl Retirement {
             return;
         }
         self.check_time = context.start_timer(CHECK_INTERVAL);
-        let candidates = self.select_closed_origins(frontier);
-        let is_unchanged = |&(origin, entry): &_| self.candidates.get_entry(origin) == Some(entry);
-        let layer: Frontier = candidates.iter().filter(is_unchanged).collect();
-        self.candidates = candidates;
+        let layer = self.select_idle_origins(context.now, frontier);
         if layer.iter().count() >= MIN_LAYER_SIZE {
             Arc::make_mut(&mut self.bases).layers.add_layer(layer);
         }
     }
 
-    /// Returns the entries outside the base in which no node lags, and whose node has since written
-    /// in the same lane with another boot id. A wrong choice costs one entry in each message.
-    fn select_closed_origins(&self, frontier: &Frontier) -> Frontier {
+    /// Returns the entries to retire. An origin counts as closed once its node has written in the same
+    /// lane with another boot id. A wrong choice costs one entry in each message.
+    fn select_idle_origins(&mut self, now: Duration, frontier: &Frontier) -> Frontier {
         let get_writer = |origin: OriginId| (origin.get_node(), Lane::of_origin(origin));
         let mut last_writes = BTreeMap::new();
         for (origin, entry) in frontier.iter() {
             let last_write = last_writes.entry(get_writer(origin)).or_default();
             *last_write = (entry.timestamp, origin.get_boot_id()).max(*last_write);
         }
-        let closed = frontier.iter().filter(|&(origin, entry)| {
-            entry.lagging.is_empty()
-                && origin.get_boot_id() != last_writes[&get_writer(origin)].1
-                && self.bases.frontier.get_entry(origin).is_none()
+        let previous = std::mem::take(&mut self.candidates);
+        // Without any writes, frontiers hardly travel, and a new layer would cost more than it saves.
+        let has_recent_writes = previous.values().any(|&(_, time)| now - time < IDLE_TIME / 2);
+        let idle = frontier.iter().filter(|&(origin, entry)| {
+            let retired = self.bases.frontier.get_entry(origin);
+            if !entry.lagging.is_empty()
+                || retired.is_some_and(|old| old.sequence == entry.sequence)
+            {
+                return false;
+            }
+            let unchanged =
+                previous.get(&origin).filter(|(sequence, _)| *sequence == entry.sequence);
+            let change_time = unchanged.map_or(now, |&(_, time)| time);
+            self.candidates.insert(origin, (entry.sequence, change_time));
+            let is_closed = origin.get_boot_id() != last_writes[&get_writer(origin)].1;
+            let factor = IDLE_TIME_FACTOR.saturating_pow(self.bases.layers.count_entries(origin));
+            let idle_time = factor * if is_closed { CHECK_INTERVAL } else { IDLE_TIME };
+            (is_closed || has_recent_writes) && now - change_time >= idle_time
         });
-        closed.collect()
+        idle.collect()
     }
 }

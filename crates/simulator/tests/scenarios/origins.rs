@@ -107,3 +107,18 @@ fn a_read_that_is_catching_up_fails_soon_after_its_source_becomes_unreachable() 
     cluster.run_for(2 * SECOND);
     assert_eq!(cluster.responses[&id].0.as_ref().unwrap_err().state, SqlState::DATA_UNAVAILABLE);
 }
+
+#[test]
+fn idle_origins_leave_the_encoded_cut_also_after_they_were_used_again() {
+    let (mut cluster, mut history) = start_cluster(9, 3);
+    let nodes = cluster.list_nodes();
+    for idle_time in [30 * SECOND, 90 * SECOND] {
+        history.run_writes(&mut cluster, &nodes, BASKET, (SECOND, SECOND));
+        let [active_size, idle_size] = [SECOND, idle_time].map(|duration| {
+            history.run_writes(&mut cluster, &[FIRST], BASKET, (SECOND, duration));
+            let view = cluster.get_view(SHARED_NODE).unwrap();
+            postcard::to_vec(&view.get_bases().compact_cut(view.get_stable_cut())).unwrap().len()
+        });
+        assert!(idle_size < active_size / 2, "{active_size} and {idle_size} bytes");
+    }
+}
