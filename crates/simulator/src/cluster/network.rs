@@ -100,6 +100,9 @@ impl Cluster {
         class: TrafficClass,
         message: &Message,
     ) {
+        if is_announcement(message) {
+            self.undelivered_announcements.entry((sender, receiver)).or_insert(self.now);
+        }
         // The production network refuses to send to a node that its membership reports as down.
         let is_refused = self.options.failure_detector == FailureDetector::Production
             && self.is_reported_down(sender, receiver);
@@ -170,6 +173,10 @@ impl Cluster {
     }
 
     pub(super) fn deliver_message(&mut self, (sender, receiver): (NodeId, NodeId), bytes: &[u8]) {
+        let message = Message::decode(bytes).unwrap();
+        if is_announcement(&message) {
+            self.undelivered_announcements.remove(&(sender, receiver));
+        }
         if self.get_process(receiver).is_none() {
             if self.get_node(receiver).has_power && !self.is_link_broken((receiver, sender)) {
                 self.schedule_local_step(
@@ -180,7 +187,6 @@ impl Cluster {
             }
             return;
         }
-        let message = Message::decode(bytes).unwrap();
         let boot_count = self.get_node(receiver).boot_count;
         // A reply that arrives after a restart is to a batch that was acknowledged without it.
         if let Message::MirrorReply(end) = message
@@ -200,6 +206,10 @@ impl Cluster {
         }
         self.handle_events(receiver, vec![Event::Message(sender, message)]);
     }
+}
+
+fn is_announcement(message: &Message) -> bool {
+    matches!(message, Message::Client(message) if message.is_announcement())
 }
 
 /// Returns whether the driver sends the messages of `class` as calls.

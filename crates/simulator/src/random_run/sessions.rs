@@ -20,6 +20,7 @@ use crate::tables::{
     REGISTER_COUNT, REGISTER_SCHEMA, build_definition, build_nullable_column, read_keys,
 };
 
+const DETECTION_TIME: Duration = Duration::from_secs(4);
 const FAILED_SCAN_EVENT: &str = "scans that failed as unavailable";
 
 pub(super) struct Session {
@@ -113,8 +114,15 @@ impl Run {
         let (cluster, session) = (&mut self.cluster, &mut self.sessions[index]);
         let writer = *cluster.list_nodes().choose(&mut cluster.random).unwrap();
         let acknowledged = self.history.build_acknowledged_vector();
-        let expected =
-            acknowledged.iter().filter(|(origin, _)| origin.get_node() == writer).collect();
+        // A node cannot know of a new writer while the network withholds the announcement and
+        // membership has not yet reported that (docs/guarantees.md).
+        let send_time = cluster.undelivered_announcements.get(&(writer, session.node));
+        let is_unannounced = send_time.is_some_and(|&time| cluster.now < time + DETECTION_TIME)
+            && !cluster.is_paused(session.node);
+        let expected = acknowledged
+            .iter()
+            .filter(|(origin, _)| origin.get_node() == writer && !is_unannounced)
+            .collect();
         let id = cluster.send_request(session.node, Request::FetchClientToken(get_client(writer)));
         session.pending = Some(PendingRequest::ClientToken { id, writer, expected });
     }

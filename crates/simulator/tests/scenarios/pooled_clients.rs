@@ -122,3 +122,13 @@ fn a_client_that_writes_in_two_regions_can_read_on_its_side_of_a_partition() {
         wait_until_visible(&mut cluster, &[READER], &token.vector, 8 * SECOND);
     }
 }
+
+#[test]
+fn a_node_behind_one_failed_link_learns_of_a_new_writer() {
+    let (mut cluster, mut history) = start_with_failure_detector(6, 1);
+    fetch_token(&mut cluster, READER);
+    cluster.faults.broken_links.insert((FIRST, READER));
+    let commit = write_as_session(&mut cluster, &mut history);
+    cluster.run_for(50 * MILLISECOND);
+    assert!(fetch_token(&mut cluster, READER).0.token.vector.contains_commit(commit));
+}

@@ -3,12 +3,14 @@
 //! A session acknowledges the first commit of a client that was not active only after a
 //! *round*: one announcement to each node, and its reply. One round runs at a time, and the clients
 //! that arrive meanwhile share the next, so a burst of new connections costs few messages. A node
-//! that misses a round is sent all active clients until it replies.
+//! that misses a round is sent all active clients until it replies, also through another node:
+//! if only the direct link has failed, membership never tells it that it is missing something.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use rand::seq::IteratorRandom;
 use rumordb_types::{ClientId, NodeId};
 
 use super::{
@@ -17,6 +19,9 @@ use super::{
 };
 use crate::protocol::context::Context;
 use crate::protocol::{RequestId, Response};
+
+/// Limits the messages for nodes that no relay reaches either, such as a region that is cut off.
+const RELAYS_PER_RETRY: usize = 2;
 
 /// Keeps a client active, so that an open connection needs only one announcement.
 #[derive(Clone, Debug, Default)]
@@ -114,6 +119,24 @@ impl Announcer {
             for &node in &self.uninformed_nodes {
                 self.send_announcement(context, node, self.list_clients());
             }
+            let targets =
+                self.uninformed_nodes.iter().sample(&mut context.random, RELAYS_PER_RETRY);
+            targets.into_iter().for_each(|&target| self.relay_announcement(context, target));
+        }
+    }
+
+    fn relay_announcement(&self, context: &mut Context, target: NodeId) {
+        let informed_nodes = context
+            .peers
+            .list_live_neighbors()
+            .filter(|node| !self.uninformed_nodes.contains(node));
+        if let Some(relay) = informed_nodes.choose(&mut context.random) {
+            let (writer, clients) = (context.node, self.list_clients().collect());
+            send_message(
+                context,
+                relay,
+                ClientMessage::RelayedAnnouncement { writer, target, clients },
+            );
         }
     }
 

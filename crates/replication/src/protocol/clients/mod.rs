@@ -55,6 +55,9 @@ pub enum ClientMessage {
     Announcement { id: u64, clients: Vec<ClientId> },
     /// The sender has recorded the announcement.
     AnnouncementReply { id: u64 },
+    /// `clients` are active at `writer`, whose announcement `target` has not confirmed. Any other
+    /// receiver passes the message on to `target`.
+    RelayedAnnouncement { writer: NodeId, target: NodeId, clients: Vec<ClientId> },
     /// Asks for all clients whose writes the receiver has taken or mirrored.
     DirectoryRequest { id: u64 },
     /// Those clients, each with the node that took its writes. `unattributed` has the commits of the
@@ -64,6 +67,13 @@ pub enum ClientMessage {
     TokenRequest { id: u64, client: ClientId, writer: NodeId },
     /// Those writes.
     TokenReply { id: u64, writer: NodeId, writes: LastWrites },
+}
+
+impl ClientMessage {
+    /// Returns whether the message tells its receiver which clients write at its sender.
+    pub fn is_announcement(&self) -> bool {
+        matches!(self, Self::Announcement { .. })
+    }
 }
 
 /// What the sender knows of the last writes of one client at one node.
@@ -152,6 +162,13 @@ impl Clients {
                 let writers = clients.into_iter().map(|client| (client, sender));
                 self.directory.add_writers(context, writers);
                 send_message(context, sender, ClientMessage::AnnouncementReply { id });
+            }
+            ClientMessage::RelayedAnnouncement { target, .. } if target != context.node => {
+                send_message(context, target, message)
+            }
+            ClientMessage::RelayedAnnouncement { writer, clients, .. } => {
+                self.directory
+                    .add_writers(context, clients.into_iter().map(|client| (client, writer)));
             }
             ClientMessage::AnnouncementReply { id } => self.announcer.handle_reply(sender, id),
             ClientMessage::DirectoryReply { id, writers, unattributed } => {
