@@ -56,3 +56,6 @@ last commit at each node depended on commits of the other side from the last 200
 
 Links do not all fail at one instant, so a token can still arrive over one link and name a commit whose copy was lost on another. A
 lookup therefore discards the reply of a writer that falls silent before the lookup ends, and asks its mirrors.
+
+If only the link from a writer to one node fails, that node never reports the writer as down, and so never learned of the client. The
+writer now also sends each repeated announcement through a node that has confirmed it.

@@ -95,3 +95,34 @@ Run 1 reconciled in 8.3 s, and run 3 in 16.8 s.
 
 The uneven scan of the second phase remains. By calculation it costs a factor of 1.33 on these 8 cores, and of 2 on separate
 machines, unless the two replicas divide the third partition between them. That was not tried.
+
+## Queues on the links
+
+On 300 machines the main query took up to 11.6 s while 1e8 rows reconciled, and the backlog took 86 s. A node there pulls only 2 MiB/s,
+so CPU time was an unlikely cause. Reading gave two others.
+
+1. The rate limit held only on average. All three partitions of a node asked for 2 MiB at once, and a reply was charged when it arrived.
+   A node's share of a link is 1.25 MB/s, so such a burst occupies it for 5 s, and query messages queue behind it.
+2. A node that had caught up got scans again while most of its region lagged. It then had to look up its join keys in other regions.
+
+| option | why not |
+| --- | --- |
+| A lower rate | The bursts stay as large, and the backlog takes longer. |
+| Pulls of 32 KiB | Each becomes a segment of 400 rows, with a version vector of 3 kB in its request. |
+| A fixed pacing rate on the socket | It does not yield when queries need the link. |
+| **Pulls take turns, and the receiver fetches each with one window in flight** (chosen) | The window needs the link's capacity, which is now a setting. |
+
+`benchmarks/measure_shared_links.py` gives six local nodes the fleet's link share and backlog for each node, without its 30 ms of delay. It
+times `count(*)` in two regions. Compilers kept the machine's load average between 80 and 230.
+
+| | reconciled after, s | slowest query, s |
+| --- | --- | --- |
+| fdb6bb5 | 85, 80, 74 | 3.2, 3.5, 3.2 |
+| with turns and windows | 47, 71, 46 | 0.20, 1.0, 0.26 |
+| the same, with the default setting of 50 times the real capacity | 46 | 2.3 |
+
+The run of 71 s fell into the highest load. fdb6bb5 has no such setting, so its rate limit did not apply here as it does on the fleet, and the
+last row is the like-for-like comparison. I did not find out why that row reconciles faster than fdb6bb5. The two mechanisms were not measured apart.
+
+For the second cause, queries avoid a region while more than a twentieth of its nodes, rounded up, have a backlog. That needs more than six
+nodes, and its gain was not measured. Thread priorities and compaction are unchanged.
