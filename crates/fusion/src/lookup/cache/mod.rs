@@ -12,12 +12,13 @@
 //! `items` (`evaluation`).
 //!
 //! The block of a new segment is built from the other blocks, and only the keys that none of them
-//! has are fetched (`assembly`). A background task (`refresh`) does that for all replicas of the
-//! node, also those that it scans only after a failure, and moves the label to a recent cut.
+//! has are fetched (`assembly`). Background tasks (`refresh`, `backfill`) do that for all replicas of
+//! the node, also those that it scans only after a failure, and move the label to a recent cut.
 //!
 //! Blocks can be discarded at any time. Whatever they cannot serve takes the ordinary lookup.
 
 mod assembly;
+mod backfill;
 mod block;
 mod evaluation;
 mod gather;
@@ -45,12 +46,9 @@ pub fn start_dimension_cache(executor: &Arc<Executor>) {
 /// Returns the number of this node's segments that lack a cached column, once for each join.
 pub fn count_uncached_segments(executor: &Executor) -> SqlResult<usize> {
     let count_segments = |dimension: Arc<state::CachedDimension>| {
-        let (contents, columns) = (dimension.copy_contents(), dimension.list_columns());
-        let key_columns = refresh::list_key_columns(&dimension, executor)?;
-        Ok(key_columns
-            .iter()
-            .filter(|column| !contents.has_block(column.get_block_id(), &columns))
-            .count())
+        let inventory =
+            refresh::Inventory::take_inventory(&dimension, &dimension.list_columns(), executor)?;
+        Ok(inventory.missing.len())
     };
     executor
         .get_node_state::<state::DimensionCache>()

@@ -178,6 +178,7 @@ impl CacheReader {
                         && key_count
                             <= scan.estimate_selected_rows(filters)? * MAX_KEYS_PER_SELECTED_ROW;
                 if !is_cheaper || size > free_size {
+                    lookup.dimension.request_block(column.get_block_id());
                     continue;
                 }
                 free_size -= size;

@@ -14,23 +14,22 @@ use rumordb_storage::CutRange;
 use rumordb_types::{SqlResult, VersionVector};
 
 use super::assembly::Assembly;
+use super::backfill::run_backfill_step;
 use super::block::{Block, CachedColumn};
 use super::gather::{RowCaller, prefers_key_reads};
 use super::protocol::{RowRequest, RowResponse};
-use super::state::{BlockId, CachedDimension, DimensionCache, KeyColumn, extract_changes};
+use super::state::{
+    BlockId, CachedDimension, Contents, DimensionCache, KeyColumn, extract_changes,
+};
 
 /// Shorter than the time from a commit's arrival at a replica until the cuts of queries hold it.
 pub(super) const REFRESH_INTERVAL: Duration = Duration::from_millis(300);
-/// The time between a node's fetches that make owners scan a dimension, or after such a query.
-const SCAN_INTERVAL: Duration = Duration::from_secs(2);
-/// The rounds in between build only blocks of at most this many keys.
+/// The pause before a step of the backfill, after the previous one or a query's large fetch.
+const BACKFILL_INTERVAL: Duration = Duration::from_secs(2);
+/// A round builds only blocks of at most this many keys.
 const MAX_SMALL_KEY_COUNT: usize = 16_384;
-/// A round builds blocks until it has this many keys, or this part of all missing ones as a divisor.
-/// Small rounds delay no query, and reuse each other's memory.
-const KEYS_PER_ROUND: usize = 500_000;
-const ROUND_SHARE_DIVISOR: usize = 8;
 /// The time after which the other nodes of the region are assumed to have left a refresh's cut.
-const RECENT_CUT_AGE: Duration = Duration::from_millis(1200);
+const RECENT_CUT_AGE: Duration = Duration::from_secs(3);
 
 /// The cuts of this node's last refreshes.
 #[derive(Default)]
@@ -44,10 +43,18 @@ struct Refresh {
     label: Option<CutRange>,
     generation: u64,
     assembly: Option<Assembly>,
-    /// Whether the unknown keys of `assembly` are too many to read one by one.
-    needs_scan: bool,
-    /// The blocks of the segments that compaction has replaced.
+    /// Whether other blocks than those of `assembly` are missing.
+    needs_backfill: bool,
     obsolete_blocks: Vec<BlockId>,
+}
+
+/// A comparison of the blocks of a dimension with the segments of all replicas of this node.
+pub(super) struct Inventory {
+    pub contents: Contents,
+    /// The columns of the segments whose blocks are absent or incomplete.
+    pub missing: Vec<KeyColumn>,
+    /// The blocks of the segments that compaction has replaced.
+    pub obsolete_blocks: Vec<BlockId>,
 }
 
 impl RecentCuts {
@@ -96,12 +103,11 @@ async fn run_round(executor: Arc<Executor>) -> SqlResult<()> {
         let refresh = Refresh::plan_refresh(dimension, &cache, &caller)?;
         let current_label = CutRange::from_cut(&request.cut.vector);
         let label = refresh.label.as_ref().unwrap_or(&current_label);
-        if *label == current_label && refresh.assembly.is_none() {
+        if *label == current_label && refresh.assembly.is_none() && !refresh.needs_backfill {
             refresh.dimension.remove_blocks(&refresh.obsolete_blocks);
             continue;
         }
-        let assembly = refresh.assembly.as_ref().filter(|_| !refresh.needs_scan);
-        let keys = assembly.map_or(&[][..], |assembly| &assembly.unknown_keys);
+        let keys = refresh.assembly.as_ref().map_or(&[][..], |assembly| &assembly.unknown_keys);
         request.extend_request(
             Some(&label.floor),
             &[refresh.dimension.build_request(&refresh.columns, keys)],
@@ -122,9 +128,10 @@ async fn run_round(executor: Arc<Executor>) -> SqlResult<()> {
         }
     }
     caller.executor.get_node_state::<RecentCuts>().record_cut(&response.cut.vector, is_continuous);
-    advanced.sort_by_key(|(refresh, _)| refresh.needs_scan);
-    for (refresh, changes) in advanced {
-        refresh.add_blocks(&response, &changes, &caller).await?;
+    let shared = Arc::new((response, caller));
+    for (mut refresh, changes) in advanced {
+        refresh.add_blocks(&shared.0, &changes)?;
+        refresh.start_backfill(Arc::clone(&shared));
     }
     Ok(())
 }
@@ -135,45 +142,32 @@ impl Refresh {
         cache: &DimensionCache,
         caller: &RowCaller,
     ) -> SqlResult<Self> {
-        let (columns, contents) = (dimension.list_columns(), dimension.copy_contents());
-        let mut key_columns = list_key_columns(&dimension, &caller.executor)?;
-        let may_scan = dimension.measure_time_since_scan() >= SCAN_INTERVAL;
-        let stored_ids: HashSet<_> = key_columns.iter().map(KeyColumn::get_block_id).collect();
-        key_columns.retain(|column| !contents.has_block(column.get_block_id(), &columns));
-        key_columns.sort_by_cached_key(KeyColumn::estimate_key_count);
-        let is_due =
-            |column: &KeyColumn| may_scan || column.estimate_key_count() <= MAX_SMALL_KEY_COUNT;
-        // The inputs of a merge supply the block of its result.
-        let is_obsolete =
-            |id: &BlockId| !stored_ids.contains(id) && key_columns.last().is_none_or(is_due);
-        let obsolete_blocks = contents.blocks.keys().copied().filter(is_obsolete).collect();
-
-        // The last quarter of the capacity is left to the segments that queries scan.
-        let capacity = cache.get_capacity();
-        let (free_size, mut size) = ((capacity / 4 * 3).saturating_sub(cache.measure_size()), 0);
-        let missing_key_count: usize = key_columns.iter().map(KeyColumn::estimate_key_count).sum();
-        let (max_key_count, mut key_count) =
-            (KEYS_PER_ROUND.max(missing_key_count / ROUND_SHARE_DIVISOR), 0);
-        key_columns.retain(|column| {
-            let is_round_full = key_count >= max_key_count;
-            key_count += column.estimate_key_count();
-            size += column.estimate_block_size(columns.len());
-            is_due(column) && !is_round_full && size <= free_size
-        });
+        let columns = dimension.list_columns();
+        let Inventory { contents, mut missing, mut obsolete_blocks } =
+            Inventory::take_inventory(&dimension, &columns, &caller.executor)?;
+        missing.sort_by_cached_key(KeyColumn::estimate_key_count);
+        cache.retain_background_blocks(&mut missing, columns.len());
+        let small_count =
+            missing.partition_point(|column| column.estimate_key_count() <= MAX_SMALL_KEY_COUNT);
         let pool = caller.executor.get_memory_pool();
-        let start_assembly = || Assembly::start_assembly(&key_columns, &columns, &contents, pool);
-        let assembly = (!key_columns.is_empty()).then(start_assembly).transpose()?;
-        let needs_scan = assembly
-            .as_ref()
-            .is_some_and(|assembly| !prefers_key_reads(assembly.unknown_keys.len()));
+        let start_assembly =
+            || Assembly::start_assembly(&missing[..small_count], &columns, &contents, pool);
+        let assembly = (small_count > 0).then(start_assembly).transpose()?;
+        let assembly = assembly.filter(|assembly| prefers_key_reads(assembly.unknown_keys.len()));
+        let needs_backfill = missing.len() > if assembly.is_some() { small_count } else { 0 };
+        if needs_backfill {
+            // The inputs of a merge supply the block of its result.
+            obsolete_blocks.clear();
+        }
+        let Contents { label, generation, .. } = contents;
         Ok(Self {
             dimension,
             columns,
-            label: contents.label,
-            generation: contents.generation,
-            assembly: assembly.filter(|_| may_scan || !needs_scan),
-            needs_scan,
-            obsolete_blocks: if needs_scan && !may_scan { Vec::new() } else { obsolete_blocks },
+            label,
+            generation,
+            assembly,
+            needs_backfill,
+            obsolete_blocks,
         })
     }
 
@@ -190,43 +184,62 @@ impl Refresh {
         Ok(changes)
     }
 
-    async fn add_blocks(
-        self,
-        response: &RowResponse,
-        changes: &Block,
-        caller: &RowCaller,
-    ) -> SqlResult<()> {
-        let (dimension, columns) = (&self.dimension, &self.columns);
-        if let Some((assembly, rows)) = self.assembly.zip(response.find_table(dimension.schema.id))
+    fn add_blocks(&mut self, response: &RowResponse, changes: &Block) -> SqlResult<()> {
+        if let Some((assembly, rows)) =
+            self.assembly.take().zip(response.find_table(self.dimension.schema.id))
         {
-            let fetched = if self.needs_scan {
-                let fetched = assembly.fetch_by_scan(dimension, caller).await;
-                dimension.record_scan();
-                fetched?
-            } else {
-                Block::from_rows(&rows.requested_rows, &rows.column_ids, columns)?
-            };
+            let fetched = Block::from_rows(&rows.requested_rows, &rows.column_ids, &self.columns)?;
             let mut blocks = assembly.finish_blocks(fetched)?;
             blocks.iter_mut().for_each(|(_, new)| new.block.apply_changes(changes));
-            dimension.insert_blocks(&blocks, &response.cut.vector);
+            self.dimension.insert_blocks(&blocks, &response.cut.vector);
         }
-        dimension.remove_blocks(&self.obsolete_blocks);
+        self.dimension.remove_blocks(&self.obsolete_blocks);
         Ok(())
+    }
+
+    /// Starts a step of the backfill at the cut of `round`, if one is due.
+    fn start_backfill(self, round: Arc<(RowResponse, RowCaller)>) {
+        let Self { dimension, columns, needs_backfill, .. } = self;
+        if needs_backfill
+            && dimension.measure_time_since_scan() >= BACKFILL_INTERVAL
+            && let Ok(lock) = Arc::clone(&dimension.backfill_lock).try_lock_owned()
+        {
+            tokio::spawn(async move {
+                if let Err(error) =
+                    run_backfill_step(&dimension, &columns, &round.0, &round.1).await
+                {
+                    tracing::debug!(%error, "cannot fetch cached dimension columns");
+                }
+                dimension.record_scan();
+                drop(lock);
+            });
+        }
     }
 }
 
-/// Returns the columns that refer to `dimension`, in the segments of all replicas of this node.
-pub(super) fn list_key_columns(
-    dimension: &CachedDimension,
-    executor: &Executor,
-) -> SqlResult<Vec<KeyColumn>> {
-    let storage = executor.get_replication().get_storage();
-    let partitions = storage.list_replicas().into_iter().map(|(partition, _)| partition.id);
-    let mut key_columns = Vec::new();
-    for (partition, (table, column)) in partitions.cartesian_product(dimension.list_references()) {
-        let segments = storage.list_scanned_segments(partition, &table)?;
-        key_columns
-            .extend(segments.iter().filter_map(|segment| KeyColumn::find_column(segment, column)));
+impl Inventory {
+    pub fn take_inventory(
+        dimension: &CachedDimension,
+        columns: &[Arc<CachedColumn>],
+        executor: &Executor,
+    ) -> SqlResult<Self> {
+        let (storage, contents) =
+            (executor.get_replication().get_storage(), dimension.copy_contents());
+        let partitions = storage.list_replicas().into_iter().map(|(partition, _)| partition.id);
+        let mut missing = Vec::new();
+        for (partition, (table, column)) in
+            partitions.cartesian_product(dimension.list_references())
+        {
+            let segments = storage.list_scanned_segments(partition, &table)?;
+            missing.extend(
+                segments.iter().filter_map(|segment| KeyColumn::find_column(segment, column)),
+            );
+        }
+        let stored_ids: HashSet<_> = missing.iter().map(KeyColumn::get_block_id).collect();
+        let obsolete_blocks =
+            contents.blocks.keys().copied().filter(|id| !stored_ids.contains(id)).collect();
+        missing.retain(|column| !contents.has_block(column.get_block_id(), columns));
+        dimension.retain_requests(&missing);
+        Ok(Self { contents, missing, obsolete_blocks })
     }
-    Ok(key_columns)
 }

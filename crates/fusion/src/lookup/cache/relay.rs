@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 use rumordb_execution::{Executor, QueryId};
 use rumordb_replication::ReadPlan;
 use rumordb_types::{Cut, SqlResult};
+use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until};
 
 use super::gather::{RequestSender, RowCaller, build_unavailable_error, read_partitions};
@@ -30,9 +31,13 @@ type SharedResult = SqlResult<Arc<RowResponse>>;
 
 type BatchResult = Shared<BoxFuture<'static, SharedResult>>;
 
-/// The last request that this node has gathered for the tasks of one query, and its result.
+/// What this node has gathered for the tasks of one query.
 #[derive(Default)]
-struct QueryRelay(tokio::sync::Mutex<Option<(RowRequest, SharedResult)>>);
+struct QueryRelay {
+    /// The last request, and its result.
+    last_gather: watch::Sender<Option<(RowRequest, SharedResult)>>,
+    gather_lock: tokio::sync::Mutex<()>,
+}
 
 #[derive(Default)]
 struct RefreshRelay {
@@ -80,12 +85,22 @@ async fn relay_query(
     request: &RowRequest,
 ) -> SharedResult {
     let relay = executor.get_query_state::<QueryRelay>(query);
-    let mut last_gather = relay.0.lock().await;
+    let mut last_gather = relay.last_gather.subscribe();
+    let is_sufficient = |gather: &Option<(RowRequest, SharedResult)>| {
+        gather.as_ref().is_some_and(|(gathered, result)| {
+            result.is_err() || includes_request(gathered, request)
+        })
+    };
+    // A node with an old label needs a further gather, for which the other tasks do not wait.
+    let shared_result =
+        last_gather.wait_for(is_sufficient).map(|gather| Some(gather.ok()?.as_ref()?.1.clone()));
+    let _lock = tokio::select! {
+        biased;
+        Some(result) = shared_result => return result,
+        lock = relay.gather_lock.lock() => lock,
+    };
     let mut union = request.clone();
-    match &*last_gather {
-        Some((gathered, result)) if result.is_err() || includes_request(gathered, request) => {
-            return result.clone();
-        }
+    match &*relay.last_gather.borrow() {
         Some((gathered, _)) => union.extend_request(gathered.floor.as_ref(), &gathered.tables),
         // The other tasks' nodes can be one refresh behind that of the first.
         None => union
@@ -97,7 +112,8 @@ async fn relay_query(
     };
     let caller = RowCaller { executor: Arc::clone(executor), query, read_plan, environment: None };
     let result = caller.gather_rows(&union).await.map(Arc::new);
-    last_gather.insert((union, result)).1.clone()
+    relay.last_gather.send_replace(Some((union, result.clone())));
+    result
 }
 
 /// Returns whether the response to `gathered` has all changes that `request` asks for.

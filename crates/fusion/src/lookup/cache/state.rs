@@ -1,6 +1,6 @@
 //! The blocks that a node keeps, their labels, and the limit on their memory.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
@@ -56,6 +56,8 @@ pub(super) struct CachedDimension {
     /// Measures the interned values of the columns.
     interner_pool: Arc<dyn MemoryPool>,
     state: Mutex<DimensionState>,
+    /// Held during a step of the backfill.
+    pub backfill_lock: Arc<tokio::sync::Mutex<()>>,
 }
 
 #[derive(Default)]
@@ -65,6 +67,8 @@ struct DimensionState {
     columns: Vec<(Arc<CachedColumn>, Instant)>,
     /// The columns of fact tables that queries have joined with this dimension.
     references: HashMap<(TableId, ColumnId), Arc<TableSchema>>,
+    /// The missing blocks that queries would have used. The backfill builds them first.
+    requested_blocks: HashSet<BlockId>,
     last_use_time: Option<Instant>,
     /// The number of consecutive responses that have lacked changes.
     failure_count: usize,
@@ -120,6 +124,7 @@ impl DimensionCache {
                 schema: Arc::clone(schema),
                 interner_pool,
                 state: Mutex::default(),
+                backfill_lock: Arc::default(),
             })
         };
         Arc::clone(self.dimensions.lock().entry(schema.id).or_insert_with(create_dimension))
@@ -139,6 +144,16 @@ impl DimensionCache {
 
     pub fn measure_size(&self) -> usize {
         self.list_dimensions().iter().map(|dimension| dimension.measure_size()).sum()
+    }
+
+    /// Keeps those of `key_columns` whose blocks fit, if the last quarter of the capacity is left to
+    /// the segments that queries scan.
+    pub fn retain_background_blocks(&self, key_columns: &mut Vec<KeyColumn>, column_count: usize) {
+        let mut free_size = (self.get_capacity() / 4 * 3).saturating_sub(self.measure_size());
+        key_columns.retain(|column| {
+            let rest = free_size.checked_sub(column.estimate_block_size(column_count));
+            rest.inspect(|&rest| free_size = rest).is_some()
+        });
     }
 
     /// Discards unused columns and dimensions, and then whole dimensions until the rest fits.
@@ -206,6 +221,20 @@ impl CachedDimension {
     pub fn build_request(&self, columns: &[Arc<CachedColumn>], keys: &[u64]) -> TableRequest {
         let schema = project_schema(&self.schema, columns.iter().map(|column| &column.definition));
         TableRequest { schema, keys: keys.to_vec() }
+    }
+
+    pub fn request_block(&self, id: BlockId) {
+        self.state.lock().requested_blocks.insert(id);
+    }
+
+    pub fn is_block_requested(&self, id: BlockId) -> bool {
+        self.state.lock().requested_blocks.contains(&id)
+    }
+
+    /// Forgets the requests for all blocks but those of `missing`.
+    pub fn retain_requests(&self, missing: &[KeyColumn]) {
+        let is_missing = |id: &BlockId| missing.iter().any(|column| column.get_block_id() == *id);
+        self.state.lock().requested_blocks.retain(is_missing);
     }
 
     pub fn record_scan(&self) {
