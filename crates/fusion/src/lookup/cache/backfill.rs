@@ -68,12 +68,16 @@ pub(super) async fn run_backfill_step(
         &contents,
         caller.executor.get_memory_pool(),
     )?;
+    let generation = contents.generation;
     // A refresh would have to copy the buffers that `contents` shares.
     drop(contents);
     dimension.remove_blocks(&obsolete_blocks);
     let fetched = assembly.fetch_by_scan(dimension, caller).await?;
     let mut blocks = assembly.finish_blocks(fetched)?;
     blocks.iter_mut().for_each(|(_, new)| new.block.apply_changes(&changes));
-    dimension.insert_blocks(&blocks, &response.cut.vector);
+    // If the blocks were discarded meanwhile, a cut before the cause would have them discarded again.
+    if dimension.copy_contents().generation == generation {
+        dimension.insert_blocks(&blocks, &response.cut.vector);
+    }
     Ok(())
 }
