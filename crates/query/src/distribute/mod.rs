@@ -24,6 +24,7 @@ mod semi_join;
 mod shared;
 mod skew;
 mod sort;
+mod task_local;
 mod window;
 
 use std::collections::HashMap;
@@ -53,6 +54,8 @@ pub(crate) use self::join::ignores_unmatched_rows;
 use self::lowering::{find_key_column, project_columns, rename_columns};
 use self::preferred_split::derive_preferred_columns;
 pub(crate) use self::rank_limit::find_rank_limit;
+use self::task_local::is_task_local;
+pub(crate) use self::task_local::mark_task_local;
 pub(crate) use self::window::find_window_call;
 use crate::QuerySettings;
 use crate::estimate::{Estimate, TableEstimates, estimate_node};
@@ -154,6 +157,9 @@ impl Distributor<'_> {
         if let Some(shared) = SharedPlan::from_plan(plan) {
             return self.read_shared_plan(shared, preferred_columns);
         }
+        if is_task_local(plan) {
+            return self.distribute_task_local(plan);
+        }
         self.rank_limits.extend(
             find_rank_limit(plan).map(|(window, limit)| (std::ptr::from_ref(window), limit)),
         );
@@ -161,7 +167,7 @@ impl Distributor<'_> {
             LogicalPlan::RecursiveQuery(_) => Vec::new(),
             _ => plan.inputs(),
         };
-        let mut inputs: Vec<_> = children
+        let inputs: Vec<_> = children
             .into_iter()
             .enumerate()
             .map(|(index, child)| {
@@ -171,6 +177,16 @@ impl Distributor<'_> {
                 )
             })
             .try_collect()?;
+        self.apply_node(plan, inputs, preferred_columns)
+    }
+
+    /// Applies the root of `plan` to `inputs`, the fragments of its inputs.
+    fn apply_node(
+        &mut self,
+        plan: &LogicalPlan,
+        mut inputs: Vec<Fragment>,
+        preferred_columns: &[usize],
+    ) -> Result<Fragment> {
         let input_estimates = inputs.iter().map(|input| &input.estimate).collect_vec();
         let estimate = estimate_node(plan, &input_estimates, self.environment.tables);
         if has_volatile_expression(plan) {

@@ -126,7 +126,7 @@ impl Distributor<'_> {
         let thread_row_count = input.estimate.row_count / thread_count as f64;
         let kept_fraction = estimate_group_count(&keys, thread_row_count) * f64::from(limit.get())
             / thread_row_count;
-        if kept_fraction > MAX_KEPT_FRACTION {
+        if kept_fraction > MAX_KEPT_FRACTION || input.plan.is::<RankFilterExec>() {
             return Ok(input);
         }
         input.estimate = input.estimate.sample_rows(kept_fraction);

@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use datafusion::common::{NullEquality, Result};
 use datafusion::logical_expr::Join;
+use datafusion::physical_expr::expressions::Column;
 use datafusion::physical_plan::ExecutionPlan;
 use itertools::Itertools;
 use rumordb_execution::{
@@ -159,7 +160,7 @@ impl Distributor<'_> {
             self.stage_work[stage].transfer_cost *= remaining_fraction;
             self.stages[stage].plan =
                 rewrite_key_sources(&plan, &columns, true, &mut |input, columns| {
-                    Ok(match self.find_filterable_stage(input).is_some() {
+                    Ok(match self.find_filterable_stage(input, columns).is_some() {
                         true => input.clone(),
                         false => {
                             Arc::new(KeyFilterExec::new(input.clone(), columns.to_vec(), source))
@@ -187,18 +188,31 @@ impl Distributor<'_> {
     ) -> Result<Vec<(StageIndex, Vec<usize>)>> {
         let mut exchanges = Vec::new();
         rewrite_key_sources(plan, columns, true, &mut |source, columns| {
-            exchanges
-                .extend(self.find_filterable_stage(source).map(|stage| (stage, columns.to_vec())));
+            exchanges.extend(
+                self.find_filterable_stage(source, columns).map(|stage| (stage, columns.to_vec())),
+            );
             Ok(source.clone())
         })?;
         Ok(exchanges)
     }
 
-    /// Returns the stage of which `plan` is the only reader.
-    fn find_filterable_stage(&self, plan: &Arc<dyn ExecutionPlan>) -> Option<StageIndex> {
+    /// Returns the stage that `plan` reads, if no other reader needs the rows that a filter on `columns`
+    /// removes. The other input of a self-join does not need them if `columns` are part of the join key.
+    fn find_filterable_stage(
+        &self,
+        plan: &Arc<dyn ExecutionPlan>,
+        columns: &[usize],
+    ) -> Option<StageIndex> {
         let reader = plan.downcast_ref::<ExchangeReadExec>()?;
-        Some(reader.get_stage())
-            .filter(|&stage| reader.get_self_join_input().is_none() && !self.is_shared_stage(stage))
+        let is_key = |&column: &usize| match &self.stages[reader.get_stage()].routing {
+            Routing::Hash { keys, .. } => keys
+                .iter()
+                .filter_map(|key| key.downcast_ref::<Column>())
+                .any(|key| key.index() == column),
+            _ => false,
+        };
+        let is_filterable = reader.get_self_join_input().is_none() || columns.iter().all(is_key);
+        Some(reader.get_stage()).filter(|&stage| is_filterable && !self.is_shared_stage(stage))
     }
 
     /// Returns what a task pays to reduce `side`, whatever the number of keys.

@@ -1,9 +1,11 @@
 //! The fraction of rows that satisfy a predicate.
 
 use arrow::datatypes::{DataType, TimeUnit};
+use datafusion::common::tree_node::TreeNode;
 use datafusion::common::{DFSchema, ScalarValue};
 use datafusion::logical_expr::utils::split_conjunction;
 use datafusion::logical_expr::{BinaryExpr, Expr, Operator};
+use itertools::Itertools;
 use rumordb_types::Value;
 use rumordb_types::array::read_value;
 use rumordb_types::hash::hash_value;
@@ -111,15 +113,20 @@ fn narrow_column(
     selectivity: f64,
 ) -> Option<(usize, ColumnEstimate)> {
     let comparison = match_comparison(predicate);
+    let only_column =
+        predicate.column_refs().into_iter().exactly_one().ok().cloned().map(Expr::Column);
     let operand = match predicate {
-        Expr::IsNotNull(operand) => operand,
+        Expr::BinaryExpr(BinaryExpr { op: Operator::Or, .. }) => only_column.as_ref()?,
+        Expr::IsNotNull(operand) => &**operand,
         Expr::InList(list) => &list.expr,
         _ => comparison?.0,
     };
     let index = find_source_column(operand, schema)?;
     let mut column = input.columns[index].clone();
     let fraction = (selectivity / (1.0 - column.null_fraction)).min(1.0);
-    column.null_fraction = 0.0;
+    if !predicate.exists(|part| Ok(matches!(part, Expr::IsNull(_)))).ok()? {
+        column.null_fraction = 0.0;
+    }
     column.distinct_count *= fraction;
     column.partition_distinct_count *= fraction;
     if let Expr::InList(list) = predicate

@@ -20,6 +20,7 @@ mod scans;
 mod semi_join_pushdown;
 mod shared_groups;
 mod subqueries;
+mod top_groups;
 mod two_level;
 mod union_aggregates;
 mod unique_arguments;
@@ -54,6 +55,7 @@ pub(crate) use self::shared_groups::materialize_shared_groups;
 pub(crate) use self::subqueries::{
     evaluate_scalar_subqueries, materialize_plan, materialize_recursion_inputs,
 };
+use self::top_groups::select_top_groups;
 pub(crate) use self::two_level::SimpleCall;
 use self::union_aggregates::aggregate_union_inputs;
 pub(crate) use self::unique_arguments::remove_needless_distincts;
@@ -76,7 +78,7 @@ pub(crate) fn rewrite_plan(
         .transform_data(|plan| aggregate_union_inputs(plan, &context))?
         .transform_data(|plan| aggregate_below_period_joins(plan, &context))?;
     let plan = context.remove_unused_columns(simplified)?;
-    let plan = share_common_aggregates(plan, &context)?;
+    let plan = share_common_aggregates(select_top_groups(plan, &context)?, &context)?;
     context.rewrite_aggregates(context.rewrite_joins(plan)?)
 }
 

@@ -118,7 +118,10 @@ pub(crate) fn materialize_plan(plan: LogicalPlan, run_plan: RunPlan) -> Result<L
 }
 
 /// Returns a scan of `batches` with the schema of `plan`.
-fn build_memory_scan(plan: &LogicalPlan, batches: Vec<RecordBatch>) -> Result<LogicalPlan> {
+pub(super) fn build_memory_scan(
+    plan: &LogicalPlan,
+    batches: Vec<RecordBatch>,
+) -> Result<LogicalPlan> {
     let schema = batches.first().map_or_else(|| plan.schema().inner().clone(), RecordBatch::schema);
     let source = provider_as_source(Arc::new(MemTable::try_new(schema, vec![batches])?));
     // The columns of a join can have equal names, which only the qualifiers of `plan` tell apart.

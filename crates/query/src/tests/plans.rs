@@ -87,6 +87,11 @@ async fn strategies_follow_statistics_and_settings() {
             SHUFFLE,
             "LeftAnti join",
         ),
+        (
+            "SELECT k, sum(amount) FROM sales GROUP BY k ORDER BY 2 DESC LIMIT 2",
+            AUTO,
+            "DataSourceExec",
+        ),
         ("SELECT * FROM sales WHERE id = 5", AUTO, "1 of 9 partitions"),
         ("SELECT tag, count(*) FROM sales GROUP BY 1", SHUFFLE, "combiner"),
         ("SELECT tag, count(*) FROM sales GROUP BY 1", SHUFFLE, "merged by relays"),

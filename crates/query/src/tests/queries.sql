@@ -177,3 +177,9 @@ SELECT * FROM (SELECT id, rank() OVER (ORDER BY repeat('x', 40) || k) AS n FROM 
 SELECT id, rank() OVER (ORDER BY k) FROM sales ORDER BY 2, 1 LIMIT 7
 SELECT id, k, dense_rank() OVER (ORDER BY k DESC NULLS LAST) FROM sales ORDER BY k DESC NULLS LAST, id LIMIT 20
 SELECT k, count(DISTINCT tag), count(DISTINCT quantity) FILTER (WHERE id > 9), sum(amount), bool_and(id > 50) FROM sales GROUP BY 1
+SELECT k, count(*), max(tag) FROM sales GROUP BY k ORDER BY 2 DESC, 1 LIMIT 2
+SELECT k, sum(amount - 20), count(*) FROM sales GROUP BY k HAVING k <> 7 OR count(*) < 9 ORDER BY 2 DESC, 1 LIMIT 1
+SELECT k, sum(quantity) FROM sales GROUP BY k ORDER BY 2 DESC NULLS LAST, 1 LIMIT 8
+SELECT k, sum(quantity) FROM sales GROUP BY k ORDER BY 2 DESC, 1 LIMIT 2
+SELECT s.k, i.tag, sum(s.amount * i.amount) FROM sales s JOIN items i ON i.id = s.k GROUP BY 1, 2 ORDER BY 3 DESC, 1 LIMIT 1
+SELECT id FROM returns WHERE id < 9 AND k IN (SELECT a.k FROM sales a JOIN sales b ON a.k = b.k AND a.tag <> b.tag)
