@@ -9,14 +9,14 @@ until its mirror had published them, seconds later, and a commit did not depend 
 
 ## Options
 
-Only the last was built. The message counts are computed for 300 nodes and 1,400 clients that each write at one node.
+Only the last two were built. The message counts are computed for 300 nodes and 1,400 clients that each write at one node.
 
 | option | cost | why not |
 | --- | --- | --- |
 | Ask all nodes before every statement | 598 messages for each statement | A commit would cost a round trip between regions. |
 | A home node for each client, by hash | 2 messages for each statement, or leases | The home can be across the partition, and needs its own failover. |
-| A node registers each client that connects, with all nodes | 598 messages for each new pair of client and node | An analyst who connects for one query pays as before. |
-| **A node announces each client that writes** | at most 598 messages for each new pair, shared by clients that arrive together | |
+| A node announces each client that writes | at most 598 messages for each new pair of client and node | Built first (66820b6), since a client that only reads then pays nothing. But if a pooled connection first wrote just after a partition began, no notice on the other side named its node. |
+| **A node announces each client that connects** | the same, in the background, and shared by clients that arrive together | |
 
 ## How a node knows that it has missed an announcement
 
@@ -28,7 +28,7 @@ The announcer waits 500 ms plus 1 ms for each node, and then acknowledges anyway
 | It was paused | The same. Its state machine has not run for three quarters of the announcer's timeout, which a session can also see without it. |
 | It was cut off | It reports every node that is down, until that node has returned and sent its clients. |
 
-What remains is a client's first write at a node during the seconds before membership detects a partition. Closing that needs leases
+What remains is a client that connects to a node and writes during the seconds before membership detects a partition. Closing that needs leases
 between all pairs of nodes, or a first write that waits 4 s. I also rejected reloading the directory at each suspicion: one killed
 node would make all 300 ask all others, 180,000 messages, just when queries must fail over.
 

@@ -193,6 +193,7 @@ impl Session {
         self.freshness.is_catalog_due |= self.join_token(&cut) && !self.node.replication.is_ready();
         self.token_catalog.add_changes(&changes);
         self.client = None;
+        self.update_announcement();
         // The client may have selected its rows again on the connection that issued the token.
         self.selections = Default::default();
         Ok(())

@@ -2,7 +2,7 @@
 //!
 //! A session without a token shares its identity with all connections of the same role and source
 //! address. Before it chooses a cut and before it commits, it joins that client's writes at all
-//! nodes into its token. That needs a message only if the client has written at another node.
+//! nodes into its token. That needs a message only if the client uses another node.
 
 use std::sync::Arc;
 use std::time::Instant;
@@ -12,6 +12,7 @@ use rumordb_replication::protocol::WriterLease;
 use rumordb_replication::{ReadDeadline, ReadPlan};
 use rumordb_storage::{Catalog, CatalogTable};
 use rumordb_types::{ClientId, Cut, NodeId, SqlResult};
+use tokio_util::task::AbortOnDropHandle;
 
 use super::Session;
 use super::catalog::CatalogSource;
@@ -24,6 +25,8 @@ const LISTED_NODE_COUNT: usize = 20;
 #[derive(Default)]
 pub(super) struct Freshness {
     has_fetched_in_statement: bool,
+    /// Announces the client in the background when the session starts, and then holds its lease.
+    announcement: Option<AbortOnDropHandle<Option<WriterLease>>>,
     /// It exists from the first commit of the session on.
     writer_lease: Option<WriterLease>,
     /// Whether the token has gained commits of other sessions, which may include DDL that the local
@@ -144,6 +147,17 @@ impl Session {
         if let Some(client) = self.get_joinable_client() {
             self.join_token(&self.node.replication.get_client_token(client));
         }
+    }
+
+    /// Tells the other nodes that the client may write here, or stops that if the session has a token.
+    /// They can then name this node in a notice, also if a partition precedes the first write.
+    pub(super) fn update_announcement(&mut self) {
+        let replication = self.node.replication.clone();
+        self.freshness.writer_lease = None;
+        self.freshness.announcement = self.client.map(|client| {
+            let announcement = async move { replication.announce_writer(client).await };
+            AbortOnDropHandle::new(tokio::spawn(announcement))
+        });
     }
 
     /// Orders the next commit after the client's other writes, and lets other nodes find it.

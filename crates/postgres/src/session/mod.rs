@@ -115,6 +115,7 @@ impl Session {
             backup_layout: None,
         };
         session.apply_startup_parameters(parameters)?;
+        session.update_announcement();
         Ok(session)
     }
 

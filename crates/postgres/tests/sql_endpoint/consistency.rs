@@ -248,3 +248,18 @@ async fn transaction_does_not_see_a_truncation_after_its_cut() {
     check_sql(&reader, "TABLE t", "[1]").await;
     check_sql(&reader, "COMMIT; TABLE t", "[]").await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn notice_names_a_node_whose_open_connection_first_writes_during_a_partition() {
+    let cluster = SqlCluster::start(3, 3).await;
+    let writer = cluster.connect_client(2).await;
+    let (reader, mut notices) = cluster.connect_with_notices(0).await;
+    check_sql(&reader, "CREATE TABLE t (id int PRIMARY KEY)", "0").await;
+    run_sql(&reader, "CALL rumordb.wait_until_visible()").await;
+    cluster.cluster.get_networks().partition_nodes(&[NodeId(2)]);
+    check_sql(&writer, "INSERT INTO t VALUES (1)", "1").await;
+    while notices.try_recv().is_ok() {}
+    check_sql(&reader, "SELECT id FROM t WHERE id = 1", "[]").await;
+    let mut notices = std::iter::from_fn(|| notices.try_recv().ok());
+    assert!(notices.any(|notice| notice.contains("this client") && notice.contains("n2")));
+}

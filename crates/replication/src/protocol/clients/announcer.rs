@@ -66,6 +66,7 @@ impl Announcer {
         self.activities.keys().copied()
     }
 
+    /// Answers `request` with a lease. Without a request, records that `client` has started a commit.
     pub fn add_writer(
         &mut self,
         context: &mut Context,
@@ -76,8 +77,10 @@ impl Announcer {
         if !activity.is_active(context.now) {
             self.next_round.entry(client).or_default();
         }
-        activity.end_time = context.now + ACTIVITY_DURATION;
-        let Some(request) = request else { return };
+        let Some(request) = request else {
+            activity.end_time = context.now + ACTIVITY_DURATION;
+            return;
+        };
         let lease = activity.lease.clone();
         match self.next_round.get_mut(&client).or(self.current_round.get_mut(&client)) {
             Some(requests) => requests.push((request, lease)),

@@ -36,6 +36,7 @@ struct WriterRequests {
     /// The nodes that later lookups ask. It is `None` if the request went to the writer itself.
     mirrors: Option<BTreeSet<NodeId>>,
     has_reply: bool,
+    has_writes: bool,
     /// Whether a reply may lack writes, or could not be used.
     is_incomplete: bool,
     /// Whether a reply shows that the client is active, or has writes that are not stable.
@@ -125,6 +126,7 @@ impl Lookup {
         let omitted = writes.unattributed.iter();
         let omitted = omitted.filter(|&(origin, end)| token.vector.get_sequence(origin) < end);
         requests.is_incomplete |= writes.is_partial || !is_stable(view, &omitted.collect());
+        requests.has_writes |= !token.vector.is_empty();
         requests.has_recent_writes |= writes.is_active || !is_stable(view, &token.vector);
         if let Some(mirrors) = requests.mirrors.as_mut().filter(|_| !token.vector.is_empty()) {
             mirrors.insert(sender);
@@ -149,7 +151,7 @@ impl Lookup {
             let is_complete = requests.has_reply && !requests.is_incomplete;
             entry.mirrors = requests.mirrors.filter(|_| is_complete).map(Vec::from_iter);
             let is_old = entry.update_time + ACTIVITY_DURATION <= requests.send_time;
-            if is_complete && is_old && !requests.has_recent_writes {
+            if is_complete && (is_old || !requests.has_writes) && !requests.has_recent_writes {
                 directory.remove_entry(client, writer);
             }
         }

@@ -4,13 +4,13 @@
 //! nodes a client writes, so a statement asks only those. For example, a pool has connections to
 //! the nodes A and B:
 //!
-//! 1. Before A acknowledges the pool's first write, it announces the client to all nodes
-//!    (`announcer`). They record that in their `directory`. Later writes need no announcement.
+//! 1. When the pool connects, A announces the client to all nodes (`announcer`), which record that in
+//!    their `directory`. The connection's first commit waits until they have.
 //! 2. A records the token of the client's last write (`table`). So does its mirror (`mirrored`).
 //! 3. Before a statement of the pool, B finds A in its directory and requests that token (`lookup`).
 //!    If A is silent, B requests it from A's mirrors, and reports A as unanswered.
 //!
-//! A client that only reads, or uses one node, is in no directory entry of its node, and its
+//! A client that uses one node is in no directory entry of that node, and its
 //! statements send no message. A node is *silent* if it is down, or has missed a deadline and sent
 //! no message since. Nothing waits for a silent node.
 
