@@ -49,6 +49,23 @@ after each fault, every answer checked:
 - **Hedges caused probes.** A node that had finished its task counted as silent once it got another, so 100 retries sent 100 probes
   in the model. Silence now counts from the retry.
 
+## Persistently slow machines
+
+The first run on 300 machines (5284c8c, under writes) had a median of 1.0 s. Messages and queues took only 35 to 60 ms of that, and the
+median task 150 ms. But the last task took 550 to 900 ms, mostly on the same few nodes: machines of half the speed, on which commits
+and the network left the query threads a quarter of two cores. Hedges started after about 500 ms or not at all. At 5 queries a second
+those nodes' queues grew without bound, and the median was 22 s. I had expected hedging to suffice.
+
+| option | why not |
+| --- | --- |
+| Each coordinator remembers slow nodes | The 72 coordinators each ran a query in 48 s. |
+| Run the task on a second replica from the start | The slow node stays saturated, also as a relay and as an owner of dimensions. |
+| **The relay, which sees every scan of its group, tells all nodes** | |
+
+Three changes came with it, and none is measured alone. The combiner runs as a short query of its own, so that admission control does
+not pause it. A late task may be hedged on a replica whose batch has not yet reported, since that replica has most likely finished. And a
+fifth of the tasks may be hedged for being late, instead of a tenth.
+
 ## Not built: replicas that share a scan
 
 A query waits for its slowest replica set. If the three nodes of a set shared their three scans perfectly and at no cost, a set would

@@ -88,6 +88,7 @@ pub struct Executor {
     pub(crate) admission: Arc<Admission>,
     pub(crate) exchange_spill_size: AtomicU64,
     pub(crate) suspected_nodes: SuspectedNodes,
+    pub(crate) slow_nodes: Arc<relay::SlowNodes>,
     /// Runs coordination, which must stay responsive while the query threads are busy.
     pub(crate) network_runtime: Handle,
     pub(crate) query_runtime: QueryRuntime,
@@ -119,6 +120,7 @@ impl Executor {
             queries: QueryRegistry::new(query_runtime.get_handle().clone()),
             node_state: QueryState::default(),
             suspected_nodes: SuspectedNodes::default(),
+            slow_nodes: Arc::default(),
             network_runtime: Handle::current(),
             query_runtime,
         });
@@ -354,6 +356,10 @@ impl Executor {
                 executor.queries.renew_lease(query);
             }
             ready(Bytes::new())
+        });
+        let slow_nodes = self.slow_nodes.clone();
+        self.get_network().register_message_handler(SLOW_NODE_SERVICE, move |_, message| {
+            decode_message(&message).into_iter().for_each(|node| slow_nodes.add_report(node));
         });
         let executor = Arc::downgrade(self);
         self.get_network().register_message_handler(RELEASE_SERVICE, move |_, message| {

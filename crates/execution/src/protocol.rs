@@ -22,6 +22,8 @@ pub const FORWARD_SERVICE: ServiceId = ServiceId(35);
 pub const BATCH_SERVICE: ServiceId = ServiceId(40);
 /// Returns the end of one attempt of a batch. Dropping the call cancels it.
 pub const AWAIT_SERVICE: ServiceId = ServiceId(41);
+/// One-way: names a node whose scans are persistently slow.
+pub const SLOW_NODE_SERVICE: ServiceId = ServiceId(42);
 
 /// The first byte of each message. It also covers the batches and plans inside.
 const PROTOCOL_VERSION: u8 = 1;

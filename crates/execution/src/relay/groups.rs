@@ -34,20 +34,21 @@ pub async fn maintain_connections(executor: Weak<Executor>) {
     interval.reset_after(KEEPALIVE_INTERVAL / 4);
     loop {
         interval.tick().await;
-        let Some(network) = executor.upgrade().map(|executor| executor.get_network().clone())
-        else {
-            return;
-        };
-        _ = tokio::time::timeout(KEEPALIVE_INTERVAL, probe_peers(network)).await;
+        let Some(executor) = executor.upgrade() else { return };
+        let network = executor.get_network().clone();
+        let slow_nodes = executor.slow_nodes.list_nodes(&network.get_layout());
+        drop(executor);
+        _ = tokio::time::timeout(KEEPALIVE_INTERVAL, probe_peers(network, slow_nodes)).await;
     }
 }
 
-async fn probe_peers(network: Arc<Network>) {
+async fn probe_peers(network: Arc<Network>, slow_nodes: Vec<NodeId>) {
     let layout = network.get_layout();
     if layout.nodes.len() <= MAX_DIRECT_TASK_COUNT {
         return;
     }
-    let peers = list_groups(&layout).into_iter().flat_map(|group| {
+    let peers = list_groups(&layout).into_iter().flat_map(|mut group| {
+        group.sort_by_key(|node| slow_nodes.contains(node));
         let peer_count = if group[0] == network.get_node_id() { group.len() } else { 1 };
         group.into_iter().take(peer_count)
     });

@@ -11,6 +11,7 @@
 //! its own, and may meanwhile run the task elsewhere.
 
 mod groups;
+mod slow_nodes;
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -20,6 +21,7 @@ use bytes::Bytes;
 use futures::future::{BoxFuture, ready};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
+use itertools::Itertools;
 use parking_lot::Mutex;
 use rumordb_network::TrafficClass;
 use rumordb_types::NodeId;
@@ -28,6 +30,7 @@ use tokio::time::{Instant, timeout_at};
 use tokio_util::task::AbortOnDropHandle;
 
 pub use self::groups::{list_groups, maintain_connections};
+pub use self::slow_nodes::SlowNodes;
 use crate::exchange::{ExchangeKind, Source, StageInput};
 use crate::metrics::TaskReport;
 use crate::protocol::{RELEASE_SERVICE, decode_message, encode_message};
@@ -86,6 +89,11 @@ pub async fn serve_batch(executor: Arc<Executor>, request: Bytes) -> Bytes {
         return Bytes::new();
     };
     let query_state = executor.queries.open_state(query);
+    // Only tasks that read no exchange have equal work, and so show the speed of their nodes.
+    let scans =
+        (assignments.iter().filter(|(_, task)| combiner.is_some() && task.inputs.is_empty()))
+            .map(|(node, task)| (*node, task.attempt))
+            .into_group_map();
     let start_attempt = |(node, mut assignment): (NodeId, TaskAssignment)| {
         assignment.inputs.extend_from_slice(&broadcast_inputs);
         assignment.key_inputs.clone_from(&key_inputs);
@@ -98,9 +106,19 @@ pub async fn serve_batch(executor: Arc<Executor>, request: Bytes) -> Bytes {
     };
     let mut attempts: HashMap<_, _> = assignments.into_iter().map(start_attempt).collect();
     let mut reply = collect_replies(&mut attempts).await;
+    for (&node, ids) in &scans {
+        if let [id] = ids[..]
+            && (reply.has_stragglers || attempts.is_empty())
+        {
+            slow_nodes::report_scan(&executor, node, attempts.contains_key(&id));
+        }
+    }
     if let Some((stage_index, fragment)) = combiner {
         let sources = reply.separate.iter().filter_map(|(_, reply)| find_inline_source(reply));
         let (kind, sources) = (ExchangeKind::Gather, sources.collect());
+        // As a short query of its own, the combiner is not paused behind the scans of other queries.
+        let query = QueryId::generate_random();
+        let _release_on_drop = executor.queries.open_state(query).cancellation.clone().drop_guard();
         let assignment = TaskAssignment {
             query,
             coordinator,

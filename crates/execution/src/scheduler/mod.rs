@@ -380,8 +380,14 @@ impl Scheduler {
             }
         }
         if is_straggler && live_count == required_count {
-            let is_idle =
-                |node| !running_counts.contains_key(&node) && !self.slow_nodes.contains(&node);
+            // By the time that one relay reports a straggler, the members of the others have most
+            // likely finished, although their relays still wait for stragglers of their own.
+            let is_late = self.get_task(id).attempts.iter().any(|attempt| attempt.is_late);
+            let is_idle = |node| {
+                !self.slow_nodes.contains(&node)
+                    && (!running_counts.contains_key(&node)
+                        || (is_late && !self.is_known_to_run(node)))
+            };
             if let Some(node) = self.choose_node(id, running_counts, is_idle) {
                 self.stages[id.stage].hedged_tasks.insert(id.index);
                 self.start_attempt(now, id, node, running_counts);

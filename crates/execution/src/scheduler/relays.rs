@@ -55,6 +55,12 @@ impl Scheduler {
         self.actions.extend(lost_attempts.map(|attempt| Action::Cancel(attempt.id)));
     }
 
+    /// Returns whether `node` has an attempt that is not part of an unreported batch.
+    pub(super) fn is_known_to_run(&self, node: NodeId) -> bool {
+        let mut attempts = self.list_tasks().flat_map(|id| &self.get_task(id).attempts);
+        attempts.any(|attempt| attempt.node == node && (attempt.relay.is_none() || attempt.is_late))
+    }
+
     /// Iterates over the nodes from which the running attempts must be heard.
     pub(super) fn list_awaited_nodes(&self) -> impl Iterator<Item = NodeId> {
         self.list_tasks().flat_map(|id| &self.get_task(id).attempts).flat_map(|attempt| {

@@ -154,7 +154,7 @@ impl StageState {
     /// on a replica with cold caches, so it does not wait. The budget bounds the extra load in any case.
     pub fn is_straggler(&self, now: Duration, index: usize, typical: TypicalAttempt) -> bool {
         let [attempt] = self.tasks[index].attempts[..] else { return false };
-        let hedge_budget = (self.tasks.len() / 10).max(2);
+        let hedge_budget = (self.tasks.len() / if attempt.is_late { 5 } else { 10 }).max(2);
         let size_ratio = (attempt.input_size as f64 / typical.input_size.max(1) as f64).max(1.0);
         let expected_seconds = typical.duration.as_secs_f64() * size_ratio;
         let ratio =

@@ -40,3 +40,17 @@ async fn stalled_or_stopped_member_or_relay_changes_no_row() {
         fixture.gates[node].set_closed(false);
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn persistently_slow_node_stops_getting_scans() {
+    let fixture = Fixture::start(9, 1000).await;
+    fixture.gates[4].set_closed(true);
+    for _ in 0..50 {
+        let (rows, metrics) = fixture.run_query(build_relayed_scan(&fixture)).await.unwrap();
+        assert_eq!(rows, fixture.list_rows(&[ID]));
+        if sum_metrics(&metrics).retry_count == 0 {
+            return fixture.wait_until_released().await;
+        }
+    }
+    panic!("expected a query without a task on node 4");
+}
