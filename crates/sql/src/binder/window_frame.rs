@@ -174,7 +174,11 @@ impl Binder<'_> {
         }
         let offsets = self.convert_values(offsets, INTERVAL)?;
         match key.sql_type.to_column_type() {
-            Date => *key = self.convert_value(key.clone(), TIMESTAMP)?,
+            Date | Timestamp => {
+                *key = self
+                    .call_builtin("range_key", vec![self.convert_value(key.clone(), TIMESTAMP)?])?
+            }
+            TimestampTz => *key = self.call_builtin("range_key", vec![key.clone()])?,
             Time => *key = self.cast_value(key.clone(), Interval)?,
             _ => {}
         }

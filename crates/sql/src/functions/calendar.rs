@@ -4,7 +4,9 @@ use chrono::{DateTime, Datelike, NaiveDate, NaiveDateTime, Timelike};
 use rumordb_types::{SqlError, SqlResult, SqlState, Value};
 
 use super::builtin::{Arguments, declare_builtins};
-use crate::infinity::{INFINITE_TIMESTAMP, is_infinite_date, is_infinite_timestamp};
+use crate::infinity::{
+    INFINITE_TIMESTAMP, is_infinite_date, is_infinite_timestamp, replace_infinities,
+};
 use crate::text::datetime::{MICROSECONDS_PER_DAY, MICROSECONDS_PER_SECOND};
 
 /// The origin of PostgreSQL's timestamps, in microseconds since 1970.
@@ -24,6 +26,8 @@ declare_builtins! {
     make_timestamp(Integer, Integer, Integer, Integer, Integer, DoublePrecision) -> Timestamp =
         Rows(|row| Ok(Value::Integer(convert_to_microseconds(build_date(row)?) + build_time(row, 3)?)));
     now() -> TimestampTz = DataFusion("now");
+    range_key(Timestamp) -> Timestamp = Arrays(|arrays| replace_infinities(&arrays[0]));
+    range_key(TimestampTz) -> TimestampTz = Arrays(|arrays| replace_infinities(&arrays[0]));
     round_time(Time, BigInt) -> Time = Rows(|row| round_time(row, 0));
     round_time(Timestamp, BigInt) -> Timestamp = Rows(|row| round_time(row, YEAR_2000));
     round_time(TimestampTz, BigInt) -> TimestampTz = Rows(|row| round_time(row, YEAR_2000));
