@@ -40,6 +40,7 @@ for the first query. Fetching new keys directly in the background needs about 10
 
 Measured with `rumordb-bench drive` at 2,000 rows/s and 100 price updates a second, and then six queries with `system.last_query`:
 scale 0.01, 21 nodes on one machine whose load average was 80 to 280, so wall times are omitted. The three designs alternated three times.
+Of the driver's 180 answers 176 were exact. Four queries of the ordinary lookup failed, from a fault that e9c1d1e fixed.
 
 | design | CPU s, median of each round | MB shipped |
 | --- | --- | --: |
@@ -92,7 +93,8 @@ The background added 14 kB/s and 8 messages a second to an ordinary node, and 19
 
 Random histories compare the cached join with the ordinary lookup at new, old and concurrent cuts, on 6 and on 39 nodes. The simulator
 applies the owners' rule to cached rows under all its faults, and a scenario plants a label that advances without its rows. The
-simulator does not run the blocks or the relays.
+simulator does not run the blocks or the relays. With a bug planted in the task, which skipped the changes and so served stale prices,
+both random histories failed.
 
 ## Not done
 
