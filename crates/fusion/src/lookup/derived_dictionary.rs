@@ -197,3 +197,79 @@ fn measure_entries(entries: &Entries) -> usize {
     let Entries::Listed(keys, hashes) = entries else { return 0 };
     keys.get_byte_count() + if hashes.ptr_eq(keys.get_hashes()) { 0 } else { 8 * hashes.len() }
 }
+
+#[cfg(test)]
+mod tests {
+    use arrow::array::{Int64Array, RecordBatch};
+    use datafusion::execution::memory_pool::UnboundedMemoryPool;
+    use datafusion::logical_expr::ident;
+    use rumordb_segment::Segment;
+    use rumordb_types::{ColumnDefinition, ColumnType, Distribution, Layout, TableId, Value};
+
+    use super::*;
+    use crate::specification::{LookupKind, LookupMethod, Step};
+
+    /// Returns `row_count` rows whose second column has `key_count` distinct values.
+    fn build_part(table: &Arc<TableSchema>, key_count: i64, row_count: i64) -> SnapshotPart {
+        let build_column = |count| {
+            Arc::new(Int64Array::from_iter_values((0..row_count).map(|row| (row % count).pow(5))))
+                as _
+        };
+        let batch = RecordBatch::try_new(
+            table.to_arrow().into(),
+            vec![build_column(row_count), build_column(key_count)],
+        )
+        .unwrap();
+        let block = rumordb_storage::build_blocks(table, &[batch], &Layout::build_uniform(1, 1))
+            .unwrap()
+            .remove(0);
+        SnapshotPart {
+            segment: Segment::open_bytes(block.segment).unwrap().into(),
+            excluded_rows: None,
+        }
+    }
+
+    #[tokio::test]
+    async fn wave_with_stored_and_derived_dictionaries_has_one_union() {
+        let columns = ["id", "key"].into_iter().zip(0..).map(|(name, id)| ColumnDefinition {
+            id: ColumnId(id),
+            name: name.into(),
+            column_type: ColumnType::BigInt,
+            is_nullable: false,
+            is_hidden: false,
+            missing_value: Value::Null,
+        });
+        let table = Arc::new(TableSchema {
+            id: TableId(1),
+            name: "facts".into(),
+            columns: columns.collect(),
+            primary_key: vec![0],
+            distribution: Distribution::Hash(vec![0]),
+        });
+        let lookup = Lookup {
+            kind: LookupKind::Inner,
+            method: LookupMethod::SendKeys,
+            is_small: false,
+            keys: vec![Expression(ident("key"))],
+            condition: None,
+            dimension: Dimension::new(table.clone()),
+        };
+        let specification = ScanSpecification {
+            steps: vec![Step::Lookup(lookup.clone())],
+            ..ScanSpecification::new(table.clone())
+        };
+        let pool: Arc<dyn MemoryPool> = Arc::new(UnboundedMemoryPool::default());
+        let (program, ()) = Program::compile_program(&specification, &pool, |_| Ok(())).unwrap();
+        let parts = [(4000, 4000), (4000, 4000), (20, 200), (30, 200)]
+            .map(|(key_count, row_count)| build_part(&table, key_count, row_count));
+        let scans = SegmentScan::list_scans(&Arc::new(program), parts.into());
+        let keys = scans.iter().map(|scan| SegmentKeys::collect_keys(scan, 0, &lookup, &pool));
+        let mut keys = futures::future::try_join_all(keys).await.unwrap();
+        let list_union_sizes = |keys: &[SegmentKeys]| {
+            keys.iter().map(|keys| Some(keys.merged.as_ref()?.0.get_count())).collect_vec()
+        };
+        assert_eq!(list_union_sizes(&keys), [None, None, Some(30), Some(30)]);
+        merge_derived_keys(&scans, &mut keys, &lookup, &pool).unwrap();
+        assert_eq!(list_union_sizes(&keys), [Some(4000), Some(4000), None, None]);
+    }
+}

@@ -77,3 +77,22 @@ async fn large_region_fetches_a_small_dimension_through_a_relay_or_without_a_sil
     assert!(is_relay_called.load(Ordering::Relaxed));
     fixture.cluster.shutdown().await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn repartitioned_dimension_survives_two_dead_owners_and_names_the_data_of_three() {
+    let sql = "SELECT count(*), sum(amount) FROM sales s JOIN prices p USING (item_id) WHERE valid_from < sold_at";
+    let (mut fixture, owners) = start_fixture().await;
+    assert!(fixture.describe_leaves(sql, Mode::SendKeys).contains("semi-join with prices"));
+    let expected = fixture.run_sql(sql, Mode::SendKeys).await.unwrap();
+    for owner in &owners[..2] {
+        fixture.cluster.stop_node(owner.0.into()).await;
+        assert_eq!(fixture.run_sql(sql, Mode::SendKeys).await.unwrap(), expected);
+    }
+    fixture.cluster.stop_node(owners[2].0.into()).await;
+    let error = fixture.run_sql(sql, Mode::SendKeys).await.unwrap_err();
+    assert!(
+        error.state == SqlState::DATA_UNAVAILABLE && error.message.contains("\"prices\""),
+        "{error}"
+    );
+    fixture.cluster.shutdown().await;
+}
