@@ -211,22 +211,23 @@ mod tests {
 
     /// Returns `row_count` rows whose second column has `key_count` distinct values.
     fn build_part(table: &Arc<TableSchema>, key_count: i64, row_count: i64) -> SnapshotPart {
-        let build_column = |count| {
+        let build_column = |count: i64| {
             Arc::new(Int64Array::from_iter_values((0..row_count).map(|row| (row % count).pow(5))))
                 as _
         };
         let batch = RecordBatch::try_new(
-            table.to_arrow().into(),
+            table.to_arrow(),
             vec![build_column(row_count), build_column(key_count)],
         )
         .unwrap();
-        let block = rumordb_storage::build_blocks(table, &[batch], &Layout::build_uniform(1, 1))
+        let batches = [batch];
+        let block = rumordb_storage::build_blocks(table, &batches, &Layout::build_uniform(1, 1))
             .unwrap()
             .remove(0);
-        SnapshotPart {
-            segment: Segment::open_bytes(block.segment).unwrap().into(),
-            excluded_rows: None,
-        }
+        // A block has no dictionaries.
+        let schema = Segment::open_bytes(block.segment).unwrap().get_schema().clone();
+        let bytes = rumordb_segment::encode_segment(&schema, &batches, &[]).unwrap();
+        SnapshotPart { segment: Segment::open_bytes(bytes).unwrap().into(), excluded_rows: None }
     }
 
     #[tokio::test]
