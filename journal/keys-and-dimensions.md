@@ -24,7 +24,8 @@ by up to a third. Each row has its own mechanism, except where it says otherwise
 | `max(price)` of each category | 4.7 | 0.42 | 0.43 | 5.4 |
 | one week; one day; one store | 0.22; 0.20; 0.29 | 0.07; 0.06; 0.17 | | 0.20; 0.10; 0.35 |
 
-The figures of the price history omit the scans that its owners request from each other: no task is charged for those.
+The figures of the price history omit the scans that its owners request from each other: no task is charged for those. It remains the
+slowest schema. On 12 nodes it took 2.7 to 3.8 CPU seconds against DuckDB's 6.3, and shipped 128 MB: each task fetches every version of its items.
 
 ## Keys
 
