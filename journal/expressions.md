@@ -54,9 +54,10 @@ Timing 45 phrasings showed that the worst ones were now plans, not expressions. 
 | --- | --: | --- |
 | seed 1, 50 queries, after the first table | 7.6 | 4 exceeded 5 s |
 | seed 2, 40 queries, after all tables | 9.6 | 0.57 |
+| seed 3, 70 queries, with the estimates below | 11.5 | 0.64, for `stddev` of a quotient; then 2.7 |
 
 I took the two worst of seed 2 for slow aggregates. They shuffled 600 and 900 MB, because weeks written with `to_char` or a division were
-estimated as 18 million groups. The estimate now uses the same periods as the scan. That change has not been timed.
+estimated as 18 million groups. The estimate now uses the same periods as the scan. The later runs also include other changes of joins.
 
 ## The allocator
 
@@ -76,4 +77,4 @@ It won 7 of 9 pairs, by 9% on average, and stays. The calls of mimalloc were not
   and unpacking 13%.
 - Roots, logarithms and powers of `NUMERIC` values still allocate for each distinct operand.
 - Scalar functions of floats take 70 to 90, three to five times as long as in DuckDB, because they go through one `Value` for each row.
-- `min` and `max` of a text with many values, `max` of a quotient and statistics of floats are aggregated outside the scan.
+- `min` and `max` of a text with many values, `max` of a quotient and statistics of floats or quotients are aggregated outside the scan.
