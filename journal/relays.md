@@ -66,6 +66,10 @@ Three changes came with it, and none is measured alone. The combiner runs as a s
 not pause it. A late task may be hedged on a replica whose batch has not yet reported, since that replica has most likely finished. And a
 fifth of the tasks may be hedged for being late, instead of a tenth.
 
+On 99 busy local nodes, a member that ran for 5 ms in every 275 was reported after three queries (411, 527 and 387 ms), and the next
+17 took 193 to 327 ms. A relay that was slowed in the same way never reported itself, because all its members seem equally late to
+it, and 12 of 20 queries took 480 to 607 ms. So the coordinator now reports a relay whose batch was overtaken.
+
 ## Not built: replicas that share a scan
 
 A query waits for its slowest replica set. If the three nodes of a set shared their three scans perfectly and at no cost, a set would

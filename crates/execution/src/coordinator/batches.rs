@@ -11,12 +11,14 @@ use rumordb_types::{NodeId, SqlResult};
 use super::{Coordinator, Duration, Event};
 use crate::exchange::ExchangeKind;
 use crate::protocol::{AWAIT_SERVICE, BATCH_SERVICE, decode_message, encode_message};
-use crate::relay::{BatchReply, BatchRequest, list_groups, send_release};
+use crate::relay::{BatchReply, BatchRequest, list_groups, report_slow_node, send_release};
 use crate::scheduler::{AttemptId, Dispatch, OutputLocation, TaskId};
 use crate::task::request_task_reply;
 
 /// If more bytes of rows for one task travel in its request, a second hop costs more than a call.
 const MAX_BATCHED_INPUT_SIZE: u64 = 16 << 10;
+/// The number of relays that one query may report as slow.
+const MAX_REPORTED_RELAY_COUNT: usize = 2;
 
 impl Coordinator {
     /// Starts the first attempts in batches: one for each group of nodes if their stage is wide, else
@@ -147,8 +149,19 @@ impl Coordinator {
 
     /// Suspects the relays whose batch was overtaken. The query can end before their probes time out,
     /// and the next one would wait for a paused relay again.
+    ///
+    /// A slow relay cannot report itself, because all its members seem equally late to it. Many
+    /// overtaken relays indicate a busy cluster instead.
     pub(super) fn suspect_overtaken_relays(&self) {
-        self.scheduler.list_overtaken_relays().for_each(|relay| self.executor.suspect_node(relay));
+        let relays = self.scheduler.list_overtaken_relays().collect_vec();
+        let is_single_scan =
+            matches!(&self.stages[..], [scan, _] if scan.encoded_combiner.is_some());
+        for &relay in &relays {
+            self.executor.suspect_node(relay);
+            if is_single_scan && relays.len() <= MAX_REPORTED_RELAY_COUNT {
+                report_slow_node(&self.executor, relay);
+            }
+        }
     }
 
     /// Frees the state of the query at each node, through the relay that gave it a task.

@@ -30,7 +30,7 @@ use tokio::time::{Instant, timeout_at};
 use tokio_util::task::AbortOnDropHandle;
 
 pub use self::groups::{list_groups, maintain_connections};
-pub use self::slow_nodes::SlowNodes;
+pub use self::slow_nodes::{SlowNodes, report_slow_node};
 use crate::exchange::{ExchangeKind, Source, StageInput};
 use crate::metrics::TaskReport;
 use crate::protocol::{RELEASE_SERVICE, decode_message, encode_message};

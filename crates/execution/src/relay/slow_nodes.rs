@@ -65,16 +65,21 @@ impl SlowNodes {
 /// Records one scan of `node` at its relay, and tells all nodes if that makes it slow.
 pub(super) fn report_scan(executor: &Executor, node: NodeId, is_late: bool) {
     if executor.slow_nodes.record_scan(node, is_late) {
-        tracing::info!(%node, "moving the scans of a slow node to other replicas");
-        let (network, message) = (executor.get_network(), encode_message(&node));
-        for peer in &network.get_layout().nodes {
-            _ = network.send_message(
-                peer.id,
-                TrafficClass::Control,
-                SLOW_NODE_SERVICE,
-                message.clone(),
-            );
-        }
+        report_slow_node(executor, node);
+    }
+}
+
+/// Tells all nodes that `node` is slow.
+pub fn report_slow_node(executor: &Executor, node: NodeId) {
+    tracing::info!(%node, "moving the scans of a slow node to other replicas");
+    let (network, message) = (executor.get_network(), encode_message(&node));
+    for peer in &network.get_layout().nodes {
+        _ = network.send_message(
+            peer.id,
+            TrafficClass::Control,
+            SLOW_NODE_SERVICE,
+            message.clone(),
+        );
     }
 }
 
