@@ -18,7 +18,7 @@ pub(super) struct Fragment {
     pub split: Option<HashSplit>,
     /// The output of all tasks together.
     pub estimate: Estimate,
-    /// The estimated rows that the stage's leaves read.
+    /// The estimated rows that the stage's leaves read, or that its cross joins produce.
     pub input_row_count: f64,
     /// The hash-split tables that the stage scans.
     pub table_names: Vec<String>,

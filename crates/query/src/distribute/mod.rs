@@ -177,7 +177,12 @@ impl Distributor<'_> {
                 )
             })
             .try_collect()?;
-        self.apply_node(plan, inputs, preferred_columns)
+        let mut fragment = self.apply_node(plan, inputs, preferred_columns)?;
+        // A cross join of small inputs can be too much work for the nearest nodes.
+        if matches!(plan, LogicalPlan::Join(join) if join.on.is_empty()) {
+            fragment.input_row_count = fragment.input_row_count.max(fragment.estimate.row_count);
+        }
+        Ok(fragment)
     }
 
     /// Applies the root of `plan` to `inputs`, the fragments of its inputs.
