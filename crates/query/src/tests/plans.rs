@@ -92,6 +92,11 @@ async fn strategies_follow_statistics_and_settings() {
             AUTO,
             "DataSourceExec",
         ),
+        (
+            "SELECT id FROM returns r WHERE amount > (SELECT 1.2 * avg(amount) + avg(id) + avg(quantity) FROM sales s WHERE s.tag = r.tag)",
+            SHUFFLE,
+            "__scalar_sq",
+        ),
         ("SELECT * FROM sales WHERE id = 5", AUTO, "1 of 9 partitions"),
         ("SELECT tag, count(*) FROM sales GROUP BY 1", SHUFFLE, "combiner"),
         ("SELECT tag, count(*) FROM sales GROUP BY 1", SHUFFLE, "merged by relays"),

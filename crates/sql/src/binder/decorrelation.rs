@@ -24,7 +24,9 @@ use super::domain::{Domain, list_outer_columns};
 use super::grouping::{refer_to_output, replace_subexpressions};
 use super::subquery_guards::guard_subqueries;
 use super::{Binder, refuse};
-use crate::{can_fail, has_volatile_expression};
+use crate::fallibility::can_operation_fail;
+use crate::functions::internal::InternalFunction;
+use crate::{has_volatile_expression, match_arithmetic};
 
 impl Binder<'_> {
     /// Rewrites outer subqueries first, which turns the references of inner ones into simple ones.
@@ -385,9 +387,36 @@ fn has_correlated_volatile_call(plan: &LogicalPlan) -> bool {
 pub(super) fn has_fallible_output(plan: &LogicalPlan) -> bool {
     let (LogicalPlan::Projection(_) | LogicalPlan::Aggregate(_)) = plan else { return false };
     let input = plan.inputs()[0];
+    let is_fallible = |part: &Expr| Ok(can_operation_fail(part, input.schema()) && !is_average(part, input));
     has_fallible_output(input)
-        || plan.expressions().iter().any(|output| can_fail(output, input.schema()))
+        || plan.expressions().iter().any(|output| output.exists(is_fallible).unwrap_or(true))
             && !is_uncorrelated(input)
+}
+
+/// Returns whether `expression` divides a sum of the aggregate `input` by the count of the same values.
+/// That cannot fail, because the sum is NULL if the count is 0.
+fn is_average(expression: &Expr, input: &LogicalPlan) -> bool {
+    let (Some((dividend, Operator::Divide, divisor)), LogicalPlan::Aggregate(aggregate)) = (match_arithmetic(expression), input) else {
+        return false;
+    };
+    let find_call = |operand: &Expr, name: &str| {
+        let index = input.schema().maybe_index_of_column(remove_casts(operand).try_as_col()?)?;
+        match aggregate.aggr_expr.get(index.checked_sub(aggregate.group_expr_len().ok()?)?)?.clone().unalias() {
+            Expr::AggregateFunction(call) if call.func.name() == name => {
+                Some((remove_casts(&call.params.args[0]).clone(), call.params.filter))
+            }
+            _ => None,
+        }
+    };
+    find_call(dividend, "sum").is_some_and(|summed| Some(summed) == find_call(divisor, "count"))
+}
+
+fn remove_casts(expression: &Expr) -> &Expr {
+    match (expression, InternalFunction::Cast.match_call(expression)) {
+        (Expr::Cast(cast), _) => remove_casts(&cast.expr),
+        (_, Some([operand, ..])) => remove_casts(operand),
+        _ => expression,
+    }
 }
 
 /// Skips the projections that refer to no outer column.
