@@ -35,3 +35,5 @@ The second was built. It works for any function and for `ROWS`, `RANGE` and `GRO
 
 A running floating-point sum needs its order of additions. It, other unbounded frames, and the frames of
 `custom_frame.rs` run on the coordinator. Rows with one value of the first sort key share a range.
+
+The sample and the summary have since become readers of one evaluation: see [shipping-less.md](shipping-less.md).

@@ -1,8 +1,9 @@
 //! The fraction of rows that satisfy a predicate.
 
+use std::collections::HashSet;
+
 use arrow::datatypes::{DataType, TimeUnit};
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
-use std::collections::HashSet;
 use datafusion::common::{DFSchema, ScalarValue};
 use datafusion::logical_expr::utils::split_conjunction;
 use datafusion::logical_expr::{BinaryExpr, Expr, Operator};
@@ -136,14 +137,24 @@ fn narrow_column(
         column.distinct_count = column.distinct_count.min(list.list.len() as f64);
     }
     // The remaining frequent values are a larger fraction of the remaining rows.
-    if matches!(predicate, Expr::BinaryExpr(BinaryExpr { op: Operator::Or, .. })) || matches!(predicate, Expr::InList(list) if !list.negated) {
+    if matches!(predicate, Expr::BinaryExpr(BinaryExpr { op: Operator::Or, .. }))
+        || matches!(predicate, Expr::InList(list) if !list.negated)
+    {
         let mut hashes = HashSet::new();
         let _ = predicate.apply(|part| {
-            hashes.extend(part.as_literal().and_then(read_constant).map(|value| hash_value(&value)));
+            hashes
+                .extend(part.as_literal().and_then(read_constant).map(|value| hash_value(&value)));
             Ok(TreeNodeRecursion::Continue)
         });
-        let rescale = |&(hash, share): &(u64, f64)| (hash, if hashes.contains(&hash) { (share / selectivity).min(1.0) } else { share });
-        column.heavy_hitters = column.heavy_hitters.iter().map(rescale).sorted_by(|left, right| right.1.total_cmp(&left.1)).collect();
+        let rescale = |&(hash, share): &(u64, f64)| {
+            (hash, if hashes.contains(&hash) { (share / selectivity).min(1.0) } else { share })
+        };
+        column.heavy_hitters = column
+            .heavy_hitters
+            .iter()
+            .map(rescale)
+            .sorted_by(|left, right| right.1.total_cmp(&left.1))
+            .collect();
     }
     if let Some((_, operator, constant)) = comparison {
         column.range = narrow_range(&column, operator, constant);

@@ -387,7 +387,8 @@ fn has_correlated_volatile_call(plan: &LogicalPlan) -> bool {
 pub(super) fn has_fallible_output(plan: &LogicalPlan) -> bool {
     let (LogicalPlan::Projection(_) | LogicalPlan::Aggregate(_)) = plan else { return false };
     let input = plan.inputs()[0];
-    let is_fallible = |part: &Expr| Ok(can_operation_fail(part, input.schema()) && !is_average(part, input));
+    let is_fallible =
+        |part: &Expr| Ok(can_operation_fail(part, input.schema()) && !is_average(part, input));
     has_fallible_output(input)
         || plan.expressions().iter().any(|output| output.exists(is_fallible).unwrap_or(true))
             && !is_uncorrelated(input)
@@ -396,12 +397,19 @@ pub(super) fn has_fallible_output(plan: &LogicalPlan) -> bool {
 /// Returns whether `expression` divides a sum of the aggregate `input` by the count of the same values.
 /// That cannot fail, because the sum is NULL if the count is 0.
 fn is_average(expression: &Expr, input: &LogicalPlan) -> bool {
-    let (Some((dividend, Operator::Divide, divisor)), LogicalPlan::Aggregate(aggregate)) = (match_arithmetic(expression), input) else {
+    let (Some((dividend, Operator::Divide, divisor)), LogicalPlan::Aggregate(aggregate)) =
+        (match_arithmetic(expression), input)
+    else {
         return false;
     };
     let find_call = |operand: &Expr, name: &str| {
         let index = input.schema().maybe_index_of_column(remove_casts(operand).try_as_col()?)?;
-        match aggregate.aggr_expr.get(index.checked_sub(aggregate.group_expr_len().ok()?)?)?.clone().unalias() {
+        match aggregate
+            .aggr_expr
+            .get(index.checked_sub(aggregate.group_expr_len().ok()?)?)?
+            .clone()
+            .unalias()
+        {
             Expr::AggregateFunction(call) if call.func.name() == name => {
                 Some((remove_casts(&call.params.args[0]).clone(), call.params.filter))
             }
