@@ -42,7 +42,7 @@ after each fault, every answer checked:
 ## What went wrong
 
 - **A paused relay delayed all eight queries,** not one. Each ended through its hedges before a probe had timed out, so the coordinator
-  never suspected the node. It now suspects a relay whose batch was overtaken. Another coordinator still pays once.
+  never suspected the node. It now suspects a relay whose batch was overtaken.
 - **Rows in requests crossed the network twice.** A small shuffle travels inside the tasks' requests, and a test of the balance
   of bytes found relays with twice the mean. A task with more than 16 KiB of them is now called directly. Broadcast rows and join keys
   are equal for all tasks, and travel once for each batch.
@@ -68,7 +68,14 @@ fifth of the tasks may be hedged for being late, instead of a tenth.
 
 On 99 busy local nodes, a member that ran for 5 ms in every 275 was reported after three queries (411, 527 and 387 ms), and the next
 17 took 193 to 327 ms. A relay that was slowed in the same way never reported itself, because all its members seem equally late to
-it, and 12 of 20 queries took 480 to 607 ms. So the coordinator now reports a relay whose batch was overtaken.
+it, and 12 of 20 queries took 480 to 607 ms. So the coordinator now reports a relay whose batch was overtaken. One more run, on a less busy
+machine, with every answer checked:
+
+| fault | first queries, ms | later queries, ms |
+| --- | --- | --- |
+| slow member | 132, 124, 130 | 44 to 101 |
+| slow relay | 412 | 37 to 73 |
+| paused relay | 613 | 41 to 50 |
 
 ## Not built: replicas that share a scan
 
