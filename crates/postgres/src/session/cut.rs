@@ -18,9 +18,6 @@ use super::Session;
 use super::catalog::CatalogSource;
 use crate::plan::build_undefined_table_error;
 
-/// The nodes that one notice names.
-const LISTED_NODE_COUNT: usize = 20;
-
 /// What the session has done to learn of its client's writes elsewhere.
 #[derive(Default)]
 pub(super) struct Freshness {
@@ -215,12 +212,6 @@ impl Session {
     fn format_node_names(&self, nodes: &[NodeId]) -> String {
         let view = self.node.replication.get_view();
         let members = &view.get_layout_state().members;
-        let listed_members =
-            nodes.iter().take(LISTED_NODE_COUNT).filter_map(|node| members.get(node));
-        let names = listed_members.map(|member| &member.descriptor.name).join(", ");
-        match nodes.len().checked_sub(LISTED_NODE_COUNT) {
-            Some(other_count @ 1..) => format!("{names} and {other_count} more"),
-            _ => names,
-        }
+        nodes.iter().filter_map(|node| Some(&members.get(node)?.descriptor.name)).join(", ")
     }
 }
