@@ -60,3 +60,7 @@ A replica refused a read after 3 s, whatever it was waiting for. So the author o
 | **Wait while recent replies of other nodes cover everything that is missing** (chosen) | Four small requests a second to each source, from 1 s before the timeout on. |
 
 In the simulator such a read survives a delay of 20 s, and fails within 2 s once its source is cut off.
+
+With that, the backfill failed no query, but another client's query still waited for 24 to 28 s. Stack traces showed the *live* worker resolving
+the large commit: the backfill's own session had asked for its rows, and whatever a query waited for was applied on the live lane. The bulk
+worker now applies such deltas unless they are small, and the other client's slowest statement pair took 0.5 s, in one run on a busy machine.

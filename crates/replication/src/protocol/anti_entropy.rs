@@ -69,6 +69,8 @@ struct Pull {
     deadline: Duration,
     /// The replica's vector at the start, to tell whether the reply advanced it.
     after: VersionVector,
+    /// Whether the pull asks for commits of the bulk lane.
+    has_bulk_commits: bool,
     /// Covers the largest possible reply, until the actual size is known.
     reservation: Option<LinkReservation>,
 }
@@ -179,6 +181,12 @@ impl AntiEntropy {
             context.topology.get_distance(context.node, pull.source) == 2
                 && context.peers.is_responsive(pull.source)
         })
+    }
+
+    /// Returns whether the reply to the pull `id` is known to hold no commit of the bulk lane.
+    pub fn is_live_pull(&mut self, partition: PartitionId, id: u64) -> bool {
+        let pull = self.find_puller(partition, id).and_then(|puller| puller.in_flight.as_ref());
+        pull.is_some_and(|pull| !pull.has_bulk_commits)
     }
 
     /// Handles the reply to the pull `id`, which has `size` bytes of deltas or none.
@@ -365,6 +373,10 @@ impl Puller {
         let (id, after) = (context.generate_id(), replica.vector.clone());
         let timeout = if self.lane == Lane::Live { URGENT_PULL_TIMEOUT } else { PULL_TIMEOUT };
         let deadline = context.start_timer(timeout);
+        let has_bulk_commits =
+            up_to.iter().flat_map(VersionVector::iter).any(|(origin, sequence)| {
+                Lane::of_origin(origin) == Lane::Bulk && after.get_sequence(origin) < sequence
+            });
         let link_share = context.compute_link_share(source).filter(|_| self.lane == Lane::Bulk);
         let request = PullRequest {
             id,
@@ -378,8 +390,16 @@ impl Puller {
         let reservation = link_share
             .and_then(|_| context.reserve_link(source, context.now, request.compute_byte_limit()));
         let (start_time, question_time) = (context.now, Duration::ZERO);
-        self.in_flight =
-            Some(Pull { id, source, start_time, question_time, deadline, after, reservation });
+        self.in_flight = Some(Pull {
+            id,
+            source,
+            start_time,
+            question_time,
+            deadline,
+            after,
+            has_bulk_commits,
+            reservation,
+        });
         context.send_message(source, self.lane.get_pull_class(), Message::Pull(request));
     }
 

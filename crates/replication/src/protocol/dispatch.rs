@@ -299,13 +299,19 @@ impl Protocol {
                     holder.add_demand(context.now, set, requester, after, true)
                 });
             }
-            Message::DemandReply { set, lane, payload } if is_local(set) => {
+            Message::DemandReply { set, origin, lane, payload } if is_local(set) => {
                 if lane == Lane::Bulk {
                     context.charge_transfer(sender, context.now, payload.get_size());
                 }
                 replicas.queue_deltas(
                     context,
-                    (set, lane),
+                    (
+                        set,
+                        lane.choose_apply_lane(
+                            Lane::of_origin(origin) == Lane::Bulk,
+                            payload.get_size(),
+                        ),
+                    ),
                     vec![payload],
                     ApplyReason::Demand { set },
                 );
@@ -318,10 +324,12 @@ impl Protocol {
             Message::PullReply { id, partition, lane, payload, is_pulling, .. }
                 if replicas.get_replica(partition).is_some() =>
             {
+                let has_bulk_commits = !self.anti_entropy.is_live_pull(partition, id);
                 let size = payload.as_ref().map(|payload| payload.get_size());
                 self.anti_entropy.handle_reply(context, partition, id, size, is_pulling);
                 if let Some(payload) = payload {
                     let set = context.find_set(partition);
+                    let lane = lane.choose_apply_lane(has_bulk_commits, payload.get_size());
                     replicas.queue_deltas(
                         context,
                         (set, lane),

@@ -161,7 +161,11 @@ impl Holder {
             match (requester, built, &mut self.pusher) {
                 (Some((node, lane)), Some(BuiltDeltas { payload, .. }), _) => {
                     let class = lane.get_pull_class();
-                    context.send_message(node, class, Message::DemandReply { set, lane, payload });
+                    context.send_message(
+                        node,
+                        class,
+                        Message::DemandReply { set, origin: self.origin, lane, payload },
+                    );
                 }
                 (None, built, Some(pusher)) => pusher.handle_built_deltas(context, set, built),
                 _ => {}

@@ -33,6 +33,13 @@ impl Lane {
         self.select_value(live_class, TrafficClass::Bulk)
     }
 
+    /// Returns the lane whose worker applies deltas of `size` bytes that arrived on this lane. The live
+    /// worker must not spend seconds on a large commit, even if a query waits for it.
+    pub(crate) fn choose_apply_lane(self, has_bulk_commits: bool, size: usize) -> Self {
+        const MAX_LIVE_SIZE: usize = 64 << 10;
+        if has_bulk_commits && size > MAX_LIVE_SIZE { Self::Bulk } else { self }
+    }
+
     /// Returns the class of deltas that a replica has asked for.
     pub(crate) fn get_pull_class(self) -> TrafficClass {
         self.select_value(TrafficClass::Delta, TrafficClass::Reconciliation)

@@ -52,7 +52,7 @@ pub enum Message {
     /// A demand of `requester` for a repair, which the origin's node passes on to a mirror.
     ForwardedDemand { requester: NodeId, set: SetId, origin: OriginId, after: u64 },
     /// The deltas that the receiver demanded.
-    DemandReply { set: SetId, lane: Lane, payload: CompressedDeltas },
+    DemandReply { set: SetId, origin: OriginId, lane: Lane, payload: CompressedDeltas },
     /// Asks a replica for the commits that the sender lacks.
     Pull(PullRequest),
     /// The oldest of those commits, or `None` if the sender has none. With `is_pulling` the
