@@ -59,3 +59,5 @@ lookup therefore discards the reply of a writer that falls silent before the loo
 
 If only the link from a writer to one node fails, that node never reports the writer as down, and so never learned of the client. The
 writer now also sends each repeated announcement through a node that has confirmed it.
+- A history on 36 nodes found two reads that missed a write, with a notice, 8 s after a heal and just after a pause of ten other nodes.
+  By reading, a node that has ever been down counted as reconciling again after each stall. Only its first return now counts.

@@ -151,15 +151,6 @@ impl View {
         &self.readable.0
     }
 
-    /// Returns whether `token` has commits of a node that was down, which are not yet readable here.
-    pub(super) fn needs_reconciliation(&self, token: &Cut) -> bool {
-        token.vector.iter().any(|(origin, sequence)| {
-            self.states.returning.contains(origin.get_node())
-                && self.states.outage_starts.contains_key(&origin.get_node())
-                && !self.readable.1.frontier.covers_commit(CommitId { origin, sequence })
-        })
-    }
-
     /// Returns whether `node` is up, and has finished reconciling after its last outage.
     pub fn is_reconciled(&self, node: NodeId) -> bool {
         self.states.is_up(node)

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use rumordb_types::{ClientId, Cut, NodeId};
+use rumordb_types::{ClientId, Cut, NodeId, OriginId};
 
 use super::directory::Directory;
 use super::{
@@ -105,6 +105,7 @@ impl Lookup {
         &mut self,
         context: &Context,
         view: &View,
+        reconciling_nodes: &BTreeSet<NodeId>,
         sender: NodeId,
         writer: NodeId,
         writes: &LastWrites,
@@ -116,8 +117,13 @@ impl Lookup {
         requests.has_reply = true;
         // After a heal, no replica can read the join of both sides' cuts until reconciliation ends.
         // A token from the other side therefore counts as no answer, which the notice reports.
+        let needs_reconciliation = |(origin, sequence): (OriginId, u64)| {
+            reconciling_nodes.contains(&origin.get_node())
+                && view.get_readable_cut().vector.get_sequence(origin) < sequence
+        };
         let token = view.get_bases().expand_cut(&writes.token).ok().filter(|token| {
-            !(was_partitioned(context, sender, writes) && view.needs_reconciliation(token))
+            !(was_partitioned(context, sender, writes)
+                && token.vector.iter().any(needs_reconciliation))
         });
         let Some(token) = token else {
             requests.is_incomplete = true;

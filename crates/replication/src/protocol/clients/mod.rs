@@ -108,6 +108,8 @@ pub(super) struct Clients {
     announcer: Announcer,
     directory: Directory,
     overdue_nodes: OverdueNodes,
+    /// The nodes that were down, until their writes of that time are first readable here.
+    reconciling_nodes: BTreeSet<NodeId>,
     lookups: BTreeMap<u64, Lookup>,
     /// The requests of other nodes. They wait until this node knows whether its disk is old.
     queued_requests: VecDeque<(NodeId, ClientMessage)>,
@@ -117,7 +119,16 @@ impl Clients {
     pub fn new(table: ClientTable, mirrored: MirroredClients) -> Self {
         let (announcer, directory, overdue_nodes, lookups, queued_requests) = Default::default();
         let table = Arc::new(table);
-        Self { table, mirrored, announcer, directory, overdue_nodes, lookups, queued_requests }
+        Self {
+            table,
+            mirrored,
+            reconciling_nodes: BTreeSet::new(),
+            announcer,
+            directory,
+            overdue_nodes,
+            lookups,
+            queued_requests,
+        }
     }
 
     pub fn get_remote_writers(&self) -> &Arc<RemoteWriters> {
@@ -142,6 +153,7 @@ impl Clients {
 
     pub fn update_membership(&mut self, context: &mut Context, returned_nodes: &[NodeId]) {
         self.overdue_nodes.0.retain(|node| !returned_nodes.contains(node));
+        self.reconciling_nodes.extend(returned_nodes);
         self.directory.invalidate_down_nodes(context);
         if !returned_nodes.is_empty() {
             self.directory.expedite_requests();
@@ -177,7 +189,14 @@ impl Clients {
             }
             ClientMessage::TokenReply { id, writer, writes } => {
                 if let Some(lookup) = self.lookups.get_mut(&id) {
-                    lookup.handle_reply(context, view, sender, writer, &writes);
+                    lookup.handle_reply(
+                        context,
+                        view,
+                        &self.reconciling_nodes,
+                        sender,
+                        writer,
+                        &writes,
+                    );
                 }
             }
             ClientMessage::DirectoryRequest { .. } | ClientMessage::TokenRequest { .. } => {
@@ -246,6 +265,7 @@ impl Clients {
 
     /// Sends the announcements and requests that are due, and the responses that are complete.
     pub fn advance_requests(&mut self, context: &mut Context, view: &View) {
+        self.reconciling_nodes.retain(|&node| context.peers.states.returning.contains(node));
         let Self { directory, overdue_nodes, .. } = self;
         self.announcer.advance_rounds(context, overdue_nodes);
         self.mirrored.remove_expired_writes(context.now, view);
