@@ -9,6 +9,8 @@ use datafusion::logical_expr::LogicalPlan;
 use datafusion::physical_plan::ExecutionPlan;
 use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
 use datafusion::sql::sqlparser::parser::Parser;
+use rumordb_execution::{Placement, Routing};
+use rumordb_replication::ReadPlan;
 use rumordb_sql::{TableResolver, build_session_state, plan_query};
 use rumordb_types::ColumnType::{self, BigInt, Integer, Text, Timestamp};
 use rumordb_types::hash::hash_bytes;
@@ -16,7 +18,7 @@ use rumordb_types::{
     ColumnDefinition, ColumnId, Distribution, Layout, SqlResult, TableId, TableSchema, Value,
 };
 
-use crate::distribute::{Coordinator, PlanningEnvironment, Thresholds};
+use crate::distribute::{Coordinator, PlanningEnvironment, Thresholds, distribute_plan};
 use crate::estimate::{ColumnEstimate, Estimate, TableEstimates};
 use crate::rewrite::rewrite_plan;
 use crate::{QuerySettings, StoredTable};
@@ -103,11 +105,17 @@ impl Coordinator for Retail {
     }
 }
 
-#[test]
-fn star_joins_are_one_fused_scan_however_few_sales_they_select() {
-    let (session, layout) = (build_session_state(), Layout::build_uniform(NODE_COUNT, 3));
+/// Passes the rewritten plan of `sql` to `describe_plan`.
+fn plan_in_regions(
+    sql: &str,
+    region_count: u16,
+    describe_plan: impl FnOnce(LogicalPlan, &PlanningEnvironment) -> String,
+) -> String {
+    let (session, layout) =
+        (build_session_state(), Layout::build_uniform(NODE_COUNT, region_count));
+    let replicas = layout.partitions.iter().map(|partition| partition.replicas.to_vec()).collect();
     let environment = PlanningEnvironment {
-        read_plan: &Default::default(),
+        read_plan: &ReadPlan { replicas, ..ReadPlan::default() },
         session: &session,
         layout: &layout,
         node: layout.nodes[0].id,
@@ -119,6 +127,13 @@ fn star_joins_are_one_fused_scan_however_few_sales_they_select() {
         has_backlog: false,
         coordinator: &Retail,
     };
+    let statement = Parser::parse_sql(&PostgreSqlDialect {}, sql).unwrap().remove(0);
+    let plan = session.optimize(&plan_query(&session, statement, &Retail).unwrap().plan).unwrap();
+    describe_plan(rewrite_plan(plan, &environment).unwrap(), &environment)
+}
+
+#[test]
+fn star_joins_are_one_fused_scan_however_few_sales_they_select() {
     for (key, rest) in [
         ("region", "items USING (item_id) WHERE week = 51"),
         ("category", "items USING (item_id) WHERE sold_at = '2026-12-22'"),
@@ -133,10 +148,34 @@ fn star_joins_are_one_fused_scan_however_few_sales_they_select() {
         let sql = format!(
             "SELECT {key}, sum(quantity * price) FROM sales JOIN stores USING (store_id) JOIN {rest} GROUP BY 1"
         );
-        let statement = Parser::parse_sql(&PostgreSqlDialect {}, &sql).unwrap().remove(0);
-        let plan =
-            session.optimize(&plan_query(&session, statement, &Retail).unwrap().plan).unwrap();
-        let plan = rewrite_plan(plan, &environment).unwrap().to_string();
+        let plan = plan_in_regions(&sql, 3, |plan, _| plan.to_string());
         assert!(plan.contains(", combiner") && !plan.contains("TableScan"), "{sql}\n{plan}");
+    }
+}
+
+#[test]
+fn only_large_shuffles_stay_within_regions_that_hold_every_partition() {
+    let one_shuffle = "SELECT item_id, rank() OVER (PARTITION BY item_id ORDER BY sale_id) AS n, sale_id / 2 AS pair FROM sales";
+    let two_shuffles = format!(
+        "SELECT sum(n) OVER (PARTITION BY pair ORDER BY item_id) AS n FROM ({one_shuffle}) s"
+    );
+    for (input, region_count, expected) in [
+        (one_shuffle, 3, "each region"),
+        (&two_shuffles, 3, "one region"),
+        ("SELECT count(*) AS n FROM sales GROUP BY store_id", 3, "cluster"),
+        (&two_shuffles, 6, "cluster"),
+        (&two_shuffles, 1, "cluster"),
+    ] {
+        let sql = format!("SELECT max(n) FROM ({input}) t");
+        let scope = plan_in_regions(&sql, region_count, |plan, environment| {
+            let stages = distribute_plan(&plan, environment).unwrap().stages;
+            match (&stages[0].routing, &stages[0].placement) {
+                (Routing::RegionSplitHash { .. }, _) => "each region",
+                (_, Placement::Partitions { prefers_nearest: true, .. }) => "one region",
+                _ => "cluster",
+            }
+            .to_owned()
+        });
+        assert_eq!(scope, expected, "{sql} in {region_count} regions");
     }
 }

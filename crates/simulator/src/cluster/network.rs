@@ -100,9 +100,6 @@ impl Cluster {
         class: TrafficClass,
         message: &Message,
     ) {
-        if is_announcement(message) {
-            self.undelivered_announcements.entry((sender, receiver)).or_insert(self.now);
-        }
         // The production network refuses to send to a node that its membership reports as down.
         let is_refused = self.options.failure_detector == FailureDetector::Production
             && self.is_reported_down(sender, receiver);
@@ -113,22 +110,24 @@ impl Cluster {
             let step = LocalStep::Handle(vec![Event::SendFailed(receiver, id)]);
             self.schedule_local_step(Duration::from_millis(1), sender, step);
         }
-        if !is_refused {
-            self.transmit_bytes((sender, receiver), Some(class), message.encode());
+        let is_lost =
+            is_refused || !self.transmit_bytes((sender, receiver), Some(class), message.encode());
+        if is_lost && find_announced_node(message, sender, receiver) == Some(sender) {
+            self.lost_announcements.entry((sender, receiver)).or_insert(self.now);
         }
     }
 
-    /// Sends a message of `class`, or a membership packet if that is `None`.
+    /// Sends a message of `class`, or a membership packet if that is `None`. Returns false if it is lost.
     pub(super) fn transmit_bytes(
         &mut self,
         (sender, receiver): (NodeId, NodeId),
         class: Option<TrafficClass>,
         bytes: Bytes,
-    ) {
+    ) -> bool {
         self.traffic.add_message(self.now, class, &bytes);
         let probability = self.faults.loss_probability;
         if self.is_link_broken((sender, receiver)) || self.random.random_bool(probability) {
-            return;
+            return false;
         }
         let delay = self.cross_regions((sender, receiver), class, bytes.len());
         for _ in 0..1 + u8::from(self.random.random_bool(probability)) {
@@ -142,6 +141,7 @@ impl Cluster {
                 step,
             );
         }
+        true
     }
 
     /// Counts `size` bytes on the link between the regions of two nodes, and returns their delay.
@@ -174,8 +174,8 @@ impl Cluster {
 
     pub(super) fn deliver_message(&mut self, (sender, receiver): (NodeId, NodeId), bytes: &[u8]) {
         let message = Message::decode(bytes).unwrap();
-        if is_announcement(&message) {
-            self.undelivered_announcements.remove(&(sender, receiver));
+        if let Some(writer) = find_announced_node(&message, sender, receiver) {
+            self.lost_announcements.remove(&(writer, receiver));
         }
         if self.get_process(receiver).is_none() {
             if self.get_node(receiver).has_power && !self.is_link_broken((receiver, sender)) {
@@ -208,8 +208,9 @@ impl Cluster {
     }
 }
 
-fn is_announcement(message: &Message) -> bool {
-    matches!(message, Message::Client(message) if message.is_announcement())
+fn find_announced_node(message: &Message, sender: NodeId, receiver: NodeId) -> Option<NodeId> {
+    let Message::Client(message) = message else { return None };
+    message.find_announced_node(sender, receiver)
 }
 
 /// Returns whether the driver sends the messages of `class` as calls.

@@ -168,6 +168,18 @@ impl History {
     pub fn build_acknowledged_vector(&self) -> VersionVector {
         self.list_receipts().map(|receipt| (receipt.id.origin, receipt.id.sequence)).collect()
     }
+
+    /// Returns the commits that `node` had acknowledged by `time`.
+    pub fn build_node_vector(&self, node: NodeId, time: Duration) -> VersionVector {
+        let writes = self
+            .writes
+            .iter()
+            .filter(|write| write.node == node && write.start_time + write.latency <= time);
+        writes
+            .filter_map(Write::get_receipt)
+            .map(|receipt| (receipt.id.origin, receipt.id.sequence))
+            .collect()
+    }
 }
 
 impl Write {

@@ -113,16 +113,13 @@ impl Run {
     fn request_client_token(&mut self, index: usize) {
         let (cluster, session) = (&mut self.cluster, &mut self.sessions[index]);
         let writer = *cluster.list_nodes().choose(&mut cluster.random).unwrap();
-        let acknowledged = self.history.build_acknowledged_vector();
-        // A node cannot know of a new writer while the network withholds the announcement and
-        // membership has not yet reported that (docs/guarantees.md).
-        let send_time = cluster.undelivered_announcements.get(&(writer, session.node));
-        let is_unannounced = send_time.is_some_and(|&time| cluster.now < time + DETECTION_TIME)
-            && !cluster.is_paused(session.node);
-        let expected = acknowledged
-            .iter()
-            .filter(|(origin, _)| origin.get_node() == writer && !is_unannounced)
-            .collect();
+        // A node cannot know of the writes that follow a lost announcement until membership reports
+        // the failure (docs/guarantees.md).
+        let loss_time = cluster.lost_announcements.get(&(writer, session.node)).copied();
+        let loss_time = loss_time.filter(|&time| {
+            cluster.now < time + DETECTION_TIME && !cluster.is_paused(session.node)
+        });
+        let expected = self.history.build_node_vector(writer, loss_time.unwrap_or(Duration::MAX));
         let id = cluster.send_request(session.node, Request::FetchClientToken(get_client(writer)));
         session.pending = Some(PendingRequest::ClientToken { id, writer, expected });
     }

@@ -70,9 +70,13 @@ pub enum ClientMessage {
 }
 
 impl ClientMessage {
-    /// Returns whether the message tells its receiver which clients write at its sender.
-    pub fn is_announcement(&self) -> bool {
-        matches!(self, Self::Announcement { .. })
+    /// Returns the node whose clients this message from `sender` announces to `receiver`, if any.
+    pub fn find_announced_node(&self, sender: NodeId, receiver: NodeId) -> Option<NodeId> {
+        match *self {
+            Self::Announcement { .. } => Some(sender),
+            Self::RelayedAnnouncement { writer, target, .. } if target == receiver => Some(writer),
+            _ => None,
+        }
     }
 }
 
