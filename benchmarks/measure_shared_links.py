@@ -53,8 +53,10 @@ def limit_links(nodes: list[dict[str, Any]], mbit_per_second: int) -> None:
             class_id = f"1:{source + 1}{target % REGION_COUNT}"
             commands += [
                 f"class replace dev lo parent 1: classid {class_id} htb rate {mbit_per_second}mbit",
-                f"filter add dev lo parent 1: protocol ip u32 match ip src {nodes[source]['address']}"
-                f" match ip dst {nodes[target]['address']} flowid {class_id}",
+                (
+                    f"filter add dev lo parent 1: protocol ip u32 match ip src {nodes[source]['address']}"
+                    f" match ip dst {nodes[target]['address']} flowid {class_id}"
+                ),
             ]
     subprocess.run(["tc", "-batch", "-"], input="\n".join(commands), text=True, check=True)
 
