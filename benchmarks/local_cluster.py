@@ -12,6 +12,9 @@ from typing import Any
 import psycopg
 from workload import BINARY_DIRECTORY, SCHEMA_SQL, TABLE_NAMES
 
+# A comparison of builds assigns the binary of each.
+node_binary = BINARY_DIRECTORY / "rumordb"
+
 Connection = psycopg.Connection[tuple[object, ...]]
 
 # Compaction has ended when no file has changed for this long.
@@ -20,7 +23,7 @@ COMPACTION_IDLE_SECONDS = 10
 
 def run_rumordb(*arguments: str | Path) -> None:
     """Run the rumordb binary. Its output goes to standard error."""
-    command = [BINARY_DIRECTORY / "rumordb", *arguments]
+    command = [node_binary, *arguments]
     subprocess.run(command, check=True, stdout=sys.stderr)
 
 

@@ -120,7 +120,8 @@ def send_transactions(dsn: str, transaction_count: int) -> int:
 
 def run_counter(cluster: Cluster, options: argparse.Namespace) -> None:
     create_stock(cluster)
-    dsns, counts = islice(cycle(cluster.dsns), options.connections), []
+    dsns = islice(cycle(cluster.dsns), options.connections)
+    counts: list[int] = []
     with ProcessPoolExecutor(options.connections) as pool:
         seconds, cpu_seconds = cluster.measure_call(
             lambda: counts.extend(pool.map(send_single_decrements, dsns, repeat(options.seconds)))

@@ -32,7 +32,7 @@ def main() -> None:
     arguments = parser.parse_args()
     directory = arguments.directory / arguments.engine
     directory.mkdir(exist_ok=True)
-    local_cluster.BINARY_DIRECTORY = directory
+    local_cluster.node_binary = directory / "rumordb"
     counts = {stem: int(count) for stem, count in (text.split(":") for text in arguments.sets)}
     if arguments.step == "load":
         load_engine(directory)

@@ -115,7 +115,7 @@ fn plan_in_regions(
         (build_session_state(), Layout::build_uniform(NODE_COUNT, region_count));
     let replicas = layout.partitions.iter().map(|partition| partition.replicas.to_vec()).collect();
     let environment = PlanningEnvironment {
-        read_plan: &ReadPlan { replicas, ..ReadPlan::default() },
+        read_plan: &ReadPlan { replicas, layout: layout.clone().into(), ..ReadPlan::default() },
         session: &session,
         layout: &layout,
         node: layout.nodes[0].id,
