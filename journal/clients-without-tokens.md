@@ -61,3 +61,10 @@ If only the link from a writer to one node fails, that node never reports the wr
 writer now also sends each repeated announcement through a node that has confirmed it.
 - A history on 36 nodes found two reads that missed a write, with a notice, 8 s after a heal and just after a pause of ten other nodes.
   By reading, a node that has ever been down counted as reconciling again after each stall. Only its first return now counts.
+
+## After a heal
+
+Until reconciliation ended, a token from the other side counted as no answer, so that the client's queries did not stall. An independent
+check showed the price: `UPDATE` and `DELETE` of the client's own rows reported 0 rows and had no effect, although every node was up. The
+history checker's seed 77 had found the same window. Keeping the exception for plain reads alone would still have broken read-your-writes.
+The exception is removed: such a client now waits, and clients without writes on the other side do not.

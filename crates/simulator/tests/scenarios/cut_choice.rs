@@ -61,7 +61,7 @@ fn a_replica_set_that_returns_has_a_notice_until_it_shows_the_writes_of_its_outa
 }
 
 #[test]
-fn a_clients_writes_on_the_other_side_do_not_stall_its_queries_after_a_heal() {
+fn after_a_heal_only_a_client_with_writes_on_the_other_side_waits_for_them() {
     let (mut cluster, mut history) = start_cluster(6, 3);
     cluster.partition_nodes(&cluster.list_region_nodes("r0"));
     let (other, timing) = (NodeId(1), (200 * MILLISECOND, 8 * SECOND));
@@ -76,9 +76,16 @@ fn a_clients_writes_on_the_other_side_do_not_stall_its_queries_after_a_heal() {
         let response = cluster.execute_request(FIRST, Request::FetchClientToken(get_client(other)));
         let Ok(Response::ClientToken(answer)) = response else { panic!("expected a token") };
         let plan = cluster.get_view(FIRST).unwrap().choose_cut(&answer.token, 0);
+        let has_own_writes = plan.cut.vector.covers(&acknowledged);
+        let is_down = cluster.get_process(FIRST).unwrap().down_nodes.contains(&other);
+        assert!(has_own_writes || (is_down && answer.unanswered_nodes.contains(&other)));
+        is_complete = has_own_writes && history.check_rows(&cluster, &plan);
+
+        let reader = get_client(NodeId(4));
+        let response = cluster.execute_request(FIRST, Request::FetchClientToken(reader));
+        let Ok(Response::ClientToken(answer)) = response else { panic!("expected a token") };
+        let plan = cluster.get_view(FIRST).unwrap().choose_cut(&answer.token, 0);
         assert!(history.check_rows(&cluster, &plan), "{plan:?} would wait for reconciliation");
-        is_complete = plan.cut.vector.covers(&acknowledged);
-        assert!(is_complete || answer.unanswered_nodes.contains(&other));
     }
     assert!(is_complete);
 }

@@ -6,16 +6,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use rumordb_types::{ClientId, Cut, NodeId, OriginId};
+use rumordb_types::{ClientId, Cut, NodeId};
 
 use super::directory::Directory;
 use super::{
     ACTIVITY_DURATION, ClientMessage, LastWrites, OverdueNodes, REQUEST_TIMEOUT, is_stable,
-    measure_outage_age, scale_timeout, send_message,
+    scale_timeout, send_message,
 };
 use crate::ClientToken;
 use crate::protocol::context::Context;
-use crate::protocol::view::DETECTION_DELAY_MICROSECONDS;
 use crate::protocol::{RequestId, Response, View};
 
 pub(super) struct Lookup {
@@ -103,9 +102,7 @@ impl Lookup {
 
     pub fn handle_reply(
         &mut self,
-        context: &Context,
         view: &View,
-        reconciling_nodes: &BTreeSet<NodeId>,
         sender: NodeId,
         writer: NodeId,
         writes: &LastWrites,
@@ -115,17 +112,7 @@ impl Lookup {
             return;
         }
         requests.has_reply = true;
-        // After a heal, no replica can read the join of both sides' cuts until reconciliation ends.
-        // A token from the other side therefore counts as no answer, which the notice reports.
-        let needs_reconciliation = |(origin, sequence): (OriginId, u64)| {
-            reconciling_nodes.contains(&origin.get_node())
-                && view.get_readable_cut().vector.get_sequence(origin) < sequence
-        };
-        let token = view.get_bases().expand_cut(&writes.token).ok().filter(|token| {
-            !(was_partitioned(context, sender, writes)
-                && token.vector.iter().any(needs_reconciliation))
-        });
-        let Some(token) = token else {
+        let Ok(token) = view.get_bases().expand_cut(&writes.token) else {
             requests.is_incomplete = true;
             return;
         };
@@ -169,11 +156,4 @@ impl Lookup {
         let answer = ClientToken { token, unanswered_nodes: Vec::from_iter(unanswered_nodes) };
         context.send_response(request, Ok(Response::ClientToken(answer)));
     }
-}
-
-/// Returns whether `sender` found this node down during its own last outage. A node that was only
-/// stopped or paused has not, and has no backlog.
-fn was_partitioned(context: &Context, sender: NodeId, writes: &LastWrites) -> bool {
-    let ages = writes.outage_age.zip(measure_outage_age(context, sender));
-    ages.is_some_and(|(own_age, sender_age)| own_age < sender_age + DETECTION_DELAY_MICROSECONDS)
 }

@@ -90,8 +90,6 @@ pub struct LastWrites {
     is_partial: bool,
     /// Commits that `token` lacks, and that may be the client's.
     unattributed: VersionVector,
-    /// The microseconds since the sender last found the receiver down, if it ever has.
-    outage_age: Option<u64>,
 }
 
 /// The nodes that have missed a deadline and sent no [`ClientMessage`] since. They differ from the
@@ -112,8 +110,6 @@ pub(super) struct Clients {
     announcer: Announcer,
     directory: Directory,
     overdue_nodes: OverdueNodes,
-    /// The nodes that were down, until their writes of that time are first readable here.
-    reconciling_nodes: BTreeSet<NodeId>,
     lookups: BTreeMap<u64, Lookup>,
     /// The requests of other nodes. They wait until this node knows whether its disk is old.
     queued_requests: VecDeque<(NodeId, ClientMessage)>,
@@ -123,16 +119,7 @@ impl Clients {
     pub fn new(table: ClientTable, mirrored: MirroredClients) -> Self {
         let (announcer, directory, overdue_nodes, lookups, queued_requests) = Default::default();
         let table = Arc::new(table);
-        Self {
-            table,
-            mirrored,
-            reconciling_nodes: BTreeSet::new(),
-            announcer,
-            directory,
-            overdue_nodes,
-            lookups,
-            queued_requests,
-        }
+        Self { table, mirrored, announcer, directory, overdue_nodes, lookups, queued_requests }
     }
 
     pub fn get_remote_writers(&self) -> &Arc<RemoteWriters> {
@@ -157,7 +144,6 @@ impl Clients {
 
     pub fn update_membership(&mut self, context: &mut Context, returned_nodes: &[NodeId]) {
         self.overdue_nodes.0.retain(|node| !returned_nodes.contains(node));
-        self.reconciling_nodes.extend(returned_nodes);
         self.directory.invalidate_down_nodes(context);
         if !returned_nodes.is_empty() {
             self.directory.expedite_requests();
@@ -193,14 +179,7 @@ impl Clients {
             }
             ClientMessage::TokenReply { id, writer, writes } => {
                 if let Some(lookup) = self.lookups.get_mut(&id) {
-                    lookup.handle_reply(
-                        context,
-                        view,
-                        &self.reconciling_nodes,
-                        sender,
-                        writer,
-                        &writes,
-                    );
+                    lookup.handle_reply(view, sender, writer, &writes);
                 }
             }
             ClientMessage::DirectoryRequest { .. } | ClientMessage::TokenRequest { .. } => {
@@ -234,7 +213,6 @@ impl Clients {
                 ClientMessage::TokenRequest { id, client, writer } => {
                     let writes = LastWrites {
                         is_partial: writer == context.node && !forgotten.is_empty(),
-                        outage_age: measure_outage_age(context, sender),
                         ..self.find_last_writes(context, bases, client, writer)
                     };
                     if writer == context.node && writes.is_active {
@@ -269,7 +247,6 @@ impl Clients {
 
     /// Sends the announcements and requests that are due, and the responses that are complete.
     pub fn advance_requests(&mut self, context: &mut Context, view: &View) {
-        self.reconciling_nodes.retain(|&node| context.peers.states.returning.contains(node));
         let Self { directory, overdue_nodes, .. } = self;
         self.announcer.advance_rounds(context, overdue_nodes);
         self.mirrored.remove_expired_writes(context.now, view);
@@ -291,12 +268,6 @@ fn send_message(context: &mut Context, node: NodeId, message: ClientMessage) {
 /// Returns `timeout` with the addition for the size of the cluster.
 fn scale_timeout(context: &Context, timeout: Duration) -> Duration {
     timeout + TIMEOUT_PER_NODE * context.peers.neighbors.len() as u32
-}
-
-/// Returns the microseconds since membership last reported `node` as down.
-fn measure_outage_age(context: &Context, node: NodeId) -> Option<u64> {
-    let outage_start = context.peers.states.outage_starts.get(&node)?;
-    Some(context.unix_microseconds.saturating_sub(*outage_start))
 }
 
 /// Returns whether every read at this node includes `commits`, except the void ones.
