@@ -14,7 +14,7 @@ def main() -> None:
         r"(?:^\|.*\n)+", (DOCS_DIRECTORY / "performance.md").read_text(), re.MULTILINE
     )[0]
     rows = [[cell.strip(" *") for cell in line.split("|")[2:-1]] for line in table.splitlines()]
-    panels = {"Revenue by region and week": rows[2], "Geometric mean of seven queries": rows[-1]}
+    panels = {"Revenue by region and week": rows[2], "Geometric mean of six queries": rows[-1]}
     pyplot.rcParams.update({"svg.fonttype": "none", "svg.hashsalt": "rumordb"})
     figure, axes = pyplot.subplots(1, 2, figsize=(9, 2.4), sharey=True, layout="constrained")
     colors = ["tab:blue" if engine == "rumordb" else "silver" for engine in rows[0]]
@@ -25,7 +25,8 @@ def main() -> None:
         axis.margins(x=0.15)
         axis.spines[["top", "right", "bottom"]].set_visible(False)
     axes[0].invert_yaxis()
-    figure.supxlabel("300 million sales on 32 cores; lower is better", fontsize="medium")
+    caption = "300 million sales on 32 cores; lower is better. † Earlier run on another machine."
+    figure.supxlabel(caption, fontsize="medium")
     figure.savefig(DOCS_DIRECTORY / "queries.svg", metadata={"Date": None})
 
 

@@ -131,3 +131,101 @@ idle machine. Every answer equalled DuckDB's. The speedup is 1.07, so the gains 
 | weekly_forecast_error_by_category | 1.480 (1.620) | 0.622 (0.651) |
 | geometric mean | 0.687 | 0.737 |
 
+## Commit a935aec with random customer ids
+
+All figures above have arithmetic customer ids. These have random ones, and come from `benchmarks/record_queries.py` on one virtual
+machine of the same size, without AVX-512. Each engine was loaded once, and restarted for each run with its files in the page cache.
+DuckDB used `benchmarks/duckdb_compatibility.sql`, and scanned `sales` once before each run. A cell lists the runs, each as
+milliseconds of the first execution / the median of the next three. No compared answer differed, and no query failed.
+
+The host had CPU contention: in the three runs of a935aec and DuckDB, the virtual CPUs waited 261, 60 and 7 s, and ran for 4,495,
+3,263 and 2,467 s. The two runs of fdb6bb5 came between them, with waits of 200 and 65 s. A third one, which included the phrasings, was
+lost: DuckDB had no statement timeout, and used up that run's time in `calendar_dimension`.
+
+| query | fdb6bb5 | a935aec | DuckDB |
+|---|--:|--:|--:|
+| `revenue_by_region_week` | 715/293, 478/193 | 696/174, 599/140, 454/98 | 1673/1733, 1368/1289, 1614/1563 |
+| `one_category_by_region_week` | 88/87, 63/57 | 263/72, 258/70, 198/55 | 163/148, 118/117, 149/142 |
+| `margin_by_category_format` | 374/330, 278/280 | 619/257, 608/279, 467/223 | 1931/2104, 1553/1604, 1858/1755 |
+| `top_items` | 444/441, 373/360 | 434/487, 457/536, 316/324 | 3640/3754, 2621/2602, 2883/2949 |
+| `top_brands_last_four_weeks` | 165/150, 123/117 | 187/65, 207/64, 149/46 | 330/325, 247/268, 257/258 |
+| `distinct_customers_by_region` | 713/527, 623/360 | 688/466, 755/421, 620/336 | 1495/1509, 1177/1151, 1237/1278 |
+| `unsold_items_by_category` | 279/161, 244/56 | 259/66, 271/55, 367/47 | 403/351, 308/289, 314/384 |
+| `recent_last_week` | 143/145, 117/116 | 22/17, 17/17, 13/15 | 134/125, 127/117, 96/102 |
+| `recent_one_day_by_category` | 103/107, 89/84 | 18/19, 20/18, 18/14 | 99/116, 86/92, 86/91 |
+| `recent_one_store_by_week` | 96/107, 84/88 | 61/57, 70/61, 56/54 | 133/122, 114/96, 117/114 |
+| `floor_without_items` | 81/85, 69/66 | 89/73, 76/82, 67/60 | 495/490, 406/375, 427/420 |
+| `repeat_purchases_by_region` | 1458/1402, 1246/1158 | 1568/1399, 1625/1566, 1139/1162 | 1165/1306, 885/1007, 915/1080 |
+
+Every repeated figure of a935aec is below both of fdb6bb5's for the main query, the margin (by 1 ms), the top brands and the three `recent_` queries.
+The ranges of the others overlap. The distinct count took 0.14 s with arithmetic ids, and takes 0.34 to 0.53 s with random ones on both commits.
+
+DuckDB ran the phrasings once, with two executions, just before the first run of a935aec (wait: 154 s). In some runs a phrasing's
+repeated executions are three times slower than its first. The cause was not investigated.
+
+| phrasing | a935aec | DuckDB |
+|---|--:|--:|
+| `comma_join` | 259/126, 163/114, 120/92 | 1715/1720 |
+| `using_and_date_cast` | 124/120, 119/117, 99/101 | 1733/1676 |
+| `metabase_left_joins` | 117/121, 113/112, 97/105 | 2312/2427 |
+| `looker_coalesce_and_limit` | 141/267, 137/126, 133/288 | 2020/1933 |
+| `tableau_sunday_week` | 335/117, 396/122, 111/101 | 2051/1886 |
+| `power_bi_nested_selects` | 109/116, 126/124, 109/100 | 1771/1982 |
+| `dbt_staged_ctes` | 113/114, 133/130, 104/96 | 2398/2252 |
+| `iso_year_and_week_number` | 130/274, 107/327, 111/102 | 2605/2222 |
+| `regions_pivoted_with_case` | 305/303, 307/314, 366/258 | 2586/2736 |
+| `rollup_with_totals` | 120/122, 143/424, 106/106 | 2000/2084 |
+| `week_over_week_change` | 387/158, 149/131, 103/100 | 1951/1979 |
+| `running_total_window` | 144/139, 140/145, 115/350 | 1988/1961 |
+| `dashboard_measures` | 300/461, 314/516, 288/248 | 2274/2247 |
+| `correlated_scalar_lookups` | 120/115, 121/121, 106/98 | 2178/2199 |
+| `daily_store_totals_first` | 113/122, 116/118, 99/329 | 2045/2026 |
+| `calendar_dimension` | 559/491, 733/448, 416/361 |  |
+| `outer_joins_from_stores` | 119/143, 160/361, 118/332 |  |
+| `templated_dashboard_filters` | 865/245, 722/250, 595/248 |  |
+| `superset_series_limit` | 255/395, 506/474, 487/237 |  |
+| `local_time_zone_week` | 138/126, 122/124, 105/104 |  |
+
+Each engine made two passes over `large_groupings_2.sql`: a935aec in its first run, and DuckDB right after the first run of fdb6bb5. The set
+was new, but the planner had been tuned on `large_groupings.sql`, which has queries of the same kinds.
+
+| first / second pass | a935aec | DuckDB |
+|---|--:|--:|
+| `top_customers_by_spend` | 1631/1260 | 2476/2533 |
+| `visit_frequency_histogram` | 2194/1686 | 1900/2038 |
+| `items_with_most_distinct_buyers` | 13532/16708 | 6989/6744 |
+| `monthly_active_customers_and_items` | 2260/2121 | 3898/3821 |
+| `top_items_per_category` | 426/455 | 4455/4206 |
+| `customer_spend_deciles` | 1238/1511 | 2722/2571 |
+| `units_per_customer_percentiles` | 2110/2791 | 2452/2251 |
+| `cohort_retention` | 3083/3522 | 3523/4230 |
+| `lapsed_customers_by_region` | 611/722 | 880/1031 |
+| `categories_also_bought` | 2574/3101 | 8732/6872 |
+| `recency_frequency_monetary_segments` | 1918/1985 | 3160/3013 |
+| `abc_classification` | 965/1040 | 11195/7356 |
+| `fastest_growing_items` | 603/666 | 1514/1669 |
+| `slow_moving_items` | 870/992 | 1913/2055 |
+| `days_between_purchases` | 2978/3094 | 1572/1283 |
+| `preferred_store_format` | 3045/3235 | 2287/2131 |
+| `unusually_large_quantities` | 2731/2979 | 3225/3122 |
+| `customers_above_average_units` | 1082/1138 | 1613/1751 |
+| `customers_in_spring_and_december_but_not_july` | 1217/1423 | 1068/1165 |
+| `repeat_buyers_by_brand` | 1039/1283 | 944/1208 |
+
+Forty star queries of seed 70108 had a geometric mean of 324 ms on their first execution, and a maximum of 2,679 ms. The run's time limit
+stopped DuckDB in the seventh. The first six took 604, 546, 195, 1,016, 338 and 573 ms, and in DuckDB 1,264, 2,172, 1,820, 949, 1,068 and 1,486 ms.
+At scale 0.003, on a slightly later build, the answers of all 40 and of all 20 phrasings equalled DuckDB's.
+
+TPC-DS at scale factor 10 had one execution after a warm-up. For it and for the schema variants, `COMPACTION_IDLE_SECONDS` was 5 and 4
+instead of 10. Each entry is query:a935aec/DuckDB, in milliseconds.
+
+```text
+1:76/70 2:250/88 3:21/34 4:580/436 5:131/104 6:165/117 7:66/79 8:70/72 9:253/138 10:78/77 11:286/313 12:67/50 13:141/81
+14:548/398 15:81/64 16:81/45 17:104/111 18:114/135 19:77/54 20:84/60 21:125/47 22:356/310 23:1108/494 24:88/87 25:165/90
+26:61/79 27:109/72 28:121/151 29:111/92 30:84/87 31:145/281 32:48/14 33:48/63 34:47/43 35:197/141 36:61/63 37:143/31
+38:203/159 39:432/104 40:47/27 41:39/39 42:23/23 43:50/48 44:75/57 45:43/101 46:87/111 47:202/223 48:121/88 49:80/77 50:51/63
+51:717/655 52:19/25 53:46/39 54:173/53 55:18/27 56:66/79 57:169/191 58:100/69 59:209/141 60:92/92 61:55/48 62:40/32 63:40/44
+64:352/209 65:247/90 66:67/89 67:2004/995 68:47/75 69:75/118 70:60/82 71:73/108 72:309/282 73:31/37 74:1089/335 75:206/277
+76:60/51 77:50/57 78:340/431 79:72/77 80:102/93 81:93/166 82:148/46 83:71/51 84:35/31 85:116/76 86:27/42 87:189/171 88:75/115
+89:67/61 90:21/14 91:32/22 92:42/25 93:46/55 94:59/41 95:178/72 96:19/21 97:157/116 98:139/147 99:51/46
+```
