@@ -446,3 +446,19 @@ before, which gave the record for AK. Seed 1000 shared its machine with another 
 `rumordb-checker attach` ran on commit 08fae24 against 30 virtual machines of 2 cores, in three regions that were 30 ms apart:
 630 s at 64,705 rows/s. The 18 random faults were 6 power losses (of a node, a region or all 30), 4 pauses, 5 partitions and 3
 one-way partitions. All 14 promises held, and the digests converged in 6.4 s.
+
+## Runs with pooled clients at 60,000 rows a second
+
+Compilers and the test suite ran on the same machine.
+
+| commit | seed | seconds | result |
+| --- | --- | --: | --- |
+| 45bfe04 | 2100 | 240 | 12 violations of `ReadYourWrites` and 73 of `WriteOrder`, mostly in rolling restarts. Nodes that were up counted as not answering |
+| 8a206e5 | 2100 | 240 | those are gone with [the exception after a heal](clients-without-tokens.md#after-a-heal). Findings AP and AQ |
+| 8a206e5 | 2201 | 180 | every promise held |
+
+- **AP, open (`WriteOrder`, one write seen by 20 reads).** A client wrote at n0 72 ms before that node lost its disk, and again 1.9 s later.
+  The second commit did not depend on the first, and had no notice. Probably a recovering node does not ask its own mirrors for the
+  client's token.
+- **AQ, open (`QueryAvailability`, once).** 0.3 s into a partial partition, a pool's join at n1, which reached both sides, failed after 6 s
+  because n3 lacked a commit of n4. n4 held the partition too. Not examined further.

@@ -2,7 +2,7 @@
 
 The first run with 3e9 wide sales on 300 virtual machines of 2 cores, after a rehearsal on 30. All figures are measured, in
 single runs. The machines differ in speed by up to a factor of two, and their network runs in tunnels on their own cores.
-[The performance page](../docs/performance.md#300-machines) has the table. Three builds ran on the same data:
+`docs/performance.md` at commit fdb6bb5 has the table. Three builds ran on the same data:
 
 | build | commit | measured |
 | --- | --- | --- |
@@ -93,3 +93,40 @@ and to limit the exchange's rate between regions as reconciliation's is.
 
 After the third boot of all nodes, one node's frontier gossip was 610 kB/s. After the first it had been 230 kB/s. Closed
 origins must leave the vectors before this fleet can be restarted regularly.
+
+## Relays and cached dimensions
+
+Two runs, each on new machines that fdb6bb5 loaded and a newer build then opened. Unlike the runs above, they have random customer ids,
+100 price updates a second over 2,000 items, analysts in all regions, and a role for each connection.
+
+### First run: relays, cached columns and the regional shuffle
+
+All 323 recorded answers were exact. At 1.5 queries a second the main query shipped 40 MB instead of 3,590, and used 38 s of CPU instead of
+76. Its median was still 1.0 s. `EXPLAIN ANALYZE` showed why: the median task took 150 ms and all messages 35 to 60 ms, but the last task
+took 550 to 900 ms, mostly on the same four machines. One of them had 15% steal time and was 4% idle. Its tunnel, kernel and commits left
+the query threads 0.56 cores, while an ordinary machine was half idle. At five queries a second, 60 queries took 36 s.
+
+The roofline is 38 s over 600 cores plus one round trip of 30 ms: 0.09 s. The median machine would allow about 0.22 s.
+
+### Second run: 45bfe04, which also avoids slow nodes
+
+[The performance page](../docs/performance.md#300-machines) has the table. fdb6bb5 ran once, first, and within 100 s of the load, so its
+1.60 s may include compaction. The builds were not alternated. The median fell to 0.74 s; since the machines differ between the runs,
+that is not a measurement of the avoidance alone. The busiest node had three times the mean CPU, against two in the first run. A replica
+that takes a slow node's scan runs two whole scans, which sharing the scan would avoid.
+
+What failed:
+
+- **Overload sustains itself.** 1.5 queries a second on cold caches left up to 80 queries on a node, nearly all paused by admission control,
+  with 1.6 GB reserved. Seconds after the clients were stopped, the query took 1.9, 1.3, 0.9 and 0.6 s. A paused node at that rate raised the
+  wait steadily from 1 to 22 s, and five queries a second never recovered. The guess, from reading: a call for changed rows times out
+  after 2 s, the task falls back to the full lookup, and each large fetch postpones the background fill. Nothing limits the queries in flight.
+- **The region cut** began before that backlog had drained, so its figures do not separate the two causes. With the analysts restarted at
+  0.5 a second, the cut-off region answered in 1.1 and 1.8 s, and the other two in 26 to 58 s. Only they had price updates. Their commits
+  waited seconds too: one node sent 1,200 messages a second and grew from 1.1 to 2.4 GiB, and the price editor finished two minutes late.
+  An earlier run of fdb6bb5, without price updates or a backlog of queries, had at most 11.6 s for a query and a commit p99 of 132 ms.
+  This may be a regression, and needs a run of the cut alone.
+- **Large groupings** timed out at 10 s, although similar ones took 5 s in [the first run](regional-shuffle.md). They followed the 20
+  phrasings directly, whose new columns the caches may still have been fetching. Not profiled.
+
+Not measured: one query in 18 s, a change of 10% of the prices, and the replacement of a machine.
