@@ -73,3 +73,9 @@ late decrements take 2.9 s to apply, and the one replay of 2.5e6 operations take
 - Each read of a key whose operations outside the cut do not commute and are older than all versions, such as a void `SET`.
 - Each read of a deferred key at a cut with its backlog, until the replay has ended.
 - Reading the conflicts of a key that has any.
+
+## With free cores
+
+8a206e5, 12 default nodes on a disk, one run of `benchmarks/measure_repeated_writes.py`, with tests on up to 14 of the 32 cores. Three updates of
+4e6 prices were visible after a median of 11.5 s and at most 13.3 s, with 84 CPU s each: a miss of the target of 10 s. One key took 6,772
+decrements a second from 96 connections, above the target of 5,400.

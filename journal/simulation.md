@@ -155,3 +155,11 @@ Other systems have reported these.
 | no directory sync before the manifest's rename | nothing; we added storage's `torn_power_loss_at_any_step_of_a_checkpoint_loses_nothing` |
 | any unknown own commit means an old disk | `a_batch_that_only_a_mirror_has_is_no_sign_of_an_old_disk` |
 | a lost forward is still awaited | not by the test that was meant to; `a_load_does_not_wait_for_a_forward_that_a_restart_has_lost` replaces it |
+
+## Sweeps with announced clients
+
+b8bc267 passed 1,000 new seeds. 8a206e5 passed seeds 6000000 to 6000999, and all but one of 1006000000 to 1006000599.
+
+**Seed 1006000063 is open**, and fails on b8bc267 too. At 45.85 s, with no broken link, no loss and no lost announcement, node 0's lookup of
+node 7's client returns an empty token and no unanswered node. Its cut lacks two acknowledged commits of that client. The cause is
+unknown; a directory entry that is missing or was removed too early would explain it.
