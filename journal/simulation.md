@@ -160,6 +160,9 @@ Other systems have reported these.
 
 b8bc267 passed 1,000 new seeds. 8a206e5 passed seeds 6000000 to 6000999, and all but one of 1006000000 to 1006000599.
 
-**Seed 1006000063 is open**, and fails on b8bc267 too. At 45.85 s, with no broken link, no loss and no lost announcement, node 0's lookup of
-node 7's client returns an empty token and no unanswered node. Its cut lacks two acknowledged commits of that client. The cause is
-unknown; a directory entry that is missing or was removed too early would explain it.
+**Seed 1006000063** was a fault of the simulated client. At 45.57 s, with no broken link, node 0's lookup of node 7's client returned
+nothing. My first guess was a directory entry that had been removed too early. A trace of the client messages showed otherwise: node 7
+took the client's first commit at 45.543 s, its announcement was delayed and reached node 0 at 45.606 s, and the round ended at 45.625 s.
+A SQL session waits for that end before it commits, but the simulated session had counted the commit as acknowledged at once. It now
+requests the announcement too, and a commit counts from the later of the two responses. That request changes the random schedule, so
+the trace is the evidence, and not that the seed now passes.

@@ -30,6 +30,7 @@ pub struct History {
     pub writes: Vec<Write>,
     /// The index in `writes` of each unanswered commit.
     pending: BTreeMap<RequestId, usize>,
+    pending_announcements: BTreeMap<RequestId, usize>,
 }
 
 pub struct Write {
@@ -43,6 +44,8 @@ pub struct Write {
     start_time: Duration,
     pub outcome: Option<SqlResult<CommitReceipt>>,
     pub latency: Duration,
+    /// When the announcement of its client ended.
+    announcement_time: Duration,
 }
 
 /// The number of rows of a commit, and the size of each row's payload.
@@ -98,8 +101,18 @@ impl History {
             start_time,
             outcome: None,
             latency: Duration::ZERO,
+            announcement_time: Duration::ZERO,
         });
         self.writes.len() - 1
+    }
+
+    /// Announces the client of the commit with `index` in `writes`. A SQL session acknowledges no
+    /// commit before that has ended, and so [`Self::build_node_vector`] omits the commit until then.
+    pub fn announce_writer(&mut self, cluster: &mut Cluster, index: usize) {
+        let write = &mut self.writes[index];
+        let id = cluster.send_request(write.node, Request::AnnounceWriter(get_client(write.node)));
+        write.announcement_time = Duration::MAX;
+        self.pending_announcements.insert(id, index);
     }
 
     /// Runs until a commit at `node` has ended.
@@ -145,6 +158,13 @@ impl History {
     }
 
     pub fn collect_outcomes(&mut self, cluster: &mut Cluster) {
+        self.pending_announcements.retain(|id, &mut index| {
+            let Some((response, time)) = cluster.responses.remove(id) else { return true };
+            if response.is_ok() {
+                self.writes[index].announcement_time = time;
+            }
+            false
+        });
         self.pending.retain(|id, &mut index| {
             let Some((response, time)) = cluster.responses.remove(id) else { return true };
             let write = &mut self.writes[index];
@@ -174,7 +194,8 @@ impl History {
         let writes = self
             .writes
             .iter()
-            .filter(|write| write.node == node && write.start_time + write.latency <= time);
+            .filter(|write| write.node == node && write.start_time + write.latency <= time)
+            .filter(|write| write.announcement_time <= time);
         writes
             .filter_map(Write::get_receipt)
             .map(|receipt| (receipt.id.origin, receipt.id.sequence))

@@ -107,6 +107,7 @@ impl Run {
         let mutations = mutation.into_iter().chain(self.build_expiring_write(token)).collect();
         let writes = ((register < REGISTER_COUNT).then_some(register), mutations);
         let write = self.history.start_transaction(&mut self.cluster, node, token, shape, writes);
+        self.history.announce_writer(&mut self.cluster, write);
         self.sessions[index].pending = Some(PendingRequest::Write(write));
     }
 
@@ -119,7 +120,7 @@ impl Run {
         let loss_time = loss_time.filter(|&time| {
             cluster.now < time + DETECTION_TIME && !cluster.is_paused(session.node)
         });
-        let expected = self.history.build_node_vector(writer, loss_time.unwrap_or(Duration::MAX));
+        let expected = self.history.build_node_vector(writer, loss_time.unwrap_or(cluster.now));
         let id = cluster.send_request(session.node, Request::FetchClientToken(get_client(writer)));
         session.pending = Some(PendingRequest::ClientToken { id, writer, expected });
     }
