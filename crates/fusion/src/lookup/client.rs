@@ -354,12 +354,8 @@ impl LookupClient {
             run_in_parallel(replies.into_iter().zip(slices).map(|(reply, (partition, slices))| {
                 let (client, collector) = (Arc::clone(self), collector.cloned());
                 async move {
-                    let pieces = slices.decode_reply(
-                        &reply,
-                        &client.encodings,
-                        collector.as_deref(),
-                        client.caller.query.random_bits,
-                    )?;
+                    let pieces =
+                        slices.decode_reply(&reply, &client.encodings, collector.as_deref())?;
                     Ok(pieces.map(|pieces| (partition, pieces)))
                 }
             }));

@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use arrow::buffer::BooleanBuffer;
-use arrow::datatypes::ToByteSlice;
 use datafusion::execution::memory_pool::{MemoryPool, MemoryReservation};
 use itertools::Itertools;
 use rumordb_kernels::{
@@ -13,8 +12,8 @@ use rumordb_kernels::{
 use rumordb_sql::convert_error;
 use rumordb_storage::TableSnapshot;
 use rumordb_types::SqlResult;
-use xxhash_rust::xxh3::xxh3_128_with_seed;
 
+use super::check_words::compute_checksum;
 use super::entries::Entries;
 use super::key_index::KeyIndex;
 use super::keys::{EncodedKeys, Keys, convert_key_columns};
@@ -231,12 +230,8 @@ impl DimensionIndex {
         self.attach_columns(matches, &positions)
     }
 
-    /// Answers a request for `lists` of prefixes. `seed` is that of the checksum.
-    pub fn build_prefix_reply(
-        &self,
-        lists: &[PackedSequence],
-        seed: u64,
-    ) -> SqlResult<PartitionReply> {
+    /// Answers a request for `lists` of prefixes.
+    pub fn build_prefix_reply(&self, lists: &[PackedSequence]) -> SqlResult<PartitionReply> {
         let Some(index) = self.keys.get_integer_index() else {
             return Err(build_protocol_error("prefixes need an integer key"));
         };
@@ -248,7 +243,7 @@ impl DimensionIndex {
             return Ok(PartitionReply { matches: ReplyMatches::Ambiguous, columns: Vec::new() });
         };
         let matches = self.find_qualifying(&found.positions);
-        let proof = KeyProof::build_proof(&found, &matches, seed);
+        let proof = KeyProof::build_proof(&found, &matches);
         let positions = retain_matches(found.positions, &matches);
         self.attach_columns(
             ReplyMatches::ByPrefix(PackedBits::pack_bits(&matches), proof),
@@ -256,11 +251,10 @@ impl DimensionIndex {
         )
     }
 
-    /// Answers a request for the fingerprints with `abbreviations`. `seed` is that of the checksum.
+    /// Answers a request for the fingerprints with `abbreviations`.
     pub fn build_abbreviation_reply(
         &self,
         abbreviations: &EncodedKeys,
-        seed: u64,
     ) -> SqlResult<PartitionReply> {
         let abbreviations = abbreviations.decode_keys()?;
         let Some(positions) = self.keys.find_abbreviations(abbreviations.get_hashes()) else {
@@ -268,8 +262,7 @@ impl DimensionIndex {
         };
         let matches = self.find_qualifying(&positions);
         let positions = retain_matches(positions, &matches);
-        let checksum =
-            xxh3_128_with_seed(self.keys.take_check_words(&positions).to_byte_slice(), seed);
+        let checksum = compute_checksum(&self.keys.take_check_words(&positions)[..]);
         let matches = ReplyMatches::ByAbbreviation(PackedBits::pack_bits(&matches), checksum);
         self.attach_columns(matches, &positions)
     }

@@ -42,7 +42,7 @@ fn fuzz_reply_columns() {
         let columns = arrays.iter().zip(create_encodings()).map(encode_column).collect();
         encode_message(&PartitionReply { matches, columns }).unwrap().to_vec()
     };
-    let keys = vec![7; 3 * 16].into();
+    let keys = vec![7; 3 * 24].into();
     let bits = PackedBits::pack_bits(&BooleanBuffer::from(vec![true, false, true, true]));
     let matches =
         [ReplyMatches::ByPosition(bits), ReplyMatches::ByKey(EncodedKeys::Fingerprints(keys))];

@@ -64,7 +64,7 @@ impl KeyIndex {
     }
 
     /// Returns the check word at each of `positions`.
-    pub fn take_check_words(&self, positions: &[u32]) -> Vec<u64> {
+    pub fn take_check_words(&self, positions: &[u32]) -> Vec<u128> {
         let words = self.fingerprints.as_ref().map_or(&[][..], Keys::get_check_words);
         gather_values(words, positions, |word| word)
     }
@@ -114,7 +114,7 @@ pub(super) fn abbreviate_keys(keys: &Keys) -> Vec<u64> {
 mod tests {
     use super::*;
 
-    fn build_keys(fingerprints: &[(u64, u64)]) -> Keys {
+    fn build_keys(fingerprints: &[(u64, u128)]) -> Keys {
         let (hashes, check_words): (Vec<_>, Vec<_>) = fingerprints.iter().copied().unzip();
         Keys::Fingerprints(hashes.into(), check_words.into())
     }

@@ -1,8 +1,8 @@
 //! The forms in which keys travel and are matched.
 //!
 //! One integer is represented by its hash, which is a bijection. Any other key, such as a text, a UUID
-//! or several columns, is represented by a *fingerprint* of 128 bits: its hash, and an independent
-//! *check word*. Two of 4e7 keys share a fingerprint with a probability below 1e-21.
+//! or several columns, is represented by a *fingerprint*: its hash, which orders and locates it, and its
+//! [check word](super::check_words), which identifies it.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -10,19 +10,20 @@ use std::sync::Arc;
 use arrow::array::{Array, ArrayRef, Int64Array};
 use arrow::buffer::{NullBuffer, ScalarBuffer};
 use arrow::datatypes::ToByteSlice;
-use arrow::row::{RowConverter, SortField};
 use bytes::Bytes;
 use itertools::Itertools;
 use rumordb_kernels::{IntegerVector, gather_values, list_set_bits, map_values};
 use rumordb_segment::{decode_hashes, encode_hashes, sort_hashes};
 use rumordb_types::SqlResult;
-use rumordb_types::hash::hash_columns;
+use rumordb_types::hash::{hash_bytes, hash_columns};
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_128;
 
+use super::check_words::compute_check_words;
 use crate::scan::IntegerExpression;
 use crate::specification::{Dimension, fits_64_bits};
 use crate::wire::build_protocol_error;
+
+const FINGERPRINT_LENGTH: usize = size_of::<u64>() + size_of::<u128>();
 
 /// Join keys in a form whose equality is that of the keys.
 #[derive(Clone, Debug)]
@@ -30,7 +31,7 @@ pub(super) enum Keys {
     /// The hashes of integers.
     Hashes(ScalarBuffer<u64>),
     /// The hashes and the check words of other keys.
-    Fingerprints(ScalarBuffer<u64>, ScalarBuffer<u64>),
+    Fingerprints(ScalarBuffer<u64>, ScalarBuffer<u128>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -51,14 +52,12 @@ impl Keys {
             return Ok(Self::Hashes(distribution_hashes.into()));
         }
         let columns: Vec<_> = columns.iter().map(widen_integers).try_collect()?;
-        let fields = columns.iter().map(|column| SortField::new(column.data_type().clone()));
-        let rows = RowConverter::new(fields.collect())?.convert_columns(&columns)?;
-        let digests = rows.iter().map(|row| xxh3_128(row.data())).collect_vec();
+        let check_words = compute_check_words(&columns)?;
         let hashes = match is_distributed_by_key(dimension) {
             true => distribution_hashes,
-            false => map_values(&digests, |digest| (digest >> 64) as u64),
+            false => map_values(&check_words, |word| hash_bytes(&word.to_le_bytes())),
         };
-        Ok(Self::Fingerprints(hashes.into(), map_values(&digests, |digest| digest as u64).into()))
+        Ok(Self::Fingerprints(hashes.into(), check_words.into()))
     }
 
     pub fn get_hashes(&self) -> &ScalarBuffer<u64> {
@@ -67,7 +66,7 @@ impl Keys {
     }
 
     /// Returns the check words. Integers have none.
-    pub fn get_check_words(&self) -> &[u64] {
+    pub fn get_check_words(&self) -> &[u128] {
         if let Self::Fingerprints(_, check_words) = self { check_words } else { &[] }
     }
 
@@ -76,15 +75,17 @@ impl Keys {
     }
 
     pub fn get_byte_count(&self) -> usize {
-        8 * (self.get_count() + self.get_check_words().len())
+        size_of_val(&self.get_hashes()[..]) + size_of_val(self.get_check_words())
     }
 
     pub fn take_keys(&self, indices: &[u32]) -> Self {
-        self.map_buffers(|words| gather_values(words, indices, |word| word).into())
+        let hashes = gather_values(self.get_hashes(), indices, |hash| hash).into();
+        self.replace_keys(hashes, |words| gather_values(words, indices, |word| word).into())
     }
 
     pub fn slice_keys(&self, range: Range<usize>) -> Self {
-        self.map_buffers(|words| words.slice(range.start, range.len()))
+        let hashes = self.get_hashes().slice(range.start, range.len());
+        self.replace_keys(hashes, |words| words.slice(range.start, range.len()))
     }
 
     pub fn concatenate_keys(dimension: &Dimension, pieces: &[Self]) -> Self {
@@ -126,22 +127,23 @@ impl Keys {
     /// Encodes the concatenation of `lists`. Each list of integer keys must be ascending.
     pub fn encode_lists(lists: &[Self]) -> EncodedKeys {
         if let [Self::Fingerprints(..), ..] = lists {
-            let hashes = lists.iter().flat_map(|keys| keys.get_hashes().iter());
-            let words = hashes.chain(lists.iter().flat_map(Self::get_check_words));
-            let words = words.map(|word| word.to_le()).collect_vec();
-            return EncodedKeys::Fingerprints(Bytes::copy_from_slice(words.to_byte_slice()));
+            let hashes = lists.iter().map(|keys| keys.get_hashes().to_byte_slice());
+            let words = lists.iter().map(|keys| keys.get_check_words().to_byte_slice());
+            return EncodedKeys::Fingerprints(hashes.chain(words).collect_vec().concat().into());
         }
         let mut bytes = Vec::new();
         lists.iter().for_each(|keys| encode_hashes(keys.get_hashes(), &mut bytes));
         EncodedKeys::Hashes(bytes.into())
     }
 
-    fn map_buffers(&self, convert: impl Fn(&ScalarBuffer<u64>) -> ScalarBuffer<u64>) -> Self {
+    fn replace_keys(
+        &self,
+        hashes: ScalarBuffer<u64>,
+        select_words: impl Fn(&ScalarBuffer<u128>) -> ScalarBuffer<u128>,
+    ) -> Self {
         match self {
-            Self::Hashes(hashes) => Self::Hashes(convert(hashes)),
-            Self::Fingerprints(hashes, words) => {
-                Self::Fingerprints(convert(hashes), convert(words))
-            }
+            Self::Hashes(_) => Self::Hashes(hashes),
+            Self::Fingerprints(_, words) => Self::Fingerprints(hashes, select_words(words)),
         }
     }
 }
@@ -154,12 +156,16 @@ impl EncodedKeys {
                 decode_hashes(bytes, &mut hashes)?;
                 Ok(Keys::Hashes(hashes.into()))
             }
-            Self::Fingerprints(bytes) if bytes.len().is_multiple_of(16) => {
-                let words = ScalarBuffer::from(map_values(bytes.as_chunks().0, u64::from_le_bytes));
-                let count = words.len() / 2;
-                Ok(Keys::Fingerprints(words.slice(0, count), words.slice(count, count)))
+            Self::Fingerprints(bytes) if bytes.len().is_multiple_of(FINGERPRINT_LENGTH) => {
+                let (hashes, words) =
+                    bytes.split_at(bytes.len() / FINGERPRINT_LENGTH * size_of::<u64>());
+                let hashes = map_values(hashes.as_chunks().0, u64::from_le_bytes);
+                let words = map_values(words.as_chunks().0, u128::from_le_bytes);
+                Ok(Keys::Fingerprints(hashes.into(), words.into()))
             }
-            Self::Fingerprints(_) => Err(build_protocol_error("expected fingerprints of 16 bytes")),
+            Self::Fingerprints(_) => Err(build_protocol_error(format!(
+                "expected fingerprints of {FINGERPRINT_LENGTH} bytes"
+            ))),
         }
     }
 }

@@ -2,6 +2,7 @@
 //! and receives the needed columns by position.
 
 mod cache;
+mod check_words;
 mod client;
 mod derived_dictionary;
 mod dimension;

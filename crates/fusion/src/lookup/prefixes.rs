@@ -9,15 +9,14 @@ use std::borrow::Cow;
 
 use arrow::array::BooleanBufferBuilder;
 use arrow::buffer::{BooleanBuffer, ScalarBuffer};
-use arrow::datatypes::ToByteSlice;
 use rumordb_kernels::{
     IntegerVector, NO_POSITION, PackedSequence, PackedVector, PrefixMatches, RankIndex,
     filter_values, list_set_bits, map_values, take_bits,
 };
 use rumordb_types::SqlResult;
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_128_with_seed;
 
+use super::check_words::{Checksum, compute_checksum};
 use super::dimension::MatchedEntries;
 use crate::wire::build_protocol_error;
 
@@ -32,7 +31,7 @@ pub(super) struct KeyProof {
 /// The lower halves of the matching entries of the prefixes, with 0 for a shared prefix.
 #[derive(Debug, Serialize, Deserialize)]
 enum LowerHalves {
-    Checksum(u128),
+    Checksum(Checksum),
     Values(PackedVector),
 }
 
@@ -46,13 +45,13 @@ pub(super) fn pack_prefixes(lists: &[ScalarBuffer<u64>]) -> Vec<PackedSequence> 
 
 impl KeyProof {
     /// `matches` says whether each of the positions of `found` has a qualifying row.
-    pub fn build_proof(found: &PrefixMatches, matches: &BooleanBuffer, seed: u64) -> Self {
+    pub fn build_proof(found: &PrefixMatches, matches: &BooleanBuffer) -> Self {
         let halves = select_matches(&found.lower_halves, matches);
         let lower_halves = match found.positions.contains(&NO_POSITION) {
             true => LowerHalves::Values(PackedVector::pack_vector(&IntegerVector::from_integers(
                 map_values(&halves, i64::from),
             ))),
-            false => LowerHalves::Checksum(xxh3_128_with_seed(halves.to_byte_slice(), seed)),
+            false => LowerHalves::Checksum(compute_checksum(&*halves)),
         };
         Self { lower_halves, alternatives: found.alternatives.clone() }
     }
@@ -63,7 +62,6 @@ impl KeyProof {
         &self,
         lists: &[ScalarBuffer<u64>],
         entries: MatchedEntries,
-        seed: u64,
     ) -> SqlResult<Option<MatchedEntries>> {
         let own_halves = lists.iter().map(|hashes| map_values(hashes, |hash| hash as u32));
         let mut own_halves = itertools::concat(own_halves);
@@ -87,7 +85,7 @@ impl KeyProof {
         let own_halves = select_matches(&own_halves, &entries.matches);
         match &self.lower_halves {
             LowerHalves::Checksum(checksum) => {
-                if *checksum != xxh3_128_with_seed(own_halves.to_byte_slice(), seed) {
+                if *checksum != compute_checksum(&*own_halves) {
                     return Ok(None);
                 }
             }
@@ -156,10 +154,9 @@ mod tests {
             index.get_hashes().get(position as usize).map_or(0, |&hash| hash as i64)
         });
         let matches = pack_bits(&rows, |hash| hash % 3 != 0);
-        let proof = KeyProof::build_proof(&found, &matches, 7);
+        let proof = KeyProof::build_proof(&found, &matches);
         let columns = vec![IntegerVector::from_integers(filter_values(&rows, &matches))];
-        let result =
-            proof.verify_entries(&lists, MatchedEntries { matches, columns }, 7).unwrap()?;
+        let result = proof.verify_entries(&lists, MatchedEntries { matches, columns }).unwrap()?;
         let mut values = Vec::from(result.columns[0].to_integers()).into_iter();
         Some(
             result

@@ -12,6 +12,7 @@ use rumordb_network::ServiceId;
 use rumordb_types::{HashRange, PartitionId, SqlResult};
 use serde::{Deserialize, Serialize};
 
+use super::check_words::Checksum;
 use super::keys::EncodedKeys;
 use super::prefixes::KeyProof;
 use crate::scan::Encoding;
@@ -114,7 +115,7 @@ pub(super) enum ReplyMatches {
     /// The same for each prefix of the request, and then for each alternative.
     ByPrefix(PackedBits, KeyProof),
     /// The same for each abbreviation, with a checksum of the check words of the matches.
-    ByAbbreviation(PackedBits, u128),
+    ByAbbreviation(PackedBits, Checksum),
     /// Too many keys share the abbreviations or the prefixes of the request.
     Ambiguous,
     /// The keys of all qualifying rows.

@@ -134,10 +134,10 @@ async fn answer_request(
                 (PartitionIndex::Rows(rows), Selection::Keys(keys)) => rows.build_reply(Some(keys)),
                 (PartitionIndex::Rows(rows), Selection::AllRows) => rows.build_reply(None),
                 (PartitionIndex::Rows(rows), Selection::Prefixes(lists)) => {
-                    rows.build_prefix_reply(lists, request.query.random_bits)
+                    rows.build_prefix_reply(lists)
                 }
                 (PartitionIndex::Rows(rows), Selection::Abbreviations(abbreviations)) => {
-                    rows.build_abbreviation_reply(abbreviations, request.query.random_bits)
+                    rows.build_abbreviation_reply(abbreviations)
                 }
                 (PartitionIndex::KeySet(keys), Selection::KeysInRange(range)) => {
                     keys.build_reply(range)

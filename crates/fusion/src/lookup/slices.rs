@@ -1,11 +1,10 @@
 //! The keys that a task sends to one partition of a dimension, and their matches.
 
 use arrow::buffer::ScalarBuffer;
-use arrow::datatypes::ToByteSlice;
 use rumordb_kernels::{filter_values, find_slice};
 use rumordb_types::{HashRange, SqlResult};
-use xxhash_rust::xxh3::xxh3_128_with_seed;
 
+use super::check_words::compute_checksum;
 use super::dimension::MatchedEntries;
 use super::key_index::abbreviate_keys;
 use super::keys::{Keys, is_distributed_by_key};
@@ -46,13 +45,11 @@ impl KeySlices {
     }
 
     /// Returns the matches of each slice, or `None` if their prefixes did not identify the keys.
-    /// `seed` is that of the checksum.
     pub fn decode_reply(
         &self,
         reply: &PartitionReply,
         encodings: &[Encoding],
         collector: Option<&RowCollector>,
-        seed: u64,
     ) -> SqlResult<Option<Vec<MatchedEntries>>> {
         if let ReplyMatches::Ambiguous = reply.matches {
             return Ok(None);
@@ -60,12 +57,12 @@ impl KeySlices {
         let entries = MatchedEntries::decode_reply(reply, self.count_keys(), encodings, collector)?;
         let entries = match &reply.matches {
             ReplyMatches::ByPrefix(_, proof) => {
-                proof.verify_entries(&self.list_hashes(), entries, seed)?
+                proof.verify_entries(&self.list_hashes(), entries)?
             }
             ReplyMatches::ByAbbreviation(_, checksum) => {
                 let words = Vec::from_iter(self.0.iter().map(Keys::get_check_words)).concat();
                 let words = filter_values(&words, &entries.matches);
-                (xxh3_128_with_seed(words.to_byte_slice(), seed) == *checksum).then_some(entries)
+                (compute_checksum(&words[..]) == *checksum).then_some(entries)
             }
             _ => Some(entries),
         };

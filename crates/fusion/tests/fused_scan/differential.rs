@@ -6,7 +6,7 @@ use rand::{RngExt, SeedableRng};
 use rumordb_types::SqlState;
 
 use crate::fixture::{Fixture, Mode};
-use crate::tables::generate_tables;
+use crate::tables::{generate_colliding_tables, generate_tables};
 
 const MODES: [Mode; 3] = [Mode::SendKeys, Mode::FetchRows, Mode::WithoutCombiner];
 const ITEMS: &str = "FROM sales s JOIN items i ON i.id = s.item_id";
@@ -449,6 +449,21 @@ async fn each_aggregate_and_time_expression_equals_the_plain_plan() {
             let key = expression.replace('@', &format!("(sold_at + INTERVAL '{day_count} days')"));
             let sql = format!("SELECT {key}, count(*), sum(id) FROM sales GROUP BY 1");
             compare_with_plain_plan(&fixture, &sql, &[Mode::SendKeys]).await;
+        }
+    }
+    fixture.cluster.shutdown().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn keys_with_equal_hashes_match_only_themselves() {
+    let fixture = Fixture::start(3, generate_colliding_tables(), 1 << 30).await;
+    for join in ["strings d USING (bytes)", "pairs d USING (high, low)"] {
+        // With one qualifying row, only the checksum shows that the other keys do not match.
+        for filter in ["", "WHERE d.id = 7"] {
+            let sql =
+                format!("SELECT d.id, sum(f.id) FROM facts f JOIN {join} {filter} GROUP BY 1");
+            assert!(fixture.describe_leaves(&sql, Mode::SendKeys).contains(" on ("), "{sql}");
+            compare_with_plain_plan(&fixture, &sql, &MODES).await;
         }
     }
     fixture.cluster.shutdown().await;

@@ -4,7 +4,9 @@ use std::sync::Arc;
 
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
-use rumordb_types::hash::hash_bytes;
+use rumordb_types::hash::{
+    combine_hashes, hash_bytes, hash_integer, hash_key, invert_integer_hash,
+};
 use rumordb_types::{
     ColumnDefinition, ColumnId, ColumnType, Distribution, TableId, TableSchema, Value,
 };
@@ -167,6 +169,35 @@ pub fn generate_tables(sale_count: i64) -> Vec<Table> {
             0,
             |_, _| Vec::new(),
         ),
+    ]
+}
+
+/// Returns `facts`, and two dimensions that have some of its keys. In each, all keys have one hash.
+pub fn generate_colliding_tables() -> Vec<Table> {
+    // XXH3 multiplies the second word of a key by the difference between its first word and this one.
+    const FIRST_SECRET_WORD: u64 = 0xbe4b_a423_396c_feb8;
+    let build_bytes = |number: i64| {
+        vec![Value::Bytes([FIRST_SECRET_WORD, number as u64, 0, 0].map(u64::to_le_bytes).concat())]
+    };
+    let build_pair = |number: i64| {
+        let complement = combine_hashes(hash_integer(number), 0).wrapping_neg();
+        vec![Value::Integer(number), Value::Integer(invert_integer_hash(complement))]
+    };
+    assert_eq!(hash_key(&build_bytes(1)), hash_key(&build_bytes(2)));
+    assert_eq!(hash_key(&build_pair(1)), hash_key(&build_pair(2)));
+    let (id, bytes) = (("id", ColumnType::BigInt), ("bytes", ColumnType::Bytea));
+    let (high, low) = (("high", ColumnType::BigInt), ("low", ColumnType::BigInt));
+    let (by_column, by_pair) = (Distribution::Hash(vec![0]), Distribution::Hash(vec![0, 1]));
+    vec![
+        generate_table("facts", &[id, bytes, high, low], 1, by_column.clone(), 6000, |row, _| {
+            [vec![Value::Integer(row)], build_bytes(row % 40), build_pair(row % 40)].concat()
+        }),
+        generate_table("strings", &[bytes, id], 1, by_column, 30, |row, _| {
+            [build_bytes(row), vec![Value::Integer(row)]].concat()
+        }),
+        generate_table("pairs", &[high, low, id], 2, by_pair, 30, |row, _| {
+            [build_pair(row), vec![Value::Integer(row)]].concat()
+        }),
     ]
 }
 
