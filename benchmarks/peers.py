@@ -1,5 +1,6 @@
 """DuckDB and ClickHouse, loaded with the workload, as shipped and tuned by hand."""
 
+import threading
 import time
 from collections.abc import Iterator
 from contextlib import closing, contextmanager
@@ -20,6 +21,20 @@ CLICKHOUSE_COLUMNS = {
     "sales": "sale_id Int64, store_id Int32, item_id Int64, customer_id Nullable(Int64),"
     " sold_at DateTime, quantity Int32, discount Decimal(10, 2), receipt Nullable(String)",
 }
+
+
+def limit_duration(connection: duckdb.DuckDBPyConnection, timeout_seconds: float) -> QueryExecutor:
+    """Return an executor that raises duckdb.InterruptException after `timeout_seconds`."""
+
+    def execute_query(sql: str) -> Rows:
+        timer = threading.Timer(timeout_seconds, connection.interrupt)
+        timer.start()
+        try:
+            return connection.execute(sql).fetchall()
+        finally:
+            timer.cancel()
+
+    return execute_query
 
 
 @contextmanager

@@ -15,9 +15,8 @@ from pathlib import Path
 import duckdb
 import local_cluster
 import psycopg
-from compare_expressions import DUCKDB_SETUP_SQL, are_answers_equal
-from peers import load_duckdb
-from star_queries import EXTRA_TABLES_SQL
+from peers import limit_duration, load_duckdb
+from ranking import DUCKDB_SETUP_SQL, are_answers_equal
 from workload import SQL_DIRECTORY, QueryExecutor, read_queries
 
 
@@ -54,12 +53,10 @@ def load_engine(directory: Path) -> None:
     data_directory = directory.with_name("data")
     if directory.name == "duckdb":
         with load_duckdb(data_directory, directory, False) as execute_query:
-            execute_query(DUCKDB_SETUP_SQL + EXTRA_TABLES_SQL)
+            execute_query(DUCKDB_SETUP_SQL)
         return
-    with local_cluster.start_loaded_cluster(data_directory, directory / "c", 12) as connection:
+    with local_cluster.start_loaded_cluster(data_directory, directory / "c", 12):
         local_cluster.wait_until_compacted(directory)
-        for statement in EXTRA_TABLES_SQL.split(";"):
-            connection.execute(statement)
 
 
 @contextmanager
@@ -71,7 +68,7 @@ def open_engine(directory: Path, timeout_seconds: int) -> Iterator[QueryExecutor
             peer.execute(DUCKDB_SETUP_SQL.replace("CREATE", "CREATE OR REPLACE"))
             # Fills the buffer pool, as a load does.
             peer.execute("SELECT sum(hash(COLUMNS(*))) FROM sales").fetchall()
-            yield lambda sql: peer.execute(sql).fetchall()
+            yield limit_duration(peer, timeout_seconds)
         return
     options = ("--data-dir", directory / "c")
     local_cluster.run_rumordb("cluster", "start", *options, "--nodes=12", "--regions=3")

@@ -1,4 +1,4 @@
-"""Random star queries over the retail tables, in the forms that analysts and BI tools write.
+"""Random star queries over the tables of star_schemas.py, as analysts and BI tools write them.
 
 A query is drawn from lists of grouping keys, measures and filters, and joins the tables whose
 aliases they mention. Its rows are totally ordered, so that two answers can be compared.
@@ -7,24 +7,58 @@ aliases they mention. Its rows are totally ordered, so that two answers can be c
 import random
 import re
 
-EXTRA_TABLES_SQL = """
-CREATE TABLE IF NOT EXISTS regions (region text PRIMARY KEY, manager text, vat numeric(4, 1));
-INSERT INTO regions
-SELECT DISTINCT region, 'manager-' || length(region), 20 + length(region) * 0.5 FROM stores;
-CREATE TABLE IF NOT EXISTS categories (category text PRIMARY KEY, department text);
-INSERT INTO categories SELECT DISTINCT category, 'department-' || right(category, 1) FROM items;
-CREATE TABLE IF NOT EXISTS calendar (day date PRIMARY KEY, fiscal_week int, is_holiday boolean);
-INSERT INTO calendar
-SELECT DATE '2026-01-01' + n::int, n / 7, n % 29 = 0 FROM generate_series(0, 399) t(n)
-"""
+from star_schemas import ITEM_KEYS
 
-# In an order in which each join follows the table that it refers to.
+PRICE_CONDITION = "SAME_ITEM(p) AND s.sold_at >= p.valid_from AND s.sold_at < p.valid_to"
+# For each alias, its alternative sources with their join conditions. Each alias follows those that
+# it refers to. ITEM_KEY stands for the columns of an item's key, and SAME_ITEM(x) for their
+# equality in `x` and in the sale.
 JOINS = {
-    "i": "items i ON i.item_id = s.item_id",
-    "st": "stores st ON st.store_id = s.store_id",
-    "r": "regions r ON r.region = st.region",
-    "c": "categories c ON c.category = i.category",
-    "d": "calendar d ON d.day = s.sold_at::date",
+    "i": (
+        *[("items", "SAME_ITEM(i)")] * 8,
+        ("items", "SAME_ITEM(i) AND i.price > 1"),
+        ("(SELECT * FROM items WHERE unit_cost < 150)", "SAME_ITEM(i)"),
+        (
+            "(SELECT items.* FROM items JOIN brands USING (brand_id) WHERE NOT is_private_label)",
+            "SAME_ITEM(i)",
+        ),
+    ),
+    "st": (
+        *[("stores", "st.store_id = s.store_id")] * 8,
+        ("(SELECT DISTINCT * FROM stores WHERE store_id > 20)", "st.store_id = s.store_id"),
+    ),
+    "r": (("regions", "r.region = st.region"),),
+    "c": (("categories", "c.category = i.category"),),
+    "b": (("brands", "b.brand_id = i.brand_id"),),
+    "d": (("calendar", "d.day = s.sold_at::date"),),
+    "cu": (("customers", "cu.customer_id = s.customer_id"),),
+    "p": (
+        *[("prices", PRICE_CONDITION)] * 2,
+        ("prices", "SAME_ITEM(p) AND p.valid_to > DATE '2030-01-01'"),
+        ("(SELECT ITEM_KEY, max(price) AS price FROM prices GROUP BY ITEM_KEY)", "SAME_ITEM(p)"),
+        (
+            (
+                "(SELECT *, row_number() OVER (PARTITION BY ITEM_KEY ORDER BY valid_from DESC) AS age"
+                " FROM prices)"
+            ),
+            "SAME_ITEM(p) AND p.age = 1",
+        ),
+    ),
+    "a": (
+        (
+            "(SELECT category, max(price) AS top_price, count(*) AS size FROM items GROUP BY 1)",
+            "a.category = i.category",
+        ),
+    ),
+    "v": (
+        (
+            (
+                "(SELECT * FROM (VALUES ('hyper', 'large', 0.97), ('market', 'large', 1.00),"
+                " ('express', 'small', 1.05)) formats (format, size, factor))"
+            ),
+            "v.format = st.format",
+        ),
+    ),
 }
 # `@` in a period stands for one of these.
 TIMES = (
@@ -83,6 +117,13 @@ ATTRIBUTES = (
     "r.manager",
     "c.department",
     "d.is_holiday",
+    *["b.country"] * 2,
+    "b.is_private_label",
+    "coalesce(cu.tier, 'guest')",
+    "extract(decade FROM cu.born_on)",
+    "v.size",
+    "a.size % 3",
+    "s.store_id",
 )
 # `@` in an aggregate stands for one of these.
 AMOUNTS = (
@@ -105,6 +146,10 @@ AMOUNTS = (
     "s.quantity * i.price::double precision - s.discount::double precision",
     "(s.quantity * i.price)::numeric(18, 1)",
     "(s.quantity * i.price * 100)::bigint",
+    *["s.quantity * p.price - s.discount"] * 2,
+    "s.quantity * (p.price - i.unit_cost)",
+    "s.quantity * i.price * v.factor",
+    "s.quantity * (a.top_price - i.price)",
 )
 AGGREGATES = (
     *["sum(@)"] * 10,
@@ -136,21 +181,42 @@ FILTERS = (
     "(s.discount > 0 OR st.format = 'hyper')",
     "s.customer_id IS NOT NULL",
     "NOT d.is_holiday",
+    "s.sold_at >= TIMESTAMP '2026-12-01'",
+    "s.store_id BETWEEN 100 AND 140",
+    "b.country IS DISTINCT FROM 'country-3'",
+    "cu.tier IN ('tier-1', 'tier-2')",
+    "s.store_id IN (SELECT store_id FROM stores WHERE format = 'market')",
+    "EXISTS (SELECT 1 FROM items x WHERE SAME_ITEM(x) AND x.price >= 20)",
+    "NOT EXISTS (SELECT 1 FROM items x WHERE SAME_ITEM(x) AND x.category < 'category-050')",
+    "i.price > (SELECT avg(price) FROM items)",
 )
 
 
-def generate_star_queries(seed: int, count: int) -> dict[str, str]:
-    """Return `count` queries, each under its index and its text."""
-    generator = random.Random(seed)
-    queries = (generate_query(generator) for _ in range(count))
-    return {f"{index}: {sql}": sql for index, sql in enumerate(queries)}
+def list_main_queries(schema_name: str) -> dict[str, str]:
+    """Return the main query by name. With integer keys, also on the snowflake and price history."""
+    variants = {schema_name: ("st.region", "items p ON SAME_ITEM(p)")}
+    if schema_name == "integer_key":
+        variants["snowflake"] = (
+            "b.country",
+            "items p ON SAME_ITEM(p) JOIN brands b USING (brand_id)",
+        )
+        variants["price_history"] = ("st.region", f"prices p ON {PRICE_CONDITION}")
+    template = """
+        SELECT {}, date_trunc('week', s.sold_at) AS week, sum(s.quantity * p.price - s.discount)
+        FROM sales s JOIN stores st ON st.store_id = s.store_id JOIN {}
+        GROUP BY 1, 2 ORDER BY 1, 2"""
+    return {
+        name: expand_item_keys(template.format(*parts), schema_name)
+        for name, parts in variants.items()
+    }
 
 
-def generate_query(generator: random.Random) -> str:
-    """Return one query with one or two grouping keys, up to three measures and two filters."""
+def generate_query(generator: random.Random, schema_name: str) -> str:
+    """Return one query with up to three grouping keys, three measures and two filters."""
     period = generator.choice(PERIODS).replace("@", generator.choice(TIMES))
-    attribute = generator.choice(ATTRIBUTES)
-    keys = generator.choice([[period], [attribute], *[[attribute, period]] * 6])
+    first, second = generator.sample(ATTRIBUTES, 2)
+    choices = [[period], [first], [first, second], [first, second, period], *[[first, period]] * 6]
+    keys = list(dict.fromkeys(generator.choice(choices)))
     measures = [
         generator.choice(AGGREGATES).replace("@", generator.choice(AMOUNTS))
         for _ in range(generator.choice([1, 1, 1, 2, 3]))
@@ -158,10 +224,25 @@ def generate_query(generator: random.Random) -> str:
     filters = generator.sample(FILTERS, generator.choice([0, 0, 1, 1, 2]))
     columns = ", ".join(f"{column} AS c{index}" for index, column in enumerate(keys + measures))
     clauses = f" WHERE {' AND '.join(filters)}" if filters else ""
-    join = generator.choice(["JOIN", "JOIN", "LEFT JOIN"])
-    for alias, condition in reversed(JOINS.items()):
+    kinds = generator.choice([["JOIN"], ["JOIN"], ["LEFT JOIN"], ["JOIN", "LEFT JOIN"]])
+    for alias, sources in reversed(JOINS.items()):
         if re.search(rf"\b{alias}\.", columns + clauses):
-            clauses = f" {join} {condition}{clauses}"
+            source, condition = generator.choice(sources)
+            clauses = f" {generator.choice(kinds)} {source} {alias} ON {condition}{clauses}"
     positions = ", ".join(str(index + 1) for index in range(len(keys)))
-    grouping = generator.choice([positions] * 9 + [f"ROLLUP ({', '.join(keys)})"])
-    return f"SELECT {columns} FROM sales s{clauses} GROUP BY {grouping} ORDER BY {positions}"
+    key_list = ", ".join(keys)
+    endings = (
+        *[f"{positions} ORDER BY {positions}"] * 7,
+        f"ROLLUP ({key_list}) ORDER BY {positions}, GROUPING({key_list})",
+        f"{positions} HAVING count(*) > 100 ORDER BY {positions}",
+        f"{positions} ORDER BY sum(s.quantity) DESC, {positions} LIMIT 20",
+    )
+    sql = f"SELECT {columns} FROM sales s{clauses} GROUP BY {generator.choice(endings)}"
+    return expand_item_keys(sql, schema_name)
+
+
+def expand_item_keys(sql: str, schema_name: str) -> str:
+    """Replace ITEM_KEY and SAME_ITEM(alias) in `sql` by their SQL in the schema `schema_name`."""
+    columns = ITEM_KEYS[schema_name]
+    equalities = " AND ".join(rf"\1.{column} = s.{column}" for column in columns)
+    return re.sub(r"SAME_ITEM\((\w+)\)", equalities, sql).replace("ITEM_KEY", ", ".join(columns))
