@@ -167,7 +167,11 @@ pub async fn fetch_table(client: &Client, name: &str) -> SqlResult<Table> {
         })
     };
     let columns = rows.iter().filter(|row| row[0] == table_name).map(parse_column);
-    Ok(Table { name: table_name.to_owned(), columns: columns.collect::<SqlResult<_>>()? })
+    Ok(Table {
+        name: table_name.to_owned(),
+        columns: columns.collect::<SqlResult<_>>()?,
+        is_restored: false,
+    })
 }
 
 /// Returns true if `table` has no rows, and false if it has some or cannot be read.

@@ -10,6 +10,8 @@ use rumordb_types::{ColumnType, SqlError, SqlResult, SqlState};
 pub struct Table {
     pub name: String,
     pub columns: Vec<TableColumn>,
+    /// Whether its rows come from a backup.
+    pub is_restored: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -392,6 +392,7 @@ async fn read_rows(columns: &str, contents: &[u8], arguments: &str) -> SqlResult
         }
     };
     let table = Table {
+        is_restored: false,
         name: "sales".to_owned(),
         columns: columns.split("; ").map(parse_column).collect(),
     };

@@ -171,7 +171,13 @@ impl Upload<'_> {
         let fields = chunk[0].get_schema().fields().iter();
         let columns =
             fields.map(|field| quote_identifier(field.name())).collect::<Vec<_>>().join(", ");
-        let option = if chunk[0].updates_existing_rows() { ", ON_CONFLICT update" } else { "" };
+        let option = if chunk[0].updates_existing_rows() {
+            ", ON_CONFLICT update"
+        } else if self.table.is_restored {
+            ", RESTORE"
+        } else {
+            ""
+        };
         let statement = format!(
             "COPY {} ({columns}) FROM STDIN (FORMAT arrow{option})",
             quote_identifier(&self.table.name)

@@ -110,7 +110,8 @@ async fn load_table(
         has_default: column.default.is_some(),
         is_primary_key: definition.primary_key.contains(&index),
     });
-    let table = Table { name: definition.name.clone(), columns: columns.collect() };
+    let table =
+        Table { name: definition.name.clone(), columns: columns.collect(), is_restored: true };
     let upload = async {
         let sources = manifest.list_files(Some(&table.name)).map(|file| {
             let path = options.directory.join(&file.path);

@@ -42,6 +42,9 @@ pub struct CopyFormat {
     pub(super) is_header_checked: bool,
     /// The option `ON_CONFLICT update`.
     pub(super) updates_existing_rows: bool,
+    /// The option `RESTORE`: the rows are from a backup. They satisfied the `CHECK` constraints when
+    /// they were written, but a function such as `upper` may have changed since.
+    pub(super) is_restore: bool,
     /// The columns, or `*`, of each `FORCE_` option.
     forced_columns: Vec<(Force, Vec<String>)>,
 }
@@ -76,6 +79,7 @@ impl CopyFormat {
             has_header: false,
             is_header_checked: false,
             updates_existing_rows: false,
+            is_restore: false,
             forced_columns: Vec::new(),
         };
         options.iter().try_for_each(|option| format.apply_option(option, is_input))?;
@@ -180,6 +184,7 @@ impl CopyFormat {
                 (self.has_header, self.is_header_checked) = (true, true)
             }
             "on_conflict" if is_input && value == "update" => self.updates_existing_rows = true,
+            "restore" if is_input && self.encoding == Encoding::Arrow => self.is_restore = true,
             // FREEZE is a hint to PostgreSQL's storage, without an effect on results.
             "format" | "freeze" => {}
             "encoding" if ["utf8", "utf-8"].contains(&value.to_ascii_lowercase().as_str()) => {}

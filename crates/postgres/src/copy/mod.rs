@@ -19,6 +19,7 @@ use rumordb_storage::Catalog;
 use rumordb_types::{SqlError, SqlResult, SqlState, TableSchema};
 
 use crate::parser::{CopySource, CopyStatement, syntax};
+use crate::plan::check::Rule;
 use crate::plan::{ColumnMapping, PlanKind, find_table};
 use crate::values::{Row, build_batch, describe_columns};
 
@@ -55,6 +56,11 @@ impl CopyInPlan {
         self.mapping.targets.len()
     }
 
+    /// Returns whether the statement has the option `RESTORE`.
+    pub fn is_restore(&self) -> bool {
+        self.format.is_restore
+    }
+
     /// Returns a decoder at the start of the data.
     pub fn build_decoder(&self, zone: TimeZone) -> Box<dyn CopyDecoder> {
         let mapping = self.mapping.clone();
@@ -87,7 +93,11 @@ pub fn plan_copy(statement: CopyStatement, catalog: &Catalog) -> SqlResult<PlanK
                     "COPY with ON_CONFLICT update requires all columns of the primary key";
                 return Err(SqlError::new(SqlState::INVALID_COLUMN_REFERENCE, message));
             }
-            let mapping = ColumnMapping::build(&table, targets)?.into();
+            let mut mapping = ColumnMapping::build(&table, targets)?;
+            mapping
+                .conditions
+                .retain(|condition| !format.is_restore || matches!(condition.rule, Rule::Range(_)));
+            let mapping = mapping.into();
             return Ok(PlanKind::CopyIn(Arc::new(CopyInPlan { mapping, format })));
         }
         CopySource::Table { name, columns } => {

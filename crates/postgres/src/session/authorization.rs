@@ -32,6 +32,9 @@ impl Session {
                 (&modify.table, &[Update, Select])
             }
             PlanKind::Modify(modify) => (&modify.table, &[Delete, Select]),
+            PlanKind::CopyIn(copy) if copy.is_restore() => {
+                return self.require_superuser("restore a backup");
+            }
             PlanKind::CopyIn(copy) => (&copy.mapping.table, &[Insert]),
             // `TRUNCATE` checks its tables when it has resolved them.
             PlanKind::Ddl(DdlPlan::Truncate(_)) => return Ok(()),

@@ -6,9 +6,11 @@ use datafusion::logical_expr::expr::Unnest;
 use datafusion::logical_expr::{Expr, Operator, binary_expr, lit};
 use rumordb_types::ColumnType;
 
+use super::literal::evaluate_constant;
 use super::typed::{BOOLEAN, INTEGER, SqlType, TEXT, Typed};
 use super::{Binder, refuse};
 use crate::functions::internal::InternalFunction;
+use crate::functions::regex::exceeds_default_size_limit;
 
 impl Binder<'_> {
     /// Binds a call if `name` is a function of regular expressions whose `arguments` are all texts.
@@ -48,10 +50,16 @@ impl Binder<'_> {
             Typed::new(flags.clone(), TEXT),
             Typed::from_scalar(allows_global),
         ];
+        let is_large = matches!(
+         [&texts[1], &flags].map(evaluate_constant).each_ref().map(|constant| constant.as_ref()?.try_as_str()?),
+         [Some(pattern), Some(flags)] if exceeds_default_size_limit(pattern, flags)
+        );
         texts[1] = self.call_builtin("translate_regex", operands)?.expression;
         texts.extend(allows_global.then(|| flags.like(lit("%g%"))));
         let call = match name {
-            "regexp_like" => binary_expr(texts.remove(0), Operator::RegexMatch, texts.remove(0)),
+            "regexp_like" if !is_large => {
+                binary_expr(texts.remove(0), Operator::RegexMatch, texts.remove(0))
+            }
             "regexp_matches" => {
                 let list_type = DataType::new_list(result_type.to_arrow(), true);
                 Expr::Unnest(Unnest::new(

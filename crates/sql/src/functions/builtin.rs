@@ -76,6 +76,7 @@ fn list_builtins() -> impl Iterator<Item = &'static Builtin> {
         formatting::BUILTINS,
         interval::BUILTINS,
         local_time::BUILTINS,
+        super::letter_case::BUILTINS,
         math::BUILTINS,
         number_format::BUILTINS,
         pattern::BUILTINS,

@@ -1,10 +1,8 @@
-//! Functions of text, byte strings and UUIDs. As in the C locale, only ASCII letters have a case.
+//! Functions of text, byte strings and UUIDs.
 
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, StringArray};
-use arrow::buffer::OffsetBuffer;
-use arrow::datatypes::DataType;
 use rumordb_types::{SqlError, SqlResult, SqlState, Value};
 use uuid::Uuid as RandomUuid;
 
@@ -22,11 +20,9 @@ declare_builtins! {
     decode(Text, Text) -> Bytea = DataFusion("decode");
     encode(Bytea, Text) -> Text = Rows(encode_bytes);
     gen_random_uuid() -> Uuid = Rows(|_| Ok(Value::Uuid(RandomUuid::new_v4().into_bytes())));
-    initcap(Text) -> Text = Rows(capitalize_words);
     left(Text, Integer) -> Text = DataFusion("left");
     length(Text) -> Integer = DataFusion("character_length");
     length(Bytea) -> Integer = Rows(|row| Ok(Value::Integer(row.get_bytes(0).len() as i64)));
-    lower(Text) -> Text = Arrays(|arrays| map_bytes(&arrays[0], <[u8]>::make_ascii_lowercase));
     lpad(Text, Integer) -> Text = DataFusion("lpad");
     lpad(Text, Integer, Text) -> Text = DataFusion("lpad");
     ltrim(Text) -> Text = DataFusion("ltrim");
@@ -57,26 +53,6 @@ declare_builtins! {
     to_hex(BigInt) -> Text = Rows(|row| Ok(Value::Text(format!("{:x}", row.get_integer(0)))));
     to_hex(Integer) -> Text = Rows(|row| Ok(Value::Text(format!("{:x}", row.get_integer(0) as i32))));
     translate(Text, Text, Text) -> Text = DataFusion("translate");
-    upper(Text) -> Text = Arrays(|arrays| map_bytes(&arrays[0], <[u8]>::make_ascii_uppercase));
-}
-
-/// Changes ASCII characters in the bytes of all texts.
-fn map_bytes(array: &ArrayRef, change_bytes: fn(&mut [u8])) -> SqlResult<ArrayRef> {
-    let array = arrow::compute::cast(array, &DataType::Utf8)?;
-    let texts = array.as_string::<i32>();
-    let offsets = texts.value_offsets();
-    let mut bytes = texts.value_data()[offsets[0] as usize..offsets[texts.len()] as usize].to_vec();
-    change_bytes(&mut bytes);
-    let offsets = OffsetBuffer::from_lengths(texts.offsets().lengths());
-    Ok(Arc::new(StringArray::try_new(offsets, bytes.into(), texts.nulls().cloned())?))
-}
-
-fn capitalize_words(row: &Arguments) -> SqlResult<Value> {
-    let mut text = row.get_text(0).to_ascii_lowercase().into_bytes();
-    text.split_mut(|byte| !byte.is_ascii_alphanumeric())
-        .filter_map(<[u8]>::first_mut)
-        .for_each(u8::make_ascii_uppercase);
-    Ok(Value::Text(String::from_utf8(text).expect("only ASCII letters have changed")))
 }
 
 fn convert_code_point(row: &Arguments) -> SqlResult<Value> {

@@ -27,7 +27,7 @@ CREATE TABLE pg_constraint (oid oid, conname name, connamespace oid DEFAULT '220
 CREATE TABLE pg_database (oid oid DEFAULT '5', datname name DEFAULT 'rumordb', datdba oid DEFAULT '10',
     encoding int4 DEFAULT '6', datlocprovider "char" DEFAULT 'c', datistemplate bool,
     datallowconn bool DEFAULT 't', datconnlimit int4 DEFAULT '-1', dattablespace oid DEFAULT '1663',
-    datcollate text DEFAULT 'C', datctype text DEFAULT 'C', daticulocale text, datacl text[]);
+    datcollate text DEFAULT 'C.UTF-8', datctype text DEFAULT 'C.UTF-8', daticulocale text, datacl text[]);
 CREATE TABLE pg_get_keywords (word text, catcode "char");
 CREATE TABLE pg_index (indexrelid oid, indrelid oid, indnatts int2, indnkeyatts int2, indisunique bool,
     indnullsnotdistinct bool, indisprimary bool, indisexclusion bool, indimmediate bool DEFAULT 't',

@@ -1,4 +1,4 @@
-//! A PostgreSQL server in a temporary directory, with the C locale and the time zone UTC.
+//! A PostgreSQL server in a temporary directory, with the locale `C.UTF-8` and the time zone UTC.
 
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
@@ -33,7 +33,7 @@ impl ReferenceServer {
             std::os::unix::fs::chown(directory.path(), id, id).unwrap();
         }
         let mut command = build_server_command("initdb", directory.path());
-        command.args("--locale=C --encoding=UTF8 --username=test --no-sync".split(' '));
+        command.args("--locale=C.UTF-8 --encoding=UTF8 --username=test --no-sync".split(' '));
         command.args(["--auth-local=trust", "--auth-host=scram-sha-256"]);
         run_successfully(command).await;
         let mut command = build_server_command("postgres", directory.path());

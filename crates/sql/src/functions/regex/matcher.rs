@@ -8,8 +8,11 @@
 use std::cell::RefCell;
 use std::ops::Range;
 
-use regex::Regex;
+use itertools::Either;
+use regex::{Regex, RegexBuilder};
 use regex_automata::hybrid::dfa::{Cache, DFA, OverlappingState};
+use regex_automata::nfa::thompson::NFA;
+use regex_automata::nfa::thompson::pikevm::PikeVM;
 use regex_automata::{Anchored, Input, MatchKind};
 use regex_syntax::ast::parse::Parser;
 use regex_syntax::ast::{Ast, Repetition, RepetitionKind, RepetitionRange};
@@ -19,6 +22,9 @@ use super::translation::build_syntax_error;
 
 /// Bounds the recursion over a concatenation, and the memory of its automata.
 const MAX_PART_COUNT: usize = 250;
+
+/// Admits `\w{255}`, the largest class with the highest count that PostgreSQL allows.
+const MAX_REGEX_BYTES: usize = 32 << 20;
 
 /// A compiled pattern.
 pub(super) struct Matcher {
@@ -48,7 +54,10 @@ enum Structure {
 impl Matcher {
     /// Compiles a result of [`super::translation::translate_pattern`].
     pub(super) fn new(pattern: &str) -> SqlResult<Self> {
-        let regex = Regex::new(pattern).map_err(build_syntax_error)?;
+        let regex = RegexBuilder::new(pattern)
+            .size_limit(MAX_REGEX_BYTES)
+            .build()
+            .map_err(build_syntax_error)?;
         let tree = Parser::new().parse(pattern).map_err(build_syntax_error)?;
         Ok(Self { regex, root: Compiler { pattern, part_count: 0 }.compile_node(&tree)? })
     }
@@ -88,14 +97,34 @@ impl Matcher {
 impl Part {
     /// Iterates in ascending order over the ends in `span` of the matches at its start.
     fn list_ends(&self, text: &str, span: Range<usize>) -> impl Iterator<Item = usize> {
-        let (input, mut state) =
-            (Input::new(text).span(span).anchored(Anchored::Yes), OverlappingState::start());
-        std::iter::from_fn(move || {
+        let input = Input::new(text).span(span).anchored(Anchored::Yes);
+        if self.automaton.get_nfa().look_set_any().contains_word_unicode() && !text.is_ascii() {
+            return Either::Left(self.list_ends_by_nfa(input).into_iter().rev());
+        }
+        let mut state = OverlappingState::start();
+        Either::Right(std::iter::from_fn(move || {
             self.automaton
                 .try_search_overlapping_fwd(&mut self.cache.borrow_mut(), &input, &mut state)
-                .expect("the automaton has no quit bytes and no limit on cache resets");
+                .expect("the text has no quit bytes, and cache resets have no limit");
             state.get_match().map(|found| found.offset())
-        })
+        }))
+    }
+
+    /// Returns the ends in descending order. A DFA cannot find word boundaries outside ASCII.
+    fn list_ends_by_nfa(&self, mut input: Input) -> Vec<usize> {
+        let builder =
+            PikeVM::builder().configure(PikeVM::config().match_kind(MatchKind::All)).clone();
+        let automaton = builder.build_from_nfa(self.automaton.get_nfa().clone());
+        let automaton = automaton.expect("the tables of word characters are compiled in");
+        let (mut cache, mut ends) = (automaton.create_cache(), Vec::new());
+        while let Some(longest) = automaton.find(&mut cache, input.clone()) {
+            ends.push(longest.end());
+            if longest.is_empty() {
+                break;
+            }
+            input.set_end(longest.end() - 1);
+        }
+        ends
     }
 
     fn matches_span(&self, text: &str, span: Range<usize>) -> bool {
@@ -317,8 +346,11 @@ impl Compiler<'_> {
             )));
         }
         let config = DFA::config().match_kind(MatchKind::All).skip_cache_capacity_check(true);
-        let automaton =
-            DFA::builder().configure(config).build(pattern).map_err(build_syntax_error)?;
+        let nfa = NFA::new(pattern).map_err(build_syntax_error)?;
+        let automaton = DFA::builder()
+            .configure(config.unicode_word_boundary(true))
+            .build_from_nfa(nfa)
+            .map_err(build_syntax_error)?;
         Ok(Part {
             cache: automaton.create_cache().into(),
             automaton,

@@ -7,7 +7,8 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::{
-    ArrayRef, AsArray, Int32Array, ListBuilder, StringArray, StringBuilder, new_empty_array,
+    ArrayRef, AsArray, BooleanArray, Int32Array, ListBuilder, StringArray, StringBuilder,
+    new_empty_array,
 };
 use arrow::compute::cast;
 use arrow::datatypes::DataType;
@@ -19,6 +20,13 @@ use super::result_size::ResultSize;
 
 declare_builtins! {
     translate_regex(Text, Text, Boolean) -> Text = Rows(|row| translation::translate_pattern(row.get_text(0), row.get_text(1), *row.get_value(2) == Value::Boolean(true)).map(Value::Text));
+}
+
+/// Returns whether the translation of `pattern` exceeds the size limit of DataFusion's operator `~`.
+pub(crate) fn exceeds_default_size_limit(pattern: &str, flags: &str) -> bool {
+    translation::translate_pattern(pattern, flags, false).is_ok_and(|pattern| {
+        matches!(regex::Regex::new(&pattern), Err(regex::Error::CompiledTooBig(_)))
+    })
 }
 
 /// Computes [`super::internal::InternalFunction::RegexFunction`].
@@ -37,6 +45,11 @@ pub(super) fn apply_function(
         "regexp_count" => {
             Arc::new(Int32Array::from(map_rows(texts, patterns, |_, text, matcher| {
                 Some(matcher.find_matches(text).count() as i32)
+            })?))
+        }
+        "regexp_like" => {
+            Arc::new(BooleanArray::from(map_rows(texts, patterns, |_, text, matcher| {
+                Some(matcher.find_matches(text).next().is_some())
             })?))
         }
         "regexp_substr" => {

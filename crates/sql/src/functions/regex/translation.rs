@@ -1,19 +1,35 @@
 //! From PostgreSQL's regular expressions to the syntax of the crate `regex`, where a dot does not
-//! match a newline, classes and cases extend beyond ASCII, and some escapes have other meanings.
+//! match a newline, and where classes, cases and some escapes have other meanings than in `C.UTF-8`.
 
 use std::str::Chars;
 
-use regex_syntax::hir::{Class, ClassUnicode, ClassUnicodeRange, Hir, HirKind};
+use itertools::Itertools;
 use rumordb_types::{SqlError, SqlResult, SqlState};
 
+use crate::functions::letter_case::{
+    ALPHANUMERIC_CLASS, convert_to_lowercase, convert_to_uppercase,
+};
+
 #[rustfmt::skip]
-const ESCAPES: [(char, &str); 21] = [
-    ('a', r"\a"), ('e', r"\x1b"), ('f', r"\f"), ('n', r"\n"), ('r', r"\r"), ('t', r"\t"), ('v', r"\v"),
-    ('b', r"\x08"), ('B', r"\\"), ('A', r"\A"), ('Z', r"\z"),
-    ('m', r"(?-u:\b{start})"), ('M', r"(?-u:\b{end})"), ('y', r"(?-u:\b)"), ('Y', r"(?-u:\B)"),
-    ('d', "[0-9]"), ('s', "[[:space:]]"), ('w', "[[:word:]]"),
-    ('D', "[^0-9]"), ('S', "[[:^space:]]"), ('W', "[[:^word:]]"),
+const CHARACTER_ESCAPES: [(char, char); 9] = [
+    ('a', '\x07'), ('b', '\x08'), ('B', '\\'), ('e', '\x1b'), ('f', '\x0c'),
+    ('n', '\n'), ('r', '\r'), ('t', '\t'), ('v', '\x0b'),
 ];
+#[rustfmt::skip]
+const ASSERTION_ESCAPES: [(char, &str); 6] = [
+    ('A', r"\A"), ('Z', r"\z"), ('m', r"\b{start}"), ('M', r"\b{end}"), ('y', r"(?:\b)"), ('Y', r"\B"),
+];
+/// The uppercase form of each escape is the complement of its class.
+const CLASS_ESCAPES: [(char, &str); 3] = [('d', "digit"), ('s', "space"), ('w', "word")];
+/// No later character has an uppercase or a lowercase form.
+const LAST_CASED_CHARACTER: char = '\u{1FFFF}';
+
+/// What an escape or a member of a bracket expression stands for.
+enum Atom {
+    Character(char),
+    Class(String),
+    Assertion(&'static str),
+}
 
 #[derive(Default)]
 struct Options {
@@ -55,16 +71,13 @@ pub(super) fn translate_pattern(
     while let Some(character) = characters.next() {
         let rest = characters.as_str();
         regex += &match character {
-            _ if options.ignores_case && character.is_ascii_alphabetic() => {
-                format!("[{}{}]", character.to_ascii_lowercase(), character.to_ascii_uppercase())
+            _ if options.is_literal || !character.is_ascii() || character.is_ascii_alphabetic() => {
+                translate_character(character, &options)
             }
-            _ if options.is_literal => escape_character(character),
-            '\\' => match translate_escape(&mut characters, &options)? {
-                // DataFusion rewrites a literal into a `LIKE` without escaping a backslash. No text has a zero byte.
-                escape if regex_syntax::parse(&escape) == Ok(Hir::literal(*b"\\")) => {
-                    r"[\\\x00]".into()
-                }
-                escape => escape,
+            '\\' => match parse_escape(&mut characters)? {
+                Atom::Character(character) => translate_character(character, &options),
+                Atom::Class(class) => class,
+                Atom::Assertion(assertion) => assertion.into(),
             },
             '(' if ["?=", "?!", "?<=", "?<!", "?#"].iter().any(|start| rest.starts_with(start)) => {
                 return Err(SqlError::unsupported(
@@ -116,86 +129,128 @@ fn escape_character(character: char) -> String {
     regex_syntax::escape(character.encode_utf8(&mut [0; 4]))
 }
 
-/// Translates the escape whose backslash precedes `characters`.
-fn translate_escape(characters: &mut Chars, options: &Options) -> SqlResult<String> {
-    match characters.next() {
-        Some(escaped @ ('0'..='9' | 'c')) => Err(SqlError::unsupported(format_args!(
-            "the back reference or escape \\{escaped} in a regular expression"
-        ))),
-        Some('u' | 'U' | 'x') if options.ignores_case => {
-            Err(SqlError::unsupported("a character code in a case-insensitive regular expression"))
+fn list_cases(character: char) -> [char; 2] {
+    [convert_to_lowercase(character), convert_to_uppercase(character)]
+}
+
+fn translate_character(character: char, options: &Options) -> String {
+    match list_cases(character) {
+        [lower, upper] if options.ignores_case && lower != upper => format!("[{lower}{upper}]"),
+        // DataFusion rewrites a literal into a `LIKE` without escaping a backslash. No text has a zero byte.
+        _ if character == '\\' => r"[\\\x00]".into(),
+        _ => escape_character(character),
+    }
+}
+
+/// Returns the class `[:name:]`. As in the GNU C library, a digit outside ASCII is a letter, and a
+/// no-break space is punctuation.
+fn find_named_class(name: &str) -> Option<String> {
+    const SPACE: &str = r"[\s--[\xA0\u2007\u202F\x85]]";
+    const PRINTABLE: &str = r"[^\p{Cc}\p{Cn}\p{Zl}\p{Zp}]";
+    Some(match name {
+        "alnum" => ALPHANUMERIC_CLASS.into(),
+        "alpha" => format!("[{ALPHANUMERIC_CLASS}--0-9]"),
+        "ascii" | "blank" | "digit" | "xdigit" => format!("[[:{name}:]]"),
+        "cntrl" => r"\p{Cc}".into(),
+        "graph" => format!("[{PRINTABLE}--{SPACE}]"),
+        "lower" => r"[\p{Lowercase}ǅǈǋǲ]".into(),
+        "print" => PRINTABLE.into(),
+        "punct" => format!("[{PRINTABLE}--{SPACE}--{ALPHANUMERIC_CLASS}]"),
+        "space" => SPACE.into(),
+        "upper" => r"[\p{Uppercase}\p{Lt}]".into(),
+        "word" => format!("[{ALPHANUMERIC_CLASS}_]"),
+        _ => return None,
+    })
+}
+
+/// Parses the escape whose backslash precedes `characters`.
+fn parse_escape(characters: &mut Chars) -> SqlResult<Atom> {
+    let atom = match characters.next() {
+        None => None,
+        Some(escaped @ ('0'..='9' | 'c')) => {
+            return Err(SqlError::unsupported(format_args!(
+                "the back reference or escape \\{escaped} in a regular expression"
+            )));
         }
         Some(kind @ ('u' | 'U' | 'x')) => {
             let (rest, max_length) = (characters.as_str(), if kind == 'u' { 4 } else { 8 });
             let (digits, rest) = rest
                 .split_at(rest.bytes().take_while(u8::is_ascii_hexdigit).take(max_length).count());
             *characters = rest.chars();
-            Ok(format!("\\x{{{digits}}}"))
+            u32::from_str_radix(digits, 16).ok().and_then(char::from_u32).map(Atom::Character)
         }
-        Some(escaped) if !escaped.is_ascii_alphabetic() => Ok(escape_character(escaped)),
-        escaped => {
-            let entry = ESCAPES.iter().find(|entry| Some(entry.0) == escaped);
-            entry
-                .map(|entry| entry.1.into())
-                .ok_or_else(|| build_syntax_error("invalid escape \\ sequence"))
-        }
+        Some(letter) if letter.is_ascii_alphabetic() => find_letter_escape(letter),
+        Some(escaped) => Some(Atom::Character(escaped)),
+    };
+    atom.ok_or_else(|| build_syntax_error("invalid escape \\ sequence"))
+}
+
+fn find_letter_escape(letter: char) -> Option<Atom> {
+    if let Some(&(_, character)) = CHARACTER_ESCAPES.iter().find(|entry| entry.0 == letter) {
+        return Some(Atom::Character(character));
     }
+    if let Some(&(_, assertion)) = ASSERTION_ESCAPES.iter().find(|entry| entry.0 == letter) {
+        return Some(Atom::Assertion(assertion));
+    }
+    let (_, name) = CLASS_ESCAPES.iter().find(|entry| entry.0 == letter.to_ascii_lowercase())?;
+    let class = find_named_class(name)?;
+    Some(Atom::Class(if letter.is_ascii_uppercase() { format!("[^{class}]") } else { class }))
 }
 
 /// Translates the bracket expression whose `[` precedes `characters`.
 fn translate_class(characters: &mut Chars, options: &Options) -> SqlResult<String> {
     let is_negated = characters.as_str().starts_with('^') && characters.next().is_some();
     let mut members = String::new();
-    loop {
-        let character =
-            characters.next().ok_or_else(|| build_syntax_error("brackets [] not balanced"))?;
+    while members.is_empty() || !characters.as_str().starts_with(']') {
+        let first = parse_class_member(characters)?;
         let rest = characters.as_str();
-        members += &match character {
-            ']' if !members.is_empty() => break,
-            '\\' => translate_escape(characters, options)?,
-            '[' if let Some((name, rest)) =
-                rest.strip_prefix(':').and_then(|rest| rest.split_once(":]"))
-                && regex_syntax::ast::ClassAsciiKind::from_name(name).is_some() =>
-            {
-                *characters = rest.chars();
-                format!("[:{name}:]")
+        let is_range =
+            rest.starts_with('-') && !rest.starts_with("-]") && characters.next().is_some();
+        members += &match (first, is_range.then(|| parse_class_member(characters)).transpose()?) {
+            (Atom::Character(character), None) => translate_character(character, options),
+            (Atom::Class(class), None) => class,
+            (Atom::Assertion(_), None) => {
+                return Err(build_syntax_error("invalid escape \\ sequence"));
             }
-            '[' if rest.starts_with([':', '.', '=']) => {
-                return Err(SqlError::unsupported(format_args!(
-                    "the class [{rest:.20} in a regular expression"
-                )));
+            (Atom::Character(first), Some(Atom::Character(last))) if first <= last => {
+                translate_range(first, last, options)
             }
-            '-' if !members.is_empty() && !rest.starts_with(']') => "-".into(),
-            _ => escape_character(character),
+            _ => return Err(build_syntax_error("invalid character range")),
         };
     }
-    // The complement of a class is parsed as a class even if that has a single member.
-    let mut class = match regex_syntax::parse(&format!("[^{members}]"))
-        .map_err(build_syntax_error)?
-        .into_kind()
-    {
-        HirKind::Class(Class::Unicode(class)) => class,
-        HirKind::Literal(literal) => ClassUnicode::new(
-            String::from_utf8_lossy(&literal.0)
-                .chars()
-                .map(|member| ClassUnicodeRange::new(member, member)),
-        ),
-        _ => ClassUnicode::empty(),
-    };
-    class.negate();
+    characters.next();
+    Ok(match (is_negated, options.excludes_newline) {
+        (false, _) => format!("[{members}]"),
+        (true, false) => format!("[^{members}]"),
+        (true, true) => format!(r"[^\n{members}]"),
+    })
+}
+
+fn parse_class_member(characters: &mut Chars) -> SqlResult<Atom> {
+    let character =
+        characters.next().ok_or_else(|| build_syntax_error("brackets [] not balanced"))?;
+    let rest = characters.as_str();
+    match character {
+        '\\' => parse_escape(characters),
+        '[' if let Some((name, rest)) =
+            rest.strip_prefix(':').and_then(|rest| rest.split_once(":]"))
+            && let Some(class) = find_named_class(name) =>
+        {
+            *characters = rest.chars();
+            Ok(Atom::Class(class))
+        }
+        '[' if rest.starts_with([':', '.', '=']) => Err(SqlError::unsupported(format_args!(
+            "the class [{rest:.20} in a regular expression"
+        ))),
+        _ => Ok(Atom::Character(character)),
+    }
+}
+
+fn translate_range(first: char, last: char, options: &Options) -> String {
+    let mut members = format!("{}-{}", escape_character(first), escape_character(last));
     if options.ignores_case {
-        let ascii = ClassUnicode::new([ClassUnicodeRange::new('\0', '\x7f')]);
-        let mut letters = class.clone();
-        letters.intersect(&ascii);
-        letters.case_fold_simple();
-        letters.intersect(&ascii);
-        class.union(&letters);
+        let cases = (first..=last.min(LAST_CASED_CHARACTER)).flat_map(list_cases);
+        members.extend(cases.filter(|case| !(first..=last).contains(case)).unique());
     }
-    if is_negated {
-        class.union(&ClassUnicode::new(
-            options.excludes_newline.then(|| ClassUnicodeRange::new('\n', '\n')),
-        ));
-        class.negate();
-    }
-    Ok(Hir::class(Class::Unicode(class)).to_string())
+    members
 }
