@@ -28,8 +28,8 @@ The announcer waits 500 ms plus 1 ms for each node, and then acknowledges anyway
 | It was paused | The same. Its state machine has not run for three quarters of the announcer's timeout, which a session can also see without it. |
 | It was cut off | It reports every node that is down, until that node has returned and sent its clients. |
 
-What remains is a client that connects to a node and writes during the seconds before membership detects a partition. Closing that needs leases
-between all pairs of nodes, or a first write that waits 4 s. I also rejected reloading the directory at each suspicion: one killed
+That left a client that connects to a node and writes during the seconds before membership detects a partition, which
+[read leases](#read-leases) closed later. I rejected reloading the directory at each suspicion: one killed
 node would make all 300 ask all others, 180,000 messages, just when queries must fail over.
 
 ## Details that were not in the first design
@@ -68,3 +68,49 @@ Until reconciliation ended, a token from the other side counted as no answer, so
 check showed the price: `UPDATE` and `DELETE` of the client's own rows reported 0 rows and had no effect, although every node was up. The
 history checker's seed 77 had found the same window. Keeping the exception for plain reads alone would still have broken read-your-writes.
 The exception is removed: such a client now waits, and clients without writes on the other side do not.
+
+## Read leases
+
+A client connected and wrote behind a partition, and read on the other side before membership had detected it: no rows and no notice.
+
+Any single node may be cut off and must still take writes. So a reader that sends no message needs recent evidence from *every* node, and
+a writer must wait until that evidence has expired. The options differ in the price of that evidence. Only the last was built.
+
+| option | why not |
+| --- | --- |
+| A lease from a home node for each client | If the home is on the reader's side, it knows no more than the reader. |
+| The heartbeats of membership, and a first commit that waits for their expiry | No messages, but 4 to 5 s for a new client at each fault, also on three nodes. Heartbeats count ticks and arrive over several hops, so the bound would be a guess. |
+| A notice for the writer only | The read would still be silently stale. |
+| Leases at every node with clients | Nodes that only take inserts would pay too, and a commit omits nothing. |
+| **Leases at the nodes that have read in the last minute, whose duration grows with the cluster** | |
+
+Computed: a lease lasts 0.62 s on 6 nodes, 0.93 s on 30 and 4.4 s on 300. Its holder sends 24, 58 and 80 requests a second. A first commit
+waits that long only if a holder has just failed. A renewal starts 400 ms before the end, so a read waits for nothing, and gets a notice if a
+node is silent for that long. The simulator had excused the writes after a lost announcement; it no longer does.
+
+## A node that has lost its disk
+
+Finding AP: a commit 1.9 s after a start with an empty disk did not follow the client's last commit on the lost disk. The node made its
+forgotten commits a dependency of every client, but only once all of them were stable. Until then its own lookups used nothing, and other
+nodes reported it without asking its mirrors. Three changes cover that time:
+
+- The first directory reply of each node to a new boot returns the tokens that it mirrors for that node.
+- A node with an old or empty disk uses the newest frontier as soon as that has any forgotten commit.
+- A lookup asks the mirrors of a writer that reports lost commits.
+
+## A partial partition
+
+Finding AQ: a pool's query failed at a node that reached both sides. Its lookup had joined recent commits of both sides, and then no
+replica of a partition could fetch all of them; the error names only the last replica that was tried. A session with a token can do the
+same. Waiting in the lookup until the commits are published would delay every read of a pool, and shipping them with the query would need a
+second read path. So a replica whose search for sources gets no reply repeats it through six random nodes, and uses one that gets through
+as a proxy for 10 s. The first such read takes about 1.5 s. On a large cluster with very few nodes that reach both sides, the sample can
+miss them before the read times out.
+
+## Two limits that were examined and kept
+
+- **A partition during a pool's bulk write.** Followers get no copies of the bulk lane. The pool's next read on the other side then
+  depends on a write without a reachable copy, and fails with its name, as the promises allow. Copies would not close the window, because
+  no commit waits for a follower.
+- **An acknowledgement after 0.25 s without a mirror.** That needs a search of the last 2 s which no node has answered for at least 0.7 s, and a
+  second probe of all nodes without an answer. The ordinary search ends after the same 0.7 s of silence, so this case is no weaker.

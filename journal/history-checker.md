@@ -457,8 +457,8 @@ Compilers and the test suite ran on the same machine.
 | 8a206e5 | 2100 | 240 | those are gone with [the exception after a heal](clients-without-tokens.md#after-a-heal). Findings AP and AQ |
 | 8a206e5 | 2201 | 180 | every promise held |
 
-- **AP, open (`WriteOrder`, one write seen by 20 reads).** A client wrote at n0 72 ms before that node lost its disk, and again 1.9 s later.
-  The second commit did not depend on the first, and had no notice. Probably a recovering node does not ask its own mirrors for the
-  client's token.
-- **AQ, open (`QueryAvailability`, once).** 0.3 s into a partial partition, a pool's join at n1, which reached both sides, failed after 6 s
-  because n3 lacked a commit of n4. n4 held the partition too. Not examined further.
+- **AP, fixed (`WriteOrder`, one write seen by 20 reads).** A client wrote at n0 72 ms before that node lost its disk, and again 1.9 s later.
+  The second commit did not depend on the first, and had no notice. A recovering node did not ask its own mirrors for the
+  client's token ([the fix](clients-without-tokens.md#a-node-that-has-lost-its-disk)).
+- **AQ, fixed (`QueryAvailability`, once).** 0.3 s into a partial partition, a pool's join at n1, which reached both sides, failed after 6 s
+  because n3 lacked a commit of n4. n4 held the partition too. The record was not kept; [a scenario](clients-without-tokens.md#a-partial-partition) shows the probable cause.

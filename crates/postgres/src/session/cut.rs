@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use itertools::Itertools;
-use rumordb_replication::protocol::WriterLease;
+use rumordb_replication::protocol::{Access, WriterLease};
 use rumordb_replication::{ReadDeadline, ReadPlan};
 use rumordb_storage::{Catalog, CatalogTable};
 use rumordb_types::{ClientId, Cut, NodeId, SqlResult};
@@ -173,11 +173,11 @@ impl Session {
     pub(super) async fn join_client_writes(&mut self) {
         let Some(client) = self.client else { return };
         let replication = &self.node.replication;
-        if !replication.may_have_remote_writes(client) {
+        if !replication.may_have_remote_writes(client, Access::Commit) {
             self.join_token(&replication.get_client_token(client));
             return;
         }
-        let answer = Box::pin(replication.fetch_client_token(client)).await;
+        let answer = Box::pin(replication.fetch_preceding_writes(client)).await;
         self.join_token(&answer.token);
         if !answer.unanswered_nodes.is_empty() {
             self.add_notice(format!(
@@ -194,7 +194,8 @@ impl Session {
         self.join_local_client_token();
         let replication = &self.node.replication;
         let Some(client) = self.get_joinable_client().filter(|&client| {
-            !self.freshness.has_fetched_in_statement && replication.may_have_remote_writes(client)
+            !self.freshness.has_fetched_in_statement
+                && replication.may_have_remote_writes(client, Access::Read)
         }) else {
             return false;
         };

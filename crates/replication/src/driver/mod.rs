@@ -26,8 +26,8 @@ use self::threads::Threads;
 use self::transport::Transport;
 use crate::batch::{PreparedCommit, check_commit_size};
 use crate::protocol::{
-    ClientTable, CompactCut, Protocol, RecoveredState, RemoteWriters, Request, Response, Time,
-    Topology, View, WriterLease,
+    Access, ClientTable, CompactCut, Protocol, RecoveredState, RemoteWriters, Request, Response,
+    Time, Topology, View, WriterLease,
 };
 use crate::worker::Workers;
 use crate::{
@@ -246,15 +246,25 @@ impl Replication {
         }
     }
 
-    /// Returns false if [`Self::fetch_client_token`] would add nothing to [`Self::get_client_token`].
-    pub fn may_have_remote_writes(&self, client: ClientId) -> bool {
-        self.remote_writers.may_contain(client, self.start_time.elapsed())
+    /// Returns false if [`Self::get_client_token`] has all writes of `client` that `access` needs.
+    pub fn may_have_remote_writes(&self, client: ClientId, access: Access) -> bool {
+        self.remote_writers.may_contain(client, access, self.start_time.elapsed())
     }
 
     /// Returns the last writes of `client` at all nodes. It asks those at which `client` writes, or
     /// their mirrors, under a short deadline.
     pub async fn fetch_client_token(&self, client: ClientId) -> ClientToken {
-        match self.send_request(Request::FetchClientToken(client)).await {
+        self.request_client_token(client, Request::FetchClientToken(client)).await
+    }
+
+    /// Returns the same for a commit. In the first seconds of a partition, the answer may not name a
+    /// node to which `client` has connected since it began.
+    pub async fn fetch_preceding_writes(&self, client: ClientId) -> ClientToken {
+        self.request_client_token(client, Request::FetchPrecedingWrites(client)).await
+    }
+
+    async fn request_client_token(&self, client: ClientId, request: Request) -> ClientToken {
+        match self.send_request(request).await {
             Ok(Response::ClientToken(answer)) => answer,
             _ => {
                 let mut unanswered_nodes: Vec<_> =

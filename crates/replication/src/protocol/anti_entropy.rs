@@ -256,7 +256,7 @@ impl Puller {
         if let Some(Pull { id, source, start_time, ref mut question_time, deadline, .. }) =
             self.in_flight
         {
-            if !context.peers.is_down(source) && !context.is_due(deadline) {
+            if context.can_fetch_from(source, self.lane) && !context.is_due(deadline) {
                 return context.watch_transfer(source, id, start_time, question_time);
             }
             context.suspect_node(source);
@@ -305,7 +305,7 @@ impl Puller {
     fn list_sources(&self, context: &Context) -> Vec<NodeId> {
         let Context { node, topology, peers, .. } = context;
         let mut sources = topology.list_sources(*node, self.partition);
-        sources.retain(|source| !peers.is_down(*source));
+        sources.retain(|&source| context.can_fetch_from(source, self.lane));
         let is_local = |source: &NodeId| topology.get_distance(*node, *source) < 2;
         if self.empty_round_count < self.get_local_round_count(context) {
             sources.retain(is_local);
@@ -340,7 +340,9 @@ impl Puller {
             self.lane == Lane::Live && self.empty_round_count.is_multiple_of(URGENT_DEMAND_PERIOD);
         for (origin, sequence) in goal.iter() {
             let owner = context.topology.find_origin_owner(origin);
-            if replica.vector.get_sequence(origin) < sequence && !context.peers.is_down(owner) {
+            if replica.vector.get_sequence(origin) < sequence
+                && context.can_fetch_from(owner, self.lane)
+            {
                 let after = replicas.get_set_sequence(context, set, origin);
                 let is_published = replica.expected.get_sequence(origin) > after;
                 let is_repair =

@@ -11,6 +11,7 @@ use rumordb_types::{NodeId, OriginId, PartitionId, SqlResult};
 
 use super::followers::Followers;
 use super::peers::Peers;
+use super::proxies::{Proxies, is_awaited_by_read};
 use super::rate_limiter::RateLimiter;
 use super::{Action, Lane, Message, RequestId, Response, SetId, Time, Topology};
 use crate::ReplicationOptions;
@@ -30,6 +31,7 @@ pub(super) struct Context {
     pub unix_microseconds: u64,
     pub peers: Peers,
     pub followers: Followers,
+    pub proxies: Proxies,
     pub rate_limiter: RateLimiter,
     /// The unit of the sizes of transfers and queues, in bytes.
     pub buffer_size: u64,
@@ -58,6 +60,7 @@ impl Context {
             unix_microseconds: time.unix_microseconds,
             peers: Peers::new(node, &topology),
             followers: Followers::default(),
+            proxies: Proxies::default(),
             rate_limiter: RateLimiter::new(options),
             buffer_size: options.compute_buffer_size(),
             topology,
@@ -109,6 +112,9 @@ impl Context {
         if node == self.node {
             self.local_messages.push_back(message);
         } else if !self.peers.states.removed.contains(node) || message.is_allowed_after_removal() {
+            if let Some(proxy) = self.find_proxy(node).filter(|_| is_awaited_by_read(&message)) {
+                self.send_through_proxy(proxy, node, &message);
+            }
             self.actions.push(Action::Send(node, class, message));
         }
     }

@@ -25,7 +25,8 @@ const MAX_RUN_INTERVAL: Duration = Duration::from_millis(1500);
 /// After a pause, each waiter has at least this long for the peers to reconnect.
 const RESUMPTION_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// The search for the sources of the missing commits starts this long before the timeout.
+/// The search for the sources of the missing commits starts after this long, and at least this long
+/// before the timeout.
 const SOURCE_SEARCH_TIME: Duration = Duration::from_secs(1);
 /// A replica that has applied none of the missing commits for this long is not catching up.
 const STALL_TIMEOUT: Duration = Duration::from_secs(4);
@@ -48,6 +49,8 @@ struct Waiter {
     missing: Vec<(OriginId, u64)>,
     /// When the waiter stops relying on demands and pushes alone.
     pull_time: Duration,
+    /// When the search for sources starts.
+    search_time: Duration,
     deadline: Duration,
     /// Whether the wait continues after `deadline` while the replica catches up.
     is_extensible: bool,
@@ -71,6 +74,8 @@ impl CutWaiters {
             partition,
             missing: vector.iter().collect(),
             pull_time,
+            search_time: (deadline.saturating_sub(SOURCE_SEARCH_TIME))
+                .clamp(pull_time, context.now + SOURCE_SEARCH_TIME),
             deadline,
             is_extensible,
             progress: (u64::MAX, context.now),
@@ -138,13 +143,11 @@ impl CutWaiters {
         urgent_vectors
     }
 
-    /// Asks for the sources of what the reads lack that are about to time out.
+    /// Asks for the sources of what the late reads lack.
     fn search_sources(&mut self, context: &mut Context, replicas: &Replicas) {
         let mut missing = BTreeMap::<_, VersionVector>::new();
         for waiter in self.waiters.iter().filter(|waiter| waiter.is_extensible) {
-            if context
-                .is_due(waiter.deadline.saturating_sub(SOURCE_SEARCH_TIME).max(waiter.pull_time))
-            {
+            if context.is_due(waiter.search_time) {
                 missing
                     .entry(waiter.partition)
                     .or_default()

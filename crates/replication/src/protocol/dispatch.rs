@@ -11,8 +11,8 @@ use super::event::ApplyReason;
 use super::message::PushReply;
 use super::sealing::Inventory;
 use super::{
-    ApplyTicket, Event, JobResult, Lane, LogTicket, Message, Protocol, PullRequest, Request,
-    RequestId, Response,
+    Access, ApplyTicket, Event, JobResult, Lane, LogTicket, Message, Protocol, PullRequest,
+    Request, RequestId, Response,
 };
 use crate::batch::Batch;
 use crate::log::LogEntry;
@@ -60,7 +60,12 @@ impl Protocol {
                 self.writers[Lane::Live as usize].get_mirrors().search_early(context);
                 context.send_response(id, Ok(Response::Finished));
             }
-            Request::FetchClientToken(client) => self.clients.start_lookup(context, id, client),
+            Request::FetchClientToken(client) => {
+                self.clients.start_lookup(context, id, client, Access::Read)
+            }
+            Request::FetchPrecedingWrites(client) => {
+                self.clients.start_lookup(context, id, client, Access::Commit)
+            }
             Request::WaitUntilVisible { mut vector, timeout } => {
                 self.view.get_seals().remove_void_commits(&mut vector);
                 for (origin, sequence) in vector.iter() {
@@ -101,6 +106,7 @@ impl Protocol {
     pub(super) fn handle_message(&mut self, sender: NodeId, message: Message) {
         (self.handle_import_message(sender, message))
             .and_then(|message| self.handle_layout_message(sender, message))
+            .and_then(|message| self.handle_proxied_message(sender, message))
             .and_then(|message| self.handle_seal_message(sender, message))
             .and_then(|message| self.handle_log_message(sender, message))
             .and_then(|message| self.handle_delta_message(sender, message))

@@ -67,6 +67,7 @@ pub enum Request {
     AnnounceWriter(ClientId),
     AnticipateCommit(Option<ClientId>),
     FetchClientToken(ClientId),
+    FetchPrecedingWrites(ClientId),
     ChangeLayout(LayoutRequest),
     WaitUntilVisible { vector: VersionVector, timeout: Duration },
 }

@@ -137,6 +137,9 @@ pub enum Message {
     LogOfferReply(Vec<ImportProgress>),
     /// The first offered batches that the receiver lacks.
     OfferedBatches(Vec<Arc<Batch>>),
+
+    /// An encoded message from `source` to `target`. Any other receiver passes it on.
+    Proxied { source: NodeId, target: NodeId, encoding: Bytes },
 }
 
 impl Message {

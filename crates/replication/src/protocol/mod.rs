@@ -41,6 +41,7 @@ mod mirrors;
 mod node_set;
 mod origins;
 mod peers;
+mod proxies;
 mod push_rounds;
 mod pusher;
 mod rate_limiter;
@@ -70,7 +71,7 @@ use self::anti_entropy::AntiEntropy;
 pub use self::bases::{Bases, CompactCut};
 pub use self::checkpoint::Checkpoint;
 use self::checkpoint::{Checkpointer, CurrentState};
-pub use self::clients::{ClientTable, RemoteWriters, WriterLease};
+pub use self::clients::{Access, ClientTable, RemoteWriters, WriterLease};
 use self::clients::{Clients, EVERY_CLIENT};
 use self::context::Context;
 use self::cut_waiters::CutWaiters;
@@ -404,7 +405,7 @@ impl Protocol {
             self.view = Arc::new(view);
             context.actions.push(Action::PublishView(self.view.clone()));
         }
-        self.clients.advance_requests(context, &self.view);
+        self.clients.advance_requests(context, &self.view, self.recovery.may_have_lost_writes());
         let seals = self.view.get_seals();
         let log_ends = self.holders.iter().map(|(&origin, holder)| (origin, holder.held.get_end()));
         let known_commits = (self.replicas.list_vectors().flat_map(|(_, vector)| vector.iter()))
@@ -455,7 +456,7 @@ impl Protocol {
             held: &self.replicas.get_held_vector(self.gossiper.get_frontier()),
         };
         recovery.advance_phase(context, &progress);
-        if let Some(cut) = recovery.take_forgotten_cut(progress.visible) {
+        if let Some(cut) = recovery.take_forgotten_cut(&progress) {
             self.clients.table.add_token(EVERY_CLIENT, &cut, context.now);
         }
         if recovery.is_recovering() != context.peers.states.recovering.contains(context.node) {

@@ -264,16 +264,29 @@ impl Recovery {
         is_informed.then_some(self.forgotten.is_empty())
     }
 
+    /// Returns whether the disk is known to be old or empty, or to lack commits of this node.
+    pub fn may_have_lost_writes(&self) -> bool {
+        !self.is_established || !self.forgotten.is_empty()
+    }
+
     /// Returns the commits of this node that peers have reported, and its disk lacks.
     pub fn get_forgotten_commits(&self) -> &VersionVector {
         &self.forgotten
     }
 
     /// Returns the stable cut once it holds the commits of this node that its disk lacked. Their
-    /// clients are unknown, so it stands for the last writes of every client.
-    pub fn take_forgotten_cut(&mut self, visible: &Choice) -> Option<Cut> {
+    /// clients are unknown, so it stands for the last writes of every client. A disk that is old or
+    /// empty does not wait for that, and uses the newest frontier whenever that has more of them.
+    pub fn take_forgotten_cut(&mut self, progress: &Progress) -> Option<Cut> {
         if self.forgotten.is_empty() {
             return None;
+        }
+        let Progress { frontier, visible, .. } = progress;
+        let mut published = frontier.build_vector();
+        published.meet(&self.forgotten);
+        if !self.is_established && !self.own_commits.covers(&published) {
+            self.own_commits.join(&published);
+            return Some(frontier.build_cut());
         }
         let valid = visible.newest.frontier.build_seals().select_valid_commits(&self.forgotten);
         visible.stable.frontier.covers(&valid).then(|| {

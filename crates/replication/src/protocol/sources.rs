@@ -1,6 +1,6 @@
 //! Tells a replica that is catching up from one whose missing commits are unreachable.
 //!
-//! Shortly before a read times out, its replica asks who holds the missing commits: the other replicas
+//! When a read has waited for a second, its replica asks who holds the missing commits: the other replicas
 //! of the partition and, for what those lack, the nodes with the logs. A reply also proves that the
 //! link works in both directions. The read keeps waiting while recent replies cover all that it lacks.
 
@@ -71,7 +71,8 @@ impl Sources {
         held: &VersionVector,
         missing: &VersionVector,
     ) {
-        if !context.is_due(self.request_times.get(&partition).copied().unwrap_or_default()) {
+        let request_time = self.request_times.get(&partition).copied().unwrap_or_default();
+        if !context.is_due(request_time) {
             return;
         }
         self.request_times.insert(partition, context.start_timer(REQUEST_INTERVAL));
@@ -82,12 +83,13 @@ impl Sources {
         let remaining =
             missing.iter().filter(|&(origin, sequence)| reachable.get_sequence(origin) < sequence);
         nodes.extend(remaining.map(|(origin, _)| context.topology.find_origin_owner(origin)));
-        let origins: Vec<_> = missing.iter().map(|(origin, _)| origin).collect();
-        for node in nodes {
-            context.send_control_message(
-                node,
-                Message::SourceRequest { partition, origins: origins.clone() },
-            );
+        let origins = missing.iter().map(|(origin, _)| origin).collect();
+        let request = Message::SourceRequest { partition, origins };
+        nodes.iter().for_each(|&node| context.send_control_message(node, request.clone()));
+        let is_repetition = context.now < request_time + REQUEST_INTERVAL;
+        if is_repetition && !self.compute_reachable_vector(partition, held).covers(missing) {
+            nodes.retain(|&node| !self.replies.contains_key(&(partition, node)));
+            context.search_proxies(&Vec::from_iter(nodes), &request);
         }
     }
 }

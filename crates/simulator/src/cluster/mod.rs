@@ -43,8 +43,6 @@ pub struct Cluster {
     pub traffic: Traffic,
     /// The commits whose node has heard from a mirror that they have a second copy.
     pub mirrored_commits: VersionVector,
-    /// For each `(writer, receiver)` pair, the first loss of an announcement of clients since one arrived.
-    pub lost_announcements: BTreeMap<(NodeId, NodeId), Duration>,
     /// The seals that any node has made visible.
     pub seals: Seals,
     /// When the disk of each node was last erased or restored from an old copy.
@@ -114,7 +112,6 @@ impl Cluster {
             worker_delays: BTreeMap::new(),
             traffic: Traffic::default(),
             mirrored_commits: VersionVector::default(),
-            lost_announcements: BTreeMap::new(),
             seals: Seals::default(),
             replaced_nodes: BTreeMap::new(),
             dead_nodes: BTreeMap::new(),

@@ -110,24 +110,22 @@ impl Cluster {
             let step = LocalStep::Handle(vec![Event::SendFailed(receiver, id)]);
             self.schedule_local_step(Duration::from_millis(1), sender, step);
         }
-        let is_lost =
-            is_refused || !self.transmit_bytes((sender, receiver), Some(class), message.encode());
-        if is_lost && find_announced_node(message, sender, receiver) == Some(sender) {
-            self.lost_announcements.entry((sender, receiver)).or_insert(self.now);
+        if !is_refused {
+            self.transmit_bytes((sender, receiver), Some(class), message.encode());
         }
     }
 
-    /// Sends a message of `class`, or a membership packet if that is `None`. Returns false if it is lost.
+    /// Sends a message of `class`, or a membership packet if that is `None`.
     pub(super) fn transmit_bytes(
         &mut self,
         (sender, receiver): (NodeId, NodeId),
         class: Option<TrafficClass>,
         bytes: Bytes,
-    ) -> bool {
+    ) {
         self.traffic.add_message(self.now, class, &bytes);
         let probability = self.faults.loss_probability;
         if self.is_link_broken((sender, receiver)) || self.random.random_bool(probability) {
-            return false;
+            return;
         }
         let delay = self.cross_regions((sender, receiver), class, bytes.len());
         for _ in 0..1 + u8::from(self.random.random_bool(probability)) {
@@ -141,7 +139,6 @@ impl Cluster {
                 step,
             );
         }
-        true
     }
 
     /// Counts `size` bytes on the link between the regions of two nodes, and returns their delay.
@@ -174,9 +171,6 @@ impl Cluster {
 
     pub(super) fn deliver_message(&mut self, (sender, receiver): (NodeId, NodeId), bytes: &[u8]) {
         let message = Message::decode(bytes).unwrap();
-        if let Some(writer) = find_announced_node(&message, sender, receiver) {
-            self.lost_announcements.remove(&(writer, receiver));
-        }
         if self.get_process(receiver).is_none() {
             if self.get_node(receiver).has_power && !self.is_link_broken((receiver, sender)) {
                 self.schedule_local_step(
@@ -206,11 +200,6 @@ impl Cluster {
         }
         self.handle_events(receiver, vec![Event::Message(sender, message)]);
     }
-}
-
-fn find_announced_node(message: &Message, sender: NodeId, receiver: NodeId) -> Option<NodeId> {
-    let Message::Client(message) = message else { return None };
-    message.find_announced_node(sender, receiver)
 }
 
 /// Returns whether the driver sends the messages of `class` as calls.

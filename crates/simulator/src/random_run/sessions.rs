@@ -20,7 +20,6 @@ use crate::tables::{
     REGISTER_COUNT, REGISTER_SCHEMA, build_definition, build_nullable_column, read_keys,
 };
 
-const DETECTION_TIME: Duration = Duration::from_secs(4);
 const FAILED_SCAN_EVENT: &str = "scans that failed as unavailable";
 
 pub(super) struct Session {
@@ -114,13 +113,7 @@ impl Run {
     fn request_client_token(&mut self, index: usize) {
         let (cluster, session) = (&mut self.cluster, &mut self.sessions[index]);
         let writer = *cluster.list_nodes().choose(&mut cluster.random).unwrap();
-        // A node cannot know of the writes that follow a lost announcement until membership reports
-        // the failure (docs/guarantees.md).
-        let loss_time = cluster.lost_announcements.get(&(writer, session.node)).copied();
-        let loss_time = loss_time.filter(|&time| {
-            cluster.now < time + DETECTION_TIME && !cluster.is_paused(session.node)
-        });
-        let expected = self.history.build_node_vector(writer, loss_time.unwrap_or(cluster.now));
+        let expected = self.history.build_node_vector(writer, cluster.now);
         let id = cluster.send_request(session.node, Request::FetchClientToken(get_client(writer)));
         session.pending = Some(PendingRequest::ClientToken { id, writer, expected });
     }

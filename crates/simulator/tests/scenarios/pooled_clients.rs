@@ -2,10 +2,12 @@
 
 use std::time::Duration;
 
+use rumordb_filesystem::MemoryFileSystem;
 use rumordb_replication::ClientToken;
-use rumordb_replication::protocol::{Request, Response};
+use rumordb_replication::protocol::{Access, Lane, Request, Response};
+use rumordb_replication::worker::Role;
 use rumordb_simulator::cluster::Cluster;
-use rumordb_simulator::history::{History, get_client};
+use rumordb_simulator::history::{BASKET, History, LOAD, get_client};
 use rumordb_types::{CommitId, Cut, NodeId};
 
 use crate::support::{
@@ -35,7 +37,7 @@ fn needs_lookup(cluster: &mut Cluster, node: NodeId) -> bool {
     let now = cluster.now;
     let time = cluster.get_node(node).get_time(now).monotonic;
     let remote_writers = cluster.get_process(node).unwrap().protocol.get_remote_writers();
-    remote_writers.may_contain(get_client(FIRST), time)
+    remote_writers.may_contain(get_client(FIRST), Access::Read, time)
 }
 
 #[test]
@@ -78,8 +80,8 @@ fn a_node_that_was_paused_during_an_announcement_finds_the_write() {
     // The oracle can report a paused node as down at once, which no real detector does.
     let (mut cluster, mut history) = start_with_failure_detector(6, 1);
     fetch_token(&mut cluster, READER);
-    cluster.pause_node(READER, 600 * MILLISECOND);
-    let resumption_time = cluster.now + 599 * MILLISECOND;
+    cluster.pause_node(READER, 700 * MILLISECOND);
+    let resumption_time = cluster.now + 699 * MILLISECOND;
     let commit = write_as_session(&mut cluster, &mut history);
     // A session can run as soon as the process resumes, before the state machine does.
     cluster.run_for(resumption_time.saturating_sub(cluster.now));
@@ -131,4 +133,93 @@ fn a_node_behind_one_failed_link_learns_of_a_new_writer() {
     let commit = write_as_session(&mut cluster, &mut history);
     cluster.run_for(50 * MILLISECOND);
     assert!(fetch_token(&mut cluster, READER).0.token.vector.contains_commit(commit));
+}
+
+#[test]
+fn a_first_write_at_the_start_of_a_partition_is_reported_by_the_next_read() {
+    for (node_count, delay) in [(6, 0), (6, 100), (6, 200), (30, 0), (30, 450)] {
+        let (mut cluster, mut history) = start_with_failure_detector(node_count, 1);
+        fetch_token(&mut cluster, READER);
+        for _ in 0..(1500 + delay) / 10 {
+            cluster.run_for(10 * MILLISECOND);
+            assert!(!needs_lookup(&mut cluster, READER));
+        }
+        cluster.partition_nodes(&[FIRST, MIRROR]);
+        let start_time = cluster.now;
+        write_as_session(&mut cluster, &mut history);
+        assert!(cluster.now - start_time < SECOND);
+        assert!(needs_lookup(&mut cluster, READER));
+        let (answer, duration) = fetch_token(&mut cluster, READER);
+        assert!(answer.unanswered_nodes.contains(&FIRST) && duration < 2 * MILLISECOND);
+    }
+}
+
+#[test]
+fn a_node_without_recent_reads_also_reports_a_first_write_beyond_a_partition() {
+    let (mut cluster, mut history) = start_with_failure_detector(6, 1);
+    fetch_token(&mut cluster, READER);
+    cluster.run_for(70 * SECOND);
+    cluster.partition_nodes(&[FIRST, MIRROR]);
+    write_as_session(&mut cluster, &mut history);
+    assert!(needs_lookup(&mut cluster, READER));
+    assert_eq!(fetch_token(&mut cluster, READER).0.unanswered_nodes, [FIRST, MIRROR]);
+}
+
+#[test]
+fn a_write_after_the_loss_of_a_disk_follows_the_last_write_on_that_disk() {
+    for (is_empty, delay) in [true, false]
+        .into_iter()
+        .flat_map(|is_empty| [0, 50, 150, 400].map(|delay| (is_empty, delay)))
+    {
+        for node in [FIRST, READER] {
+            let (mut cluster, mut history) = start_with_failure_detector(6, 1);
+            write_as_session(&mut cluster, &mut history);
+            let old_disk = cluster.get_node(FIRST).disk.copy_durable_state();
+            // The slow replicas keep the commit unpublished.
+            cluster.worker_delays.insert((Lane::Live, Role::Apply), 2 * SECOND);
+            let commit = write_as_session(&mut cluster, &mut history);
+            cluster
+                .replace_disk(FIRST, if is_empty { MemoryFileSystem::default() } else { old_disk });
+            cluster.start_node(FIRST);
+            cluster.run_for(delay * MILLISECOND);
+            let request = Request::FetchPrecedingWrites(get_client(FIRST));
+            let Ok(Response::ClientToken(answer)) = cluster.execute_request(node, request) else {
+                panic!("expected a token")
+            };
+            assert!(answer.token.vector.contains_commit(commit), "{is_empty} {delay} {node}");
+        }
+    }
+}
+
+#[test]
+fn a_node_with_an_empty_disk_reports_itself_while_its_mirror_is_silent() {
+    let (mut cluster, mut history) = start_with_failure_detector(6, 1);
+    write_as_session(&mut cluster, &mut history);
+    cluster.pause_node(MIRROR, 10 * SECOND);
+    cluster.replace_disk(FIRST, MemoryFileSystem::default());
+    cluster.start_node(FIRST);
+    assert_eq!(fetch_token(&mut cluster, FIRST).0.unanswered_nodes, [FIRST, MIRROR]);
+}
+
+#[test]
+fn replicas_fetch_the_writes_of_both_sides_through_a_node_that_reaches_both() {
+    let sides = [[0, 3].map(NodeId).to_vec(), [2, 4, 5].map(NodeId).to_vec()];
+    for (shape, read_delay) in [(BASKET, 0), (BASKET, 6), (LOAD, 0)] {
+        let (mut cluster, mut history) = start_with_failure_detector(6, 1);
+        cluster.partition_nodes(&sides[0]);
+        cluster.faults.broken_links.retain(|link| link.0 != READER && link.1 != READER);
+        let mut token = Cut::default();
+        for side in &sides {
+            let index = history.start_write(&mut cluster, side[0], &Cut::default(), shape);
+            token.join(&history.wait_for_outcome(&mut cluster, index).unwrap().token);
+        }
+        cluster.run_for(read_delay * SECOND);
+        for partition in cluster.layout.partitions.clone() {
+            for &node in &partition.replicas {
+                let (partition, vector) = (partition.id, token.vector.clone());
+                let request = Request::CatchUpToCut { partition, vector, timeout: 3 * SECOND };
+                cluster.execute_request(node, request).unwrap();
+            }
+        }
+    }
 }

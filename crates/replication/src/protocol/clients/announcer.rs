@@ -5,6 +5,7 @@
 //! that arrive meanwhile share the next, so a burst of new connections costs few messages. A node
 //! that misses a round is sent all active clients until it replies, also through another node:
 //! if only the direct link has failed, membership never tells it that it is missing something.
+//! A round does not end while such a node holds a read lease (`read_leases`).
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -13,6 +14,7 @@ use std::time::Duration;
 use rand::seq::IteratorRandom;
 use rumordb_types::{ClientId, NodeId};
 
+use super::read_leases::GrantedLeases;
 use super::{
     ACTIVITY_DURATION, ANNOUNCEMENT_TIMEOUT, ClientMessage, OverdueNodes, REQUEST_TIMEOUT,
     scale_timeout, send_message,
@@ -44,6 +46,10 @@ type Round = BTreeMap<ClientId, Vec<(RequestId, WriterLease)>>;
 
 #[derive(Default)]
 pub(super) struct Announcer {
+    pub leases: GrantedLeases,
+    /// The leases from before the running round whose holders have not replied. A later lease comes
+    /// with the round's clients.
+    awaited_leases: BTreeMap<NodeId, Duration>,
     activities: BTreeMap<ClientId, Activity>,
     /// It is empty if no round runs.
     current_round: Round,
@@ -91,6 +97,23 @@ impl Announcer {
     pub fn handle_reply(&mut self, node: NodeId, id: u64) {
         if id == self.round_id {
             self.uninformed_nodes.remove(&node);
+            self.awaited_leases.remove(&node);
+        }
+    }
+
+    /// Renews the read lease of `node`, unless that is of an earlier boot, which had other clients.
+    pub fn renew_lease(
+        &mut self,
+        context: &mut Context,
+        node: NodeId,
+        id: u64,
+        send_time: Duration,
+    ) {
+        if self.leases.has_granted_lease(node) {
+            let is_informed = !self.uninformed_nodes.contains(&node);
+            let clients = if is_informed { Vec::new() } else { self.list_clients().collect() };
+            let end_time = self.leases.grant_lease(context, node, send_time);
+            send_message(context, node, ClientMessage::LeaseReply { id, end_time, clients });
         }
     }
 
@@ -110,6 +133,9 @@ impl Announcer {
                     return;
                 }
                 overdue_nodes.0.extend(&self.uninformed_nodes);
+            }
+            if self.awaited_leases.values().max().is_some_and(|&time| !context.is_due(time)) {
+                return;
             }
             for (request, lease) in std::mem::take(&mut self.current_round).into_values().flatten()
             {
@@ -148,7 +174,9 @@ impl Announcer {
         self.current_round = std::mem::take(&mut self.next_round);
         self.round_id = context.generate_id();
         self.deadline = context.now + scale_timeout(context, ANNOUNCEMENT_TIMEOUT);
-        for node in context.peers.neighbors.clone() {
+        self.awaited_leases = self.leases.list_end_times(context);
+        let nodes = context.peers.neighbors.iter().chain(self.awaited_leases.keys());
+        for node in nodes.copied().collect::<BTreeSet<_>>() {
             if self.uninformed_nodes.insert(node) {
                 self.send_announcement(context, node, self.current_round.keys().copied());
             } else {

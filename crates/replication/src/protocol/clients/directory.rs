@@ -4,8 +4,8 @@
 //!
 //! - This node was stopped or paused. It then *loads* the directory: the next lookup requests the
 //!   clients of all nodes, and waits for the replies.
-//! - The network is partitioned. So a node that is down counts as *unknown* until it has returned and
-//!   sent its clients. No lookup waits for that, but each reports the unknown nodes.
+//! - The network is partitioned. So a node that is down, or whose read lease has ended, counts as
+//!   *unknown* until it has sent its clients. No lookup waits for that, but each reports the unknown nodes.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -14,9 +14,10 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use rumordb_types::{ClientId, NodeId, VersionVector};
 
+use super::read_leases::HeldLeases;
 use super::{
-    ANNOUNCEMENT_TIMEOUT, ClientMessage, OverdueNodes, REQUEST_TIMEOUT, is_stable, scale_timeout,
-    send_message,
+    ANNOUNCEMENT_TIMEOUT, Access, ClientMessage, OverdueNodes, REQUEST_TIMEOUT, is_stable,
+    scale_timeout, send_message,
 };
 use crate::protocol::View;
 use crate::protocol::context::Context;
@@ -24,6 +25,9 @@ use crate::protocol::context::Context;
 /// Only a lookup removes an entry, so those of clients that never connect here accumulate. The
 /// directory is loaded anew after this many additions.
 const MAX_ADDITION_COUNT: usize = 50_000;
+
+/// The read leases are renewed for this long after a read.
+const LEASE_RETENTION_TIME: Duration = Duration::from_secs(60);
 
 /// The summary of the directory that sessions read without a request to the state machine.
 #[derive(Debug, Default)]
@@ -35,13 +39,21 @@ struct Summary {
     /// `clients` is complete before this time. After a pause, a session may run before the state
     /// machine does.
     expiry_time: Duration,
+    /// When the first read lease ends.
+    lease_end_time: Duration,
+    last_read_time: Option<Duration>,
 }
 
 impl RemoteWriters {
     /// Returns whether `client` may have writes at another node that are not stable at time `now`.
-    pub fn may_contain(&self, client: ClientId, now: Duration) -> bool {
-        let summary = self.0.lock();
-        now >= summary.expiry_time || summary.clients.contains(&client)
+    pub fn may_contain(&self, client: ClientId, access: Access, now: Duration) -> bool {
+        let mut summary = self.0.lock();
+        let mut expiry_time = summary.expiry_time;
+        if access == Access::Read {
+            summary.last_read_time = Some(now);
+            expiry_time = expiry_time.min(summary.lease_end_time);
+        }
+        now >= expiry_time || summary.clients.contains(&client)
     }
 }
 
@@ -66,6 +78,10 @@ enum State {
 #[derive(Default)]
 pub(super) struct Directory {
     pub summary: Arc<RemoteWriters>,
+    /// It is `None` if the leases have ended because no read needed them.
+    pub leases: Option<HeldLeases>,
+    /// The nodes that have answered this boot.
+    answered_nodes: BTreeSet<NodeId>,
     entries: BTreeMap<(ClientId, NodeId), Entry>,
     addition_count: usize,
     state: State,
@@ -79,8 +95,19 @@ pub(super) struct Directory {
 }
 
 impl Directory {
-    pub fn is_loading(&self) -> bool {
-        self.state != State::Loaded
+    /// Returns whether each node is either unknown or has all its clients in the directory.
+    pub fn is_usable(&self, context: &Context, access: Access) -> bool {
+        self.state == State::Loaded
+            && (access == Access::Commit || context.now < self.get_lease_end_time())
+    }
+
+    fn get_lease_end_time(&self) -> Duration {
+        self.leases.as_ref().map_or(Duration::ZERO, |leases| leases.first_end_time)
+    }
+
+    /// Returns whether all nodes have sent the writes at this node that they mirror.
+    pub fn has_all_mirrored_tokens(&self) -> bool {
+        self.unknown_nodes.keys().all(|node| self.answered_nodes.contains(node))
     }
 
     pub fn list_entries(&self, client: ClientId) -> impl Iterator<Item = (NodeId, &Entry)> {
@@ -122,10 +149,18 @@ impl Directory {
         }
     }
 
-    pub fn handle_reply(&mut self, node: NodeId, id: u64, unattributed: VersionVector) {
+    pub fn handle_reply(
+        &mut self,
+        node: NodeId,
+        id: u64,
+        unattributed: VersionVector,
+        lease_end_time: Duration,
+    ) {
+        self.answered_nodes.insert(node);
         if self.unknown_nodes.get(&node) == Some(&id) {
             self.unknown_nodes.remove(&node);
             self.unattributed_commits.insert(node, unattributed);
+            self.leases.iter_mut().for_each(|leases| leases.add_lease(node, lease_end_time));
         }
     }
 
@@ -141,29 +176,37 @@ impl Directory {
         self.next_request_time = Duration::ZERO;
     }
 
-    /// Requests the clients of the unknown nodes. Only with `has_lookups` does a load start.
+    /// Requests the clients of the unknown nodes. A load starts only for the `access` of a lookup.
     pub fn advance_requests(
         &mut self,
         context: &mut Context,
         view: &View,
         overdue_nodes: &mut OverdueNodes,
-        has_lookups: bool,
+        access: Option<Access>,
     ) {
-        self.advance_state(context, overdue_nodes, has_lookups);
+        self.advance_state(context, overdue_nodes, access);
         if self.state == State::Unloaded {
             return;
         }
+        let expired_nodes = self.advance_leases(context, access);
         // A node that has missed a deadline may be cut off. Its reply also ends its silence.
         overdue_nodes.0.retain(|&node| !context.peers.is_down(node));
-        for &node in &overdue_nodes.0 {
-            self.unknown_nodes.entry(node).or_insert_with(|| context.generate_id());
+        for &node in overdue_nodes.0.iter().chain(&expired_nodes) {
+            if !context.peers.states.removed.contains(node) {
+                self.unknown_nodes.entry(node).or_insert_with(|| context.generate_id());
+            }
         }
         if !self.unknown_nodes.is_empty() && context.is_due(self.next_request_time) {
             self.next_request_time = context.start_timer(scale_timeout(context, REQUEST_TIMEOUT));
             self.unknown_nodes.retain(|&node, _| !context.peers.states.removed.contains(node));
             for (&node, &id) in &self.unknown_nodes {
                 if !context.peers.is_down(node) {
-                    send_message(context, node, ClientMessage::DirectoryRequest { id });
+                    let (send_time, is_first) = (context.now, !self.answered_nodes.contains(&node));
+                    send_message(
+                        context,
+                        node,
+                        ClientMessage::DirectoryRequest { id, send_time, is_first },
+                    );
                 }
             }
         }
@@ -174,21 +217,37 @@ impl Directory {
         self.pause_deadline = context.now + pause_threshold;
         context.start_timer(pause_threshold / 2);
         let is_complete = self.list_incomplete_nodes(context).next().is_none();
-        self.summary.0.lock().expiry_time =
-            if is_complete { self.pause_deadline } else { Duration::ZERO };
+        let mut summary = self.summary.0.lock();
+        summary.expiry_time = if is_complete { self.pause_deadline } else { Duration::ZERO };
+        summary.lease_end_time = self.get_lease_end_time();
+    }
+
+    /// Renews the read leases if reads need them, and returns nodes that have granted none.
+    fn advance_leases(&mut self, context: &mut Context, access: Option<Access>) -> Vec<NodeId> {
+        let mut summary = self.summary.0.lock();
+        if access == Some(Access::Read) {
+            summary.last_read_time = Some(context.now);
+        }
+        if summary.last_read_time.is_none_or(|time| time + LEASE_RETENTION_TIME <= context.now) {
+            self.leases = None;
+        }
+        drop(summary);
+        self.leases.as_mut().map(|leases| leases.renew_leases(context)).unwrap_or_default()
     }
 
     fn advance_state(
         &mut self,
         context: &mut Context,
         overdue_nodes: &mut OverdueNodes,
-        has_lookups: bool,
+        access: Option<Access>,
     ) {
+        let has_lookups = access.is_some();
         if self.addition_count > MAX_ADDITION_COUNT && !has_lookups {
             *self.summary.0.lock() = Summary::default();
             *self = Self { summary: self.summary.clone(), ..Self::default() };
         }
-        if context.now >= self.pause_deadline {
+        let lacks_leases = access == Some(Access::Read) && self.leases.is_none();
+        if context.now >= self.pause_deadline || lacks_leases {
             self.state = State::Unloaded;
         }
         if self.state == State::Unloaded && has_lookups {
@@ -196,6 +255,7 @@ impl Directory {
             self.unknown_nodes = context.peers.neighbors.iter().map(|&node| (node, id)).collect();
             let deadline = context.now + scale_timeout(context, REQUEST_TIMEOUT);
             self.state = State::Loading { deadline };
+            self.leases = Some(HeldLeases::new(context));
             self.expedite_requests();
         }
         if let State::Loading { deadline } = self.state

@@ -2,6 +2,7 @@
 //!
 //! Any node can be the mirror of a silent writer, so the first lookup asks all nodes in its place.
 //! Later ones ask the writer's usual mirrors, and the nodes that had some of the client's writes.
+//! The mirrors are also asked if the writer replies that its disk has lost commits.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -10,8 +11,8 @@ use rumordb_types::{ClientId, Cut, NodeId};
 
 use super::directory::Directory;
 use super::{
-    ACTIVITY_DURATION, ClientMessage, LastWrites, OverdueNodes, REQUEST_TIMEOUT, is_stable,
-    scale_timeout, send_message,
+    ACTIVITY_DURATION, Access, ClientMessage, ClientTable, LastWrites, OverdueNodes,
+    REQUEST_TIMEOUT, is_stable, scale_timeout, send_message,
 };
 use crate::ClientToken;
 use crate::protocol::context::Context;
@@ -20,8 +21,7 @@ use crate::protocol::{RequestId, Response, View};
 pub(super) struct Lookup {
     request: RequestId,
     client: ClientId,
-    /// The writes of the client at this node.
-    token: Cut,
+    pub access: Access,
     writers: BTreeMap<NodeId, WriterRequests>,
 }
 
@@ -38,14 +38,15 @@ struct WriterRequests {
     has_writes: bool,
     /// Whether a reply may lack writes, or could not be used.
     is_incomplete: bool,
+    /// Whether the writer has replied that its disk lacks some of its commits.
+    has_lost_writes: bool,
     /// Whether a reply shows that the client is active, or has writes that are not stable.
     has_recent_writes: bool,
 }
 
 impl Lookup {
-    /// `token` has the writes of `client` at this node.
-    pub fn new(request: RequestId, client: ClientId, token: Cut) -> Self {
-        Self { request, client, token, writers: BTreeMap::new() }
+    pub fn new(request: RequestId, client: ClientId, access: Access) -> Self {
+        Self { request, client, access, writers: BTreeMap::new() }
     }
 
     /// Adds the nodes that have missed their deadline to `overdue_nodes`.
@@ -70,13 +71,21 @@ impl Lookup {
         for (writer, entry) in directory.list_entries(client) {
             let is_silent = overdue_nodes.is_silent(context, writer);
             // The reply of a writer that has fallen silent since may name unreachable commits.
-            let has_failed = |requests: &WriterRequests| is_silent && requests.mirrors.is_none();
+            let has_failed = |requests: &WriterRequests| {
+                (is_silent || requests.has_lost_writes) && requests.mirrors.is_none()
+            };
             if self.writers.get(&writer).is_none_or(has_failed) {
                 let mut requests = WriterRequests { send_time: context.now, ..Default::default() };
                 let mut nodes = vec![writer];
-                if is_silent {
-                    // The read that follows must not wait for the writer's replicas.
-                    context.suspect_node(writer);
+                let partial_reply = self.writers.remove(&writer).filter(|_| !is_silent);
+                if is_silent || partial_reply.is_some() {
+                    match partial_reply {
+                        Some(reply) => {
+                            (requests.token, requests.is_incomplete) = (reply.token, true)
+                        }
+                        // The read that follows must not wait for the writer's replicas.
+                        None => context.suspect_node(writer),
+                    }
                     requests.mirrors =
                         Some(context.list_usual_mirrors(writer).into_iter().collect());
                     let list_all_nodes = || context.topology.list_nodes().collect();
@@ -112,6 +121,7 @@ impl Lookup {
             return;
         }
         requests.has_reply = true;
+        requests.has_lost_writes |= writes.is_partial;
         let Ok(token) = view.get_bases().expand_cut(&writes.token) else {
             requests.is_incomplete = true;
             return;
@@ -127,10 +137,19 @@ impl Lookup {
         requests.token.join(&token);
     }
 
-    /// Answers the request, and removes the entries that later lookups do not need.
-    pub fn send_response(self, context: &mut Context, view: &View, directory: &mut Directory) {
-        let Self { request, client, mut token, writers } = self;
+    /// Answers the request, and removes the entries that later lookups do not need. `table` has the
+    /// writes at this node, or with `is_table_partial` some of them.
+    pub fn send_response(
+        self,
+        context: &mut Context,
+        view: &View,
+        directory: &mut Directory,
+        (table, is_table_partial): (&ClientTable, bool),
+    ) {
+        let Self { request, client, writers, .. } = self;
+        let mut token = table.get_token(client);
         let mut unanswered_nodes: BTreeSet<_> = directory.list_incomplete_nodes(context).collect();
+        unanswered_nodes.extend(is_table_partial.then_some(context.node));
         for (writer, requests) in writers {
             token.join(&requests.token);
             if requests.is_incomplete || requests.mirrors.is_some() {

@@ -51,6 +51,12 @@ impl MirroredClients {
             .unwrap_or_default()
     }
 
+    /// Returns the token of the last write of each client at `writer`.
+    pub(super) fn list_tokens(&self, writer: NodeId) -> Vec<(ClientId, Cut)> {
+        let writes = self.last_writes.iter().filter(|((_, node), _)| *node == writer);
+        writes.map(|(&(client, _), (token, _))| (client, token.clone())).collect()
+    }
+
     pub(super) fn list_writers(&self) -> impl Iterator<Item = (ClientId, NodeId)> {
         self.last_writes.keys().copied()
     }

@@ -12,19 +12,21 @@
 //!
 //! A client that uses one node is in no directory entry of that node, and its
 //! statements send no message. A node is *silent* if it is down, or has missed a deadline and sent
-//! no message since. Nothing waits for a silent node.
+//! no message since. No lookup waits for a silent node, and a first commit only until that node's
+//! lease has ended (`read_leases`).
 
 mod announcer;
 mod directory;
 mod lookup;
 mod mirrored;
+mod read_leases;
 mod table;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use rumordb_types::{ClientId, NodeId, VersionVector};
+use rumordb_types::{ClientId, Cut, NodeId, VersionVector};
 use serde::{Deserialize, Serialize};
 
 use self::announcer::Announcer;
@@ -48,6 +50,15 @@ const TIMEOUT_PER_NODE: Duration = Duration::from_millis(1);
 
 const MAX_QUEUED_REQUEST_COUNT: usize = 4096;
 
+/// The purpose for which a session needs the last writes of its client.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Access {
+    /// A read, which must name every node whose writes it may lack. It needs read leases.
+    Read,
+    /// A commit, which follows the writes at the nodes that answer.
+    Commit,
+}
+
 /// A message about clients without a token. An `id` pairs a reply with its request.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ClientMessage {
@@ -58,26 +69,27 @@ pub enum ClientMessage {
     /// `clients` are active at `writer`, whose announcement `target` has not confirmed. Any other
     /// receiver passes the message on to `target`.
     RelayedAnnouncement { writer: NodeId, target: NodeId, clients: Vec<ClientId> },
-    /// Asks for all clients whose writes the receiver has taken or mirrored.
-    DirectoryRequest { id: u64 },
+    /// Asks for all clients whose writes the receiver has taken or mirrored, and for a read lease.
+    /// With `is_first` the receiver has not answered this boot of the sender.
+    DirectoryRequest { id: u64, send_time: Duration, is_first: bool },
     /// Those clients, each with the node that took its writes. `unattributed` has the commits of the
-    /// sender whose clients it has forgotten.
-    DirectoryReply { id: u64, writers: Vec<(ClientId, NodeId)>, unattributed: VersionVector },
+    /// sender whose clients it has forgotten. The first reply has the `mirrored_tokens` of the writes at
+    /// the receiver, whose disk may have lost them.
+    DirectoryReply {
+        id: u64,
+        writers: Vec<(ClientId, NodeId)>,
+        unattributed: VersionVector,
+        mirrored_tokens: Vec<(ClientId, Cut)>,
+        lease_end_time: Duration,
+    },
+    /// Asks for the renewal of a read lease.
+    LeaseRequest { id: u64, send_time: Duration },
+    /// The renewal, with the `clients` whose announcement the receiver may have missed.
+    LeaseReply { id: u64, end_time: Duration, clients: Vec<ClientId> },
     /// Asks for the last writes of `client` at `writer`: the receiver, or a node that it mirrors.
     TokenRequest { id: u64, client: ClientId, writer: NodeId },
     /// Those writes.
     TokenReply { id: u64, writer: NodeId, writes: LastWrites },
-}
-
-impl ClientMessage {
-    /// Returns the node whose clients this message from `sender` announces to `receiver`, if any.
-    pub fn find_announced_node(&self, sender: NodeId, receiver: NodeId) -> Option<NodeId> {
-        match *self {
-            Self::Announcement { .. } => Some(sender),
-            Self::RelayedAnnouncement { writer, target, .. } if target == receiver => Some(writer),
-            _ => None,
-        }
-    }
 }
 
 /// What the sender knows of the last writes of one client at one node.
@@ -127,9 +139,14 @@ impl Clients {
     }
 
     /// Starts to collect the last writes of `client` at all nodes, as the response to `request`.
-    pub fn start_lookup(&mut self, context: &mut Context, request: RequestId, client: ClientId) {
-        let lookup = Lookup::new(request, client, self.table.get_token(client));
-        self.lookups.insert(context.generate_id(), lookup);
+    pub fn start_lookup(
+        &mut self,
+        context: &mut Context,
+        request: RequestId,
+        client: ClientId,
+        access: Access,
+    ) {
+        self.lookups.insert(context.generate_id(), Lookup::new(request, client, access));
     }
 
     /// Makes `client` active, and answers `request` once the other nodes know that.
@@ -173,9 +190,28 @@ impl Clients {
                     .add_writers(context, clients.into_iter().map(|client| (client, writer)));
             }
             ClientMessage::AnnouncementReply { id } => self.announcer.handle_reply(sender, id),
-            ClientMessage::DirectoryReply { id, writers, unattributed } => {
+            ClientMessage::DirectoryReply {
+                id,
+                writers,
+                unattributed,
+                mirrored_tokens,
+                lease_end_time,
+            } => {
+                for (client, token) in mirrored_tokens {
+                    self.table.add_token(client, &token, context.now);
+                }
                 self.directory.add_writers(context, writers);
-                self.directory.handle_reply(sender, id, unattributed);
+                self.directory.handle_reply(sender, id, unattributed, lease_end_time);
+            }
+            ClientMessage::LeaseRequest { id, send_time } => {
+                self.announcer.renew_lease(context, sender, id, send_time)
+            }
+            ClientMessage::LeaseReply { id, end_time, clients } => {
+                self.directory
+                    .add_writers(context, clients.into_iter().map(|client| (client, sender)));
+                if let Some(leases) = &mut self.directory.leases {
+                    leases.extend_lease(sender, id, end_time);
+                }
             }
             ClientMessage::TokenReply { id, writer, writes } => {
                 if let Some(lookup) = self.lookups.get_mut(&id) {
@@ -200,7 +236,7 @@ impl Clients {
     ) {
         while let Some((sender, request)) = self.queued_requests.pop_front() {
             let reply = match request {
-                ClientMessage::DirectoryRequest { id } => {
+                ClientMessage::DirectoryRequest { id, send_time, is_first } => {
                     let clients = self.table.list_clients().into_iter();
                     let clients = clients.chain(self.announcer.list_clients());
                     let mut writers: BTreeSet<_> = self.mirrored.list_writers().collect();
@@ -208,7 +244,17 @@ impl Clients {
                     let mut unattributed = self.table.get_unattributed_commits();
                     unattributed.join(forgotten);
                     let writers = writers.into_iter().collect();
-                    ClientMessage::DirectoryReply { id, writers, unattributed }
+                    let mirrored_tokens =
+                        if is_first { self.mirrored.list_tokens(sender) } else { Vec::new() };
+                    let lease_end_time =
+                        self.announcer.leases.grant_lease(context, sender, send_time);
+                    ClientMessage::DirectoryReply {
+                        id,
+                        writers,
+                        unattributed,
+                        mirrored_tokens,
+                        lease_end_time,
+                    }
                 }
                 ClientMessage::TokenRequest { id, client, writer } => {
                     let writes = LastWrites {
@@ -246,17 +292,29 @@ impl Clients {
     }
 
     /// Sends the announcements and requests that are due, and the responses that are complete.
-    pub fn advance_requests(&mut self, context: &mut Context, view: &View) {
+    /// With `may_have_lost_writes` the disk of this node is old or empty.
+    pub fn advance_requests(
+        &mut self,
+        context: &mut Context,
+        view: &View,
+        may_have_lost_writes: bool,
+    ) {
         let Self { directory, overdue_nodes, .. } = self;
         self.announcer.advance_rounds(context, overdue_nodes);
         self.mirrored.remove_expired_writes(context.now, view);
-        directory.advance_requests(context, view, overdue_nodes, !self.lookups.is_empty());
+        let has_access =
+            |access: &Access| self.lookups.values().any(|lookup| lookup.access == *access);
+        let access = [Access::Read, Access::Commit].into_iter().find(has_access);
+        directory.advance_requests(context, view, overdue_nodes, access);
         self.lookups.values().for_each(|lookup| lookup.expire_requests(context, overdue_nodes));
         let is_finished = |&id: &u64, lookup: &mut Lookup| {
-            lookup.send_requests(context, id, directory, overdue_nodes) && !directory.is_loading()
+            lookup.send_requests(context, id, directory, overdue_nodes)
+                && directory.is_usable(context, lookup.access)
         };
         for (_, lookup) in self.lookups.extract_if(.., is_finished).collect::<Vec<_>>() {
-            lookup.send_response(context, view, directory);
+            // A node that has not answered this boot may mirror the only copy of a lost write.
+            let is_table_partial = may_have_lost_writes && !directory.has_all_mirrored_tokens();
+            lookup.send_response(context, view, directory, (&self.table, is_table_partial));
         }
     }
 }
