@@ -68,7 +68,7 @@ pub async fn take_backup(load: &Load<'_>, options: &RunOptions) -> Result<Option
         };
         ensure!(!manifest_path.exists(), "a failed backup has written {}", manifest_path.display());
         attempt.outcome = Outcome::Failed { code: "failed".into(), message: format!("{error:#}") };
-        load.recorder.lock_history().operations.push(attempt);
+        load.recorder.add_operation(attempt);
         sleep(RETRY_DELAY).await;
     }
     Ok(None)

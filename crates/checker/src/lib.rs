@@ -19,6 +19,7 @@ mod load;
 mod network;
 mod nodes;
 mod observer;
+mod probe;
 mod run;
 mod schema;
 mod summary;

@@ -19,6 +19,7 @@ use crate::client::{
 use crate::history::{BasketShape, Client, ClientKind, Cut, History, NodeName, Query, Request};
 use crate::nodes::NodeList;
 use crate::observer::{self, Digests, record_wait, retry_until_success};
+use crate::probe::probe_nodes;
 use crate::{Limits, schema};
 
 /// The name of the record in the output directory.
@@ -130,11 +131,17 @@ impl<'a> Load<'a> {
                 }
             }
         }
-        faults.await?;
-        stop.cancel();
-        self.recorder.lock_history().load_times = start_time..self.recorder.get_time();
-        clients.join_all().await;
-        Ok(())
+        let load = async {
+            faults.await?;
+            stop.cancel();
+            self.recorder.lock_history().load_times = start_time..self.recorder.get_time();
+            clients.join_all().await;
+            Ok(())
+        };
+        tokio::select! {
+            result = load => result,
+            never = probe_nodes(&self.nodes, &self.recorder) => never,
+        }
     }
 
     /// Waits for identical replicas. It then waits for the last expiry, and for identical replicas again.

@@ -52,6 +52,7 @@ impl Summary {
                 change.nodes.len();
         }
         counts.insert("samples of system.stored_replicas".into(), history.replica_samples.len());
+        counts.insert("late responses to probes".into(), history.stalls.len());
         let saved_writes = history.operations.iter().filter(|operation| operation.is_saved());
         let saved_baskets = saved_writes.filter_map(|operation| match operation.get_write() {
             Some(Write::Basket { id, .. }) => Some(id),

@@ -1,25 +1,20 @@
 //! Each error, timeout and broken connection needs a fault that justifies it.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::BTreeSet;
 use std::ops::Range;
 
-use itertools::Itertools;
-
+use super::held_commits::{SampleIndex, find_commit_without_copy};
 use super::requirements::{Requirements, collect_requirements};
 use super::sessions::{Origins, contains_word};
 use super::tables::UNDEFINED_TABLE;
 use super::{Limits, Promise, Report, convert_to_milliseconds};
 use crate::history::{
-    BasketShape, ClientKind, CommitId, Fault, FaultKind, History, LayoutAction, LayoutChange,
-    Operation, Outcome, Partitions, Query, Request, TableStep, Write,
+    BasketShape, ClientKind, CommitId, DATA_UNAVAILABLE, Fault, FaultKind, HeldCommits, History,
+    LayoutAction, LayoutChange, Operation, Outcome, Partitions, Query, Request, TableStep, Write,
 };
 
-const DATA_UNAVAILABLE: &str = "58R01";
 const ADMIN_SHUTDOWN: &str = "57P01";
 const CANNOT_CONNECT_NOW: &str = "57P03";
-
-/// The longest delay from the recorded start of a fault until it is in effect.
-const FAULT_ONSET_MILLISECONDS: u64 = 1000;
 
 /// The faults during an operation and shortly before it.
 struct FaultContext<'a> {
@@ -30,8 +25,7 @@ struct FaultContext<'a> {
     earliest_time: u64,
     requirements: Requirements,
     origins: &'a Origins<'a>,
-    /// The earlier answers of the operation's node.
-    local_reads: &'a [&'a Operation],
+    samples: &'a SampleIndex<'a>,
 }
 
 pub(super) fn check_availability(
@@ -45,12 +39,8 @@ pub(super) fn check_availability(
     }
     let grace_time = convert_to_milliseconds(limits.fault_grace_time);
     let mut requirements = collect_requirements(history);
-    let mut reads_by_node = HashMap::<_, Vec<&Operation>>::new();
+    let samples = &SampleIndex::new(history);
     for (index, operation) in history.operations.iter().enumerate() {
-        let local_reads = reads_by_node.entry(operation.node).or_default();
-        if matches!(operation.outcome, Outcome::Answered { .. }) {
-            local_reads.push(operation);
-        }
         let mut faults =
             list_recent_faults(history, operation.start_time..operation.end_time, limits);
         // By itself, a rolling restart justifies nothing at the other nodes.
@@ -64,7 +54,7 @@ pub(super) fn check_availability(
             earliest_time: operation.start_time.saturating_sub(grace_time),
             requirements: requirements.remove(&index).unwrap_or_default(),
             origins,
-            local_reads,
+            samples,
         };
         context.check_outcome(limits, report);
     }
@@ -186,50 +176,62 @@ impl FaultContext<'_> {
         }
     }
 
-    /// Returns whether a partition had no reachable replica, or the client depends on a commit
-    /// that may have had no reachable copy.
+    /// Returns whether a partition had no reachable replica that could obtain the client's cut.
     fn may_lack_data(&self) -> bool {
         let unreachable = self.list_unreachable_nodes();
-        let is_unreadable = |nodes: &Vec<_>| {
-            nodes.iter().all(|&node| unreachable.contains(&node) || self.may_lag(node, nodes))
-        };
-        let lacks_replica = |partitions: &Partitions| match self.operation.get_queries() {
-            [Query::Baskets { shape: BasketShape::ReplicatedHeaders, .. }] => {
-                partitions.values().all(is_unreadable)
-            }
-            _ => partitions.values().any(is_unreadable),
-        };
-        self.list_layouts().any(lacks_replica) || self.depends_on_unreachable_write(&unreachable)
-    }
-
-    /// Returns whether the client has written or read a commit of one of the `unreachable` nodes,
-    /// which the clients that use only the operation's node could not read yet.
-    fn depends_on_unreachable_write(&self, unreachable: &BTreeSet<usize>) -> bool {
-        let is_local = |operation: &Operation| {
-            matches!(operation.client.kind, ClientKind::Connection | ClientKind::AddressAtOneNode)
-        };
-        // After the failure of one node, its mirror supplies its commits.
-        let may_lack_mirror =
-            unreachable.len() > 1 || self.faults.iter().any(|fault| fault.kind.affects_network());
-        if is_local(self.operation) || !may_lack_mirror {
-            return false;
-        }
-        let local_cut =
-            self.list_earlier_reads().find(|read| is_local(read)).and_then(Operation::get_cut);
-        let is_missing = |commit: CommitId| {
-            !local_cut.is_some_and(|cut| cut.contains(&commit))
-                && self.find_write(&commit).is_none_or(|write| unreachable.contains(&write.node))
-        };
-        let outage_start = self.faults.iter().map(|fault| fault.start_time).min().unwrap_or(0);
-        self.list_required_commits().any(is_missing)
-            || self.requirements.unknown_write_times.iter().any(|(node, time)| {
-                unreachable.contains(node) && time + self.get_grace_time() >= outage_start
+        // Copies spread once a fault has ended, so the state just before that counts.
+        let Operation { start_time, end_time, .. } = *self.operation;
+        let mut times = self.faults.iter().map(|fault| fault.end_time.clamp(start_time, end_time));
+        times.any(|time| {
+            let samples = self.samples.list_last_samples(time);
+            let is_unreadable = |(&partition, replicas): (&u32, &Vec<usize>)| {
+                replicas.iter().all(|&replica| {
+                    unreachable.contains(&replica)
+                        || self.lacks_source(replica, partition, &samples)
+                })
+            };
+            self.list_layouts().any(|partitions| match self.operation.get_queries() {
+                [Query::Baskets { shape: BasketShape::ReplicatedHeaders, .. }] => {
+                    partitions.iter().all(is_unreadable)
+                }
+                _ => partitions.iter().any(is_unreadable),
             })
+        }) || self.may_depend_on_unknown_write(&unreachable)
     }
 
-    /// Returns the last commit of each origin that the client has written or read.
-    fn list_required_commits(&self) -> impl Iterator<Item = CommitId> {
-        self.requirements.cut.list_last_commits().filter(|commit| commit.sequence > 0)
+    /// Returns whether `samples` show a commit that the operation requires, and whose rows for
+    /// `partition` are neither at `replica` nor at any node that it reaches.
+    fn lacks_source(&self, replica: usize, partition: u32, samples: &[&HeldCommits]) -> bool {
+        let unreachable = list_unreachable_nodes(self.history, &self.faults, replica);
+        let mut sources = samples.to_vec();
+        sources.retain(|sample| !unreachable.contains(&sample.node));
+        let mut required = self.requirements.cut.clone();
+        if let Some(sample) = samples.iter().find(|sample| sample.node == self.operation.node) {
+            required.join(&sample.stable_cut);
+        }
+        // A commit is in its node's log, also if it is newer than the sample of that log.
+        let is_newer_than_sample = |commit: &CommitId| {
+            self.find_write(commit).is_some_and(|write| {
+                let sample = samples.iter().find(|sample| sample.node == write.node);
+                !unreachable.contains(&write.node)
+                    && sample.is_none_or(|sample| sample.start_time <= write.end_time)
+            })
+        };
+        sources.iter().any(|sample| sample.node == replica)
+            && (required.list_last_commits())
+                .filter_map(|commit| find_commit_without_copy(&sources, partition, &commit))
+                .any(|commit| !is_newer_than_sample(&commit))
+    }
+
+    /// Returns whether the client has no token, and has just written at one of the `unreachable`
+    /// nodes without learning the commit id. No sample can show the copies of such a write.
+    fn may_depend_on_unknown_write(&self, unreachable: &BTreeSet<usize>) -> bool {
+        let outage_start = self.faults.iter().map(|fault| fault.start_time).min().unwrap_or(0);
+        let grace_time = self.operation.start_time - self.earliest_time;
+        // Only a mirror can have reported the write of a failed node, so it must have failed too.
+        unreachable.len() > 1
+            && (self.requirements.unknown_write_times.iter())
+                .any(|(node, time)| unreachable.contains(node) && time + grace_time >= outage_start)
     }
 
     /// Returns the write with the id `commit`, or else the nearest recorded one of its origin.
@@ -237,72 +239,6 @@ impl FaultContext<'_> {
         let writes = self.origins.get(&commit.origin)?;
         let write = writes.range(commit.sequence..).next().or(writes.last_key_value());
         write.map(|(_, &write)| write)
-    }
-
-    /// Returns the answers that the node gave before the operation, the newest first.
-    fn list_earlier_reads(&self) -> impl Iterator<Item = &Operation> {
-        let reads = self.local_reads.iter().rev().copied();
-        reads.filter(|read| read.end_time <= self.operation.start_time)
-    }
-
-    fn get_grace_time(&self) -> u64 {
-        self.operation.start_time - self.earliest_time
-    }
-
-    /// Returns whether the node has scanned all partitions, at a cut with all that the client
-    /// requires, since the last fault began. Then no reachable replica lags behind that.
-    fn has_scanned_requirements(&self) -> bool {
-        let fault_start = self.faults.iter().map(|fault| fault.start_time).max().unwrap_or(0);
-        let mut reads = self.list_earlier_reads().take_while(|read| read.end_time > fault_start);
-        reads.any(|read| {
-            let is_full_scan = |query: &Query| {
-                matches!(query, Query::Counters | Query::Prices | Query::StoreTotals { .. })
-            };
-            read.start_time > fault_start + FAULT_ONSET_MILLISECONDS
-                && read.get_queries().iter().any(is_full_scan)
-                && read
-                    .get_cut()
-                    .is_some_and(|cut| cut.find_missing_commit(&self.requirements.cut).is_none())
-        })
-    }
-
-    /// Returns whether `replica` has missed writes that the session may have read at one of its `peers`,
-    /// and later faults removed all peers before it could catch up. That takes at most as long as the
-    /// first fault lasted, and at most the grace time.
-    fn may_lag(&self, replica: usize, peers: &[usize]) -> bool {
-        let (node, grace_time) = (&self.operation.node, self.get_grace_time());
-        let is_separated = |&peer: &usize| {
-            peer == replica || self.faults.iter().any(|fault| is_unreachable(fault, peer, replica))
-        };
-        if !peers.iter().all(is_separated) || self.has_scanned_requirements() {
-            return false;
-        }
-        // These faults end only when their node has caught up.
-        let leaves_backlog =
-            |fault: &&Fault| !fault.kind.affects_disk() && fault.kind != FaultKind::RollingRestart;
-        let pairs =
-            self.history.faults.iter().filter(leaves_backlog).cartesian_product(&self.faults);
-        let mut cases = pairs.cartesian_product(peers.iter().filter(|&&peer| peer != replica));
-        cases.any(|((first, second), &peer)| {
-            let catch_up_time = (first.end_time - first.start_time).min(grace_time);
-            let had_access =
-                first.end_time < second.start_time || !is_unreachable(first, peer, *node);
-            let was_missed = |commit| {
-                self.find_write(&commit)
-                    .is_some_and(|write| write.end_time + grace_time >= first.start_time)
-            };
-            // A node chooses a cut that the replica holds, unless it has seen the replica as down.
-            let may_depend = || {
-                is_unreachable(first, replica, *node)
-                    || self.list_required_commits().any(was_missed)
-            };
-            is_unreachable(first, replica, peer)
-                && is_unreachable(second, peer, replica)
-                && (first.start_time + 1..=first.end_time.saturating_add(catch_up_time))
-                    .contains(&second.start_time)
-                && had_access
-                && may_depend()
-        })
     }
 
     /// Returns the layout of the operation, or those before and after a change that it overlaps.

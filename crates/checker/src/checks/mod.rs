@@ -12,6 +12,7 @@ mod convergence;
 mod copies;
 mod counters;
 mod events;
+mod held_commits;
 mod prices;
 mod registers;
 mod requirements;
@@ -128,9 +129,6 @@ pub struct Limits {
     pub fault_grace_time: Duration,
     /// The age from which a missing write needs a notice.
     pub staleness_time: Duration,
-    /// Whether a node without a fault may be too slow to report a client's writes to another node.
-    /// A notice that names it then justifies their omission.
-    pub may_be_overloaded: bool,
 }
 
 impl Limits {
@@ -142,7 +140,6 @@ impl Limits {
         response_time: Duration::from_secs(30),
         fault_grace_time: Duration::from_secs(5),
         staleness_time: Duration::from_secs(15),
-        may_be_overloaded: false,
     };
 }
 

@@ -106,7 +106,7 @@ pub(super) fn must_reflect_write(
         ClientKind::Token => write.get_commit().is_some(),
         ClientKind::AddressAtOneNode | ClientKind::AddressAtAnyNode | ClientKind::Pooled { .. } => {
             let has_required_notice = has_omission_notice(history, read, write)
-                || is_behind_undetected_partition(history, limits, read, write);
+                || is_behind_undetected_partition(history, read, write);
             !(has_required_notice && may_miss_write(history, limits, read, write))
         }
     }

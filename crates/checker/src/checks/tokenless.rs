@@ -10,8 +10,14 @@ use itertools::Itertools;
 
 use super::availability::{list_recent_faults, list_unreachable_nodes};
 use super::sessions::{check_own_writes, has_omission_notice, list_read_cuts};
-use super::{Limits, Report, convert_to_milliseconds};
+use super::{Limits, Report};
 use crate::history::{Cut, FaultKind, History, Operation};
+
+/// The time within which a node must report a client's writes, apart from 1 ms for each node.
+const ANSWER_MILLISECONDS: u64 = 250;
+
+/// The time after which a notice must name every node behind a partition.
+const DETECTION_MILLISECONDS: u64 = 4000;
 
 /// The acknowledged writes of one client, in the order of their acknowledgements.
 type Writes<'a> = Vec<&'a Operation>;
@@ -68,7 +74,7 @@ pub(super) fn may_miss_write(
     if write.node == operation.node {
         return false;
     }
-    if limits.may_be_overloaded && has_omission_notice(history, operation, write) {
+    if has_omission_notice(history, operation, write) && has_stall(history, operation, write) {
         return true;
     }
     let faults = list_recent_faults(history, operation.start_time..operation.end_time, limits);
@@ -87,11 +93,21 @@ pub(super) fn may_miss_write(
             && may_lack_mirror())
 }
 
+/// Returns whether a probe has found the node of `operation` or of `write` unresponsive, during
+/// `operation` or during a timeout that ended at its start. A node that has missed one timeout is
+/// not asked again until it responds.
+fn has_stall(history: &History, operation: &Operation, write: &Operation) -> bool {
+    history.stalls.iter().any(|stall| {
+        [operation.node, write.node].contains(&stall.node)
+            && stall.start_time <= operation.end_time
+            && operation.start_time <= stall.end_time + ANSWER_MILLISECONDS
+    })
+}
+
 /// Returns whether `write` was made behind a network partition that began too shortly before
 /// `operation` to be detected. No notice can then name its node.
 pub(super) fn is_behind_undetected_partition(
     history: &History,
-    limits: Limits,
     operation: &Operation,
     write: &Operation,
 ) -> bool {
@@ -99,8 +115,7 @@ pub(super) fn is_behind_undetected_partition(
         fault.kind.affects_network()
             && fault.separates_nodes([write.node, operation.node])
             && (fault.start_time..=fault.end_time).contains(&write.end_time)
-            && operation.start_time
-                <= fault.start_time + convert_to_milliseconds(limits.fault_grace_time)
+            && operation.start_time <= fault.start_time + DETECTION_MILLISECONDS
     })
 }
 

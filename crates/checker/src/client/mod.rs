@@ -19,7 +19,7 @@ use tokio_util::sync::CancellationToken;
 pub use self::connection::Connection;
 use self::connection::SessionState;
 pub use self::generator::{IdCounters, JOIN_STRATEGIES, RequestGenerator, format_settings};
-pub use self::recorder::Recorder;
+pub use self::recorder::{NamedCut, Recorder};
 pub use self::schedule::RowSchedule;
 use crate::Limits;
 use crate::history::{Client, ClientKind, Operation, Outcome, Request, Write};
@@ -224,7 +224,7 @@ impl RecordingClient {
         times: Range<u64>,
         notices: Vec<String>,
     ) {
-        self.recorder.lock_history().operations.push(Operation {
+        self.recorder.add_operation(Operation {
             client: self.identity,
             connection: self.connection_count.saturating_sub(1),
             connect_time: self.connect_time,

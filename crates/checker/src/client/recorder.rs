@@ -1,18 +1,31 @@
 //! The history while it is being recorded, shared by all tasks.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, VecDeque};
 use std::time::{Instant, SystemTime};
 
 use anyhow::Result;
 use parking_lot::{Mutex, MutexGuard};
 use serde::Deserialize;
 
-use crate::history::{Answer, CommitId, Cut, History, Operation, Query, Row};
+use crate::history::{
+    Answer, CommitId, Cut, DATA_UNAVAILABLE, HeldCommits, History, Operation, Outcome, Query,
+    Request, Row,
+};
 use crate::schema::Basket;
+
+/// A sample is discarded if no request fails within this time, the limit for any response.
+const SAMPLE_LIFETIME_MILLISECONDS: u64 = 30_000;
+
+/// A failure also keeps the samples from this long before its request.
+const SAMPLE_MARGIN_MILLISECONDS: u64 = 5_000;
+
+/// A cut with the server's names of the origins.
+pub type NamedCut<'a> = HashMap<&'a str, u32>;
 
 pub struct Recorder {
     start_time: Instant,
     history: Mutex<History>,
+    recent_samples: Mutex<VecDeque<HeldCommits>>,
     origin_indices: Mutex<HashMap<String, usize>>,
     basket_headers: Mutex<HashMap<u32, [i64; 3]>>,
 }
@@ -25,6 +38,7 @@ impl Recorder {
         Self {
             start_time: Instant::now(),
             history: history.into(),
+            recent_samples: Mutex::default(),
             origin_indices: Mutex::default(),
             basket_headers: Mutex::default(),
         }
@@ -37,6 +51,31 @@ impl Recorder {
 
     pub fn lock_history(&self) -> MutexGuard<'_, History> {
         self.history.lock()
+    }
+
+    /// Adds `operation` to the history, and if it has failed, the samples of that time.
+    pub fn add_operation(&self, operation: Operation) {
+        let mut history = self.lock_history();
+        if matches!(&operation.outcome, Outcome::Failed { code, .. } if code == DATA_UNAVAILABLE)
+            || operation.request == Request::Backup
+        {
+            let is_relevant = |sample: &HeldCommits| {
+                sample.end_time + SAMPLE_MARGIN_MILLISECONDS >= operation.start_time
+            };
+            let mut samples = self.recent_samples.lock();
+            let first_index = samples.partition_point(|sample| !is_relevant(sample));
+            history.held_commits.extend(samples.drain(first_index..));
+        }
+        history.operations.push(operation);
+    }
+
+    /// Keeps `sample` for the requests that are running. Most samples never enter the history.
+    pub fn add_sample(&self, sample: HeldCommits) {
+        let mut samples = self.recent_samples.lock();
+        let expired_count = samples
+            .partition_point(|old| old.end_time + SAMPLE_LIFETIME_MILLISECONDS < sample.end_time);
+        samples.drain(..expired_count);
+        samples.push_back(sample);
     }
 
     /// Returns the smallest version vector with all acknowledged commits.
@@ -70,14 +109,19 @@ impl Recorder {
 
     /// Parses a value of `rumordb.last_cut`.
     pub fn parse_cut(&self, json: &str) -> Result<Cut> {
-        let mut cut = Cut::default();
-        for (origin, sequence) in serde_json::from_str::<HashMap<&str, u32>>(json)? {
-            cut.add_commit(&CommitId { origin: self.intern_origin(origin), sequence });
-        }
-        Ok(cut)
+        Ok(self.intern_cut(&serde_json::from_str(json)?))
     }
 
-    fn intern_origin(&self, name: &str) -> usize {
+    pub fn intern_cut(&self, named_cut: &NamedCut) -> Cut {
+        let mut cut = Cut::default();
+        for (origin, &sequence) in named_cut {
+            cut.add_commit(&CommitId { origin: self.intern_origin(origin), sequence });
+        }
+        cut
+    }
+
+    /// Returns the index of the origin `name` in the history.
+    pub fn intern_origin(&self, name: &str) -> usize {
         let mut indices = self.origin_indices.lock();
         if let Some(&index) = indices.get(name) {
             return index;

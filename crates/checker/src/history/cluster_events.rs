@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
 
-use super::CommitId;
+use super::{CommitId, Cut};
 
 pub(crate) const REPLICA_COUNT: usize = 3;
 
@@ -113,6 +113,28 @@ pub(crate) struct StoredReplica {
     pub node: usize,
     pub hashes: RangeInclusive<u64>,
     pub row_count: u64,
+}
+
+/// The value of `rumordb.held_commits` at one node.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct HeldCommits {
+    pub node: usize,
+    pub start_time: u64,
+    pub end_time: u64,
+    /// Origins, each with sequences that the node has written or mirrored, and not yet released.
+    pub log_ranges: Vec<(usize, RangeInclusive<u32>)>,
+    /// The version vector of each partition.
+    pub replicas: BTreeMap<u32, Cut>,
+    /// No query at this node reads an older cut.
+    pub stable_cut: Cut,
+}
+
+/// The time for which the response of a node to a probe was overdue.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Stall {
+    pub node: usize,
+    pub start_time: u64,
+    pub end_time: u64,
 }
 
 impl Fault {

@@ -16,6 +16,9 @@ use serde::{Deserialize, Serialize};
 pub use self::cluster_events::*;
 pub(crate) use crate::cut::{CommitId, Cut};
 
+/// The SQLSTATE of a query that cannot read its cut.
+pub(crate) const DATA_UNAVAILABLE: &str = "58R01";
+
 /// The record of one run.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct History {
@@ -30,6 +33,9 @@ pub struct History {
     pub(crate) partitions: Partitions,
     pub(crate) layout_changes: Vec<LayoutChange>,
     pub(crate) replica_samples: Vec<ReplicaSample>,
+    /// What the nodes held at the time of each failed query.
+    pub(crate) held_commits: Vec<HeldCommits>,
+    pub(crate) stalls: Vec<Stall>,
     /// In the order of completion.
     pub(crate) operations: Vec<Operation>,
     pub(crate) faults: Vec<Fault>,

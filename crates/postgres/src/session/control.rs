@@ -4,6 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use itertools::Itertools;
+use rumordb_replication::Replication;
 use rumordb_sql::ResultColumn;
 use rumordb_types::{ColumnType, SqlError, SqlResult, SqlState, Value, VersionVector};
 
@@ -17,6 +19,7 @@ use crate::values::build_batch;
 const SESSION_TOKEN: &str = "rumordb.session_token";
 const LAST_COMMIT: &str = "rumordb.last_commit";
 const LAST_CUT: &str = "rumordb.last_cut";
+const HELD_COMMITS: &str = "rumordb.held_commits";
 const RESERVABLE_BYTES: &str = "rumordb.reservable_bytes";
 const TOKEN_RETRY_COUNT: u32 = 150;
 const TOKEN_RETRY_INTERVAL: Duration = Duration::from_millis(20);
@@ -28,6 +31,7 @@ pub fn describe_show(name: Option<&str>) -> SqlResult<Arc<[ResultColumn]>> {
     let names = match name {
         None => vec!["name", "setting"],
         Some(name @ (SESSION_TOKEN | LAST_COMMIT | LAST_CUT | RESERVABLE_BYTES)) => vec![name],
+        Some(HELD_COMMITS) => vec![HELD_COMMITS],
         Some(name) => vec![Settings::find_canonical_name(name)?],
     };
     let build_column = |name: &str| ResultColumn::new(name, ColumnType::Text);
@@ -46,6 +50,10 @@ impl Session {
             ControlStatement::ResetAll => {
                 self.reset_settings();
                 "RESET"
+            }
+            ControlStatement::Show(name) if name == HELD_COMMITS => {
+                let text = format_held_commits(&self.node.replication).await?;
+                return build_show_result(Some(name), &[vec![Value::Text(text)]]);
             }
             ControlStatement::Show(name) => {
                 if name == SESSION_TOKEN {
@@ -221,6 +229,18 @@ fn build_show_result(name: Option<&str>, rows: &[Vec<Value>]) -> SqlResult<Outco
     let columns = describe_show(name)?;
     let source = RowSource::Batch(build_batch(&columns, rows)?);
     Ok(Outcome::Rows(Rows { columns, source, command: "SHOW" }))
+}
+
+/// Returns the commits in the log and in each replica of this node, and its stable frontier, as JSON.
+async fn format_held_commits(replication: &Replication) -> SqlResult<String> {
+    let log = (replication.list_log_ranges().await?.iter())
+        .map(|(origin, from, to)| format!("[\"{origin}\", {}, {to}]", from + 1))
+        .join(", ");
+    let stable = format_vector(&replication.get_stable_cut().vector);
+    let replicas = (replication.get_storage().list_replicas().iter())
+        .map(|(partition, vector)| format!("\"{}\": {}", partition.id, format_vector(vector)))
+        .join(", ");
+    Ok(format!(r#"{{"log": [{log}], "replicas": {{{replicas}}}, "stable": {stable}}}"#))
 }
 
 fn format_vector(vector: &VersionVector) -> String {

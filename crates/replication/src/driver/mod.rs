@@ -283,6 +283,14 @@ impl Replication {
             .map(drop)
     }
 
+    /// Returns the sequences `(from, to]` of each origin that this node's log holds, ascending.
+    pub async fn list_log_ranges(&self) -> SqlResult<Vec<(rumordb_types::OriginId, u64, u64)>> {
+        match self.send_request(Request::ListLogRanges).await? {
+            Response::LogRanges(ranges) => Ok(ranges),
+            response => unreachable!("expected log ranges, got {response:?}"),
+        }
+    }
+
     /// Returns whether [`Self::wait_until_ready`] would return at once.
     pub fn is_ready(&self) -> bool {
         self.view.load().is_ready()

@@ -49,6 +49,12 @@ impl Protocol {
             Request::WaitForCut { partition, vector, timeout } => {
                 self.cut_waiters.add_waiter(context, id, (partition, &vector), timeout, false);
             }
+            Request::ListLogRanges => {
+                let ranges = self.holders.iter().flat_map(|(&origin, holder)| {
+                    holder.held.list_ranges().into_iter().map(move |(from, to)| (origin, from, to))
+                });
+                context.send_response(id, Ok(Response::LogRanges(ranges.collect())));
+            }
             Request::CatchUpToCut { partition, vector, timeout } => {
                 self.cut_waiters.add_waiter(context, id, (partition, &vector), timeout, true);
             }

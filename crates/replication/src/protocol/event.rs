@@ -61,6 +61,7 @@ pub enum Action {
 #[derive(Debug)]
 #[expect(missing_docs, reason = "those methods describe the variants and their fields")]
 pub enum Request {
+    ListLogRanges,
     Commit(PreparedCommit),
     CatchUpToCut { partition: PartitionId, vector: VersionVector, timeout: Duration },
     WaitForCut { partition: PartitionId, vector: VersionVector, timeout: Duration },
@@ -77,6 +78,8 @@ pub enum Request {
 pub enum Response {
     /// The commit is durable.
     Committed(CommitReceipt),
+    /// The sequences `(from, to]` of each origin that the local log holds.
+    LogRanges(Vec<(OriginId, u64, u64)>),
     /// The awaited condition holds.
     Finished,
     /// The other nodes know that the client writes here.

@@ -18,7 +18,6 @@ const LIMITS: Limits = Limits {
     connect_time: WAIT_TIMEOUT,
     response_time: WAIT_TIMEOUT,
     staleness_time: WAIT_TIMEOUT,
-    may_be_overloaded: true,
     ..Limits::DOCUMENTED
 };
 

@@ -1,9 +1,11 @@
 //! Connections without a session token at several nodes, as in a pool or after a failover.
 
+use futures::future::join_all;
+use itertools::Itertools;
 use rustix::process::Signal;
 use tokio_postgres::Client;
 
-use crate::harness::{Cluster, query_lines, query_rows, wait_until};
+use crate::harness::{Cluster, copy_lines, query_lines, query_rows, wait_for_lines, wait_until};
 
 /// Returns a cluster with the table `stock`, and one client's connections to its first two nodes.
 async fn start_with_pool() -> (Cluster, [Client; 2]) {
@@ -61,4 +63,41 @@ async fn writes_before_and_after_a_failover_become_visible_in_order() {
     })
     .await;
     assert_eq!(ids, ["1", "2"]);
+}
+
+#[tokio::test]
+async fn updates_and_deletions_right_after_a_heal_find_the_rows_of_the_other_side() {
+    let (cluster, [near, far]) = start_with_pool().await;
+    let analyst = cluster.connect_client(0).await;
+    query_rows(&analyst, "SET rumordb.session_token = ''").await;
+    let statements = [
+        "UPDATE stock SET quantity = 1 WHERE id = KEY + 1",
+        "UPDATE stock SET quantity = quantity / 5 WHERE id - 2 = KEY",
+        "DELETE FROM stock WHERE id = KEY + 3",
+        "DELETE FROM stock WHERE id - 4 = KEY",
+    ];
+    let pool = join_all(statements.map(|_| cluster.connect_client(0))).await;
+    // The backlog grows until the statements start before it has been reconciled.
+    for key in [10_000, 40_000, 160_000, 640_000] {
+        cluster.partition_network(&[0, 3]).await;
+        copy_lines(&far, "stock", (key + 5..2 * key).map(|id| format!("{id}\t0"))).await;
+        let rows = (1..=4).map(|offset| format!("({}, 10)", key + offset)).join(", ");
+        query_rows(&far, &format!("INSERT INTO stock VALUES {rows}")).await;
+        let sql =
+            format!("SELECT quantity FROM stock WHERE id - {key} BETWEEN 1 AND 4 ORDER BY id");
+        let lookup = format!("SELECT 1 FROM stock WHERE id = {}", key + 1);
+        cluster.heal_network().await;
+        cluster.wait_for_state(0, &[1], "up").await;
+        let was_reconciling = query_lines(&analyst, &lookup).await.is_empty();
+        let changes = pool.iter().zip(statements).map(async |(client, statement)| {
+            client.execute(&statement.replace("KEY", &key.to_string()), &[]).await.unwrap()
+        });
+        assert_eq!(join_all(changes).await, [1; 4]);
+        assert_eq!(query_lines(&near, &sql).await, ["1", "2"]);
+        wait_for_lines(&analyst, &sql, &["1", "2"]).await;
+        if was_reconciling {
+            return;
+        }
+    }
+    panic!("each backlog was reconciled before node 0 reported node 1 as up");
 }

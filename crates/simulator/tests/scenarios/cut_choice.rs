@@ -70,7 +70,7 @@ fn after_a_heal_only_a_client_with_writes_on_the_other_side_waits_for_them() {
     cluster.remove_faults();
     cluster.faults.reconciliation_delay = 3 * SECOND;
     let acknowledged = history.build_acknowledged_vector();
-    let mut is_complete = false;
+    let (mut is_complete, detection_time) = (false, cluster.now + 4 * SECOND);
     for _ in 0..60 {
         cluster.run_for(SECOND / 2);
         let response = cluster.execute_request(FIRST, Request::FetchClientToken(get_client(other)));
@@ -79,6 +79,7 @@ fn after_a_heal_only_a_client_with_writes_on_the_other_side_waits_for_them() {
         let has_own_writes = plan.cut.vector.covers(&acknowledged);
         let is_down = cluster.get_process(FIRST).unwrap().down_nodes.contains(&other);
         assert!(has_own_writes || (is_down && answer.unanswered_nodes.contains(&other)));
+        assert!(has_own_writes || cluster.now < detection_time, "node {other} stays down");
         is_complete = has_own_writes && history.check_rows(&cluster, &plan);
 
         let reader = get_client(NodeId(4));

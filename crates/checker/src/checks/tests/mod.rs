@@ -1,6 +1,7 @@
 //! Each test builds a correct history, and plants a violation that its check must find.
 
 mod builders;
+mod held_commits;
 mod tokenless;
 mod updates;
 
@@ -366,59 +367,6 @@ fn finds_refused_connection_during_partition() {
         add_fault(history, if is_bad { FaultKind::Partition } else { FaultKind::Pause }, &[0]);
         add_operation(history, TOKEN_CLIENT, 0, Request::Connect, Outcome::TimedOut);
     });
-}
-
-#[test]
-fn finds_failure_with_token_that_its_node_has_read() {
-    assert_planted(&[QueryAvailability], |history, is_bad| {
-        add_fault(history, FaultKind::Partition, &[0]);
-        add_basket(history, TOKEN_CLIENT, 1, 1);
-        add_scan(history, OTHER_CLIENT, [0, is_bad.into()], if is_bad { &[1] } else { &[] });
-        add_scan(history, TOKEN_CLIENT, [0, 0], &[]).outcome = build_failure("58R01", NAMED_ERROR);
-    });
-}
-
-#[test]
-fn finds_failure_of_a_client_whose_writes_are_on_its_side_of_a_partition() {
-    for kind in [ClientKind::Token, ClientKind::AddressAtAnyNode] {
-        assert_planted(&[QueryAvailability], |history, is_bad| {
-            let client = Client { id: 0, kind };
-            add_fault(history, FaultKind::Partition, if is_bad { &[0, 1] } else { &[0, 2] });
-            add_basket(history, client, 1, 1);
-            add_scan(history, client, [0, 0], &[]).outcome = build_failure("58R01", NAMED_ERROR);
-        });
-    }
-}
-
-#[test]
-fn finds_failure_at_a_replica_that_had_time_to_catch_up() {
-    // The end of the first partition, the time of the last write that the session has read, and
-    // whether another session scans that write during the second partition.
-    for wrong in [
-        (14_000, 12_000, false),
-        (11_000, 10_500, false),
-        (19_000, 0, false),
-        (19_000, 12_000, true),
-    ] {
-        assert_planted(&[QueryAvailability], |history, is_bad| {
-            let (end_time, write_time, is_scanned) =
-                if is_bad { wrong } else { (19_000, 12_000, false) };
-            for (start_time, end_time) in [(10_000, end_time), (20_000, 40_000)] {
-                let fault = Fault::new(FaultKind::Partition, vec![0], start_time);
-                history.faults.push(Fault { end_time, ..fault });
-            }
-            add_basket(history, TOKEN_CLIENT, 1, 1).end_time = write_time;
-            add_scan(history, OTHER_CLIENT, [0, 1], &[1]).end_time = 19_500;
-            if is_scanned {
-                let results = vec![(Query::Prices, Answer::default())];
-                let scan = add_read(history, TOKEN_CLIENT, [0, 1], results);
-                (scan.start_time, scan.end_time) = (25_000, 25_001);
-            }
-            let read = add_scan(history, OTHER_CLIENT, [0, 0], &[]);
-            (read.start_time, read.end_time) = (30_000, 30_001);
-            read.outcome = build_failure("58R01", NAMED_ERROR);
-        });
-    }
 }
 
 #[test]

@@ -42,3 +42,18 @@ fn finds_write_that_is_visible_before_an_earlier_one() {
         });
     }
 }
+
+#[test]
+fn finds_omitted_write_without_a_stall_of_the_two_nodes_at_that_time() {
+    // The stalled node, the end of the stall, and the notice.
+    for wrong in [(2, 1000, OMISSION_NOTICE), (0, 700, OMISSION_NOTICE), (0, 1000, "")] {
+        assert_planted(&[ReadYourWrites], |history, is_bad| {
+            let (node, end_time, notice) = if is_bad { wrong } else { (0, 1000, OMISSION_NOTICE) };
+            history.stalls.push(Stall { node, start_time: 500, end_time });
+            add_basket(history, FIRST_CONNECTION, 0, 1);
+            let read = add_scan(history, FIRST_CONNECTION, [0, 0], &[]);
+            (read.connection, read.node, read.notices) = (1, 1, vec![notice.into()]);
+            (read.start_time, read.end_time) = (1000, 1300);
+        });
+    }
+}
