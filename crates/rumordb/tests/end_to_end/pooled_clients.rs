@@ -80,7 +80,7 @@ async fn updates_and_deletions_right_after_a_heal_find_the_rows_of_the_other_sid
     // The backlog grows until the statements start before it has been reconciled.
     for key in [10_000, 40_000, 160_000, 640_000] {
         cluster.partition_network(&[0, 3]).await;
-        copy_lines(&far, "stock", (key + 5..2 * key).map(|id| format!("{id}\t0"))).await;
+        copy_lines(&far, "stock", (key + 5..2 * key).map(|id| format!("{id}\t0\n"))).await;
         let rows = (1..=4).map(|offset| format!("({}, 10)", key + offset)).join(", ");
         query_rows(&far, &format!("INSERT INTO stock VALUES {rows}")).await;
         let sql =
