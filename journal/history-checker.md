@@ -230,6 +230,21 @@ commit id in a refusal.
 | The simulator accepted any notice without a region, and exempted a node for ever once its disk was replaced | Only commits from before the replacement and without a mirror are exempt. Requiring a region in every case failed 5 of seeds 0 to 99, each at a node that could not write its disk and said that it may lack the writes of all regions. That notice is true, so it alone counts without a region |
 | The tests of backpressure and of a delayed expiry slept, and then asserted that nothing had happened | They wait for a control query and a control expiry, which prove that the work had time to happen |
 
+**A third review, by an author of neither the checks nor the database, replaced the remaining inferences by evidence.** It confirmed the
+last three rows above by reading.
+
+| check | was | is |
+| --- | --- | --- |
+| A lagging replica; a foreign token | Inferred from the schedule: two faults in a row, or any network fault beside a commit of an unreachable node | One rule. Probes record each node's replica vectors, log ranges and stable frontier. A failure needs a required commit that no reachable replica can obtain from a node that it reaches. A mirror on the reader's side therefore makes the failure a violation |
+| Overload, in the tests only | Any omission with a notice | The notice, and a probe of the reader's or the writer's node that was 60 ms late during the read or the 250 ms before it. A probe passes through the SQL and the replication thread |
+| A write behind a new partition | No notice needed for 5 s, against a documented 4 s | Always needs the notice, since reads wait for a lease |
+| The simulator's client after a heal | Any time for which its node counted as down; no statement | At most 4 s. A test on real nodes updates and deletes by key and by predicate, and enlarges the backlog until another client proves that it was not yet reconciled |
+
+Options for the evidence of a lag: `system.replicas` has only digests, and waits for unreachable nodes. Asking the nodes after a failure sees
+the state after a heal. Storing every sample would take gigabytes at 300 nodes (computed), so only those near a failure enter the record.
+For overload, the run-queue times in `/proc` miss a slow debug build, and do not exist for `attach`. What remains inferred is a write
+whose commit id its client never learned: it justifies a failure if its node and a second one are unreachable.
+
 ## Violations
 
 | | symptom | cause | fix |

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, HashMap};
 
 use itertools::Itertools;
 
-use super::tokenless::{is_behind_undetected_partition, may_miss_write};
+use super::tokenless::may_miss_write;
 use super::{Limits, Promise, Report, convert_to_milliseconds, describe_operation};
 use crate::history::{ClientKind, Cut, History, Operation, Outcome};
 
@@ -105,9 +105,8 @@ pub(super) fn must_reflect_write(
         // The client holds a token with the write only if it has also received the commit id.
         ClientKind::Token => write.get_commit().is_some(),
         ClientKind::AddressAtOneNode | ClientKind::AddressAtAnyNode | ClientKind::Pooled { .. } => {
-            let has_required_notice = has_omission_notice(history, read, write)
-                || is_behind_undetected_partition(history, read, write);
-            !(has_required_notice && may_miss_write(history, limits, read, write))
+            !(has_omission_notice(history, read, write)
+                && may_miss_write(history, limits, read, write))
         }
     }
 }

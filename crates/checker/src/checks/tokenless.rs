@@ -16,9 +16,6 @@ use crate::history::{Cut, FaultKind, History, Operation};
 /// The time within which a node must report a client's writes, apart from 1 ms for each node.
 const ANSWER_MILLISECONDS: u64 = 250;
 
-/// The time after which a notice must name every node behind a partition.
-const DETECTION_MILLISECONDS: u64 = 4000;
-
 /// The acknowledged writes of one client, in the order of their acknowledgements.
 type Writes<'a> = Vec<&'a Operation>;
 
@@ -101,21 +98,6 @@ fn has_stall(history: &History, operation: &Operation, write: &Operation) -> boo
         [operation.node, write.node].contains(&stall.node)
             && stall.start_time <= operation.end_time
             && operation.start_time <= stall.end_time + ANSWER_MILLISECONDS
-    })
-}
-
-/// Returns whether `write` was made behind a network partition that began too shortly before
-/// `operation` to be detected. No notice can then name its node.
-pub(super) fn is_behind_undetected_partition(
-    history: &History,
-    operation: &Operation,
-    write: &Operation,
-) -> bool {
-    history.faults.iter().any(|fault| {
-        fault.kind.affects_network()
-            && fault.separates_nodes([write.node, operation.node])
-            && (fault.start_time..=fault.end_time).contains(&write.end_time)
-            && operation.start_time <= fault.start_time + DETECTION_MILLISECONDS
     })
 }
 

@@ -149,8 +149,6 @@ fn finds_omitted_own_write_of_each_kind_of_client() {
             add_basket(history, client, 0, 1);
             let read = add_scan(history, client, [0, 0], &[]);
             (read.connection, read.node, read.notices) = (connection, node, vec![notice.into()]);
-            // A notice is required once the partition can have been detected.
-            (read.start_time, read.end_time) = (5050, 5055);
         });
     }
     assert_planted(&[ReadYourWrites], |history, is_bad| {
