@@ -105,6 +105,7 @@ impl ResourceBudget {
         if let Some(row_count) = config.task_row_count {
             thresholds.bytes_per_task *= row_count.get() as f64 / thresholds.rows_per_thread;
             thresholds.rows_per_thread = row_count.get() as f64;
+            thresholds.merge_fan_in = (row_count.get() / 10).clamp(2, thresholds.merge_fan_in);
         }
         Self {
             thresholds,

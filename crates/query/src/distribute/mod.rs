@@ -160,9 +160,9 @@ impl Distributor<'_> {
         if is_task_local(plan) {
             return self.distribute_task_local(plan);
         }
-        self.rank_limits.extend(
-            find_rank_limit(plan).map(|(window, limit)| (std::ptr::from_ref(window), limit)),
-        );
+        let rank_limit =
+            find_rank_limit(plan).map(|(window, limit)| (std::ptr::from_ref(window), limit));
+        self.rank_limits.extend(rank_limit);
         let children = match plan {
             LogicalPlan::RecursiveQuery(_) => Vec::new(),
             _ => plan.inputs(),
@@ -177,6 +177,8 @@ impl Distributor<'_> {
                 )
             })
             .try_collect()?;
+        // Another consumer of the same operator may need all its rows.
+        rank_limit.and_then(|(window, _)| self.rank_limits.remove(&window));
         let mut fragment = self.apply_node(plan, inputs, preferred_columns)?;
         // A cross join of small inputs can be too much work for the nearest nodes.
         if matches!(plan, LogicalPlan::Join(join) if join.on.is_empty()) {

@@ -3,14 +3,15 @@
 
 use datafusion::common::Result;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
-use datafusion::execution::FunctionRegistry;
-use datafusion::logical_expr::expr::AggregateFunction;
-use datafusion::logical_expr::{Aggregate, Expr, LogicalPlan};
+use datafusion::functions_aggregate::count::count;
+use datafusion::logical_expr::{Aggregate, Expr, LogicalPlan, LogicalPlanBuilder, lit};
 use itertools::Itertools;
 use rumordb_sql::has_volatile_expression;
 
 use super::RewriteContext;
-use super::two_level::{build_upper_level, has_grouping_sets, inline_projections};
+use super::two_level::{
+    build_upper_level, convert_to_aggregate, has_grouping_sets, inline_projections,
+};
 
 pub(super) fn group_distinct_windows(
     plan: LogicalPlan,
@@ -30,28 +31,20 @@ fn rewrite_distinct(node: &LogicalPlan, context: &RewriteContext) -> Option<Logi
     (!has_volatile_expression(input) && !outputs.iter().any(Expr::is_volatile)).then_some(())?;
     let convert_call = |call: &Expr| {
         let Expr::WindowFunction(call) = call.clone().unalias() else { return None };
-        let name = ["sliding_", "recomputed_"]
-            .iter()
-            .find_map(|prefix| call.fun.name().strip_prefix(prefix))?;
-        let function = context.environment.session.udaf(name).ok()?;
         let (parameters, frame) = (&call.params, &call.params.window_frame);
         (parameters.order_by.is_empty()
             && frame.start_bound.is_unbounded()
             && frame.end_bound.is_unbounded())
         .then_some(())?;
-        let aggregate = AggregateFunction::new_udf(
-            function,
-            parameters.args.clone(),
-            false,
-            parameters.filter.clone(),
-            Vec::new(),
-            None,
-        );
+        let aggregate = convert_to_aggregate(&call, context.environment.session)?;
         Some((parameters.partition_by.clone(), Expr::AggregateFunction(aggregate)))
     };
-    let (partitions, calls): (Vec<_>, Vec<_>) =
+    let (partitions, mut calls): (Vec<_>, Vec<_>) =
         window.window_expr.iter().map(convert_call).collect::<Option<_>>()?;
     let keys = partitions.into_iter().all_equal_value().ok()?;
+    // An aggregate without keys has a row even if its input has none.
+    let may_add_row = keys.is_empty();
+    calls.extend(may_add_row.then(|| count(lit(1_i64))));
     let name_all = |values: &[Expr]| {
         values
             .iter()
@@ -81,5 +74,9 @@ fn rewrite_distinct(node: &LogicalPlan, context: &RewriteContext) -> Option<Logi
             .then(|| output.clone())
     };
     let outputs = outputs.into_iter().map(rewrite_output).collect::<Option<_>>()?;
-    build_upper_level(distinct, LogicalPlan::Aggregate(groups), outputs, Vec::new()).ok()
+    let mut groups = LogicalPlanBuilder::new(LogicalPlan::Aggregate(groups));
+    if let Some(row_count) = groups.schema().columns().pop().filter(|_| may_add_row) {
+        groups = groups.filter(Expr::Column(row_count).gt(lit(0_i64))).ok()?;
+    }
+    build_upper_level(distinct, groups.build().ok()?, outputs, Vec::new()).ok()
 }

@@ -13,7 +13,7 @@ use datafusion::functions::expr_fn::{coalesce, greatest, least, random};
 use datafusion::functions_aggregate::expr_fn::{count, max};
 use datafusion::functions_window::rank::rank_udwf;
 use datafusion::functions_window::row_number::row_number_udwf;
-use datafusion::logical_expr::expr::{AggregateFunction, WindowFunction};
+use datafusion::logical_expr::expr::WindowFunction;
 use datafusion::logical_expr::{
     Expr, JoinType, LogicalPlan, LogicalPlanBuilder, Operator, SortExpr, Window, WindowFrame,
     WindowFrameBound, WindowFrameUnits, WindowFunctionDefinition, cast, ident, lit,
@@ -21,6 +21,7 @@ use datafusion::logical_expr::{
 use itertools::Itertools;
 use rumordb_sql::{build_arithmetic, build_key_sample, build_range_bounds, build_range_index};
 
+use super::two_level::convert_to_aggregate;
 use super::window_edges::NeighborCalls;
 use super::{RewriteContext, prune_columns};
 use crate::distribute::find_rank_limit;
@@ -233,7 +234,10 @@ impl<'a> Parts<'a> {
         call: &WindowFunction,
         result_type: &DataType,
     ) -> Result<Option<Expr>> {
-        let name = call.fun.name().split_once('_').unwrap_or_default().1;
+        let Some(aggregate) = convert_to_aggregate(call, self.context.environment.session) else {
+            return Ok(None);
+        };
+        let name = aggregate.func.name();
         let WindowFrame { start_bound, end_bound, .. } = &call.params.window_frame;
         // A running sum of floating-point numbers depends on the order of its additions.
         let is_running = *end_bound == WindowFrameBound::CurrentRow
@@ -246,18 +250,10 @@ impl<'a> Parts<'a> {
         {
             return Ok(None);
         }
-        let (function, parameters) =
-            (self.context.environment.session.udaf(name)?, call.params.clone());
-        let aggregate = AggregateFunction::new_udf(
-            function,
-            parameters.args,
-            false,
-            parameters.filter,
-            Vec::new(),
-            None,
+        let (aggregate, merge_name) = (
+            Expr::AggregateFunction(aggregate.clone()),
+            if name == "count" { "sum" } else { name },
         );
-        let (aggregate, merge_name) =
-            (Expr::AggregateFunction(aggregate), if name == "count" { "sum" } else { name });
         if !is_running {
             return self.add_summary(aggregate, merge_name, Ranges::All).map(Some);
         }

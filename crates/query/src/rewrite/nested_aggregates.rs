@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 
-use arrow::datatypes::DataType;
+use arrow::datatypes::{DataType, FieldRef};
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{DFSchema, Result, ScalarValue};
 use datafusion::logical_expr::{
@@ -127,6 +127,12 @@ fn ungroup_plan(plan: &LogicalPlan, context: &RewriteContext) -> Option<Ungroupe
 fn ungroup_aggregate(aggregate: &Aggregate, group_count: f64) -> Option<UngroupedPlan> {
     (!aggregate.group_expr.is_empty() && !has_grouping_sets(aggregate)).then_some(())?;
     let schema: &DFSchema = aggregate.input.schema();
+    // The rows of one group can differ in such a key: 0 equals -0, and '1 day' equals '24 hours'.
+    let has_variants = |key: &FieldRef| {
+        key.data_type().is_floating() || matches!(key.data_type(), DataType::Interval(_))
+    };
+    let key_fields = &aggregate.schema.fields()[..aggregate.group_expr.len()];
+    (!key_fields.iter().any(has_variants)).then_some(())?;
     let ungroup_call = |call| {
         let call = SimpleCall::parse(call).filter(|call| !call.call.params.distinct)?;
         let mut value = call.argument.clone();

@@ -182,7 +182,10 @@ fn plan_candidates(
     context: &RewriteContext,
 ) -> Result<LogicalPlan> {
     let environment = context.environment;
-    let groups = context.rewrite_joins(remove_unused_columns(groups, environment.session)?)?;
+    // The aggregate must stay the root, where each task applies it to its own rows.
+    let groups = remove_unused_columns(groups, environment.session)?
+        .map_children(|input| context.rewrite_joins(input).map(Transformed::yes))?
+        .data;
     let threshold =
         WindowFunction::new(environment.session.udaf("sliding_min")?, vec![ident("score")]);
     let reports = LogicalPlanBuilder::new(narrow_scans(fuse_scans(groups, environment)?)?)

@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{Column, NullEquality, Result};
-use datafusion::logical_expr::expr::AggregateFunction;
+use datafusion::execution::{FunctionRegistry, SessionState};
+use datafusion::logical_expr::expr::{AggregateFunction, WindowFunction};
 use datafusion::logical_expr::{
     Aggregate, Expr, ExprSchemable, JoinType, LogicalPlan, LogicalPlanBuilder, Projection, lit,
     when,
@@ -131,6 +132,18 @@ pub(super) fn join_on_keys(branches: Vec<LogicalPlan>, key_count: usize) -> Resu
         }?
         .build()
     })
+}
+
+/// Returns the aggregate function that the window function `call` applies to its declared frame.
+pub(super) fn convert_to_aggregate(
+    call: &WindowFunction,
+    session: &SessionState,
+) -> Option<AggregateFunction> {
+    let mut prefixes = ["sliding_", "recomputed_"].into_iter();
+    let name = prefixes.find_map(|prefix| call.fun.name().strip_prefix(prefix))?;
+    let (arguments, filter) = (call.params.args.clone(), call.params.filter.clone());
+    let function = session.udaf(name).ok()?;
+    Some(AggregateFunction::new_udf(function, arguments, false, filter, Vec::new(), None))
 }
 
 /// Returns a reference to the unqualified column `name`.

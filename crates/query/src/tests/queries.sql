@@ -183,3 +183,6 @@ SELECT k, sum(quantity) FROM sales GROUP BY k ORDER BY 2 DESC NULLS LAST, 1 LIMI
 SELECT k, sum(quantity) FROM sales GROUP BY k ORDER BY 2 DESC, 1 LIMIT 2
 SELECT s.k, i.tag, sum(s.amount * i.amount) FROM sales s JOIN items i ON i.id = s.k GROUP BY 1, 2 ORDER BY 3 DESC, 1 LIMIT 1
 SELECT id FROM returns WHERE id < 9 AND k IN (SELECT a.k FROM sales a JOIN sales b ON a.k = b.k AND a.tag <> b.tag)
+-- Windows over no rows, and the highest counts of an outer join.
+SELECT DISTINCT count(*) OVER (), sum(amount) OVER () FROM sales WHERE quantity + id < -5
+SELECT i.id / 3, count(s.id) FROM items i LEFT JOIN sales s ON s.k = i.id GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 2

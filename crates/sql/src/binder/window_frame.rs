@@ -172,14 +172,24 @@ impl Binder<'_> {
                 key.sql_type
             ));
         }
-        let offsets = self.convert_values(offsets, INTERVAL)?;
+        let mut offsets = self.convert_values(offsets, INTERVAL)?;
         match key.sql_type.to_column_type() {
             Date | Timestamp => {
                 *key = self
                     .call_builtin("range_key", vec![self.convert_value(key.clone(), TIMESTAMP)?])?
             }
             TimestampTz => *key = self.call_builtin("range_key", vec![key.clone()])?,
-            Time => *key = self.cast_value(key.clone(), Interval)?,
+            Time => {
+                *key = self.cast_value(key.clone(), Interval)?;
+                // As in `time + interval`, the days and months of an offset have no effect.
+                for offset in &mut offsets {
+                    if let Some(ScalarValue::IntervalMonthDayNano(Some(value))) =
+                        evaluate_constant(offset)
+                    {
+                        *offset = lit(ScalarValue::new_interval_mdn(0, 0, value.nanoseconds));
+                    }
+                }
+            }
             _ => {}
         }
         // An interval is sorted by its length.

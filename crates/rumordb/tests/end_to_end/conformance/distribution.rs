@@ -17,7 +17,9 @@ const SETUP_SQL: &str = "
     INSERT INTO groups SELECT n, 'group ' || n FROM generate_series(0, 49) n";
 
 /// The select lists of queries over `facts`, each with an integer `value`.
-const SELECT_LISTS: [&str; 17] = [
+const SELECT_LISTS: [&str; 19] = [
+    "id, count(amount) OVER (ORDER BY id ROWS 2 PRECEDING EXCLUDE CURRENT ROW) AS value",
+    "id, sum(amount) OVER (ORDER BY id ROWS 2 PRECEDING EXCLUDE CURRENT ROW) AS value",
     "id, lag(amount) OVER (ORDER BY id) - lead(id, 3, 0) OVER (ORDER BY id) AS value",
     "id, lag(id, 5) OVER w + row_number() OVER w AS value",
     "id, sum(id) OVER (w ROWS BETWEEN 6 PRECEDING AND 2 FOLLOWING) AS value",

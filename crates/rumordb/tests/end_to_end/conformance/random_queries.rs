@@ -9,6 +9,7 @@
 //! | `RUMORDB_ROUND_COUNT` | the number of rounds | 2 |
 //! | `RUMORDB_QUERY_COUNT` | the queries of each round | 120 |
 //! | `RUMORDB_QUERY_INDEX` | the only query of a round to run: the lower 32 bits of its seed | all |
+//! | `RUMORDB_ONLY_REWRITE_SHAPES` | if set, every query has the shape of one of the planner's rewrites | one in four |
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, HashSet};
@@ -22,7 +23,7 @@ use rand::{RngExt, SeedableRng};
 use tokio_postgres::Client;
 
 use super::comparison::{Difference, Outcome, fetch_outcome, find_difference};
-use super::generator::{GeneratedQuery, generate_query};
+use super::generator::{GeneratedQuery, generate_query, has_rewrite_shape};
 use super::reference::ReferenceServer;
 use super::tables::{Row, TABLES, Table, format_copy_data};
 use super::value::pick_element;
@@ -253,12 +254,16 @@ fn choose_time_zone(seed: u64, sql: &str) -> &'static str {
 
 fn generate_settings(seed: u64) -> String {
     let random = &mut StdRng::seed_from_u64(!seed);
-    let strategy =
-        pick_element(random, &["auto", "shuffle", "broadcast", "semi_join", "semi_join"]);
-    let mut pick_switch = || *pick_element(random, &["on", "on", "off"]);
-    let (combiner, skew_handling) = (pick_switch(), pick_switch());
+    // Some rewrites apply only under the default settings, which are the first of each list.
+    let has_defaults = has_rewrite_shape(seed) && random.random_bool(0.6);
+    let mut pick_value = |values: &[&'static str]| {
+        if has_defaults { values[0] } else { *pick_element(random, values) }
+    };
+    let strategy = pick_value(&["auto", "shuffle", "broadcast", "semi_join", "semi_join"]);
+    let [combiner, skew_handling] = [0, 1].map(|_| pick_value(&["on", "on", "off"]));
+    let scope = pick_element(random, &["auto", "auto", "each_region"]);
     format!(
-        "SET rumordb.join_strategy = {strategy}; SET rumordb.combiner = {combiner}; SET rumordb.skew_handling = {skew_handling};"
+        "SET rumordb.join_strategy = {strategy}; SET rumordb.combiner = {combiner}; SET rumordb.skew_handling = {skew_handling}; SET rumordb.shuffle_scope = {scope};"
     )
 }
 

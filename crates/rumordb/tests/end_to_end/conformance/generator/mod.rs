@@ -15,6 +15,7 @@ mod evaluation_order;
 mod expression;
 mod from_clause;
 mod predicate;
+mod rewrite_shapes;
 mod select;
 mod window;
 
@@ -53,6 +54,11 @@ impl GeneratedQuery {
     }
 }
 
+/// Returns whether the query of `seed` is from [`rewrite_shapes`].
+pub fn has_rewrite_shape(seed: u64) -> bool {
+    seed % 4 == 3 || std::env::var_os("RUMORDB_ONLY_REWRITE_SHAPES").is_some()
+}
+
 pub fn generate_query(seed: u64, scale: usize, simplified_draws: &HashSet<u64>) -> GeneratedQuery {
     let mut generator = Generator {
         random: Some(StdRng::seed_from_u64(seed)),
@@ -63,7 +69,13 @@ pub fn generate_query(seed: u64, scale: usize, simplified_draws: &HashSet<u64>) 
         form: Form::Any,
         common_tables: Vec::new(),
     };
-    let (sql, shape) = generator.generate_statement();
+    let (sql, shape) = match has_rewrite_shape(seed) {
+        true => (
+            generator.generate_rewrite_shape(),
+            ResultShape { is_ordered: false, rounded_columns: Vec::new() },
+        ),
+        false => generator.generate_statement(),
+    };
     GeneratedQuery { sql, shape, draws: generator.draws }
 }
 
