@@ -78,3 +78,9 @@ partitions had three commits that others lacked, the origin was sealed, and all 
 
 Only the log is imported. A commit that the log had released was on two replicas of every partition. If both are removed as dead before
 the third has caught up, their replicas are not read when they return.
+
+## An import that never ended
+
+A dead node returned with a `COPY` of 50,000 rows, which no member imported. The driver sends a message of 64 KiB or more as an offer,
+which the receiver fetches, and a member cannot call a removed node. The simulator replaces the driver, and the cluster test had only
+small commits. The batches of an import now travel in the call itself, and that test has a large commit.

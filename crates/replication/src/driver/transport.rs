@@ -146,6 +146,8 @@ impl Transport {
             }
             // The receiver has asked for it, and has one pull in flight for each partition.
             Message::PullReply { .. } => None,
+            // The receiver cannot fetch from a removed node, which has one of these in flight.
+            Message::OfferedBatches(_) => None,
             Message::Mirror { .. } => Some(Stage::Mirror),
             Message::Pushes(_) => Some(Stage::Push),
             _ => Some(Stage::Apply),

@@ -95,6 +95,8 @@ async fn writes_of_a_dead_node_apply_once_when_it_returns() {
     let isolated_client = cluster.connect_client(3).await;
     query_rows(&isolated_client, "INSERT INTO stock VALUES (2, 20)").await;
     query_rows(&isolated_client, "UPDATE stock SET quantity = quantity - 3 WHERE id = 1").await;
+    // This commit is too large for an ordinary message.
+    query_rows(&isolated_client, "INSERT INTO stock SELECT generate_series(3, 50000), 1").await;
     cluster.kill_nodes(&[3]).await;
     for observer in 0..3 {
         cluster.wait_for_state(observer, &[3], "down").await;
@@ -112,7 +114,9 @@ async fn writes_of_a_dead_node_apply_once_when_it_returns() {
         })
         .await;
         let client = cluster.connect_client(1).await;
-        wait_for_lines(&client, "SELECT * FROM stock ORDER BY id", &["1|7", "2|20"]).await;
+        wait_for_lines(&client, "SELECT * FROM stock WHERE id < 3 ORDER BY id", &["1|7", "2|20"])
+            .await;
+        wait_for_lines(&client, "SELECT count(*) FROM stock", &["50000"]).await;
         assert_eq!(query_lines(&client, "SELECT kind FROM system.conflicts").await, [""; 0]);
     }
 }
