@@ -22,13 +22,16 @@ enum Command {
         #[arg(long, default_value_t = 1)]
         seed_count: u64,
     },
-    /// Measures the traffic per node, at 60,000 wide rows per second and when idle.
+    /// Measures the traffic per node, during writes and when idle.
     Scaling {
         #[arg(long, default_value_t = 300, value_parser = clap::value_parser!(u16).range(1..))]
         nodes: u16,
         /// The number of boots in which each node writes.
         #[arg(long, default_value_t = 1)]
         boots: u32,
+        /// The number of wide rows that all stores together write.
+        #[arg(long, default_value_t = REFERENCE_ROWS_PER_SECOND, value_parser = clap::value_parser!(u64).range(1..))]
+        rows_per_second: u64,
         #[command(flatten)]
         behavior: StoreBehavior,
     },
@@ -62,8 +65,8 @@ fn main() -> ExitCode {
             println!("seeds {seeds:?}: {} failed {failed_seeds:?}", failed_seeds.len());
             return ExitCode::from(u8::from(!failed_seeds.is_empty()));
         }
-        Command::Scaling { nodes, boots, behavior } => {
-            println!("{:#?}", measure_scaling(nodes, boots, REFERENCE_ROWS_PER_SECOND, behavior))
+        Command::Scaling { nodes, boots, rows_per_second, behavior } => {
+            println!("{:#?}", measure_scaling(nodes, boots, rows_per_second, behavior))
         }
         Command::RegionCut { nodes, regions, minutes, rows } => {
             println!("{:#?}", simulate_region_cut(nodes, regions, minutes, rows))

@@ -11,7 +11,7 @@ use crate::retail::RetailLoad;
 
 pub const REFERENCE_ROWS_PER_SECOND: u64 = 60_000;
 
-/// What the stores' commits depend on, besides each store's own earlier commits.
+/// How the stores write. By default, a commit depends only on its store's earlier commits.
 #[derive(Clone, Copy, Default, clap::Args)]
 pub struct StoreBehavior {
     /// Makes each commit depend on a whole frontier, as after a read.
@@ -20,6 +20,9 @@ pub struct StoreBehavior {
     /// Sends each commit to one of two nodes, so that each store needs an origin at both.
     #[arg(long = "roam")]
     pub is_roaming: bool,
+    /// Cuts region r0 off during the writes.
+    #[arg(long = "cut-region")]
+    pub is_region_cut: bool,
 }
 
 /// The means per node and second.
@@ -73,8 +76,13 @@ pub fn measure_scaling(
         write_for(&mut load, 1);
         load.run_for(Duration::from_secs(20));
     }
+    if behavior.is_region_cut {
+        load.cluster.partition_nodes(&load.cluster.list_region_nodes("r0"));
+        load.run_for(Duration::from_secs(8));
+    }
     write_for(&mut load, 4);
     let ingest = measure_cost(&mut load, |load| write_for(load, 3));
+    load.cluster.remove_faults();
     let staleness = load.wait_until_stable();
     load.run_for(Duration::from_secs(3));
     let idle = measure_cost(&mut load, |load| load.run_for(Duration::from_secs(15)));

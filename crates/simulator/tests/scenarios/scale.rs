@@ -21,7 +21,7 @@ fn a_cut_off_region_keeps_working_and_reconciles_cheaply() {
 #[test]
 fn traffic_stays_within_its_budget() {
     let report =
-        measure_scaling(12, 2, 12 * 200, StoreBehavior { is_reading: true, is_roaming: false });
+        measure_scaling(12, 2, 12 * 200, StoreBehavior { is_reading: true, ..Default::default() });
     assert!(
         report.ingest.message_count < 360 && report.ingest.byte_count < 1_000_000,
         "{report:?}"
@@ -46,7 +46,7 @@ fn gossip_and_cuts_do_not_grow_with_restarts() {
 #[test]
 fn more_origins_cost_no_more_pushes() {
     let [staying, roaming] = [false, true].map(|is_roaming| {
-        measure_scaling(12, 1, 12 * 400, StoreBehavior { is_reading: false, is_roaming })
+        measure_scaling(12, 1, 12 * 400, StoreBehavior { is_roaming, ..Default::default() })
     });
     assert!(roaming.vector_entry_count > 2 * staying.vector_entry_count, "{staying:?} {roaming:?}");
     assert!(
