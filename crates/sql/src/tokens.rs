@@ -4,6 +4,7 @@ use std::collections::HashSet;
 use std::ops::Range;
 
 use datafusion::sql::sqlparser::ast::Expr;
+use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::parser::Parser;
 use datafusion::sql::sqlparser::tokenizer::Token;
 use itertools::Itertools;
@@ -32,6 +33,9 @@ pub(crate) const FRAME_EXCLUSIONS: [&str; 4] =
 /// It is parsed as a quoted name that precedes the group keys.
 pub(crate) const DISTINCT_GROUPING: &str = "GROUP BY DISTINCT";
 
+/// The alias of `USING (...) AS alias` is parsed as two more column names: this one and the alias.
+pub(crate) const JOIN_ALIAS: &str = "USING AS";
+
 /// Returns whether `expression` is the quoted name that stands for `clause`.
 pub(crate) fn is_marker(expression: &Expr, clause: &str) -> bool {
     matches!(expression, Expr::Identifier(name) if name.value == clause)
@@ -46,6 +50,9 @@ pub fn find_unsupported_syntax(parser: &Parser) -> Option<SqlError> {
     }
     if is_at_conflict_predicate(parser) {
         return Some(SqlError::unsupported("an index predicate in ON CONFLICT"));
+    }
+    if is_at_cycle_clause(parser) {
+        return Some(SqlError::unsupported("the CYCLE clause of a recursive query"));
     }
     let starts = parser.index().saturating_sub(4)..=parser.index();
     let (_, clause) = starts.cartesian_product(UNSUPPORTED_CLAUSES).find(|&(start, clause)| {
@@ -64,6 +71,12 @@ fn is_at_conflict_predicate(parser: &Parser) -> bool {
     is_word(get_token(parser.index()), "where")
         && parser.get_current_token().token == Token::RParen
         && list_start.is_some_and(|index| is_word(get_token(index - 1), "conflict"))
+}
+
+/// Returns whether `parser` has stopped at the `CYCLE` that follows a common table expression.
+fn is_at_cycle_clause(parser: &Parser) -> bool {
+    parser.get_current_token().token == Token::RParen
+        && is_word(&parser.peek_token_ref().token, "cycle")
 }
 
 /// Rewrites `tokens`, which have no whitespace, into a form with the same meaning that `sqlparser` accepts.
@@ -101,6 +114,10 @@ impl Rewriter<'_> {
         let previous = index.wrapping_sub(1);
         if self.tokens[index] == Token::LParen {
             return self.rewrite_parentheses(index);
+        }
+        // The parser reads a string at the start of a frame bound as a complete interval.
+        if matches!(self.tokens[index], Token::SingleQuotedString(_)) {
+            return self.wrap_frame_offset(index);
         }
         // In PostgreSQL, a comparison cannot end in a sign.
         if let Token::CustomBinaryOperator(symbol) = &self.tokens[index]
@@ -159,10 +176,9 @@ impl Rewriter<'_> {
         let (previous, end) = (start.wrapping_sub(1), self.group_ends[start]);
         if self.has_phrase(previous, "in") {
             self.wrap_leading_subquery(start);
-        } else if self.has_word(previous, &["any", "all", "some"])
-            && self.has_phrase(start + 1, "values")
-            && self.tokens.get(start + 2) == Some(&Token::LParen)
-        {
+        } else if self.has_phrase(previous, "using") && self.has_phrase(end + 1, "as") {
+            self.move_join_alias(start, end);
+        } else if self.is_misread_subquery(start) {
             self.replace_range(
                 start + 1..start + 1,
                 [Token::make_keyword("SELECT"), Token::Mul, Token::make_keyword("FROM")],
@@ -183,6 +199,59 @@ impl Rewriter<'_> {
             self.deletions.extend([end + 1, end + 2]);
         } else {
             self.move_exclusion(start, end);
+        }
+    }
+
+    /// Returns whether the parenthesis at `start` opens a query that the parser would read as an
+    /// expression: `VALUES` outside `FROM`, or `ANY ((SELECT 1) UNION (SELECT 2))`.
+    fn is_misread_subquery(&self, start: usize) -> bool {
+        let previous = start.wrapping_sub(1);
+        let is_quantified = self.has_word(previous, &["any", "all", "some"]);
+        if self.has_phrase(start + 1, "values")
+            && self.tokens.get(start + 2) == Some(&Token::LParen)
+        {
+            // The rows of an `INSERT` stay as they are, because they take the types of its columns.
+            let verb_index =
+                (0..start).rfind(|&index| self.has_word(index, &["insert", "select", "values"]));
+            let is_query_position = start == 0
+                || self.has_word(previous, &["as", "from", "join", "lateral", "using"])
+                || verb_index.is_some_and(|index| self.has_phrase(index, "insert"));
+            return is_quantified || !is_query_position && !self.has_column_aliases(start);
+        }
+        is_quantified
+            && !self.has_word(start.wrapping_sub(2), &QUERY_CONTINUATIONS)
+            && self.tokens.get(start + 1) == Some(&Token::LParen)
+            && self.has_word(self.group_ends[start + 1] + 1, &QUERY_CONTINUATIONS)
+    }
+
+    /// Returns whether `[AS] name (column, ...)` follows the group at `start`, which is then a table.
+    fn has_column_aliases(&self, start: usize) -> bool {
+        let end = self.group_ends[start];
+        let name = end + 1 + usize::from(self.has_phrase(end + 1, "as"));
+        matches!(self.tokens.get(name), Some(Token::Word(word)) if word.keyword == Keyword::NoKeyword)
+            && self.tokens.get(name + 1) == Some(&Token::LParen)
+    }
+
+    /// Moves the alias of `USING (column, ...) AS alias` into the parentheses at `start` and `end`.
+    fn move_join_alias(&mut self, start: usize, end: usize) {
+        // The `USING` of a `DELETE` can precede a subquery with an alias.
+        if self.list_elements(start).iter().all(|element| element.len() == 1)
+            && let Some(alias) = self.tokens.get(end + 2).cloned()
+        {
+            let marker = Token::make_word(JOIN_ALIAS, Some('"'));
+            self.replace_range(
+                end..end + 3,
+                [Token::Comma, marker, Token::Comma, alias, Token::RParen],
+            );
+        }
+    }
+
+    /// Puts parentheses around `'1 day'::interval`, whose string is at `index`, in a window frame.
+    fn wrap_frame_offset(&mut self, index: usize) {
+        if self.tokens.get(index + 1) == Some(&Token::DoubleColon)
+            && self.has_word(index + 3, &["preceding", "following"])
+        {
+            self.wrap_range(index, index + 3);
         }
     }
 

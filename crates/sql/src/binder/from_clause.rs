@@ -16,6 +16,7 @@ use super::naming::normalize_identifier;
 use super::scope::{Relation, Scope, ScopeColumn, Visibility, find_column};
 use super::typed::{DOUBLE_PRECISION, SqlType, Typed};
 use super::{Binder, build_error, fail, refuse};
+use crate::tokens::JOIN_ALIAS;
 use crate::volatility::has_repeated_call;
 use crate::wrap_error;
 
@@ -31,18 +32,21 @@ impl Binder<'_> {
                 columns: Vec::new(),
             });
         };
-        rest.iter().try_fold(self.bind_joins(first, scope)?, |left, table| {
-            let right = match is_lateral(&table.relation) {
-                true => self.bind_joins(table, &scope.enter_relation(&left))?,
-                false => self.bind_joins(table, scope)?,
-            };
+        rest.iter().try_fold(self.bind_joins(first, scope, scope)?, |left, table| {
+            let right = self.bind_joins(table, scope, &scope.enter_relation(&left))?;
             self.join_relations(left, right, JoinType::Inner, &JoinConstraint::None, scope)
         })
     }
 
-    fn bind_joins(&self, table: &ast::TableWithJoins, scope: &Scope) -> Result<Relation> {
+    /// `lateral_scope` extends `scope` with the earlier items of `FROM`, which only a lateral item sees.
+    fn bind_joins(
+        &self,
+        table: &ast::TableWithJoins,
+        scope: &Scope,
+        lateral_scope: &Scope,
+    ) -> Result<Relation> {
         table.joins.iter().try_fold(
-            self.bind_table_factor(&table.relation, scope)?,
+            self.bind_table_factor(&table.relation, scope, lateral_scope)?,
             |left, join| {
                 let (join_type, constraint) = match &join.join_operator {
                     JoinOperator::CrossJoin(constraint) => (JoinType::Inner, constraint),
@@ -62,10 +66,8 @@ impl Binder<'_> {
                     JoinOperator::FullOuter(constraint) => (JoinType::Full, constraint),
                     _ => return refuse(format_args!("the join {join}")),
                 };
-                let right = match is_lateral(&join.relation) {
-                    true => self.bind_table_factor(&join.relation, &scope.enter_relation(&left))?,
-                    false => self.bind_table_factor(&join.relation, scope)?,
-                };
+                let lateral_scope = lateral_scope.enter_relation(&left);
+                let right = self.bind_table_factor(&join.relation, scope, &lateral_scope)?;
                 self.join_relations(left, right, join_type, constraint, scope)
             },
         )
@@ -97,7 +99,10 @@ impl Binder<'_> {
             );
         }
         let (mut columns, mut conditions) = (Vec::new(), Vec::new());
-        for name in list_shared_names(&left, &right, constraint) {
+        let mut names = list_shared_names(&left, &right, constraint);
+        let alias_index = names.iter().position(|name| name == JOIN_ALIAS);
+        let alias = alias_index.and_then(|index| names.split_off(index).pop());
+        for name in names {
             let (left_value, right_value) =
                 (take_shared_column(&mut left, &name)?, take_shared_column(&mut right, &name)?);
             conditions.push(self.compare_values(
@@ -111,7 +116,8 @@ impl Binder<'_> {
                 JoinType::Full => self.call_datafusion("coalesce", values)?,
                 _ => values.remove(usize::from(join_type == JoinType::Right)),
             };
-            columns.push(ScopeColumn::new(name, Typed::new(value, sql_type)));
+            let column = ScopeColumn::new(name, Typed::new(value, sql_type));
+            columns.push(ScopeColumn { qualifier: alias.clone(), ..column });
         }
         columns.extend(left.columns.into_iter().chain(right.columns));
         let right_plan = mark_lateral(right.plan, &left.plan);
@@ -152,8 +158,14 @@ impl Binder<'_> {
     }
 
     #[recursive::recursive]
-    fn bind_table_factor(&self, factor: &TableFactor, scope: &Scope) -> Result<Relation> {
+    fn bind_table_factor(
+        &self,
+        factor: &TableFactor,
+        scope: &Scope,
+        lateral_scope: &Scope,
+    ) -> Result<Relation> {
         self.count_relation()?;
+        let scope = if is_lateral(factor) { lateral_scope } else { scope };
         match factor {
             TableFactor::Table { name, alias, args: Some(_), .. }
                 if split_function_name(name)? == "pg_get_keywords" =>
@@ -173,7 +185,7 @@ impl Binder<'_> {
                 self.bind_table_query(subquery, scope)?.apply_alias(alias.as_ref())
             }
             TableFactor::NestedJoin { table_with_joins, alias } => {
-                self.bind_joins(table_with_joins, scope)?.apply_alias(alias.as_ref())
+                self.bind_joins(table_with_joins, scope, lateral_scope)?.apply_alias(alias.as_ref())
             }
             _ => self.bind_table_function(factor, scope),
         }

@@ -133,8 +133,9 @@ impl Binder<'_> {
                 self.call_numeric_function(name, arguments)
             }
             ("power" | "log", [left, right])
-                if arguments.iter().all(|value| value.sql_type.is_exact_number())
-                    && (name == "log" || is_numeric(left) || is_numeric(right)) =>
+                if arguments.iter().all(|value| {
+                    value.sql_type.is_exact_number() || value.sql_type == SqlType::Unknown
+                }) && (name == "log" || is_numeric(left) || is_numeric(right)) =>
             {
                 self.call_numeric_function(name, arguments)
             }

@@ -147,15 +147,29 @@ impl<'a> Scope<'a> {
 
     /// Returns the `(name, value)` of each column of `*` or `qualifier.*`.
     pub(super) fn expand_wildcard(&self, qualifier: Option<&str>) -> Result<Vec<(String, Typed)>> {
-        let columns = self.columns.iter().filter(|column| match qualifier {
+        let is_included = |column: &&ScopeColumn| match qualifier {
             Some(_) => {
                 column.qualifier.as_deref() == qualifier && column.visibility != Visibility::Hidden
             }
             None => column.visibility == Visibility::Visible,
-        });
-        let items = columns.map(|column| (column.name.clone(), column.value.clone())).collect_vec();
+        };
+        // Only a qualified wildcard can refer to a table of an outer query.
+        let level_count = if qualifier.is_some() { usize::MAX } else { 1 };
+        for (depth, scope) in self.iter_levels().take(level_count).enumerate() {
+            let build_item = |column: &ScopeColumn| {
+                let value = match depth {
+                    0 => Ok(column.value.clone()),
+                    _ => scope.build_outer_reference(column),
+                };
+                value.map(|value| (column.name.clone(), value))
+            };
+            let items: Vec<_> =
+                scope.columns.iter().filter(is_included).map(build_item).try_collect()?;
+            if !items.is_empty() {
+                return Ok(items);
+            }
+        }
         match qualifier {
-            _ if !items.is_empty() => Ok(items),
             Some(qualifier) => fail_missing_table(qualifier),
             None => fail(SqlState::SYNTAX_ERROR, "SELECT * with no tables specified is not valid"),
         }

@@ -13,6 +13,7 @@ use super::comparison::build_order_key;
 use super::decorrelation::has_subquery;
 use super::expression::build_case;
 use super::grouping::{refer_to_output, replace_subexpressions};
+use super::literal::evaluate_constant;
 use super::naming::normalize_identifier;
 use super::query::build_sort_key;
 use super::scope::Scope;
@@ -86,7 +87,13 @@ impl Binder<'_> {
             {
                 return super::refuse("ntile with a count that is not constant");
             }
-            ("ntile", 1) => (vec![self.require_type(arguments.remove(0), BIGINT, name)?], INTEGER),
+            ("ntile", 1) => {
+                let count = self.require_type(arguments.remove(0), BIGINT, name)?;
+                if evaluate_constant(&count).is_some_and(|count| count.is_null()) {
+                    return Ok(Typed::new(lit(ScalarValue::Int32(None)), INTEGER));
+                }
+                (vec![count], INTEGER)
+            }
             ("first_value" | "last_value", 1) | ("nth_value", 2) | ("lag" | "lead", 1..=3) => {
                 let offset = (arguments.len() > 1)
                     .then(|| self.require_type(arguments.remove(1), BIGINT, name))
