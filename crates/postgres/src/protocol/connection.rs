@@ -14,7 +14,7 @@ use rumordb_types::{SqlError, SqlState};
 
 use super::extended::Namespace;
 use super::interruption::Interruptions;
-use super::transport::{Received, Transport};
+use super::transport::{FUNCTION_CALL_TYPE, Received, Transport};
 use crate::parser::TransactionStatement;
 use crate::session::{Outcome, PreparedStatement, Session, Settings};
 use crate::values::Argument;
@@ -89,7 +89,7 @@ impl Connection {
                 }
                 Received::Message(message) => (self.handle_message(message).await, false),
                 Received::Rejected { message_type, error } => {
-                    (Err(error.into()), message_type == b'Q')
+                    (Err(error.into()), matches!(message_type, b'Q' | FUNCTION_CALL_TYPE))
                 }
             };
             match result {

@@ -17,6 +17,8 @@ use crate::values::{CHANGED_RESULT_TYPE_MESSAGE, build_encoding_error};
 
 /// The type byte and the length of a message.
 pub const HEADER_BYTES: usize = 5;
+/// The type byte of `FunctionCall`, with which libpq accesses large objects.
+pub const FUNCTION_CALL_TYPE: u8 = b'F';
 /// The free capacity of the input buffer before each read.
 const READ_BYTES: usize = 8 << 10;
 /// The buffered bytes above which output is flushed, and input is not read ahead.
@@ -158,6 +160,8 @@ impl Transport {
                 "message of {total_length} bytes exceeds the limit of {MAX_MESSAGE_BYTES} bytes"
             );
             Some(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message))
+        } else if message_type == FUNCTION_CALL_TYPE {
+            Some(SqlError::unsupported("the protocol message FunctionCall"))
         } else if let Some(frame) = self.input.get(..total_length) {
             find_encoding_error(frame)
         } else {

@@ -143,12 +143,20 @@ impl ParameterType {
             SqlError::new(SqlState::INVALID_BINARY_REPRESENTATION, message)
         };
         // The dimension count, flags and element type, then each dimension's length and lower bound.
-        let header_length = match bytes.first_chunk().map(|&field| i32::from_be_bytes(field)) {
-            Some(0) => 12,
-            Some(1) => 20,
-            _ => return Err(build_error()),
+        let mut read_field = || bytes.try_get_u32().map_err(|_| build_error());
+        let (dimension_count, _flags, element_oid) = (read_field()?, read_field()?, read_field()?);
+        self.check_element_oid(element_oid)?;
+        let (element_count, lower_bound) = match dimension_count {
+            0 => (0, 1),
+            1 => (read_field()?, read_field()?),
+            _ => return Err(SqlError::unsupported("an array with several dimensions")),
         };
-        bytes = bytes.get(header_length..).ok_or_else(build_error)?;
+        if element_count > 0 && lower_bound != 1 {
+            let bound = lower_bound.cast_signed();
+            return Err(SqlError::unsupported(format_args!(
+                "an array with the lower bound {bound}"
+            )));
+        }
         let mut elements = Vec::new();
         while !bytes.is_empty() {
             check_element_count(elements.len())?;
@@ -160,12 +168,35 @@ impl ParameterType {
                 TimeZone::UTC,
             )?);
         }
+        if elements.len() != element_count as usize {
+            return Err(build_error());
+        }
         Ok(Argument::Array(self.column_type, Some(elements)))
+    }
+
+    /// Fails unless `element_oid`, from the header of a binary array, is this type's element type.
+    /// The character types are interchangeable, because inference does not tell their arrays apart.
+    fn check_element_oid(&self, element_oid: u32) -> SqlResult<()> {
+        let is_character = |column_type| get_type_family(column_type) == TypeFamily::Character;
+        match PgType::find_by_oid(element_oid) {
+            Some((found, false))
+                if found.array_oid == self.oid
+                    || is_character(found.column_type) && is_character(self.column_type) =>
+            {
+                Ok(())
+            }
+            _ => {
+                let message = format!(
+                    "binary data has array element type {element_oid} instead of expected {}",
+                    self.column_type
+                );
+                Err(SqlError::new(SqlState::DATATYPE_MISMATCH, message))
+            }
+        }
     }
 }
 
-/// Fails if an array with `element_count` elements has room for no other. Each element becomes a
-/// node of the syntax tree, as a token does.
+/// Fails if an array with `element_count` elements has room for no other.
 fn check_element_count(element_count: usize) -> SqlResult<()> {
     if element_count < MAX_TOKEN_COUNT {
         return Ok(());

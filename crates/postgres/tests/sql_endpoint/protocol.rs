@@ -277,3 +277,21 @@ async fn idle_timeout_ends_only_a_connection_in_a_transaction() {
     assert!(format_error(&connection.await.unwrap().unwrap_err()).starts_with("error 25P03"));
     check_sql(&cluster.connect_client(0).await, "SELECT count(*) FROM t", "[0]").await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn header_of_a_binary_array_is_checked() {
+    let cluster = SqlCluster::start(1, 1).await;
+    let client = cluster.connect_client(0).await;
+    for (element_type, element_count, lower_bound, expected) in [
+        (Type::INT4, 1, 1, "7"),
+        (Type::FLOAT4, 1, 1, "error 42804"),
+        (Type::INT4, 2, 1, "error 22P03"),
+        (Type::INT4, 1, 0, "error 0A000 an array with the lower bound 0"),
+    ] {
+        let fields = [1, 0, element_type.oid(), element_count, lower_bound, 4, 7];
+        let array = RawValue::Binary(fields.map(u32::to_be_bytes).concat());
+        let result = client.query_one("SELECT ($1::int[])[1]::text", &[&array]).await;
+        let actual = result.map_or_else(|error| format_error(&error), |row| row.get(0));
+        assert!(actual.starts_with(expected), "{fields:?}: {actual}");
+    }
+}

@@ -54,3 +54,7 @@ WHERE table_schema = 'public' ORDER BY 1, 5;
 \l
 \dT
 \dx
+-- This sends the protocol message FunctionCall, which fails without closing the connection.
+\set ON_ERROR_STOP off
+\lo_unlink 1
+SELECT 'still connected' AS state;
