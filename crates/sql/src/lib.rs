@@ -25,6 +25,7 @@ mod volatility;
 mod window_order;
 
 pub use binder::aggregate_call::is_aggregate_name;
+pub use binder::long_array::MAX_EXPANDED_ARRAY_LENGTH;
 pub use binder::naming::{derive_column_name, normalize_identifier};
 pub use binder::set_function::is_set_function_name;
 pub use cast::{assign_array, assign_array_in_zone, cast_array, check_assignment, match_utc_cast};
@@ -58,7 +59,7 @@ pub use planning::{
 pub use session::build_session_state;
 pub use shared_plans::{find_root_aggregate, stabilize_shared_plans};
 pub use sql_type::{convert_sql_type, find_column_type};
-pub use text::array::parse_elements;
+pub use text::array::{parse_elements, quote_element};
 pub use text::column::TextColumn;
 pub use text::{format_value, normalize_numeric, parse_text, parse_text_in_zone};
 pub use time_zone::TimeZone;

@@ -1,6 +1,7 @@
 //! Comparisons with long lists.
 
 use itertools::Itertools;
+use rumordb_sql::MAX_EXPANDED_ARRAY_LENGTH;
 
 use crate::harness::{SqlCluster, check_sql, run_sql};
 
@@ -50,4 +51,38 @@ async fn list_of_10000_composite_keys_is_planned() {
         let sql = format!("SELECT b FROM t WHERE (a, b) {operator} ({list}) ORDER BY b");
         check_sql(&client, &sql, expected).await;
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn long_array_literal_has_the_result_of_the_equivalent_short_one() {
+    let cluster = SqlCluster::start(1, 1).await;
+    let client = cluster.connect_client(0).await;
+    let sql = "CREATE TABLE t AS SELECT * FROM (VALUES (1, 'x'), (2, 'y'), (NULL, NULL)) v (a, b)";
+    check_sql(&client, sql, "3").await;
+    for expression in [
+        "a = ANY ('{..., 2}')",
+        "a <> ALL ('{1, NULL, ..., 5000000000}'::bigint[])",
+        "a / 2.0 = ANY ('{..., 0.5}'::numeric[])",
+        "1 - a::float8 = ANY ('{NaN, ..., -0}'::float8[])",
+        "b::char(3) = ANY ('{..., \"x \"}'::varchar[])",
+        "(SELECT min(n) FROM unnest('{NULL, ..., 0.25}'::numeric[]) AS n)",
+    ] {
+        let build_query = |item_count| {
+            let expression = expression.replace("...", &build_list("#", item_count));
+            format!("SELECT {expression} FROM t ORDER BY a")
+        };
+        let expected = run_sql(&client, &build_query(1)).await;
+        assert!(expected.starts_with('['), "{expression}: {expected}");
+        check_sql(&client, &build_query(MAX_EXPANDED_ARRAY_LENGTH), &expected).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn long_array_parameter_keeps_its_elements() {
+    let cluster = SqlCluster::start(1, 1).await;
+    let client = cluster.connect_client(0).await;
+    let samples = [Some("NULL"), None, Some(""), Some(" a,\"b\"\\{}")];
+    let elements = samples.into_iter().cycle().take(MAX_EXPANDED_ARRAY_LENGTH + 1).collect_vec();
+    let row = client.query_one("SELECT $1::text[], '' = ANY ($1)", &[&elements]).await.unwrap();
+    assert!(row.get::<_, Vec<Option<&str>>>(0) == elements && row.get::<_, bool>(1));
 }

@@ -1,6 +1,6 @@
 //! One-dimensional arrays: constructors, casts, subscripts, `ANY` and functions.
 
-use datafusion::common::Result;
+use datafusion::common::{Result, ScalarValue};
 use datafusion::functions_aggregate::expr_fn::array_agg;
 use datafusion::logical_expr::{Expr, ExprFunctionExt, Operator, cast, lit, when};
 use datafusion::sql::sqlparser::ast::{self, AccessExpr, BinaryOperator, Subscript};
@@ -10,6 +10,7 @@ use super::catalog::has_output_function;
 use super::coercion::find_common_type;
 use super::comparison::convert_comparison_operator;
 use super::literal::resolve_type_name;
+use super::long_array::LongArray;
 use super::naming::normalize_identifier;
 use super::operator::fail_undefined_operator;
 use super::scope::{Relation, Scope};
@@ -45,6 +46,14 @@ pub(super) fn reject_variable_elements(sql_type: SqlType) -> Result<()> {
         return refuse("the text of a numeric[] with fractional digits");
     }
     Ok(())
+}
+
+/// Returns the type to which a cast to `array_type` converts each element.
+pub(super) fn get_cast_element_type(array_type: SqlType) -> SqlType {
+    match array_type {
+        SqlType::Array(column_type) => SqlType::Scalar(column_type),
+        _ => array_type.find_element_type().unwrap_or(TEXT),
+    }
 }
 
 fn require_element_type(array: &Typed) -> Result<SqlType> {
@@ -89,6 +98,9 @@ impl Binder<'_> {
         target: SqlType,
         scope: &Scope,
     ) -> Result<Typed> {
+        if let Some(array) = LongArray::match_expression(operand)? {
+            return self.build_long_array(&array.add_cast(target));
+        }
         match self.bind_cast_elements(operand, target, scope)? {
             Some(elements) if elements.is_empty() => self.build_empty_array(target),
             Some(elements) => self.build_array(elements),
@@ -325,14 +337,21 @@ impl Binder<'_> {
         array_type: SqlType,
         scope: &Scope,
     ) -> Result<Option<Vec<Typed>>> {
-        let element_type = match array_type {
-            SqlType::Array(column_type) => SqlType::Scalar(column_type),
-            _ => array_type.find_element_type().unwrap_or(TEXT),
-        };
+        let element_type = get_cast_element_type(array_type);
         let cast_elements = |elements: Vec<Typed>| {
-            elements.into_iter().map(|element| self.cast_to_type(element, element_type)).collect()
+            elements.into_iter().map(|element| self.cast_element(element, element_type)).collect()
         };
         self.bind_array_elements(array, scope)?.map(cast_elements).transpose()
+    }
+
+    /// Casts one element of an array. A NULL gets the narrowest NUMERIC type, so that the other
+    /// elements determine the precision and the scale.
+    pub(super) fn cast_element(&self, element: Typed, target: SqlType) -> Result<Typed> {
+        let is_null = element.expression.as_literal().is_some_and(|literal| literal.is_null());
+        if is_null && target == SqlType::Scalar(ColumnType::UnconstrainedNumeric) {
+            return Ok(Typed::from_scalar(ScalarValue::Decimal128(None, 1, 0)));
+        }
+        self.cast_to_type(element, target)
     }
 
     fn build_empty_array(&self, array_type: SqlType) -> Result<Typed> {

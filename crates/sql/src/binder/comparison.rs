@@ -12,6 +12,7 @@ use rumordb_types::{ColumnType, SqlState};
 
 use super::coercion::{cast_literal, find_common_type};
 use super::expression::check_repetition;
+use super::long_array::LongArray;
 use super::operator::fail_undefined_operator;
 use super::scope::Scope;
 use super::typed::{DOUBLE_PRECISION, INTERVAL, SqlType, TEXT, TIMESTAMP_TZ, Typed};
@@ -85,7 +86,7 @@ pub(super) fn select_by_order(
 }
 
 /// Returns the `AND` of `operands` if `is_all`, and otherwise their `OR`.
-fn combine_predicates(operands: Vec<Expr>, is_all: bool) -> Result<Expr> {
+pub(super) fn combine_predicates(operands: Vec<Expr>, is_all: bool) -> Result<Expr> {
     if operands.len() <= MAX_EXPANDED_LIST_LENGTH {
         let combine = if is_all { Expr::and } else { Expr::or };
         return Ok(operands.into_iter().tree_reduce(combine).unwrap_or_else(|| lit(is_all)));
@@ -348,6 +349,12 @@ impl Binder<'_> {
             };
         }
         let left = self.bind_expression(left, scope)?;
+        if matches!((operator, is_all), (BinaryOperator::Eq, false) | (BinaryOperator::NotEq, true))
+            && let Some(array) = LongArray::match_expression(right)?
+        {
+            let is_member = self.search_long_array(&left, &array)?;
+            return Ok(if is_all { !is_member } else { is_member });
+        }
         let Some(elements) = self.bind_array_elements(right, scope)? else {
             return self.compare_with_array(
                 left,

@@ -24,6 +24,7 @@ mod inherited_order;
 mod key_subquery;
 mod limit;
 mod literal;
+pub(crate) mod long_array;
 pub(crate) mod naming;
 mod operator;
 mod outer_join;

@@ -43,6 +43,8 @@ pub(crate) enum InternalFunction {
     Disjunction,
     /// `(field, ..., list, ...)`: whether a row is in a list of constant rows.
     RowInList,
+    /// `(value, list)`: whether a value is in a constant list that `sort_candidates` has ordered.
+    InSortedList,
     /// `(value, function name, digits)`: `round`, `trunc`, `ceil`, `floor` or `sign` of a NUMERIC.
     RoundNumeric,
     /// `(function name, value, ...)`: a root, power, logarithm or variance of NUMERIC values.
@@ -82,7 +84,7 @@ pub(crate) enum InternalFunction {
 }
 
 /// The functions with their names, in the order of their declaration.
-const FUNCTION_NAMES: [(InternalFunction, &str); 27] = [
+const FUNCTION_NAMES: [(InternalFunction, &str); 28] = [
     (InternalFunction::ArrayFunction, "array_function"),
     (InternalFunction::Cast, "cast_value"),
     (InternalFunction::OrderKey, "order_key"),
@@ -92,6 +94,7 @@ const FUNCTION_NAMES: [(InternalFunction, &str); 27] = [
     (InternalFunction::EncodeRow, "encode_row"),
     (InternalFunction::Disjunction, "disjunction"),
     (InternalFunction::RowInList, "row_in_list"),
+    (InternalFunction::InSortedList, "in_sorted_list"),
     (InternalFunction::RoundNumeric, "round_numeric"),
     (InternalFunction::NumericFunction, "numeric_function"),
     (InternalFunction::OnlyElement, "only_element"),
@@ -174,7 +177,9 @@ impl InternalFunction {
             Self::Format => string::format_rows(arguments),
             Self::EncodeRow => Ok(Arc::new(long_list::encode_rows(arguments)?.try_into_binary()?)),
             Self::Disjunction => long_list::compute_disjunction(arguments),
-            Self::RowInList => Err(SqlError::internal("row_in_list needs its lists as scalars")),
+            Self::RowInList | Self::InSortedList => {
+                Err(SqlError::internal(format!("{self:?} needs its lists as scalars")))
+            }
             Self::RoundNumeric => numeric::round_values(arguments, result_type),
             Self::NumericFunction => numeric::apply_function(arguments),
             Self::OnlyElement => ordered_set::take_only_elements(arguments[0].as_list()),
@@ -248,12 +253,13 @@ impl ScalarUDFImpl for Definition {
 
     fn invoke_with_args(&self, arguments: ScalarFunctionArgs) -> Result<ColumnarValue> {
         let values = &arguments.args[..arguments.args.len() - 1];
-        if self.function == InternalFunction::RowInList {
-            return long_list::test_row_membership(values);
+        match self.function {
+            InternalFunction::RowInList => long_list::test_row_membership(values),
+            InternalFunction::InSortedList => long_list::search_sorted_list(values),
+            function => apply_to_arrays(values, |arrays| {
+                function.compute_result(arrays, arguments.return_type())
+            }),
         }
-        apply_to_arrays(values, |arrays| {
-            self.function.compute_result(arrays, arguments.return_type())
-        })
     }
 }
 

@@ -3,11 +3,12 @@
 //! The optimizer turns a tree of `OR` or `AND` into a chain, takes quadratic time for it, and
 //! recurses once for each operand. It leaves the arguments of a call as they are.
 
+use std::cmp::Ordering;
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, BooleanArray};
-use arrow::compute::or_kleene;
+use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, make_comparator};
+use arrow::compute::{SortOptions, or_kleene, sort};
 use arrow::row::{RowConverter, Rows, SortField};
 use datafusion::common::{Result, ScalarValue, exec_err};
 use datafusion::logical_expr::ColumnarValue;
@@ -30,12 +31,44 @@ pub(super) fn compute_disjunction(predicates: &[ArrayRef]) -> SqlResult<ArrayRef
 /// The second half has one list for each field: `(a, b) IN ((1, 2), (3, 4))` is `a, b, [1, 3], [2, 4]`.
 pub(super) fn test_row_membership(arguments: &[ColumnarValue]) -> Result<ColumnarValue> {
     let (fields, lists) = arguments.split_at(arguments.len() / 2);
-    let read_list = |list: &ColumnarValue| match list {
-        ColumnarValue::Scalar(ScalarValue::List(list)) => Ok(list.value(0)),
-        _ => exec_err!("the rows of an IN list are not constant"),
-    };
     let candidates: Vec<_> = lists.iter().map(read_list).try_collect()?;
     apply_to_arrays(fields, |fields| match_rows(fields, &candidates))
+}
+
+/// Returns the order keys of `candidates` in ascending order, with NULLs first.
+pub(crate) fn sort_candidates(candidates: &ArrayRef) -> SqlResult<ArrayRef> {
+    Ok(sort(&compute_order_keys(candidates)?, None)?)
+}
+
+/// Evaluates `value = ANY (list)`. `arguments` are the value and a result of [`sort_candidates`].
+pub(super) fn search_sorted_list(arguments: &[ColumnarValue]) -> Result<ColumnarValue> {
+    let candidates = read_list(&arguments[1])?;
+    let result_without_match = (candidates.null_count() == 0).then_some(false);
+    apply_to_arrays(&arguments[..1], |values| {
+        let keys = compute_order_keys(&values[0])?;
+        let compare = make_comparator(&candidates, &keys, SortOptions::default())?;
+        let search_row = |row| {
+            let mut range = candidates.null_count()..candidates.len();
+            while !range.is_empty() {
+                let middle = range.start.midpoint(range.end);
+                match compare(middle, row) {
+                    Ordering::Less => range.start = middle + 1,
+                    Ordering::Equal => return Some(true),
+                    Ordering::Greater => range.end = middle,
+                }
+            }
+            result_without_match
+        };
+        let results = (0..keys.len()).map(|row| keys.is_valid(row).then(|| search_row(row))?);
+        Ok(Arc::new(results.collect::<BooleanArray>()))
+    })
+}
+
+fn read_list(list: &ColumnarValue) -> Result<ArrayRef> {
+    match list {
+        ColumnarValue::Scalar(ScalarValue::List(list)) => Ok(list.value(0)),
+        _ => exec_err!("the elements of an IN list are not constant"),
+    }
 }
 
 /// Two rows are compared on the fields in which neither is NULL. A match is true if those are all

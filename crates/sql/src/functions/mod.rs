@@ -15,7 +15,7 @@ pub(crate) mod internal;
 pub(crate) mod interval;
 mod letter_case;
 pub(crate) mod local_time;
-mod long_list;
+pub(crate) mod long_list;
 mod math;
 mod number_format;
 pub(crate) mod numeric;

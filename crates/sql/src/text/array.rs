@@ -77,7 +77,8 @@ pub(super) fn format_lists(
     lists.iter().map(|list| list.map(format_list).transpose()).collect()
 }
 
-fn quote_element(element: Option<&str>) -> String {
+/// Returns `element` as it stands in the text form of an array.
+pub fn quote_element(element: Option<&str>) -> String {
     let Some(text) = element else { return "NULL".into() };
     let is_special =
         |character: char| "{},\"\\".contains(character) || character.is_ascii_whitespace();

@@ -4,7 +4,8 @@ use std::collections::{BTreeSet, HashMap};
 use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{self, Expr, SelectItem, VisitMut, VisitorMut};
-use rumordb_sql::{Parameter, build_array_cast};
+use itertools::Itertools;
+use rumordb_sql::{MAX_EXPANDED_ARRAY_LENGTH, Parameter, build_array_cast, quote_element};
 use rumordb_types::{ColumnType, SqlError, SqlResult, Value};
 
 use crate::limits::{MAX_REPEATED_ARGUMENT_BYTES, check_complexity};
@@ -119,8 +120,13 @@ pub(super) fn build_literal(argument: &Argument) -> Expr {
                 ) => Expr::value(ast::Value::SingleQuotedString(text.clone())),
                 _ => build_literal(element),
             };
-            let elem = elements.iter().map(build_element).collect();
-            let array = Expr::Array(ast::Array { elem, named: true });
+            let is_padded = matches!(element_type, ColumnType::Char { .. });
+            let array = if elements.len() > MAX_EXPANDED_ARRAY_LENGTH && !is_padded {
+                Expr::value(ast::Value::SingleQuotedString(format_elements(elements)))
+            } else {
+                let elem = elements.iter().map(build_element).collect();
+                Expr::Array(ast::Array { elem, named: true })
+            };
             // Strings take their type from their context, as a string that is no element does.
             // No cast names an array of CHAR without a length, so its elements have the casts.
             let omits_cast = elements.iter().any(|element| {
@@ -139,4 +145,18 @@ pub(super) fn build_literal(argument: &Argument) -> Expr {
         }
     };
     Parameter { column_type, text }.into_literal()
+}
+
+/// Returns the text form of the array of `elements`.
+fn format_elements(elements: &[Argument]) -> String {
+    let format_element = |element: &Argument| match element {
+        Argument::Null | Argument::Typed(_, Value::Null) | Argument::Array(..) => {
+            quote_element(None)
+        }
+        Argument::Untyped(text) | Argument::Numeric(text) => quote_element(Some(text)),
+        Argument::Typed(column_type, value) => {
+            quote_element(Some(&format_value(*column_type, value)))
+        }
+    };
+    format!("{{{}}}", elements.iter().map(format_element).format(","))
 }
