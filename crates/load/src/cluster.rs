@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
 use datafusion::sql::sqlparser::parser::Parser;
+use rumordb_storage::{PUBLIC_SCHEMA, RelationName};
 use rumordb_types::{BACKUP_APPLICATION_NAME, ColumnType, SqlError, SqlResult, SqlState};
 use tokio_postgres::config::{ChannelBinding, Host, SslMode};
 use tokio_postgres::{Client, Config, SimpleQueryMessage};
@@ -140,15 +141,12 @@ fn derive_config(template: &Config, host: &str, port: u16) -> Config {
 
 /// Finds the table called `name` as written, or else as SQL reads that name.
 pub async fn fetch_table(client: &Client, name: &str) -> SqlResult<Table> {
-    let query = "SELECT table_name, column_name, data_type, is_nullable, has_default, is_primary_key \
-                 FROM system.columns ORDER BY ordinal";
-    let rows: Vec<[String; 6]> = query_rows(client, query).await?;
-    let unqualified = name.strip_prefix("public.").unwrap_or(name);
-    let unquoted = unqualified.strip_prefix('"').and_then(|name| name.strip_suffix('"'));
-    let sql_name = unquoted
-        .map_or_else(|| unqualified.to_ascii_lowercase(), |name| name.replace("\"\"", "\""));
-    let Some(table_name) =
-        [name, &sql_name].into_iter().find(|name| rows.iter().any(|row| row[0] == *name))
+    let query = "SELECT table_name, column_name, data_type, is_nullable, has_default, is_primary_key, \
+                 schema_name FROM system.columns ORDER BY ordinal";
+    let rows: Vec<[String; 7]> = query_rows(client, query).await?;
+    let sql_name = parse_full_name(name).unwrap_or_default();
+    let Some([table_name, .., schema_name]) =
+        [name, &sql_name].into_iter().find_map(|name| rows.iter().find(|row| row[0] == name))
     else {
         return Err(SqlError::new(
             SqlState::UNDEFINED_TABLE,
@@ -156,27 +154,40 @@ pub async fn fetch_table(client: &Client, name: &str) -> SqlResult<Table> {
         )
         .with_hint("Create it with CREATE TABLE before loading."));
     };
-    let parse_column = |[_, name, data_type, is_nullable, has_default, is_primary_key]: &[String;
-                             6]| {
-        Ok(TableColumn {
-            name: name.clone(),
-            column_type: parse_column_type(data_type)?,
-            is_nullable: is_nullable == "t",
-            has_default: has_default == "t",
-            is_primary_key: is_primary_key == "t",
-        })
-    };
-    let columns = rows.iter().filter(|row| row[0] == table_name).map(parse_column);
+    let parse_column =
+        |[_, name, data_type, is_nullable, has_default, is_primary_key, _]: &[String; 7]| {
+            Ok(TableColumn {
+                name: name.clone(),
+                column_type: parse_column_type(data_type)?,
+                is_nullable: is_nullable == "t",
+                has_default: has_default == "t",
+                is_primary_key: is_primary_key == "t",
+            })
+        };
+    let columns = rows.iter().filter(|row| row[0] == *table_name).map(parse_column);
     Ok(Table {
-        name: table_name.to_owned(),
+        name: table_name.clone(),
+        schema_name: schema_name.clone(),
         columns: columns.collect::<SqlResult<_>>()?,
         is_restored: false,
     })
 }
 
+/// Returns the full name of the table that SQL calls `[schema.]table`.
+fn parse_full_name(text: &str) -> Option<String> {
+    let parts = Parser::new(&PostgreSqlDialect {})
+        .try_with_sql(text)
+        .ok()?
+        .parse_multipart_identifier()
+        .ok()?;
+    let mut parts: Vec<_> = parts.iter().map(rumordb_sql::normalize_identifier).collect();
+    let (name, schema) = (parts.pop()?, parts.pop().unwrap_or_else(|| PUBLIC_SCHEMA.into()));
+    parts.is_empty().then(|| RelationName { schema, name }.to_string())
+}
+
 /// Returns true if `table` has no rows, and false if it has some or cannot be read.
 pub async fn is_table_known_empty(client: &Client, table: &Table) -> bool {
-    let query = format!("SELECT 1 FROM {} LIMIT 1", quote_identifier(&table.name));
+    let query = format!("SELECT 1 FROM {} LIMIT 1", table.quote_name());
     query_rows::<1>(client, &query).await.is_ok_and(|rows| rows.is_empty())
 }
 

@@ -4,11 +4,16 @@ use std::sync::Arc;
 
 use arrow::datatypes::{Field, Schema, SchemaRef};
 use itertools::Itertools;
+use rumordb_storage::RelationName;
 use rumordb_types::{ColumnType, SqlError, SqlResult, SqlState};
+
+use crate::cluster::quote_identifier;
 
 #[derive(Debug)]
 pub struct Table {
+    /// The full name: it starts with `schema_name`, unless that is `public`.
     pub name: String,
+    pub schema_name: String,
     pub columns: Vec<TableColumn>,
     /// Whether its rows come from a backup.
     pub is_restored: bool,
@@ -39,6 +44,13 @@ impl FieldMapping {
 }
 
 impl Table {
+    /// Returns the name for a statement.
+    pub fn quote_name(&self) -> String {
+        let RelationName { schema, name } =
+            RelationName::from_full_name(&self.schema_name, &self.name);
+        format!("{}.{}", quote_identifier(&schema), quote_identifier(&name))
+    }
+
     /// Returns the column called `name`, or else the only one that differs from it just in case,
     /// spaces and punctuation.
     pub fn find_column(&self, name: &str) -> Option<&TableColumn> {

@@ -393,6 +393,7 @@ async fn read_rows(columns: &str, contents: &[u8], arguments: &str) -> SqlResult
     };
     let table = Table {
         is_restored: false,
+        schema_name: "public".into(),
         name: "sales".to_owned(),
         columns: columns.split("; ").map(parse_column).collect(),
     };

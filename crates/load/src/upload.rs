@@ -180,7 +180,7 @@ impl Upload<'_> {
         };
         let statement = format!(
             "COPY {} ({columns}) FROM STDIN (FORMAT arrow{option})",
-            quote_identifier(&self.table.name)
+            self.table.quote_name()
         );
         let mut sink = pin!(await_response(client.copy_in(&statement)).await?);
         send_chunk(sink.as_mut(), Arc::clone(chunk)).await?;

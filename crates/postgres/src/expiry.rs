@@ -84,7 +84,7 @@ pub fn format_parameters(table: &CatalogTable) -> Option<[String; 2]> {
 }
 
 /// Returns whether this is the first node that is up and stores a partition.
-fn is_first_node(replication: &Replication) -> bool {
+pub fn is_first_node(replication: &Replication) -> bool {
     let (network, mut states) =
         (replication.get_network(), replication.list_node_states().into_iter());
     let first = states.find(|&(node, state)| {

@@ -22,6 +22,7 @@ use crate::PostgresConfig;
 use crate::expiry::CutPins;
 use crate::metrics::RequestMetrics;
 use crate::plan::PlanCache;
+use crate::session::TemporarySchemas;
 use crate::system::{RunningQueries, register_service};
 
 /// The statements that may be planned at the same time.
@@ -43,6 +44,7 @@ pub struct Node {
     pub metrics: RequestMetrics,
     pub running_queries: Arc<RunningQueries>,
     pub cut_pins: CutPins,
+    pub temporary_schemas: TemporarySchemas,
     pub token_key: [u8; 32],
     /// The name of the role in the configuration.
     pub administrator: Arc<str>,
@@ -66,6 +68,7 @@ impl Node {
             plan_cache: PlanCache::default(),
             metrics: RequestMetrics::new(),
             cut_pins: CutPins::default(),
+            temporary_schemas: TemporarySchemas::default(),
             token_key: config.token_key,
             administrator: config.user.into(),
             client_addresses: config.client_addresses,

@@ -18,7 +18,7 @@ use crate::access::RoleDirectory;
 use crate::expiry::run_expiry_rounds;
 use crate::node::Node;
 use crate::protocol::{Authenticator, CancelRegistry, Connection, Handshake};
-use crate::session::Session;
+use crate::session::{Session, run_temporary_table_cleanup};
 
 /// All stores of a chain may connect at the same moment.
 const LISTEN_BACKLOG: u32 = 4096;
@@ -73,6 +73,9 @@ impl PostgresServer {
         let node = endpoint.node.clone();
         tasks.spawn(shutdown.clone().run_until_cancelled_owned(endpoint.accept_clients(listener)));
         tasks.spawn(shutdown.clone().run_until_cancelled_owned(run_expiry_rounds(node.clone())));
+        tasks.spawn(
+            shutdown.clone().run_until_cancelled_owned(run_temporary_table_cleanup(node.clone())),
+        );
         Ok(Self { local_address, node, tasks, shutdown_guard: shutdown.drop_guard() })
     }
 

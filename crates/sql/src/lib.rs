@@ -64,3 +64,6 @@ pub use text::column::TextColumn;
 pub use text::{format_value, normalize_numeric, parse_text, parse_text_in_zone};
 pub use time_zone::TimeZone;
 pub use tokens::{disambiguate_tokens, find_unsupported_syntax};
+
+/// The hidden column of a table of `pg_catalog` that holds the OID of that table.
+pub const TABLE_OID_COLUMN: &str = "tableoid";

@@ -36,6 +36,12 @@ pub trait TableResolver {
         None
     }
 
+    /// Returns the columns of the stored table `name` as the enclosing view knows them, if they have
+    /// changed since: each name with its index in the table, or with `None` if it is dropped.
+    fn find_view_columns(&self, _name: &TableReference) -> Option<&[(String, Option<usize>)]> {
+        None
+    }
+
     /// Returns whether only the result columns are needed, and each parameter is a typed NULL.
     fn is_describing(&self) -> bool {
         false

@@ -57,10 +57,12 @@ mod versions;
 
 pub use blocks::{BlockBuilder, build_blocks};
 pub use catalog::{
-    AccessChange, AccessControl, CATALOG_TABLE_ID, Catalog, CatalogChange, CatalogDump,
-    CatalogTable, ChangeId, ColumnSpecification, GrantDump, IndexDefinition, PasswordVerifier,
-    Permission, Privilege, RetentionDump, RetentionPeriod, RetentionPolicy, RoleDump, RoleId,
-    TableChanges, TableDefinition, TableDump, ViewQuery,
+    AccessChange, AccessControl, Alteration, CATALOG_TABLE_ID, Catalog, CatalogChange, CatalogDump,
+    CatalogTable, CatalogView, ChangeId, ColumnSpecification, DatabasePrivilege, GrantDump,
+    IndexDefinition, NewRelation, PUBLIC_SCHEMA, PasswordVerifier, Permission, Privilege,
+    RelationDump, RelationName, RetentionDump, RetentionPeriod, RetentionPolicy, RoleDump, RoleId,
+    SchemaDump, SchemaId, SchemaPrivilege, TEMPORARY_SCHEMA_PREFIX, TableChanges, TableDefinition,
+    TableDump, ViewQuery, ViewSource,
 };
 pub use changed_rows::{ChangedRows, CutRange};
 pub use conflicts::{Conflict, ConflictValue, build_conflict_deletion};

@@ -50,6 +50,10 @@ pub enum ConflictKind {
     ExpiredRow,
     /// A change of the primary key found no row, or a deletion found none because of such a change.
     ConcurrentKeyChange,
+    /// A concurrent `ALTER TABLE` changed the same name, default, owner or comment.
+    ConcurrentAlteration,
+    /// The column was dropped by a commit that had not seen the operation.
+    DroppedColumn,
 }
 
 /// Values with the indices of their columns.
@@ -341,6 +345,8 @@ impl fmt::Display for ConflictKind {
             Self::DroppedTable => "dropped_table",
             Self::DuplicateTable => "duplicate_table",
             Self::DuplicateColumn => "duplicate_column",
+            Self::ConcurrentAlteration => "concurrent_alteration",
+            Self::DroppedColumn => "dropped_column",
             Self::ConcurrentRoleChange => "concurrent_role_change",
             Self::LostCommit => "lost_commit",
             Self::ExpiredRow => "expired_row",
@@ -395,7 +401,10 @@ fn list_values(row: &Row) -> ColumnValues {
 }
 
 /// Returns the value that each assignment sets, or the amount that it adds.
-fn list_assigned_values(schema: &TableSchema, assignments: &[Assignment]) -> ColumnValues {
+pub(crate) fn list_assigned_values(
+    schema: &TableSchema,
+    assignments: &[Assignment],
+) -> ColumnValues {
     let get_value = |assignment: &Assignment| {
         let value = assignment.action.get_operand();
         Some((schema.find_column_by_id(assignment.column)?, value.clone()))

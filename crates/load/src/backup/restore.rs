@@ -15,7 +15,7 @@ use tokio_postgres::Client;
 
 use super::BackupSummary;
 use super::manifest::{Manifest, read_catalog};
-use crate::cluster::{Cluster, await_response, quote_identifier, quote_literal};
+use crate::cluster::{Cluster, await_response, quote_literal};
 use crate::source::{Source, interleave_pieces};
 use crate::table::{Table, TableColumn};
 use crate::upload::upload_pieces;
@@ -43,9 +43,15 @@ pub async fn restore_backup(options: RestoreOptions) -> Result<BackupSummary> {
     let summary = manifest.build_summary(&catalog);
     check_names(&client, &catalog).await.context("nothing was restored")?;
 
-    let tables = CatalogDump { tables: std::mem::take(&mut catalog.tables), ..Default::default() };
+    let tables = CatalogDump {
+        tables: std::mem::take(&mut catalog.tables),
+        schemas: catalog.schemas.clone(),
+        relation_schemas: catalog.relation_schemas.clone(),
+        ..Default::default()
+    };
     create_objects(&client, &tables).await?;
-    let definitions = tables.tables.iter().map(|table| &table.definition).collect_vec();
+    let definitions =
+        tables.tables.iter().map(|table| describe_table(&table.definition, &catalog)).collect_vec();
     let load_tables = async {
         for definition in &definitions {
             let result = load_table(&cluster, definition, &manifest, &options).await;
@@ -54,7 +60,7 @@ pub async fn restore_backup(options: RestoreOptions) -> Result<BackupSummary> {
         create_objects(&cluster.connect_client(0).await.map_err(LoadError)?, &catalog).await
     };
     load_tables.await.map(|()| summary).map_err(|error| {
-        let names = definitions.iter().map(|table| quote_identifier(&table.name)).join(", ");
+        let names = definitions.iter().map(Table::quote_name).join(", ");
         anyhow!("{error:#}\nThe restore is incomplete. To repeat it, first run: DROP TABLE {names}")
     })
 }
@@ -96,12 +102,7 @@ fn format_restore_call(catalog: &CatalogDump) -> Result<String> {
     Ok(format!("CALL rumordb.restore_catalog({})", quote_literal(&serde_json::to_string(catalog)?)))
 }
 
-async fn load_table(
-    cluster: &Cluster,
-    definition: &TableDefinition,
-    manifest: &Manifest,
-    options: &RestoreOptions,
-) -> Result<()> {
+fn describe_table(definition: &TableDefinition, catalog: &CatalogDump) -> Table {
     // A hidden key is loaded too, so that a chunk which is sent twice counts once.
     let columns = definition.columns.iter().enumerate().map(|(index, column)| TableColumn {
         name: column.name.clone(),
@@ -110,14 +111,27 @@ async fn load_table(
         has_default: column.default.is_some(),
         is_primary_key: definition.primary_key.contains(&index),
     });
-    let table =
-        Table { name: definition.name.clone(), columns: columns.collect(), is_restored: true };
+    let schema_name = catalog.get_schema_name(&definition.name).to_owned();
+    Table {
+        name: definition.name.clone(),
+        schema_name,
+        columns: columns.collect(),
+        is_restored: true,
+    }
+}
+
+async fn load_table(
+    cluster: &Cluster,
+    table: &Table,
+    manifest: &Manifest,
+    options: &RestoreOptions,
+) -> Result<()> {
     let upload = async {
         let sources = manifest.list_files(Some(&table.name)).map(|file| {
             let path = options.directory.join(&file.path);
             Source::open(
                 &path,
-                &table,
+                table,
                 &FormatOptions { is_backup: true, ..FormatOptions::default() },
                 cluster.compute_max_chunk_weight(),
             )
@@ -129,7 +143,7 @@ async fn load_table(
         let connection_count = options.connections.map_or_else(get_core_count, usize::from);
         let pieces = stream::iter(pieces).map(Ok).boxed();
         let client = cluster.connect_client(0).await?;
-        upload_pieces(cluster, &client, &table, pieces, byte_count, total_weight, connection_count)
+        upload_pieces(cluster, &client, table, pieces, byte_count, total_weight, connection_count)
             .await
     };
     let (actual, expected) =

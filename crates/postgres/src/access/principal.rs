@@ -2,7 +2,10 @@
 
 use std::sync::Arc;
 
-use rumordb_storage::{AccessControl, CatalogTable, Permission, Privilege, RoleId};
+use rumordb_storage::{
+    AccessControl, CatalogTable, DatabasePrivilege, Permission, Privilege, RoleId, SchemaId,
+    SchemaPrivilege,
+};
 
 /// The role that a client has authenticated as.
 #[derive(Clone)]
@@ -14,6 +17,13 @@ pub enum Principal {
 }
 
 impl Principal {
+    /// Returns the role of [`CatalogTable::owner`]. One that is dropped has no name and no access.
+    pub fn from_owner(access: &AccessControl, owner: Option<RoleId>) -> Self {
+        owner.map_or(Self::Administrator, |role| {
+            Self::Role(access.find_role_name(role).unwrap_or_default().into(), role)
+        })
+    }
+
     /// Returns whether the role may run any statement.
     pub fn is_superuser(&self, access: &AccessControl) -> bool {
         matches!(self, Self::Administrator)
@@ -29,11 +39,48 @@ impl Principal {
         table: &CatalogTable,
         privilege: Privilege,
     ) -> bool {
-        let is_granted = |grantee| {
-            access.has_permission(Permission::Table(grantee, table.privilege_id, privilege))
-        };
-        self.find_role(access).is_some_and(|role| is_granted(Some(role)) || is_granted(None))
+        self.is_granted(access, |grantee| Permission::Table(grantee, table.privilege_id, privilege))
+            || self.is_owner(access, table)
+    }
+
+    /// Returns whether the role may alter `table` and grant privileges on it.
+    pub fn is_owner(&self, access: &AccessControl, table: &CatalogTable) -> bool {
+        table.owner.is_some_and(|owner| self.find_role(access) == Some(owner))
             || self.is_superuser(access)
+    }
+
+    /// Returns whether the role has `privilege` on `schema`.
+    pub fn has_schema_privilege(
+        &self,
+        access: &AccessControl,
+        schema: SchemaId,
+        privilege: SchemaPrivilege,
+    ) -> bool {
+        let is_granted = |privilege| {
+            self.is_granted(access, |grantee| Permission::Schema(grantee, schema, privilege))
+        };
+        self.is_superuser(access) || is_granted(privilege) || is_granted(SchemaPrivilege::Ownership)
+    }
+
+    /// Returns whether the role has `privilege` on the database.
+    pub fn has_database_privilege(
+        &self,
+        access: &AccessControl,
+        privilege: DatabasePrivilege,
+    ) -> bool {
+        self.is_superuser(access)
+            || self.is_granted(access, |grantee| Permission::Database(grantee, privilege))
+    }
+
+    /// Returns whether the role or `PUBLIC` holds the permission that `build_permission` returns for it.
+    fn is_granted(
+        &self,
+        access: &AccessControl,
+        build_permission: impl Fn(Option<RoleId>) -> Permission,
+    ) -> bool {
+        let has_permission = |grantee| access.has_permission(build_permission(grantee));
+        self.find_role(access)
+            .is_some_and(|role| has_permission(Some(role)) || has_permission(None))
     }
 
     fn find_role(&self, access: &AccessControl) -> Option<RoleId> {

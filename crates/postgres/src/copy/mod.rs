@@ -15,12 +15,12 @@ pub use format::CopyFormat;
 use format::Encoding;
 use itertools::Itertools;
 use rumordb_sql::TimeZone;
-use rumordb_storage::Catalog;
 use rumordb_types::{SqlError, SqlResult, SqlState, TableSchema};
 
 use crate::parser::{CopySource, CopyStatement, syntax};
+use crate::plan::NameScope;
 use crate::plan::check::Rule;
-use crate::plan::{ColumnMapping, PlanKind, find_table};
+use crate::plan::{ColumnMapping, PlanKind};
 use crate::values::{Row, build_batch, describe_columns};
 
 /// A `COPY table FROM STDIN`.
@@ -75,7 +75,7 @@ impl CopyInPlan {
 }
 
 /// Plans a `COPY` in either direction.
-pub fn plan_copy(statement: CopyStatement, catalog: &Catalog) -> SqlResult<PlanKind> {
+pub fn plan_copy(statement: CopyStatement, name_scope: &NameScope) -> SqlResult<PlanKind> {
     if !statement.uses_client_stream {
         let message = "permission denied to COPY from or to a file or program of the server";
         let error = SqlError::new(SqlState::INSUFFICIENT_PRIVILEGE, message);
@@ -84,7 +84,7 @@ pub fn plan_copy(statement: CopyStatement, catalog: &Catalog) -> SqlResult<PlanK
     let format = CopyFormat::from_options(&statement.options, statement.is_input)?;
     let query = match statement.source {
         CopySource::Table { name, columns } if statement.is_input => {
-            let table = find_table(catalog, &syntax::get_table_name(&name)?)?;
+            let table = name_scope.get_table(&syntax::get_table_name(&name)?)?;
             let targets = resolve_input_columns(&table.schema, columns, &format)?;
             format.check_forced_columns(&describe_columns(&table.schema, &targets))?;
             let has_key = table.schema.primary_key.iter().all(|column| targets.contains(column));
@@ -127,7 +127,8 @@ fn resolve_input_columns(
     mut names: Vec<String>,
     format: &CopyFormat,
 ) -> SqlResult<Vec<usize>> {
-    let hidden_key = schema.columns.iter().position(|column| column.is_hidden);
+    let hidden_key =
+        schema.primary_key.iter().copied().find(|&index| schema.columns[index].is_hidden);
     if let Some(column) =
         hidden_key.filter(|_| format.encoding == Encoding::Arrow && names.len() > 1)
         && let Some(position) = names.iter().position(|name| *name == schema.columns[column].name)

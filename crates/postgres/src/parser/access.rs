@@ -2,8 +2,8 @@
 
 use datafusion::sql::sqlparser::ast;
 use datafusion::sql::sqlparser::parser::Parser;
-use datafusion::sql::sqlparser::tokenizer::Token;
-use rumordb_storage::Privilege;
+
+use rumordb_storage::{DatabasePrivilege, Privilege, SchemaPrivilege};
 
 use super::cursor::refuse_statement;
 use super::{
@@ -30,10 +30,17 @@ pub struct RoleOptions {
 /// A `GRANT` or a `REVOKE`.
 pub struct PrivilegeChange {
     pub is_grant: bool,
-    pub privileges: Vec<Privilege>,
-    /// `None` for all tables and views.
-    pub tables: Option<Vec<ast::ObjectName>>,
+    pub target: PrivilegeTarget,
     pub role_names: Vec<String>,
+}
+
+/// The privileges of a [`PrivilegeChange`], and the objects that they are on.
+pub enum PrivilegeTarget {
+    Tables(Vec<Privilege>, Vec<ast::ObjectName>),
+    /// All tables and views of the named schemas.
+    AllTables(Vec<Privilege>, Vec<String>),
+    Schemas(Vec<SchemaPrivilege>, Vec<String>),
+    Database(Vec<DatabasePrivilege>, String),
 }
 
 impl AccessStatement {
@@ -108,23 +115,8 @@ fn parse_flag(parser: &mut Parser, word: &str) -> Option<bool> {
 }
 
 fn parse_privilege_change(parser: &mut Parser, is_grant: bool) -> ParserResult<Statement> {
-    const OTHER_OBJECTS: [&str; 6] =
-        ["schema", "database", "sequence", "function", "all sequences", "all functions"];
-    let privileges = parse_privileges(parser);
-    if privileges.is_empty()
-        || !consume_words(parser, "on")
-        || consume_any_words(parser, &OTHER_OBJECTS)
-    {
-        return Ok(refuse_statement(
-            parser,
-            "a privilege other than SELECT, INSERT, UPDATE, DELETE or TRUNCATE on a whole table",
-        ));
-    }
-    let tables = if consume_words(parser, "all tables in schema public") {
-        None
-    } else {
-        consume_words(parser, "table");
-        Some(parser.parse_comma_separated(|parser| parser.parse_object_name(false))?)
+    let Some(target) = parse_privilege_target(parser, is_grant)? else {
+        return Ok(refuse_statement(parser, "this privilege or role membership"));
     };
     expect_words(parser, if is_grant { "to" } else { "from" })?;
     let role_names = parser.parse_comma_separated(parse_name)?;
@@ -133,19 +125,59 @@ fn parse_privilege_change(parser: &mut Parser, is_grant: bool) -> ParserResult<S
     }
     // No privilege depends on another.
     consume_any_words(parser, &["cascade", "restrict"]);
-    let change = PrivilegeChange { is_grant, privileges, tables, role_names };
+    let change = PrivilegeChange { is_grant, target, role_names };
     Ok(Statement::Access(AccessStatement::ChangePrivileges(change)))
 }
 
-fn parse_privileges(parser: &mut Parser) -> Vec<Privilege> {
-    if consume_any_words(parser, &["all privileges", "all"]) {
-        return Privilege::ALL.map(|(privilege, ..)| privilege).into();
-    }
-    let mut privileges = Vec::new();
-    while (privileges.is_empty() || parser.consume_token(&Token::Comma))
-        && let Some(known) = Privilege::ALL.iter().find(|known| consume_words(parser, known.1))
+/// Parses `privileges ON objects`. Returns `None` if rumordb lacks one of them.
+fn parse_privilege_target(
+    parser: &mut Parser,
+    is_grant: bool,
+) -> ParserResult<Option<PrivilegeTarget>> {
+    let is_all = consume_any_words(parser, &["all privileges", "all"]);
+    let mut keywords = (!is_all).then(|| parser.parse_comma_separated(parse_name)).transpose()?;
+    if !consume_words(parser, "on")
+        || consume_any_words(parser, &["sequence", "function", "all sequences", "all functions"])
     {
-        privileges.push(known.0);
+        return Ok(None);
     }
-    privileges
+    let table_privileges =
+        select_privileges(&keywords, &Privilege::ALL.map(|known| (known.0, known.1)));
+    Ok(if consume_words(parser, "schema") {
+        let known = [(SchemaPrivilege::Usage, "usage"), (SchemaPrivilege::Create, "create")];
+        let names = parser.parse_comma_separated(parse_name)?;
+        select_privileges(&keywords, &known)
+            .map(|privileges| PrivilegeTarget::Schemas(privileges, names))
+    } else if consume_words(parser, "database") {
+        // Every role with `LOGIN` can connect.
+        keywords.iter_mut().for_each(|words| words.retain(|word| !is_grant || word != "connect"));
+        let known = [
+            (DatabasePrivilege::Create, "create"),
+            (DatabasePrivilege::Temporary, "temporary"),
+            (DatabasePrivilege::Temporary, "temp"),
+        ];
+        let name = parse_name(parser)?;
+        select_privileges(&keywords, &known)
+            .map(|privileges| PrivilegeTarget::Database(privileges, name))
+    } else if consume_words(parser, "all tables in schema") {
+        let names = parser.parse_comma_separated(parse_name)?;
+        table_privileges.map(|privileges| PrivilegeTarget::AllTables(privileges, names))
+    } else {
+        consume_words(parser, "table");
+        let names = parser.parse_comma_separated(|parser| parser.parse_object_name(false))?;
+        table_privileges.map(|privileges| PrivilegeTarget::Tables(privileges, names))
+    })
+}
+
+/// Returns the `known` privilege of each of `keywords`, or all if there are no keywords.
+fn select_privileges<T: Copy>(
+    keywords: &Option<Vec<String>>,
+    known: &[(T, &str)],
+) -> Option<Vec<T>> {
+    let find_privilege =
+        |word: &String| Some(known.iter().find(|known| known.1.eq_ignore_ascii_case(word))?.0);
+    match keywords {
+        Some(keywords) => keywords.iter().map(find_privilege).collect(),
+        None => Some(known.iter().map(|known| known.0).collect()),
+    }
 }

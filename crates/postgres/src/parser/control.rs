@@ -2,6 +2,7 @@
 
 use datafusion::sql::sqlparser::parser::Parser;
 use datafusion::sql::sqlparser::tokenizer::Token;
+use itertools::Itertools;
 
 use super::{
     BackupCall, ParserResult, Statement, consume_any_words, consume_words, is_at_end, parse_name,
@@ -33,6 +34,7 @@ pub enum ControlStatement {
     Show(String),
     ShowAll,
     DiscardAll,
+    DiscardTemporary,
     /// `DEALLOCATE` of one prepared statement, or of all.
     Deallocate(Option<String>),
     /// `CLOSE` of one cursor or portal, or of all.
@@ -113,6 +115,8 @@ fn parse_control_statement(parser: &mut Parser) -> ParserResult<Option<ControlSt
         ControlStatement::Show(parse_setting_name(parser)?)
     } else if consume_words(parser, "discard all") {
         ControlStatement::DiscardAll
+    } else if consume_any_words(parser, &["discard temp", "discard temporary"]) {
+        ControlStatement::DiscardTemporary
     } else if consume_any_words(parser, &["deallocate prepare", "deallocate"]) {
         ControlStatement::Deallocate(parse_name_or_all(parser)?)
     } else if consume_words(parser, "close") {
@@ -141,7 +145,11 @@ fn parse_set(parser: &mut Parser) -> ParserResult<ControlStatement> {
             || (name == "timezone" && consume_words(parser, "local"));
         let is_interval = name == "timezone" && consume_words(parser, "interval");
         let values = (!is_default).then(|| parser.parse_comma_separated(parse_option_value));
-        let mut value = values.transpose()?.map(|values| values.join(", "));
+        let format_value = |value: String| {
+            if name == "search_path" { rumordb_sql::quote_identifier(&value) } else { value }
+        };
+        let mut value =
+            values.transpose()?.map(|values| values.into_iter().map(format_value).join(", "));
         if is_interval {
             let is_hours =
                 !consume_words(parser, "hour to minute") && consume_words(parser, "hour");

@@ -3,7 +3,7 @@
 use datafusion::sql::sqlparser::ast;
 use datafusion::sql::sqlparser::parser::Parser;
 use datafusion::sql::sqlparser::tokenizer::Token;
-use rumordb_types::SqlResult;
+use rumordb_types::{SqlError, SqlResult, SqlState};
 
 use super::storage_parameters::{StorageParameters, parse_parameter_list};
 use super::{
@@ -17,6 +17,25 @@ pub enum DistributionClause {
     Replicated,
 }
 
+/// How long a table or a view exists.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub enum Persistence {
+    #[default]
+    Permanent,
+    /// `TEMPORARY`.
+    Session,
+    /// `TEMPORARY` with `ON COMMIT DROP`.
+    Transaction,
+}
+
+/// The clauses that both forms of `CREATE TABLE` have.
+#[derive(Default)]
+pub struct TableOptions {
+    pub persistence: Persistence,
+    pub distribution: Option<DistributionClause>,
+    pub parameters: StorageParameters,
+}
+
 /// `CREATE TABLE name [(column_names)] [WITH (parameters)] AS query [WITH [NO] DATA]`.
 pub struct CreateTableAs {
     pub name: ast::ObjectName,
@@ -24,34 +43,46 @@ pub struct CreateTableAs {
     pub column_names: Vec<String>,
     pub query: Box<ast::Query>,
     pub has_data: bool,
-    pub distribution: Option<DistributionClause>,
-    pub parameters: StorageParameters,
+    pub options: TableOptions,
+}
+
+/// If `tokens` are a `CREATE TABLE`, removes the words between those two and returns their meaning.
+pub(super) fn take_persistence(tokens: &mut Vec<Token>) -> Option<Persistence> {
+    const MODIFIERS: [&str; 5] = ["global", "local", "temp", "temporary", "unlogged"];
+    let is_any_word = |token: &Token, words: &[&str]| words.iter().any(|word| is_word(token, word));
+    let end = (1..tokens.len()).find(|&index| !is_any_word(&tokens[index], &MODIFIERS))?;
+    if !is_word(&tokens[0], "create") || !is_word(&tokens[end], "table") {
+        return None;
+    }
+    // An unlogged table is stored like any other, which only makes it more durable.
+    let is_temporary =
+        tokens.drain(1..end).any(|token| is_any_word(&token, &["temp", "temporary"]));
+    Some(if is_temporary { Persistence::Session } else { Persistence::Permanent })
 }
 
 /// Parses `tokens`, which start with `CREATE TABLE`.
-pub(super) fn parse_create_table(mut tokens: Vec<Token>) -> SqlResult<Statement> {
-    let distribution = take_distribution_clause(&mut tokens)?;
-    let parameters = take_parameters(&mut tokens)?;
+pub(super) fn parse_create_table(
+    mut tokens: Vec<Token>,
+    persistence: Persistence,
+) -> SqlResult<Statement> {
+    let options = TableOptions {
+        distribution: take_distribution_clause(&mut tokens)?,
+        parameters: take_parameters(&mut tokens)?,
+        persistence: take_commit_action(&mut tokens, persistence)?,
+    };
     parse_tokens(tokens, |parser| {
         let Some((if_not_exists, name, column_names)) = parser.maybe_parse(parse_as_prefix)? else {
             return Ok(match parser.parse_statement()? {
                 ast::Statement::CreateTable(table) => {
-                    Statement::CreateTable(Box::new(table), distribution, parameters)
+                    Statement::CreateTable(Box::new(table), options)
                 }
                 statement => Statement::Other(Box::new(statement)),
             });
         };
         let query = parser.parse_query()?;
         let has_data = consume_words(parser, "with data") || !consume_words(parser, "with no data");
-        let statement = CreateTableAs {
-            name,
-            if_not_exists,
-            column_names,
-            query,
-            has_data,
-            distribution,
-            parameters,
-        };
+        let statement =
+            CreateTableAs { name, if_not_exists, column_names, query, has_data, options };
         Ok(Statement::CreateTableAs(statement))
     })
 }
@@ -60,13 +91,15 @@ pub(super) fn parse_create_table(mut tokens: Vec<Token>) -> SqlResult<Statement>
 pub(super) fn convert_select_into(mut statement: ast::Statement) -> Statement {
     if let ast::Statement::Query(query) = &mut statement
         && let ast::SetExpr::Select(select) = &mut *query.body
-        && let Some(into) = select.into.as_ref().filter(|into| !into.temporary && !into.unlogged)
+        && let Some(into) = select.into.as_ref()
         && let Some(parts) = match &into.targets[..] {
             [ast::Expr::Identifier(name)] => Some(vec![name.clone()]),
             [ast::Expr::CompoundIdentifier(parts)] => Some(parts.clone()),
             _ => None,
         }
     {
+        let persistence =
+            if into.temporary { Persistence::Session } else { Persistence::Permanent };
         select.into = None;
         return Statement::CreateTableAs(CreateTableAs {
             name: parts.into(),
@@ -74,8 +107,7 @@ pub(super) fn convert_select_into(mut statement: ast::Statement) -> Statement {
             column_names: Vec::new(),
             query: query.clone(),
             has_data: true,
-            distribution: None,
-            parameters: Default::default(),
+            options: TableOptions { persistence, ..TableOptions::default() },
         });
     }
     Statement::Other(Box::new(statement))
@@ -106,6 +138,33 @@ fn take_distribution_clause(tokens: &mut Vec<Token>) -> SqlResult<Option<Distrib
         expect_words(parser, "distributed by")?;
         Ok(Some(DistributionClause::Columns(parse_name_list(parser)?)))
     })
+}
+
+/// Removes the `ON COMMIT` clause, and returns `persistence` as that modifies it.
+fn take_commit_action(tokens: &mut Vec<Token>, persistence: Persistence) -> SqlResult<Persistence> {
+    let mut clauses =
+        ["on commit drop", "on commit preserve rows", "on commit delete rows"].into_iter();
+    let clause = clauses.find(|clause| {
+        let length = clause.split(' ').count();
+        let is_clause = |window: &[Token]| {
+            window.iter().zip(clause.split(' ')).all(|(token, word)| is_word(token, word))
+        };
+        tokens
+            .windows(length)
+            .position(is_clause)
+            .map(|start| tokens.drain(start..start + length))
+            .is_some()
+    });
+    match clause {
+        None => Ok(persistence),
+        Some(_) if persistence == Persistence::Permanent => Err(SqlError::new(
+            SqlState::INVALID_TABLE_DEFINITION,
+            "ON COMMIT can only be used on temporary tables",
+        )),
+        Some("on commit drop") => Ok(Persistence::Transaction),
+        Some("on commit preserve rows") => Ok(persistence),
+        Some(_) => Err(SqlError::unsupported("ON COMMIT DELETE ROWS")),
+    }
 }
 
 /// Removes the first `WITH (...)`. In a query, `WITH` is followed by a word.

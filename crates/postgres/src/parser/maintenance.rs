@@ -1,14 +1,23 @@
-//! The grammar of `ANALYZE` and `VACUUM`.
+//! The grammar of `ANALYZE`, `VACUUM` and `LOCK`.
 
 use datafusion::sql::sqlparser::parser::Parser;
 use datafusion::sql::sqlparser::tokenizer::Token;
 
+use super::cursor::refuse_statement;
 use super::{
     ParserResult, Statement, consume_any_words, consume_words, is_at_end, parse_name_list,
 };
 
-/// Consumes nothing if the statement is neither.
+/// Consumes nothing if the statement is another.
 pub(super) fn parse_maintenance_statement(parser: &mut Parser) -> ParserResult<Option<Statement>> {
+    if consume_any_words(parser, &["lock table", "lock"]) {
+        consume_words(parser, "only");
+        let tables = parser.parse_comma_separated(|parser| parser.parse_object_name(false))?;
+        if !consume_any_words(parser, &["in access share mode nowait", "in access share mode"]) {
+            return Ok(Some(refuse_statement(parser, "LOCK in a mode other than ACCESS SHARE")));
+        }
+        return Ok(Some(Statement::LockTables(tables)));
+    }
     let Some(tag) = ["ANALYZE", "VACUUM"].into_iter().find(|verb| consume_words(parser, verb))
     else {
         return Ok(None);

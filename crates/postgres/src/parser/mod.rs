@@ -4,6 +4,7 @@
 //! COPY are parsed here from its tokens, because it accepts only part of PostgreSQL's grammar.
 
 mod access;
+mod alter_table;
 mod complexity;
 mod control;
 mod copy;
@@ -12,13 +13,15 @@ mod cursor;
 mod lexer;
 mod maintenance;
 mod procedure;
+mod schema;
 mod storage_parameters;
 pub mod syntax;
 
-pub use access::{AccessStatement, PrivilegeChange, RoleOptions};
+pub use access::{AccessStatement, PrivilegeChange, PrivilegeTarget, RoleOptions};
+pub use alter_table::{AlterAction, AlterStatement};
 pub use control::{ControlStatement, TransactionStatement};
 pub use copy::{CopyOption, CopySource, CopyStatement};
-pub use create_table::{CreateTableAs, DistributionClause};
+pub use create_table::{CreateTableAs, DistributionClause, Persistence, TableOptions};
 pub use cursor::FetchStatement;
 use datafusion::sql::sqlparser::ast;
 use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
@@ -27,7 +30,8 @@ use datafusion::sql::sqlparser::tokenizer::{Token, Tokenizer};
 pub use lexer::{LexedStatement, split_statements};
 pub use procedure::{BackupCall, ExportSubject};
 use rumordb_types::{SqlError, SqlResult, SqlState};
-pub use storage_parameters::{AlterParameters, StorageParameters};
+pub use schema::SchemaStatement;
+pub use storage_parameters::StorageParameters;
 
 use crate::limits::MAX_NESTING_DEPTH;
 
@@ -41,11 +45,14 @@ pub enum Statement {
     /// `CALL rumordb.restore_catalog(json)`.
     RestoreCatalog(String),
     Copy(CopyStatement),
-    CreateTable(Box<ast::CreateTable>, Option<DistributionClause>, StorageParameters),
-    AlterParameters(AlterParameters),
+    CreateTable(Box<ast::CreateTable>, TableOptions),
+    Alter(AlterStatement),
+    Schema(SchemaStatement),
     CreateTableAs(CreateTableAs),
     DeclareCursor(String, Box<ast::Statement>),
     Fetch(FetchStatement),
+    /// `LOCK TABLE ... IN ACCESS SHARE MODE`.
+    LockTables(Vec<ast::ObjectName>),
     /// `ANALYZE` or `VACUUM`, with its tables.
     Maintenance(&'static str, Vec<ast::ObjectName>),
     /// Valid in PostgreSQL, with the name of the feature.
@@ -67,9 +74,8 @@ pub fn parse_statement(sql: &str, is_template: bool) -> SqlResult<(Statement, us
         }
     }
 
-    if matches!(&tokens[..], [verb, noun, ..] if is_word(verb, "create") && is_word(noun, "table"))
-    {
-        return Ok((create_table::parse_create_table(tokens)?, parameter_count));
+    if let Some(persistence) = create_table::take_persistence(&mut tokens) {
+        return Ok((create_table::parse_create_table(tokens, persistence)?, parameter_count));
     }
     let statement = parse_tokens(tokens, |parser| {
         if let Some(statement) = access::parse_access_statement(parser)? {
@@ -84,8 +90,11 @@ pub fn parse_statement(sql: &str, is_template: bool) -> SqlResult<(Statement, us
         if let Some(statement) = cursor::parse_cursor_statement(parser)? {
             return Ok(statement);
         }
-        if let Some(statement) = storage_parameters::parse_alter_parameters(parser)? {
-            return Ok(Statement::AlterParameters(statement));
+        if let Some(statement) = alter_table::parse_alter_statement(parser)? {
+            return Ok(statement);
+        }
+        if let Some(statement) = schema::parse_schema_statement(parser)? {
+            return Ok(statement);
         }
         if consume_words(parser, "copy") {
             return copy::parse_copy(parser).map(Statement::Copy);
@@ -116,6 +125,25 @@ pub fn parse_check_constraint(sql: &str) -> SqlResult<(String, ast::Expr)> {
 /// Parses a query that this crate has composed or that the catalog stores.
 pub fn parse_query(sql: &str) -> SqlResult<Box<ast::Query>> {
     parse_tokens(tokenize_sql(sql)?, |parser| parser.parse_query())
+}
+
+/// Parses the value of the setting `search_path`. Outside quotes, a name ends at a comma or a space.
+pub fn parse_search_path(text: &str) -> Option<Vec<String>> {
+    let (mut names, mut rest) = (Vec::new(), text.trim());
+    while !rest.is_empty() {
+        let mut is_quoted = false;
+        let is_end = |character: char| {
+            is_quoted ^= character == '"';
+            !is_quoted && (character == ',' || character.is_whitespace())
+        };
+        let (name, tail) = rest.split_at(rest.find(is_end).unwrap_or(rest.len()));
+        names.push(match name.strip_prefix('"') {
+            Some(quoted) => quoted.strip_suffix('"')?.replace("\"\"", "\""),
+            None => Some(name).filter(|name| !name.is_empty())?.to_ascii_lowercase(),
+        });
+        rest = if tail.is_empty() { tail } else { tail.trim().strip_prefix(',')?.trim() };
+    }
+    Some(names)
 }
 
 fn tokenize_sql(sql: &str) -> SqlResult<Vec<Token>> {

@@ -4,31 +4,43 @@ use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{self, Expr, Ident, SelectItem, TableWithJoins};
 pub use rumordb_sql::normalize_identifier;
+use rumordb_storage::RelationName;
 use rumordb_types::{ColumnType, SqlError, SqlResult, SqlState};
 
-/// The schema of all stored tables.
-pub const USER_SCHEMA: &str = "public";
+use crate::protocol::DATABASE_NAME;
+
+/// The name of a table, a view or an index, as a statement gives it.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct TableName {
+    pub schema: Option<String>,
+    pub name: String,
+}
+
+impl std::fmt::Display for TableName {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.schema.iter().try_for_each(|schema| write!(formatter, "{schema}."))?;
+        formatter.write_str(&self.name)
+    }
+}
 
 /// Returns the normalized parts of a qualified name.
 pub fn normalize_object_name(name: &ast::ObjectName) -> Vec<String> {
     name.0.iter().filter_map(ast::ObjectNamePart::as_ident).map(normalize_identifier).collect()
 }
 
-/// Returns the unqualified name of the stored table that `name` refers to.
-pub fn get_table_name(name: &ast::ObjectName) -> SqlResult<String> {
+/// Converts `[[database.]schema.]table`.
+pub fn get_table_name(name: &ast::ObjectName) -> SqlResult<TableName> {
     let mut parts = normalize_object_name(name);
-    let table_name = parts.pop().unwrap_or_default();
-    match parts.join(".").trim_start_matches("rumordb.") {
-        "" | USER_SCHEMA => Ok(table_name),
-        schema @ ("system" | "pg_catalog") => Err(SqlError::new(
-            SqlState::INSUFFICIENT_PRIVILEGE,
-            format!("permission denied for table {schema}.{table_name}"),
-        )),
-        schema => Err(SqlError::new(
-            SqlState::INVALID_SCHEMA_NAME,
-            format!("schema \"{schema}\" does not exist"),
-        )),
+    let table_name = TableName { name: parts.pop().unwrap_or_default(), schema: parts.pop() };
+    if parts.is_empty() || parts == [DATABASE_NAME] {
+        return Ok(table_name);
     }
+    Err(SqlError::unsupported(format_args!("the cross-database reference {name}")))
+}
+
+/// Returns `"schema"."name"`.
+pub fn quote_relation_name(name: &RelationName) -> String {
+    format!("{}.{}", quote_name(&name.schema), quote_name(&name.name))
 }
 
 /// Returns the zero-based index of the placeholder `$n`.

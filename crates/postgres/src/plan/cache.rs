@@ -7,7 +7,7 @@ use parking_lot::RwLock;
 use rumordb_storage::Catalog;
 
 use super::ddl::DdlPlan;
-use super::{Plan, PlanKind};
+use super::{NameScope, Plan, PlanKind, SearchPath};
 
 /// The total weight of the entries. A plan takes up to 100 times the bytes of its text.
 const CAPACITY: usize = 256 << 10;
@@ -24,16 +24,22 @@ pub struct PlanCache(RwLock<Entries>);
 
 #[derive(Default)]
 struct Entries {
-    plans: HashMap<String, Arc<Plan>>,
+    plans: HashMap<Arc<SearchPath>, HashMap<String, Arc<Plan>>>,
     total_weight: usize,
     /// The catalogs of the plans.
     catalogs: Vec<Arc<Catalog>>,
 }
 
 impl PlanCache {
-    /// Returns the plan of `text` for `catalog`.
-    pub fn find_plan(&self, text: &str, catalog: &Arc<Catalog>) -> Option<Arc<Plan>> {
-        self.0.read().plans.get(text).filter(|plan| Arc::ptr_eq(&plan.catalog, catalog)).cloned()
+    /// Returns the plan of `text` in `name_scope`.
+    pub fn find_plan(&self, text: &str, name_scope: &NameScope) -> Option<Arc<Plan>> {
+        let entries = self.0.read();
+        entries
+            .plans
+            .get(&name_scope.search_path)?
+            .get(text)
+            .filter(|plan| plan.name_scope == *name_scope)
+            .cloned()
     }
 
     /// Adds `plan`, unless its text can hold a password or would take a quarter of the capacity.
@@ -45,11 +51,12 @@ impl PlanCache {
         let mut entries = self.0.write();
         let evicted =
             (entries.total_weight + weight > CAPACITY).then(|| std::mem::take(&mut *entries));
-        if !entries.catalogs.iter().any(|catalog| Arc::ptr_eq(catalog, &plan.catalog)) {
-            entries.catalogs.push(plan.catalog.clone());
+        if !entries.catalogs.iter().any(|catalog| Arc::ptr_eq(catalog, &plan.name_scope.catalog)) {
+            entries.catalogs.push(plan.name_scope.catalog.clone());
             entries.total_weight += CATALOG_WEIGHT;
         }
-        if entries.plans.insert(plan.text.clone(), plan.clone()).is_none() {
+        let plans = entries.plans.entry(plan.name_scope.search_path.clone()).or_default();
+        if plans.insert(plan.text.clone(), plan.clone()).is_none() {
             entries.total_weight += weight;
         }
         drop(entries);
@@ -65,11 +72,12 @@ mod tests {
     fn cache_retains_few_outdated_catalogs() {
         let cache = PlanCache::default();
         let insert_plan = |index| {
-            let plan =
-                Arc::new(Plan::build(format!("SELECT {index}"), false, Arc::default()).unwrap());
+            let plan = Arc::new(
+                Plan::build(format!("SELECT {index}"), false, NameScope::default()).unwrap(),
+            );
             cache.insert_plan(&plan);
-            assert!(cache.find_plan(&plan.text, &plan.catalog).is_some());
-            Arc::downgrade(&plan.catalog)
+            assert!(cache.find_plan(&plan.text, &plan.name_scope).is_some());
+            Arc::downgrade(&plan.name_scope.catalog)
         };
         let catalogs: Vec<_> = (0..100).map(insert_plan).collect();
         assert!(catalogs.iter().filter(|catalog| catalog.strong_count() > 0).count() <= 4);

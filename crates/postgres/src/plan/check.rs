@@ -16,7 +16,7 @@ use datafusion::sql::sqlparser::ast::{self, BinaryOperator, Expr, SelectItem, Un
 use itertools::Itertools;
 use rumordb_sql::ResultColumn;
 use rumordb_sql::TimeZone;
-use rumordb_storage::TableDefinition;
+use rumordb_storage::{CatalogTable, TableDefinition};
 use rumordb_types::{SqlError, SqlResult, SqlState, Value};
 
 use super::assignment::AssignedValue;
@@ -45,9 +45,54 @@ pub enum Rule {
 }
 
 /// Returns the conditions of the constraints of `table`.
-pub fn plan_conditions(table: &TableDefinition) -> SqlResult<Vec<Condition>> {
+pub fn plan_conditions(table: &CatalogTable) -> SqlResult<Vec<Condition>> {
+    plan_checks(&table.definition, &list_current_checks(table)?)
+}
+
+/// Returns the constraints of `table` with the current names of their columns. As in PostgreSQL, a
+/// constraint is dropped with any of its columns.
+pub fn list_current_checks(table: &CatalogTable) -> SqlResult<Vec<String>> {
+    let mut checks = Vec::new();
+    for text in &table.definition.checks {
+        let (name, declared) = parser::parse_check_constraint(text)?;
+        let mut expression = declared.clone();
+        let renaming = ast::visit_expressions_mut(&mut expression, |part| {
+            if !matches!(part, Expr::Nested(_))
+                && let Some((qualifier, name)) = syntax::match_column_reference(part)
+                && let Some(index) =
+                    table.declared_names.iter().position(|declared| *declared == name)
+            {
+                let current_name = &table.schema.columns[index].name;
+                if table.is_column_dropped(index) {
+                    return ControlFlow::Break(());
+                } else if *current_name != name || qualifier.is_some_and(|name| name != table.name)
+                {
+                    *part = Expr::Identifier(ast::Ident::with_quote('"', current_name));
+                }
+            }
+            ControlFlow::Continue(())
+        });
+        if renaming.is_continue() {
+            checks.push(if expression == declared {
+                text.clone()
+            } else {
+                format_check(&name, syntax::strip_parentheses(&expression))?
+            });
+        }
+    }
+    Ok(checks)
+}
+
+/// Returns a constraint as the catalog stores it.
+pub(super) fn format_check(name: &str, expression: &Expr) -> SqlResult<String> {
+    let expression = syntax::format_node(expression, parser::parse_expression)?;
+    Ok(format!("CONSTRAINT {} CHECK ({expression})", syntax::quote_name(name)))
+}
+
+/// Returns the conditions of `checks`, which name the columns of `table`.
+pub fn plan_checks(table: &TableDefinition, checks: &[String]) -> SqlResult<Vec<Condition>> {
     let mut conditions = Vec::new();
-    for text in &table.checks {
+    for text in checks {
         let (name, expression) = parser::parse_check_constraint(text)?;
         for conjunct in syntax::split_conjunction(&expression) {
             let names = list_column_names(conjunct);
@@ -83,7 +128,7 @@ pub(super) fn constrain_assignments(
     scope: &TableScope,
     plans: &mut Vec<AssignmentPlan>,
 ) -> SqlResult<()> {
-    let (schema, conditions) = (&scope.table.schema, plan_conditions(&scope.table.definition)?);
+    let (schema, conditions) = (&scope.table.schema, plan_conditions(&scope.table)?);
     let mut index = 0;
     while let Some(column) = plans.get(index).map(|plan| plan.column) {
         // A row whose key changes is checked and inserted as a whole.

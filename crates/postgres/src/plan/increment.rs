@@ -140,7 +140,8 @@ fn build_independence_query(
     let schema = &scope.table.schema;
     let quote_column = |&column: &usize| syntax::quote_name(&schema.columns[column].name);
     let key = schema.primary_key.iter().map(quote_column).join(", ");
-    let [name, alias] = [&scope.table.name, &scope.alias].map(|name| syntax::quote_name(name));
+    let (name, alias) =
+        (syntax::quote_relation_name(&scope.table.sql_name), syntax::quote_name(&scope.alias));
     let mut from = syntax::parse_from_clause(&format!("(SELECT {key} FROM {name}) AS {alias}"))?;
     from.extend_from_slice(other_tables);
     syntax::build_select(syntax::build_projection(terms), from, None).map(Arc::new)

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use datafusion::sql::sqlparser::ast::{self, Expr, OnConflictAction};
 use itertools::Itertools;
 use rumordb_sql::ResultColumn;
-use rumordb_storage::{Catalog, CatalogTable};
+use rumordb_storage::CatalogTable;
 use rumordb_types::{ColumnType, SqlError, SqlResult, SqlState, TableSchema};
 
 use super::assignment::AssignedValue;
@@ -17,6 +17,7 @@ use super::query::{ROW_INDEX_COLUMN, format_input_reference};
 use super::row_expressions::check_row_expressions;
 use super::{AssignmentPlan, Operand, Returning, refuse_features};
 use crate::parser::syntax;
+use crate::plan::NameScope;
 use crate::values::{
     check_assigned_columns, describe_columns, find_visible_column, list_visible_columns,
 };
@@ -91,7 +92,7 @@ pub struct ConflictUpdate {
 }
 
 impl InsertPlan {
-    pub(super) fn build(insert: ast::Insert, catalog: &Catalog) -> SqlResult<Self> {
+    pub(super) fn build(insert: ast::Insert, name_scope: &NameScope) -> SqlResult<Self> {
         let ast::TableObject::TableName(name) = &insert.table else {
             return Err(SqlError::unsupported("INSERT into anything but a table"));
         };
@@ -104,11 +105,11 @@ impl InsertPlan {
             ),
         ])?;
         let alias = insert.table_alias.as_ref().map(|alias| &alias.alias);
-        let scope = TableScope::resolve_name(catalog, name, alias)?;
+        let scope = TableScope::resolve_name(name_scope, name, alias)?;
         let names = insert.columns.iter().map(|name| syntax::normalize_object_name(name).join("."));
         let source = plan_source(&scope.table, &names.collect_vec(), insert.source)?;
         Ok(Self {
-            conditions: plan_conditions(&scope.table.definition)?,
+            conditions: plan_conditions(&scope.table)?,
 
             on_conflict: insert
                 .on
@@ -160,7 +161,7 @@ impl ColumnMapping {
         });
         Ok(Self {
             table: table.clone(),
-            conditions: plan_conditions(&table.definition)?,
+            conditions: plan_conditions(table)?,
             targets,
             defaults,
             default_query: default_query.transpose()?,
@@ -318,7 +319,9 @@ fn plan_conflict_action(
         return Err(SqlError::unsupported("ON DUPLICATE KEY UPDATE"));
     };
     let schema = &scope.table.schema;
-    conflict_target.as_ref().map_or(Ok(()), |target| check_conflict_target(schema, target))?;
+    conflict_target
+        .as_ref()
+        .map_or(Ok(()), |target| check_conflict_target(&scope.table, target))?;
     let OnConflictAction::DoUpdate(update) = action else { return Ok(ConflictAction::DoNothing) };
     if conflict_target.is_none() {
         let message = "ON CONFLICT DO UPDATE requires inference specification or constraint name";
@@ -327,7 +330,7 @@ fn plan_conflict_action(
     let mut constants = Constants::default();
     constants.is_single_row =
         matches!(source, InsertSource::Values { rows, .. } if rows.len() == 1);
-    let excluded = format!("{} AS excluded", syntax::quote_name(&scope.table.name));
+    let excluded = format!("{} AS excluded", syntax::quote_relation_name(&scope.table.sql_name));
     let excluded = syntax::parse_from_clause(&excluded)?;
     let has_subquery = syntax::contains_expression(&update.assignments, syntax::is_subquery);
     let mut assignments =
@@ -367,7 +370,8 @@ fn plan_conflict_action(
 }
 
 /// Checks that `target` names the primary key, which is the only unique constraint.
-fn check_conflict_target(schema: &TableSchema, target: &ast::ConflictTarget) -> SqlResult<()> {
+fn check_conflict_target(table: &CatalogTable, target: &ast::ConflictTarget) -> SqlResult<()> {
+    let schema = &table.schema;
     let is_primary_key = match target {
         ast::ConflictTarget::Columns(names) => {
             let names = names.iter().map(syntax::normalize_identifier);
@@ -376,7 +380,7 @@ fn check_conflict_target(schema: &TableSchema, target: &ast::ConflictTarget) -> 
             columns.iter().sorted().dedup().eq(schema.primary_key.iter().sorted())
         }
         ast::ConflictTarget::OnConstraint(name) => {
-            syntax::normalize_object_name(name) == [format!("{}_pkey", schema.name)]
+            syntax::normalize_object_name(name) == [format!("{}_pkey", table.sql_name.name)]
         }
     };
     if is_primary_key {

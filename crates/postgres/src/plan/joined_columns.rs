@@ -7,11 +7,11 @@ use std::ops::ControlFlow;
 use datafusion::sql::sqlparser::ast::{
     self, Expr, SelectItem, SelectItemQualifiedWildcardKind, TableFactor, VisitMut, VisitorMut,
 };
-use rumordb_storage::Catalog;
 use rumordb_types::{SqlError, SqlResult};
 
 use super::key::TableScope;
 use crate::parser::syntax;
+use crate::plan::NameScope;
 use crate::values::list_visible_columns;
 
 /// Returns the name of the appended column with `index`.
@@ -24,11 +24,11 @@ pub(super) fn extract_joined_columns(
     items: &mut Vec<SelectItem>,
     scope: &TableScope,
     tables: &[ast::TableWithJoins],
-    catalog: &Catalog,
+    name_scope: &NameScope,
 ) -> SqlResult<Vec<Expr>> {
     let mut extractor = Extractor { scope, columns: Vec::new(), query_depth: 0 };
     for item in std::mem::take(items) {
-        items.extend(expand_item(item, scope, tables, catalog)?);
+        items.extend(expand_item(item, scope, tables, name_scope)?);
         rumordb_sql::check_result_width(items.len())?;
     }
     let _ = items.visit(&mut extractor);
@@ -40,7 +40,7 @@ fn expand_item(
     item: SelectItem,
     scope: &TableScope,
     tables: &[ast::TableWithJoins],
-    catalog: &Catalog,
+    name_scope: &NameScope,
 ) -> SqlResult<Vec<SelectItem>> {
     let qualifier = match item {
         SelectItem::Wildcard(_) => None,
@@ -66,7 +66,7 @@ fn expand_item(
             return Err(SqlError::unsupported("RETURNING * of a join or a subquery"));
         }
         items.extend(list_items(&TableScope::resolve_from_clause(
-            catalog,
+            name_scope,
             std::slice::from_ref(table),
         )?));
     }

@@ -4,11 +4,12 @@ use std::sync::Arc;
 
 use datafusion::sql::sqlparser::ast::{self, Expr, TableFactor};
 use itertools::Itertools;
-use rumordb_storage::{Catalog, CatalogTable};
+use rumordb_storage::CatalogTable;
 use rumordb_types::{SqlError, SqlResult};
 
-use super::{ColumnProjection, KeyPredicate, Operand, find_table};
+use super::{ColumnProjection, KeyPredicate, Operand};
 use crate::parser::syntax;
+use crate::plan::NameScope;
 use crate::values::find_visible_column;
 
 /// The table of a statement, with the name that qualifies its columns there.
@@ -20,17 +21,20 @@ pub struct TableScope {
 impl TableScope {
     /// Resolves the table called `name`, which the statement may have given an `alias`.
     pub fn resolve_name(
-        catalog: &Catalog,
+        name_scope: &NameScope,
         name: &ast::ObjectName,
         alias: Option<&ast::Ident>,
     ) -> SqlResult<Self> {
-        let table = find_table(catalog, &syntax::get_table_name(name)?)?;
-        let alias = alias.map_or_else(|| table.name.clone(), syntax::normalize_identifier);
+        let table = name_scope.get_table(&syntax::get_table_name(name)?)?;
+        let alias = alias.map_or_else(|| table.sql_name.name.clone(), syntax::normalize_identifier);
         Ok(Self { table, alias })
     }
 
     /// Resolves a `FROM` clause that must consist of one stored table.
-    pub fn resolve_from_clause(catalog: &Catalog, from: &[ast::TableWithJoins]) -> SqlResult<Self> {
+    pub fn resolve_from_clause(
+        name_scope: &NameScope,
+        from: &[ast::TableWithJoins],
+    ) -> SqlResult<Self> {
         match from {
             [ast::TableWithJoins { relation, joins }]
                 if let TableFactor::Table { name, alias, args: None, sample: None, .. } =
@@ -38,7 +42,7 @@ impl TableScope {
                     && joins.is_empty()
                     && alias.as_ref().is_none_or(|alias| alias.columns.is_empty()) =>
             {
-                Self::resolve_name(catalog, name, alias.as_ref().map(|alias| &alias.name))
+                Self::resolve_name(name_scope, name, alias.as_ref().map(|alias| &alias.name))
             }
             _ => Err(SqlError::unsupported("a target other than one table")),
         }
@@ -82,9 +86,9 @@ pub struct KeyLookup {
 
 impl KeyLookup {
     /// Returns the lookup that `query` is equivalent to, if there is one.
-    pub fn match_query(query: &ast::Query, catalog: &Catalog) -> Option<Self> {
+    pub fn match_query(query: &ast::Query, name_scope: &NameScope) -> Option<Self> {
         let ast::SetExpr::Select(select) = syntax::match_plain_body(query)? else { return None };
-        let scope = TableScope::resolve_from_clause(catalog, &select.from).ok()?;
+        let scope = TableScope::resolve_from_clause(name_scope, &select.from).ok()?;
         let key =
             KeyPredicate::match_selection(&scope, select.selection.as_ref()?, &[], |value, _| {
                 Operand::match_expression(value)

@@ -17,6 +17,7 @@ mod joined_columns;
 mod key;
 mod key_predicate;
 mod modify;
+mod names;
 mod operand;
 mod projection;
 pub mod query;
@@ -34,6 +35,9 @@ pub use insert::{Cell, ColumnMapping, ConflictAction, ConflictUpdate, InsertPlan
 pub use key::KeyLookup;
 pub use key_predicate::{KeyPredicate, KeyQuery};
 pub use modify::ModifyPlan;
+pub use names::{
+    BUILTIN_SCHEMAS, NameScope, SearchPath, TEMPORARY_SCHEMA_ALIAS, build_undefined_schema_error,
+};
 pub use operand::{Bindings, Operand};
 use parking_lot::Mutex;
 pub use projection::{ColumnProjection, Returning};
@@ -43,11 +47,11 @@ use rumordb_types::{SqlError, SqlResult, SqlState};
 use crate::copy::{self, CopyFormat, CopyInPlan};
 use crate::parser::{self, ControlStatement, FetchStatement, Statement, TransactionStatement};
 
-/// A statement that is ready to run on `catalog`. All connections of a node share it.
+/// A statement that is ready to run in `name_scope`. All connections of a node share it.
 pub struct Plan {
     pub kind: PlanKind,
-    /// The plan is valid only while this is the session's catalog.
-    pub catalog: Arc<Catalog>,
+    /// The plan is valid only while this is the session's catalog and search path.
+    pub name_scope: NameScope,
     pub text: String,
     /// Whether `text` is a template, whose parameters are literals.
     pub is_template: bool,
@@ -72,21 +76,22 @@ pub enum PlanKind {
     CancelQueries(Arc<ast::Statement>),
     DeclareCursor(String, Arc<ast::Statement>),
     Fetch(FetchStatement),
+    LockTables(Vec<parser::syntax::TableName>),
     CopyIn(Arc<CopyInPlan>),
     CopyOut(Arc<ast::Statement>, CopyFormat),
 }
 
 impl Plan {
     /// Parses and plans `text`, which is one statement that the lexer has accepted, or its template.
-    pub fn build(text: String, is_template: bool, catalog: Arc<Catalog>) -> SqlResult<Self> {
+    pub fn build(text: String, is_template: bool, name_scope: NameScope) -> SqlResult<Self> {
         let (kind, parameter_count) = if text.is_empty() {
             (PlanKind::Empty, 0)
         } else {
             let (statement, parameter_count) = parser::parse_statement(&text, is_template)?;
-            (plan_statement(statement, &catalog)?, parameter_count)
+            (plan_statement(statement, &name_scope)?, parameter_count)
         };
         let description = Mutex::default();
-        Ok(Self { kind, catalog, text, is_template, parameter_count, description })
+        Ok(Self { kind, name_scope, text, is_template, parameter_count, description })
     }
 
     /// Returns whether the statement usually runs without DataFusion.
@@ -105,20 +110,20 @@ impl Plan {
     }
 }
 
-fn plan_statement(statement: Statement, catalog: &Catalog) -> SqlResult<PlanKind> {
+fn plan_statement(statement: Statement, name_scope: &NameScope) -> SqlResult<PlanKind> {
     let statement = match statement {
         Statement::Transaction(statement) => return Ok(PlanKind::Transaction(statement)),
         Statement::Control(statement) => return Ok(PlanKind::Control(statement)),
         Statement::Access(statement) => return Ok(PlanKind::Ddl(DdlPlan::Access(statement))),
         Statement::RestoreCatalog(json) => return Ok(PlanKind::Ddl(DdlPlan::RestoreCatalog(json))),
-        Statement::Copy(statement) => return copy::plan_copy(statement, catalog),
-        Statement::CreateTable(table, distribution, parameters) => {
-            return DdlPlan::build_create_table(&table, distribution, parameters)
-                .map(PlanKind::Ddl);
+        Statement::Copy(statement) => return copy::plan_copy(statement, name_scope),
+        Statement::CreateTable(table, options) => {
+            return DdlPlan::build_create_table(&table, options).map(PlanKind::Ddl);
         }
-        Statement::AlterParameters(parser::AlterParameters { name, if_exists, parameters }) => {
-            let name = parser::syntax::get_table_name(&name)?;
-            return Ok(PlanKind::Ddl(DdlPlan::AlterParameters { name, if_exists, parameters }));
+        Statement::Alter(statement) => return DdlPlan::build_alter(statement).map(PlanKind::Ddl),
+        Statement::Schema(statement) => return Ok(PlanKind::Ddl(DdlPlan::Schema(statement))),
+        Statement::LockTables(tables) => {
+            return ddl::list_distinct_names(&tables).map(PlanKind::LockTables);
         }
         Statement::CreateTableAs(statement) => {
             return DdlPlan::build_create_table_as(statement).map(PlanKind::Ddl);
@@ -130,7 +135,7 @@ fn plan_statement(statement: Statement, catalog: &Catalog) -> SqlResult<PlanKind
         // Storage maintains its statistics and compacts itself, so there is nothing to do.
         Statement::Maintenance(tag, tables) => {
             for table in tables {
-                find_table(catalog, &parser::syntax::get_table_name(&table)?)?;
+                name_scope.get_table(&parser::syntax::get_table_name(&table)?)?;
             }
             return Ok(PlanKind::Control(ControlStatement::Set {
                 assignments: Vec::new(),
@@ -143,22 +148,22 @@ fn plan_statement(statement: Statement, catalog: &Catalog) -> SqlResult<PlanKind
     };
     Ok(match statement {
         ast::Statement::Query(ref query) => {
-            let lookup = KeyLookup::match_query(query, catalog);
+            let lookup = KeyLookup::match_query(query, name_scope);
             PlanKind::Query(statement.into(), lookup)
         }
         ast::Statement::Explain { .. } => PlanKind::Query(statement.into(), None),
         ast::Statement::Insert(insert) => {
-            PlanKind::Insert(InsertPlan::build(insert, catalog)?.into())
+            PlanKind::Insert(InsertPlan::build(insert, name_scope)?.into())
         }
         ast::Statement::Update(update) => {
-            PlanKind::Modify(ModifyPlan::build_update(update, catalog)?.into())
+            PlanKind::Modify(ModifyPlan::build_update(update, name_scope)?.into())
         }
-        ast::Statement::Delete(delete) => modify::plan_delete(delete, catalog)?,
+        ast::Statement::Delete(delete) => modify::plan_delete(delete, name_scope)?,
         other => PlanKind::Ddl(DdlPlan::build(other)?),
     })
 }
 
-/// Returns the stored table called `name`. Only a query can name a view.
+/// Returns the stored table with the full name `name`. Only a query can name a view.
 pub fn find_table(catalog: &Catalog, name: &str) -> SqlResult<Arc<CatalogTable>> {
     match catalog.find_relation(name) {
         Some(table) if table.view.is_none() => Ok(table.clone()),

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use datafusion::sql::sqlparser::ast::{self, Expr, FromTable, SelectItem, UpdateTableFromKind};
 use rumordb_sql::ResultColumn;
-use rumordb_storage::{Catalog, CatalogTable};
+use rumordb_storage::CatalogTable;
 use rumordb_types::{ColumnDefinition, ColumnId, SqlResult, TableSchema, Value};
 
 use super::check::{Condition, plan_conditions};
@@ -16,6 +16,7 @@ use super::key::TableScope;
 use super::query::format_input_reference;
 use super::{AssignmentPlan, KeyPredicate, PlanKind, Returning, refuse_features};
 use crate::parser::syntax;
+use crate::plan::NameScope;
 use crate::values::describe_columns;
 
 /// An `UPDATE` or a `DELETE`.
@@ -54,7 +55,7 @@ struct Clauses {
 }
 
 impl ModifyPlan {
-    pub(super) fn build_update(update: ast::Update, catalog: &Catalog) -> SqlResult<Self> {
+    pub(super) fn build_update(update: ast::Update, name_scope: &NameScope) -> SqlResult<Self> {
         refuse_features(&[
             (
                 update.limit.is_some() || !update.order_by.is_empty(),
@@ -62,7 +63,7 @@ impl ModifyPlan {
             ),
             (update.or.is_some() || update.output.is_some(), "UPDATE with OR or OUTPUT"),
         ])?;
-        let scope = TableScope::resolve_from_clause(catalog, &[update.table])?;
+        let scope = TableScope::resolve_from_clause(name_scope, &[update.table])?;
 
         let joined_tables = match update.from {
             Some(
@@ -72,7 +73,7 @@ impl ModifyPlan {
         };
         let clauses =
             Clauses { joined_tables, selection: update.selection, returning: update.returning };
-        Self::build(scope, Some(update.assignments), clauses, catalog)
+        Self::build(scope, Some(update.assignments), clauses, name_scope)
     }
 
     /// Returns the assignments, of which a `DELETE` has none.
@@ -117,12 +118,12 @@ impl ModifyPlan {
         scope: TableScope,
         assignments: Option<Vec<ast::Assignment>>,
         Clauses { joined_tables, selection, mut returning }: Clauses,
-        catalog: &Catalog,
+        name_scope: &NameScope,
     ) -> SqlResult<Self> {
         let schema = &scope.table.schema;
         let mut constants = Constants::default();
-        let is_self_contained = !reads_table(&joined_tables, catalog)
-            && !reads_table(&selection, catalog)
+        let is_self_contained = !reads_table(&joined_tables, name_scope)
+            && !reads_table(&selection, name_scope)
             && !syntax::contains_expression(&joined_tables, syntax::is_volatile_call)
             && !syntax::contains_expression(&selection, syntax::is_volatile_call);
         let key = selection
@@ -145,7 +146,7 @@ impl ModifyPlan {
         let assigns_key = plans.iter().any(|plan| schema.primary_key.contains(&plan.column));
         let reads_stored_rows = |plan: &AssignmentPlan| {
             plan.may_read_row(&scope)
-                || plan.get_expression().is_some_and(|value| reads_table(value, catalog))
+                || plan.get_expression().is_some_and(|value| reads_table(value, name_scope))
         };
         let key = key.filter(|_| !assigns_key && !plans.iter().any(reads_stored_rows));
         let read_columns: Vec<_> = if assigns_key || returning.is_some() {
@@ -159,12 +160,13 @@ impl ModifyPlan {
         });
         let expressions = plans.iter().filter_map(AssignmentPlan::get_expression).cloned();
         let joined_columns = match returning.as_mut().filter(|_| !joined_tables.is_empty()) {
-            Some(items) => extract_joined_columns(items, &scope, &joined_tables, catalog)?,
+            Some(items) => extract_joined_columns(items, &scope, &joined_tables, name_scope)?,
             None => Vec::new(),
         };
         let projection =
             syntax::build_projection(references.chain(expressions).chain(joined_columns));
-        let [name, alias] = [&scope.table.name, &scope.alias].map(|name| syntax::quote_name(name));
+        let (name, alias) =
+            (syntax::quote_relation_name(&scope.table.sql_name), syntax::quote_name(&scope.alias));
         let build_query = |table: &str, selection| {
             let mut from = syntax::parse_from_clause(table)?;
             from.extend_from_slice(&joined_tables);
@@ -179,7 +181,7 @@ impl ModifyPlan {
         let by_key = key.map(add_query).transpose()?;
         let query = build_query(&format!("{name} AS {alias}"), selection)?;
         let returning = Returning::build(&scope, returning)?;
-        let conditions = plan_conditions(&scope.table.definition)?;
+        let conditions = plan_conditions(&scope.table)?;
         Ok(Self {
             has_join: !joined_tables.is_empty(),
             table: scope.table,
@@ -195,17 +197,18 @@ impl ModifyPlan {
 }
 
 /// Returns whether `node` may name a stored table, a view or a system table.
-fn reads_table(node: &impl ast::Visit, catalog: &Catalog) -> bool {
-    let search =
-        ast::visit_relations(node, |name| match &syntax::normalize_object_name(name)[..] {
-            [name] if catalog.find_relation(name).is_none() => ControlFlow::Continue(()),
-            _ => ControlFlow::Break(()),
-        });
+fn reads_table(node: &impl ast::Visit, name_scope: &NameScope) -> bool {
+    let search = ast::visit_relations(node, |name| match syntax::get_table_name(name) {
+        Ok(name) if name.schema.is_none() && name_scope.find_relation(&name).is_none() => {
+            ControlFlow::Continue(())
+        }
+        _ => ControlFlow::Break(()),
+    });
     search.is_break()
 }
 
 /// Plans a `DELETE` from a stored table, `system.conflicts` or `system.queries`.
-pub(super) fn plan_delete(delete: ast::Delete, catalog: &Catalog) -> SqlResult<PlanKind> {
+pub(super) fn plan_delete(delete: ast::Delete, name_scope: &NameScope) -> SqlResult<PlanKind> {
     refuse_features(&[
         (delete.limit.is_some() || !delete.order_by.is_empty(), "DELETE with ORDER BY or LIMIT"),
         (
@@ -228,9 +231,9 @@ pub(super) fn plan_delete(delete: ast::Delete, catalog: &Catalog) -> SqlResult<P
         let projection = syntax::build_projection([Expr::Identifier(id_column.into())]);
         return Ok(build_plan(syntax::build_select(projection, from, delete.selection)?.into()));
     }
-    let scope = TableScope::resolve_from_clause(catalog, &from)?;
+    let scope = TableScope::resolve_from_clause(name_scope, &from)?;
     let joined_tables = delete.using.unwrap_or_default();
     let clauses =
         Clauses { joined_tables, selection: delete.selection, returning: delete.returning };
-    Ok(PlanKind::Modify(ModifyPlan::build(scope, None, clauses, catalog)?.into()))
+    Ok(PlanKind::Modify(ModifyPlan::build(scope, None, clauses, name_scope)?.into()))
 }

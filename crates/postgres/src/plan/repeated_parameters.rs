@@ -40,7 +40,7 @@ impl Plan {
             return Ok(());
         }
         // An expression may have to equal another with the same parameter, as in `GROUP BY`.
-        let Ok(description) = Self::build(text, false, self.catalog.clone())
+        let Ok(description) = Self::build(text, false, self.name_scope.clone())
             .and_then(|plan| plan.describe_statement(declared_oids, context))
         else {
             return Ok(());

@@ -1,76 +1,204 @@
 //! Executes the DDL that changes an existing table. None of it reads or rewrites rows.
 
-use std::sync::Arc;
-
-use rumordb_storage::{CatalogTable, ColumnSpecification, IndexDefinition};
+use rumordb_storage::{
+    Alteration, CatalogTable, ColumnSpecification, IndexDefinition, RelationName,
+};
 use rumordb_types::{SqlError, SqlResult, SqlState, Value};
 
 use super::Session;
+use super::ddl::check_kind;
 use crate::limits::MAX_MISSING_VALUE_BYTES;
-use crate::plan::ddl::{AddColumnsPlan, CreateIndexPlan, check_column_count};
-use crate::values::{find_column_id, format_value, list_visible_columns};
+use crate::parser::Persistence;
+use crate::parser::syntax::TableName;
+use crate::plan::ddl::{ActionPlan, AlterPlan, CreateIndexPlan, check_column_count};
+use crate::plan::refuse_features;
+use crate::values::{find_column_id, find_visible_column, format_value, list_visible_columns};
 
 impl Session {
-    pub(super) async fn add_columns(&mut self, plan: &AddColumnsPlan) -> SqlResult<()> {
-        for (column, if_not_exists) in &plan.columns {
-            let Some(table) = self.find_altered_table(&plan.name, plan.if_exists)? else { break };
-            let missing_value = self.evaluate_missing_value(column).await?;
-            let mut column = ColumnSpecification { missing_value, ..column.clone() };
-            let context = self.build_query_context();
-            let add_offsets = move || context.add_offsets_to_default(&mut column).map(|()| column);
-            let column = self.node.run_planning(add_offsets).await?;
-            let result = self.change_catalog(|catalog| {
-                let change = catalog.build_add_column_mutation(&table, column)?;
-                check_column_count(list_visible_columns(&table.schema).len()).map(|()| change)
-            });
-            match result {
-                Err(error) if *if_not_exists && error.state == SqlState::DUPLICATE_COLUMN => {
-                    self.add_notice(format!("{error}, skipping"));
-                    self.join_token(&table.creation);
-                }
-                result => result?,
-            }
+    pub(super) async fn alter_relation(&mut self, plan: &AlterPlan) -> SqlResult<()> {
+        let concerns_rows = |action: &ActionPlan| {
+            matches!(action, ActionPlan::SetParameters(_) | ActionPlan::DropColumn { .. })
+        };
+        if plan.actions.iter().any(concerns_rows) {
+            self.join_visible_rows(&[plan.name.to_string()]).await?;
+        }
+        for action in &plan.actions {
+            let table = self.get_name_scope().get_relation(&plan.name);
+            let Some(table) = self.skip_error(table, plan.if_exists, SqlState::UNDEFINED_TABLE)?
+            else {
+                break;
+            };
+            plan.is_view.map_or(Ok(()), |is_view| check_kind(&table, is_view))?;
+            self.require_ownership(&table)?;
+            self.execute_action(&table, action).await?;
         }
         Ok(())
     }
 
-    /// Returns the table called `name`. With `if_exists` there may be none.
-    pub(super) fn find_altered_table(
+    async fn execute_action(&mut self, table: &CatalogTable, action: &ActionPlan) -> SqlResult<()> {
+        let find_id = |name: &String| find_column_id(&table.schema, name);
+        let alteration = match action {
+            ActionPlan::Rename(name) => {
+                return self.rename_relation(table, &table.sql_name.schema, name);
+            }
+            ActionPlan::SetSchema(schema) if *schema == table.sql_name.schema => return Ok(()),
+            ActionPlan::SetSchema(schema) => {
+                return self.rename_relation(table, schema, &table.sql_name.name);
+            }
+            ActionPlan::SetOwner(name) => Alteration::SetOwner(self.resolve_new_owner(name)?),
+            ActionPlan::SetComment(column, text) => {
+                Alteration::SetComment(column.as_ref().map(find_id).transpose()?, text.clone())
+            }
+            ActionPlan::RenameColumn(..) | ActionPlan::SetDefault(..) if table.view.is_some() => {
+                return Err(SqlError::unsupported("a change of a column of a view"));
+            }
+            _ if table.view.is_some() => return check_kind(table, false),
+            ActionPlan::SetParameters(parameters) => {
+                return self.set_storage_parameters(table, parameters);
+            }
+            ActionPlan::AddColumn { column, if_not_exists } => {
+                return self.add_column(table, column, *if_not_exists).await;
+            }
+            ActionPlan::DropColumn { name, if_exists, is_cascading } => {
+                return self.drop_column(table, name, *if_exists, *is_cascading).await;
+            }
+            ActionPlan::RenameColumn(name, new_name) => {
+                Alteration::RenameColumn(find_id(name)?, new_name.clone())
+            }
+            ActionPlan::SetType(name, column_type) => {
+                Alteration::WidenColumn(find_id(name)?, *column_type)
+            }
+            ActionPlan::SetDefault(name, default) => {
+                let column =
+                    table.definition.columns[find_visible_column(&table.schema, name)?].clone();
+                let column = ColumnSpecification { default: default.clone(), ..column };
+                self.evaluate_default(&column).await?;
+                Alteration::SetDefault(
+                    find_id(name)?,
+                    self.add_offsets_to_default(column).await?.default,
+                )
+            }
+        };
+        self.apply_alteration(table, alteration)
+    }
+
+    pub(super) fn apply_alteration(
         &mut self,
-        name: &str,
-        if_exists: bool,
-    ) -> SqlResult<Option<Arc<CatalogTable>>> {
-        match self.find_target_table(name) {
-            Err(error) if if_exists && error.state == SqlState::UNDEFINED_TABLE => {
+        table: &CatalogTable,
+        alteration: Alteration,
+    ) -> SqlResult<()> {
+        self.change_catalog(|catalog| catalog.build_alteration_mutation(table, alteration))
+    }
+
+    /// If the statement `may_skip`, as with `IF EXISTS`, turns an error with `state` into a notice.
+    pub(super) fn skip_error<T>(
+        &mut self,
+        result: SqlResult<T>,
+        may_skip: bool,
+        state: SqlState,
+    ) -> SqlResult<Option<T>> {
+        match result {
+            Err(error) if may_skip && error.state == state => {
                 self.add_notice(format!("{error}, skipping"));
                 Ok(None)
             }
-            table => table.map(Some),
+            result => result.map(Some),
         }
+    }
+
+    /// Calls `table` `schema.name`. Its indexes move to that schema too.
+    fn rename_relation(&mut self, table: &CatalogTable, schema: &str, name: &str) -> SqlResult<()> {
+        let name = TableName { schema: Some(schema.to_owned()), name: name.to_owned() };
+        let name = self.resolve_new_name(&name, Persistence::Permanent)?;
+        let is_temporary = self.temporary_schema.as_ref() == Some(&name.schema);
+        refuse_features(&[(
+            is_temporary != table.is_temporary(),
+            "a move into or out of a temporary schema",
+        )])?;
+        self.check_name_is_free(&name.to_string(), false)?;
+        for index in table.indexes.iter().filter(|_| name.schema != table.sql_name.schema) {
+            let index_name = RelationName::from_full_name(&table.sql_name.schema, &index.name).name;
+            let moved = IndexDefinition {
+                name: RelationName::new(schema, index_name).to_string(),
+                ..index.clone()
+            };
+            self.check_name_is_free(&moved.name, false)?;
+            self.change_catalog(|catalog| {
+                Ok(catalog.build_index_mutation(table, index.clone(), false))
+            })?;
+            self.change_catalog(|catalog| Ok(catalog.build_index_mutation(table, moved, true)))?;
+        }
+        self.apply_alteration(table, Alteration::Rename(name))
+    }
+
+    async fn add_column(
+        &mut self,
+        table: &CatalogTable,
+        column: &ColumnSpecification,
+        if_not_exists: bool,
+    ) -> SqlResult<()> {
+        let missing_value = self.evaluate_missing_value(column).await?;
+        let column = self
+            .add_offsets_to_default(ColumnSpecification { missing_value, ..column.clone() })
+            .await?;
+        let result = self.change_catalog(|catalog| {
+            let change = catalog.build_add_column_mutation(table, column)?;
+            check_column_count(list_visible_columns(&table.schema).len()).map(|()| change)
+        });
+        self.skip_error(result, if_not_exists, SqlState::DUPLICATE_COLUMN)?;
+        self.join_token(&table.creation);
+        Ok(())
+    }
+
+    async fn drop_column(
+        &mut self,
+        table: &CatalogTable,
+        name: &str,
+        if_exists: bool,
+        is_cascading: bool,
+    ) -> SqlResult<()> {
+        let column = find_column_id(&table.schema, name);
+        let Some(column) = self.skip_error(column, if_exists, SqlState::UNDEFINED_COLUMN)? else {
+            return Ok(());
+        };
+        self.apply_alteration(table, Alteration::DropColumn(column))?;
+        let views = self.list_views_with_dropped_column(&table.name).await?;
+        let object = format!("column \"{name}\" of table \"{}\"", table.name);
+        views.iter().try_for_each(|view| self.cascade_to_view(&object, view, is_cascading))?;
+        self.drop_with_dependents(views, true)
     }
 
     /// Records the index, for the tools that create and reflect one. No result depends on it.
     pub(super) fn create_index(&mut self, plan: &CreateIndexPlan) -> SqlResult<()> {
         let table = self.find_target_table(&plan.table_name)?;
+        self.require_ownership(&table)?;
+        let name = RelationName::new(&table.sql_name.schema, &plan.name).to_string();
         let find_id = |name: &String| find_column_id(&table.schema, name);
         let columns = plan.column_names.iter().map(find_id).collect::<SqlResult<_>>()?;
-        if !self.check_name_is_free(&plan.name, plan.if_not_exists)? {
+        if !self.check_name_is_free(&name, plan.if_not_exists)? {
             return Ok(());
         }
         self.add_notice(format!(
             "index \"{}\" is recorded in the catalog, but not built: it makes no query faster",
             plan.name
         ));
-        let index = IndexDefinition { name: plan.name.clone(), columns };
+        let index = IndexDefinition { name, columns };
         self.change_catalog(|catalog| Ok(catalog.build_index_mutation(&table, index, true)))
     }
 
-    pub(super) fn drop_indexes(&mut self, names: &[String], if_exists: bool) -> SqlResult<()> {
+    pub(super) fn drop_indexes(&mut self, names: &[TableName], if_exists: bool) -> SqlResult<()> {
         for name in names {
             let message = format!("index \"{name}\" does not exist");
-            match self.statement_catalog.find_indexed_table(name).cloned() {
-                Some(table) => {
-                    let index = IndexDefinition { name: name.clone(), columns: Vec::new() };
+            let name_scope = self.get_name_scope();
+            let mut full_names = name_scope
+                .list_candidate_schemas(name)
+                .map(|schema| RelationName::new(schema, &name.name).to_string());
+            match full_names.find_map(|name| {
+                Some((name_scope.catalog.find_indexed_table(&name)?.clone(), name))
+            }) {
+                Some((table, name)) => {
+                    self.require_ownership(&table)?;
+                    let index = IndexDefinition { name, columns: Vec::new() };
                     self.change_catalog(|catalog| {
                         Ok(catalog.build_index_mutation(&table, index, false))
                     })?;

@@ -3,15 +3,18 @@
 //! Roles share cached plans, so a plan holds no decision. A check uses the node's newest catalog,
 //! never a transaction's own, so a revocation also applies to open transactions.
 
-use rumordb_storage::{CatalogTable, Privilege};
+use rumordb_storage::{
+    AccessControl, CatalogTable, DatabasePrivilege, Privilege, RoleId, SchemaId, SchemaPrivilege,
+};
 use rumordb_types::{SqlError, SqlResult, SqlState};
 
 use super::Session;
+use super::ddl::get_kind_name;
 use crate::access::Principal;
 use crate::parser::ControlStatement;
-use crate::plan::ddl::DdlPlan;
 use crate::plan::query::BoundQuery;
 use crate::plan::{ConflictAction, PlanKind};
+use crate::protocol::DATABASE_NAME;
 use crate::system::SystemTable;
 
 impl Session {
@@ -36,9 +39,8 @@ impl Session {
                 return self.require_superuser("restore a backup");
             }
             PlanKind::CopyIn(copy) => (&copy.mapping.table, &[Insert]),
-            // `TRUNCATE` checks its tables when it has resolved them.
-            PlanKind::Ddl(DdlPlan::Truncate(_)) => return Ok(()),
-            PlanKind::Ddl(_) => return self.require_superuser("change tables, views or roles"),
+            // These check their objects when they have resolved them.
+            PlanKind::Ddl(_) | PlanKind::LockTables(_) => return Ok(()),
             PlanKind::DeleteConflicts(_) | PlanKind::CancelQueries(_) => {
                 return self.require_superuser("delete from a system table");
             }
@@ -59,8 +61,7 @@ impl Session {
         self.require_privileges(table, privileges)
     }
 
-    /// Checks every table and view that `query` reads. A view gives no access to its tables: a
-    /// predicate could otherwise reveal the rows that it filters, through an error.
+    /// Checks every table and view that `query` reads.
     pub(super) fn authorize_query(&self, query: &BoundQuery) -> SqlResult<()> {
         for (table, _) in &query.system_tables {
             if !matches!(table, SystemTable::Nodes | SystemTable::Columns | SystemTable::LastQuery)
@@ -68,8 +69,11 @@ impl Session {
                 self.require_superuser("read this system table")?;
             }
         }
-        let mut relations = query.relations.views.iter().chain(&query.stored_tables);
-        relations.try_for_each(|table| self.require_privileges(table, &[Privilege::Select]))
+        query.relations.named.values().try_for_each(|table| self.require_schema_usage(table))?;
+        let mut reads = query.relations.reads.iter();
+        reads.try_for_each(|(table, reader)| {
+            self.require_privilege_of(reader, table, Privilege::Select)
+        })
     }
 
     pub(super) fn has_privilege(&self, table: &CatalogTable, privilege: Privilege) -> bool {
@@ -82,23 +86,109 @@ impl Session {
         table: &CatalogTable,
         privileges: &[Privilege],
     ) -> SqlResult<()> {
-        let Principal::Role(name, _) = &self.principal else { return Ok(()) };
-        let is_missing = |privilege: &&Privilege| !self.has_privilege(table, **privilege);
-        let Some(privilege) = privileges.iter().find(is_missing) else { return Ok(()) };
-        let kind = super::ddl::get_kind_name(table.view.is_some());
-        let message = format!(
-            "permission denied for {kind} {}: role \"{name}\" lacks {privilege}",
-            table.name
-        );
-        Err(SqlError::new(SqlState::INSUFFICIENT_PRIVILEGE, message))
+        self.require_schema_usage(table)?;
+        privileges
+            .iter()
+            .try_for_each(|&privilege| self.require_privilege_of(&self.principal, table, privilege))
     }
 
-    fn require_superuser(&self, action: &str) -> SqlResult<()> {
-        let catalog = self.node.replication.get_storage().get_catalog();
-        if self.principal.is_superuser(catalog.get_access_control()) {
+    pub(super) fn require_ownership(&self, table: &CatalogTable) -> SqlResult<()> {
+        self.require_schema_usage(table)?;
+        self.require_permission(
+            &self.principal,
+            |access| self.principal.is_owner(access, table),
+            |_| format!("must be owner of {} {}", get_kind_name(table.view.is_some()), table.name),
+        )
+    }
+
+    pub(super) fn require_schema_privilege(
+        &self,
+        (name, schema): (&str, SchemaId),
+        privilege: SchemaPrivilege,
+    ) -> SqlResult<()> {
+        let has_privilege =
+            |access: &AccessControl| self.principal.has_schema_privilege(access, schema, privilege);
+        // Only the transaction's catalog has the privileges on a schema that it has created.
+        if let Some(catalog) = &self.transaction.catalog
+            && self.get_committed_catalog().find_schema(name) != Some(schema)
+            && has_privilege(catalog.get_access_control())
+        {
             return Ok(());
         }
-        let message = format!("permission denied: only a superuser can {action}");
-        Err(SqlError::new(SqlState::INSUFFICIENT_PRIVILEGE, message))
+        self.require_permission(&self.principal, has_privilege, |role| match privilege {
+            SchemaPrivilege::Usage => {
+                format!("permission denied for schema {name}: role \"{role}\" lacks USAGE")
+            }
+            SchemaPrivilege::Create => {
+                format!("permission denied for schema {name}: role \"{role}\" lacks CREATE")
+            }
+            SchemaPrivilege::Ownership => format!("must be owner of schema {name}"),
+        })
+    }
+
+    pub(super) fn require_database_privilege(&self, privilege: DatabasePrivilege) -> SqlResult<()> {
+        let keyword = if privilege == DatabasePrivilege::Create { "CREATE" } else { "TEMPORARY" };
+        self.require_permission(&self.principal, |access| self.principal.has_database_privilege(access, privilege), |role| {
+  format!("permission denied for database {DATABASE_NAME}: role \"{role}\" lacks {keyword}")
+ })
+    }
+
+    pub(super) fn require_superuser(&self, action: &str) -> SqlResult<()> {
+        self.require_permission(
+            &self.principal,
+            |access| self.principal.is_superuser(access),
+            |_| format!("permission denied: only a superuser can {action}"),
+        )
+    }
+
+    /// Returns the owner of what the session creates. For a superuser that is the role of the configuration.
+    pub(super) fn get_creating_role(&self) -> Option<RoleId> {
+        let Principal::Role(_, role) = self.principal else { return None };
+        self.require_superuser("").is_err().then_some(role)
+    }
+
+    fn require_schema_usage(&self, table: &CatalogTable) -> SqlResult<()> {
+        if table.is_temporary() {
+            return Ok(());
+        }
+        self.require_schema_privilege(
+            (&table.sql_name.schema, table.schema_id),
+            SchemaPrivilege::Usage,
+        )
+    }
+
+    fn require_privilege_of(
+        &self,
+        principal: &Principal,
+        table: &CatalogTable,
+        privilege: Privilege,
+    ) -> SqlResult<()> {
+        self.require_permission(
+            principal,
+            |access| principal.has_privilege(access, table, privilege),
+            |role| {
+                let kind = get_kind_name(table.view.is_some());
+                let subject = if role.is_empty() {
+                    "the dropped owner of a view".into()
+                } else {
+                    format!("role \"{role}\"")
+                };
+                format!("permission denied for {kind} {}: {subject} lacks {privilege}", table.name)
+            },
+        )
+    }
+
+    /// Fails unless `is_permitted` holds, with the message that `format_message` builds from the name of `principal`.
+    fn require_permission(
+        &self,
+        principal: &Principal,
+        is_permitted: impl FnOnce(&AccessControl) -> bool,
+        format_message: impl FnOnce(&str) -> String,
+    ) -> SqlResult<()> {
+        let Principal::Role(name, _) = principal else { return Ok(()) };
+        if is_permitted(self.node.replication.get_storage().get_catalog().get_access_control()) {
+            return Ok(());
+        }
+        Err(SqlError::new(SqlState::INSUFFICIENT_PRIVILEGE, format_message(name)))
     }
 }

@@ -18,6 +18,7 @@ use super::token::{decode_token, encode_token};
 use super::{BatchStream, Outcome, RowSource, Rows, Session};
 use crate::node::convert_join_error;
 use crate::parser::{BackupCall, ExportSubject};
+use crate::plan::check::list_current_checks;
 use crate::plan::find_table;
 use crate::system::{SystemTable, build_conflict_row};
 use crate::values::{build_batch, describe_columns};
@@ -87,14 +88,22 @@ fn open_export(
     subject: ExportSubject,
 ) -> SqlResult<FileChunks> {
     match subject {
-        ExportSubject::Catalog => Ok(encode_json(&storage.read_catalog(cut)?.build_dump())),
+        ExportSubject::Catalog => {
+            let catalog = storage.read_catalog(cut)?;
+            let mut dump = catalog.build_dump();
+            for table in dump.tables.iter_mut().map(|table| &mut table.definition) {
+                table.checks = list_current_checks(&*find_table(&catalog, &table.name)?)?;
+            }
+            Ok(encode_json(&dump))
+        }
         ExportSubject::Conflicts => {
             let batches = stream_conflicts(storage.clone(), partition, cut.clone());
             encode_parquet(&SystemTable::Conflicts.list_columns(), batches)
         }
         ExportSubject::Table(name) => {
-            let schema = find_table(&*storage.read_catalog(cut)?, &name)?.schema.clone();
-            let snapshot = storage.read_snapshot(partition, &schema, cut)?;
+            let table = find_table(&*storage.read_catalog(cut)?, &name)?;
+            let snapshot = storage.read_snapshot(partition, &table.schema, cut)?;
+            let schema = Arc::new(table.build_schema_without_dropped_columns());
             let columns = describe_columns(&schema, &(0..schema.columns.len()).collect_vec());
             encode_parquet(&columns, stream::iter(read_snapshot_batches(schema, snapshot)).boxed())
         }

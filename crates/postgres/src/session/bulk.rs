@@ -188,7 +188,7 @@ impl Session {
         let layout = self.node.replication.get_network().get_layout();
         let builder = pending.builder.take();
         let mut builder =
-            builder.unwrap_or_else(|| BlockBuilder::new(&mapping.table.schema, &layout));
+            builder.unwrap_or_else(|| BlockBuilder::new(&mapping.table.stored_schema, &layout));
         let batches = std::mem::take(&mut pending.batches);
         let encode = move || {
             batches.into_iter().try_for_each(|batch| builder.append_batch(&batch))?;

@@ -130,7 +130,8 @@ impl Session {
         // Too many values for a table are a syntax error.
         let may_lack_column =
             error.state == SqlState::SYNTAX_ERROR && self.freshness.is_catalog_lagging;
-        if ![SqlState::UNDEFINED_TABLE, SqlState::UNDEFINED_COLUMN].contains(&error.state)
+        if ![SqlState::UNDEFINED_TABLE, SqlState::UNDEFINED_COLUMN, SqlState::INVALID_SCHEMA_NAME]
+            .contains(&error.state)
             && !may_lack_column
         {
             return Ok(false);

@@ -72,8 +72,12 @@ impl Session {
                 return Err(SqlError::new(SqlState::ACTIVE_SQL_TRANSACTION, message));
             }
             ControlStatement::DiscardAll => {
+                self.drop_temporary_relations(|_| true)?;
                 self.reset_settings();
                 return Ok(Outcome::DiscardAll);
+            }
+            ControlStatement::DiscardTemporary => {
+                self.drop_temporary_relations(|_| true).map(|()| "DISCARD TEMP")?
             }
             ControlStatement::Deallocate(name) => return Ok(Outcome::Deallocate(name.clone())),
             ControlStatement::Close(Some(name)) => {

@@ -11,6 +11,7 @@ mod copy_update;
 mod cursor;
 mod cut;
 mod ddl;
+mod defaults;
 mod insert;
 mod key_list;
 mod memory;
@@ -22,11 +23,15 @@ mod read;
 mod restore;
 mod retention;
 mod roles;
+mod schemas;
+mod search_path;
 mod selections;
 mod settings;
+mod temporary;
 mod token;
 mod token_catalog;
 mod transaction;
+mod views;
 mod write_buffer;
 
 use std::collections::BTreeMap;
@@ -43,8 +48,10 @@ use rumordb_storage::Catalog;
 use rumordb_types::hash::hash_bytes;
 use rumordb_types::{ClientId, CommitId, Cut, Layout, SqlResult, SqlState, VersionVector};
 pub use settings::Settings;
+pub use temporary::{TemporarySchemas, run_temporary_table_cleanup};
 
 use self::cut::Freshness;
+use self::search_path::CachedSearchPath;
 use self::selections::Selections;
 use self::token_catalog::TokenCatalog;
 use self::transaction::{ScopedSettings, Transaction};
@@ -69,6 +76,9 @@ pub struct Session {
     freshness: Freshness,
     /// The catalog that the current statement was planned on.
     statement_catalog: Arc<Catalog>,
+    cached_search_path: CachedSearchPath,
+    /// The name of the schema of its temporary tables, once it has created one.
+    temporary_schema: Option<String>,
     settings: ScopedSettings,
     /// The settings after the start-up message, to which `RESET` returns.
     initial_settings: Arc<Settings>,
@@ -103,6 +113,8 @@ impl Session {
             token_catalog: TokenCatalog::default(),
             freshness: Freshness::default(),
             statement_catalog: Arc::default(),
+            cached_search_path: CachedSearchPath::default(),
+            temporary_schema: None,
             settings: ScopedSettings::new(settings.clone()),
             initial_settings: settings,
             transaction: Transaction::default(),
@@ -141,7 +153,10 @@ impl Session {
                 result if self.transaction.writes.get_mutation_count() > mutation_count => {
                     return result;
                 }
-                Err(error) if self.is_resolved_by_newer_catalog(&error, &plan.catalog).await? => {}
+                Err(error)
+                    if self
+                        .is_resolved_by_newer_catalog(&error, &plan.name_scope.catalog)
+                        .await? => {}
                 result => return result,
             }
         }
@@ -191,6 +206,7 @@ impl Session {
                 Box::pin(self.declare_cursor(name, query, arguments)).await
             }
             PlanKind::Fetch(statement) => Box::pin(self.fetch_rows(statement)).await,
+            PlanKind::LockTables(names) => Box::pin(self.lock_tables(names)).await,
             PlanKind::CopyIn(plan) => {
                 self.check_transaction_is_writable("COPY FROM")?;
                 Ok(Outcome::CopyIn(plan.clone()))

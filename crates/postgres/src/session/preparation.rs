@@ -46,9 +46,10 @@ impl Session {
             let sql = sql.clone();
             self.node.run_planning(move || parser::split_statements(&sql)).await?
         };
+        let name_scope = self.build_name_scope(self.get_catalog());
         let is_uncached = |lexed: &&LexedStatement| {
             let text = lexed.template.as_deref().unwrap_or(&sql[lexed.range.clone()]);
-            self.node.plan_cache.find_plan(text, &self.get_catalog()).is_none()
+            self.node.plan_cache.find_plan(text, &name_scope).is_none()
         };
         let later_statements = statements.iter().skip(1).filter(is_uncached);
         let ranges: Vec<_> = later_statements.map(|lexed| lexed.range.clone()).collect();
@@ -96,7 +97,10 @@ impl Session {
                 return Ok(Arc::new(Description { columns, ..Description::default() }));
             }
             match self.describe_plan(plan.clone(), declared_oids).await {
-                Err(error) if self.is_resolved_by_newer_catalog(&error, &plan.catalog).await? => {}
+                Err(error)
+                    if self
+                        .is_resolved_by_newer_catalog(&error, &plan.name_scope.catalog)
+                        .await? => {}
                 result => return result,
             }
         }
@@ -128,18 +132,18 @@ impl Session {
     ) -> SqlResult<Arc<Plan>> {
         self.synchronize_catalog_if_due().await?;
         let mut plan = statement.plan.lock().clone();
-        if !Arc::ptr_eq(&plan.catalog, &self.get_catalog()) {
+        if plan.name_scope != self.build_name_scope(self.get_catalog()) {
             plan = Box::pin(self.get_plan(&plan.text, plan.is_template)).await?;
             *statement.plan.lock() = plan.clone();
         }
-        self.statement_catalog = plan.catalog.clone();
+        self.statement_catalog = plan.name_scope.catalog.clone();
         Ok(plan)
     }
 
     pub(super) fn build_query_context(&mut self) -> QueryContext {
         QueryContext {
             state: self.node.session_state.clone(),
-            catalog: self.statement_catalog.clone(),
+            name_scope: self.get_name_scope(),
             settings: self.get_settings().clone(),
             administrator: self.node.administrator.clone(),
             principal: self.principal.clone(),
@@ -161,15 +165,15 @@ impl Session {
 
     async fn find_or_build_plan(&mut self, text: &str, is_template: bool) -> SqlResult<Arc<Plan>> {
         self.synchronize_catalog_if_due().await?;
-        let catalog = self.get_catalog();
-        if let Some(plan) = self.node.plan_cache.find_plan(text, &catalog)
+        let name_scope = self.build_name_scope(self.get_catalog());
+        if let Some(plan) = self.node.plan_cache.find_plan(text, &name_scope)
             && plan.is_template == is_template
         {
             return Ok(plan);
         }
         let (node, text) = (self.node.clone(), text.to_owned());
         let build_plan = move || {
-            let plan = Arc::new(Plan::build(text, is_template, catalog)?);
+            let plan = Arc::new(Plan::build(text, is_template, name_scope)?);
             node.plan_cache.insert_plan(&plan);
             Ok(plan)
         };

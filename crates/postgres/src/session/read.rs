@@ -22,9 +22,9 @@ use super::cut::ReadKind;
 use super::write_buffer::TableIndex;
 use super::{Arguments, Outcome, RowSource, Rows, Session};
 use crate::plan::KeyLookup;
-use crate::plan::query::BoundQuery;
+use crate::plan::query::{BoundQuery, SettingChange};
 use crate::system::{self, SystemTable};
-use crate::values::{Row, build_batch};
+use crate::values::{Row, build_batch, read_rows};
 
 /// The time after which a key lookup fails with SQLSTATE 58R01.
 const LOOKUP_TIMEOUT: Duration = Duration::from_secs(8);
@@ -72,6 +72,18 @@ impl Session {
             let registration = self.node.running_queries.register_query(query.clone(), user);
             let mut bound =
                 self.bind_query(query.clone(), arguments.clone(), inputs.clone()).await?;
+            if let Some(setting_query) = &bound.setting_query {
+                let batches = self.collect_query(setting_query, &arguments, inputs.clone()).await?;
+                let rows: Vec<_> = batches
+                    .iter()
+                    .map(|batch| read_rows(batch.columns()))
+                    .collect::<SqlResult<_>>()?;
+                if let Some(change) = SettingChange::from_rows(&rows.concat())? {
+                    self.apply_setting(&change.name, change.value.as_deref(), change.is_local)?;
+                    bound =
+                        self.bind_query(query.clone(), arguments.clone(), inputs.clone()).await?;
+                }
+            }
             if bound.describes_catalog {
                 self.refresh_catalog().await?;
                 if !Arc::ptr_eq(&self.statement_catalog, &self.get_catalog()) {

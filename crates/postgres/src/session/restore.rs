@@ -1,21 +1,24 @@
 //! Executes `CALL rumordb.restore_catalog(json)`, which creates the objects of a backup.
 
+use std::collections::HashSet;
+
 use itertools::Itertools;
 use rumordb_storage::{
-    AccessChange, CatalogDump, GrantDump, IndexDefinition, Permission, RetentionDump,
-    RetentionPolicy, RoleDump, TableDump,
+    Alteration, CatalogDump, CatalogView, DatabasePrivilege, GrantDump, IndexDefinition,
+    NewRelation, Permission, RelationDump, RetentionDump, RetentionPolicy, RoleDump, RoleId,
+    SchemaDump, SchemaPrivilege, TableDefinition, TableDump,
 };
 use rumordb_types::{SqlError, SqlResult, SqlState};
 
 use super::Session;
-use super::roles::generate_id;
 use crate::parser::{AccessStatement, RoleOptions};
-use crate::plan::{build_undefined_table_error, find_table};
+use crate::plan::find_table;
 use crate::values::find_column_id;
 
 impl Session {
     /// Creates the objects of `json`, a [`CatalogDump`]. Fails if one of their names is in use.
     pub(super) async fn restore_catalog(&mut self, json: String) -> SqlResult<()> {
+        self.require_superuser("restore a backup")?;
         let parse_dump = move || {
             serde_json::from_str::<CatalogDump>(&json).map_err(|error| {
                 SqlError::new(
@@ -24,23 +27,34 @@ impl Session {
                 )
             })
         };
-        let CatalogDump { tables, views, roles, grants, retention_policies } =
-            self.node.run_planning(parse_dump).await?;
-        for table in tables {
-            self.restore_table(table)?;
+        let mut dump = self.node.run_planning(parse_dump).await?;
+        for name in &dump.schemas {
+            if self.statement_catalog.find_schema(name).is_none() {
+                self.create_schema(name, None)?;
+            }
+        }
+
+        for table in std::mem::take(&mut dump.tables) {
+            self.restore_table(dump.get_schema_name(&table.definition.name), table)?;
             tokio::task::yield_now().await;
         }
-        for RetentionDump { table_name, column_name, period } in retention_policies {
+        for RetentionDump { table_name, column_name, period } in
+            std::mem::take(&mut dump.retention_policies)
+        {
             let table = find_table(&self.statement_catalog, &table_name)?;
             let column = find_column_id(&table.schema, &column_name)?;
             let policy = Some(RetentionPolicy { column, period });
             self.change_catalog(|catalog| catalog.build_retention_mutation(&table, policy))?;
         }
-        for (definition, query) in views {
+        for (definition, view) in sort_views(std::mem::take(&mut dump.views)) {
             self.check_name_is_free(&definition.name, false)?;
-            self.change_catalog(|catalog| catalog.build_view_mutation(definition, query, None))?;
+            let schema_name = dump.get_schema_name(&definition.name);
+            self.create_relation(NewRelation {
+                view: Some(view),
+                ..NewRelation::for_table(definition, schema_name, None)
+            })?;
         }
-        for RoleDump { name, can_log_in, is_superuser, password_verifier } in roles {
+        for RoleDump { name, can_log_in, is_superuser, password_verifier } in dump.roles {
             let options = RoleOptions {
                 can_log_in: Some(can_log_in),
                 is_superuser: Some(is_superuser),
@@ -48,18 +62,48 @@ impl Session {
             };
             self.change_access(&AccessStatement::CreateRole(name, options)).await?;
         }
-        if grants.is_empty() {
-            return Ok(());
+        dump.relations
+            .into_iter()
+            .try_for_each(|relation| self.restore_owner_and_comments(relation))?;
+        let mut states: Vec<_> =
+            dump.grants.into_iter().map(|grant| self.build_grant(grant)).try_collect()?;
+        for SchemaDump { name, grants } in dump.schema_grants {
+            let schema = self.get_schema(&name, SchemaPrivilege::Ownership)?;
+            states.extend(self.build_grants(
+                grants,
+                SchemaPrivilege::Usage,
+                |role, privilege| Permission::Schema(role, schema, privilege),
+            )?);
         }
-        let changes = grants.into_iter().map(|grant| self.build_grant(grant)).try_collect()?;
-        self.change_catalog(|catalog| Ok(catalog.build_access_mutation(changes)))
+        if let Some(grants) = dump.database_grants {
+            states.extend(self.build_grants(
+                grants,
+                DatabasePrivilege::Temporary,
+                Permission::Database,
+            )?);
+        }
+        self.set_permissions(states)
     }
 
-    fn restore_table(&mut self, TableDump { definition, indexes }: TableDump) -> SqlResult<()> {
-        let name = definition.name.clone();
-        self.check_name_is_free(&name, false)?;
-        self.change_catalog(|catalog| catalog.build_create_mutation(definition))?;
-        let table = find_table(&self.statement_catalog, &name)?;
+    fn restore_owner_and_comments(&mut self, relation: RelationDump) -> SqlResult<()> {
+        let table = self.get_relation(&relation.name)?;
+        if let Some(name) = relation.owner_name {
+            self.apply_alteration(&table, Alteration::SetOwner(self.resolve_new_owner(&name)?))?;
+        }
+        relation.comments.into_iter().try_for_each(|(column_name, text)| {
+            let column =
+                column_name.map(|name| find_column_id(&table.schema, &name)).transpose()?;
+            self.apply_alteration(&table, Alteration::SetComment(column, Some(text)))
+        })
+    }
+
+    fn restore_table(
+        &mut self,
+        schema_name: &str,
+        TableDump { definition, indexes }: TableDump,
+    ) -> SqlResult<()> {
+        self.check_name_is_free(&definition.name, false)?;
+        let table = self.create_relation(NewRelation::for_table(definition, schema_name, None))?;
         let find_id = |name: &String| find_column_id(&table.schema, name);
         indexes.into_iter().try_for_each(|(name, column_names)| {
             self.check_name_is_free(&name, false)?;
@@ -69,12 +113,56 @@ impl Session {
         })
     }
 
-    fn build_grant(&self, grant: GrantDump) -> SqlResult<AccessChange> {
-        let access = self.statement_catalog.get_access_control();
-        let table = self.statement_catalog.find_relation(&grant.table_name);
-        let table = table.ok_or_else(|| build_undefined_table_error(&grant.table_name))?;
-        let role = grant.role_name.map(|name| self.get_role(access, &name)).transpose()?;
-        let permission = Permission::Table(role, table.privilege_id, grant.privilege);
-        Ok(access.build_permission_change(permission, true, generate_id()))
+    fn build_grant(&self, grant: GrantDump) -> SqlResult<(Permission, bool)> {
+        let table = self.get_relation(&grant.table_name)?;
+        Ok((
+            Permission::Table(
+                self.find_grantee(grant.role_name)?,
+                table.privilege_id,
+                grant.privilege,
+            ),
+            true,
+        ))
+    }
+
+    /// Returns the permissions of `grants`. `PUBLIC` may have `default_privilege` without a grant, so
+    /// that is revoked unless `grants` has it.
+    fn build_grants<T: Copy + PartialEq>(
+        &self,
+        grants: Vec<(Option<String>, T)>,
+        default_privilege: T,
+        build_permission: impl Fn(Option<RoleId>, T) -> Permission,
+    ) -> SqlResult<Vec<(Permission, bool)>> {
+        let is_revoked = !grants.contains(&(None, default_privilege));
+        let revocation = is_revoked.then(|| Ok((build_permission(None, default_privilege), false)));
+        let grants = grants.into_iter().map(|(name, privilege)| {
+            Ok((build_permission(self.find_grantee(name)?, privilege), true))
+        });
+        grants.chain(revocation).collect()
+    }
+
+    fn find_grantee(&self, role_name: Option<String>) -> SqlResult<Option<RoleId>> {
+        role_name
+            .map(|name| self.get_role(self.statement_catalog.get_access_control(), &name))
+            .transpose()
+    }
+}
+
+/// Orders `views` so that each follows the views that it reads, unless they form a cycle.
+fn sort_views(
+    mut views: Vec<(TableDefinition, CatalogView)>,
+) -> Vec<(TableDefinition, CatalogView)> {
+    let mut sorted = Vec::new();
+    loop {
+        let pending_names: HashSet<_> =
+            views.iter().map(|(definition, _)| definition.name.clone()).collect();
+        let sorted_count = sorted.len();
+        sorted.extend(views.extract_if(.., |(_, view)| {
+            !view.list_source_names().any(|name| pending_names.contains(&name))
+        }));
+        if sorted.len() == sorted_count {
+            sorted.append(&mut views);
+            return sorted;
+        }
     }
 }

@@ -1,21 +1,24 @@
 //! Executes the statements that change roles and privileges.
 
 use itertools::{Itertools, iproduct};
-use rumordb_storage::{AccessChange, AccessControl, Catalog, ChangeId, Permission, RoleId};
+use rumordb_storage::{AccessChange, AccessControl, ChangeId, Permission, RoleId, SchemaPrivilege};
 use rumordb_types::{SqlError, SqlResult, SqlState};
 
 use super::Session;
 use crate::access::build_verifier;
 use crate::limits::{MAX_PERMISSION_COUNT, check_complexity};
-use crate::parser::{AccessStatement, PrivilegeChange, RoleOptions, syntax};
-use crate::plan::build_undefined_table_error;
+use crate::parser::{AccessStatement, PrivilegeChange, PrivilegeTarget, RoleOptions, syntax};
+use crate::protocol::DATABASE_NAME;
 
 /// The name that stands for every role.
 const PUBLIC: &str = "public";
-const RESERVED_NAME: SqlState = SqlState(*b"42939");
+const CURRENT_ROLE_NAMES: [&str; 3] = ["current_role", "current_user", "session_user"];
 
 impl Session {
     pub(super) async fn change_access(&mut self, statement: &AccessStatement) -> SqlResult<()> {
+        if !matches!(statement, AccessStatement::ChangePrivileges(_)) {
+            self.require_superuser("change roles")?;
+        }
         let catalog = self.statement_catalog.clone();
         let (access, mut changes) = (catalog.get_access_control(), Vec::new());
         match statement {
@@ -44,7 +47,7 @@ impl Session {
                 }
             }
             AccessStatement::ChangePrivileges(change) => {
-                changes = self.build_privilege_changes(&catalog, change)?
+                changes = self.build_privilege_changes(access, change)?
             }
         }
         if changes.is_empty() {
@@ -77,35 +80,104 @@ impl Session {
 
     /// A revocation is stored even if nothing is granted here, because a grant may be on its way.
     fn build_privilege_changes(
-        &self,
-        catalog: &Catalog,
+        &mut self,
+        access: &AccessControl,
         change: &PrivilegeChange,
     ) -> SqlResult<Vec<AccessChange>> {
-        let access = catalog.get_access_control();
-        let find_table = |name| {
-            let name = syntax::get_table_name(name)?;
-            catalog.find_relation(&name).ok_or_else(|| build_undefined_table_error(&name))
-        };
-        let tables: Vec<_> = match &change.tables {
-            Some(names) => names.iter().map(find_table).try_collect()?,
-            None => catalog.list_tables().collect(),
-        };
         let find_grantee =
             |name: &String| (name != PUBLIC).then(|| self.get_role(access, name)).transpose();
-        let grantees: Vec<_> = change.role_names.iter().map(find_grantee).try_collect()?;
-        let count = grantees.len() * tables.len() * change.privileges.len();
-        check_complexity(
-            count,
-            MAX_PERMISSION_COUNT,
-            "combinations of a role, a table and a privilege",
-        )?;
-        let permissions =
-            iproduct!(grantees, tables, &change.privileges).map(|(grantee, table, &privilege)| {
-                Permission::Table(grantee, table.privilege_id, privilege)
-            });
+        // The role of the configuration has all privileges in any case.
+        let names = change
+            .role_names
+            .iter()
+            .filter(|name| !change.is_grant || **name != *self.node.administrator);
+        let grantees: Vec<_> = names.map(find_grantee).try_collect()?;
+        let permissions = self.list_permissions(&change.target, &grantees)?.into_iter();
         let build_change =
             |permission| access.build_permission_change(permission, change.is_grant, generate_id());
         Ok(permissions.sorted().dedup().map(build_change).collect())
+    }
+
+    /// Returns the permissions of `grantees` on `target`, and checks that the role may change them.
+    fn list_permissions(
+        &mut self,
+        target: &PrivilegeTarget,
+        grantees: &[Option<RoleId>],
+    ) -> SqlResult<Vec<Permission>> {
+        let name_scope = self.get_name_scope();
+        let (privileges, tables): (_, Vec<_>) = match target {
+            PrivilegeTarget::Database(_, name) if name != DATABASE_NAME => {
+                return Err(SqlError::new(
+                    SqlState::INVALID_CATALOG_NAME,
+                    format!("database \"{name}\" does not exist"),
+                ));
+            }
+            PrivilegeTarget::Database(privileges, _) => {
+                self.require_superuser("change privileges on the database")?;
+                return combine_permissions(
+                    grantees,
+                    &[()],
+                    privileges,
+                    |grantee, (), privilege| Permission::Database(grantee, privilege),
+                );
+            }
+            PrivilegeTarget::Schemas(privileges, names) => {
+                let schemas: Vec<_> = names
+                    .iter()
+                    .map(|name| self.get_schema(name, SchemaPrivilege::Ownership))
+                    .try_collect()?;
+                return combine_permissions(grantees, &schemas, privileges, Permission::Schema);
+            }
+            PrivilegeTarget::AllTables(privileges, names) => {
+                names
+                    .iter()
+                    .try_for_each(|name| self.get_schema(name, SchemaPrivilege::Usage).map(drop))?;
+                let tables = name_scope.catalog.list_tables();
+                (
+                    privileges,
+                    tables
+                        .filter(|table| names.contains(&table.sql_name.schema))
+                        .cloned()
+                        .collect(),
+                )
+            }
+            PrivilegeTarget::Tables(privileges, names) => {
+                let get_table = |name| name_scope.get_relation(&syntax::get_table_name(name)?);
+                (privileges, names.iter().map(get_table).try_collect()?)
+            }
+        };
+        let ids: Vec<_> = tables
+            .iter()
+            .map(|table| self.require_ownership(table).map(|()| table.privilege_id))
+            .try_collect()?;
+        combine_permissions(grantees, &ids, privileges, Permission::Table)
+    }
+
+    /// Grants or revokes each permission of `states` that is not yet in its state.
+    pub(super) fn set_permissions(&mut self, mut states: Vec<(Permission, bool)>) -> SqlResult<()> {
+        let access = self.statement_catalog.get_access_control();
+        states.retain(|&(permission, is_granted)| access.has_permission(permission) != is_granted);
+        let changes = states
+            .into_iter()
+            .map(|(permission, is_granted)| {
+                access.build_permission_change(permission, is_granted, generate_id())
+            })
+            .collect_vec();
+        if changes.is_empty() {
+            return Ok(());
+        }
+        self.change_catalog(|catalog| Ok(catalog.build_access_mutation(changes)))
+    }
+
+    /// Returns the role `name` as an owner. Only a superuser may name another role than its own.
+    pub(super) fn resolve_new_owner(&self, name: &str) -> SqlResult<Option<RoleId>> {
+        let user = self.get_settings().get_user();
+        let name = if CURRENT_ROLE_NAMES.contains(&name) { user } else { name };
+        if name != user {
+            self.require_superuser("make another role an owner")?;
+        }
+        let access = self.statement_catalog.get_access_control();
+        (name != &*self.node.administrator).then(|| self.get_role(access, name)).transpose()
     }
 
     pub(super) fn get_role(&self, access: &AccessControl, name: &str) -> SqlResult<RoleId> {
@@ -116,13 +188,33 @@ impl Session {
 
     /// Fails for a name that no statement can create or change.
     fn find_role(&self, access: &AccessControl, name: &str) -> SqlResult<Option<RoleId>> {
-        if [&self.node.administrator, PUBLIC, "current_role", "current_user", "session_user", ""]
-            .contains(&name)
+        if [&self.node.administrator, PUBLIC, ""].contains(&name)
+            || CURRENT_ROLE_NAMES.contains(&name)
         {
-            return Err(SqlError::new(RESERVED_NAME, format!("role name \"{name}\" is reserved")));
+            return Err(SqlError::new(
+                SqlState::RESERVED_NAME,
+                format!("role name \"{name}\" is reserved"),
+            ));
         }
         Ok(access.find_role(name))
     }
+}
+
+fn combine_permissions<O: Copy, P: Copy>(
+    grantees: &[Option<RoleId>],
+    objects: &[O],
+    privileges: &[P],
+    build_permission: impl Fn(Option<RoleId>, O, P) -> Permission,
+) -> SqlResult<Vec<Permission>> {
+    let count = grantees.len() * objects.len() * privileges.len();
+    check_complexity(
+        count,
+        MAX_PERMISSION_COUNT,
+        "combinations of a role, a table and a privilege",
+    )?;
+    Ok(iproduct!(grantees, objects, privileges)
+        .map(|(&grantee, &object, &privilege)| build_permission(grantee, object, privilege))
+        .collect())
 }
 
 pub(super) fn generate_id() -> ChangeId {

@@ -10,6 +10,10 @@ use rumordb_query::{JoinStrategy, QuerySettings, ShuffleScope};
 use rumordb_sql::{TimeZone, parse_text};
 use rumordb_types::{ColumnType, SqlError, SqlResult, SqlState, Value};
 
+use crate::limits::check_complexity;
+use crate::parser::parse_search_path;
+
+const MAX_SEARCH_PATH_BYTES: usize = 10_000;
 const SERVER_VERSION: &str = concat!("15.0 (rumordb ", env!("CARGO_PKG_VERSION"), ")");
 const SESSION_AUTHORIZATION: &str = "session_authorization";
 
@@ -21,6 +25,7 @@ enum Domain {
     Boolean,
     Duration,
     JoinStrategy,
+    SearchPath,
     TimeZone,
     /// One of these lowercase values.
     OneOf(&'static [&'static str]),
@@ -38,10 +43,12 @@ const UTF8_NAMES: Domain = Domain::Synonyms(&["utf8", "utf-8", "'utf-8'", "unico
 const DEFINITIONS: &[Definition] = &[
     ("application_name", "", Domain::Text, true),
     ("bytea_output", "hex", Domain::Synonyms(&["hex"]), false),
+    ("check_function_bodies", "on", Domain::Boolean, false),
     ("client_encoding", "UTF8", UTF8_NAMES, true),
     ("client_min_messages", "notice", Domain::OneOf(&["notice", "warning", "error"]), false),
     ("DateStyle", "ISO, MDY", Domain::Synonyms(&["iso", "iso, mdy", "iso,mdy"]), true),
     ("default_table_access_method", "heap", Domain::Synonyms(&["heap"]), false),
+    ("default_tablespace", "", Domain::Synonyms(&[""]), false),
     ("default_transaction_isolation", "repeatable read", ISOLATION_LEVELS, false),
     ("default_transaction_read_only", "off", Domain::Boolean, true),
     ("extra_float_digits", "1", Domain::OneOf(&["1", "2", "3"]), false),
@@ -56,27 +63,26 @@ const DEFINITIONS: &[Definition] = &[
     ("max_identifier_length", "63", Domain::ReadOnly, false),
     ("max_index_keys", "32", Domain::ReadOnly, false),
     ("password_encryption", "scram-sha-256", Domain::Synonyms(&["scram-sha-256"]), false),
+    // No table has a row security policy.
+    ("row_security", "on", Domain::Boolean, false),
     ("rumordb.combiner", "on", Domain::Boolean, false),
     ("rumordb.join_strategy", "auto", Domain::JoinStrategy, false),
     ("rumordb.shuffle_scope", "auto", Domain::OneOf(&ShuffleScope::NAMES), false),
     ("rumordb.skew_handling", "on", Domain::Boolean, false),
-    (
-        "search_path",
-        "public",
-        Domain::Synonyms(&["public", "$user, public", "public, pg_catalog", "pg_catalog, public"]),
-        false,
-    ),
+    ("search_path", "\"$user\", public", Domain::SearchPath, false),
     ("server_encoding", "UTF8", Domain::ReadOnly, true),
     ("server_version", SERVER_VERSION, Domain::ReadOnly, true),
     ("server_version_num", "150000", Domain::ReadOnly, false),
     (SESSION_AUTHORIZATION, "", Domain::ReadOnly, true),
     ("standard_conforming_strings", "on", Domain::Synonyms(&["on"]), true),
     ("statement_timeout", "0", Domain::Duration, false),
+    ("synchronize_seqscans", "off", Domain::Boolean, false),
     ("synchronous_commit", "on", Domain::Synonyms(&["on"]), false),
     ("TimeZone", "UTC", Domain::TimeZone, true),
     // The defaults of these two are the values of the parameters with the prefix `default_`.
     ("transaction_isolation", "", ISOLATION_LEVELS, false),
     ("transaction_read_only", "", Domain::Boolean, false),
+    ("xmloption", "content", Domain::Synonyms(&["content"]), false),
 ];
 
 /// The units of a duration, largest first, in milliseconds.
@@ -152,6 +158,11 @@ impl Settings {
     fn get_timeout(&self, name: &str) -> Option<Duration> {
         let milliseconds = parse_duration(self.values.get(name)?)?;
         (milliseconds > 0).then(|| Duration::from_millis(milliseconds))
+    }
+
+    /// Returns `search_path`, unless it has its default.
+    pub fn get_search_path(&self) -> Option<&str> {
+        self.values.get("search_path").map(String::as_str)
     }
 
     /// Returns `TimeZone`.
@@ -240,6 +251,10 @@ fn normalize_value(&(name, default, domain, _): &Definition, value: &str) -> Sql
             .ok()
             .map(|parsed| if parsed == Value::Boolean(true) { "on" } else { "off" }.to_owned()),
         Domain::Duration => parse_duration(&lowercase).map(format_duration),
+        Domain::SearchPath => {
+            check_complexity(value.len(), MAX_SEARCH_PATH_BYTES, "bytes of search_path")?;
+            parse_search_path(value).map(|_| value.to_owned())
+        }
         Domain::TimeZone => Some(TimeZone::normalize_setting(value)?),
         Domain::JoinStrategy => Some(value.parse::<JoinStrategy>()?.to_string()),
         Domain::OneOf(values) | Domain::Synonyms(values)

@@ -12,7 +12,7 @@ use pgwire::messages::response::TransactionStatus;
 use rumordb_replication::CommitRequest;
 use rumordb_storage::{CATALOG_TABLE_ID, Catalog, CatalogTable, Privilege};
 use rumordb_types::{
-    Cut, Mutation, MutationBody, SqlError, SqlResult, SqlState, Value, VersionVector,
+    Cut, Mutation, MutationBody, SqlError, SqlResult, SqlState, TableId, Value, VersionVector,
 };
 
 use super::cursor::Cursors;
@@ -42,6 +42,8 @@ pub(super) struct Transaction {
     /// The error and the end time of the last read before a write, if that read has timed out.
     pub read_failure: Option<(SqlError, Instant)>,
     pub cursors: Cursors,
+    /// The privilege ids of the tables with `ON COMMIT DROP`.
+    pub tables_to_drop: Vec<TableId>,
     savepoints: Vec<Savepoint>,
 }
 
@@ -200,10 +202,30 @@ impl Session {
         self.join_token(&table.creation);
         self.transaction
             .writes
-            .add_mutation(&self.node, Mutation { schema: table.schema.clone(), body })
+            .add_mutation(&self.node, Mutation { schema: table.stored_schema.clone(), body })
     }
 
     async fn commit_transaction(&mut self) -> SqlResult<()> {
+        let tables_to_drop = std::mem::take(&mut self.transaction.tables_to_drop);
+        self.commit_writes().await?;
+        // A second commit has seen all rows of the first. If it fails, the tables stay until the session ends.
+        if !tables_to_drop.is_empty()
+            && let Err(error) = Box::pin(self.commit_drops(&tables_to_drop)).await
+        {
+            self.add_warning(
+                error.state,
+                format!("cannot drop the tables with ON COMMIT DROP: {error}"),
+            );
+        }
+        Ok(())
+    }
+
+    async fn commit_drops(&mut self, tables: &[TableId]) -> SqlResult<()> {
+        self.drop_temporary_relations(|table| tables.contains(&table.privilege_id))?;
+        self.commit_writes().await
+    }
+
+    async fn commit_writes(&mut self) -> SqlResult<()> {
         // `writes` keeps its memory reserved until the commit has ended.
         let Transaction { mut writes, catalog, cut, .. } = std::mem::take(&mut self.transaction);
         let ddl =

@@ -153,6 +153,7 @@ impl SystemTable {
                 ("is_nullable", Boolean),
                 ("has_default", Boolean),
                 ("is_primary_key", Boolean),
+                ("schema_name", Text),
             ],
         };
         columns.iter().map(|&(name, column_type)| ResultColumn::new(name, column_type)).collect()
@@ -240,6 +241,7 @@ pub fn list_columns(catalog: &Catalog) -> Vec<Row> {
                 Value::Boolean(column.is_nullable),
                 Value::Boolean(column.default.is_some()),
                 Value::Boolean(table.schema.primary_key.contains(&index)),
+                Value::Text(table.sql_name.schema.clone()),
             ]
         })
     });

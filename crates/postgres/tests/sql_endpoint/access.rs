@@ -7,7 +7,7 @@ use tokio_postgres::{Client, NoTls};
 
 use crate::harness::{SqlCluster, check_sql, format_error, run_sql, wait_for_result};
 
-const DENIED: &str = "error 42501 permission denied";
+pub const DENIED: &str = "error 42501 permission denied";
 const SETUP: &str = "
     CREATE TABLE sales (id int PRIMARY KEY, amount int);
     CREATE TABLE salaries (id int PRIMARY KEY, amount int);
@@ -19,14 +19,14 @@ const SETUP: &str = "
     GRANT INSERT ON sales TO till;
     GRANT SELECT ON TABLE sales, low_salaries TO analyst";
 
-async fn start_cluster(node_count: u16) -> (SqlCluster, Client) {
+pub async fn start_cluster(node_count: u16) -> (SqlCluster, Client) {
     let cluster = SqlCluster::start(node_count, node_count).await;
     let administrator = cluster.connect_client(0).await;
     check_sql(&administrator, SETUP, "0").await;
     (cluster, administrator)
 }
 
-async fn log_in(
+pub async fn log_in(
     cluster: &SqlCluster,
     node: usize,
     user: &str,
@@ -45,7 +45,7 @@ async fn assert_login_fails(cluster: &SqlCluster, node: usize, user: &str, passw
 }
 
 /// Checks that each line of `statements` has the result `expected`.
-async fn check_statements(client: &Client, statements: &str, expected: &str) {
+pub async fn check_statements(client: &Client, statements: &str, expected: &str) {
     for sql in statements.lines() {
         check_sql(client, sql, expected).await;
     }
@@ -66,7 +66,6 @@ async fn till_only_inserts() {
     let sql = "SELECT amount FROM sales WHERE id = 1
         SELECT count(*) FROM sales
         SELECT * FROM revenue
-        SELECT * FROM \"tables of view revenue\".sales
         EXPLAIN SELECT * FROM sales
         COPY sales TO STDOUT
         COPY (SELECT (SELECT max(id) FROM sales)) TO STDOUT
@@ -124,25 +123,29 @@ async fn analyst_only_reads_the_granted_tables() {
         UPDATE sales SET amount = 0
         DELETE FROM sales
         SELECT * FROM sales WHERE id IN (SELECT id FROM salaries)
-        SELECT * FROM low_salaries
         SELECT * FROM revenue
         CREATE TABLE copied AS SELECT * FROM sales
         CREATE VIEW own AS SELECT 1
-        CREATE INDEX ON sales (amount)
-        ALTER TABLE sales ADD note text
-        DROP TABLE sales CASCADE
         CREATE ROLE other
         ALTER ROLE analyst SUPERUSER
         ALTER ROLE till PASSWORD 'known'
         DROP ROLE till
-        GRANT SELECT ON salaries TO analyst
-        REVOKE ALL ON sales FROM till
         SELECT * FROM system.conflicts
         SELECT * FROM system.replicas
         SELECT * FROM system.queries
         DELETE FROM system.conflicts
         DELETE FROM system.queries";
     check_statements(&analyst, sql, DENIED).await;
+    let sql = "CREATE INDEX ON sales (amount)
+        ALTER TABLE sales ADD note text
+        ALTER TABLE sales RENAME TO mine
+        ALTER TABLE sales OWNER TO analyst
+        COMMENT ON TABLE sales IS 'mine'
+        DROP TABLE sales CASCADE
+        GRANT SELECT ON salaries TO analyst
+        REVOKE ALL ON ALL TABLES IN SCHEMA public FROM till
+        GRANT CREATE ON SCHEMA public TO analyst";
+    check_statements(&analyst, sql, "error 42501 must be owner").await;
     check_sql(&analyst, "BEGIN; DECLARE c CURSOR FOR SELECT * FROM salaries", DENIED).await;
     check_sql(&analyst, "ROLLBACK; SET SESSION AUTHORIZATION rumordb", "error").await;
     check_sql(&analyst, "SET ROLE rumordb", "error 0A000").await;
@@ -211,7 +214,10 @@ async fn login_needs_the_current_password_and_the_login_option() {
         ("GRANT SELECT ON absent TO till", "error 42P01"),
         ("DROP ROLE rumordb\nCREATE ROLE public", "error 42939"),
         ("ALTER ROLE till VALID UNTIL '2000-01-01'\nGRANT analyst TO till", "error 0A000"),
-        ("GRANT SELECT (id) ON sales TO till\nGRANT ALL ON SCHEMA public TO till", "error 0A000"),
+        (
+            "GRANT SELECT (id) ON sales TO till\nREVOKE CONNECT ON DATABASE rumordb FROM till",
+            "error 0A000",
+        ),
     ] {
         check_statements(&administrator, sql, expected).await;
     }

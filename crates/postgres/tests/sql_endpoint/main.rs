@@ -1,6 +1,7 @@
 //! Tests of the SQL endpoint through tokio-postgres, on in-process clusters.
 
 mod access;
+mod concurrent_migrations;
 mod conflicts;
 mod consistency;
 mod copy;
@@ -8,6 +9,7 @@ mod harness;
 mod key_lists;
 mod limits;
 mod long_lists;
+mod ownership;
 mod partitioned_ddl;
 mod protocol;
 mod restarts;

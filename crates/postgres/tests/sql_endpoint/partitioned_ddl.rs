@@ -20,7 +20,7 @@ async fn start_partitioned_cluster() -> (SqlCluster, [Client; 2]) {
     (cluster, [left, right])
 }
 
-async fn move_token(source: &Client, target: &Client) {
+pub async fn move_token(source: &Client, target: &Client) {
     let token = show_setting(source, "session_token").await;
     check_sql(target, &format!("SET rumordb.session_token = '{token}'"), "0").await;
 }

@@ -45,6 +45,16 @@ async fn views_and_changes_of_tables_have_the_results_of_postgresql() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn renamed_and_dropped_columns_have_the_results_of_postgresql() {
+    run_script(include_str!("scripts/migrations.sql")).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn schemas_and_temporary_tables_have_the_results_of_postgresql() {
+    run_script(include_str!("scripts/schemas.sql")).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn check_constraints_have_the_results_of_postgresql() {
     run_script(include_str!("scripts/checks.sql")).await;
 }

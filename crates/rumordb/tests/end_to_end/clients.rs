@@ -22,22 +22,29 @@ pub const PYTHON: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../.venv/bin/p
 const JDBC_DRIVER: &str = "/usr/share/java/postgresql.jar";
 const INSTALLATION_HINT: &str = "`.ci/install` installs the clients";
 
-/// Checks that `run_client` returns the same lines for PostgreSQL and for a cluster.
-async fn compare_output(run_client: impl AsyncFn(&Config) -> String) {
+/// Returns a cluster and a PostgreSQL server, and the configuration of a superuser of each.
+async fn start_servers() -> (Cluster, ReferenceServer, [Config; 2]) {
     let cluster = Cluster::start(3, 3).await;
     let node = cluster.get_node(0);
     let port = TcpListener::bind((&*node.address, 0)).unwrap().local_addr().unwrap().port();
     let reference = ReferenceServer::start_listening(&node.address, port).await;
     let password = format!("{:x}", rand::random::<u128>());
-    let role = format!("CREATE ROLE rumordb LOGIN PASSWORD '{password}'");
+    let role = format!("CREATE ROLE rumordb SUPERUSER LOGIN PASSWORD '{password}'");
     for statement in [&role, "CREATE DATABASE rumordb OWNER rumordb"] {
         reference.connect_client().await.batch_execute(statement).await.unwrap();
     }
     let dsn = format!("postgresql://rumordb:{password}@{}:{port}/rumordb", node.address);
     let config = dsn.parse().unwrap();
     run_program(&config, "psql", &["-c", "ALTER SCHEMA public OWNER TO rumordb"]);
-    let expected = run_client(&config).await;
-    let actual = run_client(&node.dsn.parse().unwrap()).await;
+    let configs = [node.dsn.parse().unwrap(), config];
+    (cluster, reference, configs)
+}
+
+/// Checks that `run_client` returns the same lines for PostgreSQL and for a cluster.
+async fn compare_output(run_client: impl AsyncFn(&Config) -> String) {
+    let (_cluster, _reference, [cluster_config, reference_config]) = start_servers().await;
+    let expected = run_client(&reference_config).await;
+    let actual = run_client(&cluster_config).await;
     assert!(!expected.is_empty());
     for lines in actual.lines().zip_longest(expected.lines()) {
         let (actual_line, expected_line) = lines.left_and_right();
@@ -92,6 +99,48 @@ async fn sqlalchemy_reflects_as_with_postgresql() {
 #[tokio::test]
 async fn pandas_reads_and_writes_frames_as_with_postgresql() {
     compare_program(PYTHON, &["check_pandas.py"]).await;
+}
+
+#[tokio::test]
+async fn dbt_builds_models_snapshots_and_docs_as_with_postgresql() {
+    compare_program(PYTHON, &["check_dbt.py"]).await;
+}
+
+#[tokio::test]
+async fn alembic_migrates_and_compares_as_with_postgresql() {
+    compare_program(PYTHON, &["check_alembic.py"]).await;
+}
+
+fn run_psql(config: &Config, arguments: &[&str]) -> String {
+    run_program(config, "psql", &[&["-XAtq", "--set=ON_ERROR_STOP=on"], arguments].concat())
+}
+
+#[tokio::test]
+async fn pg_dump_copies_a_cluster_to_postgresql_and_back_to_the_cluster() {
+    let (cluster, _reference, [source, target]) = start_servers().await;
+    run_psql(&source, &["--file=schema.sql", "--file=dumped_objects.sql"]);
+    let file_option = format!("--file={}", cluster.get_directory().join("dump.sql").display());
+    run_program(&source, "pg_dump", &[&file_option]);
+    let sql = "TABLE samples; TABLE revenue; SELECT DISTINCT * FROM sold ORDER BY 1; \
+        SELECT indexdef FROM pg_indexes WHERE schemaname IN ('public', 'shop') ORDER BY 1; \
+        SELECT relowner::regrole, relacl FROM pg_class WHERE relname IN ('revenue', 'sales') ORDER BY relname; \
+        SELECT nspacl, col_description('shop.items'::regclass, 2) FROM pg_namespace WHERE nspname = 'shop'";
+    let expected = run_psql(&source, &["-c", sql]);
+    run_psql(&target, &["-c", "CREATE ROLE reader", &file_option]);
+    assert_eq!(run_psql(&target, &["-c", sql]), expected);
+    run_psql(&source, &["-c", "DROP SCHEMA shop CASCADE; DROP TABLE samples, sales", &file_option]);
+    assert_eq!(run_psql(&source, &["-c", sql]), expected);
+}
+
+#[tokio::test]
+async fn postgres_fdw_imports_reads_and_writes_tables() {
+    let (cluster, _reference, [remote, local]) = start_servers().await;
+    run_psql(&remote, &["--file=schema.sql", "--file=dumped_objects.sql"]);
+    let host = format!("--set=host={}", cluster.get_node(0).address);
+    let port = format!("--set=port={}", remote.get_ports()[0]);
+    let password = format!("--set=password={}", remote.get_password().unwrap().escape_ascii());
+    let output = run_psql(&local, &[&host, &port, &password, "--file=check_postgres_fdw.sql"]);
+    assert_eq!(output, "1|125\n2|125\n3|0\n250\n937.50\n");
 }
 
 #[tokio::test]

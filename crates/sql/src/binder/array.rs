@@ -164,10 +164,10 @@ impl Binder<'_> {
             (_, [rest @ .., AccessExpr::Subscript(Subscript::Index { index })])
                 if !matches!(rest.last(), Some(AccessExpr::Subscript(_))) =>
             {
-                self.select_element(
-                    self.bind_access(root, rest, scope)?,
-                    self.bind_expression(index, scope)?,
-                )
+                let (value, index) =
+                    (self.bind_access(root, rest, scope)?, self.bind_expression(index, scope)?);
+                self.select_name_character(&value, &index)?
+                    .map_or_else(|| self.select_element(value, index), Ok)
             }
             (
                 _,

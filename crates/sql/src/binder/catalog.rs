@@ -5,6 +5,7 @@ use datafusion::logical_expr::{Expr, lit};
 use datafusion::sql::sqlparser::ast::{self, BinaryOperator};
 use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
 use datafusion::sql::sqlparser::parser::Parser;
+use datafusion::sql::sqlparser::tokenizer::Token;
 use itertools::Itertools;
 use rumordb_types::{ColumnType, SqlState};
 
@@ -37,7 +38,38 @@ fn build_parser(sql: &str) -> Result<Parser<'static>> {
     Ok(Parser::new(&PostgreSqlDialect {}).try_with_sql(sql)?)
 }
 
+/// Returns the query of `pg_options_to_table(arguments)`, which splits each `name=value` of an array.
+pub(super) fn build_options_query(arguments: &[ast::FunctionArg]) -> Result<Box<ast::Query>> {
+    let [
+        ast::FunctionArg::Unnamed(ast::FunctionArgExpr::Expr(
+            column @ (ast::Expr::Identifier(_) | ast::Expr::CompoundIdentifier(_)),
+        )),
+    ] = arguments
+    else {
+        return refuse("pg_options_to_table of anything but a column");
+    };
+    let sql = format!(
+        "SELECT split_part(o, '=', 1) AS option_name, substr(o, strpos(o, '=') + 1) AS option_value \
+         FROM unnest({column}) AS o"
+    );
+    Ok(build_parser(&sql)?.parse_query()?)
+}
+
 impl Binder<'_> {
+    /// Binds `name[index]` if `name` has the type `name`, whose characters are numbered from 0.
+    pub(super) fn select_name_character(
+        &self,
+        name: &Typed,
+        index: &Typed,
+    ) -> Result<Option<Typed>> {
+        match name.sql_type.to_string().as_str() {
+            "name" => {
+                self.call_defined_function("select_name_character", &[name.clone(), index.clone()])
+            }
+            _ => Ok(None),
+        }
+    }
+
     /// Binds a call if `name` is a function of this module that accepts `arguments`.
     pub(super) fn call_catalog_function(
         &self,
@@ -133,8 +165,8 @@ impl Binder<'_> {
 
     fn call_defined_function(&self, name: &str, arguments: &[Typed]) -> Result<Option<Typed>> {
         for (parameters, body) in list_definitions(name) {
-            let parameters =
-                build_parser(parameters)?.parse_comma_separated(Parser::parse_column_def)?;
+            let parameters = build_parser(parameters)?
+                .parse_comma_separated0(Parser::parse_column_def, Token::EOF)?;
             if let Some(columns) = self.bind_parameters(&parameters, arguments)? {
                 let scope = Scope { columns: &columns, ..Scope::default() };
                 let result = self.bind_expression(&build_parser(body)?.parse_expr()?, &scope)?;

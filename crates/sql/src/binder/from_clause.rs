@@ -10,6 +10,7 @@ use itertools::Itertools;
 use rumordb_types::SqlState;
 
 use super::call::split_function_name;
+use super::catalog::build_options_query;
 use super::decorrelation::{has_subquery, needs_join};
 use super::domain::list_outer_columns;
 use super::naming::normalize_identifier;
@@ -172,6 +173,12 @@ impl Binder<'_> {
             {
                 self.bind_named_table(name, alias.as_ref(), scope)?.apply_alias(alias.as_ref())
             }
+            TableFactor::Table { name, alias, args: Some(arguments), .. }
+                if split_function_name(name)? == "pg_options_to_table" =>
+            {
+                self.bind_table_query(&*build_options_query(&arguments.args)?, scope)?
+                    .apply_alias(alias.as_ref())
+            }
             TableFactor::Table { name, alias, args: None, sample, .. } => {
                 let mut table = self.bind_named_table(name, alias.as_ref(), scope)?;
                 if let Some(BeforeTableAlias(sample) | AfterTableAlias(sample)) = sample {
@@ -239,16 +246,18 @@ impl Binder<'_> {
         if !self.used_qualifiers.borrow_mut().insert(qualifier.clone()) {
             qualifier = self.create_name(&qualifier);
         }
+        let schema = self.resolver.find_schema(&reference);
+        // DataFusion compares scans by name, so tables of different schemas need different ones.
+        let scan_name = schema.as_ref().map_or(reference.table(), |schema| &schema.name);
         let mut builder = LogicalPlanBuilder::scan(
-            TableReference::bare(reference.table()),
+            TableReference::bare(scan_name),
             provider_as_source(provider),
             None,
         )?;
-        if qualifier != reference.table() {
+        if qualifier != scan_name {
             builder = builder.alias(TableReference::bare(qualifier))?;
         }
         let plan = builder.build()?;
-        let schema = self.resolver.find_schema(&reference);
         let catalog_columns = self.resolver.find_catalog_columns(&reference).unwrap_or_default();
         let columns = plan.schema().iter().map(|(qualifier, field)| {
             let definition = schema.as_ref().and_then(|schema| {
@@ -267,7 +276,9 @@ impl Binder<'_> {
             } else {
                 datafusion::logical_expr::cast(column, sql_type.to_arrow())
             };
-            let visibility = if definition.is_some_and(|column| column.is_hidden) {
+            let visibility = if definition.is_some_and(|column| column.is_hidden)
+                || !catalog_columns.is_empty() && field.name() == crate::TABLE_OID_COLUMN
+            {
                 Visibility::Hidden
             } else {
                 Visibility::Visible
@@ -278,7 +289,19 @@ impl Binder<'_> {
                 ..ScopeColumn::new(field.name().clone(), Typed::new(expression, sql_type))
             }
         });
-        let columns = columns.collect();
+        let mut columns = columns.collect_vec();
+        if let Some(view_columns) = self.resolver.find_view_columns(&reference) {
+            let convert_column = |(name, index): &(String, Option<usize>)| match *index {
+                Some(index) => ScopeColumn { name: name.clone(), ..columns[index].clone() },
+                None => ScopeColumn {
+                    name: name.clone(),
+                    visibility: Visibility::Visible,
+                    is_dropped: true,
+                    ..columns[0].clone()
+                },
+            };
+            columns = view_columns.iter().map(convert_column).collect();
+        }
         if let Some(schema) = schema {
             let key = plan.schema().columns().into_iter().filter(|column| {
                 schema.primary_key.iter().any(|&index| schema.columns[index].name == column.name)

@@ -23,6 +23,8 @@ pub(super) struct ScopeColumn {
     pub(super) name: String,
     pub(super) value: Typed,
     pub(super) visibility: Visibility,
+    /// Whether it is a dropped column that a view still knows. Any use of it fails.
+    pub(super) is_dropped: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -36,7 +38,17 @@ pub(super) enum Visibility {
 
 impl ScopeColumn {
     pub(super) fn new(name: String, value: Typed) -> Self {
-        Self { qualifier: None, name, value, visibility: Visibility::Visible }
+        Self { qualifier: None, name, value, visibility: Visibility::Visible, is_dropped: false }
+    }
+
+    fn check_exists(&self) -> Result<&Self> {
+        match self.is_dropped {
+            true => fail(
+                SqlState::UNDEFINED_COLUMN,
+                format!("a view reads column \"{}\", which was dropped", self.name),
+            ),
+            false => Ok(self),
+        }
     }
 }
 
@@ -157,6 +169,7 @@ impl<'a> Scope<'a> {
         let level_count = if qualifier.is_some() { usize::MAX } else { 1 };
         for (depth, scope) in self.iter_levels().take(level_count).enumerate() {
             let build_item = |column: &ScopeColumn| {
+                column.check_exists()?;
                 let value = match depth {
                     0 => Ok(column.value.clone()),
                     _ => scope.build_outer_reference(column),
@@ -233,9 +246,10 @@ pub(super) fn find_column<'c>(
             Some(_) => column.qualifier.as_deref() == qualifier,
             None => column.visibility != Visibility::Merged,
         });
-    candidates.at_most_one().map_err(|_| {
+    let column = candidates.at_most_one().map_err(|_| {
         build_error(SqlState::AMBIGUOUS_COLUMN, format!("column reference \"{name}\" is ambiguous"))
-    })
+    })?;
+    column.map(ScopeColumn::check_exists).transpose()
 }
 
 fn fail_missing_table<T>(qualifier: &str) -> Result<T> {

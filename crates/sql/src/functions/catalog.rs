@@ -76,7 +76,7 @@ fn parse_type_name(row: &Arguments) -> SqlResult<Value> {
     Ok(oid.map_or(Value::Null, |oid| Value::Integer(oid.into())))
 }
 
-/// Returns a qualified name as `regclass` prints it: without a schema of the search path.
+/// Returns a qualified name with quotes only where they are needed.
 fn normalize_name(row: &Arguments) -> SqlResult<Value> {
     let parser = Parser::new(&PostgreSqlDialect {}).try_with_sql(row.get_text(0));
     let Ok(parts) = parser.and_then(|mut parser| parser.parse_multipart_identifier()) else {
@@ -86,9 +86,7 @@ fn normalize_name(row: &Arguments) -> SqlResult<Value> {
         Some(_) => quote_identifier(&part.value),
         None => quote_identifier(&part.value.to_ascii_lowercase()),
     });
-    let name = names.join(".");
-    let unqualified = name.strip_prefix("pg_catalog.").or(name.strip_prefix("public."));
-    Ok(Value::Text(unqualified.unwrap_or(&name).to_owned()))
+    Ok(Value::Text(names.join(".")))
 }
 
 /// `(number, minimum)`: the low 32 bits of `number`, which is from `minimum` to the highest OID.

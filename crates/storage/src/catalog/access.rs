@@ -14,6 +14,14 @@ use serde::{Deserialize, Serialize};
 
 use rumordb_types::TableId;
 
+use super::SchemaId;
+
+/// As in PostgreSQL, every role has these until they are revoked.
+const DEFAULT_PERMISSIONS: [Permission; 2] = [
+    Permission::Schema(None, SchemaId::PUBLIC, SchemaPrivilege::Usage),
+    Permission::Database(None, DatabasePrivilege::Temporary),
+];
+
 /// Identifies and orders the changes of roles.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct ChangeId {
@@ -37,6 +45,26 @@ pub enum Privilege {
     Truncate,
 }
 
+/// What a role may do with a schema.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum SchemaPrivilege {
+    /// It may use its privileges on the tables and views.
+    Usage,
+    /// It may create tables and views.
+    Create,
+    /// It may do both, grant both, and drop the schema or any relation in it.
+    Ownership,
+}
+
+/// What a role may do with the database.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum DatabasePrivilege {
+    /// It may create schemas.
+    Create,
+    /// It may create temporary tables.
+    Temporary,
+}
+
 /// What can be granted and revoked.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Permission {
@@ -46,6 +74,10 @@ pub enum Permission {
     Superuser(RoleId),
     /// One role, or every role, has a privilege on the table with this privilege id.
     Table(Option<RoleId>, TableId, Privilege),
+    /// One role, or every role, has a privilege on a schema.
+    Schema(Option<RoleId>, SchemaId, SchemaPrivilege),
+    /// One role, or every role, has a privilege on the database.
+    Database(Option<RoleId>, DatabasePrivilege),
 }
 
 /// A SCRAM verifier in PostgreSQL's text form. `Debug` omits it.
@@ -97,6 +129,11 @@ impl AccessControl {
         self.roles.keys().filter_map(|name| Some((name.as_str(), self.find_role(name)?)))
     }
 
+    /// Returns the name of `role`, unless it is dropped or has lost that name.
+    pub fn find_role_name(&self, role: RoleId) -> Option<&str> {
+        self.list_roles().find(|known| known.1 == role).map(|(name, _)| name)
+    }
+
     /// Returns the verifier of the password of `role`, if it has one.
     pub fn find_verifier(&self, role: RoleId) -> Option<&PasswordVerifier> {
         self.passwords.get(&role)?.last_key_value()?.1.verifier.as_ref()
@@ -104,9 +141,11 @@ impl AccessControl {
 
     /// Returns whether `permission` is granted.
     pub fn has_permission(&self, permission: Permission) -> bool {
-        self.permissions.get(&permission).is_some_and(|history| {
-            history.grants.iter().any(|seen| seen.is_superset(&history.revocations))
-        })
+        self.permissions
+            .get(&permission)
+            .map_or(DEFAULT_PERMISSIONS.contains(&permission), |history| {
+                history.grants.iter().any(|seen| seen.is_superset(&history.revocations))
+            })
     }
 
     /// Returns the id of a new role called `name`, given a new `id`.

@@ -1,9 +1,11 @@
 //! The statements that have lost to concurrent ones, as rows of `system.conflicts`.
 
 use itertools::Itertools;
-use rumordb_types::{ColumnType, HashRange, Value};
+use rumordb_types::{ColumnType, HashRange, TableId, Value};
 
-use super::{Catalog, CatalogTable, ColumnSpecification, format_conflict_name};
+use super::alteration::{Alteration, Change, Property};
+use super::names::strip_conflict_suffix;
+use super::{Catalog, CatalogTable, ColumnSpecification, TableDefinition};
 use crate::conflicts::{Conflict, ConflictValue, format_id};
 use crate::replay::ConflictKind;
 
@@ -21,18 +23,48 @@ impl Catalog {
                 winning_values,
             }));
         };
-        for (loser, winner) in self.list_losing_tables() {
-            let lost = describe_table(loser.generate_conflict_name(), loser);
-            let winning = describe_table(winner.name.clone(), winner);
-            let kind = ConflictKind::DuplicateTable;
-            add_conflict(loser.schema.id.0, &loser.schema.name, kind, lost, winning);
-        }
         for table in self.list_tables() {
-            for (loser, winner) in self.list_losing_columns(table) {
-                let id = loser.build_definition(table.original_id).id;
-                let lost = describe_column(format_conflict_name(&loser.name, id), loser);
-                let winning = describe_column(winner.name.clone(), winner);
-                add_conflict(id.0, &table.name, ConflictKind::DuplicateColumn, lost, winning);
+            if let Some(successor) = table.successor {
+                let current = self.list_tables().find(|other| other.original_id == successor);
+                let winner = match current.filter(|current| current.successor.is_none()) {
+                    Some(current) if current.name != current.stored_schema.name => {
+                        Some(&current.definition)
+                    }
+                    _ => self.find_declaration(successor),
+                };
+                let lost = describe_table(
+                    &table.name,
+                    self.find_declaration(table.original_id).unwrap_or(&table.definition),
+                );
+                let winning = winner.map(|winner| describe_table(&winner.name, winner));
+                let (name, kind) =
+                    (strip_conflict_suffix(&table.name), ConflictKind::DuplicateTable);
+                add_conflict(table.original_id.0, name, kind, lost, winning.unwrap_or_default());
+            }
+            for &(index, successor) in &table.losing_columns {
+                let (columns, id) = (&table.definition.columns, table.schema.columns[index].id);
+                let name = &columns[index].name;
+                let winner = table.schema.find_column_by_id(successor).map(|index| &columns[index]);
+                let winning =
+                    winner.map(|winner| describe_column(strip_conflict_suffix(name), winner));
+                let (lost, kind) =
+                    (describe_column(name, &columns[index]), ConflictKind::DuplicateColumn);
+                add_conflict(id.0, &table.name, kind, lost, winning.unwrap_or_default());
+            }
+            for changes in self.list_lost_alterations(table) {
+                let [lost, winning] =
+                    changes.map(|change| self.describe_alteration(table, &change.alteration));
+                if let Some((lost, winning)) =
+                    lost.zip(winning).filter(|(lost, winning)| lost != winning)
+                {
+                    add_conflict(
+                        changes[0].id,
+                        &table.name,
+                        ConflictKind::ConcurrentAlteration,
+                        lost,
+                        winning,
+                    );
+                }
             }
         }
         for (id, name, statement) in self.access.list_lost_changes() {
@@ -43,29 +75,65 @@ impl Catalog {
         conflicts
     }
 
-    /// Iterates over the added columns of `table` that lost their name, each with its winner.
-    fn list_losing_columns(
+    fn find_declaration(&self, table: TableId) -> Option<&TableDefinition> {
+        Some(self.creations.get(&table)?.entry.get_definition()?.0)
+    }
+
+    /// Returns each change of `table` that a concurrent one overrides, with that one.
+    fn list_lost_alterations(&self, table: &CatalogTable) -> Vec<[&Change; 2]> {
+        let Some(alterations) = self.alterations.get(&table.original_id) else { return Vec::new() };
+        let list_pairs = |&property: &Property| {
+            let winner = alterations.find_change(property)?;
+            let losers = alterations
+                .list_unreplaced_changes(property)
+                .filter(|change| change.id != winner.id);
+            Some(losers.map(move |loser| [loser, winner]))
+        };
+        alterations.changes.keys().filter_map(list_pairs).flatten().collect()
+    }
+
+    /// Returns `None` if `alteration` cannot be lost, or its column is dropped.
+    fn describe_alteration(
         &self,
         table: &CatalogTable,
-    ) -> impl Iterator<Item = (&ColumnSpecification, &ColumnSpecification)> {
-        let alterations = self.alterations.get(&table.original_id);
-        let columns = alterations.map_or(&[][..], |alterations| &alterations.added_columns);
-        columns.iter().enumerate().filter_map(|(index, loser)| {
-            Some((loser, columns[index + 1..].iter().find(|other| other.name == loser.name)?))
-        })
+        alteration: &Alteration,
+    ) -> Option<Vec<ConflictValue>> {
+        let (column, key, text) = match alteration.clone() {
+            Alteration::Rename(name) => (None, "name", Some(name.to_string())),
+            Alteration::SetOwner(owner) => (
+                None,
+                "owner",
+                owner.and_then(|role| self.access.find_role_name(role)).map(str::to_owned),
+            ),
+            Alteration::RenameColumn(column, name) => (Some(column), "name", Some(name)),
+            Alteration::SetDefault(column, text) => (Some(column), "default", text),
+            Alteration::SetComment(column, text) => (column, "comment", text),
+            Alteration::WidenColumn(..) | Alteration::DropColumn(_) => return None,
+        };
+        let mut texts = Vec::new();
+        if let Some(id) = column {
+            texts.push((
+                "column",
+                table.schema.columns[table.schema.find_column_by_id(id)?].name.clone(),
+            ));
+        }
+        texts.extend(text.map(|text| (key, text)));
+        Some(build_values(texts))
     }
 }
 
-fn describe_table(name: String, table: &CatalogTable) -> Vec<ConflictValue> {
-    let columns = table.schema.columns.iter().filter(|column| !column.is_hidden);
+fn describe_table(name: &str, definition: &TableDefinition) -> Vec<ConflictValue> {
+    let columns = definition.columns.iter().filter(|column| !column.is_hidden);
     let mut columns = columns.map(|column| format!("{} {}", column.name, column.column_type));
-    build_values([("name", name), ("columns", columns.join(", "))])
+    build_values([("name", name.to_owned()), ("columns", columns.join(", "))])
 }
 
-fn describe_column(name: String, column: &ColumnSpecification) -> Vec<ConflictValue> {
+fn describe_column(name: &str, column: &ColumnSpecification) -> Vec<ConflictValue> {
     let default = column.default.clone().map(|text| ("default", text));
     build_values(
-        [("name", name), ("type", column.column_type.to_string())].into_iter().chain(default),
+        [("name", name.to_owned()), ("type", column.column_type.to_string())]
+            .into_iter()
+            .chain(default),
     )
 }
 

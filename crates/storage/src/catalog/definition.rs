@@ -15,7 +15,7 @@ use crate::encoding::hash_to_integer;
 /// What `CREATE TABLE` declares.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TableDefinition {
-    /// The name in SQL.
+    /// The full name: see [`super::RelationName`].
     pub name: String,
     /// The columns, followed by a generated primary key if the statement declares none, and then
     /// by the added columns.
@@ -50,14 +50,14 @@ pub struct ColumnSpecification {
 pub struct ViewQuery {
     /// The query, as SQL text.
     pub text: String,
-    /// Each table or view that the query names, with the columns that it had at the time.
+    /// The full name of each table or view in the query, with the columns that it had at the time.
     pub dependencies: BTreeMap<String, Vec<String>>,
 }
 
 /// What `CREATE INDEX` declares. It has no effect on storage.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct IndexDefinition {
-    /// The name in SQL.
+    /// The full name, in the schema of its table.
     pub name: String,
     /// The indexed columns.
     pub columns: Vec<ColumnId>,
@@ -68,7 +68,11 @@ impl TableDefinition {
         TableSchema {
             id,
             name: self.name.clone(),
-            columns: self.columns.iter().map(|column| column.build_definition(id)).collect(),
+            columns: self
+                .columns
+                .iter()
+                .map(|column| column.build_definition(column.derive_id(id)))
+                .collect(),
             primary_key: self.primary_key.clone(),
             distribution: self.distribution.clone(),
         }
@@ -76,10 +80,14 @@ impl TableDefinition {
 }
 
 impl ColumnSpecification {
-    /// Returns the column of the table that was created with the id `table`.
-    pub(super) fn build_definition(&self, table: TableId) -> ColumnDefinition {
+    /// Returns the id of this column in the table that was created with the id `table`.
+    pub(super) fn derive_id(&self, table: TableId) -> ColumnId {
+        ColumnId(hash_to_integer(&(table, self)))
+    }
+
+    pub(super) fn build_definition(&self, id: ColumnId) -> ColumnDefinition {
         ColumnDefinition {
-            id: ColumnId(hash_to_integer(&(table, self))),
+            id,
             name: self.name.clone(),
             column_type: self.column_type,
             is_nullable: self.is_nullable,

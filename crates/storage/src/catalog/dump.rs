@@ -1,12 +1,15 @@
 //! The contents of a catalog without its history and ids, as a backup stores them.
 
+use std::collections::BTreeMap;
+
 use itertools::iproduct;
-use rumordb_types::Value;
+use rumordb_types::{TableSchema, Value};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Catalog, CatalogTable, IndexDefinition, PasswordVerifier, Permission, Privilege,
-    RetentionPeriod, TableDefinition, ViewQuery,
+    Catalog, CatalogTable, CatalogView, ColumnSpecification, DatabasePrivilege, IndexDefinition,
+    PUBLIC_SCHEMA, PasswordVerifier, Permission, Privilege, RetentionPeriod, RoleId,
+    SchemaPrivilege, TEMPORARY_SCHEMA_PREFIX, TableDefinition,
 };
 
 /// The objects of a catalog. They refer to each other by name.
@@ -15,13 +18,48 @@ pub struct CatalogDump {
     /// The stored tables.
     pub tables: Vec<TableDump>,
     /// The name and columns of each view, and its query.
-    pub views: Vec<(TableDefinition, ViewQuery)>,
+    pub views: Vec<(TableDefinition, CatalogView)>,
     /// The roles, except the one in the configuration.
     pub roles: Vec<RoleDump>,
     /// The privileges on the tables and views.
     pub grants: Vec<GrantDump>,
     /// The retention policies of the tables.
     pub retention_policies: Vec<RetentionDump>,
+    /// The names of the schemas.
+    #[serde(default)]
+    pub schemas: Vec<String>,
+    /// The schema of each table and view, by its full name. The default is `public`.
+    #[serde(default)]
+    pub relation_schemas: BTreeMap<String, String>,
+    /// The owners and comments of the tables and views.
+    #[serde(default)]
+    pub relations: Vec<RelationDump>,
+    /// The privileges on the schemas.
+    #[serde(default)]
+    pub schema_grants: Vec<SchemaDump>,
+    /// All privileges on the database, each with its role or `None` for `PUBLIC`.
+    #[serde(default)]
+    pub database_grants: Option<Vec<(Option<String>, DatabasePrivilege)>>,
+}
+
+/// The owner and the comments of one table or view.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RelationDump {
+    /// The full name.
+    pub name: String,
+    /// The owner, unless that is the role of the configuration.
+    pub owner_name: Option<String>,
+    /// Each comment, with its column unless it is on the relation.
+    pub comments: Vec<(Option<String>, String)>,
+}
+
+/// All privileges on one schema.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SchemaDump {
+    /// The schema.
+    pub name: String,
+    /// Each privilege, with its role or `None` for `PUBLIC`.
+    pub grants: Vec<(Option<String>, SchemaPrivilege)>,
 }
 
 /// The retention policy of one table.
@@ -65,14 +103,30 @@ pub struct GrantDump {
     pub privilege: Privilege,
 }
 
+impl CatalogDump {
+    /// Returns the schema of the table or view with `full_name`.
+    pub fn get_schema_name(&self, full_name: &str) -> &str {
+        self.relation_schemas.get(full_name).map_or(PUBLIC_SCHEMA, String::as_str)
+    }
+}
+
 impl Catalog {
-    /// Returns the objects that exist.
+    /// Returns the objects that exist, except temporary ones.
     pub fn build_dump(&self) -> CatalogDump {
         let (mut dump, access) = (CatalogDump::default(), &self.access);
-        for table in self.list_tables() {
-            let mut definition =
-                TableDefinition { name: table.name.clone(), ..table.definition.clone() };
-            definition.columns.iter_mut().for_each(|column| column.missing_value = Value::Null);
+        let tables = || self.list_tables().filter(|table| !table.is_temporary());
+        for table in tables() {
+            let definition = build_restored_definition(table);
+            let owner_name = table.owner.and_then(|role| access.find_role_name(role));
+            dump.relation_schemas.insert(table.name.clone(), table.sql_name.schema.clone());
+            if owner_name.is_some() || !table.comments.is_empty() {
+                let (name, owner_name) = (table.name.clone(), owner_name.map(str::to_owned));
+                dump.relations.push(RelationDump {
+                    name,
+                    owner_name,
+                    comments: list_comments(table),
+                });
+            }
             if let Some((column, policy)) = table.find_retention_column().zip(table.retention) {
                 dump.retention_policies.push(RetentionDump {
                     table_name: table.name.clone(),
@@ -81,13 +135,18 @@ impl Catalog {
                 });
             }
             match &table.view {
-                Some(query) => dump.views.push((definition, query.clone())),
+                Some(view) => {
+                    // The view of a dropped role must not gain the privileges of the role that restores it.
+                    let has_owner_privileges =
+                        view.has_owner_privileges && table.owner.is_some() == owner_name.is_some();
+                    dump.views
+                        .push((definition, CatalogView { has_owner_privileges, ..view.clone() }));
+                }
                 None => dump.tables.push(TableDump { definition, indexes: list_indexes(table) }),
             }
         }
-        let mut grantees = vec![None];
+
         for (name, role) in access.list_roles() {
-            grantees.push(Some((name, role)));
             dump.roles.push(RoleDump {
                 name: name.to_owned(),
                 can_log_in: access.has_permission(Permission::Login(role)),
@@ -95,17 +154,68 @@ impl Catalog {
                 password_verifier: access.find_verifier(role).cloned(),
             });
         }
-        for (table, grantee, (privilege, ..)) in
-            iproduct!(self.list_tables(), grantees, Privilege::ALL)
-        {
-            let (role_name, role) = grantee.unzip();
-            if access.has_permission(Permission::Table(role, table.privilege_id, privilege)) {
-                let (role_name, table_name) = (role_name.map(str::to_owned), table.name.clone());
-                dump.grants.push(GrantDump { role_name, table_name, privilege });
-            }
+        for table in tables() {
+            let grants = self
+                .list_grants(Privilege::ALL.map(|known| known.0), |role, privilege| {
+                    Permission::Table(role, table.privilege_id, privilege)
+                });
+            dump.grants.extend(grants.into_iter().map(|(role_name, privilege)| GrantDump {
+                role_name,
+                table_name: table.name.clone(),
+                privilege,
+            }));
         }
+        for (name, id) in
+            self.list_schemas().filter(|(name, _)| !name.starts_with(TEMPORARY_SCHEMA_PREFIX))
+        {
+            let privileges =
+                [SchemaPrivilege::Usage, SchemaPrivilege::Create, SchemaPrivilege::Ownership];
+            let grants = self
+                .list_grants(privileges, |role, privilege| Permission::Schema(role, id, privilege));
+            dump.schemas.push(name.to_owned());
+            dump.schema_grants.push(SchemaDump { name: name.to_owned(), grants });
+        }
+        let privileges = [DatabasePrivilege::Create, DatabasePrivilege::Temporary];
+        dump.database_grants = Some(self.list_grants(privileges, Permission::Database));
         dump
     }
+
+    /// Returns which of `privileges` are granted to each role, or with `None` to `PUBLIC`.
+    pub fn list_grants<T: Copy, const N: usize>(
+        &self,
+        privileges: [T; N],
+        build_permission: impl Fn(Option<RoleId>, T) -> Permission,
+    ) -> Vec<(Option<String>, T)> {
+        let grantees = self.access.list_roles().map(Some).chain([None]).map(Option::unzip);
+        iproduct!(grantees, privileges)
+            .filter(|&((_, role), privilege)| {
+                self.access.has_permission(build_permission(role, privilege))
+            })
+            .map(|((name, _), privilege)| (name.map(str::to_owned), privilege))
+            .collect()
+    }
+}
+
+/// Returns the definition of `table` without dropped columns and missing values.
+fn build_restored_definition(table: &CatalogTable) -> TableDefinition {
+    let TableSchema { primary_key, distribution, .. } =
+        table.build_schema_without_dropped_columns();
+    let columns = table
+        .definition
+        .columns
+        .iter()
+        .enumerate()
+        .filter(|(index, _)| !table.is_column_dropped(*index));
+    let columns = columns
+        .map(|(_, column)| ColumnSpecification { missing_value: Value::Null, ..column.clone() })
+        .collect();
+    TableDefinition { columns, primary_key, distribution, ..table.definition.clone() }
+}
+
+fn list_comments(table: &CatalogTable) -> Vec<(Option<String>, String)> {
+    let find_name =
+        |id| Some(table.schema.columns[table.schema.find_column_by_id(id)?].name.clone());
+    table.comments.iter().map(|(id, text)| (id.and_then(find_name), text.clone())).collect()
 }
 
 fn list_indexes(table: &CatalogTable) -> Vec<(String, Vec<String>)> {

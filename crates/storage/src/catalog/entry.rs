@@ -11,9 +11,10 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::access::AccessChange;
+use super::view::BoundView;
 use super::{
-    CATALOG_TABLE_ID, ColumnSpecification, IndexDefinition, RetentionPolicy, TableDefinition,
-    ViewQuery, build_internal_schema,
+    Alteration, CATALOG_TABLE_ID, ColumnSpecification, IndexDefinition, PUBLIC_SCHEMA,
+    RetentionPolicy, RoleId, TableDefinition, ViewQuery, build_internal_schema,
 };
 use crate::encoding::{decode_value, encode_value, hash_to_bytes, hash_to_integer};
 use crate::operation::{Action, CommitHeader, Provenance};
@@ -33,6 +34,7 @@ pub(super) enum Entry {
         table: TableId,
         generation: u64,
     },
+    /// A view of release 0.1.0. It reads with the privileges of the session.
     CreateView {
         definition: TableDefinition,
         query: ViewQuery,
@@ -64,33 +66,87 @@ pub(super) enum Entry {
         policy: Option<RetentionPolicy>,
         version: u64,
     },
+    /// Creates a table or a view in any schema.
+    CreateRelation {
+        definition: TableDefinition,
+        schema_name: String,
+        owner: Option<RoleId>,
+        view: Option<BoundView>,
+        /// The last claim of the name. With it, a statement that is repeated after a `DROP` has another id.
+        replaced_claim: Option<u64>,
+        privilege_id: Option<TableId>,
+    },
+    /// Adds a column under a name that another column had before.
+    AddColumnAgain {
+        table: TableId,
+        column: ColumnSpecification,
+        replaced_claim: Option<u64>,
+    },
+    AlterTable {
+        table: TableId,
+        alteration: Alteration,
+        replaced_change: Option<u64>,
+        replaced_claim: Option<u64>,
+    },
+    /// Creates or drops a schema. The highest `generation` of its name applies.
+    SetSchema {
+        name: String,
+        generation: u64,
+        is_dropped: bool,
+    },
 }
 
 /// An entry with a commit that inserted it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct CatalogRecord {
     pub provenance: Provenance,
-    pub(super) entry: Entry,
+    pub(super) entry: Arc<Entry>,
     /// Whether it comes from the session that committed it, and not from a replica. Earlier entries of
     /// its origin may then be missing.
     pub is_provisional: bool,
 }
 
 impl Entry {
-    /// Returns the id of the table or view that the entry creates or changes. Roles and
+    /// Returns the id of the table or view that the entry creates or changes. Schemas, roles and
     /// privileges have the id of the catalog.
     pub fn get_table_id(&self) -> TableId {
         match self {
             Self::CreateTable { definition, replaced_table } => {
                 TableId(hash_to_integer(&(definition, replaced_table)))
             }
-            Self::CreateView { .. } => TableId(hash_to_integer(self)),
+            Self::CreateView { .. } | Self::CreateRelation { .. } => TableId(hash_to_integer(self)),
             Self::DropTable { table, .. }
             | Self::AddColumn { table, .. }
+            | Self::AddColumnAgain { table, .. }
+            | Self::AlterTable { table, .. }
             | Self::SetIndex { table, .. }
             | Self::SetRetention { table, .. }
             | Self::TruncateTable { table, .. } => *table,
-            Self::ChangeAccess(_) => CATALOG_TABLE_ID,
+            Self::ChangeAccess(_) | Self::SetSchema { .. } => CATALOG_TABLE_ID,
+        }
+    }
+
+    /// Returns the definition of the table or view that the entry creates, and the name of its schema.
+    pub fn get_definition(&self) -> Option<(&TableDefinition, &str)> {
+        match self {
+            Self::CreateTable { definition, .. } | Self::CreateView { definition, .. } => {
+                Some((definition, PUBLIC_SCHEMA))
+            }
+            Self::CreateRelation { definition, schema_name, .. } => Some((definition, schema_name)),
+            _ => None,
+        }
+    }
+
+    pub fn get_owner(&self) -> Option<RoleId> {
+        if let Self::CreateRelation { owner, .. } = self { *owner } else { None }
+    }
+
+    pub fn get_inherited_privilege_id(&self) -> Option<TableId> {
+        match self {
+            Self::CreateView { privilege_id, .. } | Self::CreateRelation { privilege_id, .. } => {
+                *privilege_id
+            }
+            _ => None,
         }
     }
 
@@ -167,7 +223,7 @@ impl CatalogRecord {
             .map(|(entry, ordinal)| {
                 let provenance =
                     Provenance { commit: commit.clone(), ordinal, action: Action::Insert };
-                Ok(Self { provenance, entry: entry?, is_provisional: true })
+                Ok(Self { provenance, entry: entry?.into(), is_provisional: true })
             })
             .collect()
     }

@@ -22,22 +22,23 @@ impl TableChanges {
         let mut records =
             records.unique_by(|record| record.provenance.get_position()).collect_vec();
         let collect_tables = |is_selected: fn(&Entry) -> bool| -> BTreeSet<TableId> {
-            let entries = records.iter().map(|record| &record.entry);
+            let entries = records.iter().map(|record| &*record.entry);
             entries.filter(|entry| is_selected(entry)).map(Entry::get_table_id).collect()
         };
-        let created = collect_tables(|entry| {
-            matches!(entry, Entry::CreateTable { .. } | Entry::CreateView { .. })
-        });
+        let created = collect_tables(|entry| entry.get_definition().is_some());
         let temporary =
             &created & &collect_tables(|entry| matches!(entry, Entry::DropTable { .. }));
-        let truncations = records.iter().filter_map(|record| match record.entry {
+        let truncations = records.iter().filter_map(|record| match *record.entry {
             Entry::TruncateTable { table, generation } => Some((table, generation)),
             _ => None,
         });
         let last_generations = truncations.into_grouping_map().max();
-        records.retain(|record| match record.entry {
+        records.retain(|record| match *record.entry {
             _ if temporary.contains(&record.entry.get_table_id()) => false,
-            Entry::CreateView { .. } | Entry::SetIndex { .. } | Entry::ChangeAccess(_) => false,
+            Entry::CreateRelation { view: Some(_), .. }
+            | Entry::CreateView { .. }
+            | Entry::SetIndex { .. }
+            | Entry::ChangeAccess(_) => false,
             Entry::TruncateTable { table, generation } => generation == last_generations[&table],
             _ => true,
         });

@@ -5,6 +5,7 @@
 //! on all replicas, and a further lost write makes a new conflict. A deletion is a row of an
 //! internal table that is stored in the partition of that key.
 
+mod altered_columns;
 mod search;
 
 use std::sync::{Arc, LazyLock};
@@ -105,7 +106,7 @@ pub(crate) fn visit_conflicts(
         }
         replica.check_expiries(table, cut)?;
         let table = replica.add_expiries(table, cut);
-        let search = ConflictSearch::new(replica, &table, cut, seals, seen_by_drop)?;
+        let search = ConflictSearch::new(replica, &table, cut, seals, &catalog)?;
         search.visit_conflicts(&mut visit_batch)?;
     }
     Ok(())

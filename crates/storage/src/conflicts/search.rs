@@ -4,9 +4,10 @@ use std::sync::Arc;
 
 use itertools::Itertools;
 use roaring::RoaringBitmap;
-use rumordb_types::{CommitId, Seals, SqlResult, VersionVector};
+use rumordb_types::{CommitId, Seals, SqlResult, TableSchema, VersionVector};
 
 use super::{Conflict, format_id, hash_distribution_key, name_values};
+use crate::catalog::{Catalog, TableAlterations};
 use crate::encoding::hash_to_integer;
 use crate::expiry::ExpiryState;
 use crate::keys::{BatchSizer, KeyBatch, MAX_KEY_BATCH_SIZE, StoredOperation, visit_histories};
@@ -43,6 +44,9 @@ pub(super) struct ConflictSearch<'a> {
     cut: &'a VersionVector,
     seals: &'a Seals,
     seen_by_drop: Option<&'a VersionVector>,
+    alterations: Option<&'a TableAlterations>,
+    /// The schema of `table` with the current names.
+    renamed_schema: Arc<TableSchema>,
     /// For each segment. Every key with a conflict at the cut has such a row.
     candidate_rows: Vec<RoaringBitmap>,
 }
@@ -53,8 +57,12 @@ impl<'a> ConflictSearch<'a> {
         table: &'a Table,
         cut: &'a VersionVector,
         seals: &'a Seals,
-        seen_by_drop: Option<&'a VersionVector>,
+        catalog: &'a Catalog,
     ) -> SqlResult<Self> {
+        let seen_by_drop = catalog.find_drop(table.schema.id);
+        let alterations = catalog.find_alterations(table.schema.id);
+        let renamed_schema =
+            alterations.map_or(table.schema.clone(), |all| all.rename_schema(&table.schema));
         let expiries = &table.expiries;
         let find_late_rows = |segment: &StoredSegment| -> SqlResult<_> {
             if !segment.has_operations() {
@@ -74,11 +82,24 @@ impl<'a> ConflictSearch<'a> {
         let valid = seals.select_valid_commits(&replica.vector);
         let add_void_rows = |segment: &Arc<StoredSegment>| -> SqlResult<_> {
             Ok(find_rows(segment)?
+                | alterations
+                    .map(|all| all.find_unseen_writes(segment))
+                    .transpose()?
+                    .unwrap_or_default()
                 | &*segment.flags.pending
                 | segment.commits.find_rows_outside(&valid)?)
         };
         let candidate_rows = table.segments.iter().map(add_void_rows).try_collect()?;
-        Ok(Self { replica, table, cut, seals, seen_by_drop, candidate_rows })
+        Ok(Self {
+            replica,
+            table,
+            cut,
+            seals,
+            seen_by_drop,
+            alterations,
+            renamed_schema,
+            candidate_rows,
+        })
     }
 
     pub fn visit_conflicts(&self, visit_batch: &mut ConflictVisitor) -> SqlResult<()> {
@@ -116,6 +137,7 @@ impl<'a> ConflictSearch<'a> {
         // A summary knows nothing of the conflicts that these cause.
         if self.seen_by_drop.is_some()
             || !self.table.expiries.is_empty()
+            || self.alterations.is_some_and(|all| !all.dropped_columns.is_empty())
             || self.seals.select_valid_commits(vector) != *vector
         {
             return Ok(batch);
@@ -137,7 +159,7 @@ impl<'a> ConflictSearch<'a> {
                 let values = conflict.lost_values.iter().chain(&conflict.winning_values);
                 let heap_size: usize = values.map(|(_, value)| measure_heap_size(value)).sum();
                 batch.charge_bytes(CONFLICT_BYTE_COUNT + heap_size)?;
-                conflicts.push(self.build_conflict(key, id, conflict));
+                conflicts.extend(self.build_conflict(key, id, conflict));
             }
             // A batch that may be repeated in parts must not report anything yet.
             if !batch.is_divisible && conflicts.len() >= KEY_CONFLICT_COUNT {
@@ -148,7 +170,8 @@ impl<'a> ConflictSearch<'a> {
         for (key, mut replay) in batch.keys.iter().zip(replays) {
             let expired =
                 replay.last_applied.zip(replay.state.remove_expired_row(self.table, None));
-            conflicts.extend(expired.map(|(id, conflict)| self.build_conflict(key, id, conflict)));
+            conflicts
+                .extend(expired.and_then(|(id, conflict)| self.build_conflict(key, id, conflict)));
         }
         visit_batch(conflicts)
     }
@@ -178,6 +201,9 @@ impl<'a> ConflictSearch<'a> {
             let expired =
                 replay.state.remove_expired_row(table, Some((provenance, later_operations)));
             conflicts.extend(replay.last_applied.replace(id).zip(expired));
+            let dropped =
+                self.alterations.and_then(|all| all.find_dropped_values(&table.schema, operation));
+            conflicts.extend(dropped.map(|conflict| (id, conflict)));
             // A retained update lacks its row because that is erased.
             if let Some(conflict) = replay.state.apply_operation(&table.schema, provenance, row)
                 && (*expiry_state, conflict.kind)
@@ -203,17 +229,20 @@ impl<'a> ConflictSearch<'a> {
         &self,
         key: &Key,
         (commit, index_in_commit): OperationId,
-        conflict: ReplayConflict,
-    ) -> Conflict {
-        let schema = &*self.table.schema;
+        mut conflict: ReplayConflict,
+    ) -> Option<Conflict> {
+        let schema = &*self.renamed_schema;
+        if self.alterations.is_some_and(|all| !all.remove_dropped_values(schema, &mut conflict)) {
+            return None;
+        }
         let identity = (schema.id, key, commit, index_in_commit, conflict.kind, &conflict.losers);
-        Conflict {
+        Some(Conflict {
             id: format_id(hash_distribution_key(schema, key), hash_to_integer(&identity)),
             table_name: schema.name.clone(),
             primary_key: name_values(schema, list_key_values(schema, key)),
             kind: conflict.kind,
             lost_values: name_values(schema, conflict.lost_values),
             winning_values: name_values(schema, conflict.winning_values),
-        }
+        })
     }
 }

@@ -1,61 +1,64 @@
 //! Plans the statements that change the catalog. Their names are resolved when they run.
 
+mod alteration;
 mod table;
 
 use std::sync::Arc;
 
-use datafusion::sql::sqlparser::ast::{self, AlterTableOperation, ObjectType};
+pub use alteration::{ActionPlan, AlterPlan};
+use datafusion::sql::sqlparser::ast::{self, ObjectType};
 use itertools::Itertools;
-use rumordb_storage::{ColumnSpecification, TableDefinition};
-use rumordb_types::{SqlError, SqlResult, SqlState};
+use rumordb_storage::TableDefinition;
+use rumordb_types::{ColumnType, SqlError, SqlResult, SqlState, Value};
 pub use table::{build_result_columns, build_result_table, check_column_count};
 
 use super::{build_unsupported_statement_error, refuse_features};
+use crate::parser::syntax::{self, TableName};
 use crate::parser::{
-    self, AccessStatement, CreateTableAs, DistributionClause, StorageParameters, syntax,
+    self, AccessStatement, CreateTableAs, Persistence, SchemaStatement, TableOptions,
 };
 
 /// A DDL statement.
 pub enum DdlPlan {
+    /// `definition` has the name without a schema.
     CreateTable {
+        name: TableName,
         definition: TableDefinition,
         if_not_exists: bool,
-        parameters: StorageParameters,
+        options: TableOptions,
     },
     CreateTableAs(CreateTableAsPlan),
     CreateView(CreateViewPlan),
     Drop(DropPlan),
-    Truncate(Vec<String>),
+    Truncate(Vec<TableName>),
     Access(AccessStatement),
     /// Creates the objects of a backup's catalog, which is given as JSON.
     RestoreCatalog(String),
-    AddColumns(AddColumnsPlan),
-    AlterParameters {
-        name: String,
-        if_exists: bool,
-        parameters: StorageParameters,
-    },
+    Alter(AlterPlan),
+    Schema(SchemaStatement),
     CreateIndex(CreateIndexPlan),
     DropIndexes {
-        names: Vec<String>,
+        names: Vec<TableName>,
         if_exists: bool,
     },
 }
 
 /// A `CREATE TABLE AS`.
 pub struct CreateTableAsPlan {
-    pub name: String,
+    pub name: TableName,
     pub if_not_exists: bool,
     pub column_names: Vec<String>,
     pub query: Arc<ast::Statement>,
     pub has_data: bool,
-    pub distribution: Option<DistributionClause>,
-    pub parameters: StorageParameters,
+    pub options: TableOptions,
 }
 
 /// A `CREATE [OR REPLACE] VIEW`.
 pub struct CreateViewPlan {
-    pub name: String,
+    pub name: TableName,
+    pub persistence: Persistence,
+    /// The option `security_invoker`, if the statement has it.
+    pub is_security_invoker: Option<bool>,
     pub may_replace: bool,
     pub column_names: Vec<String>,
     pub query: Arc<ast::Statement>,
@@ -64,36 +67,28 @@ pub struct CreateViewPlan {
 
 /// A `DROP TABLE` or a `DROP VIEW`.
 pub struct DropPlan {
-    pub names: Vec<String>,
+    pub names: Vec<TableName>,
     pub is_view: bool,
     pub if_exists: bool,
     pub is_cascading: bool,
-}
-
-/// An `ALTER TABLE` with one `ADD COLUMN` or several.
-pub struct AddColumnsPlan {
-    pub name: String,
-    pub if_exists: bool,
-    /// Each column with whether it has `IF NOT EXISTS`.
-    pub columns: Vec<(ColumnSpecification, bool)>,
 }
 
 /// A `CREATE INDEX` without `UNIQUE`.
 pub struct CreateIndexPlan {
     pub name: String,
     pub if_not_exists: bool,
-    pub table_name: String,
+    pub table_name: TableName,
     pub column_names: Vec<String>,
 }
 
 impl DdlPlan {
     pub(super) fn build_create_table(
         statement: &ast::CreateTable,
-        distribution: Option<DistributionClause>,
-        parameters: StorageParameters,
+        options: TableOptions,
     ) -> SqlResult<Self> {
-        let definition = table::build_declared_table(statement, distribution)?;
-        Ok(Self::CreateTable { definition, if_not_exists: statement.if_not_exists, parameters })
+        let name = syntax::get_table_name(&statement.name)?;
+        let definition = table::build_declared_table(statement, options.distribution.clone())?;
+        Ok(Self::CreateTable { name, definition, if_not_exists: statement.if_not_exists, options })
     }
 
     pub(super) fn build_create_table_as(statement: CreateTableAs) -> SqlResult<Self> {
@@ -103,8 +98,7 @@ impl DdlPlan {
             column_names: statement.column_names,
             query: ast::Statement::Query(statement.query).into(),
             has_data: statement.has_data,
-            distribution: statement.distribution,
-            parameters: statement.parameters,
+            options: statement.options,
         }))
     }
 
@@ -137,19 +131,18 @@ impl DdlPlan {
             ast::Statement::Drop { object_type: ObjectType::Index, if_exists, names, .. } => {
                 Ok(Self::DropIndexes { names: list_distinct_names(&names)?, if_exists })
             }
-            ast::Statement::AlterTable(statement) => plan_alter_table(&statement),
+
             other => Err(build_unsupported_statement_error(&other)),
         }
     }
 }
 
 fn plan_view(view: ast::CreateView) -> SqlResult<DdlPlan> {
-    let has_options = view.options != ast::CreateTableOptions::None
-        || view.columns.iter().any(|column| column.data_type.is_some() || column.options.is_some())
-        || view.params.is_some()
-        || !view.cluster_by.is_empty();
+    let has_options =
+        view.columns.iter().any(|column| column.data_type.is_some() || column.options.is_some())
+            || view.params.is_some()
+            || !view.cluster_by.is_empty();
     refuse_features(&[
-        (view.temporary, "a temporary view"),
         (view.if_not_exists || view.or_alter, "CREATE VIEW with IF NOT EXISTS or OR ALTER"),
         (has_options || view.secure || view.copy_grants, "CREATE VIEW with options"),
     ])?;
@@ -157,10 +150,32 @@ fn plan_view(view: ast::CreateView) -> SqlResult<DdlPlan> {
     Ok(DdlPlan::CreateView(CreateViewPlan {
         name: syntax::get_table_name(&view.name)?,
         may_replace: view.or_replace,
+        persistence: if view.temporary { Persistence::Session } else { Persistence::Permanent },
+        is_security_invoker: parse_view_options(&view.options)?,
         column_names: column_names.collect(),
         query_text: syntax::format_node(&view.query, parser::parse_query)?,
         query: ast::Statement::Query(view.query).into(),
     }))
+}
+
+/// Returns the value of `security_invoker`. Every view with its owner's privileges is a `security_barrier`.
+fn parse_view_options(options: &ast::CreateTableOptions) -> SqlResult<Option<bool>> {
+    let options = match options {
+        ast::CreateTableOptions::None => &[][..],
+        ast::CreateTableOptions::With(options) => options,
+        _ => return Err(SqlError::unsupported("CREATE VIEW with options")),
+    };
+    options.iter().try_fold(None, |is_security_invoker, option| {
+        let text = option.to_string().to_ascii_lowercase();
+        match text.split_once(" = ") {
+            Some(("security_barrier", _)) => Ok(is_security_invoker),
+            Some(("security_invoker", value)) => Ok(Some(
+                rumordb_sql::parse_text(ColumnType::Boolean, value.trim_matches('\''))?
+                    == Value::Boolean(true),
+            )),
+            _ => Err(SqlError::unsupported(format_args!("the view option {text:.200}"))),
+        }
+    })
 }
 
 fn plan_index(statement: &ast::CreateIndex) -> SqlResult<DdlPlan> {
@@ -179,29 +194,15 @@ fn plan_index(statement: &ast::CreateIndex) -> SqlResult<DdlPlan> {
     let table_name = syntax::get_table_name(&statement.table_name)?;
     let column_names = table::list_key_names(&statement.columns)?;
     let name = match &statement.name {
-        Some(name) => syntax::get_table_name(name)?,
-        None => format!("{table_name}_{}_idx", column_names.join("_")),
+        Some(name) => syntax::get_table_name(name)?.name,
+        None => format!("{}_{}_idx", table_name.name, column_names.join("_")),
     };
     let if_not_exists = statement.if_not_exists;
     Ok(DdlPlan::CreateIndex(CreateIndexPlan { name, if_not_exists, table_name, column_names }))
 }
 
-fn plan_alter_table(statement: &ast::AlterTable) -> SqlResult<DdlPlan> {
-    let plan_operation = |operation: &AlterTableOperation| match operation {
-        AlterTableOperation::AddColumn {
-            if_not_exists, column_def, column_position: None, ..
-        } => Ok((table::build_added_column(column_def)?, *if_not_exists)),
-        other => Err(SqlError::unsupported(format_args!("ALTER TABLE {:.200}", other.to_string()))),
-    };
-    Ok(DdlPlan::AddColumns(AddColumnsPlan {
-        name: syntax::get_table_name(&statement.name)?,
-        if_exists: statement.if_exists,
-        columns: statement.operations.iter().map(plan_operation).try_collect()?,
-    }))
-}
-
-fn list_distinct_names<'a>(
+pub(super) fn list_distinct_names<'a>(
     names: impl IntoIterator<Item = &'a ast::ObjectName>,
-) -> SqlResult<Vec<String>> {
+) -> SqlResult<Vec<TableName>> {
     names.into_iter().map(syntax::get_table_name).process_results(|names| names.unique().collect())
 }

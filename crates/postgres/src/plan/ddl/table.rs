@@ -14,7 +14,7 @@ use rumordb_types::{ColumnType, Distribution, SqlError, SqlResult, SqlState, Val
 
 use crate::limits::MAX_COLUMN_COUNT;
 use crate::parser::{self, DistributionClause, syntax};
-use crate::plan::check::list_column_names;
+use crate::plan::check::{format_check, list_column_names};
 use crate::plan::refuse_features;
 use crate::plan::row_expressions::check_row_expressions;
 use crate::values::{TypeFamily, get_type_family};
@@ -41,7 +41,7 @@ pub(super) fn build_declared_table(
     let mut builder = TableBuilder::default();
     statement.columns.iter().try_for_each(|column| builder.add_column(column))?;
     statement.constraints.iter().try_for_each(|constraint| builder.add_constraint(constraint))?;
-    builder.finish_table(syntax::get_table_name(&statement.name)?, distribution)
+    builder.finish_table(syntax::get_table_name(&statement.name)?.name, distribution)
 }
 
 /// Returns the table that stores `columns`, the result of a query.
@@ -232,8 +232,7 @@ impl TableBuilder {
                 let mut names = once(prefix.clone()).chain((1..).map(|n| format!("{prefix}{n}")));
                 names.find(|name| !checks.contains_key(name)).unwrap_or_default()
             });
-            let expression = syntax::format_node(&*check.expr, parser::parse_expression)?;
-            let text = format!("CONSTRAINT {} CHECK ({expression})", syntax::quote_name(&name));
+            let text = format_check(&name, &check.expr)?;
             if checks.insert(name.clone(), text).is_some() {
                 let message = format!("check constraint \"{name}\" already exists");
                 return Err(SqlError::new(SqlState::DUPLICATE_OBJECT, message));
@@ -330,7 +329,7 @@ fn check_table_options(statement: &ast::CreateTable) -> SqlResult<()> {
     ])
 }
 
-fn convert_column_type(data_type: &ast::DataType) -> SqlResult<ColumnType> {
+pub(super) fn convert_column_type(data_type: &ast::DataType) -> SqlResult<ColumnType> {
     if data_type.to_string().to_ascii_lowercase().contains("serial") {
         return Err(build_sequence_error());
     }
@@ -345,7 +344,7 @@ fn is_parameter_or_subquery(expression: &Expr) -> bool {
     }
 }
 
-fn format_default(expression: &Expr) -> SqlResult<String> {
+pub(super) fn format_default(expression: &Expr) -> SqlResult<String> {
     check_row_expressions(expression, "DEFAULT")?;
     let is_variable = |inner: &Expr| {
         is_parameter_or_subquery(inner) || syntax::match_column_reference(inner).is_some()

@@ -7,6 +7,8 @@ mod definitions;
 mod depth;
 mod rewrite;
 mod set_config;
+mod table_references;
+mod view_text;
 mod views;
 
 use std::cell::{OnceCell, RefCell};
@@ -23,14 +25,15 @@ use datafusion::sql::sqlparser::ast;
 use itertools::Itertools;
 use rumordb_query::StoredTable;
 use rumordb_sql::{Parameter, ResultColumn, TableResolver, TimeZone, convert_error};
-use rumordb_storage::{Catalog, CatalogTable};
+use rumordb_storage::CatalogTable;
 use rumordb_types::{ColumnType, SqlError, SqlResult, TableSchema, Value};
 
-use self::set_config::{SettingChange, extract_setting_changes};
-use self::views::{Relations, VIEW_SCHEMA_PREFIX, expand_views, hide_later_columns};
-use super::{Bindings, build_undefined_table_error};
+pub use self::set_config::SettingChange;
+use self::set_config::{extract_setting_changes, extract_setting_query};
+use self::views::{Relations, expand_views};
+use super::{Bindings, NameScope, build_undefined_table_error};
 use crate::access::Principal;
-use crate::parser::syntax::{USER_SCHEMA, quote_name};
+use crate::parser::syntax::quote_name;
 use crate::protocol::DATABASE_NAME;
 use crate::session::Settings;
 use crate::system::{CatalogRows, PgTable, SystemTable};
@@ -46,9 +49,9 @@ const INPUT_SCHEMA: &str = "statement input";
 /// What the meaning of a query depends on.
 pub struct QueryContext {
     pub state: Arc<SessionState>,
-    pub catalog: Arc<Catalog>,
+    pub name_scope: NameScope,
     pub settings: Arc<Settings>,
-    /// The name of the role that owns all tables.
+    /// The name of the role in the configuration.
     pub administrator: Arc<str>,
     pub principal: Principal,
     /// The start of the transaction, in microseconds since 1970.
@@ -72,6 +75,9 @@ pub struct BoundQuery {
     pub describes_catalog: bool,
     /// The calls of `set_config`, which the session must apply.
     pub setting_changes: Vec<SettingChange>,
+    /// The query of the arguments of any other call of `set_config`. The session must apply its
+    /// row, and then bind this query again.
+    pub setting_query: Option<Arc<ast::Statement>>,
 }
 
 impl BoundQuery {
@@ -99,21 +105,23 @@ impl QueryContext {
             time_zone: self.settings.get_time_zone(),
         };
         let setting_changes = extract_setting_changes(&mut query, &bindings, &self.settings)?;
-        let relations = expand_views(&mut query, &self.catalog)?;
+        let setting_query = extract_setting_query(&mut query)?;
+        let relations = expand_views(&mut query, self)?;
 
-        let resolver = Resolver::new(self, inputs);
+        let resolver = Resolver::new(self, &relations, inputs);
         let planned = rumordb_sql::plan_query(&self.state, query, &resolver)?;
         depth::check_plan_depth(&planned.plan)?;
         rumordb_sql::check_result_width(planned.columns.len())?;
         Ok(BoundQuery {
             plan: planned.plan,
             columns: planned.columns.into(),
-            stored_tables: resolver.stored_tables.into_inner(),
-            relations,
+            stored_tables: relations.tables.iter().map(|(table, _)| table.clone()).collect(),
             instant_literals: planned.instant_literals,
             system_tables: resolver.system_tables.into_inner(),
             describes_catalog: resolver.catalog_rows.get().is_some(),
             setting_changes,
+            setting_query,
+            relations,
         })
     }
 
@@ -132,9 +140,9 @@ impl QueryContext {
         }
         let known_types: Vec<_> =
             parameters.iter().map(|known| known.as_ref().map(|known| known.oid)).collect();
-        expand_views(&mut query, &self.catalog)?;
+        let relations = expand_views(&mut query, self)?;
 
-        let resolver = Resolver::new(self, inputs);
+        let resolver = Resolver::new(self, &relations, inputs);
         let types =
             rumordb_sql::infer_parameter_types(&self.state, query, &resolver, &known_types)?;
         for index in indices {
@@ -188,17 +196,17 @@ pub fn build_indexed_input(
 struct Resolver<'a> {
     context: &'a QueryContext,
     inputs: Vec<RecordBatch>,
-    stored_tables: RefCell<Vec<Arc<CatalogTable>>>,
+    relations: &'a Relations,
     system_tables: RefCell<Vec<(SystemTable, Arc<MemTable>)>>,
     catalog_rows: OnceCell<SqlResult<CatalogRows>>,
 }
 
 impl<'a> Resolver<'a> {
-    fn new(context: &'a QueryContext, inputs: Vec<RecordBatch>) -> Self {
+    fn new(context: &'a QueryContext, relations: &'a Relations, inputs: Vec<RecordBatch>) -> Self {
         Self {
             context,
             inputs,
-            stored_tables: RefCell::default(),
+            relations,
             system_tables: RefCell::default(),
             catalog_rows: OnceCell::new(),
         }
@@ -211,19 +219,8 @@ impl<'a> Resolver<'a> {
             .map_err(Clone::clone)
     }
 
-    /// As in PostgreSQL, `pg_catalog` is searched for an unqualified name.
     fn find_pg_table(&self, name: &TableReference) -> Option<&'static PgTable> {
-        let is_stored = self.context.catalog.find_table(name.table()).is_some();
-        PgTable::find_by_name(name.schema().or((!is_stored).then_some("pg_catalog"))?, name.table())
-    }
-
-    fn resolve_stored_table(&self, name: &TableReference) -> SqlResult<Arc<dyn TableProvider>> {
-        let table = self.context.catalog.find_table(name.table());
-        let Some((table, schema)) = table.zip(self.find_schema(name)) else {
-            return Err(build_undefined_table_error(name.table()));
-        };
-        self.stored_tables.borrow_mut().push(table.clone());
-        Ok(Arc::new(StoredTable::new(schema)))
+        PgTable::find_by_name(name.schema().unwrap_or("pg_catalog"), name.table())
     }
 
     fn resolve_system_table(&self, table: SystemTable) -> SqlResult<Arc<dyn TableProvider>> {
@@ -241,12 +238,10 @@ impl TableResolver for Resolver<'_> {
     fn resolve_table(&self, name: &TableReference) -> SqlResult<Arc<dyn TableProvider>> {
         let table_name = name.table();
         let input = table_name.parse().ok().and_then(|index: usize| self.inputs.get(index));
-        let is_builtin =
-            table_name.starts_with("pg_") && self.context.catalog.find_table(table_name).is_none();
-        let default_schema = if is_builtin { "pg_catalog" } else { USER_SCHEMA };
-        match name.schema().unwrap_or(default_schema) {
-            USER_SCHEMA => self.resolve_stored_table(name),
-            schema if schema.starts_with(VIEW_SCHEMA_PREFIX) => self.resolve_stored_table(name),
+        match name.schema().unwrap_or("pg_catalog") {
+            _ if let Some(schema) = self.find_schema(name) => {
+                Ok(Arc::new(StoredTable::new(schema)))
+            }
             INPUT_SCHEMA if let Some(batch) = input => Ok(build_memory_table(batch.clone())?),
             "system" if let Some(table) = SystemTable::find_by_name(table_name) => {
                 self.resolve_system_table(table)
@@ -260,14 +255,11 @@ impl TableResolver for Resolver<'_> {
     }
 
     fn find_schema(&self, name: &TableReference) -> Option<Arc<TableSchema>> {
-        let table = self.context.catalog.find_table(name.table())?;
-        match name.schema().unwrap_or(USER_SCHEMA) {
-            USER_SCHEMA => Some(table.schema.clone()),
-            schema => {
-                let view_name = schema.strip_prefix(VIEW_SCHEMA_PREFIX)?;
-                Some(hide_later_columns(table, self.context.catalog.find_relation(view_name)?))
-            }
-        }
+        Some(self.relations.find_table(name.schema())?.0.schema.clone())
+    }
+
+    fn find_view_columns(&self, name: &TableReference) -> Option<&[(String, Option<usize>)]> {
+        self.relations.find_table(name.schema())?.1.as_deref()
     }
 
     fn is_describing(&self) -> bool {
@@ -316,7 +308,10 @@ impl TableResolver for Resolver<'_> {
                 settings.get_value("server_version").map(|version| format!("PostgreSQL {version}"))
             }
             ("current_database" | "current_catalog", []) => Ok(DATABASE_NAME.to_owned()),
-            ("current_schema", []) => Ok(USER_SCHEMA.to_owned()),
+            ("current_schema", []) => {
+                let text = self.context.name_scope.search_path.schemas.first().cloned();
+                return Some(Ok(Parameter { column_type, text }));
+            }
             // Connection pools call this. No session can hold an advisory lock.
             ("pg_advisory_unlock_all", []) => Ok(String::new()),
             _ => return None,

@@ -1,15 +1,17 @@
-//! `set_config`. It changes the session, so it is supported only where it runs exactly once.
+//! `set_config`. It changes the session, so it is supported only where it runs at most once.
+
+use std::sync::Arc;
 
 use datafusion::sql::sqlparser::ast::{
     self, Expr, FunctionArg, FunctionArgExpr, SelectItem, SetExpr,
 };
-use rumordb_types::{ColumnType, SqlResult, Value};
+use rumordb_types::{ColumnType, SqlError, SqlResult, Value};
 
 use super::rewrite::build_literal;
 use crate::parser::syntax;
 use crate::plan::{Bindings, Operand};
 use crate::session::Settings;
-use crate::values::Argument;
+use crate::values::{Argument, Row};
 
 /// The arguments of one call.
 pub struct SettingChange {
@@ -50,7 +52,67 @@ pub(super) fn extract_setting_changes(
     Ok(changes)
 }
 
+/// If the only item of a `SELECT` is a call with other arguments than constants, makes it read the
+/// setting instead, and returns the query of the arguments.
+pub(super) fn extract_setting_query(
+    statement: &mut ast::Statement,
+) -> SqlResult<Option<Arc<ast::Statement>>> {
+    let ast::Statement::Query(query) = statement else { return Ok(None) };
+    let is_plain = syntax::match_plain_body(query).is_some();
+    if let SetExpr::Select(select) = &mut *query.body
+        && let [SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. }] =
+            &select.projection[..]
+        && let Some(arguments) = list_arguments(expr).map(|arguments| arguments.map(Expr::clone))
+        && is_plain
+        && select.having.is_none()
+        && !syntax::contains_expression(select, syntax::is_volatile_call)
+    {
+        let alias = match &select.projection[0] {
+            SelectItem::ExprWithAlias { alias, .. } => alias.clone(),
+            _ => "set_config".into(),
+        };
+        let expr = syntax::build_call("current_setting", [arguments[0].clone()])?;
+        select.projection[0] = SelectItem::ExprWithAlias { expr, alias };
+        let (from, selection) = (select.from.clone(), select.selection.clone());
+        return Ok(Some(
+            syntax::build_select(syntax::build_projection(arguments), from, selection)?.into(),
+        ));
+    }
+    Ok(None)
+}
+
+impl SettingChange {
+    /// Converts `rows`, the result of [`extract_setting_query`].
+    pub fn from_rows(rows: &[Row]) -> SqlResult<Option<Self>> {
+        match rows {
+            [] => Ok(None),
+            [row]
+                if let [
+                    Value::Text(name),
+                    value @ (Value::Text(_) | Value::Null),
+                    is_local @ (Value::Boolean(_) | Value::Null),
+                ] = &row[..] =>
+            {
+                Ok(Some(Self::new(name, value.clone(), is_local)))
+            }
+            _ => Err(SqlError::unsupported(
+                "set_config of anything but one row of a text, a text and a boolean",
+            )),
+        }
+    }
+
+    fn new(name: &str, value: Value, is_local: &Value) -> Self {
+        let value = if let Value::Text(text) = value { Some(text) } else { None };
+        Self { name: name.to_ascii_lowercase(), value, is_local: *is_local == Value::Boolean(true) }
+    }
+}
+
 fn match_call(expression: &Expr) -> Option<[Operand; 3]> {
+    let operands = list_arguments(expression)?.into_iter().map(Operand::match_expression);
+    operands.collect::<Option<Vec<_>>>()?.try_into().ok()
+}
+
+fn list_arguments(expression: &Expr) -> Option<[&Expr; 3]> {
     let Expr::Function(ast::Function { name, args: ast::FunctionArguments::List(list), .. }) =
         expression
     else {
@@ -62,7 +124,7 @@ fn match_call(expression: &Expr) -> Option<[Operand; 3]> {
         return None;
     }
     let operands = list.args.iter().map(|argument| match argument {
-        FunctionArg::Unnamed(FunctionArgExpr::Expr(operand)) => Operand::match_expression(operand),
+        FunctionArg::Unnamed(FunctionArgExpr::Expr(operand)) => Some(operand),
         _ => None,
     });
     operands.collect::<Option<Vec<_>>>()?.try_into().ok()
@@ -77,12 +139,8 @@ fn evaluate_arguments(
         operand.evaluate(bindings)?.assign_to_type(target, bindings.time_zone)
     };
     let Value::Text(name) = evaluate_operand(name, ColumnType::Text)? else { return Ok(None) };
-    let value = match evaluate_operand(value, ColumnType::Text)? {
-        Value::Text(text) => Some(text),
-        _ => None,
-    };
-    let is_local = evaluate_operand(is_local, ColumnType::Boolean)? == Value::Boolean(true);
-    Ok(Some(SettingChange { name: name.to_ascii_lowercase(), value, is_local }))
+    let is_local = evaluate_operand(is_local, ColumnType::Boolean)?;
+    Ok(Some(SettingChange::new(&name, evaluate_operand(value, ColumnType::Text)?, &is_local)))
 }
 
 /// Returns the value as `SHOW` prints it. An invalid `change` fails when the session applies it.

@@ -1,199 +1,276 @@
-//! Replaces each view in a query with its definition, as a subquery.
+//! Resolves the table names in a query, and replaces each view with its definition, as a subquery.
 //!
-//! A view keeps the meaning that it had at its creation. Its table names get a schema of their own,
-//! so no `WITH` query around it can capture them, and in that schema a table shows only the columns
-//! that it had then.
+//! A view keeps the meaning that it had at its creation: each of its tables shows the columns that
+//! it had then, under the names that they had then. So one table can appear in several forms. Each
+//! reference to a stored table therefore gets a schema of its own, which indexes [`Relations::tables`].
 
-use std::collections::BTreeSet;
-use std::ops::ControlFlow;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use datafusion::sql::sqlparser::ast::{self, Ident, TableFactor, VisitMut, VisitorMut};
+use datafusion::sql::sqlparser::ast::{self, Ident, TableFactor};
 use itertools::Itertools;
-use rumordb_storage::{Catalog, CatalogTable};
-use rumordb_types::{SqlError, SqlResult, SqlState, TableSchema};
+use rumordb_storage::{CatalogTable, CatalogView, PUBLIC_SCHEMA, Privilege, RelationName};
+use rumordb_types::{SqlError, SqlResult, SqlState};
 
+use super::QueryContext;
+use super::table_references::{set_table_name, visit_table_references};
+use crate::access::Principal;
 use crate::limits::{MAX_VIEW_BYTES, MAX_VIEW_DEPTH, check_complexity};
-use crate::parser::{self, syntax};
+use crate::parser;
+use crate::parser::syntax::{self, TableName};
+use crate::plan::build_undefined_table_error;
+use crate::system::{PgTable, SystemTable};
 
-/// Followed by the name of a view, the schema of the tables in its definition.
-pub(super) const VIEW_SCHEMA_PREFIX: &str = "tables of view ";
+/// Followed by an index, the schema of a resolved table.
+const RESOLVED_SCHEMA_PREFIX: &str = "pg_resolved_";
+
+/// The columns of a table as a view knows them: each name with its current index, unless it is dropped.
+type ViewColumns = Vec<(String, Option<usize>)>;
 
 /// The catalog entries that a query uses.
 #[derive(Default)]
 pub struct Relations {
-    /// The tables and views that the query itself names.
-    pub named: BTreeSet<String>,
+    /// The tables and views that the query itself names, by full name.
+    pub named: BTreeMap<String, Arc<CatalogTable>>,
     /// The views at any depth.
     pub views: Vec<Arc<CatalogTable>>,
+    /// The tables and views at any depth, each with the role that needs `SELECT` on it.
+    pub reads: Vec<(Arc<CatalogTable>, Principal)>,
+    /// Each reference to a stored table.
+    pub(super) tables: Vec<(Arc<CatalogTable>, Option<ViewColumns>)>,
 }
 
-/// Expands all views in `query`.
-pub(super) fn expand_views(query: &mut ast::Statement, catalog: &Catalog) -> SqlResult<Relations> {
+impl Relations {
+    /// Returns the table of the reference that has got `schema`.
+    pub(super) fn find_table(
+        &self,
+        schema: Option<&str>,
+    ) -> Option<&(Arc<CatalogTable>, Option<ViewColumns>)> {
+        self.tables.get(schema?.strip_prefix(RESOLVED_SCHEMA_PREFIX)?.parse::<usize>().ok()?)
+    }
+}
+
+/// Resolves all table names in `query`, and expands all views.
+pub(super) fn expand_views(
+    query: &mut ast::Statement,
+    context: &QueryContext,
+) -> SqlResult<Relations> {
     let mut expander = ViewExpander {
-        catalog,
+        context,
         relations: Relations::default(),
         open_views: Vec::new(),
-        scopes: Vec::new(),
         byte_count: 0,
     };
-    query.visit(&mut expander).break_value().map_or(Ok(expander.relations), Err)
-}
-
-/// Returns `table` with the columns hidden that it has gained since `view` was created.
-pub(super) fn hide_later_columns(table: &CatalogTable, view: &CatalogTable) -> Arc<TableSchema> {
-    let mut schema = table.schema.clone();
-    let known_names = get_known_columns(view, &table.name);
-    for (index, column) in table.schema.columns.iter().enumerate() {
-        if !column.is_hidden && !known_names.contains(&column.name) {
-            let column = &mut Arc::make_mut(&mut schema).columns[index];
-            (column.name, column.is_hidden) = (format!("later column {index}"), true);
+    let mut schemas_by_qualifier = BTreeMap::<String, BTreeSet<String>>::new();
+    let qualifiers = list_qualifiers_with_schema(query);
+    visit_table_references(query, |factor, name| {
+        let Some(relation) = context.name_scope.find_relation(&name) else {
+            return expander.resolve_builtin_table(
+                factor,
+                &name,
+                &context.name_scope.search_path.schemas,
+            );
+        };
+        if !matches!(factor, TableFactor::Table { alias: Some(alias), .. } if syntax::normalize_identifier(&alias.name) != name.name)
+        {
+            schemas_by_qualifier
+                .entry(name.name.clone())
+                .or_default()
+                .insert(relation.sql_name.schema.clone());
         }
+        expander.relations.named.insert(relation.name.clone(), relation.clone());
+        expander.resolve_relation(factor, &name, relation, None, &context.principal)
+    })?;
+    // The binder ignores the schema in `schema.table.column`.
+    match qualifiers
+        .iter()
+        .find(|name| schemas_by_qualifier.get(*name).is_some_and(|schemas| schemas.len() > 1))
+    {
+        Some(name) => Err(SqlError::unsupported(format_args!(
+            "a column of one of several tables called \"{name}\", qualified by its schema,"
+        ))
+        .with_hint("Give the tables aliases.")),
+        None => Ok(expander.relations),
     }
-    schema
 }
 
-fn get_known_columns<'a>(view: &'a CatalogTable, table_name: &str) -> &'a [String] {
-    let columns = view.view.as_ref().and_then(|query| query.dependencies.get(table_name));
-    columns.map_or(&[], Vec::as_slice)
+/// Returns the full name under which a view records the dependency `name`.
+pub(super) fn format_dependency_name(name: &TableName) -> String {
+    RelationName::new(name.schema.as_deref().unwrap_or(PUBLIC_SCHEMA), &name.name).to_string()
+}
+
+/// Returns the `table` of each `schema.table.column` in `query`.
+fn list_qualifiers_with_schema(query: &ast::Statement) -> BTreeSet<String> {
+    let mut qualifiers = BTreeSet::new();
+    let _ = ast::visit_expressions(query, |expression| {
+        if let ast::Expr::CompoundIdentifier(parts) = expression
+            && let [_, .., table, _] = &parts[..]
+        {
+            qualifiers.insert(syntax::normalize_identifier(table));
+        }
+        std::ops::ControlFlow::<()>::Continue(())
+    });
+    qualifiers
 }
 
 struct ViewExpander<'a> {
-    catalog: &'a Catalog,
+    context: &'a QueryContext,
     relations: Relations,
-    /// The views whose definitions enclose the current position, outermost first.
-    open_views: Vec<Arc<CatalogTable>>,
-    /// One for each enclosing query within the innermost view.
-    scopes: Vec<QueryScope>,
+    /// The full names of the views whose definitions enclose the current position.
+    open_views: Vec<String>,
     byte_count: usize,
 }
 
-#[derive(Default)]
-struct QueryScope {
-    /// The `WITH` queries that are visible at the current position.
-    names: Vec<String>,
-    /// The expanded `WITH` clause, while the rest of its query is visited.
-    with: Option<ast::With>,
-}
-
-impl VisitorMut for ViewExpander<'_> {
-    type Break = SqlError;
-
-    fn pre_visit_query(&mut self, query: &mut ast::Query) -> ControlFlow<SqlError> {
-        let (level, mut with) = (self.scopes.len(), query.with.take());
-        self.scopes.push(QueryScope::default());
-        if let Some(ast::With { recursive, cte_tables, .. }) = &mut with {
-            let get_name = |table: &ast::Cte| syntax::normalize_identifier(&table.alias.name);
-            self.scopes[level].names.extend(cte_tables.iter().filter(|_| *recursive).map(get_name));
-            for table in cte_tables {
-                table.query.visit(self)?;
-                self.scopes[level].names.push(get_name(table));
-            }
-        }
-        self.scopes[level].with = with;
-        ControlFlow::Continue(())
-    }
-
-    fn post_visit_query(&mut self, query: &mut ast::Query) -> ControlFlow<SqlError> {
-        query.with = self.scopes.pop().and_then(|scope| scope.with);
-        ControlFlow::Continue(())
-    }
-
-    fn post_visit_table_factor(&mut self, factor: &mut TableFactor) -> ControlFlow<SqlError> {
-        self.expand_factor(factor).map_or_else(ControlFlow::Break, ControlFlow::Continue)
-    }
-}
-
 impl ViewExpander<'_> {
-    fn expand_factor(&mut self, factor: &mut TableFactor) -> SqlResult<()> {
-        let TableFactor::Table { name, alias, args: None, sample: None, .. } = factor else {
+    /// Qualifies `name`, which is not in the catalog, so that no `WITH` query around a view captures it.
+    fn resolve_builtin_table(
+        &self,
+        factor: &mut TableFactor,
+        name: &TableName,
+        schemas: &[String],
+    ) -> SqlResult<()> {
+        let has_table = |schema: &&str| match *schema {
+            "system" => SystemTable::find_by_name(&name.name).is_some(),
+            "pg_catalog" => name.name.starts_with("pg_"),
+            schema => PgTable::find_by_name(schema, &name.name).is_some(),
+        };
+        let schema = match name.schema.as_deref() {
+            Some(schema) => {
+                Some(schema).filter(|schema| !schema.starts_with(RESOLVED_SCHEMA_PREFIX))
+            }
+            None => schemas.iter().map(String::as_str).chain(["pg_catalog"]).find(has_table),
+        };
+        let schema = schema.ok_or_else(|| build_undefined_table_error(&name.to_string()))?;
+        set_table_name(factor, schema, &name.name);
+        Ok(())
+    }
+
+    /// Makes `factor`, which says `name`, read `relation` with the privileges of `reader`.
+    fn resolve_relation(
+        &mut self,
+        factor: &mut TableFactor,
+        name: &TableName,
+        relation: &Arc<CatalogTable>,
+        columns: Option<ViewColumns>,
+        reader: &Principal,
+    ) -> SqlResult<()> {
+        self.relations.reads.push((relation.clone(), reader.clone()));
+        let Some(view) = &relation.view else {
+            set_table_name(
+                factor,
+                &format!("{RESOLVED_SCHEMA_PREFIX}{}", self.relations.tables.len()),
+                &name.name,
+            );
+            self.relations.tables.push((relation.clone(), columns));
             return Ok(());
         };
-        let is_common_table = matches!(&syntax::normalize_object_name(name)[..], [name]
-            if self.scopes.iter().any(|scope| scope.names.contains(name)));
-        let Some(table_name) = syntax::get_table_name(name).ok().filter(|_| !is_common_table)
-        else {
-            return Ok(());
+        let TableFactor::Table { alias, sample: None, .. } = factor else {
+            return Err(SqlError::unsupported("TABLESAMPLE of a view"));
         };
-        let mut relation = self.catalog.find_relation(&table_name);
-        if let Some(view) = self.open_views.last() {
-            // Any other name that the view has resolved is built in.
-            let is_stored = !get_known_columns(view, &table_name).is_empty();
-            let schema = if is_stored {
-                format!("{VIEW_SCHEMA_PREFIX}{}", view.name)
-            } else {
-                "pg_catalog".into()
-            };
-            *name = [schema, table_name].map(|part| Ident::with_quote('"', part)).to_vec().into();
-            relation = relation.filter(|_| is_stored);
-        } else {
-            self.relations.named.extend(relation.map(|_| table_name));
-        }
-        if let Some(view) = relation
-            && let Some(query) = &view.view
-        {
-            let subquery = self.expand_definition(view, &query.text)?;
-            *factor = self.build_subquery_factor(view, subquery, alias.take())?;
-        }
+        let access = self.context.name_scope.catalog.get_access_control();
+        let owner =
+            view.has_owner_privileges.then(|| Principal::from_owner(access, relation.owner));
+        let read_count = self.relations.reads.len();
+        let subquery = self.expand_definition(relation, view, owner.as_ref().unwrap_or(reader))?;
+        let is_barrier = self.relations.reads[read_count..].iter().any(|(table, _)| {
+            !self.context.principal.has_privilege(access, table, Privilege::Select)
+        });
+        let all_names =
+            relation.schema.columns.iter().map(|column| column.name.clone()).collect_vec();
+        let names = columns.map_or_else(
+            || all_names.clone(),
+            |columns| columns.into_iter().map(|column| column.0).collect(),
+        );
+        let subquery = match is_barrier || names != all_names {
+            true => {
+                select_columns(subquery, build_alias(&name.name, &all_names), &names, is_barrier)?
+            }
+            false => subquery,
+        };
+        let mut alias = alias.take().unwrap_or_else(|| build_alias(&name.name, &[]));
+        alias.columns.extend(build_alias("", &names).columns.into_iter().skip(alias.columns.len()));
+        *factor = build_derived_table(subquery, alias);
         Ok(())
     }
 
     fn expand_definition(
         &mut self,
-        view: &Arc<CatalogTable>,
-        text: &str,
+        relation: &Arc<CatalogTable>,
+        view: &CatalogView,
+        reader: &Principal,
     ) -> SqlResult<Box<ast::Query>> {
-        if self.open_views.iter().any(|open| open.name == view.name) {
-            let message = format!("infinite recursion detected in view \"{}\"", view.name);
+        if self.open_views.contains(&relation.name) {
+            let message = format!("infinite recursion detected in view \"{}\"", relation.name);
             return Err(SqlError::new(SqlState::INVALID_OBJECT_DEFINITION, message));
         }
-        self.byte_count += text.len();
+        self.byte_count += view.query.text.len();
         check_complexity(self.byte_count, MAX_VIEW_BYTES, "bytes of view definitions")?;
         check_complexity(self.open_views.len() + 1, MAX_VIEW_DEPTH, "nested views")?;
-        let mut query = parser::parse_query(text)?;
-        self.relations.views.push(view.clone());
-        self.open_views.push(view.clone());
-        let outer_scopes = std::mem::take(&mut self.scopes);
-        query.visit(self).break_value().map_or(Ok(()), Err)?;
-        self.scopes = outer_scopes;
+        let mut query = parser::parse_query(&view.query.text)?;
+        self.relations.views.push(relation.clone());
+        self.open_views.push(relation.name.clone());
+        let catalog = &self.context.name_scope.catalog;
+        visit_table_references(&mut query, |factor, name| {
+            let full_name = format_dependency_name(&name);
+            let Some(known_names) = view.query.dependencies.get(&full_name) else {
+                return self.resolve_builtin_table(factor, &name, &[]);
+            };
+            let source = view.find_source(&full_name);
+            let table =
+                source.as_ref().and_then(|source| catalog.find_relation(&source.relation_name));
+            let (source, table) =
+                source.zip(table).ok_or_else(|| build_undefined_table_error(&full_name))?;
+            let indices = source
+                .column_names
+                .iter()
+                .map(|name| table.schema.find_column_by_name(name.as_ref()?));
+            let columns = known_names.iter().cloned().zip(indices).collect();
+            self.resolve_relation(factor, &name, table, Some(columns), reader)
+        })?;
         self.open_views.pop();
         Ok(query)
     }
+}
 
-    /// Returns the `FROM` item that reads `subquery` with the column names of `view`.
-    fn build_subquery_factor(
-        &self,
-        view: &CatalogTable,
-        mut subquery: Box<ast::Query>,
-        alias: Option<ast::TableAlias>,
-    ) -> SqlResult<TableFactor> {
-        let build_column = |name: &String| ast::TableAliasColumnDef {
-            name: Ident::with_quote('"', name),
-            data_type: None,
-        };
-        let names = view.schema.columns.iter().map(|column| column.name.clone()).collect_vec();
-        let mut view_alias = ast::TableAlias {
-            explicit: true,
-            name: Ident::with_quote('"', &view.name),
-            columns: names.iter().map(build_column).collect(),
-            at: None,
-        };
-        let known_names =
-            self.open_views.last().map_or(&names[..], |outer| get_known_columns(outer, &view.name));
-        if known_names != names {
-            let columns =
-                known_names.iter().map(|name| syntax::build_column_reference(&view.name, name));
-            let relation = build_derived_table(subquery, view_alias.clone());
-            let from = vec![ast::TableWithJoins { relation, joins: Vec::new() }];
-            subquery = syntax::build_query(syntax::build_projection(columns), from, None)?;
-            view_alias.columns = known_names.iter().map(build_column).collect();
-        }
-        let Some(mut alias) = alias else { return Ok(build_derived_table(subquery, view_alias)) };
-        alias.columns.extend(view_alias.columns.into_iter().skip(alias.columns.len()));
-        Ok(build_derived_table(subquery, alias))
+/// Returns `SELECT names FROM (subquery) AS alias`.
+///
+/// A barrier adds `OFFSET 0`. An outer condition that can fail then sees only the rows of the view,
+/// so its error message cannot show a value of any other row.
+fn select_columns(
+    subquery: Box<ast::Query>,
+    alias: ast::TableAlias,
+    names: &[String],
+    is_barrier: bool,
+) -> SqlResult<Box<ast::Query>> {
+    let columns = names.iter().map(|name| syntax::build_column_reference(&alias.name.value, name));
+    let projection = syntax::build_projection(columns);
+    let from = vec![ast::TableWithJoins {
+        relation: build_derived_table(subquery, alias),
+        joins: Vec::new(),
+    }];
+    let mut query = syntax::build_query(projection, from, None)?;
+    if is_barrier {
+        query.limit_clause = parser::parse_query("SELECT 1 OFFSET 0")?.limit_clause;
+    }
+    Ok(query)
+}
+
+pub(super) fn build_alias(name: &str, column_names: &[String]) -> ast::TableAlias {
+    let build_column = |name: &String| ast::TableAliasColumnDef {
+        name: Ident::with_quote('"', name),
+        data_type: None,
+    };
+    ast::TableAlias {
+        explicit: true,
+        name: Ident::with_quote('"', name),
+        columns: column_names.iter().map(build_column).collect(),
+        at: None,
     }
 }
 
-fn build_derived_table(subquery: Box<ast::Query>, alias: ast::TableAlias) -> TableFactor {
+pub(super) fn build_derived_table(
+    subquery: Box<ast::Query>,
+    alias: ast::TableAlias,
+) -> TableFactor {
     TableFactor::Derived { lateral: false, subquery, alias: Some(alias), sample: None }
 }

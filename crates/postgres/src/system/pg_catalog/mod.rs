@@ -6,6 +6,7 @@
 
 mod relations;
 mod rows;
+mod schemas;
 
 use std::sync::{Arc, LazyLock};
 
@@ -15,20 +16,38 @@ use datafusion::sql::sqlparser::ast::{self, ColumnOption, Expr};
 use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
 use datafusion::sql::sqlparser::parser::Parser;
 pub use rows::CatalogRows;
-use rumordb_sql::{PgType, ResultColumn, cast_array, resolve_type_oid};
-use rumordb_types::SqlResult;
+use rumordb_sql::{PgType, ResultColumn, TABLE_OID_COLUMN, cast_array, resolve_type_oid};
+use rumordb_types::{ColumnType, SqlResult};
 
 use crate::parser::syntax;
+
+const FIRST_TABLE_OID: u32 = 12_000;
+/// The tables whose OIDs in PostgreSQL are compiled into `pg_dump`.
+const FIXED_TABLE_OIDS: [(&str, u32); 8] = [
+    ("pg_am", 2601),
+    ("pg_attrdef", 2604),
+    ("pg_class", 1259),
+    ("pg_collation", 3456),
+    ("pg_constraint", 2606),
+    ("pg_namespace", 2615),
+    ("pg_rewrite", 2618),
+    ("pg_type", 1247),
+];
 
 static TABLES: LazyLock<Vec<PgTable>> = LazyLock::new(|| {
     let statements = Parser::parse_sql(&PostgreSqlDialect {}, include_str!("tables.sql"));
     let statements = statements.expect("tables.sql has valid syntax");
-    let tables = statements.iter().map(PgTable::from_statement).collect::<Option<_>>();
+    let tables = statements
+        .iter()
+        .zip(FIRST_TABLE_OID..)
+        .map(PgTable::from_statement)
+        .collect::<Option<_>>();
     tables.expect("tables.sql declares tables with known types")
 });
 
 /// A table of `pg_catalog` or `information_schema`.
 pub struct PgTable {
+    oid: u32,
     schema: String,
     /// It is unique in both schemas.
     name: String,
@@ -65,7 +84,7 @@ impl PgTable {
         Ok(RecordBatch::try_from_iter_with_nullable(arrays)?)
     }
 
-    fn from_statement(statement: &ast::Statement) -> Option<Self> {
+    fn from_statement((statement, oid): (&ast::Statement, u32)) -> Option<Self> {
         let ast::Statement::CreateTable(table) = statement else { return None };
         let mut names = syntax::normalize_object_name(&table.name);
         let (name, schema) = (names.pop()?, names.pop().unwrap_or("pg_catalog".into()));
@@ -82,6 +101,20 @@ impl PgTable {
             let (name, column_type) = (column.name.value.clone(), found.column_type);
             columns.push(ResultColumn { type_oid, ..ResultColumn::new(name, column_type) });
         }
-        Some(Self { schema, name, columns, defaults })
+        let oid =
+            FIXED_TABLE_OIDS.iter().find(|fixed| fixed.0 == name).map_or(oid, |fixed| fixed.1);
+        if schema == "pg_catalog" {
+            let type_oid = resolve_type_oid(&ast::DataType::Custom(
+                vec![ast::Ident::new("oid")].into(),
+                Vec::new(),
+            ))
+            .ok()?;
+            columns.push(ResultColumn {
+                type_oid,
+                ..ResultColumn::new(TABLE_OID_COLUMN, ColumnType::BigInt)
+            });
+            defaults.push(Some(oid.to_string()));
+        }
+        Some(Self { oid, schema, name, columns, defaults })
     }
 }

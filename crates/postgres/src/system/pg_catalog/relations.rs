@@ -1,21 +1,23 @@
 //! The rows that describe tables, views and indexes.
 
 use itertools::Itertools;
-use rumordb_sql::{PgType, ResultColumn, quote_identifier};
-use rumordb_storage::{CatalogTable, Permission, Privilege};
+use rumordb_sql::{PgType, ResultColumn, TABLE_OID_COLUMN, quote_identifier};
+use rumordb_storage::{
+    CatalogTable, CatalogView, Permission, Privilege, RelationName, TEMPORARY_SCHEMA_PREFIX,
+};
 use rumordb_types::{ColumnType, SqlResult};
 
 use super::rows::{
-    CatalogRows, Fields, INDEX_METHOD_OID, SCHEMAS, TABLE_METHOD_OID, build_fields,
-    get_collation_oid, get_storage_code,
+    CatalogRows, Fields, INDEX_METHOD_OID, TABLE_METHOD_OID, build_fields, get_collation_oid,
+    get_storage_code,
 };
 use crate::expiry::format_parameters;
 use crate::parser::parse_check_constraint;
-use crate::parser::syntax::{self, USER_SCHEMA};
+use crate::parser::syntax::{self, TableName};
+use crate::plan::BUILTIN_SCHEMAS;
+use crate::plan::check::list_current_checks;
 use crate::plan::query::QueryContext;
 use crate::values::{describe_columns, get_type_modifier, list_visible_columns};
-
-const FIRST_SYSTEM_TABLE_OID: u32 = 12_000;
 
 /// A row of `pg_class`.
 struct Relation<'a> {
@@ -24,27 +26,52 @@ struct Relation<'a> {
     name: &'a str,
     /// `r` for a table, `v` for a view, `i` for an index.
     kind: char,
+    /// Whether the search path finds it by `name` alone.
+    is_visible: bool,
+}
+
+impl Relation<'_> {
+    fn format_qualified_name(&self) -> String {
+        [self.schema, self.name].map(quote_identifier).join(".")
+    }
 }
 
 impl CatalogRows {
     pub(super) fn add_relations(&mut self, context: &QueryContext) -> SqlResult<()> {
-        for (table, oid) in super::TABLES.iter().zip(FIRST_SYSTEM_TABLE_OID..) {
-            let relation = Relation { oid, schema: &table.schema, name: &table.name, kind: 'r' };
+        for table in super::TABLES.iter() {
+            let columns =
+                table.columns.iter().filter(|column| column.name != TABLE_OID_COLUMN).collect_vec();
+            let relation = Relation {
+                oid: table.oid,
+                schema: &table.schema,
+                name: &table.name,
+                kind: 'r',
+                is_visible: table.schema == "pg_catalog",
+            };
             self.add_class(
                 &relation,
-                build_fields!(relnatts = table.columns.len(), tableowner = context.administrator),
+                build_fields!(relnatts = columns.len(), tableowner = context.administrator),
             );
-            for (column, number) in table.columns.iter().zip(1..) {
+            for (column, number) in columns.iter().zip(1..) {
                 self.add_attribute(&relation, column, number, Fields::new());
             }
         }
-        context.catalog.list_tables().try_for_each(|table| self.add_table(table, context))
+        let name_scope = &context.name_scope;
+        let mut tables = name_scope
+            .catalog
+            .list_tables()
+            .filter(|table| name_scope.is_schema_accessible(&table.sql_name.schema));
+        tables.try_for_each(|table| self.add_table(table, context))
     }
 
     fn add_table(&mut self, table: &CatalogTable, context: &QueryContext) -> SqlResult<()> {
         let (oid, kind) =
             (self.allocate_oid(&table.name), if table.view.is_some() { 'v' } else { 'r' });
-        let relation = Relation { oid, schema: USER_SCHEMA, name: &table.name, kind };
+        let RelationName { schema, name } = &table.sql_name;
+        let found =
+            context.name_scope.find_relation(&TableName { schema: None, name: name.clone() });
+        let is_visible = found.is_some_and(|found| found.name == table.name);
+        let relation = Relation { oid, schema, name, kind, is_visible };
         let (schema, visible) = (&table.schema, list_visible_columns(&table.schema));
         for (&index, number) in visible.iter().zip(1..) {
             let column = &table.definition.columns[index];
@@ -54,9 +81,15 @@ impl CatalogRows {
             );
             if let Some(default) = &column.default {
                 fields.extend(build_fields!(atthasdef = true, column_default = default));
+                let default_oid = self.allocate_oid(&format!("default\0{oid}\0{number}"));
                 self.add_row(
                     "pg_attrdef",
-                    build_fields!(adrelid = oid, adnum = number, adbin = default),
+                    build_fields!(
+                        oid = default_oid,
+                        adrelid = oid,
+                        adnum = number,
+                        adbin = default
+                    ),
                 );
             }
             self.add_attribute(
@@ -72,9 +105,11 @@ impl CatalogRows {
         }
         for index in &table.indexes {
             let columns = index.columns.iter().filter_map(|&id| schema.find_column_by_id(id));
-            self.add_index(&relation, table, &index.name, &columns.collect_vec(), false);
+            let name = RelationName::from_full_name(relation.schema, &index.name).name;
+            self.add_index(&relation, table, &name, &columns.collect_vec(), false);
         }
-        for text in &table.definition.checks {
+        let checks = list_current_checks(table)?;
+        for text in &checks {
             let (name, expression) = parse_check_constraint(text)?;
             let expression = syntax::strip_parentheses(&expression).to_string();
             self.add_constraint(
@@ -86,39 +121,82 @@ impl CatalogRows {
             );
         }
         let mut fields = build_fields!(
-            relnatts = visible.len(),
-            relchecks = table.definition.checks.len(),
-            relhasindex hasindexes = has_key || !table.indexes.is_empty(),
-            tableowner viewowner = context.administrator,
+        relnatts = visible.len(),
+        relchecks = checks.len(),
+        relhasindex hasindexes = has_key || !table.indexes.is_empty(),
         );
         if let Some(view) = &table.view {
-            fields.extend(build_fields!(definition view_definition = format!(" {};", view.text)));
+            let text = context.name_scope.format_view_query(view)?;
+            fields.extend(build_fields!(definition view_definition = format!(" {text};")));
+            fields.extend(
+                (!view.has_owner_privileges)
+                    .then(|| ("reloptions", "{security_invoker=true}".into())),
+            );
+            self.add_view_dependencies(oid, view);
         }
         if let Some(parameters) = format_parameters(table) {
             fields.extend(build_fields!(reloptions = format_array(parameters)));
         }
         fields.extend(self.add_privileges(table, context));
         self.add_class(&relation, fields);
+        self.add_comments(oid, table, &visible);
         Ok(())
     }
 
-    fn add_class(&mut self, &Relation { oid, schema, name, kind }: &Relation, mut fields: Fields) {
+    /// As in PostgreSQL, a view has a rule, which depends on the view and on what it reads.
+    fn add_view_dependencies(&mut self, view_oid: u32, view: &CatalogView) {
+        let rule_oid = self.allocate_oid(&format!("rule\0{view_oid}"));
+        let sources =
+            view.list_source_names().map(|name| (self.allocate_oid(&name), 'n')).collect_vec();
+        for (oid, kind) in sources.into_iter().chain([(view_oid, 'i')]) {
+            let fields = build_fields!(
+                classid = get_system_table_oid("pg_rewrite"),
+                objid = rule_oid,
+                refclassid = get_system_table_oid("pg_class"),
+                refobjid = oid,
+                deptype = kind
+            );
+            self.add_row("pg_depend", fields);
+        }
+        self.add_row("pg_rewrite", build_fields!(oid = rule_oid, ev_class = view_oid));
+    }
+
+    fn add_comments(&mut self, oid: u32, table: &CatalogTable, visible_columns: &[usize]) {
+        for (column, text) in &table.comments {
+            let position = visible_columns
+                .iter()
+                .position(|&index| Some(table.schema.columns[index].id) == *column);
+            let fields = build_fields!(
+                objoid = oid,
+                classoid = get_system_table_oid("pg_class"),
+                objsubid = position.map_or(0, |position| position + 1),
+                description = text
+            );
+            self.add_row("pg_description", fields);
+        }
+    }
+
+    fn add_class(&mut self, relation: &Relation, mut fields: Fields) {
+        let &Relation { oid, schema, name, kind, is_visible } = relation;
         let (tables, table_type, method_oid) = match kind {
             'r' => ("pg_class tables pg_tables", "BASE TABLE", TABLE_METHOD_OID),
             'v' => ("pg_class tables views pg_views", "VIEW", 0),
             _ => ("pg_class", "", INDEX_METHOD_OID),
         };
-        let qualifier = if schema == "information_schema" { "information_schema." } else { "" };
+        let qualified_name = relation.format_qualified_name();
+        let is_temporary = schema.starts_with(TEMPORARY_SCHEMA_PREFIX);
         fields.extend(build_fields!(
             oid = oid,
             relname table_name tablename viewname = name,
-            identifier = format!("{qualifier}{}", quote_identifier(name)),
-            relnamespace = SCHEMAS.iter().find(|known| known.0 == schema).map_or(0, |known| known.1),
+            identifier = if is_visible { quote_identifier(name) } else { qualified_name.clone() },
+            qualified_identifier = qualified_name,
+            relpersistence = if is_temporary { 't' } else { 'p' },
+            relnamespace = self.get_schema_oid(schema),
             table_schema schemaname = schema,
             relkind = kind,
             relam = method_oid,
-            table_type = table_type,
-            is_insertable_into = format_yes_or_no(kind == 'r' && schema == USER_SCHEMA),
+            table_type = if is_temporary && kind == 'r' { "LOCAL TEMPORARY" } else { table_type },
+            is_insertable_into = format_yes_or_no(kind == 'r' && !BUILTIN_SCHEMAS.contains(&schema)),
         ));
         self.add_row(tables, fields);
     }
@@ -145,7 +223,7 @@ impl CatalogRows {
             data_type = if is_array { "ARRAY".into() } else { pg_type.format_name() },
             udt_name = format!("{}{}", if is_array { "_" } else { "" }, pg_type.name),
             is_nullable = "YES",
-            is_updatable = format_yes_or_no(relation.kind == 'r' && relation.schema == USER_SCHEMA),
+            is_updatable = format_yes_or_no(relation.kind == 'r' && !BUILTIN_SCHEMAS.contains(&relation.schema)),
         );
         fields.extend(describe_size(column.column_type).into_iter().chain(constraints));
         self.add_row(
@@ -155,7 +233,7 @@ impl CatalogRows {
     }
 
     fn add_primary_key(&mut self, relation: &Relation, table: &CatalogTable) {
-        let (name, key) = (format!("{}_pkey", table.name), &table.schema.primary_key);
+        let (name, key) = (format!("{}_pkey", relation.name), &table.schema.primary_key);
         let fields = build_fields!(
             contype = 'p',
             conindid = self.add_index(relation, table, &name, key, true),
@@ -171,7 +249,8 @@ impl CatalogRows {
         for (column, position) in describe_columns(&table.schema, key).iter().zip(1..) {
             let fields = build_fields!(
                 constraint_name = name,
-                table_name = table.name,
+                constraint_schema table_schema = relation.schema,
+                table_name = relation.name,
                 column_name = column.name,
                 ordinal_position = position,
             );
@@ -188,7 +267,9 @@ impl CatalogRows {
         mut fields: Fields,
     ) {
         fields.extend(build_fields!(
-            oid = self.allocate_oid(&format!("{}\0{name}", relation.name)),
+            oid = self.allocate_oid(&format!("constraint\0{}\0{name}", relation.oid)),
+            connamespace = self.get_schema_oid(relation.schema),
+            constraint_schema table_schema = relation.schema,
             conrelid = relation.oid,
             table_name = relation.name,
             conname constraint_name = name,
@@ -207,22 +288,24 @@ impl CatalogRows {
         columns: &[usize],
         is_primary: bool,
     ) -> u32 {
-        let index = Relation { oid: self.allocate_oid(name), name, kind: 'i', ..*relation };
+        let oid = self.allocate_oid(&format!("index\0{}\0{name}\0{is_primary}", relation.oid));
+        let index = Relation { oid, name, kind: 'i', ..*relation };
         self.add_class(&index, build_fields!(relnatts = columns.len()));
         for (column, number) in describe_columns(&table.schema, columns).iter().zip(1..) {
             self.add_attribute(&index, column, number, Fields::new());
         }
         let definition = format!(
-            "CREATE {}INDEX {} ON public.{} USING btree ({})",
+            "CREATE {}INDEX {} ON {} USING btree ({})",
             if is_primary { "UNIQUE " } else { "" },
             quote_identifier(name),
-            quote_identifier(&table.name),
+            relation.format_qualified_name(),
             format_column_names(table, columns)
         );
         let fields = build_fields!(
             indexrelid = index.oid,
             indrelid = relation.oid,
-            tablename = table.name,
+            schemaname = relation.schema,
+            tablename = relation.name,
             indexname = name,
             indnatts indnkeyatts = columns.len(),
             indisprimary indisunique = is_primary,
@@ -236,8 +319,9 @@ impl CatalogRows {
 
     /// Adds the grants on `table`, and returns its fields about privileges.
     fn add_privileges(&mut self, table: &CatalogTable, context: &QueryContext) -> Fields {
+        let (owner_oid, owner_name) = self.describe_owner(table.owner, context);
         let (access, owner) =
-            (context.catalog.get_access_control(), quote_identifier(&context.administrator));
+            (context.name_scope.catalog.get_access_control(), quote_identifier(owner_name));
         let mut items = vec![format!("{owner}=arwdDxt/{owner}")];
         let roles = access.list_roles().map(|(name, role)| (name, Some(role)));
         for (name, role) in roles.chain([("PUBLIC", None)]) {
@@ -246,12 +330,13 @@ impl CatalogRows {
                 if access.has_permission(Permission::Table(role, table.privilege_id, privilege)) {
                     letters.push(letter);
                     let fields = build_fields!(
-                        grantor = context.administrator,
+                        grantor = owner_name,
                         grantee = name,
-                        table_name = table.name,
+                        table_schema = table.sql_name.schema,
+                        table_name = table.sql_name.name,
                         privilege_type = keyword,
                     );
-                    self.add_row("table_privileges", fields);
+                    self.add_row("table_privileges role_table_grants", fields);
                 }
             }
             if !letters.is_empty() {
@@ -262,10 +347,19 @@ impl CatalogRows {
         let privileges = Privilege::ALL.map(|(privilege, ..)| privilege).into_iter();
         let held = privileges
             .filter(|&privilege| context.principal.has_privilege(access, table, privilege));
-        let mut fields = build_fields!(privileges = format_array(held));
+        let mut fields = build_fields!(
+            relowner = owner_oid,
+            tableowner viewowner = owner_name,
+            privileges = format_array(held),
+        );
         fields.extend((items.len() > 1).then(|| ("relacl", format_array(items))));
         fields
     }
+}
+
+/// Returns the OID of the table of `pg_catalog` called `name`.
+fn get_system_table_oid(name: &str) -> u32 {
+    super::PgTable::find_by_name("pg_catalog", name).map_or(0, |table| table.oid)
 }
 
 /// Returns the length, precision and scale of `column_type` in `information_schema.columns`.
@@ -303,7 +397,7 @@ fn format_column_numbers(table: &CatalogTable, columns: &[usize]) -> String {
     format_array(columns.iter().map(|index| visible.partition_point(|other| other <= index)))
 }
 
-fn format_array(elements: impl IntoIterator<Item = impl ToString>) -> String {
+pub(super) fn format_array(elements: impl IntoIterator<Item = impl ToString>) -> String {
     let mut texts = elements.into_iter().map(|element| {
         format!("\"{}\"", element.to_string().replace('\\', "\\\\").replace('"', "\\\""))
     });

@@ -1,22 +1,19 @@
-//! The rows of all tables, and those that describe types, schemas, settings and roles.
+//! The rows of all tables, and those that describe types, settings and roles.
 
 use std::collections::{HashMap, HashSet};
 use std::rc::Rc;
 
 use itertools::Itertools;
 use rumordb_sql::{PG_TYPES, PgType, list_keywords, quote_identifier};
-use rumordb_storage::Permission;
+use rumordb_storage::{Permission, RoleId};
 use rumordb_types::SqlResult;
 use rumordb_types::hash::hash_bytes;
 
-use crate::parser::syntax::USER_SCHEMA;
 use crate::plan::query::QueryContext;
 
 /// The OIDs of the objects that users create. Some clients hold an OID in a signed 32-bit integer.
 const USER_OIDS: std::ops::Range<u64> = 16_384..1 << 31;
 const ADMINISTRATOR_OID: u32 = 10;
-pub(super) const SCHEMAS: [(&str, u32); 3] =
-    [("pg_catalog", 11), (USER_SCHEMA, 2200), ("information_schema", 13_000)];
 pub(super) const TABLE_METHOD_OID: u32 = 2;
 pub(super) const INDEX_METHOD_OID: u32 = 403;
 
@@ -38,6 +35,8 @@ pub(super) use build_fields;
 pub struct CatalogRows {
     tables: HashMap<&'static str, Vec<Rc<Fields>>>,
     used_oids: HashSet<u32>,
+    /// The OIDs of the schemas, roles and relations, by the names that [`Self::allocate_oid`] has got.
+    oids: HashMap<String, u32>,
 }
 
 impl CatalogRows {
@@ -51,10 +50,7 @@ impl CatalogRows {
             "pg_am",
             build_fields!(oid = INDEX_METHOD_OID, amname = "btree", amtype = "i"),
         );
-        for (name, oid) in SCHEMAS {
-            let fields = build_fields!(oid = oid, nspname schema_name = name, schema_owner = context.administrator);
-            rows.add_row("pg_namespace schemata", fields);
-        }
+        rows.add_schemas(context);
         for (word, category) in list_keywords() {
             rows.add_row("pg_get_keywords", build_fields!(word = word, catcode = category));
         }
@@ -97,9 +93,28 @@ impl CatalogRows {
 
     /// Returns the first free OID from the hash of `name` on, so that all nodes agree on it.
     pub(super) fn allocate_oid(&mut self, name: &str) -> u32 {
+        if let Some(&oid) = self.oids.get(name) {
+            return oid;
+        }
         let (hash, oid_count) = (hash_bytes(name.as_bytes()) >> 1, USER_OIDS.end - USER_OIDS.start);
         let mut candidates = (hash..).map(|number| (USER_OIDS.start + number % oid_count) as u32);
-        candidates.find(|&oid| self.used_oids.insert(oid)).unwrap_or_default()
+        let oid = candidates.find(|&oid| self.used_oids.insert(oid)).unwrap_or_default();
+        self.oids.insert(name.to_owned(), oid);
+        oid
+    }
+
+    /// Returns the OID and the name of `owner`. The objects of a dropped role show the administrator.
+    pub(super) fn describe_owner<'a>(
+        &mut self,
+        owner: Option<RoleId>,
+        context: &'a QueryContext,
+    ) -> (u32, &'a str) {
+        match owner
+            .and_then(|role| context.name_scope.catalog.get_access_control().find_role_name(role))
+        {
+            Some(name) => (self.allocate_oid(&format!("role\0{name}")), name),
+            None => (ADMINISTRATOR_OID, &context.administrator),
+        }
     }
 
     fn add_type(&mut self, pg_type: &PgType) {
@@ -124,10 +139,10 @@ impl CatalogRows {
 
     fn add_roles(&mut self, context: &QueryContext) {
         self.add_role(ADMINISTRATOR_OID, &context.administrator, [true; 2]);
-        let access = context.catalog.get_access_control();
+        let access = context.name_scope.catalog.get_access_control();
         for (name, role) in access.list_roles() {
             let permissions = [Permission::Login(role), Permission::Superuser(role)];
-            let oid = self.allocate_oid(&format!("role\0{name}"));
+            let (oid, _) = self.describe_owner(Some(role), context);
             self.add_role(
                 oid,
                 name,

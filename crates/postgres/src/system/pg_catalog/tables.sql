@@ -8,13 +8,14 @@ CREATE TABLE pg_attribute (attrelid oid, attname name, atttypid oid, attstattarg
     attnum int2, attndims int4, attcacheoff int4 DEFAULT '-1', atttypmod int4, attbyval bool, attalign "char",
     attstorage "char", attcompression "char", attnotnull bool, atthasdef bool, atthasmissing bool,
     attidentity "char", attgenerated "char", attisdropped bool, attislocal bool DEFAULT 't', attinhcount int4,
-    attcollation oid, attacl text[], attoptions text[], attfdwoptions text[]);
+    attcollation oid, attacl text[], attoptions text[], attfdwoptions text[], attmissingval text[]);
 CREATE TABLE pg_class (oid oid, relname name, relnamespace oid, reltype oid, reloftype oid,
     relowner oid DEFAULT '10', relam oid, relfilenode oid, reltablespace oid, relpages int4,
     reltuples float4 DEFAULT '-1', relallvisible int4, reltoastrelid oid, relhasindex bool, relisshared bool,
     relpersistence "char" DEFAULT 'p', relkind "char", relnatts int2, relchecks int2, relhasrules bool,
     relhastriggers bool, relhassubclass bool, relrowsecurity bool, relforcerowsecurity bool,
     relispopulated bool DEFAULT 't', relreplident "char" DEFAULT 'd', relispartition bool, relrewrite oid,
+    relfrozenxid oid, relminmxid oid,
     relacl text[], reloptions text[], relpartbound text);
 CREATE TABLE pg_collation (oid oid DEFAULT '100', collname name DEFAULT 'default',
     collnamespace oid DEFAULT '11', collowner oid DEFAULT '10', collprovider "char" DEFAULT 'd',
@@ -28,6 +29,9 @@ CREATE TABLE pg_database (oid oid DEFAULT '5', datname name DEFAULT 'rumordb', d
     encoding int4 DEFAULT '6', datlocprovider "char" DEFAULT 'c', datistemplate bool,
     datallowconn bool DEFAULT 't', datconnlimit int4 DEFAULT '-1', dattablespace oid DEFAULT '1663',
     datcollate text DEFAULT 'C.UTF-8', datctype text DEFAULT 'C.UTF-8', daticulocale text, datacl text[]);
+CREATE TABLE pg_depend (classid oid, objid oid, objsubid int4, refclassid oid, refobjid oid, refobjsubid int4,
+    deptype "char");
+CREATE TABLE pg_description (objoid oid, classoid oid, objsubid int4, description text);
 CREATE TABLE pg_get_keywords (word text, catcode "char");
 CREATE TABLE pg_index (indexrelid oid, indrelid oid, indnatts int2, indnkeyatts int2, indisunique bool,
     indnullsnotdistinct bool, indisprimary bool, indisexclusion bool, indimmediate bool DEFAULT 't',
@@ -37,6 +41,8 @@ CREATE TABLE pg_index (indexrelid oid, indrelid oid, indnatts int2, indnkeyatts 
 CREATE TABLE pg_indexes (schemaname name DEFAULT 'public', tablename name, indexname name, tablespace name,
     indexdef text);
 CREATE TABLE pg_namespace (oid oid, nspname name, nspowner oid DEFAULT '10', nspacl text[]);
+CREATE TABLE pg_rewrite (oid oid, rulename name DEFAULT '_RETURN', ev_class oid, ev_type "char" DEFAULT '1',
+    ev_enabled "char" DEFAULT 'O', is_instead bool DEFAULT 't');
 CREATE TABLE pg_roles (rolname name, rolsuper bool, rolinherit bool DEFAULT 't', rolcreaterole bool,
     rolcreatedb bool, rolcanlogin bool, rolreplication bool, rolconnlimit int4 DEFAULT '-1',
     rolpassword text DEFAULT '********', rolvaliduntil timestamptz, rolbypassrls bool, rolconfig text[], oid oid);
@@ -63,6 +69,9 @@ CREATE TABLE information_schema.key_column_usage (constraint_catalog name DEFAUL
     constraint_schema name DEFAULT 'public', constraint_name name, table_catalog name DEFAULT 'rumordb',
     table_schema name DEFAULT 'public', table_name name, column_name name, ordinal_position int4,
     position_in_unique_constraint int4);
+CREATE TABLE information_schema.role_table_grants (grantor name, grantee name,
+    table_catalog name DEFAULT 'rumordb', table_schema name, table_name name, privilege_type varchar,
+    is_grantable varchar DEFAULT 'NO');
 CREATE TABLE information_schema.schemata (catalog_name name DEFAULT 'rumordb', schema_name name,
     schema_owner name);
 CREATE TABLE information_schema.table_constraints (constraint_catalog name DEFAULT 'rumordb',
@@ -79,27 +88,56 @@ CREATE TABLE information_schema.views (table_catalog name DEFAULT 'rumordb', tab
     is_updatable varchar DEFAULT 'NO', is_insertable_into varchar);
 
 -- The tables of features that rumordb lacks have no rows.
+CREATE TABLE pg_amop (oid oid, amopfamily oid);
+CREATE TABLE pg_amproc (oid oid, amprocfamily oid);
+CREATE TABLE pg_cast (oid oid, castsource oid, casttarget oid, castfunc oid, castcontext "char", castmethod "char");
+CREATE TABLE pg_conversion (oid oid, conname name, connamespace oid, conowner oid);
+CREATE TABLE pg_default_acl (oid oid, defaclrole oid, defaclnamespace oid, defaclobjtype "char", defaclacl text[]);
+CREATE TABLE pg_event_trigger (oid oid, evtname name, evtevent name, evtowner oid, evtfoid regproc,
+    evtenabled "char", evttags text[]);
+CREATE TABLE pg_foreign_data_wrapper (oid oid, fdwname name, fdwowner oid, fdwhandler regproc,
+    fdwvalidator regproc, fdwacl text[], fdwoptions text[]);
+CREATE TABLE pg_foreign_server (oid oid, srvname name, srvowner oid, srvfdw oid, srvtype text, srvversion text,
+    srvacl text[], srvoptions text[]);
+CREATE TABLE pg_init_privs (objoid oid, classoid oid, objsubid int4, privtype "char", initprivs text[]);
+CREATE TABLE pg_language (oid oid, lanname name, lanowner oid, lanispl bool, lanpltrusted bool, lanplcallfoid oid,
+    laninline oid, lanvalidator oid, lanacl text[]);
+CREATE TABLE pg_largeobject_metadata (oid oid, lomowner oid, lomacl text[]);
+CREATE TABLE pg_operator (oid oid, oprname name, oprnamespace oid, oprowner oid, oprkind "char", oprleft oid,
+    oprright oid, oprcode oid);
+CREATE TABLE pg_opfamily (oid oid, opfmethod oid, opfname name, opfnamespace oid, opfowner oid);
+CREATE TABLE pg_seclabels (objoid oid, classoid oid, objsubid int4, provider text, label text);
+CREATE TABLE pg_subscription (oid oid, subdbid oid, subname name, subowner oid, subbinary bool, substream bool,
+    subtwophasestate "char", subdisableonerr bool, subconninfo text, subslotname name, subsynccommit text,
+    subpublications text[]);
+CREATE TABLE pg_transform (oid oid, trftype oid, trflang oid, trffromsql oid, trftosql oid);
+CREATE TABLE pg_ts_config (oid oid, cfgname name, cfgnamespace oid, cfgowner oid, cfgparser oid);
+CREATE TABLE pg_ts_dict (oid oid, dictname name, dictnamespace oid, dictowner oid, dicttemplate oid,
+    dictinitoption text);
+CREATE TABLE pg_ts_parser (oid oid, prsname name, prsnamespace oid, prsstart oid, prstoken oid, prsend oid,
+    prsheadline oid, prslextype oid);
+CREATE TABLE pg_ts_template (oid oid, tmplname name, tmplnamespace oid, tmplinit oid, tmpllexize oid);
 CREATE TABLE pg_auth_members (roleid oid, member oid, grantor oid, admin_option bool);
-CREATE TABLE pg_depend (classid oid, objid oid, objsubid int4, refclassid oid, refobjid oid, refobjsubid int4,
-    deptype "char");
-CREATE TABLE pg_description (objoid oid, classoid oid, objsubid int4, description text);
 CREATE TABLE pg_enum (oid oid, enumtypid oid, enumsortorder float4, enumlabel name);
-CREATE TABLE pg_extension (oid oid, extname name, extowner oid, extnamespace oid, extversion text);
+CREATE TABLE pg_extension (oid oid, extname name, extowner oid, extnamespace oid, extversion text,
+    extrelocatable bool, extconfig oid[], extcondition text[]);
 CREATE TABLE pg_foreign_table (ftrelid oid, ftserver oid, ftoptions text[]);
 CREATE TABLE pg_inherits (inhrelid oid, inhparent oid, inhseqno int4, inhdetachpending bool);
 CREATE TABLE pg_matviews (schemaname name, matviewname name, matviewowner name, definition text);
-CREATE TABLE pg_partitioned_table (partrelid oid, partstrat "char", partnatts int2, partattrs int2vector);
+CREATE TABLE pg_partitioned_table (partrelid oid, partstrat "char", partnatts int2, partattrs int2vector,
+    partclass oidvector);
 CREATE TABLE pg_policy (oid oid, polname name, polrelid oid, polcmd "char", polpermissive bool, polroles oid[],
     polqual text, polwithcheck text);
 CREATE TABLE pg_proc (oid oid, proname name, pronamespace oid, proowner oid, prolang oid, prokind "char",
     proretset bool, provolatile "char", pronargs int2, prorettype oid, proargtypes oidvector,
     proallargtypes oid[], proargmodes "char"[], proargnames text[], prosrc text, proacl text[]);
-CREATE TABLE pg_publication (oid oid, pubname name, pubowner oid, puballtables bool);
+CREATE TABLE pg_publication (oid oid, pubname name, pubowner oid, puballtables bool, pubinsert bool,
+    pubupdate bool, pubdelete bool, pubtruncate bool, pubviaroot bool);
 CREATE TABLE pg_publication_namespace (oid oid, pnpubid oid, pnnspid oid);
 CREATE TABLE pg_publication_rel (oid oid, prpubid oid, prrelid oid, prqual text, prattrs int2vector);
 CREATE TABLE pg_range (rngtypid oid, rngsubtype oid, rngmultitypid oid, rngcollation oid);
-CREATE TABLE pg_rewrite (oid oid, rulename name, ev_class oid, ev_type "char", ev_enabled "char");
-CREATE TABLE pg_opclass (oid oid, opcmethod oid, opcname name, opcnamespace oid, opcintype oid, opcdefault bool);
+CREATE TABLE pg_opclass (oid oid, opcmethod oid, opcname name, opcnamespace oid, opcintype oid, opcdefault bool,
+    opcowner oid);
 CREATE TABLE pg_sequence (seqrelid oid, seqtypid oid, seqstart int8, seqincrement int8, seqmax int8,
     seqmin int8, seqcache int8, seqcycle bool);
 CREATE TABLE pg_shdescription (objoid oid, classoid oid, description text);

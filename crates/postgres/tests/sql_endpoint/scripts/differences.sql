@@ -21,7 +21,7 @@ CALL rumordb.wait_until_visible(); SELECT count(*), sum(row_count) FROM system.r
 SELECT sum(price) FROM t; SELECT count(*), sum(rows_scanned) > 0 FROM system.last_query
 --> [3|t]
 SELECT * FROM system.columns ORDER BY ordinal
---> [t|id|1|integer|f|f|t; t|price|2|numeric(4,2)|f|f|f]
+--> [t|id|1|integer|f|f|t|public; t|price|2|numeric(4,2)|f|f|f|public]
 DELETE FROM system.nodes
 --> error 42501
 SET rumordb.join_strategy = semi_join; SET rumordb.combiner TO false; SELECT current_setting('rumordb.join_strategy'), current_setting('rumordb.combiner')
@@ -78,11 +78,21 @@ ALTER TABLE t ADD COLUMN n uuid DEFAULT gen_random_uuid()
 --> error 0A000 ADD COLUMN "n" with a volatile default
 ALTER TABLE t ADD COLUMN n int NOT NULL
 --> error 0A000
-ALTER TABLE t DROP COLUMN price
---> error 0A000 ALTER TABLE DROP COLUMN
-CREATE TEMPORARY TABLE u (a int)
+ALTER TABLE t DROP COLUMN id
+--> error 0A000 DROP COLUMN of the key column "id"
+ALTER TABLE t ALTER price TYPE text
+--> error 0A000 a change of column "price" from numeric(4,2) to text
+ALTER TABLE by_part ALTER b TYPE varchar(5)
 --> error 0A000
-CREATE UNLOGGED TABLE u AS SELECT 1
+ALTER TABLE t ADD CHECK (price > 0)
+--> error 0A000 ALTER TABLE of a constraint
+CREATE SCHEMA s; CREATE TABLE s.t (id int); SELECT 1 FROM t WHERE EXISTS (SELECT FROM s.t WHERE s.t.id = public.t.id)
+--> error 0A000 a column of one of several tables called "t"
+LOCK TABLE t
+--> error 0A000
+CREATE TEMPORARY TABLE u (a int) ON COMMIT DELETE ROWS
+--> error 0A000
+ALTER SCHEMA public RENAME TO other
 --> error 0A000
 CREATE MATERIALIZED VIEW v AS SELECT 1
 --> error 0A000 CREATE MATERIALIZED VIEW

@@ -17,7 +17,7 @@ use crate::harness::{
 };
 
 /// Queries whose results together describe the objects of `objects.sql`.
-const DESCRIBING_QUERIES: [&str; 14] = [
+const DESCRIBING_QUERIES: [&str; 18] = [
     "TABLE every_type",
     "TABLE stores",
     "TABLE stock",
@@ -25,11 +25,15 @@ const DESCRIBING_QUERIES: [&str; 14] = [
     "TABLE emptied",
     "TABLE z_stock",
     "TABLE a_totals",
+    "TABLE marts.stores",
+    "TABLE marts.names",
+    "TABLE pg_namespace",
+    "TABLE pg_description",
     "TABLE system.columns",
     "SELECT table_name, column_name, column_default FROM information_schema.columns",
     "SELECT conname, pg_get_constraintdef(oid) FROM pg_constraint",
     "SELECT pg_get_indexdef(indexrelid) FROM pg_index",
-    "SELECT relname, relkind, relacl, reloptions FROM pg_class",
+    "SELECT relname, relkind, relowner, relacl, reloptions FROM pg_class",
     "SELECT pg_get_viewdef('a_totals')",
     "SELECT rolname, rolsuper, rolcanlogin FROM pg_roles",
 ];
@@ -80,6 +84,8 @@ async fn every_type_and_object_is_restored_and_readable_by_duckdb() {
     query_rows(&till, "INSERT INTO stock (store, item) VALUES (1, 2)").await;
     assert_eq!(get_error_code(&till, "INSERT INTO stock VALUES (1, 3, -1)").await, "23514");
     assert_eq!(get_error_code(&till, "TABLE stock").await, "42501");
+    assert_eq!(get_error_code(&till, "CREATE TEMP TABLE scratch (id int)").await, "42501");
+    assert_eq!(get_error_code(&till, "INSERT INTO marts.stores VALUES (4, '')").await, "23514");
     wait_for_lines(&client, "SELECT quantity FROM stock WHERE item = 2", &["6"]).await;
 
     let mut duckdb = Command::new(PYTHON);

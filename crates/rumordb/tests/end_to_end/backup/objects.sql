@@ -45,3 +45,18 @@ CREATE ROLE keeper SUPERUSER;
 GRANT INSERT, DELETE ON stock TO till;
 REVOKE DELETE ON stock FROM till;
 GRANT SELECT ON stores, a_totals TO PUBLIC;
+
+CREATE SCHEMA marts AUTHORIZATION till;
+CREATE SCHEMA unused;
+CREATE TABLE draft (gone INTEGER CHECK (gone > 0), id INTEGER PRIMARY KEY, name VARCHAR(3) CHECK (name <> ''));
+INSERT INTO draft VALUES (1, 2, 'tea');
+CREATE VIEW marts.names AS SELECT c FROM draft AS d (a, b, c);
+ALTER TABLE draft DROP gone, ALTER name TYPE VARCHAR(9), ALTER name SET DEFAULT 'green tea';
+ALTER TABLE draft RENAME name TO label;
+ALTER TABLE draft SET SCHEMA marts;
+ALTER TABLE marts.draft RENAME TO stores;
+ALTER TABLE marts.stores OWNER TO till;
+INSERT INTO marts.stores VALUES (3);
+COMMENT ON COLUMN marts.stores.label IS 'On the shelf';
+GRANT USAGE ON SCHEMA marts TO PUBLIC;
+REVOKE TEMPORARY ON DATABASE rumordb FROM PUBLIC;

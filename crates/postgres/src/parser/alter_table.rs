@@ -1,0 +1,167 @@
+//! The grammar of `ALTER TABLE`, `ALTER VIEW` and `COMMENT`.
+
+use datafusion::sql::sqlparser::ast;
+use datafusion::sql::sqlparser::parser::Parser;
+use datafusion::sql::sqlparser::tokenizer::Token;
+
+use super::cursor::refuse_statement;
+use super::storage_parameters::{StorageParameters, parse_parameter_list};
+use super::{
+    ParserResult, Statement, consume_any_words, consume_words, expect_words, is_at_end, parse_name,
+    parse_name_list, syntax,
+};
+
+/// A statement that changes one table or view.
+pub struct AlterStatement {
+    /// The command tag.
+    pub command: &'static str,
+    pub name: ast::ObjectName,
+    pub if_exists: bool,
+    /// Whether the relation must be a view or a table. `ALTER TABLE` accepts both.
+    pub is_view: Option<bool>,
+    pub actions: Vec<AlterAction>,
+}
+
+/// One of the comma-separated parts of the statement.
+pub enum AlterAction {
+    Rename(String),
+    SetSchema(String),
+    SetOwner(String),
+    SetParameters(StorageParameters),
+    /// The comment on a column, or else on the relation.
+    SetComment(Option<String>, Option<String>),
+    AddColumn {
+        column: ast::ColumnDef,
+        if_not_exists: bool,
+    },
+    DropColumn {
+        name: String,
+        if_exists: bool,
+        is_cascading: bool,
+    },
+    RenameColumn(String, String),
+    SetDefault(String, Option<Box<ast::Expr>>),
+    SetType(String, ast::DataType),
+    /// Valid in PostgreSQL, with the name of the feature.
+    Unsupported(&'static str),
+}
+
+/// Consumes nothing if the statement is another.
+pub(super) fn parse_alter_statement(parser: &mut Parser) -> ParserResult<Option<Statement>> {
+    if consume_words(parser, "comment on") {
+        return parse_comment(parser).map(Some);
+    }
+    let mut commands = ["ALTER TABLE", "ALTER VIEW"].into_iter();
+    let Some(command) = commands.find(|command| consume_words(parser, command)) else {
+        return Ok(None);
+    };
+    let if_exists = consume_words(parser, "if exists");
+    consume_words(parser, "only");
+    let name = parser.parse_object_name(false)?;
+    let actions = parser.parse_comma_separated(parse_action)?;
+    let is_view = (command == "ALTER VIEW").then_some(true);
+    Ok(Some(Statement::Alter(AlterStatement { command, name, if_exists, is_view, actions })))
+}
+
+fn parse_action(parser: &mut Parser) -> ParserResult<AlterAction> {
+    const CONSTRAINT_ACTIONS: [&str; 8] = [
+        "add constraint",
+        "add check",
+        "add unique",
+        "add primary",
+        "add foreign",
+        "alter constraint",
+        "drop constraint",
+        "rename constraint",
+    ];
+    Ok(if consume_any_words(parser, &CONSTRAINT_ACTIONS) {
+        refuse_action(parser, "ALTER TABLE of a constraint")
+    } else if consume_words(parser, "rename to") {
+        AlterAction::Rename(parse_name(parser)?)
+    } else if consume_any_words(parser, &["rename column", "rename"]) {
+        let name = parse_name(parser)?;
+        expect_words(parser, "to")?;
+        AlterAction::RenameColumn(name, parse_name(parser)?)
+    } else if consume_words(parser, "set schema") {
+        AlterAction::SetSchema(parse_name(parser)?)
+    } else if consume_words(parser, "owner to") {
+        AlterAction::SetOwner(parse_name(parser)?)
+    } else if parser.peek_nth_token_ref(1).token == Token::LParen && consume_words(parser, "set") {
+        AlterAction::SetParameters(parse_parameter_list(parser)?)
+    } else if consume_words(parser, "reset") {
+        AlterAction::SetParameters(
+            parse_name_list(parser)?.into_iter().map(|name| (name, None)).collect(),
+        )
+    } else if consume_any_words(parser, &["add column", "add"]) {
+        let if_not_exists = consume_words(parser, "if not exists");
+        AlterAction::AddColumn { column: parser.parse_column_def()?, if_not_exists }
+    } else if consume_any_words(parser, &["drop column", "drop"]) {
+        let if_exists = consume_words(parser, "if exists");
+        AlterAction::DropColumn {
+            name: parse_name(parser)?,
+            if_exists,
+            is_cascading: parse_cascade(parser),
+        }
+    } else if consume_any_words(parser, &["alter column", "alter"]) {
+        parse_column_action(parser)?
+    } else if is_at_end(parser) {
+        return parser.expected("an action", parser.peek_token());
+    } else {
+        refuse_action(parser, "this form of ALTER TABLE")
+    })
+}
+
+fn parse_column_action(parser: &mut Parser) -> ParserResult<AlterAction> {
+    let name = parse_name(parser)?;
+    Ok(if consume_words(parser, "set default") {
+        AlterAction::SetDefault(name, Some(parser.parse_expr()?.into()))
+    } else if consume_words(parser, "drop default") {
+        AlterAction::SetDefault(name, None)
+    } else if consume_any_words(parser, &["set data type", "type"]) {
+        let data_type = parser.parse_data_type()?;
+        match consume_any_words(parser, &["using", "collate"]) {
+            true => refuse_action(parser, "ALTER COLUMN TYPE with USING or COLLATE"),
+            false => AlterAction::SetType(name, data_type),
+        }
+    } else {
+        refuse_action(parser, "ALTER COLUMN other than TYPE, SET DEFAULT or DROP DEFAULT")
+    })
+}
+
+/// Parses an optional `CASCADE` or `RESTRICT`, and returns whether it is the former.
+pub(super) fn parse_cascade(parser: &mut Parser) -> bool {
+    !consume_words(parser, "restrict") && consume_words(parser, "cascade")
+}
+
+fn parse_comment(parser: &mut Parser) -> ParserResult<Statement> {
+    let Some(kind) =
+        ["table", "view", "column"].into_iter().find(|kind| consume_words(parser, kind))
+    else {
+        return Ok(refuse_statement(parser, "COMMENT on anything but a table, a view or a column"));
+    };
+    let mut name = parser.parse_object_name(false)?;
+    let column = name.0.pop_if(|_| kind == "column");
+    let column = column.and_then(|part| part.as_ident().map(syntax::normalize_identifier));
+    expect_words(parser, "is")?;
+    let text = match parser.parse_value()?.value {
+        ast::Value::Null => None,
+        value => match value.into_string() {
+            Some(text) => Some(text).filter(|text| !text.is_empty()),
+            None => return parser.expected("a string or NULL", parser.get_current_token().clone()),
+        },
+    };
+    let is_view = column.is_none().then_some(kind == "view");
+    let actions = vec![AlterAction::SetComment(column, text)];
+    Ok(Statement::Alter(AlterStatement {
+        command: "COMMENT",
+        name,
+        if_exists: false,
+        is_view,
+        actions,
+    }))
+}
+
+fn refuse_action(parser: &mut Parser, feature: &'static str) -> AlterAction {
+    refuse_statement(parser, feature);
+    AlterAction::Unsupported(feature)
+}

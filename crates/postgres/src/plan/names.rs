@@ -1,0 +1,94 @@
+//! Resolves the names of tables and views through the setting `search_path`.
+
+use std::sync::Arc;
+
+use rumordb_storage::{Catalog, CatalogTable, TEMPORARY_SCHEMA_PREFIX};
+use rumordb_types::{SqlError, SqlResult, SqlState};
+
+use super::build_undefined_table_error;
+use crate::parser::syntax::TableName;
+use crate::system::PgTable;
+
+/// The schemas whose tables are built in.
+pub const BUILTIN_SCHEMAS: [&str; 3] = ["pg_catalog", "information_schema", "system"];
+/// The name by which each session knows the schema of its own temporary tables.
+pub const TEMPORARY_SCHEMA_ALIAS: &str = "pg_temp";
+
+/// The schemas in which a session looks for an unqualified name.
+#[derive(Clone, Default, PartialEq, Eq, Hash)]
+pub struct SearchPath {
+    /// The schema of its temporary tables, while it has any. It is searched first.
+    pub temporary_schema: Option<String>,
+    /// The entries of the setting that exist and that the role may use.
+    pub schemas: Vec<String>,
+}
+
+/// What the names in a statement mean.
+#[derive(Clone, Default)]
+pub struct NameScope {
+    pub catalog: Arc<Catalog>,
+    pub search_path: Arc<SearchPath>,
+}
+
+impl PartialEq for NameScope {
+    fn eq(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.catalog, &other.catalog) && self.search_path == other.search_path
+    }
+}
+
+impl NameScope {
+    /// Iterates over the schemas that may hold `name`, in the order of the search.
+    pub fn list_candidate_schemas<'a>(
+        &'a self,
+        name: &'a TableName,
+    ) -> impl Iterator<Item = &'a str> {
+        let SearchPath { temporary_schema, schemas } = &*self.search_path;
+        let (first, others) = match name.schema.as_deref() {
+            None => (temporary_schema.as_deref(), &schemas[..]),
+            Some(TEMPORARY_SCHEMA_ALIAS) => (temporary_schema.as_deref(), &[][..]),
+            Some(schema) => {
+                (Some(schema).filter(|schema| self.is_schema_accessible(schema)), &[][..])
+            }
+        };
+        first.into_iter().chain(others.iter().map(String::as_str))
+    }
+
+    /// Returns false if `schema` holds the temporary tables of another session.
+    pub fn is_schema_accessible(&self, schema: &str) -> bool {
+        !schema.starts_with(TEMPORARY_SCHEMA_PREFIX)
+            || self.search_path.temporary_schema.as_deref() == Some(schema)
+    }
+
+    /// Returns the stored table or the view that `name` refers to.
+    pub fn find_relation(&self, name: &TableName) -> Option<&Arc<CatalogTable>> {
+        let mut schemas = self.list_candidate_schemas(name);
+        let relation =
+            schemas.find_map(|schema| self.catalog.find_relation_in(schema, &name.name))?;
+        // Only a superuser's table may hide one of `pg_catalog` from other roles.
+        let is_hidden = name.schema.is_none()
+            && relation.owner.is_some()
+            && PgTable::find_by_name("pg_catalog", &name.name).is_some();
+        (!is_hidden).then_some(relation)
+    }
+
+    /// Does the same for a statement that changes the relation, and fails if there is none.
+    pub fn get_relation(&self, name: &TableName) -> SqlResult<Arc<CatalogTable>> {
+        self.find_relation(name).cloned().ok_or_else(|| match name.schema.as_deref() {
+            Some(schema) if BUILTIN_SCHEMAS.contains(&schema) => SqlError::new(
+                SqlState::INSUFFICIENT_PRIVILEGE,
+                format!("permission denied for table {name}"),
+            ),
+            _ => build_undefined_table_error(&name.to_string()),
+        })
+    }
+
+    /// Returns the stored table that a write to `name` changes.
+    pub fn get_table(&self, name: &TableName) -> SqlResult<Arc<CatalogTable>> {
+        super::find_table(&self.catalog, &self.get_relation(name)?.name)
+    }
+}
+
+/// Returns the error for a schema called `name` that does not exist.
+pub fn build_undefined_schema_error(name: &str) -> SqlError {
+    SqlError::new(SqlState::INVALID_SCHEMA_NAME, format!("schema \"{name}\" does not exist"))
+}

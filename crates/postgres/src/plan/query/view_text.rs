@@ -1,0 +1,82 @@
+//! Converts the query of a view to the text that the catalog stores, and to the text that tools see.
+
+use datafusion::sql::sqlparser::ast::TableFactor;
+use itertools::Itertools;
+use rumordb_storage::{CatalogView, PUBLIC_SCHEMA};
+use rumordb_types::SqlResult;
+
+use super::table_references::{set_table_name, visit_table_references};
+use super::views::{build_alias, build_derived_table, format_dependency_name};
+use crate::parser;
+use crate::parser::syntax::{self, TableName, quote_name};
+use crate::plan::NameScope;
+use crate::values::{find_visible_column, list_visible_columns};
+
+impl NameScope {
+    /// Returns the query `text` with a schema before each table and view outside `public`.
+    pub fn qualify_table_names(&self, text: &str) -> SqlResult<String> {
+        rewrite_table_references(text, |factor, name| {
+            if let Some(relation) = self.find_relation(&name)
+                && relation.sql_name.schema != PUBLIC_SCHEMA
+            {
+                set_table_name(factor, &relation.sql_name.schema, &name.name);
+            }
+            Ok(())
+        })
+    }
+
+    /// Returns a query that has the meaning of `view` in this scope.
+    pub fn format_view_query(&self, view: &CatalogView) -> SqlResult<String> {
+        rewrite_table_references(&view.query.text, |factor, name| {
+            let full_name = format_dependency_name(&name);
+            let Some(source) = view.find_source(&full_name) else { return Ok(()) };
+            let Some(table) = self.catalog.find_relation(&source.relation_name) else {
+                return Ok(());
+            };
+            let TableFactor::Table { alias, .. } = factor else { return Ok(()) };
+            let columns = view.query.dependencies[&full_name].iter().zip(&source.column_names);
+            let columns = columns.filter_map(|(known, current)| Some((known, current.as_ref()?)));
+            let columns = columns
+                .filter(|(_, current)| find_visible_column(&table.schema, current).is_ok())
+                .collect_vec();
+            if columns.len() < list_visible_columns(&table.schema).len()
+                || columns.iter().any(|(known, current)| known != current)
+            {
+                let items = columns
+                    .iter()
+                    .map(|(known, current)| {
+                        format!("{} AS {}", quote_name(current), quote_name(known))
+                    })
+                    .join(", ");
+                let subquery = parser::parse_query(&format!(
+                    "SELECT {items} FROM {}",
+                    syntax::quote_relation_name(&table.sql_name)
+                ))?;
+                *factor = build_derived_table(
+                    subquery,
+                    alias.take().unwrap_or_else(|| build_alias(&name.name, &[])),
+                );
+            } else if self.find_relation(&name).is_none_or(|found| found.name != table.name) {
+                if table.sql_name.name != name.name {
+                    alias.get_or_insert_with(|| build_alias(&name.name, &[]));
+                }
+                set_table_name(factor, &table.sql_name.schema, &table.sql_name.name);
+            }
+            Ok(())
+        })
+    }
+}
+
+fn rewrite_table_references(
+    text: &str,
+    rewrite_table: impl FnMut(&mut TableFactor, TableName) -> SqlResult<()>,
+) -> SqlResult<String> {
+    let original = parser::parse_query(text)?;
+    let mut query = original.clone();
+    visit_table_references(&mut query, rewrite_table)?;
+    if query == original {
+        Ok(text.to_owned())
+    } else {
+        syntax::format_node(&query, parser::parse_query)
+    }
+}

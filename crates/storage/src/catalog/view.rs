@@ -1,0 +1,162 @@
+//! Binds the names in the query of a view to tables and columns.
+//!
+//! The text of a query never changes. A view also stores the ids of what it reads, so it follows a
+//! table or a column that is renamed, and never reads another that takes the name.
+
+use std::collections::BTreeMap;
+
+use rumordb_types::{ColumnId, TableId};
+use serde::{Deserialize, Serialize};
+
+use super::entry::Entry;
+use super::{Catalog, CatalogTable, Creation, ViewQuery};
+
+/// The query of a view, with the current names of what it reads.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CatalogView {
+    /// The query as it was declared.
+    #[serde(flatten)]
+    pub query: ViewQuery,
+    /// Whether it reads with the privileges of its owner, and not with those of the session.
+    #[serde(default)]
+    pub has_owner_privileges: bool,
+    /// The dependencies of `query` that have been renamed or altered. `None` is a dropped one.
+    #[serde(default)]
+    pub changed_sources: BTreeMap<String, Option<ViewSource>>,
+}
+
+/// What one dependency of a view is called now.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ViewSource {
+    /// The full name of the table or view.
+    pub relation_name: String,
+    /// The name of each column of the dependency, unless it is dropped.
+    pub column_names: Vec<Option<String>>,
+}
+
+/// The stored form of a [`CatalogView`].
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct BoundView {
+    query: ViewQuery,
+    has_owner_privileges: bool,
+    /// For each dependency of `query`, its privilege id and its columns.
+    sources: BTreeMap<String, (TableId, Vec<Option<ColumnId>>)>,
+}
+
+impl CatalogView {
+    /// Returns what `full_name` in the query refers to, unless that is dropped or no dependency.
+    pub fn find_source(&self, full_name: &str) -> Option<ViewSource> {
+        match self.changed_sources.get(full_name) {
+            Some(source) => source.clone(),
+            None => self.query.dependencies.get(full_name).map(|names| ViewSource {
+                relation_name: full_name.to_owned(),
+                column_names: names.iter().cloned().map(Some).collect(),
+            }),
+        }
+    }
+
+    /// Iterates over the current full names of the tables and views that the query names.
+    pub fn list_source_names(&self) -> impl Iterator<Item = String> {
+        self.query
+            .dependencies
+            .keys()
+            .filter_map(|name| Some(self.find_source(name)?.relation_name))
+    }
+}
+
+impl Catalog {
+    /// Replaces the current names in `view` with ids.
+    pub(super) fn bind_view(&self, view: &CatalogView) -> BoundView {
+        let bind_source = |name: &String| {
+            let source = view.find_source(name)?;
+            let CatalogTable { schema, privilege_id, .. } =
+                &**self.find_relation(&source.relation_name)?;
+            let find_id = |name: &Option<String>| {
+                Some(schema.columns[schema.find_column_by_name(name.as_ref()?)?].id)
+            };
+            Some((name.clone(), (*privilege_id, source.column_names.iter().map(find_id).collect())))
+        };
+        BoundView {
+            query: view.query.clone(),
+            has_owner_privileges: view.has_owner_privileges,
+            sources: view.query.dependencies.keys().filter_map(bind_source).collect(),
+        }
+    }
+
+    /// Returns the view that `creation` declares, given the existing `tables` by privilege id.
+    pub(super) fn resolve_view(
+        &self,
+        creation: &Creation,
+        tables: &BTreeMap<TableId, &CatalogTable>,
+    ) -> Option<CatalogView> {
+        let (query, bound) = match &*creation.entry {
+            Entry::CreateView { query, .. } => (query, None),
+            Entry::CreateRelation { view: Some(bound), .. } => (&bound.query, Some(bound)),
+            _ => return None,
+        };
+        let mut view = CatalogView {
+            query: query.clone(),
+            has_owner_privileges: bound.is_some_and(|bound| bound.has_owner_privileges),
+            changed_sources: BTreeMap::new(),
+        };
+        for (name, column_names) in &query.dependencies {
+            let source = match bound {
+                Some(bound) => (bound.sources.get(name))
+                    .and_then(|(id, columns)| Some((*tables.get(id)?, columns.clone()))),
+                None => self.find_unbound_source(creation, name, column_names, tables),
+            };
+            let source =
+                source.map(|(table, columns)| describe_source(table, &columns, column_names));
+            if source != view.find_source(name) {
+                view.changed_sources.insert(name.clone(), source);
+            }
+        }
+        Some(view)
+    }
+
+    /// Finds the dependency `name` of an [`Entry::CreateView`], which stores no ids. It is the table
+    /// that had the name at `creation`, or else the one that has it now.
+    fn find_unbound_source<'a>(
+        &self,
+        creation: &Creation,
+        name: &str,
+        column_names: &[String],
+        tables: &BTreeMap<TableId, &'a CatalogTable>,
+    ) -> Option<(&'a CatalogTable, Vec<Option<ColumnId>>)> {
+        let original = creation.named_sources.get(name).and_then(|id| tables.get(id));
+        let table = *original
+            .filter(|table| table.successor.is_none())
+            .or_else(|| tables.values().find(|table| table.name == name))?;
+        let declared = table.declared_names.iter().zip(&table.schema.columns);
+        let declared = declared.map(|(name, column)| (name, column.id));
+        let added =
+            self.alterations.get(&table.original_id).map_or(&[][..], |all| &all.added_columns);
+        let added = added.iter().map(|(id, column)| (&column.name, *id));
+        let current = table.schema.columns.iter().map(|column| (&column.name, column.id));
+        let has_lost_name = |id| {
+            table.losing_columns.iter().any(|&(index, _)| table.schema.columns[index].id == id)
+        };
+        let columns = declared.chain(added.filter(|&(_, id)| !has_lost_name(id))).chain(current);
+        let find_id = |name| Some(columns.clone().find(|column| column.0 == name)?.1);
+        Some((table, column_names.iter().map(find_id).collect()))
+    }
+}
+
+/// Returns the current names of `table` and its `columns`, which a view knows by `known_names`.
+fn describe_source(
+    table: &CatalogTable,
+    columns: &[Option<ColumnId>],
+    known_names: &[String],
+) -> ViewSource {
+    let schema = &table.schema;
+    let find_name = |(id, known_name): (&Option<ColumnId>, &String)| {
+        // Only a view has no key. Its columns keep their names, but not their ids, when it is replaced.
+        let index = match schema.primary_key.is_empty() {
+            true => schema.find_column_by_name(known_name)?,
+            false => schema.find_column_by_id((*id)?)?,
+        };
+        (!table.is_column_dropped(index)).then(|| schema.columns[index].name.clone())
+    };
+    let column_names = columns.iter().zip(known_names).map(find_name).collect();
+    ViewSource { relation_name: table.name.clone(), column_names }
+}

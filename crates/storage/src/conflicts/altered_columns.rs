@@ -1,0 +1,92 @@
+//! The conflicts of a table whose columns have been renamed or dropped.
+//!
+//! A replica stores operations under the declared names, and keeps the values of a dropped column.
+//! A value that the `DROP COLUMN` has not seen is a conflict. No other conflict shows the column.
+
+use std::sync::Arc;
+
+use roaring::RoaringBitmap;
+use rumordb_types::{SqlResult, TableSchema, Value};
+
+use crate::catalog::{TableAlterations, is_placeholder};
+use crate::keys::StoredOperation;
+use crate::operation::Action;
+use crate::replay::{ConflictKind, ReplayConflict, list_assigned_values};
+use crate::stored_segment::StoredSegment;
+
+impl TableAlterations {
+    /// Returns `stored_schema` with the current names.
+    pub(super) fn rename_schema(&self, stored_schema: &TableSchema) -> Arc<TableSchema> {
+        let mut schema = stored_schema.clone();
+        let columns = schema.columns.iter_mut().map(|column| (Some(column.id), &mut column.name));
+        for (column, name) in columns.chain([(None, &mut schema.name)]) {
+            if let Some(new_name) = self.find_new_name(column) {
+                *name = new_name;
+            }
+        }
+        schema.into()
+    }
+
+    /// Returns the operations of `segment` that may write a column whose drop has not seen them.
+    pub(super) fn find_unseen_writes(&self, segment: &StoredSegment) -> SqlResult<RoaringBitmap> {
+        let mut rows = RoaringBitmap::new();
+        for (&column, drop) in &self.dropped_columns {
+            if segment.has_operations() && segment.schema.find_column_by_id(column).is_some() {
+                rows |= segment.commits.find_rows_outside(&drop.seen)?;
+            }
+        }
+        Ok(rows)
+    }
+
+    /// Returns the values that `operation` writes to columns whose drops have not seen it.
+    pub(super) fn find_dropped_values(
+        &self,
+        schema: &TableSchema,
+        operation: &StoredOperation,
+    ) -> Option<ReplayConflict> {
+        let (action, commit) = (&operation.provenance.action, operation.provenance.commit.id);
+        let mut conflict = ReplayConflict::from_ignored_operation(
+            ConflictKind::DroppedColumn,
+            schema,
+            action,
+            &operation.row,
+        );
+        let values = &mut conflict.lost_values;
+        // A row from after the drop reads as having the missing value.
+        values.retain(|(index, value)| {
+            !action.has_row()
+                || ![&Value::Null, &schema.columns[*index].missing_value].contains(&value)
+        });
+        if let Action::Upsert(assignments) = action {
+            let assigned = list_assigned_values(schema, assignments);
+            values.retain(|(index, _)| assigned.iter().all(|(other, _)| other != index));
+            values.extend(assigned);
+        }
+        values.retain(|(index, _)| {
+            let drop = self.dropped_columns.get(&schema.columns[*index].id);
+            drop.is_some_and(|drop| {
+                !drop.seen.contains_commit(commit) && !drop.commits.contains(&commit)
+            })
+        });
+        (!values.is_empty()).then_some(conflict)
+    }
+
+    /// Removes the dropped columns from `conflict`. Returns false if it concerns only those.
+    pub(super) fn remove_dropped_values(
+        &self,
+        schema: &TableSchema,
+        conflict: &mut ReplayConflict,
+    ) -> bool {
+        if conflict.kind == ConflictKind::DroppedColumn {
+            return true;
+        }
+        let had_equal_values = conflict.lost_values == conflict.winning_values;
+        let is_dropped = |index| {
+            is_placeholder(schema, index)
+                || self.dropped_columns.contains_key(&schema.columns[index].id)
+        };
+        conflict.lost_values.retain(|&(index, _)| !is_dropped(index));
+        conflict.winning_values.retain(|&(index, _)| !is_dropped(index));
+        had_equal_values || conflict.lost_values != conflict.winning_values
+    }
+}
