@@ -1,8 +1,25 @@
-//! The construction and the size of a record batch.
+//! Record batches: their construction and size, and streams and buffers of them.
+
+use std::sync::Arc;
 
 use arrow::array::{ArrayRef, RecordBatch, RecordBatchOptions};
+use arrow::compute::concat;
 use arrow::datatypes::SchemaRef;
-use rumordb_types::SqlResult;
+use datafusion::execution::memory_pool::MemoryReservation;
+use datafusion::execution::{SendableRecordBatchStream, TryEmitter};
+use futures::stream::{self, BoxStream};
+use futures::{StreamExt, TryStreamExt};
+use itertools::Itertools;
+use rumordb_sql::convert_error;
+use rumordb_types::{SqlError, SqlResult, SqlState};
+
+/// The rows that an operator emits at once.
+pub const BATCH_ROW_COUNT: usize = 8192;
+/// Row indices and the offsets of a text column have 32 bits.
+const MAX_BUFFER_SIZE: usize = i32::MAX as usize;
+
+pub type BatchStream = BoxStream<'static, SqlResult<RecordBatch>>;
+pub type BatchEmitter = TryEmitter<RecordBatch, SqlError>;
 
 /// Returns the batch of `columns`, which may be none.
 pub fn build_batch(
@@ -20,4 +37,81 @@ pub fn compute_batch_size(batch: &RecordBatch) -> usize {
         column.to_data().get_slice_memory_size().unwrap_or_else(|_| column.get_buffer_memory_size())
     };
     batch.columns().iter().map(compute_size).sum()
+}
+
+/// Converts the result of DataFusion's `execute`.
+pub fn convert_stream(
+    batches: datafusion::common::Result<SendableRecordBatchStream>,
+) -> SqlResult<BatchStream> {
+    Ok(batches.map_err(convert_error)?.map_err(convert_error).boxed())
+}
+
+pub async fn emit_stream(mut batches: BatchStream, emitter: &mut BatchEmitter) -> SqlResult<()> {
+    while let Some(batch) = batches.try_next().await? {
+        emitter.emit(batch).await;
+    }
+    Ok(())
+}
+
+/// Batches that an operator collects in order to concatenate them.
+pub struct BatchBuffer {
+    batches: Vec<RecordBatch>,
+    data_size: usize,
+    pub reservation: MemoryReservation,
+}
+
+impl BatchBuffer {
+    pub fn new(reservation: MemoryReservation) -> Self {
+        Self { batches: Vec::new(), data_size: 0, reservation }
+    }
+
+    /// Adds `batch`, and reserves memory for it and for `row_overhead` more bytes per row. If that
+    /// fails, the buffer still holds `batch`.
+    pub fn push_batch(&mut self, batch: RecordBatch, row_overhead: usize) -> SqlResult<()> {
+        let (size, row_count) = (compute_batch_size(&batch), batch.num_rows());
+        self.batches.push(batch);
+        if self.data_size + size > MAX_BUFFER_SIZE {
+            let name = self.reservation.consumer().name();
+            let message = format!("out of memory: {name} needs over 2 GiB of rows in one thread");
+            return Err(SqlError::new(SqlState::OUT_OF_MEMORY, message));
+        }
+        // The rows exist twice while they are concatenated.
+        self.reservation.try_grow(2 * size + row_overhead * row_count).map_err(convert_error)?;
+        self.data_size += size;
+        Ok(())
+    }
+
+    pub fn count_batches(&self) -> usize {
+        self.batches.len()
+    }
+
+    /// Removes the batches and returns their concatenation, for which memory stays reserved.
+    pub fn take_rows(&mut self, schema: &SchemaRef) -> SqlResult<RecordBatch> {
+        let batches = std::mem::take(&mut self.batches);
+        if batches.is_empty() {
+            return Ok(RecordBatch::new_empty(schema.clone()));
+        }
+        let row_count = batches.iter().map(RecordBatch::num_rows).sum();
+        let list_parts =
+            |index| batches.iter().map(|batch| batch.column(index).clone()).collect_vec();
+        let columns = (0..schema.fields().len()).map(list_parts).collect_vec();
+        drop(batches);
+        // The parts of one column are freed before the next is copied.
+        let concatenate_parts =
+            |parts: Vec<ArrayRef>| concat(&parts.iter().map(Arc::as_ref).collect_vec());
+        let columns = columns.into_iter().map(concatenate_parts).try_collect()?;
+        self.reservation.shrink(std::mem::take(&mut self.data_size));
+        build_batch(schema, columns, row_count)
+    }
+
+    /// Returns the batches, and frees the reservation of each when it is read.
+    pub fn into_stream(self) -> BatchStream {
+        let Self { batches, data_size, reservation } = self;
+        reservation.resize(data_size);
+        let release_batch = move |batch| {
+            reservation.shrink(compute_batch_size(&batch).min(reservation.size()));
+            Ok(batch)
+        };
+        stream::iter(batches).map(release_batch).boxed()
+    }
 }

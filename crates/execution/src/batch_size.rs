@@ -70,6 +70,40 @@ pub fn list_byte_offsets(array: &dyn Array) -> Option<arrow::buffer::ScalarBuffe
     }
 }
 
+/// The variable-length bytes of each row of a batch that an operator is about to build.
+pub struct RowSizes {
+    row_count: usize,
+    /// Empty while no column has been added.
+    sizes: Vec<usize>,
+}
+
+impl RowSizes {
+    pub fn new(row_count: usize) -> Self {
+        Self { row_count, sizes: Vec::new() }
+    }
+
+    pub fn add_column(&mut self, value_sizes: impl Iterator<Item = usize>) {
+        self.sizes.resize(self.row_count, 0);
+        self.sizes.iter_mut().zip(value_sizes).for_each(|(size, value_size)| *size += value_size);
+    }
+
+    /// Adds the values with `indices` of a column, given the `offsets` of [`list_byte_offsets`].
+    pub fn add_values(&mut self, offsets: &[i32], indices: &[u32]) {
+        let compute_size = |index: usize| (offsets[index + 1] - offsets[index]) as usize;
+        self.add_column(indices.iter().map(|&index| compute_size(index as usize)));
+    }
+
+    /// Divides the rows into slices of at most [`MAX_UNRESERVED_SIZE`] bytes, or of one row.
+    pub fn split_rows(self) -> Vec<RowSlice> {
+        match self.sizes.iter().sum() {
+            size @ ..=MAX_UNRESERVED_SIZE => {
+                vec![RowSlice { offset: 0, row_count: self.row_count, size }]
+            }
+            _ => split_by_size(self.sizes),
+        }
+    }
+}
+
 /// An estimate of the largest value that an expression computes for one row.
 #[derive(Clone, Copy, Debug, Default)]
 struct ValueSize {

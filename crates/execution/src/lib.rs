@@ -7,6 +7,7 @@
 //! instead, and a large one that the last stage reads is streamed.
 
 mod admission;
+mod aggregate;
 mod batch;
 mod batch_size;
 mod codec;
@@ -31,8 +32,10 @@ mod relay;
 mod runtime;
 mod scan;
 pub mod scheduler;
+mod sort;
 mod suspicion;
 mod task;
+mod window;
 
 pub use admission::ProcessMemory;
 pub use batch::build_batch;

@@ -1,29 +1,135 @@
 //! Turns the plan of a stage into the operators of one attempt.
+//!
+//! Plans are optimized and serialized with DataFusion's operators. Each attempt replaces the joins,
+//! aggregates, sorts and windows that this crate can compute.
 
+use std::fmt;
 use std::sync::Arc;
 
 use datafusion::common::Result;
-use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
-use datafusion::physical_plan::ExecutionPlan;
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
+use datafusion::execution::{SendableRecordBatchStream, TaskContext};
 use datafusion::physical_plan::execution_plan::replace_children_if_necessary;
+use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
+use datafusion::physical_plan::{
+    DisplayAs, DisplayFormatType, ExecutionPlan, PhysicalExpr, PlanProperties,
+};
+use futures::TryStreamExt;
+use parking_lot::Mutex;
+use rumordb_sql::wrap_error;
+use rumordb_types::{SqlError, SqlResult};
 
-use crate::KeyFilterExec;
+use crate::batch::{BatchStream, convert_stream};
 use crate::batch_size::SliceExec;
 use crate::join::JoinExec;
+use crate::{KeyFilterExec, aggregate, sort, window, yield_periodically};
 
-/// Replaces the joins of `plan`, connects its joins and key filters with its scans, and slices the
-/// input of expressions with large values.
-pub fn instantiate_plan(plan: Arc<dyn ExecutionPlan>) -> Result<Arc<dyn ExecutionPlan>> {
-    let instantiate_operator = |node: Arc<dyn ExecutionPlan>| {
-        Ok(if let Some(filter) = node.downcast_ref::<KeyFilterExec>() {
-            Transformed::yes(Arc::new(filter.share_keys_with_scan()?) as _)
+type Plan = Arc<dyn ExecutionPlan>;
+
+/// Replaces the operators of `plan`, connects its joins and key filters with its scans, and slices
+/// the input of expressions with large values.
+pub fn instantiate_plan(plan: Plan) -> Result<Plan> {
+    let instantiate_operator = |mut node: Plan| {
+        if let Some(filter) = node.downcast_ref::<KeyFilterExec>() {
+            return Ok(Transformed::yes(Arc::new(filter.share_keys_with_scan()?) as _));
         } else if let Some(join) = JoinExec::convert_plan(&node)? {
-            Transformed::yes(Arc::new(join) as _)
-        } else if let Some(input) = SliceExec::wrap_input(&node)? {
-            Transformed::yes(replace_children_if_necessary(node, vec![Arc::new(input)])?)
-        } else {
-            Transformed::no(node)
+            return Ok(Transformed::yes(Arc::new(join) as _));
+        }
+        let sliced_input = SliceExec::wrap_input(&node)?;
+        let is_sliced = sliced_input.is_some();
+        if let Some(input) = sliced_input {
+            node = replace_children_if_necessary(node, vec![Arc::new(input)])?;
+        }
+        let converters = [aggregate::convert_plan, sort::convert_plan, window::convert_plan];
+        Ok(match converters.iter().find_map(|convert_plan| convert_plan(&node)) {
+            Some(operator) => {
+                let (input, properties) = (node.children()[0].clone(), node.properties().clone());
+                Transformed::yes(Arc::new(OperatorExec { input, properties, operator }) as _)
+            }
+            None => Transformed::new_transformed(node, is_sliced),
         })
     };
     plan.transform_down(instantiate_operator).data()
+}
+
+/// An operator with one input: a function that returns the output of one partition.
+pub type Operator = Arc<dyn Fn(OperatorInput) -> SqlResult<BatchStream> + Send + Sync>;
+
+/// One partition of the input of an [`Operator`].
+pub struct OperatorInput {
+    plan: Plan,
+    partition: usize,
+    pub context: Arc<TaskContext>,
+}
+
+impl OperatorInput {
+    pub fn read_batches(&self) -> SqlResult<BatchStream> {
+        convert_stream(self.plan.execute(self.partition, self.context.clone()))
+    }
+
+    /// Runs DataFusion's unary `operator` on `batches`, which are rows of this input in their order.
+    pub fn run_fallback(&self, operator: Plan, batches: BatchStream) -> SqlResult<BatchStream> {
+        let batches = Mutex::new(Some(batches));
+        let take_batches = move |_| {
+            batches.lock().take().ok_or_else(|| SqlError::internal("an input was read twice"))
+        };
+        let (input, properties) = (self.plan.clone(), self.plan.properties().clone());
+        let source = Arc::new(OperatorExec { input, properties, operator: Arc::new(take_batches) });
+        let operator = replace_children_if_necessary(operator, vec![source]);
+        convert_stream(operator.and_then(|plan| plan.execute(self.partition, self.context.clone())))
+    }
+}
+
+#[derive(Clone)]
+struct OperatorExec {
+    input: Plan,
+    properties: Arc<PlanProperties>,
+    operator: Operator,
+}
+
+impl fmt::Debug for OperatorExec {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.write_str(self.name())
+    }
+}
+
+impl DisplayAs for OperatorExec {
+    fn fmt_as(&self, _: DisplayFormatType, formatter: &mut fmt::Formatter) -> fmt::Result {
+        fmt::Debug::fmt(self, formatter)
+    }
+}
+
+impl ExecutionPlan for OperatorExec {
+    fn name(&self) -> &str {
+        Self::static_name()
+    }
+
+    fn properties(&self) -> &Arc<PlanProperties> {
+        &self.properties
+    }
+
+    fn children(&self) -> Vec<&Plan> {
+        vec![&self.input]
+    }
+
+    fn apply_expressions(
+        &self,
+        _: &mut dyn FnMut(&Arc<dyn PhysicalExpr>) -> Result<TreeNodeRecursion>,
+    ) -> Result<TreeNodeRecursion> {
+        Ok(TreeNodeRecursion::Continue)
+    }
+
+    fn with_new_children(self: Arc<Self>, mut children: Vec<Plan>) -> Result<Plan> {
+        Ok(Arc::new(Self { input: children.remove(0), ..Self::clone(&self) }))
+    }
+
+    fn execute(
+        &self,
+        partition: usize,
+        context: Arc<TaskContext>,
+    ) -> Result<SendableRecordBatchStream> {
+        let input = OperatorInput { plan: self.input.clone(), partition, context };
+        let batches = yield_periodically((self.operator)(input).map_err(wrap_error)?);
+        Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), batches.map_err(wrap_error))))
+    }
 }

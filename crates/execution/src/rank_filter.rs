@@ -1,34 +1,35 @@
 //! Drops the rows that cannot be among the first of their window partition, before they are sorted.
 //!
-//! The operator buffers its input, and records the `limit` lowest sort keys of each window partition.
-//! It then emits the rows whose key is at most the last of those. It may keep further rows, so it
-//! compares only a prefix of each key, and starts anew when it lacks memory.
+//! The filter buffers its input. Whenever the buffer has grown by a constant factor, it sorts the rows
+//! and keeps the first of each window partition. It emits those and starts anew when it lacks memory.
 
 use std::fmt;
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, BooleanArray, RecordBatch};
-use arrow::compute::filter_record_batch;
-use arrow::datatypes::Schema;
+use arrow::array::{RecordBatch, UInt32Array};
+use arrow::compute::take_record_batch;
 use datafusion::common::Result;
 use datafusion::common::tree_node::TreeNodeRecursion;
-use datafusion::execution::memory_pool::MemoryConsumer;
+use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
 use datafusion::execution::{SendableRecordBatchStream, TaskContext, async_try_stream};
-use datafusion::physical_expr::LexOrdering;
-use datafusion::physical_plan::aggregates::group_values::{GroupValues, new_group_values};
-use datafusion::physical_plan::aggregates::order::GroupClustering;
+use datafusion::physical_expr::{LexOrdering, PhysicalSortExpr};
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion::physical_plan::{
     DisplayAs, DisplayFormatType, ExecutionPlan, PhysicalExpr, PlanProperties,
 };
-use futures::TryStreamExt;
+use futures::{StreamExt, TryStreamExt};
 use itertools::Itertools;
-use rumordb_sql::{KeyPrefix, encode_key_prefixes, wrap_error};
+use rumordb_kernels::IntegerVector;
+use rumordb_sql::wrap_error;
+use rumordb_types::SqlResult;
 
-use crate::runtime::yield_periodically;
+use crate::batch::*;
+use crate::runtime::{TimeSlice, yield_periodically};
+use crate::sort::{buffer_for_sort, can_convert_keys, emit_rows, sort_rows};
 
-/// The most bytes that one thread buffers.
-const MAX_BUFFER_SIZE: usize = 256 << 20;
+/// The rows are sorted when they are this many, and this multiple of those that the last sort kept.
+const MIN_SORTED_ROW_COUNT: usize = 1 << 16;
+const GROWTH_FACTOR: usize = 16;
 
 /// Keeps at least the rows whose `rank`, or `dense_rank` if `is_dense`, is at most `limit`.
 #[derive(Clone, Debug)]
@@ -88,108 +89,119 @@ impl ExecutionPlan for RankFilterExec {
         partition: usize,
         context: Arc<TaskContext>,
     ) -> Result<SendableRecordBatchStream> {
-        let operator = self.clone();
-        let reservation = MemoryConsumer::new("rank filter").register(context.memory_pool());
-        let mut input = self.input.execute(partition, context)?;
-        let batches = async_try_stream(move |mut emitter| async move {
-            let mut is_exhausted = false;
-            while !is_exhausted {
-                let mut buffer = RankBuffer::new(&operator)?;
-                loop {
-                    let batch = input.try_next().await?;
-                    is_exhausted = batch.is_none();
-                    let Some(batch) = batch else { break };
-                    let size = buffer.add_batch(&operator, batch)?;
-                    // The reservation leaves as much again for the operators that get the rows.
-                    if size > MAX_BUFFER_SIZE || reservation.try_resize(2 * size).is_err() {
-                        break;
-                    }
-                }
-                reservation.resize(reservation.size() / 2);
-                for batch in buffer.into_batches(&operator) {
-                    emitter.emit(batch?).await;
-                }
-                reservation.free();
-            }
-            Ok(())
-        });
-        Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), yield_periodically(batches))))
-    }
-}
-
-struct RankBuffer {
-    /// Numbers the window partitions. `None` if there is only one.
-    partitions: Option<Box<dyn GroupValues>>,
-    /// For each window partition, its `limit` lowest keys in ascending order.
-    lowest_keys: Vec<KeyPrefix>,
-    /// The rows that qualified on arrival, each with its window partition and its key.
-    batches: Vec<(RecordBatch, Vec<(usize, KeyPrefix)>)>,
-    batch_byte_count: usize,
-}
-
-impl RankBuffer {
-    fn new(operator: &RankFilterExec) -> Result<Self> {
-        let schema = operator.schema();
-        let fields: Vec<_> =
-            operator.partition_keys.iter().map(|key| key.return_field(&schema)).try_collect()?;
-        let partitions = (!fields.is_empty())
-            .then(|| new_group_values(Schema::new(fields).into(), &GroupClustering::None))
-            .transpose()?;
-        Ok(Self { partitions, lowest_keys: Vec::new(), batches: Vec::new(), batch_byte_count: 0 })
-    }
-
-    /// Returns the new size of the buffer.
-    fn add_batch(&mut self, operator: &RankFilterExec, batch: RecordBatch) -> Result<usize> {
-        let (limit, mut ids) = (usize::from(operator.limit.get()), vec![0; batch.num_rows()]);
-        if let Some(partitions) = &mut self.partitions {
-            let keys = operator
-                .partition_keys
-                .iter()
-                .map(|key| key.evaluate(&batch)?.into_array(batch.num_rows()));
-            partitions.intern(&keys.collect::<Result<Vec<ArrayRef>>>()?, &mut ids)?;
+        let input = self.input.execute(partition, context.clone())?;
+        let partition_keys = self.partition_keys.iter().cloned().map(PhysicalSortExpr::new_default);
+        let filter = RankFilter {
+            keys: partition_keys.chain(self.ordering.clone()).collect(),
+            partition_key_count: self.partition_keys.len(),
+            limit: self.limit.get().into(),
+            ranking: if self.is_dense { Ranking::DenseRank } else { Ranking::Rank },
+        };
+        if !can_convert_keys(&filter.keys, &self.schema()) {
+            return Ok(input);
         }
-        let partition_count = self.partitions.as_ref().map_or(1, |partitions| partitions.len());
-        self.lowest_keys.resize(partition_count * limit, [u64::MAX; _]);
-        let columns: Vec<_> = operator
-            .ordering
-            .iter()
-            .map(|key| key.evaluate_to_sort_column(&batch))
-            .try_collect()?;
-        let mut rows = Vec::new();
-        let add_row = |(id, key): (usize, KeyPrefix)| {
-            let lowest = &mut self.lowest_keys[id * limit..][..limit];
-            if key > lowest[limit - 1] {
-                return false;
-            }
-            let index = lowest.partition_point(|other| *other < key);
-            if !operator.is_dense || lowest[index] != key {
-                lowest.copy_within(index..limit - 1, index + 1);
-                lowest[index] = key;
-            }
-            rows.push((id, key));
-            true
-        };
-        let selection = ids
-            .into_iter()
-            .zip(encode_key_prefixes(&columns).map_err(wrap_error)?)
-            .map(add_row)
-            .collect_vec();
-        let batch = filter_record_batch(&batch, &selection.into())?;
-        self.batch_byte_count += batch.get_array_memory_size() + size_of_val(&rows[..]);
-        self.batches.push((batch, rows));
-        let partition_size = self.partitions.as_ref().map_or(0, |partitions| partitions.size());
-        Ok(self.batch_byte_count + size_of_val(&self.lowest_keys[..]) + partition_size)
+        let batches =
+            filter.filter_stream(convert_stream(Ok(input)).map_err(wrap_error)?, &context);
+        let batches = yield_periodically(batches).map_err(wrap_error);
+        Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), batches)))
+    }
+}
+
+/// Keeps at least the rows whose rank is at most `limit`.
+pub struct RankFilter {
+    /// The partition keys, and then the sort keys.
+    keys: Vec<PhysicalSortExpr>,
+    partition_key_count: usize,
+    limit: usize,
+    ranking: Ranking,
+}
+
+/// The SQL function that numbers the rows.
+enum Ranking {
+    RowNumber,
+    Rank,
+    DenseRank,
+}
+
+impl RankFilter {
+    /// Returns the filter for `ORDER BY keys LIMIT limit`.
+    pub fn for_limit(keys: Vec<PhysicalSortExpr>, limit: usize) -> Self {
+        Self { keys, partition_key_count: 0, limit, ranking: Ranking::RowNumber }
     }
 
-    fn into_batches(
-        self,
-        operator: &RankFilterExec,
-    ) -> impl Iterator<Item = Result<RecordBatch>> + use<> {
-        let (limit, lowest_keys) = (usize::from(operator.limit.get()), self.lowest_keys);
-        let filter_batch = move |(batch, rows): (RecordBatch, Vec<(usize, KeyPrefix)>)| {
-            let selection = rows.iter().map(|(id, key)| *key <= lowest_keys[(id + 1) * limit - 1]);
-            Ok(filter_record_batch(&batch, &BooleanArray::from(selection.collect_vec()))?)
+    pub fn filter_stream(self, input: BatchStream, context: &TaskContext) -> BatchStream {
+        let consumer = MemoryConsumer::new("rank filter").with_can_spill(true);
+        let reservation = consumer.register(context.memory_pool());
+        let batches = async_try_stream(move |mut emitter| async move {
+            self.emit_output(input, reservation, &mut emitter).await
+        });
+        batches.boxed()
+    }
+
+    async fn emit_output(
+        &self,
+        mut input: BatchStream,
+        reservation: MemoryReservation,
+        emitter: &mut BatchEmitter,
+    ) -> SqlResult<()> {
+        let mut buffer = BatchBuffer::new(reservation.new_empty());
+        let (mut row_count, mut max_row_count) = (0, MIN_SORTED_ROW_COUNT);
+        let mut next_batch = input.try_next().await?;
+        while let Some(batch) = next_batch {
+            let schema = batch.schema();
+            row_count += batch.num_rows();
+            let has_memory = buffer_for_sort(&mut buffer, batch);
+            next_batch = input.try_next().await?;
+            if has_memory && row_count < max_row_count && next_batch.is_some() {
+                continue;
+            }
+            let rows = buffer.take_rows(&schema)?;
+            let mut kept_rows = self.select_rows(&rows).await?;
+            if next_batch.is_none() || (!has_memory && 4 * kept_rows.len() > row_count) {
+                for indices in std::mem::take(&mut kept_rows).chunks(BATCH_ROW_COUNT) {
+                    emit_rows(&rows, indices.to_vec(), emitter).await?;
+                }
+            }
+            row_count = kept_rows.len();
+            max_row_count = max_row_count.max(GROWTH_FACTOR * row_count);
+            buffer = BatchBuffer::new(reservation.new_empty());
+            buffer_for_sort(&mut buffer, take_record_batch(&rows, &UInt32Array::from(kept_rows))?);
+        }
+        Ok(())
+    }
+
+    /// Returns the indices of the `rows` whose rank is at most the limit.
+    async fn select_rows(&self, rows: &RecordBatch) -> SqlResult<Vec<u32>> {
+        let (sorted_rows, keys) = sort_rows(rows, &self.keys)?;
+        let (partition_keys, sort_keys) = keys.split_at(self.partition_key_count);
+        let are_equal = |keys: &[IntegerVector], left: usize, right: usize| {
+            keys.iter().all(|key| key.get_value(left) == key.get_value(right))
         };
-        self.batches.into_iter().map(filter_batch).filter_ok(|batch| batch.num_rows() > 0)
+        let (mut kept_rows, mut time_slice) = (Vec::new(), TimeSlice::start());
+        let (mut previous_row, mut row_number, mut rank) = (None, 1, 1);
+        for mut indices in sorted_rows {
+            match previous_row.replace(indices[indices.len() - 1]) {
+                Some(row) => indices.insert(0, row),
+                None => kept_rows.push(indices[0]),
+            }
+            let partition_keys =
+                partition_keys.iter().map(|key| key.take_values(&indices)).collect_vec();
+            for (position, (&previous, &row)) in indices.iter().tuple_windows().enumerate() {
+                row_number += 1;
+                if !are_equal(&partition_keys, position, position + 1) {
+                    (row_number, rank) = (1, 1);
+                } else if rank <= self.limit {
+                    rank = match self.ranking {
+                        Ranking::RowNumber => row_number,
+                        _ if are_equal(sort_keys, previous as usize, row as usize) => rank,
+                        Ranking::Rank => row_number,
+                        Ranking::DenseRank => rank + 1,
+                    };
+                }
+                kept_rows.extend((rank <= self.limit).then_some(row));
+            }
+            time_slice.yield_if_expired().await;
+        }
+        Ok(kept_rows)
     }
 }

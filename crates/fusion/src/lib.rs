@@ -15,7 +15,6 @@ mod physical;
 mod resources;
 mod rewrite;
 mod scan;
-mod sharded_aggregate;
 mod sink;
 mod specification;
 mod task;
@@ -25,4 +24,3 @@ pub use lookup::{count_uncached_segments, start_dimension_cache, start_lookup_se
 pub use node::FusedScanNode;
 pub use physical::FusionCodec;
 pub use rewrite::{FusionOptions, PlanningContext, fuse_plan};
-pub use sharded_aggregate::accelerate_aggregate;

@@ -27,14 +27,11 @@ use tokio::sync::OnceCell;
 
 use crate::distinct_lists::COUNT_DISTINCT_VALUES;
 use crate::scan::{Batches, VectorReader};
-use crate::sharded_aggregate::ShardedAggregateExec;
 use crate::sink::{Sink, SinkProgram};
 use crate::specification::ScanSpecification;
 use crate::task::ScanTask;
 use crate::wire::{decode_batch, decode_message, encode_batch, encode_message};
 use datafusion::logical_expr::AggregateUDF;
-
-const SHARDED_AGGREGATE_TAG: &[u8] = b"sharded aggregate";
 
 type SharedTask = Arc<OnceCell<ScanTask>>;
 type BatchSender = mpsc::Sender<SqlResult<RecordBatch>>;
@@ -182,13 +179,10 @@ impl PhysicalExtensionCodec for FusionCodec {
     fn try_decode(
         &self,
         bytes: &[u8],
-        inputs: &[Arc<dyn ExecutionPlan>],
+        _inputs: &[Arc<dyn ExecutionPlan>],
         _context: &TaskContext,
         _converter: &dyn PhysicalProtoConverterExtension,
     ) -> Result<Arc<dyn ExecutionPlan>> {
-        if let ([aggregate], SHARDED_AGGREGATE_TAG) = (inputs, bytes) {
-            return Ok(Arc::new(ShardedAggregateExec(Arc::clone(aggregate))));
-        }
         let (specification, empty_batch, worker_count): (_, Bytes, _) =
             decode_message(bytes).map_err(wrap_error)?;
         let schema = decode_batch(&empty_batch).map_err(wrap_error)?.schema();
@@ -208,10 +202,6 @@ impl PhysicalExtensionCodec for FusionCodec {
         bytes: &mut Vec<u8>,
         _converter: &dyn PhysicalProtoConverterExtension,
     ) -> Result<()> {
-        if plan.is::<ShardedAggregateExec>() {
-            bytes.extend(SHARDED_AGGREGATE_TAG);
-            return Ok(());
-        }
         let Some(scan) = plan.downcast_ref::<FusedScanExec>() else {
             return not_impl_err!("{} is not a fused scan", plan.name());
         };

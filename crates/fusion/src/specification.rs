@@ -11,7 +11,8 @@ use datafusion::execution::TaskContext;
 use datafusion::logical_expr::expr::ScalarFunction;
 use datafusion::logical_expr::{Expr, ExprSchemable};
 use datafusion_proto::bytes::Serializeable;
-use rumordb_kernels::{AggregateFunction, Bounds, get_type_bounds};
+use rumordb_kernels::AggregateFunction;
+pub(crate) use rumordb_kernels::fits_64_bits;
 use rumordb_types::{Distribution, TableSchema};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de, ser};
 
@@ -250,12 +251,6 @@ pub(crate) fn parse_lookup_column(column: &Column) -> Option<(usize, usize)> {
 /// Returns the SQL name of the function of `call`, without the parameter types of an overload.
 pub(crate) fn get_function_name(call: &ScalarFunction) -> &str {
     call.name().split_once('[').map_or(call.name(), |(name, _)| name)
-}
-
-/// Returns whether 64-bit integers represent the values of `data_type`.
-pub(crate) fn fits_64_bits(data_type: &DataType) -> bool {
-    let limits = Bounds::new(i64::MIN.into(), i64::MAX.into());
-    get_type_bounds(data_type).is_some_and(|bounds| limits.contains_bounds(bounds))
 }
 
 /// The context that decodes and plans expressions. It has the functions of every query.

@@ -208,6 +208,11 @@ impl PartialAggregator {
         std::mem::take(&mut self.finished_groups)
     }
 
+    /// Returns whether hashing has reduced the rows enough to be continued.
+    pub fn is_hashing_enabled(&self) -> bool {
+        self.is_hashing_enabled
+    }
+
     /// Returns the size of the window and the hash table.
     pub fn get_byte_count(&self) -> usize {
         let window_byte_count = self.window.as_ref().map_or(0, DenseWindow::get_byte_count);

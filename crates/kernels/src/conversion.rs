@@ -26,6 +26,11 @@ pub fn get_type_bounds(data_type: &DataType) -> Option<Bounds> {
     })
 }
 
+/// Returns whether integers of 64 bits represent the values of `data_type`.
+pub fn fits_64_bits(data_type: &DataType) -> bool {
+    get_type_bounds(data_type).is_some_and(|bounds| i64::BOUNDS.contains_bounds(bounds))
+}
+
 impl IntegerVector {
     /// Converts `array`, whose type must have [`get_type_bounds`] or be Float64. A float becomes an
     /// integer with the same order.

@@ -140,7 +140,35 @@ impl ValueInterner {
         }
         let new_ids = self.decoded_values.len()..self.get_value_count();
         let values = new_ids.map(|id| get_slice(&self.bytes, &self.offsets, id));
-        let new_values: ArrayRef = match (&self.converter, self.decoded_values.data_type()) {
+        self.decoded_values = concat(&[&self.decoded_values, &self.decode_values(values)?])?;
+        Ok(Arc::clone(&self.decoded_values))
+    }
+
+    /// Returns the value of each of `ids`, without keeping a second copy of all values.
+    pub fn decode_ids(&self, ids: &IntegerVector) -> SqlResult<ArrayRef> {
+        let valid_ids =
+            ids.nulls.as_ref().map_or(ids.clone(), |nulls| ids.filter_values(nulls.inner()));
+        let valid_ids = valid_ids.to_indices(0, 0);
+        let values = valid_ids.iter().map(|&id| get_slice(&self.bytes, &self.offsets, id as usize));
+        let values = self.decode_values(values)?;
+        let Some(nulls) = &ids.nulls else { return Ok(values) };
+        let mut positions = 0..;
+        let indices = nulls.iter().map(|is_valid| is_valid.then(|| positions.next())?);
+        Ok(take(&values, &UInt32Array::from_iter(indices), None)?)
+    }
+
+    /// Returns whether some value has more than 15 bytes.
+    pub fn has_long_values(&self) -> bool {
+        !self.long_ids.is_empty()
+    }
+
+    /// Returns the bytes of the value with `id`.
+    pub fn get_value_size(&self, id: u32) -> usize {
+        get_slice(&self.bytes, &self.offsets, id as usize).len()
+    }
+
+    fn decode_values<'a>(&self, values: impl Iterator<Item = &'a [u8]>) -> SqlResult<ArrayRef> {
+        Ok(match (&self.converter, self.decoded_values.data_type()) {
             (Some(converter), _) => {
                 let parser = converter.parser();
                 converter.convert_rows(values.map(|value| parser.parse(value)))?.remove(0)
@@ -149,9 +177,7 @@ impl ValueInterner {
                 Arc::new(StringArray::try_from_binary(BinaryArray::from_iter_values(values))?)
             }
             (None, _) => Arc::new(BinaryArray::from_iter_values(values)),
-        };
-        self.decoded_values = concat(&[&self.decoded_values, &new_values])?;
-        Ok(Arc::clone(&self.decoded_values))
+        })
     }
 
     /// Returns the size of the buffers.

@@ -26,6 +26,7 @@ mod loops;
 mod packing;
 mod selection;
 mod shards;
+mod sort;
 mod summands;
 mod vector;
 mod window;
@@ -35,7 +36,7 @@ pub use aggregator::{Groups, PartialAggregator};
 pub use allocator::RecyclingAllocator;
 pub use arithmetic::{ArithmeticOperator, apply_arithmetic};
 pub use column_table::{ColumnTable, GatheredWords};
-pub use conversion::get_type_bounds;
+pub use conversion::{fits_64_bits, get_type_bounds};
 pub use decimal::{DecimalVector, get_power_of_ten, get_type_scale};
 pub use dense_set::{DenseSet, PackedSet, UnitedSet, unite_sets};
 pub use dictionary::{GroupKey, KeyDictionary};
@@ -58,6 +59,7 @@ pub use shards::{
     SHARD_COUNT, SPLIT_GROUP_COUNT, count_groups, merge_dense_groups, merge_sparse_groups,
     split_into_shards,
 };
+pub use sort::SortedRows;
 pub use summands::{
     SummandUnit, Summands, convert_sums, split_decimals, split_floats, split_wide_decimals,
 };

@@ -232,6 +232,7 @@ impl IntegerVector {
     }
 
     /// Returns the value at `index`.
+    #[inline]
     pub fn get_value(&self, index: usize) -> Option<i128> {
         let value =
             match_values!(self, values => values[index].convert_to(), constant => self.bounds.min);

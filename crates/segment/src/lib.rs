@@ -39,7 +39,7 @@ mod statistics;
 mod vector_pages;
 mod writer;
 
-pub use bit_packing::{PackedValues, compute_packed_length, pack_values};
+pub use bit_packing::{PackedValues, compute_bit_width, compute_packed_length, pack_values};
 pub use cache::{Cacheable, PageCache};
 pub use column::Column;
 pub use cursor::ColumnCursor;

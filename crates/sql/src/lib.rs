@@ -36,8 +36,7 @@ pub use functions::arithmetic::{build_arithmetic, match_arithmetic};
 pub use functions::numeric::{match_rounding, match_square};
 pub use functions::ordered_set::{OrderedSetCall, remove_float_cast};
 pub use functions::ranges::{
-    KeyPrefix, build_key_sample, build_logarithmic_bucket, build_range_bounds, build_range_index,
-    encode_key_prefixes,
+    build_key_sample, build_logarithmic_bucket, build_range_bounds, build_range_index,
 };
 pub use functions::result_size::{
     MAX_UNRESERVED_SIZE, PendingAllocation, RowSlice, check_allocation, compute_in_slices,

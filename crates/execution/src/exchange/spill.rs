@@ -1,8 +1,10 @@
-//! Rows that an operator sets aside in numbered parts, in the format and the buffer of an exchange.
+//! Rows that an operator sets aside in parts, by the hash of their keys. They have the format and the
+//! buffer of an exchange.
 
 use std::sync::Arc;
 
-use arrow::array::RecordBatch;
+use arrow::array::{RecordBatch, UInt32Array};
+use arrow::compute::take_record_batch;
 use arrow::datatypes::SchemaRef;
 use futures::stream::BoxStream;
 use futures::{StreamExt, stream};
@@ -13,22 +15,41 @@ use super::buffer::OutputBuffer;
 use super::encoding::encode_chunks;
 use super::read::decode_pages;
 use crate::TaskEnvironment;
+use crate::key_filter::mix_fingerprint;
 use crate::runtime::yield_periodically;
 
 /// Encoded rows, in a temporary file while memory is short.
 pub struct SpilledRows {
     buffer: OutputBuffer,
     schema: SchemaRef,
+    depth: u32,
 }
 
 impl SpilledRows {
-    pub fn new(environment: &TaskEnvironment, schema: SchemaRef, part_count: usize) -> Self {
-        Self { buffer: OutputBuffer::new(environment, part_count, 0), schema }
+    pub const PART_COUNT: usize = 16;
+    /// A part that is still too large after this many divisions consists of few keys.
+    pub const MAX_DEPTH: u32 = 3;
+
+    /// Returns empty parts for rows that have been divided `depth` times before.
+    pub fn new(environment: &TaskEnvironment, schema: SchemaRef, depth: u32) -> Self {
+        Self { buffer: OutputBuffer::new(environment, Self::PART_COUNT, 0), schema, depth }
     }
 
-    pub fn append_rows(&mut self, part: usize, batch: &RecordBatch) -> SqlResult<()> {
-        let mut chunks = encode_chunks(batch, 0..batch.num_rows())?.into_iter();
-        chunks.try_for_each(|bytes| self.buffer.append_chunk(part, Chunk::from(bytes)))
+    /// Adds the rows of `batch`, so that those with equal `fingerprints` are in one part.
+    pub fn append_rows(&mut self, batch: &RecordBatch, fingerprints: &[i64]) -> SqlResult<()> {
+        let mut parts = [const { Vec::new() }; Self::PART_COUNT];
+        for (&fingerprint, row) in fingerprints.iter().zip(0..) {
+            // A join's hash table uses the upper bits.
+            let hash = mix_fingerprint(fingerprint) >> (20 + Self::PART_COUNT.ilog2() * self.depth);
+            parts[hash as usize % Self::PART_COUNT].push(row);
+        }
+        for (part, indices) in parts.into_iter().enumerate() {
+            let rows = take_record_batch(batch, &UInt32Array::from(indices))?;
+            for bytes in encode_chunks(&rows, 0..rows.num_rows())? {
+                self.buffer.append_chunk(part, Chunk::from(bytes))?;
+            }
+        }
+        Ok(())
     }
 
     pub fn count_used_parts(&self) -> usize {

@@ -6,31 +6,18 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-use arrow::array::{RecordBatch, UInt32Array};
-use arrow::compute::take_record_batch;
 use datafusion::execution::async_try_stream;
 use datafusion::execution::memory_pool::MemoryConsumer;
-use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
-use rumordb_sql::convert_error;
 use rumordb_types::SqlResult;
 
-use super::probe::{BatchEmitter, IndexedRows};
+use super::probe::IndexedRows;
 use super::table::BYTES_PER_ROW;
 use super::{BUILD, JoinProgram, PROBE};
 use crate::TaskEnvironment;
-use crate::batch::compute_batch_size;
+use crate::batch::{BatchBuffer, BatchEmitter, BatchStream, emit_stream};
 use crate::exchange::SpilledRows;
-use crate::key_filter::mix_fingerprint;
-
-const PART_COUNT: usize = 16;
-/// A part that is still too large after this many divisions consists of few keys.
-const MAX_SPILL_DEPTH: u32 = 3;
-/// Row indices and the offsets of a text column have 32 bits.
-const MAX_BUILD_SIZE: usize = i32::MAX as usize;
-
-pub type BatchStream = BoxStream<'static, SqlResult<RecordBatch>>;
 
 /// A join, or the join of one spilled part.
 #[derive(Clone)]
@@ -64,57 +51,36 @@ impl JoinContext {
     }
 
     async fn collect_rows(&self, mut input: BatchStream) -> SqlResult<BuildRows> {
-        let can_spill = self.spill_depth < MAX_SPILL_DEPTH && !self.program.keys[BUILD].is_empty();
+        let can_spill =
+            self.spill_depth < SpilledRows::MAX_DEPTH && !self.program.keys[BUILD].is_empty();
         let consumer = MemoryConsumer::new("hash join").with_can_spill(can_spill);
-        let reservation = consumer.register(self.environment.get_memory_pool());
-        let (mut batches, mut data_size) = (Vec::new(), 0);
+        let mut buffer = BatchBuffer::new(consumer.register(self.environment.get_memory_pool()));
         while let Some(batch) = input.try_next().await? {
-            // The rows exist twice while they are concatenated.
-            let size = compute_batch_size(&batch);
-            let growth = reservation.try_grow(2 * size + BYTES_PER_ROW * batch.num_rows());
-            data_size += size;
-            batches.push(batch);
-            if can_spill && (growth.is_err() || data_size > MAX_BUILD_SIZE) {
-                let mut spilled = self.create_spill(BUILD);
-                self.spill_rows(BUILD, stream::iter(batches).map(Ok).boxed(), &mut spilled).await?;
-                drop(reservation);
-                self.spill_rows(BUILD, input, &mut spilled).await?;
+            let growth = buffer.push_batch(batch, BYTES_PER_ROW);
+            if can_spill && growth.is_err() {
+                let build_rows = self.spill_rows(BUILD, buffer.into_stream().chain(input).boxed());
                 return Ok(BuildRows::Spilled {
-                    build_rows: spilled.into(),
+                    build_rows: build_rows.await?,
                     probe_rows: Mutex::default(),
                 });
             }
-            growth.map_err(convert_error)?;
+            growth?;
         }
-        let _copy_reservation = reservation.split(data_size);
-        IndexedRows::build(&self.program, batches, reservation).map(BuildRows::Indexed)
-    }
-
-    fn create_spill(&self, side: usize) -> SpilledRows {
-        SpilledRows::new(&self.environment, self.program.input_schemas[side].clone(), PART_COUNT)
+        let rows = buffer.take_rows(&self.program.input_schemas[BUILD])?;
+        IndexedRows::build(&self.program, rows, buffer.reservation).map(BuildRows::Indexed)
     }
 
     async fn spill_rows(
         &self,
         side: usize,
         mut batches: BatchStream,
-        spilled: &mut SpilledRows,
-    ) -> SqlResult<()> {
+    ) -> SqlResult<Arc<SpilledRows>> {
+        let schema = self.program.input_schemas[side].clone();
+        let mut spilled_rows = SpilledRows::new(&self.environment, schema, self.spill_depth);
         while let Some(batch) = batches.try_next().await? {
-            let mut parts = [const { Vec::new() }; PART_COUNT];
-            for (&fingerprint, row) in
-                self.program.compute_fingerprints(side, &batch)?.iter().zip(0..)
-            {
-                // The hash table uses the upper bits.
-                let hash =
-                    mix_fingerprint(fingerprint) >> (20 + PART_COUNT.ilog2() * self.spill_depth);
-                parts[hash as usize % PART_COUNT].push(row);
-            }
-            for (part, rows) in parts.into_iter().enumerate() {
-                spilled.append_rows(part, &take_record_batch(&batch, &UInt32Array::from(rows))?)?;
-            }
+            spilled_rows.append_rows(&batch, &self.program.compute_fingerprints(side, &batch)?)?;
         }
-        Ok(())
+        Ok(spilled_rows.into())
     }
 }
 
@@ -148,26 +114,23 @@ impl BuildSide {
                 }
             }
             BuildRows::Spilled { build_rows, probe_rows } => {
-                let mut spilled = context.create_spill(PROBE);
-                context.spill_rows(PROBE, batches, &mut spilled).await?;
-                probe_rows.lock().push(spilled.into());
+                let spilled_rows = context.spill_rows(PROBE, batches).await?;
+                probe_rows.lock().push(spilled_rows);
                 // Rows that all fell into one part have one key, which no further division separates.
                 let spill_depth = if build_rows.count_used_parts() > 1 {
                     context.spill_depth + 1
                 } else {
-                    MAX_SPILL_DEPTH
+                    SpilledRows::MAX_DEPTH
                 };
-                for part in 0..if finish_probe() { PART_COUNT } else { 0 } {
+                for part in 0..if finish_probe() { SpilledRows::PART_COUNT } else { 0 } {
                     let context = JoinContext { spill_depth, ..context.clone() };
                     let build_side =
                         context.read_build_side(build_rows.clone().read_part(part), 1).await?;
                     let streams = Vec::from_iter(
                         probe_rows.lock().iter().map(|rows| rows.clone().read_part(part)),
                     );
-                    let mut output = build_side.join_stream(stream::select_all(streams).boxed());
-                    while let Some(batch) = output.try_next().await? {
-                        emitter.emit(batch).await;
-                    }
+                    let output = build_side.join_stream(stream::select_all(streams).boxed());
+                    emit_stream(output, emitter).await?;
                 }
             }
         }

@@ -25,12 +25,13 @@ use datafusion::physical_plan::{
     PlanProperties, execute_stream,
 };
 use futures::future::{BoxFuture, Shared};
-use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt};
+use futures::{FutureExt, TryFutureExt, TryStreamExt};
 use rumordb_sql::{convert_error, wrap_error};
 use rumordb_types::SqlResult;
 
-use self::build::{BatchStream, BuildRows, BuildSide, JoinContext};
+use self::build::{BuildRows, BuildSide, JoinContext};
 use crate::TaskEnvironment;
+use crate::batch::convert_stream;
 use crate::key_filter::{SharedKeySet, attach_to_scans, find_key_column};
 
 /// The indices of DataFusion's left and right input.
@@ -191,10 +192,6 @@ impl JoinProgram {
     fn needs_probe_match(&self) -> bool {
         matches!(self.single_rows[PROBE], None | Some(SingleRows::Matched))
     }
-}
-
-fn convert_stream(batches: Result<SendableRecordBatchStream>) -> SqlResult<BatchStream> {
-    Ok(batches.map_err(convert_error)?.map_err(convert_error).boxed())
 }
 
 impl fmt::Debug for JoinExec {

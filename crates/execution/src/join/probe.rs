@@ -5,28 +5,23 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use arrow::array::*;
 use arrow::buffer::{BooleanBuffer, NullBuffer, ScalarBuffer};
-use arrow::compute::{SortOptions, concat, take};
+use arrow::compute::{SortOptions, take};
 use arrow::datatypes::{DataType, Float32Type, Float64Type, Int64Type, SchemaRef};
 use datafusion::common::{JoinSide, NullEquality};
-use datafusion::execution::TryEmitter;
 use datafusion::execution::memory_pool::MemoryReservation;
 use datafusion::physical_plan::joins::utils::ColumnIndex;
 use itertools::Itertools;
 use rumordb_kernels::{list_set_bits, map_values, pack_bits};
-use rumordb_sql::{MAX_UNRESERVED_SIZE, RowSlice, convert_error, split_by_size};
-use rumordb_types::{SqlError, SqlResult};
+use rumordb_sql::{RowSlice, convert_error};
+use rumordb_types::SqlResult;
 
 use super::table::{HashTable, RowPairs};
 use super::{BUILD, JoinProgram, PROBE, SingleRows};
-use crate::batch::build_batch;
-use crate::batch_size::list_byte_offsets;
+use crate::batch::{BATCH_ROW_COUNT, BatchEmitter, build_batch};
+use crate::batch_size::{RowSizes, list_byte_offsets};
 use crate::key_filter::{KeySet, compute_fingerprints, evaluate_keys, is_integer_type};
 use crate::runtime::TimeSlice;
 use crate::scan::evaluate_predicate;
-
-const BATCH_ROW_COUNT: usize = 8192;
-
-pub type BatchEmitter = TryEmitter<RecordBatch, SqlError>;
 
 /// The rows of the build side, indexed by key.
 pub struct IndexedRows {
@@ -51,13 +46,12 @@ struct Keys {
 }
 
 impl IndexedRows {
-    /// Indexes `batches`, for which `reservation` has room.
+    /// Indexes `rows`, for which `reservation` has room.
     pub fn build(
         program: &JoinProgram,
-        batches: Vec<RecordBatch>,
+        rows: RecordBatch,
         reservation: MemoryReservation,
     ) -> SqlResult<Self> {
-        let rows = concatenate_batches(&program.input_schemas[BUILD], batches)?;
         let keys = program.evaluate_keys(BUILD, &rows)?;
         let flag_count = if program.single_rows[BUILD].is_some() { rows.num_rows() } else { 0 };
         Ok(Self {
@@ -168,24 +162,16 @@ impl IndexedRows {
         columns: &[ColumnIndex],
         schema: &SchemaRef,
     ) -> impl Iterator<Item = SqlResult<RecordBatch>> {
-        let (row_count, mut sizes) = (pairs.get_length(), Vec::new());
+        let mut sizes = RowSizes::new(pairs.get_length());
         for column in columns {
             let (offsets, rows) = match column.side {
                 JoinSide::Left => (self.byte_offsets[column.index].clone(), &pairs.build_rows),
                 _ => (list_byte_offsets(batch.column(column.index)), &pairs.probe_rows),
             };
-            let Some(offsets) = offsets else { continue };
-            sizes.resize(row_count, 0);
-            for (size, &row) in sizes.iter_mut().zip(rows) {
-                *size += (offsets[row as usize + 1] - offsets[row as usize]) as usize;
-            }
+            offsets.inspect(|offsets| sizes.add_values(offsets, rows));
         }
-        let slices = match sizes.iter().sum() {
-            size @ ..=MAX_UNRESERVED_SIZE => vec![RowSlice { offset: 0, row_count, size }],
-            _ => split_by_size(sizes),
-        };
         let rows = [pairs.build_rows, pairs.probe_rows].map(UInt32Array::from);
-        slices.into_iter().map(move |RowSlice { offset, row_count, .. }| {
+        sizes.split_rows().into_iter().map(move |RowSlice { offset, row_count, .. }| {
             let [build_rows, probe_rows] =
                 rows.each_ref().map(|rows| rows.slice(offset, row_count));
             let take_column = |column: &ColumnIndex| match column.side {
@@ -304,19 +290,4 @@ fn remove_negative_zeros(column: ArrayRef) -> ArrayRef {
         ),
         _ => column,
     }
-}
-
-/// Concatenates one column at a time, and frees its parts before the next.
-fn concatenate_batches(
-    schema: &SchemaRef,
-    mut batches: Vec<RecordBatch>,
-) -> SqlResult<RecordBatch> {
-    batches.push(RecordBatch::new_empty(schema.clone()));
-    let row_count = batches.iter().map(RecordBatch::num_rows).sum();
-    let list_parts = |index| batches.iter().map(|batch| batch.column(index).clone()).collect_vec();
-    let columns = (0..schema.fields().len()).map(list_parts).collect_vec();
-    drop(batches);
-    let concatenate_parts =
-        |parts: Vec<ArrayRef>| concat(&parts.iter().map(Arc::as_ref).collect_vec());
-    build_batch(schema, columns.into_iter().map(concatenate_parts).try_collect()?, row_count)
 }

@@ -156,15 +156,43 @@ async fn dead_coordinator_frees_the_other_nodes() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn shuffle_that_is_split_among_regions_counts_each_row_once_when_a_region_is_lost() {
-    let fixture = Fixture::start(3, 80_000).await;
-    fixture.gates[2].set_closed(true);
+    lose_region_during_split_shuffle(3, 3, 1 << 30, false).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn spilled_split_shuffle_counts_each_row_once_when_one_of_uneven_regions_stops() {
+    lose_region_during_split_shuffle(7, 3, 1 << 20, true).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn split_shuffle_counts_each_row_once_when_regions_hold_only_some_partitions() {
+    lose_region_during_split_shuffle(9, 6, 1 << 30, false).await;
+}
+
+/// Stops or cuts off region 2 after its producers have finished, and before its consumers have.
+async fn lose_region_during_split_shuffle(
+    node_count: u16,
+    region_count: u16,
+    memory_limit: usize,
+    is_stopped: bool,
+) {
+    let mut fixture =
+        Fixture::start_in_regions(node_count, region_count, 80_000, memory_limit, true).await;
+    let lost_nodes = (2..node_count).step_by(region_count.into()).map(NodeId).collect_vec();
+    lost_nodes.iter().for_each(|node| fixture.gates[usize::from(node.0)].set_closed(true));
     let mut stages = build_random_shuffle(&fixture);
     let keys = vec![build_expression(col("note"), stages[0].plan.schema())];
     stages[0].routing = Routing::RegionSplitHash { keys, heavy_hitters: None };
     let stream = fixture.start_query(stages).unwrap();
     let metrics = stream.get_metrics_handle();
     wait_until(|| metrics.get_metrics().stages[1].output_row_count > 0).await;
-    fixture.cluster.get_networks().partition_nodes(&[NodeId(2)]);
+    if is_stopped {
+        for node in lost_nodes {
+            fixture.cluster.stop_node(node.0.into()).await;
+        }
+    } else {
+        fixture.cluster.get_networks().partition_nodes(&lost_nodes);
+    }
     let (rows, metrics) = collect_sorted_rows(stream).await.unwrap();
     assert!(rows == fixture.list_rows(&[ID, NOTE]), "{} rows", rows.len());
     assert!(sum_metrics(&metrics).retry_count > 0);

@@ -50,7 +50,18 @@ impl Fixture {
         memory_limit: usize,
         can_spill: bool,
     ) -> Self {
-        let cluster = TestCluster::start(node_count, 3).await;
+        Self::start_in_regions(node_count, 3, row_count, memory_limit, can_spill).await
+    }
+
+    /// Node `index` is in region `index % region_count`.
+    pub async fn start_in_regions(
+        node_count: u16,
+        region_count: u16,
+        row_count: i64,
+        memory_limit: usize,
+        can_spill: bool,
+    ) -> Self {
+        let cluster = TestCluster::start(node_count, region_count).await;
         let spill_directory = tempfile::tempdir().unwrap();
         let gates = (0..node_count).map(|_| Arc::<Gate>::default()).collect_vec();
         let start_executor = |(index, gate): (usize, &Arc<Gate>)| {

@@ -25,6 +25,10 @@ const MIN_DEFERRING_KEY_COUNT: f64 = 10_000.0;
 /// Aggregates are split by [`PartialPhase::Grouping`] only if that leaves at most this share of the rows.
 const MAX_GROUPED_FRACTION: f64 = 0.005;
 
+/// The bytes of an interned value beside its own, and the copies of it while its buffers grow.
+const INTERNED_OVERHEAD_BYTES: f64 = 32.0;
+const INTERNED_COPY_COUNT: f64 = 4.0;
+
 /// What the leaf does for one aggregate.
 enum PartialPhase {
     Accumulation(Aggregate),
@@ -81,6 +85,18 @@ impl Rewriter<'_> {
         let mut leaf_columns = leaf_keys.clone();
         let (mut outputs, mut leaf_distinct_counts): (Vec<_>, Vec<_>) =
             leaf_keys.iter().map(|&index| (keys[index].clone(), distinct_counts[index])).unzip();
+        // A task cannot spill the values that it has interned.
+        let task_row_count =
+            self.context.estimate_row_count(input) / self.options.partition_count as f64;
+        let interned_sizes = (leaf_keys.iter())
+            .filter(|&&index| get_type_bounds(aggregate.schema.field(index).data_type()).is_none())
+            .map(|&index| {
+                let value_bytes = self.context.estimate_value_bytes(input, key_expressions[index]);
+                distinct_counts[index].min(task_row_count) * (value_bytes + INTERNED_OVERHEAD_BYTES)
+            });
+        if INTERNED_COPY_COUNT * interned_sizes.sum::<f64>() > self.options.max_task_bytes {
+            return Ok(None);
+        }
         let (mut aggregates, mut result_columns, mut hidden_key_count) =
             (Vec::new(), Vec::new(), 0);
         for ((phase, argument), index) in phases.iter().zip(arguments).zip(first_result..) {

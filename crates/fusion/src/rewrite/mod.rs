@@ -38,6 +38,8 @@ pub trait PlanningContext {
     fn estimate_row_count(&self, plan: &LogicalPlan) -> f64;
     /// Estimates the number of distinct values of `expression` over the rows of `plan`.
     fn estimate_distinct_count(&self, plan: &LogicalPlan, expression: &Expr) -> f64;
+    /// Estimates the mean size of a value of `expression` over the rows of `plan`.
+    fn estimate_value_bytes(&self, plan: &LogicalPlan, expression: &Expr) -> f64;
     /// Estimates the difference between the highest and the lowest value of `expression`.
     fn estimate_value_span(&self, plan: &LogicalPlan, expression: &Expr) -> Option<f64>;
     /// Estimates the stored rows of `table` for each value of its column with `column_index`.
@@ -55,7 +57,8 @@ pub struct FusionOptions {
     pub is_combiner_enabled: bool,
     /// Whether to use the semi-join wherever it is valid, whatever the statistics say.
     pub is_semi_join_forced: bool,
-    /// The estimated size up to which a task may hold the rows of keys that have several.
+    /// The estimated size up to which a task may hold the rows of keys that have several, or the
+    /// distinct values of its grouping keys.
     pub max_task_bytes: f64,
 }
 

@@ -217,6 +217,10 @@ impl PlanningContext for Fixture {
         if self.estimate_row_count(plan) == PRICE_COUNT { PRICE_COUNT / 3.0 } else { 20_000.0 }
     }
 
+    fn estimate_value_bytes(&self, _: &LogicalPlan, _: &Expr) -> f64 {
+        8.0
+    }
+
     /// Distinct values are divided by value, except those of `item_id`, which are divided by hash.
     fn estimate_value_span(&self, _: &LogicalPlan, expression: &Expr) -> Option<f64> {
         expression.try_as_col().is_none_or(|column| column.name != "item_id").then_some(30_000.0)

@@ -24,7 +24,7 @@ use datafusion::physical_plan::aggregates::{AggregateExec, AggregateMode, Physic
 use datafusion::physical_plan::{ExecutionPlan, PhysicalExpr};
 use itertools::Itertools;
 use rumordb_execution::Routing;
-use rumordb_fusion::{FusedScanNode, accelerate_aggregate};
+use rumordb_fusion::FusedScanNode;
 
 use super::Distributor;
 use super::fragment::{Fragment, HashSplit, Location};
@@ -341,7 +341,7 @@ impl Aggregation {
         let (functions, schema) = (self.functions.clone(), self.input_schema.clone());
         let phase =
             Arc::new(AggregateExec::try_new(mode, group_by, functions, filters, input, schema)?);
-        if self.is_order_sensitive() { sort_input(phase) } else { Ok(accelerate_aggregate(phase)) }
+        if self.is_order_sensitive() { sort_input(phase) } else { Ok(phase) }
     }
 
     /// Returns whether a function has an `ORDER BY` that requires its rows in that order.

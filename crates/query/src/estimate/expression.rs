@@ -100,6 +100,41 @@ fn limit_result_count(
     }
 }
 
+/// Returns the mean size of the text `expression` over `columns`, if no function shortens it.
+#[recursive::recursive]
+pub(super) fn estimate_text_bytes(
+    expression: &Expr,
+    columns: &[ColumnEstimate],
+    schema: &DFSchema,
+) -> f64 {
+    if let Expr::Column(column) = expression {
+        return schema
+            .maybe_index_of_column(column)
+            .map_or(0.0, |index| columns[index].value_bytes);
+    } else if let Some(text) = expression.as_literal().and_then(|value| value.try_as_str()?) {
+        return text.len() as f64;
+    }
+    let mut operand_sizes = Vec::new();
+    let add_operand = |operand| {
+        operand_sizes.push(estimate_text_bytes(operand, columns, schema));
+        Ok(TreeNodeRecursion::Continue)
+    };
+    expression.apply_children(add_operand).ok();
+    let total_size = operand_sizes.iter().sum::<f64>();
+    match expression {
+        Expr::Case(_) => operand_sizes.into_iter().fold(0.0, f64::max),
+        Expr::ScalarFunction(call) => {
+            match (call.name(), call.args.get(1).and_then(Expr::as_literal)) {
+                ("repeat", Some(&ScalarValue::Int64(Some(count)))) => total_size * count as f64,
+                ("lpad" | "rpad", Some(&ScalarValue::Int64(Some(length)))) => length as f64,
+                ("md5", _) => 32.0,
+                _ => total_size,
+            }
+        }
+        _ => total_size,
+    }
+}
+
 /// Returns the typical number of values of `expression`, if it divides its operands into ranges.
 pub(super) fn count_ranges(expression: &Expr) -> Option<f64> {
     match expression {

@@ -318,12 +318,17 @@ impl Estimate {
         let distinct_count =
             estimate_group_count(&arguments, self.row_count).min(limit.unwrap_or(f64::INFINITY));
         let data_type = expression.get_type(schema).unwrap_or(DataType::Null);
+        let mut unknown = ColumnEstimate::unknown(distinct_count, &data_type);
+        if data_type.is_string() {
+            let text_bytes = expression::estimate_text_bytes(expression, &self.columns, schema);
+            unknown.value_bytes = unknown.value_bytes.max(text_bytes);
+        }
         ColumnEstimate {
             null_fraction: arguments.iter().map(|column| column.null_fraction).fold(0.0, f64::max),
             range: only_argument
                 .filter(|_| data_type.is_temporal())
                 .and_then(|column| column.range),
-            ..ColumnEstimate::unknown(distinct_count, &data_type)
+            ..unknown
         }
     }
 

@@ -49,6 +49,10 @@ impl PlanningContext for PlanningEnvironment<'_> {
         estimate.row_count / estimate.columns[column_index].distinct_count
     }
 
+    fn estimate_value_bytes(&self, plan: &LogicalPlan, expression: &Expr) -> f64 {
+        estimate_plan(plan, self.tables).estimate_expression(expression, plan.schema()).value_bytes
+    }
+
     fn estimate_value_span(&self, plan: &LogicalPlan, expression: &Expr) -> Option<f64> {
         let estimate =
             estimate_plan(plan, self.tables).estimate_expression(expression, plan.schema());

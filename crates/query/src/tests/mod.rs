@@ -3,6 +3,7 @@
 mod differential;
 mod fixture;
 mod large_clusters;
+mod large_operators;
 mod phrasings;
 mod plans;
 mod random_queries;

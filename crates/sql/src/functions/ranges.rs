@@ -18,7 +18,7 @@ use super::ordering::normalize_nan;
 
 /// The leading 32 bytes of a sort key, in a form that compares as the key does. A NUMERIC and a BIGINT
 /// take 26 bytes. Keys that differ only in later bytes have equal prefixes.
-pub type KeyPrefix = [u64; 4];
+type KeyPrefix = [u64; 4];
 
 /// Returns the aggregate call that collects the `keys` of a sample, for [`build_range_bounds`].
 pub fn build_key_sample(keys: &[SortExpr]) -> Result<Expr> {
@@ -52,7 +52,7 @@ fn list_key_arguments(keys: &[SortExpr]) -> Vec<Expr> {
 }
 
 /// Returns the prefix of the sort key of each row of `columns`.
-pub fn encode_key_prefixes(columns: &[SortColumn]) -> SqlResult<Vec<KeyPrefix>> {
+fn encode_key_prefixes(columns: &[SortColumn]) -> SqlResult<Vec<KeyPrefix>> {
     let describe_column = |column: &SortColumn| {
         let field = SortField::new_with_options(
             column.values.data_type().clone(),

@@ -1,0 +1,162 @@
+//! The groups that one thread of an aggregate holds in memory.
+
+use std::sync::Arc;
+
+use arrow::array::RecordBatch;
+use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
+use itertools::Itertools;
+use rumordb_kernels::{
+    FinalAggregator, GroupKey, Groups, IntegerVector, PartialAggregator, ValueInterner,
+    fits_64_bits,
+};
+use rumordb_types::SqlResult;
+
+use super::program::{AggregateProgram, Phase};
+use crate::TaskEnvironment;
+use crate::batch::{BATCH_ROW_COUNT, BatchEmitter};
+use crate::batch_size::RowSizes;
+
+/// The share of the memory limit that the groups may use, as a divisor.
+const MEMORY_SHARE_DIVISOR: usize = 8;
+const MAX_BYTE_COUNT: usize = 1 << 30;
+/// Larger groups of a partial phase would miss the caches.
+const MAX_PARTIAL_BYTE_COUNT: usize = 16 << 20;
+const MAX_PARTIAL_SLOT_COUNT: u32 = 1 << 17;
+
+pub struct GroupState {
+    program: Arc<AggregateProgram>,
+    aggregator: Aggregator,
+    /// For each key, unless it is an integer.
+    interners: Vec<Option<ValueInterner>>,
+    byte_limit: usize,
+    reservation: MemoryReservation,
+}
+
+enum Aggregator {
+    Partial(Box<PartialAggregator>),
+    Final(Box<FinalAggregator>),
+}
+
+impl GroupState {
+    pub fn new(program: Arc<AggregateProgram>, environment: &TaskEnvironment) -> SqlResult<Self> {
+        let create_interner = |data_type| {
+            (!fits_64_bits(data_type)).then(|| ValueInterner::new(data_type)).transpose()
+        };
+        let interners: Vec<_> = program.list_key_types().map(create_interner).try_collect()?;
+        let (key_count, functions) = (interners.len(), program.functions.clone());
+        let (aggregator, max_byte_count) = if program.phase == Phase::Partial {
+            let aggregator = PartialAggregator::new(key_count, functions, MAX_PARTIAL_SLOT_COUNT);
+            (Aggregator::Partial(aggregator.into()), MAX_PARTIAL_BYTE_COUNT)
+        } else {
+            (Aggregator::Final(FinalAggregator::new(key_count, functions).into()), MAX_BYTE_COUNT)
+        };
+        let memory_share = environment.get_executor().options.memory_limit / MEMORY_SHARE_DIVISOR;
+        let consumer = MemoryConsumer::new("groups of an aggregate").with_can_spill(true);
+        let reservation = consumer.register(environment.get_memory_pool());
+        let byte_limit = max_byte_count.min(memory_share);
+        Ok(Self { program, aggregator, interners, byte_limit, reservation })
+    }
+
+    /// Adds the rows of `batch`, at least one, and emits the groups that a partial phase passes on.
+    pub async fn add_batch(
+        &mut self,
+        batch: &RecordBatch,
+        emitter: &mut BatchEmitter,
+    ) -> SqlResult<()> {
+        let ((keys, arguments), row_count) = (self.program.evaluate_rows(batch)?, batch.num_rows());
+        let keys = keys.iter().zip(&mut self.interners).map(|(key, interner)| match interner {
+            Some(interner) => interner.intern_values(key),
+            None => IntegerVector::from_array(key),
+        });
+        let keys: Vec<_> = keys.map_ok(GroupKey::from).try_collect()?;
+        let finished_groups = match &mut self.aggregator {
+            Aggregator::Partial(aggregator) => {
+                aggregator.announce_rows(row_count);
+                aggregator.add_rows(row_count, &keys, &arguments)?;
+                aggregator.take_finished_groups()
+            }
+            Aggregator::Final(aggregator) => {
+                let functions = &self.program.functions;
+                return aggregator
+                    .add_groups(Groups::from_rows(row_count, keys, functions, &arguments));
+            }
+        };
+        for groups in self.split_into_batches(finished_groups) {
+            emitter.emit(self.convert_groups(&groups)?).await;
+        }
+        Ok(())
+    }
+
+    /// Returns whether the groups may stay in memory.
+    pub fn reserve_memory(&self) -> bool {
+        let byte_count = self.count_bytes();
+        byte_count <= self.byte_limit && self.reservation.try_resize(byte_count).is_ok()
+    }
+
+    /// Returns whether a partial phase has found that hashing leaves most of its rows.
+    pub fn has_stopped_hashing(&self) -> bool {
+        matches!(&self.aggregator, Aggregator::Partial(aggregator) if !aggregator.is_hashing_enabled())
+    }
+
+    /// Iterates over the output for all groups, and frees their memory as it goes.
+    pub fn into_batches(mut self) -> impl Iterator<Item = SqlResult<RecordBatch>> {
+        let mut pending_groups = Vec::new().into_iter();
+        std::iter::from_fn(move || {
+            if pending_groups.len() == 0 {
+                match self.take_groups() {
+                    Ok(groups) => pending_groups = self.split_into_batches(groups).into_iter(),
+                    Err(error) => return Some(Err(error)),
+                }
+            }
+            Some(self.convert_groups(&pending_groups.next()?))
+        })
+    }
+
+    /// Removes some of the groups, or returns none if none is left.
+    fn take_groups(&mut self) -> SqlResult<Vec<Groups>> {
+        self.reservation.resize(self.reservation.size().min(self.count_bytes()));
+        match &mut self.aggregator {
+            Aggregator::Partial(aggregator) => {
+                aggregator.finish_groups().map(|()| aggregator.take_finished_groups())
+            }
+            Aggregator::Final(aggregator) => aggregator.take_groups().map(Vec::from_iter),
+        }
+    }
+
+    fn count_bytes(&self) -> usize {
+        let interned_sizes = self.interners.iter().flatten().map(ValueInterner::get_byte_count);
+        interned_sizes.sum::<usize>()
+            + match &self.aggregator {
+                Aggregator::Partial(aggregator) => aggregator.get_byte_count(),
+                Aggregator::Final(aggregator) => aggregator.get_byte_count(),
+            }
+    }
+
+    /// Divides `groups` into pieces with a bounded number of rows and of bytes of text.
+    fn split_into_batches(&self, groups: Vec<Groups>) -> Vec<Groups> {
+        let mut batches = Vec::new();
+        for groups in groups.iter().flat_map(|groups| groups.split_groups(BATCH_ROW_COUNT)) {
+            let mut sizes = RowSizes::new(groups.group_count);
+            for (key, interner) in groups.keys.iter().zip(&self.interners) {
+                if let Some(interner) = interner.as_ref().filter(|found| found.has_long_values()) {
+                    let ids = key.values.to_indices(0, 0);
+                    sizes.add_column(ids.iter().map(|&id| interner.get_value_size(id)));
+                }
+            }
+            batches.extend(sizes.split_rows().into_iter().map(|slice| {
+                let (offset, row_count) = (slice.offset, slice.row_count);
+                groups.map_vectors(row_count, |values| values.slice_values(offset, row_count))
+            }));
+        }
+        batches
+    }
+
+    fn convert_groups(&self, groups: &Groups) -> SqlResult<RecordBatch> {
+        let keys = groups.keys.iter().zip(&self.interners).zip(self.program.list_key_types());
+        let keys = keys.map(|((key, interner), data_type)| match interner {
+            Some(interner) => interner.decode_ids(&key.values),
+            None => key.values.to_array(data_type),
+        });
+        self.program.build_output(keys.try_collect()?, groups)
+    }
+}

@@ -1,0 +1,129 @@
+//! The frame of each row of a window, and the aggregates of frames.
+
+use std::ops::Range;
+
+use arrow::array::{Decimal128Array, RecordBatch};
+use datafusion::common::ScalarValue;
+use datafusion::logical_expr::{WindowFrameBound, WindowFrameUnits};
+use datafusion::physical_plan::WindowExpr;
+use itertools::Itertools;
+use rumordb_kernels::{AggregateFunction, IntegerVector, pack_bits, zip_values};
+use rumordb_types::SqlResult;
+
+use super::list_key_runs;
+
+/// For each row, the index of the first row of its frame and the index after the last.
+pub struct Frames {
+    pub starts: Vec<u32>,
+    pub ends: Vec<u32>,
+    /// Whether each frame starts with its partition.
+    is_cumulative: bool,
+}
+
+impl Frames {
+    /// Returns `None` for a `RANGE` or `GROUPS` frame with an offset.
+    pub fn compute_frames(
+        function: &dyn WindowExpr,
+        rows: &RecordBatch,
+        partitions: &[Range<usize>],
+    ) -> SqlResult<Option<Self>> {
+        use WindowFrameBound::*;
+        let frame = function.get_window_frame();
+        let list_bounds = |bound: &WindowFrameBound, is_end: bool| -> SqlResult<_> {
+            let repeat_bounds = |runs: &[Range<usize>]| {
+                map_rows(runs, |run, _| if is_end { run.end } else { run.start } as u32)
+            };
+            let limit_offset = |offset: u64| offset.min(u32::MAX.into()) as isize;
+            let offset = match (bound, frame.units == WindowFrameUnits::Rows) {
+                _ if bound.is_unbounded() => return Ok(Some(repeat_bounds(partitions))),
+                (CurrentRow, false) => {
+                    return Ok(Some(repeat_bounds(&list_peers(function, rows)?)));
+                }
+                (CurrentRow, true) => 0,
+                (&Preceding(ScalarValue::UInt64(Some(offset))), true) => -limit_offset(offset),
+                (&Following(ScalarValue::UInt64(Some(offset))), true) => limit_offset(offset),
+                _ => return Ok(None),
+            };
+            Ok(Some(map_rows(partitions, |partition, row| {
+                let bound = row.saturating_add_signed(offset + isize::from(is_end));
+                bound.clamp(partition.start, partition.end) as u32
+            })))
+        };
+        let bounds =
+            list_bounds(&frame.start_bound, false)?.zip(list_bounds(&frame.end_bound, true)?);
+        Ok(bounds.map(|(starts, ends)| Self {
+            ends: zip_values(&starts, &ends, u32::max),
+            starts,
+            is_cumulative: frame.start_bound.is_unbounded(),
+        }))
+    }
+
+    /// Returns `function` of the `values` in each frame, unless that needs a general accumulator.
+    pub fn aggregate_values(
+        &self,
+        function: AggregateFunction,
+        values: &IntegerVector,
+    ) -> SqlResult<Option<IntegerVector>> {
+        let row_count = values.get_length();
+        let list_values = || (0..row_count).map(|row| values.get_value(row));
+        let counts = self.sum_values(list_values().map(|value| i64::from(value.is_some())));
+        let max_sum = values.get_bounds().get_magnitude().saturating_mul(row_count as u128);
+        let results = match function {
+            AggregateFunction::Count => return Ok(Some(IntegerVector::from_integers(counts))),
+            AggregateFunction::Sum if max_sum <= i128::MAX as u128 => {
+                self.sum_values(list_values().map(Option::unwrap_or_default))
+            }
+            AggregateFunction::Min if self.is_cumulative => self.fold_values(values, i128::min),
+            AggregateFunction::Max if self.is_cumulative => self.fold_values(values, i128::max),
+            _ => return Ok(None),
+        };
+        let nulls = Some(pack_bits(&counts, |count| count > 0).into());
+        IntegerVector::from_array(&Decimal128Array::new(results.into(), nulls)).map(Some)
+    }
+
+    /// Computes the sum of each frame as the difference of two running totals.
+    fn sum_values<T>(&self, values: impl Iterator<Item = T>) -> Vec<T>
+    where
+        T: Copy + Default + std::ops::AddAssign + std::ops::Sub<Output = T>,
+    {
+        let (mut total, mut totals) = (T::default(), vec![T::default()]);
+        totals.extend(values.map(|value| {
+            total += value;
+            total
+        }));
+        zip_values(&self.starts, &self.ends, |start, end| {
+            totals[end as usize] - totals[start as usize]
+        })
+    }
+
+    /// Folds the `values` of cumulative frames, each of which continues the previous one.
+    fn fold_values(&self, values: &IntegerVector, combine: fn(i128, i128) -> i128) -> Vec<i128> {
+        let (mut folded_rows, mut result) = (0..0, None);
+        let fold_frame = |(&start, &end): (&u32, &u32)| {
+            if start != folded_rows.start {
+                (folded_rows, result) = (start..start, None);
+            }
+            let new_rows = std::mem::replace(&mut folded_rows.end, end)..end;
+            let new_values = new_rows.filter_map(|row| values.get_value(row as usize));
+            result = new_values.chain(result).reduce(combine);
+            result.unwrap_or(0)
+        };
+        self.starts.iter().zip(&self.ends).map(fold_frame).collect()
+    }
+}
+
+/// Returns the ranges of `rows` that are equal in the partition keys and sort keys of `function`.
+pub fn list_peers(function: &dyn WindowExpr, rows: &RecordBatch) -> SqlResult<Vec<Range<usize>>> {
+    let sort_keys = function.order_by().iter().map(|key| &key.expr);
+    list_key_runs(&function.partition_by().iter().chain(sort_keys).cloned().collect_vec(), rows)
+}
+
+/// Returns `function` of each row of the adjacent `runs`, which it receives after its run.
+pub fn map_rows<T>(
+    runs: &[Range<usize>],
+    mut function: impl FnMut(&Range<usize>, usize) -> T,
+) -> Vec<T> {
+    let mut results = Vec::with_capacity(runs.last().map_or(0, |run| run.end));
+    runs.iter().for_each(|run| results.extend(run.clone().map(|row| function(run, row))));
+    results
+}

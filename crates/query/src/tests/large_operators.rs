@@ -1,0 +1,111 @@
+//! Compares aggregates, sorts and windows over many batches with single-process DataFusion.
+
+use itertools::{Itertools, iproduct};
+use rumordb_execution::ExecutorOptions;
+
+use super::fixture::{Fixture, TINY_THRESHOLDS};
+use super::tables::generate_tables;
+use crate::distribute::Thresholds;
+use crate::{JoinStrategy, QuerySettings};
+
+/// Runs `queries` without fused scans, on two nodes with `memory_limit` bytes and 900 sales per `scale`.
+async fn compare_queries(
+    thresholds: Thresholds,
+    memory_limit: usize,
+    scale: i64,
+    queries: impl IntoIterator<Item: AsRef<str>>,
+) {
+    let directory = tempfile::tempdir().unwrap();
+    let spill_directory = Some(directory.path().to_owned());
+    let options = ExecutorOptions {
+        query_thread_count: 2,
+        memory_limit,
+        spill_directory,
+        ..Default::default()
+    };
+    let fixture = Fixture::start_with_options(2, thresholds, options, generate_tables(scale)).await;
+    let settings = QuerySettings { join_strategy: JoinStrategy::Shuffle, ..Default::default() };
+    for sql in queries {
+        let sql = sql.as_ref();
+        let results = [fixture.run_query(sql, settings).await, fixture.run_reference(sql).await];
+        let [mut actual, mut expected] = results.map(|rows| rows.expect(sql));
+        if !sql.contains("sales ORDER BY") {
+            actual.sort();
+            expected.sort();
+        }
+        let difference = actual
+            .iter()
+            .zip_longest(&expected)
+            .find(|rows| rows.clone().left() != rows.clone().right());
+        assert!(difference.is_none() && !expected.is_empty(), "{sql}: {difference:?}");
+    }
+    fixture.shutdown().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn aggregates_that_spill_equal_the_reference() {
+    // The groups of one thread may take an eighth of the limit, and each key needs several times that.
+    let keys = [
+        "nullif(id % 29000, 5) * 1000003",
+        "nullif(id % 9000, 5), tag",
+        "repeat(tag, 20) || id % 7000",
+        "(id % 30000)::numeric * 100000000000000000000, quantity > 2",
+        "md5((id % 25000)::text)::uuid",
+    ];
+    let calls = "count(*), count(tag), sum(amount), min(quantity), max(k), \
+        sum(100 / (quantity - 2)) FILTER (WHERE quantity > 2), count(*) FILTER (WHERE k > 9)";
+    let queries = keys.map(|key| format!("SELECT {key}, {calls} FROM sales GROUP BY {key}"));
+    compare_queries(TINY_THRESHOLDS, 1 << 20, 50, queries).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn partial_aggregate_that_stops_hashing_equals_the_reference() {
+    // The groups are nearly unique, but the planner adds a combiner because `k` is skewed.
+    let sql = "SELECT count(*), sum(n * n), sum(total * n) FROM (SELECT count(*) AS n, sum(s.quantity) AS total \
+        FROM sales s, stores t GROUP BY CASE WHEN s.k = 7 THEN 0 ELSE s.id * 1000003 + t.id END, s.k) g";
+    compare_queries(TINY_THRESHOLDS, 1 << 30, 30, [sql]).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn sorts_equal_the_reference() {
+    let orderings = [
+        "k DESC, tag NULLS FIRST, id",
+        "quantity > 2, -amount::float8, amount::real, id DESC",
+        "repeat(tag, 20) || k DESC NULLS LAST, id",
+    ];
+    let queries = iproduct!(orderings, ["", "LIMIT 1500", "OFFSET 30000 LIMIT 2"])
+        .map(|(ordering, limit)| format!("SELECT id, tag FROM sales ORDER BY {ordering} {limit}"));
+    compare_queries(Thresholds::new(1 << 30), 1 << 30, 40, queries).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn windows_equal_the_reference() {
+    let calls = [
+        "row_number() OVER t, rank() OVER p, dense_rank() OVER p, ntile(3) OVER t, lag(amount) OVER t, \
+         lead(quantity, 2, -1) OVER t, lag(id, -3) OVER t, sum(quantity) OVER p, count(tag) OVER p, \
+         max(quantity) OVER t, first_value(k) OVER t, count(*) OVER w, min(amount) OVER w",
+        "sum(amount) OVER (t ROWS BETWEEN 2 PRECEDING AND 1 FOLLOWING), \
+         count(quantity) OVER (t ROWS BETWEEN 2 FOLLOWING AND 4 FOLLOWING), \
+         min(quantity) OVER (t ROWS BETWEEN UNBOUNDED PRECEDING AND 2 PRECEDING), \
+         last_value(k) OVER (t ROWS BETWEEN 3 PRECEDING AND 1 PRECEDING)",
+        "lag(tag) OVER t, sum(quantity) FILTER (WHERE k > 9) OVER t",
+    ];
+    let queries = iproduct!(calls, ["k", "id < 100"]).map(|(calls, keys)| {
+        format!(
+            "SELECT id, {calls} FROM sales \
+             WINDOW w AS (PARTITION BY {keys}), p AS (w ORDER BY tag), t AS (w ORDER BY tag, id)"
+        )
+    });
+    compare_queries(Thresholds::new(1 << 30), 1 << 30, 30, queries).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn rank_filters_that_sort_several_times_equal_the_reference() {
+    let queries = ["rank", "dense_rank"].map(|function| {
+        format!(
+            "SELECT * FROM (SELECT s.id, t.id AS store, {function}() OVER \
+             (PARTITION BY s.tag ORDER BY s.amount + t.id DESC) AS n FROM sales s, stores t) r WHERE n <= 3"
+        )
+    });
+    compare_queries(Thresholds::new(1 << 30), 1 << 30, 10, queries).await;
+}
