@@ -46,6 +46,8 @@ pub struct ScalingReport {
     pub idle: NodeCost,
     /// The time from the last commit until it was stable at every node.
     pub staleness: Duration,
+    /// The longest time during the writes for which a query at the last node lacked a commit.
+    pub max_staleness: Duration,
     pub vector_entry_count: usize,
     /// The size of the stable cut in a task or a session token.
     pub cut_byte_count: usize,
@@ -81,7 +83,9 @@ pub fn measure_scaling(
         load.run_for(Duration::from_secs(8));
     }
     write_for(&mut load, 4);
-    let ingest = measure_cost(&mut load, |load| write_for(load, 3));
+    let mut max_staleness = Duration::ZERO;
+    let ingest =
+        measure_cost(&mut load, |load| max_staleness = measure_staleness(load, rows_per_second));
     load.cluster.remove_faults();
     let staleness = load.wait_until_stable();
     load.run_for(Duration::from_secs(3));
@@ -92,9 +96,27 @@ pub fn measure_scaling(
         ingest,
         idle,
         staleness,
+        max_staleness,
         vector_entry_count: cut.vector.iter().len(),
         cut_byte_count: postcard::to_vec(&view.get_bases().compact_cut(cut)).unwrap().len(),
     }
+}
+
+/// Writes for 3 s, and returns [`ScalingReport::max_staleness`].
+fn measure_staleness(load: &mut RetailLoad, rows_per_second: u64) -> Duration {
+    const STEPS_PER_SECOND: u32 = 20;
+    let (mut samples, mut staleness) = (Vec::new(), Duration::ZERO);
+    for _ in 0..3 * STEPS_PER_SECOND {
+        samples.push((load.cluster.now, load.acknowledged.clone()));
+        load.write_rows(
+            rows_per_second.div_ceil(STEPS_PER_SECOND.into()),
+            Duration::from_secs(1) / STEPS_PER_SECOND,
+        );
+        staleness = staleness.max(load.cluster.now - samples[0].0);
+        let view = load.cluster.get_view(NodeId(load.cluster.nodes.len() as u16 - 1)).unwrap();
+        samples.retain(|(_, commits)| !view.get_readable_cut().vector.covers(commits));
+    }
+    staleness
 }
 
 fn measure_cost(load: &mut RetailLoad, run: impl FnOnce(&mut RetailLoad)) -> NodeCost {

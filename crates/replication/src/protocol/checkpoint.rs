@@ -176,7 +176,7 @@ impl Checkpointer {
         let &mut (start_time, _) =
             self.write_start.get_or_insert((context.now, context.unix_microseconds));
         context.is_due(start_time + NOTICE_DELAY);
-        self.next_write_time = context.now + context.topology.push_interval / 5;
+        self.next_write_time = context.now + context.topology.get_gossip_interval();
         let mut checkpoint = self.build_checkpoint(current);
         if base == self.stored_base {
             checkpoint.layers = Layers::default();

@@ -12,6 +12,7 @@ use rumordb_types::{NodeId, OriginId, PartitionId, SqlResult};
 use super::followers::Followers;
 use super::peers::Peers;
 use super::proxies::{Proxies, is_awaited_by_read};
+use super::push_routes::Grid;
 use super::rate_limiter::RateLimiter;
 use super::{Action, Lane, Message, RequestId, Response, SetId, Time, Topology};
 use crate::ReplicationOptions;
@@ -32,6 +33,7 @@ pub(super) struct Context {
     pub peers: Peers,
     pub followers: Followers,
     pub proxies: Proxies,
+    pub grid: Grid,
     pub rate_limiter: RateLimiter,
     /// The unit of the sizes of transfers and queues, in bytes.
     pub buffer_size: u64,
@@ -61,6 +63,7 @@ impl Context {
             peers: Peers::new(node, &topology),
             followers: Followers::default(),
             proxies: Proxies::default(),
+            grid: Grid::new(node, &topology),
             rate_limiter: RateLimiter::new(options),
             buffer_size: options.compute_buffer_size(),
             topology,

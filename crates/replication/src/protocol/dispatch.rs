@@ -261,7 +261,9 @@ impl Protocol {
                 let pushes = pushes.into_iter().filter(|push| is_local(push.set));
                 pushes.for_each(|push| self.relay.queue_push(sender, push));
             }
+            Message::RoutedPushes(pushes) => self.router.queue_pushes(context.now, sender, pushes),
             Message::PushReplies(replies) => {
+                let replies = self.router.take_replies(context, sender, replies);
                 for PushReply { id, set, origin, sequences } in replies {
                     if let Some(pusher) =
                         self.holders.get_mut(&origin).and_then(|holder| holder.pusher.as_mut())

@@ -32,24 +32,48 @@ impl Entry {
     fn get_rank(&self) -> (bool, u64) {
         (self.is_sealed, if self.is_sealed { u64::MAX - self.sequence } else { self.sequence })
     }
+
+    /// The higher rank wins. On a tie, a node lags only if both entries say so.
+    fn merge(&mut self, other: &Self) -> bool {
+        match other.get_rank().cmp(&self.get_rank()) {
+            Ordering::Less => false,
+            Ordering::Equal => {
+                let is_later = other.timestamp > self.timestamp;
+                self.timestamp = self.timestamp.max(other.timestamp);
+                intersect_lagging(self, other) | is_later
+            }
+            Ordering::Greater => {
+                *self = other.clone();
+                true
+            }
+        }
+    }
 }
 
-/// The published commits of each origin.
+/// The published commits of each origin, sorted by origin.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Frontier(BTreeMap<OriginId, Entry>);
+pub struct Frontier(Vec<(OriginId, Entry)>);
 
 impl Frontier {
     pub(crate) fn get_sequence(&self, origin: OriginId) -> u64 {
-        self.0.get(&origin).map_or(0, |entry| entry.sequence)
+        self.get_entry(origin).map_or(0, |entry| entry.sequence)
     }
 
     pub(crate) fn get_entry(&self, origin: OriginId) -> Option<&Entry> {
-        self.0.get(&origin)
+        self.find_index(origin).ok().map(|index| &self.0[index].1)
+    }
+
+    fn find_index(&self, origin: OriginId) -> Result<usize, usize> {
+        self.0.binary_search_by_key(&origin, |entry| entry.0)
+    }
+
+    fn iter_mut(&mut self) -> impl Iterator<Item = (OriginId, &mut Entry)> {
+        self.0.iter_mut().map(|(origin, entry)| (*origin, entry))
     }
 
     /// Returns whether `commit` is published or void.
     pub(crate) fn covers_commit(&self, commit: CommitId) -> bool {
-        let entry = self.0.get(&commit.origin);
+        let entry = self.get_entry(commit.origin);
         entry.is_some_and(|entry| entry.is_sealed || entry.sequence >= commit.sequence)
     }
 
@@ -63,7 +87,14 @@ impl Frontier {
     }
 
     pub(crate) fn iter(&self) -> impl Iterator<Item = (OriginId, &Entry)> {
-        self.0.iter().map(|(&origin, entry)| (origin, entry))
+        self.0.iter().map(|(origin, entry)| (*origin, entry))
+    }
+
+    /// Returns the timestamp of the last commit of `node`. Its origins are adjacent.
+    pub(crate) fn find_last_timestamp(&self, node: NodeId) -> HybridTimestamp {
+        let entries = &self.0[self.0.partition_point(|entry| entry.0.get_node() < node)..];
+        let entries = entries.iter().take_while(|entry| entry.0.get_node() == node);
+        entries.map(|(_, entry)| entry.timestamp).max().unwrap_or_default()
     }
 
     pub(crate) fn build_vector(&self) -> VersionVector {
@@ -77,7 +108,7 @@ impl Frontier {
     }
 
     pub(crate) fn build_cut(&self) -> Cut {
-        let timestamp = self.0.values().map(|entry| entry.timestamp).max().unwrap_or_default();
+        let timestamp = self.iter().map(|(_, entry)| entry.timestamp).max().unwrap_or_default();
         Cut { vector: self.build_vector(), timestamp }
     }
 
@@ -99,38 +130,38 @@ impl Frontier {
     /// Returns the nodes that lag in any entry.
     pub(crate) fn collect_lagging_nodes(&self) -> NodeSet {
         let mut nodes = NodeSet::default();
-        self.0.values().for_each(|entry| nodes.unite(&entry.lagging));
+        self.iter().for_each(|(_, entry)| nodes.unite(&entry.lagging));
         nodes
     }
 
     /// Merges all entries of `other`, and returns whether anything changed.
     pub(crate) fn merge(&mut self, other: &Self) -> bool {
-        other
-            .iter()
-            .fold(false, |is_changed, (origin, entry)| self.merge_entry(origin, entry) | is_changed)
-    }
-
-    /// The higher rank wins. On a tie, a node lags only if both entries say so.
-    pub(crate) fn merge_entry(&mut self, origin: OriginId, other: &Entry) -> bool {
-        let entry = self.0.entry(origin).or_default();
-        match other.get_rank().cmp(&entry.get_rank()) {
-            Ordering::Less => false,
-            Ordering::Equal => {
-                let is_later = other.timestamp > entry.timestamp;
-                entry.timestamp = entry.timestamp.max(other.timestamp);
-                intersect_lagging(entry, other) | is_later
-            }
-            Ordering::Greater => {
-                *entry = other.clone();
-                true
+        let (mut is_changed, mut additions) = (false, Self::default());
+        for pair in self.iter_mut().merge_join_by(other.iter(), |own, other| own.0.cmp(&other.0)) {
+            match pair.left_and_right() {
+                (Some((_, entry)), Some((_, other))) => is_changed |= entry.merge(other),
+                (_, other) => additions.0.extend(other.map(|(id, entry)| (id, entry.clone()))),
             }
         }
+        if !additions.0.is_empty() {
+            (*self, is_changed) = (self.apply_changes(&additions), true);
+        }
+        is_changed
+    }
+
+    /// Merges one entry, and returns whether anything changed.
+    pub(crate) fn merge_entry(&mut self, origin: OriginId, other: &Entry) -> bool {
+        match self.find_index(origin) {
+            Ok(index) => return self.0[index].1.merge(other),
+            Err(index) => self.0.insert(index, (origin, other.clone())),
+        }
+        true
     }
 
     /// Removes the lagging nodes that have caught up according to `newer`, which covers `self`.
     pub(crate) fn refine_lagging(&mut self, newer: &Self) {
-        for (origin, entry) in &mut self.0 {
-            if let Some(other) = newer.0.get(origin) {
+        for pair in self.iter_mut().merge_join_by(newer.iter(), |own, other| own.0.cmp(&other.0)) {
+            if let Some(((_, entry), (_, other))) = pair.both() {
                 intersect_lagging(entry, other);
             }
         }
@@ -139,29 +170,30 @@ impl Frontier {
     /// Replaces the entries that hold commits which `newer` has declared void.
     pub(crate) fn adopt_seals(self: &mut Arc<Self>, newer: &Self) {
         for (origin, entry) in newer.iter().filter(|(_, entry)| entry.is_sealed) {
-            if self.get_sequence(origin) > entry.sequence {
-                Arc::make_mut(self).0.insert(origin, entry.clone());
+            if let Ok(index) = self.find_index(origin)
+                && self.0[index].1.sequence > entry.sequence
+            {
+                Arc::make_mut(self).0[index].1 = entry.clone();
             }
         }
     }
 
     /// Makes all of `nodes` lag in every entry.
     pub(crate) fn set_lagging_nodes(&mut self, nodes: &Arc<NodeSet>) {
-        self.0.values_mut().for_each(|entry| entry.lagging = nodes.clone());
+        self.iter_mut().for_each(|(_, entry)| entry.lagging = nodes.clone());
     }
 
     /// Removes the nodes outside `nodes` from every entry, and returns whether there were any.
     pub(crate) fn retain_lagging_nodes(&mut self, nodes: NodeSet) -> bool {
         let filter = Entry { lagging: Arc::new(nodes), ..Entry::default() };
-        self.0
-            .values_mut()
-            .fold(false, |is_changed, entry| intersect_lagging(entry, &filter) | is_changed)
+        self.iter_mut()
+            .fold(false, |is_changed, (_, entry)| intersect_lagging(entry, &filter) | is_changed)
     }
 
     /// Removes `node` from the entries that `held` covers, and returns whether there were any.
     pub(crate) fn remove_lagging_node(&mut self, node: NodeId, held: &VersionVector) -> bool {
         let mut is_changed = false;
-        for (&origin, entry) in &mut self.0 {
+        for (origin, entry) in self.iter_mut() {
             if entry.lagging.contains(node) && held.get_sequence(origin) >= entry.sequence {
                 Arc::make_mut(&mut entry.lagging).remove(node);
                 is_changed = true;
@@ -173,7 +205,18 @@ impl Frontier {
 
 impl<'a> FromIterator<(OriginId, &'a Entry)> for Frontier {
     fn from_iter<I: IntoIterator<Item = (OriginId, &'a Entry)>>(entries: I) -> Self {
-        Self(entries.into_iter().map(|(origin, entry)| (origin, entry.clone())).collect())
+        entries.into_iter().map(|(origin, entry)| (origin, entry.clone())).collect()
+    }
+}
+
+/// Of several entries of one origin, the last one counts.
+impl FromIterator<(OriginId, Entry)> for Frontier {
+    fn from_iter<I: IntoIterator<Item = (OriginId, Entry)>>(entries: I) -> Self {
+        let entries = Vec::from_iter(entries);
+        match entries.is_sorted_by(|left, right| left.0 < right.0) {
+            true => Self(entries),
+            false => Self(BTreeMap::from_iter(entries).into_iter().collect()),
+        }
     }
 }
 
@@ -192,12 +235,14 @@ const SEALED_FLAG: usize = 1 << 31;
 impl Serialize for Frontier {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         let (mut sets, mut entries) = EncodedFrontier::default();
-        let (mut indices, mut timestamp) = (BTreeMap::new(), 0);
+        let (mut indices, mut index, mut timestamp) = (BTreeMap::new(), 0, 0);
         for (origin, entry) in self.iter() {
-            let index = *indices.entry(&entry.lagging).or_insert_with(|| {
-                sets.push(entry.lagging.clone());
-                sets.len() - 1
-            });
+            if sets.get(index) != Some(&entry.lagging) {
+                index = *indices.entry(&entry.lagging).or_insert_with(|| {
+                    sets.push(entry.lagging.clone());
+                    sets.len() - 1
+                });
+            }
             let flag = if entry.is_sealed { SEALED_FLAG } else { 0 };
             let difference = entry.timestamp.0.wrapping_sub(timestamp) as i64;
             timestamp = entry.timestamp.0;
@@ -217,7 +262,7 @@ impl<'de> Deserialize<'de> for Frontier {
             Some((origin, Entry { sequence, timestamp, lagging, is_sealed: index >= SEALED_FLAG }))
         };
         let entries = entries.into_iter().map(decode_entry).collect::<Option<_>>();
-        entries.map(Self).ok_or_else(|| serde::de::Error::custom("a set index is out of range"))
+        entries.ok_or_else(|| serde::de::Error::custom("a set index is out of range"))
     }
 }
 
@@ -237,7 +282,8 @@ pub(super) mod tests {
             timestamp: HybridTimestamp(timestamp),
             lagging: Arc::new(lagging.into_iter().map(NodeId).collect()),
         });
-        prop::collection::btree_map((0..4u64).prop_map(OriginId), entry, 0..4).prop_map(Frontier)
+        prop::collection::btree_map((0..4u64).prop_map(OriginId), entry, 0..4)
+            .prop_map(Frontier::from_iter)
     }
 
     fn merge_frontiers(frontiers: &[&Frontier]) -> Frontier {

@@ -1,8 +1,9 @@
 //! Spreads the frontier and the nodes' states: recovering, or holding overdue commits.
 //!
-//! After a change, a node sends its whole state to two of its fingers per round, until each finger
+//! After a change, a node sends its whole state to one of its fingers per round, until each finger
 //! has it. The fingers are the responsive nodes at distances 1, 2, 4, ... in id order, so a change
-//! reaches all n nodes in about log n rounds over log n connections per node.
+//! reaches all n nodes in about log n rounds over log n connections per node. Rounds are faster after
+//! an idle period, since the nodes of a large cluster publish at the same time.
 //!
 //! Every node also asks the others for their states, one every few seconds, which repairs losses. If a
 //! node that is up does not answer, some links have failed and the fingers may not connect the
@@ -23,7 +24,10 @@ use super::message::Gossip;
 use super::topology::LayoutVersions;
 use crate::LayoutPhase;
 
-const FAN_OUT: usize = 2;
+/// The sustained number of rounds in a gossip interval. A burst has twice that rate.
+const ROUNDS_PER_INTERVAL: u32 = 2;
+/// The number of unused rounds that a burst may make up for.
+const BURST_ROUND_COUNT: u32 = 8;
 const IDLE_EXCHANGE_INTERVAL: Duration = Duration::from_secs(4);
 const BUSY_EXCHANGE_INTERVAL: Duration = Duration::from_secs(2);
 const FAST_EXCHANGE_INTERVAL: Duration = Duration::from_millis(150);
@@ -40,6 +44,8 @@ pub(super) struct Gossiper {
     informed_count: Option<usize>,
     next_finger: usize,
     next_round_time: Duration,
+    /// When the next round would start at the sustained rate.
+    sustained_round_time: Duration,
     last_exchange_time: Duration,
     /// The value of `frontier_version` at that time.
     exchanged_version: u64,
@@ -60,6 +66,7 @@ impl Gossiper {
             informed_count: Some(0),
             next_finger: 0,
             next_round_time: Duration::ZERO,
+            sustained_round_time: Duration::ZERO,
             last_exchange_time: context.now,
             exchanged_version: 0,
             exchange_nodes: Vec::new(),
@@ -208,8 +215,12 @@ impl Gossiper {
         let mut receivers: Vec<_> =
             self.questions.extract_if(.., is_answered).map(|((node, _), _)| node).collect();
         if self.informed_count.is_some() && context.is_due(self.next_round_time) {
-            self.next_round_time = context.start_timer(context.topology.get_gossip_interval());
-            receivers.extend(self.choose_fingers(context));
+            let delay = context.topology.get_gossip_interval() / ROUNDS_PER_INTERVAL;
+            let burst_start = context.now.saturating_sub(BURST_ROUND_COUNT * delay);
+            self.sustained_round_time = self.sustained_round_time.max(burst_start) + delay;
+            self.next_round_time = self.sustained_round_time.max(context.now + delay / 2);
+            context.is_due(self.next_round_time);
+            receivers.extend(self.choose_finger(context));
         }
         for node in receivers {
             self.send_state(context, node);
@@ -257,18 +268,14 @@ impl Gossiper {
         }
     }
 
-    fn choose_fingers(&mut self, context: &Context) -> Vec<NodeId> {
+    fn choose_finger(&mut self, context: &Context) -> Option<NodeId> {
         let nodes = context.topology.list_nodes();
         let ring: Vec<_> = nodes.filter(|&node| context.peers.is_responsive(node)).collect();
         let own_index = ring.partition_point(|&node| node < context.node);
         let finger_count = ring.len().next_power_of_two().ilog2() as usize;
-        let fingers = (0..FAN_OUT.min(finger_count)).map(|_| {
-            self.next_finger = (self.next_finger + 1) % finger_count;
-            ring[(own_index + (1 << self.next_finger)) % ring.len()]
-        });
-        let fingers: Vec<_> = fingers.collect();
-        let informed_count = self.informed_count.map(|count| count + fingers.len());
+        let informed_count = self.informed_count.map(|count| count + 1);
         self.informed_count = informed_count.filter(|&count| count < finger_count);
-        fingers
+        self.next_finger = (self.next_finger + 1).checked_rem(finger_count)?;
+        Some(ring[(own_index + (1 << self.next_finger)) % ring.len()])
     }
 }

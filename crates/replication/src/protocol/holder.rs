@@ -209,7 +209,7 @@ impl Holder {
         let end = self.held.find_contiguous_end(published);
         let is_new = !frontier.covers_commit(CommitId { origin: self.origin, sequence: end });
         let pusher = self.pusher.as_ref().filter(|_| is_new && end > published)?;
-        let mut sequence = end.min(pusher.find_pushed_sequence(context));
+        let mut sequence = end.min(pusher.find_pushed_sequence(context, published)?);
         if let Some((last_sequence, dependency)) = missing_dependency
             && last_sequence < sequence
         {

@@ -140,6 +140,8 @@ pub enum Message {
 
     /// An encoded message from `source` to `target`. Any other receiver passes it on.
     Proxied { source: NodeId, target: NodeId, encoding: Bytes },
+    /// Asks a router to deliver each push to the replica next to it, and to return the replies.
+    RoutedPushes(Vec<(NodeId, Push)>),
 }
 
 impl Message {
@@ -192,6 +194,13 @@ pub struct Push {
     pub(crate) set: SetId,
     pub(crate) lane: Lane,
     pub(crate) range: PushedRange,
+}
+
+impl Push {
+    /// Returns the bytes of its deltas.
+    pub(super) fn get_size(&self) -> usize {
+        self.range.payload.as_ref().map_or(0, CompressedDeltas::get_size)
+    }
 }
 
 /// The durable sequence of `origin` at each replica that has answered the push `id` in time.

@@ -25,7 +25,10 @@ use super::context::Context;
 use super::{Lane, Message};
 use crate::batch::Batch;
 
-const HEDGE_DELAY: Duration = Duration::from_millis(8);
+/// The delay of a hedge doubles whenever the first mirror still replies first, and else halves. If all
+/// nodes are busy, hedges would only double their load.
+const MIN_HEDGE_DELAY: Duration = Duration::from_millis(8);
+const MAX_HEDGE_DELAY: Duration = Duration::from_millis(128);
 /// How long new batches go to two mirrors after a hedge.
 const HEDGE_DURATION: Duration = Duration::from_millis(50);
 
@@ -48,6 +51,7 @@ pub(super) struct Mirrors {
     batches: VecDeque<UnconfirmedBatch>,
     /// Whether the current origins have unconfirmed batches that `batches` lacks.
     is_abandoned: bool,
+    hedge_delay: Duration,
     hedge_end: Duration,
     /// When each mirror is overdue, unless it replies to anything.
     reply_deadlines: BTreeMap<NodeId, Duration>,
@@ -66,7 +70,9 @@ struct UnconfirmedBatch {
 }
 
 struct Wait {
-    hedge_time: Duration,
+    start_time: Duration,
+    /// The only mirror of the batch before a hedge, until any mirror confirms the batch.
+    late_mirror: Option<(NodeId, CommitId)>,
     phase: Phase,
     deadline: Duration,
     search_count: u32,
@@ -88,6 +94,7 @@ impl Mirrors {
             lane,
             batches,
             is_abandoned: false,
+            hedge_delay: MIN_HEDGE_DELAY,
             hedge_end,
             reply_deadlines,
             wait: None,
@@ -170,6 +177,7 @@ impl Mirrors {
         self.reply_deadlines.remove(&node);
         context.peers.is_isolated = false;
         self.record_answer();
+        self.adapt_hedge_delay(node, end);
         let has_origin = |other: &UnconfirmedBatch| other.batch.origin == end.origin;
         self.batches.retain(|other| !has_origin(other) || other.batch.get_end() > end.sequence);
         let is_sent = |other: &UnconfirmedBatch| other.receivers.contains(&node);
@@ -178,6 +186,17 @@ impl Mirrors {
             if has_origin(&self.batches[index]) && !is_sent(&self.batches[index]) {
                 self.send_copy(context, node, index);
             }
+        }
+    }
+
+    fn adapt_hedge_delay(&mut self, node: NodeId, end: CommitId) {
+        let is_confirmed = |(_, awaited): &mut (_, CommitId)| {
+            awaited.origin == end.origin && awaited.sequence <= end.sequence
+        };
+        let wait = self.wait.as_mut();
+        if let Some((mirror, _)) = wait.and_then(|wait| wait.late_mirror.take_if(is_confirmed)) {
+            let delay = if mirror == node { self.hedge_delay * 2 } else { self.hedge_delay / 2 };
+            self.hedge_delay = delay.clamp(MIN_HEDGE_DELAY, MAX_HEDGE_DELAY);
         }
     }
 
@@ -221,7 +240,10 @@ impl Mirrors {
                 self.is_abandoned = true;
             }
         }
-        self.wait = None;
+        // Quick replies show that the nodes are no longer busy.
+        if self.wait.take().is_none_or(|wait| context.now < wait.start_time + MIN_HEDGE_DELAY) {
+            self.hedge_delay = MIN_HEDGE_DELAY.max(self.hedge_delay * 7 / 8);
+        }
         true
     }
 
@@ -230,14 +252,20 @@ impl Mirrors {
         let wait = self.wait.get_or_insert_with(|| {
             let weight = sum_weights(self.batches.range(..=index));
             Wait {
-                hedge_time: context.now + HEDGE_DELAY,
+                start_time: context.now,
+                late_mirror: None,
                 phase: Phase::Mirrors,
                 deadline: context.now + self.lane.get_mirror_timeout(weight),
                 search_count: 0,
                 vacancy_count: 0,
             }
         });
-        if context.is_due(wait.hedge_time) {
+        if context.is_due(wait.start_time + self.hedge_delay) {
+            let UnconfirmedBatch { batch, receivers, .. } = &self.batches[index];
+            if let [node] = receivers[..] {
+                wait.late_mirror =
+                    Some((node, CommitId { origin: batch.origin, sequence: batch.get_end() }));
+            }
             self.hedge_batches(context);
         }
         let Some(wait) = &mut self.wait else { return false };

@@ -8,7 +8,7 @@
 //! lost message needs no other handling than a deadline. A commit passes the parts in this order:
 //!
 //! 1. `writer`, `origins` and `mirrors` make it durable twice and acknowledge it.
-//! 2. `holder`, `push_rounds`, `pusher`, `relay` and `replicas` bring it to the replicas of its partitions.
+//! 2. `holder`, `push_rounds`, `pusher`, `push_routes`, `relay` and `replicas` bring it to its replicas.
 //! 3. `frontier` and `gossip` publish it; `checkpoint`, `retained` and `view` make it visible.
 //! 4. `anti_entropy` and `cut_waiters` fetch it for the replicas that it has not reached.
 //! 5. `release` lets the log drop it. If the log is lost before that, `sealing` ends its origin.
@@ -43,6 +43,7 @@ mod origins;
 mod peers;
 mod proxies;
 mod push_rounds;
+mod push_routes;
 mod pusher;
 mod rate_limiter;
 mod recovery;
@@ -89,6 +90,7 @@ pub use self::log_import::LogRange;
 use self::log_import::{LogExporter, LogOffers};
 use self::message::Gossip;
 pub use self::message::{Message, PullRequest};
+use self::push_routes::Router;
 pub use self::recovery::RecoveredState;
 use self::recovery::{Progress, Recovery};
 use self::relay::Relay;
@@ -117,6 +119,7 @@ pub struct Protocol {
     /// When the next regular round of pushes of each lane starts.
     push_round_times: [Duration; 2],
     takeovers: Takeovers,
+    router: Router,
     relay: Relay,
     replicas: Replicas,
     anti_entropy: AntiEntropy,
@@ -182,6 +185,7 @@ impl Protocol {
             holders: recovered.origins.into_iter().map(build_holder).collect(),
             push_round_times: Default::default(),
             takeovers: Takeovers::default(),
+            router: Router::default(),
             relay: Relay::default(),
             anti_entropy: AntiEntropy::new(&context, &replicas),
             layout_change: LayoutChange::new(&context.topology),
@@ -337,6 +341,7 @@ impl Protocol {
     /// Forwards pushes, compares the replicas with the frontier, and fetches what they lack.
     fn advance_replicas(&mut self) {
         let Self { context, replicas, gossiper, .. } = self;
+        self.router.advance_routes(context);
         self.relay.advance_forwards(context);
         if self.compared_version != gossiper.get_frontier_version() {
             let held = replicas.get_held_vector(gossiper.get_frontier());

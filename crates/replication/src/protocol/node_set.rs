@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 /// A set of nodes. The last word is never zero, so equal sets are equal values, and the empty set
 /// allocates nothing.
-#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(from = "Vec<u64>")]
 pub(crate) struct NodeSet(Vec<u64>);
 
@@ -53,6 +53,13 @@ impl NodeSet {
 
     fn trim_words(&mut self) {
         while self.0.pop_if(|word| *word == 0).is_some() {}
+    }
+}
+
+/// Avoids `memcmp`, whose masked loads take over 100 ns on the dangling pointer of an empty `Vec`.
+impl PartialEq for NodeSet {
+    fn eq(&self, other: &Self) -> bool {
+        self.0.iter().eq(&other.0)
     }
 }
 

@@ -3,7 +3,7 @@
 //! The origins of a lane share their rounds. One job builds the deltas of a round, and the pushes for
 //! one replica travel in one message. That replica forwards them together, and answers with one message.
 
-use std::collections::BTreeMap;
+use std::collections::HashMap;
 
 use rumordb_network::TrafficClass;
 
@@ -29,7 +29,7 @@ impl Protocol {
                 None => false,
             };
         if is_round_due {
-            *round_time = context.now + context.topology.push_interval;
+            *round_time = context.compute_next_round_time();
         }
         let requests =
             holders.into_iter().filter_map(|holder| holder.start_transfers(context, is_round_due));
@@ -43,40 +43,42 @@ impl Protocol {
 
 /// Merges the small pushes among `actions` that have the same receiver, and likewise the replies.
 pub(super) fn merge_pushes(actions: Vec<Action>) -> Vec<Action> {
-    let measure_pushes = |pushes: &[Push]| {
-        pushes
-            .iter()
-            .flat_map(|push| &push.range.payload)
-            .map(|payload| payload.get_size())
-            .sum::<usize>()
-    };
-    let (mut merged, mut last_indices) = (Vec::with_capacity(actions.len()), BTreeMap::new());
+    let (mut merged, mut last_indices) = (Vec::with_capacity(actions.len()), HashMap::new());
     for mut action in actions {
-        if let Action::Send(
-            node,
-            TrafficClass::Delta,
-            message @ (Message::Pushes(_) | Message::PushReplies(_)),
-        ) = &mut action
-        {
-            let key = (*node, matches!(message, Message::Pushes(_)));
-            match (last_indices.get(&key).map(|&index: &usize| &mut merged[index]), message) {
-                (Some(Action::Send(_, _, Message::Pushes(earlier))), Message::Pushes(pushes))
-                    if measure_pushes(earlier) + measure_pushes(pushes) <= MAX_MERGED_SIZE =>
-                {
-                    earlier.append(pushes);
-                    continue;
-                }
-                (
-                    Some(Action::Send(_, _, Message::PushReplies(earlier))),
-                    Message::PushReplies(replies),
-                ) => {
-                    earlier.append(replies);
-                    continue;
-                }
-                _ => _ = last_indices.insert(key, merged.len()),
+        if let Action::Send(node, TrafficClass::Delta, message) = &mut action {
+            let key = (*node, std::mem::discriminant(message));
+            if let Some(Action::Send(_, _, earlier)) =
+                last_indices.get(&key).map(|&index: &usize| &mut merged[index])
+                && append_message(earlier, message)
+            {
+                continue;
             }
+            last_indices.insert(key, merged.len());
         }
         merged.push(action);
     }
     merged
+}
+
+/// Moves the contents of `later` into `earlier`, and returns whether that was possible.
+fn append_message(earlier: &mut Message, later: &mut Message) -> bool {
+    match (earlier, later) {
+        (Message::Pushes(earlier), Message::Pushes(later))
+            if is_mergeable(earlier.iter().chain(&*later)) =>
+        {
+            earlier.append(later)
+        }
+        (Message::RoutedPushes(earlier), Message::RoutedPushes(later))
+            if is_mergeable(earlier.iter().chain(&*later).map(|(_, push)| push)) =>
+        {
+            earlier.append(later)
+        }
+        (Message::PushReplies(earlier), Message::PushReplies(later)) => earlier.append(later),
+        _ => return false,
+    }
+    true
+}
+
+fn is_mergeable<'a>(pushes: impl Iterator<Item = &'a Push>) -> bool {
+    pushes.map(Push::get_size).sum::<usize>() <= MAX_MERGED_SIZE
 }

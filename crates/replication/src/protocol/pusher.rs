@@ -91,6 +91,7 @@ enum StreamState {
 struct Push {
     id: u64,
     head: NodeId,
+    router: Option<NodeId>,
     start_time: Duration,
     question_time: Duration,
     deadline: Duration,
@@ -186,11 +187,17 @@ impl Pusher {
     fn expire_pushes(&mut self, context: &mut Context) {
         for stream in self.streams.values_mut() {
             let StreamState::Pushing(push) = &mut stream.state else { continue };
-            if context.peers.is_down(push.head) || context.is_due(push.deadline) {
-                context.suspect_node(push.head);
+            let is_down =
+                [push.head].into_iter().chain(push.router).any(|node| context.peers.is_down(node));
+            if is_down || context.is_due(push.deadline) {
+                let silent_router =
+                    push.router.filter(|&node| !context.has_router_replied(node, push.start_time));
+                if !is_down {
+                    context.suspect_node(silent_router.unwrap_or(push.head));
+                }
                 stream.record_failure(context);
                 self.is_urgent = true;
-            } else {
+            } else if push.router.is_none() {
                 context.watch_transfer(
                     push.head,
                     push.id,
@@ -324,13 +331,15 @@ impl Pusher {
     }
 
     /// Returns the highest sequence that every set holds, except the sets that are unreachable.
-    pub fn find_pushed_sequence(&self, context: &Context) -> u64 {
+    /// Returns `None` unless that exceeds `published`.
+    pub fn find_pushed_sequence(&self, context: &Context, published: u64) -> Option<u64> {
         let is_awaited = |stream: &&Stream| {
             stream.failure_count < MAX_AWAITED_FAILURE_COUNT
                 && stream.replicas.iter().any(|&(node, _)| context.peers.states.is_up(node))
         };
-        let streams = self.streams.values().filter(is_awaited);
-        streams.map(|stream| stream.position.unwrap_or(0)).min().unwrap_or(u64::MAX)
+        self.streams.values().filter(is_awaited).try_fold(u64::MAX, |lowest, stream| {
+            Some(lowest.min(stream.position.filter(|&position| position > published)?))
+        })
     }
 
     pub fn collect_lagging_nodes(&self, sequence: u64) -> NodeSet {
@@ -375,10 +384,10 @@ impl Stream {
     ) {
         let head = self.choose_head(context);
         let weight = built.as_ref().map_or(0, |built| built.weight);
+        let size = built.as_ref().map_or(0, |built| built.payload.get_size());
         let (lane, class) = if weight <= MAX_SMALL_PUSH_WEIGHT {
             (Lane::Live, TrafficClass::Delta)
         } else if self.is_reconciling {
-            let size = built.as_ref().map_or(0, |built| built.payload.get_size());
             context.charge_transfer(head, context.now, size);
             (Lane::Bulk, TrafficClass::Reconciliation)
         } else {
@@ -392,6 +401,9 @@ impl Stream {
         let push = Push {
             id: context.generate_id(),
             head,
+            router: context
+                .find_router(head, size)
+                .filter(|_| lane == Lane::Live && self.failure_count == 0),
             start_time: context.now,
             question_time: Duration::ZERO,
             deadline: context.start_timer(timeout),
@@ -404,11 +416,12 @@ impl Stream {
             to: push.to.unwrap_or(0),
             payload: built.map(|built| built.payload),
         };
-        context.send_message(
-            head,
-            class,
-            Message::Pushes(vec![message::Push { id: push.id, set, lane, range }]),
-        );
+        let content = message::Push { id: push.id, set, lane, range };
+        let message = match push.router {
+            Some(_) => Message::RoutedPushes(vec![(head, content)]),
+            None => Message::Pushes(vec![content]),
+        };
+        context.send_message(push.router.unwrap_or(head), class, message);
         self.state = StreamState::Pushing(push);
         self.is_demanded = false;
     }

@@ -406,8 +406,7 @@ impl View {
     /// Returns a time before which the readable frontier has the writes of `node`.
     fn find_completeness_time(&self, node: NodeId) -> u64 {
         let snapshot = &self.readable.1;
-        let entries = snapshot.frontier.iter().filter(|(origin, _)| origin.get_node() == node);
-        let last_commit_time = entries.map(|(_, entry)| entry.timestamp.0).max().unwrap_or(0);
+        let last_commit_time = snapshot.frontier.find_last_timestamp(node).0;
         let outage_start = self.states.outage_starts.get(&node).copied();
         let last_contact_time = outage_start.into_iter().chain(snapshot.superseded_time).min();
         let time = last_commit_time

@@ -1,9 +1,11 @@
 //! Small instances of `rumordb-simulator scaling` and `rumordb-simulator region-cut`.
 
+use rumordb_simulator::history::BASKET;
 use rumordb_simulator::region_cut::simulate_region_cut;
 use rumordb_simulator::scaling::{StoreBehavior, measure_scaling};
+use rumordb_types::NodeId;
 
-use crate::support::SECOND;
+use crate::support::{FIRST, MILLISECOND, SECOND, start_with_failure_detector, wait_until_visible};
 
 #[test]
 fn a_cut_off_region_keeps_working_and_reconciles_cheaply() {
@@ -53,4 +55,32 @@ fn more_origins_cost_no_more_pushes() {
         roaming.ingest.delta_message_count <= staying.ingest.delta_message_count * 11 / 10,
         "{staying:?} {roaming:?}"
     );
+}
+
+#[test]
+fn routers_merge_the_pushes_of_a_large_region() {
+    let report = measure_scaling(48, 1, 48 * 100, StoreBehavior::default());
+    // Direct pushes to 16 sets and their replies, in five rounds a second, would be 160 messages,
+    // before any forward.
+    assert!(report.ingest.delta_message_count < 140 && report.max_staleness < SECOND, "{report:?}");
+}
+
+#[test]
+fn a_failed_router_delays_commits_by_one_timeout() {
+    // The clocks of these nodes differ, and node 3 is in the row of node 0.
+    let (mut cluster, mut history) = start_with_failure_detector(48, 1);
+    let (writers, router) = ([FIRST, NodeId(6), NodeId(15)], NodeId(3));
+    history.run_writes(&mut cluster, &writers, BASKET, (100 * MILLISECOND, SECOND / 2));
+    cluster.pause_node(router, 3 * SECOND);
+    history.run_writes(&mut cluster, &writers, BASKET, (100 * MILLISECOND, SECOND / 2));
+    wait_until_visible(
+        &mut cluster,
+        &[NodeId(1)],
+        &history.build_acknowledged_vector(),
+        3 * SECOND / 2,
+    );
+    cluster.faults.loss_probability = 0.05;
+    history.run_writes(&mut cluster, &writers, BASKET, (100 * MILLISECOND, SECOND));
+    cluster.remove_faults();
+    history.check_convergence(&mut cluster);
 }

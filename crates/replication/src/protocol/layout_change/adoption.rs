@@ -6,6 +6,7 @@ use std::time::Duration;
 use rumordb_types::{Partition, SqlResult, VersionVector};
 
 use super::Handovers;
+use crate::protocol::push_routes::Grid;
 use crate::protocol::{Lane, Protocol, Response, Topology};
 use crate::worker::Job;
 
@@ -78,6 +79,7 @@ impl Protocol {
         change.query_layouts.push(Arc::downgrade(&previous.query_layout));
 
         context.peers.adopt_topology(&context.topology);
+        context.grid = Grid::new(context.node, &context.topology);
         self.gossiper.adopt_topology(context, previous.versions);
         self.replicas.adopt_topology(context, stored);
         self.anti_entropy.adopt_replicas(context, &self.replicas);
