@@ -17,7 +17,7 @@ use rumordb_types::{
 };
 
 use crate::admission::Ticket;
-use crate::exchange::{Source, StageInput};
+use crate::exchange::{Source, SplitFilter, StageInput};
 use crate::metrics::TaskReport;
 use crate::query_state::QueryState;
 use crate::runtime::CpuMeter;
@@ -41,6 +41,7 @@ pub struct TaskEnvironment {
     pub(crate) cpu_meter: CpuMeter,
     /// The first input that could not be read.
     pub(crate) lost_input: OnceLock<AttemptId>,
+    pub(crate) split_filter: OnceLock<Arc<SplitFilter>>,
     /// On the coordinator, where the reports of streaming producers go.
     pub(crate) query_metrics: Option<MetricsHandle>,
 }
@@ -65,6 +66,11 @@ impl TaskEnvironment {
     /// Returns the task's storage partition, if its stage has [`crate::Placement::Partitions`].
     pub fn get_partition(&self) -> Option<PartitionId> {
         self.assignment.partition
+    }
+
+    /// Returns a filter that the only operator of the task may apply to its output.
+    pub fn get_split_filter(&self) -> Option<Arc<SplitFilter>> {
+        self.split_filter.get().cloned()
     }
 
     /// Returns the executor of this node.
@@ -140,6 +146,7 @@ impl TaskEnvironment {
             cpu_meter: CpuMeter::for_query(ticket.clone()),
             ticket,
             lost_input: OnceLock::new(),
+            split_filter: OnceLock::new(),
             query_metrics,
         })
     }

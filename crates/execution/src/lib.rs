@@ -42,7 +42,7 @@ pub use batch::build_batch;
 pub use batch_size::evaluate_expression;
 pub use coordinator::ResultStream;
 pub use environment::TaskEnvironment;
-pub use exchange::{ExchangeReadExec, hash_keys};
+pub use exchange::{ExchangeReadExec, SplitFilter, hash_keys};
 pub use executor::{Executor, ExecutorOptions, ResourceUsage};
 pub use graph::{
     HeavyHitterRouting, HeavyHitters, KeyOutput, KeySource, Placement, Routing, SelfJoinInput,

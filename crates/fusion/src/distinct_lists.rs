@@ -33,14 +33,24 @@ pub(crate) static COUNT_DISTINCT_VALUES: LazyLock<Arc<AggregateUDF>> = LazyLock:
     ))
 });
 
+impl Buckets {
+    /// Returns the bucket of the value with `hash`.
+    #[inline]
+    pub fn find_bucket(self, hash: u64) -> i32 {
+        match self {
+            Self::ByHash(count) => (((hash >> 32) * u64::from(count)) >> 32) as i32,
+            Self::ByValue(shift) => (invert_integer_hash(hash) >> shift.min(i64::BITS - 1)) as i32,
+        }
+    }
+}
+
 /// Returns each of `buckets` that has a value of `set`, with the list of those values.
 pub(crate) fn encode_lists(set: DistinctSet, buckets: Buckets) -> SqlResult<Vec<(i32, Vec<u8>)>> {
     let shift = match buckets {
         Buckets::ByValue(shift) => shift.min(i64::BITS - 1),
-        Buckets::ByHash(count) => {
-            let find_bucket = |hash: u64| (((hash >> 32) * u64::from(count)) >> 32) as i32;
+        Buckets::ByHash(_) => {
             let hashes = set.sort_hashes();
-            let lists = hashes.list_buckets(find_bucket);
+            let lists = hashes.list_buckets(|hash| buckets.find_bucket(hash));
             return Ok(lists.map(|(bucket, list)| (bucket, encode_hash_list(&list))).collect());
         }
     };
@@ -49,7 +59,7 @@ pub(crate) fn encode_lists(set: DistinctSet, buckets: Buckets) -> SqlResult<Vec<
         let sets = set.pack_buckets(shift);
         return sets.map(|(bucket, set)| Ok((bucket as i32, encode_dense_list(&set)?))).collect();
     }
-    let find_bucket = |&hash: &u64| (invert_integer_hash(hash) >> shift) as i32;
+    let find_bucket = |&hash: &u64| buckets.find_bucket(hash);
     let mut hashes = set.sort_hashes().list_range(&(0..=u64::MAX));
     radsort::sort_by_key(&mut hashes, find_bucket);
     let lists = hashes.chunk_by(|one, next| find_bucket(one) == find_bucket(next));

@@ -17,6 +17,7 @@ mod rewrite;
 mod scan;
 mod sink;
 mod specification;
+mod split_filter;
 mod task;
 mod wire;
 

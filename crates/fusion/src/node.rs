@@ -57,6 +57,15 @@ impl FusedScanNode {
         self.get_table().find_column_by_name(&column.name).filter(|_| column.relation.is_none())
     }
 
+    /// Returns the conditions that read only the fact table, whose columns they do not qualify.
+    pub fn list_table_filters(&self) -> impl Iterator<Item = &Expr> {
+        let filters = self.specification.steps.iter().filter_map(|step| match step {
+            Step::Filter(filter) => Some(&filter.0),
+            Step::Lookup(_) => None,
+        });
+        filters.filter(|filter| filter.column_refs().iter().all(|column| column.relation.is_none()))
+    }
+
     /// Returns one line for `EXPLAIN`.
     pub fn describe_scan(&self) -> String {
         self.specification.to_string()

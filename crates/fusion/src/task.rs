@@ -17,6 +17,7 @@ use crate::resources::spawn_task;
 use crate::scan::{Program, SegmentScan, split_into_waves};
 use crate::sink::SinkProgram;
 use crate::specification::ScanSpecification;
+use crate::split_filter::add_split_filter;
 
 const CONCURRENT_WAVE_COUNT: usize = 2;
 
@@ -35,7 +36,10 @@ impl ScanTask {
         environment: Arc<TaskEnvironment>,
     ) -> SqlResult<Self> {
         let pool = environment.get_memory_pool();
-        let (program, sink_program) = Program::compile_program(specification, pool, |compiler| {
+        let filtered = (environment.get_split_filter())
+            .and_then(|filter| add_split_filter(specification, filter));
+        let filtered = filtered.as_ref().unwrap_or(specification);
+        let (program, sink_program) = Program::compile_program(filtered, pool, |compiler| {
             SinkProgram::compile_sink(specification, compiler, pool)
         })?;
         let build_client = |(index, lookup)| {

@@ -45,7 +45,7 @@ pub(crate) fn build_explanation(
     Ok(Box::pin(RecordBatchStreamAdapter::new(batch.schema(), futures::stream::iter([Ok(batch)]))))
 }
 
-fn describe_graph(
+pub(crate) fn describe_graph(
     graph: &StageGraph,
     metrics: Option<&MetricsHandle>,
     layout: &Layout,

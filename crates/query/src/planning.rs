@@ -110,10 +110,7 @@ impl QueryPlanner {
 
     /// Optimizes and distributes the analyzed `plan`.
     fn build_graph(&self, plan: LogicalPlan) -> Result<StageGraph> {
-        let plan = remove_needless_distincts(plan)?;
-        let plan = separate_distinct_counts(plan, &self.build_environment())?;
-        let plan = self.session.optimizer().optimize(plan, &self.session, |_, _| {})?;
-        self.distribute_optimized_plan(plan)
+        self.distribute_optimized_plan(optimize_plan(plan, &self.build_environment())?)
     }
 
     fn distribute_optimized_plan(&self, plan: LogicalPlan) -> Result<StageGraph> {
@@ -140,6 +137,7 @@ impl QueryPlanner {
         PlanningEnvironment {
             session: &self.session,
             layout: &self.read_plan.layout,
+            region_count: self.read_plan.layout.group_partitions_by_region().len(),
             node: self.executor.get_network().get_node_id(),
             read_plan: &self.read_plan,
             tables: self,
@@ -175,6 +173,15 @@ impl QueryPlanner {
             wrap_error(SqlError::new(SqlState::QUERY_CANCELED, "the query was cancelled"))
         })?
     }
+}
+
+/// Applies DataFusion's optimizer to the analyzed `plan`, after the rewrites that must precede it.
+pub(crate) fn optimize_plan(
+    plan: LogicalPlan,
+    environment: &PlanningEnvironment,
+) -> Result<LogicalPlan> {
+    let plan = separate_distinct_counts(remove_needless_distincts(plan)?, environment)?;
+    environment.session.optimizer().optimize(plan, environment.session, |_, _| {})
 }
 
 impl Coordinator for QueryPlanner {

@@ -102,6 +102,9 @@ impl ResourceBudget {
         let query_memory_size = memory_size / 8 * 5;
         let (storage, replication) = (StorageOptions::default(), ReplicationOptions::default());
         let mut thresholds = Thresholds::new(query_memory_size);
+        if let Some(rate) = config.region_link_mbit_per_second {
+            thresholds.link_bytes_per_second = rate.get() as f64 * 125_000.0;
+        }
         if let Some(row_count) = config.task_row_count {
             thresholds.bytes_per_task *= row_count.get() as f64 / thresholds.rows_per_thread;
             thresholds.rows_per_thread = row_count.get() as f64;

@@ -13,6 +13,8 @@ const SKETCH_SIZE: usize = 1024;
 const MAX_HEAVY_HITTER_COUNT: usize = 256;
 /// A heavy hitter has at least one in this many of a segment's rows.
 const HEAVY_HITTER_ROW_RATIO: u64 = 4096;
+/// The same without a dictionary. Among millions of values, so rare a key can dominate a self-join.
+const SAMPLED_HITTER_ROW_RATIO: u64 = 16_384;
 /// A prime, so that it rarely aligns with a period of the data.
 const SAMPLE_STRIDE: usize = 61;
 const MIN_SAMPLE_OCCURRENCES: usize = 4;
@@ -164,7 +166,7 @@ impl StatisticsBuilder {
                     hash: run[0],
                     row_count: (run.len() * SAMPLE_STRIDE) as u64,
                 })
-                .filter(|hitter| hitter.row_count * HEAVY_HITTER_ROW_RATIO >= row_count as u64),
+                .filter(|hitter| hitter.row_count * SAMPLED_HITTER_ROW_RATIO >= row_count as u64),
         );
         self.statistics.compact_heavy_hitters();
         self.statistics.heavy_hitters.shrink_to_fit();

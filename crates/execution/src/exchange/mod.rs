@@ -13,6 +13,7 @@ mod packing;
 mod read;
 mod router;
 mod spill;
+mod split_filter;
 #[cfg(test)]
 mod tests;
 mod window;
@@ -31,6 +32,7 @@ pub(crate) use self::keys::read_key_set;
 pub use self::read::ExchangeReadExec;
 pub(crate) use self::router::{HashRouting, ShareMapping, find_split_group};
 pub(crate) use self::spill::SpilledRows;
+pub use self::split_filter::SplitFilter;
 pub(crate) use self::write::write_output;
 use crate::scheduler::{AttemptId, OutputLocation};
 use crate::{KeyOutput, SelfJoinInput, StageIndex};

@@ -83,6 +83,10 @@ pub struct ChunkProducer {
 impl ChunkProducer {
     fn start(environment: &Arc<TaskEnvironment>, mut fragment: Fragment) -> SqlResult<Self> {
         fragment.plan = instantiate_plan(fragment.plan).map_err(convert_error)?;
+        if let Some(filter) = super::SplitFilter::new(&fragment, environment.assignment.task_index)
+        {
+            environment.split_filter.get_or_init(|| filter.into());
+        }
         let (sender, receiver) = mpsc::channel(CHANNEL_CAPACITY);
         let (context, mut partitions) = (environment.build_context(), JoinSet::new());
         for partition in 0..fragment.plan.output_partitioning().partition_count() {

@@ -65,9 +65,7 @@ impl Rewriter<'_> {
         let estimate_key = |key| self.context.estimate_distinct_count(input, key);
         let distinct_counts: Vec<f64> = key_expressions.iter().copied().map(estimate_key).collect();
         // The estimates of columns are reliable, and a scan that reduces nothing gains nothing.
-        let is_reducing = self.estimate_partial_groups(input, &distinct_counts)
-            < self.context.estimate_row_count(input);
-        if !is_reducing
+        if !self.context.needs_combiner(aggregate)
             && !pipeline.has_lookup()
             && !self.options.is_semi_join_forced
             && keys.iter().all(|key| key.try_as_col().is_some())

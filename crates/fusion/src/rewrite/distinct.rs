@@ -132,12 +132,9 @@ fn match_distinct_count(aggregate: &Aggregate) -> Option<DistinctCount<'_>> {
     }
     let LogicalPlan::Aggregate(grouping) = aggregate.input.as_ref() else { return None };
     let is_grouping_set = |key: &Expr| matches!(key, Expr::GroupingSet(_));
-    let columns: Vec<_> = aggregate
-        .group_expr
-        .iter()
-        .chain([argument])
-        .map(Expr::try_as_col)
-        .collect::<Option<_>>()?;
+    let upper_keys: Vec<_> = aggregate.group_expr.iter().cloned().map(Expr::unalias).collect();
+    let columns: Vec<_> =
+        upper_keys.iter().chain([argument]).map(Expr::try_as_col).collect::<Option<_>>()?;
     let uses_all_columns = grouping.schema.columns().iter().all(|column| columns.contains(&column));
     (uses_all_columns
         && grouping.aggr_expr.is_empty()

@@ -16,7 +16,7 @@ use std::sync::Arc;
 use arrow::array::RecordBatch;
 use datafusion::common::Result;
 use datafusion::common::tree_node::{Transformed, TreeNode};
-use datafusion::logical_expr::{Expr, Join, JoinType, LogicalPlan, TableScan};
+use datafusion::logical_expr::{Aggregate, Expr, Join, JoinType, LogicalPlan, TableScan};
 use rumordb_types::{Distribution, TableSchema};
 
 use crate::FusedScanNode;
@@ -44,6 +44,8 @@ pub trait PlanningContext {
     fn estimate_value_span(&self, plan: &LogicalPlan, expression: &Expr) -> Option<f64>;
     /// Estimates the stored rows of `table` for each value of its column with `column_index`.
     fn estimate_rows_per_value(&self, table: &TableSchema, column_index: usize) -> f64;
+    /// Returns whether a combiner would remove many rows of `aggregate`, or those of a heavy hitter.
+    fn needs_combiner(&self, aggregate: &Aggregate) -> bool;
     /// Returns the rows of `plan` at the cut of the query.
     fn run_subquery(&self, plan: LogicalPlan) -> Result<Vec<RecordBatch>>;
 }

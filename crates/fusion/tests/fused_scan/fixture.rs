@@ -195,6 +195,10 @@ impl PlanningContext for Fixture {
         Some(self.tables.get(scan.table_name.table())?.0.clone())
     }
 
+    fn needs_combiner(&self, _: &datafusion::logical_expr::Aggregate) -> bool {
+        true
+    }
+
     fn run_subquery(&self, plan: LogicalPlan) -> Result<Vec<RecordBatch>> {
         let runtime = tokio::runtime::Handle::current();
         Ok(tokio::task::block_in_place(|| runtime.block_on(self.run_plan(plan)))?.1)

@@ -6,7 +6,7 @@
 //! - Raw: the rows move by the hash of the group key, because a combiner would not reduce them.
 //!
 //! The links between regions are the narrowest. If many tasks of a region have rows of one group,
-//! those are combined within the region first.
+//! those are combined within the region first, unless [`super::region`] splits the keys among the regions.
 //!
 //! Raw rows of skewed groups would overload a node. They are combined first, or, with
 //! `rumordb.combiner = off`, spread evenly over the nodes and aggregated there in two phases.
@@ -31,7 +31,8 @@ use super::fragment::{Fragment, HashSplit, Location};
 use super::lowering::{
     PhysicalExpressions, find_key_column, merge_threads, sort_input, split_among_threads,
 };
-use crate::estimate::{Estimate, estimate_combined_row_count};
+use super::preferred_split::ShuffleKey;
+use crate::estimate::{ColumnEstimate, Estimate, estimate_combined_row_count};
 
 /// A combiner runs if it is estimated to leave at most this fraction of the rows.
 const MAX_COMBINED_FRACTION: f64 = 0.7;
@@ -49,8 +50,8 @@ struct Aggregation {
     input_schema: SchemaRef,
     /// For each expression in the key of every group, the input column that it repeats.
     key_columns: Vec<Option<usize>>,
-    /// The index of the one key by which the last exchange hashes, or `None` for all keys.
-    shuffle_key: Option<usize>,
+    /// The one key by which the last exchange hashes, or `None` for all keys.
+    shuffle_key: Option<ShuffleKey>,
 }
 
 impl Distributor<'_> {
@@ -58,17 +59,17 @@ impl Distributor<'_> {
         &mut self,
         aggregate: &Aggregate,
         mut input: Fragment,
-        output: &Estimate,
+        output: &mut Estimate,
         preferred_columns: &[usize],
     ) -> Result<Fragment> {
         let mut aggregation = self.lower_aggregate(aggregate, input.plan.schema())?;
-        aggregation.shuffle_key = self.choose_shuffle_key(aggregate, &input, preferred_columns);
         input.evaluate_once();
         let keys = input.estimate.estimate_group_keys(aggregate);
         let row_count = input.estimate.row_count;
         let combined_row_count =
             estimate_combined_row_count(&keys, row_count, self.count_tasks(&input.location));
-        let is_reducing = combined_row_count <= MAX_COMBINED_FRACTION * row_count;
+        let is_reducing =
+            is_reduced_by_combiner(&keys, row_count, self.count_tasks(&input.location));
         if self.is_one_task(&input.location)
             || input.find_split_within(&aggregation.key_columns).is_some()
         {
@@ -79,11 +80,17 @@ impl Distributor<'_> {
             return aggregation.aggregate_within_tasks(self.gather_on_coordinator(input)?, false);
         }
         let location = self.choose_location(input.estimate.get_byte_count());
+        aggregation.shuffle_key = self.choose_shuffle_key(aggregate, &input, preferred_columns);
+        if let Some(key) = &aggregation.shuffle_key {
+            let column = &mut output.columns[key.index];
+            column.partition_distinct_count =
+                column.distinct_count / self.count_tasks(&location) as f64;
+        }
         // The groups of a fused scan are already combined. Only few of them gain from a merge tree.
         let is_combined =
             FusedScanNode::from_plan(&aggregate.input).is_some_and(FusedScanNode::is_combined);
-        let is_skewed =
-            !is_combined && self.is_skewed(&keys, row_count, self.count_tasks(&location));
+        let is_skewed = !is_combined
+            && self.environment.is_skewed(&keys, row_count, self.count_tasks(&location));
         let uses_combiner = match is_combined {
             true => self.fits_merge_tree(&input, output),
             false => self.environment.settings.combiner && is_reducing,
@@ -122,7 +129,10 @@ impl Distributor<'_> {
     ) -> Result<Fragment> {
         let rows = self.shuffle_rows(
             input,
-            aggregation.select_shuffle_keys(aggregation.group_by.input_exprs()),
+            aggregation.select_shuffle_keys(
+                aggregation.group_by.input_exprs(),
+                &aggregation.input_schema,
+            )?,
             location,
         )?;
         let rows =
@@ -184,11 +194,9 @@ impl Distributor<'_> {
 
     fn merge_by_hash(&mut self, aggregation: &Aggregation, states: Fragment) -> Result<Fragment> {
         let location = self.choose_location(states.estimate.get_byte_count());
-        let states = self.shuffle_rows(
-            states,
-            aggregation.select_shuffle_keys(aggregation.list_state_keys()),
-            location,
-        )?;
+        let keys = aggregation
+            .select_shuffle_keys(aggregation.list_state_keys(), &states.plan.schema())?;
+        let states = self.shuffle_rows(states, keys, location)?;
         let rows = states
             .map_plan(|plan| aggregation.build_phase(AggregateMode::FinalPartitioned, plan))?;
         Ok(Fragment { split: aggregation.get_shuffled_split(), ..rows })
@@ -197,7 +205,7 @@ impl Distributor<'_> {
     /// Returns whether a regional combiner saves more traffic between regions than its stage costs.
     fn is_reduced_within_regions(&self, input: &Fragment, output: &Estimate) -> bool {
         let (layout, thresholds) = (&self.environment.layout, self.environment.thresholds);
-        let region_count = layout.group_partitions_by_region().len();
+        let region_count = self.environment.region_count;
         input.location == Location::Partitions(None)
             && region_count > 1
             && layout.partitions.len() > thresholds.merge_fan_in
@@ -205,6 +213,7 @@ impl Distributor<'_> {
                 > thresholds.bytes_per_task * layout.partitions.len() as f64
             && output.row_count * region_count as f64
                 <= MAX_REGIONAL_FRACTION * input.estimate.row_count
+            && !self.is_split_expected(input)
     }
 
     /// Returns whether one task can merge what its producers in a tree have of the `output` groups.
@@ -354,19 +363,35 @@ impl Aggregation {
         self.group_by.output_exprs()
     }
 
-    /// Returns those of `keys`, which has an element for each key, by which the last exchange hashes.
-    fn select_shuffle_keys<T>(&self, mut keys: Vec<T>) -> Vec<T> {
-        match self.shuffle_key {
-            Some(index) => vec![keys.swap_remove(index)],
-            None => keys,
+    /// Returns the values by which the last exchange hashes, given all `keys` over `schema`.
+    fn select_shuffle_keys(
+        &self,
+        keys: PhysicalExpressions,
+        schema: &SchemaRef,
+    ) -> Result<PhysicalExpressions> {
+        match &self.shuffle_key {
+            Some(key) => Ok(vec![key.build_expression(&keys, schema)?]),
+            None => Ok(keys),
         }
     }
 
     /// Returns the split of the final rows after the last exchange.
     fn get_shuffled_split(&self) -> Option<HashSplit> {
-        let columns = (0..self.group_by.num_group_exprs()).map(Some).collect_vec();
-        HashSplit::from_columns(&self.select_shuffle_keys(columns), true)
+        let columns = match &self.shuffle_key {
+            Some(key) => vec![key.get_split_column()],
+            None => (0..self.group_by.num_group_exprs()).map(Some).collect(),
+        };
+        HashSplit::from_columns(&columns, true)
     }
+}
+
+/// Returns whether a combiner by `keys` pays for `row_count` rows in `task_count` tasks.
+pub(crate) fn is_reduced_by_combiner(
+    keys: &[ColumnEstimate],
+    row_count: f64,
+    task_count: usize,
+) -> bool {
+    estimate_combined_row_count(keys, row_count, task_count) <= MAX_COMBINED_FRACTION * row_count
 }
 
 /// Returns the expressions of each set that `grouping` stands for.

@@ -11,7 +11,6 @@ use rumordb_execution::{ExchangeReadExec, Placement, Routing, Stage, StageIndex}
 use super::Distributor;
 
 use super::fragment::{Fragment, Location};
-use super::join_strategy::compute_transfer_cost;
 use super::region::StageWork;
 use crate::estimate::Estimate;
 
@@ -37,9 +36,15 @@ impl Distributor<'_> {
     /// Returns where to process `byte_count` repartitioned bytes. A large input goes to the storage
     /// partitions, where it can meet stored tables without moving again.
     pub(super) fn choose_location(&self, byte_count: f64) -> Location {
-        match (byte_count / self.environment.thresholds.bytes_per_task).ceil() as usize {
+        let environment = self.environment;
+        // Fewer tasks run in one region, and so receive through only some of the links.
+        let has_narrow_links = environment.compute_link_penalty(self.count_nodes()) > 1.0;
+        let divisor = 2 * if has_narrow_links { environment.region_count } else { 1 };
+        match (byte_count / environment.thresholds.bytes_per_task).ceil() as usize {
             0 | 1 => Location::Coordinator,
-            count if count < self.environment.layout.partitions.len() / 2 => Location::Tasks(count),
+            count if count < environment.layout.partitions.len() / divisor => {
+                Location::Tasks(count)
+            }
             _ => Location::Partitions(None),
         }
     }
@@ -146,15 +151,7 @@ impl Distributor<'_> {
         fragment: Fragment,
         routing: Routing,
     ) -> Result<StageIndex> {
-        self.stage_work.push(StageWork {
-            scanned_row_count: if fragment.table_names.is_empty() {
-                0.0
-            } else {
-                fragment.input_row_count
-            },
-            transfer_cost: compute_transfer_cost(&fragment.estimate),
-            is_repeatable: fragment.is_repeatable,
-        });
+        self.stage_work.push(StageWork::new(&fragment));
         let placement = match fragment.location {
             Location::Replicated | Location::Coordinator => Placement::Coordinator,
             Location::Tasks(task_count) => Placement::Tasks(task_count),

@@ -51,6 +51,8 @@ pub(super) struct JoinInput {
     pub estimate: Estimate,
     /// The estimate of each of its expressions in [`Join::on`].
     pub keys: Vec<ColumnEstimate>,
+    /// Whether a shuffle of it would stay within each region.
+    is_split_expected: bool,
 }
 
 impl Movement {
@@ -66,7 +68,11 @@ impl Movement {
 }
 
 impl JoinInput {
-    pub fn describe_sides(join: &Join, fragments: &Sides<Fragment>) -> Sides<Self> {
+    pub fn describe_sides(
+        join: &Join,
+        fragments: &Sides<Fragment>,
+        distributor: &Distributor,
+    ) -> Sides<Self> {
         [LEFT, RIGHT].map(|side| {
             let Fragment { location, split, estimate, .. } = &fragments[side];
             let keys = estimate.estimate_expressions(get_keys(join, side), get_schema(join, side));
@@ -75,6 +81,7 @@ impl JoinInput {
                 split: split.clone(),
                 estimate: estimate.clone(),
                 keys,
+                is_split_expected: distributor.is_split_expected(&fragments[side]),
             }
         })
     }
@@ -148,7 +155,8 @@ impl Distributor<'_> {
     pub(super) fn compute_broadcast_cost(&self, transfer_cost: f64, task_count: f64) -> f64 {
         let is_oversized = transfer_cost > self.environment.thresholds.max_broadcast_bytes;
         let penalty = if is_oversized { OVERSIZED_BROADCAST_PENALTY } else { 1.0 };
-        penalty * transfer_cost * (2.0 + task_count / self.count_nodes())
+        let link_penalty = self.environment.compute_link_penalty(task_count);
+        penalty * transfer_cost * (1.0 + link_penalty + task_count / self.count_nodes())
     }
 
     fn compute_gather_cost(&self, inputs: &Sides<JoinInput>) -> f64 {
@@ -215,7 +223,12 @@ impl Distributor<'_> {
                 Some(skew) if skew.side == side => 0.0,
                 _ => estimate_top_fraction(join, side, inputs, &shuffle),
             };
-            (1.0 + PROCESSING_COST) * (1.0 / task_count + top_fraction) + 1.0 / self.count_nodes()
+            let link_penalty = match inputs[side].is_split_expected {
+                true => 1.0,
+                false => self.environment.compute_link_penalty(self.count_nodes()),
+            };
+            (1.0 + PROCESSING_COST) * (1.0 / task_count + top_fraction)
+                + link_penalty / self.count_nodes()
         };
         let cost =
             [LEFT, RIGHT].map(|side| inputs[side].get_transfer_cost() * compute_side_cost(side));

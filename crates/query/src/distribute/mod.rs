@@ -49,6 +49,7 @@ use rumordb_replication::ReadPlan;
 use rumordb_sql::{PushDownColumnSelection, has_volatile_expression, is_fence};
 use rumordb_types::{Layout, NodeId, TableId};
 
+pub(crate) use self::aggregate::is_reduced_by_combiner;
 use self::fragment::{Fragment, Location};
 pub(crate) use self::join::ignores_unmatched_rows;
 use self::lowering::{find_key_column, project_columns, rename_columns};
@@ -74,6 +75,8 @@ pub struct Thresholds {
     pub merge_fan_in: usize,
     /// The size above which a broadcast input may not fit in the memory of a node.
     pub max_broadcast_bytes: f64,
+    /// The speed of the link between two regions, in each direction.
+    pub link_bytes_per_second: f64,
 }
 
 impl Thresholds {
@@ -85,6 +88,7 @@ impl Thresholds {
             rows_per_thread: 50_000.0,
             merge_fan_in: 32,
             max_broadcast_bytes,
+            link_bytes_per_second: 125e6,
         }
     }
 }
@@ -93,6 +97,8 @@ impl Thresholds {
 pub(crate) struct PlanningEnvironment<'a> {
     pub session: &'a SessionState,
     pub layout: &'a Layout,
+    /// The number of regions that are the first of some partition.
+    pub region_count: usize,
     pub node: NodeId,
     pub read_plan: &'a ReadPlan,
     pub tables: &'a dyn TableEstimates,
@@ -195,11 +201,12 @@ impl Distributor<'_> {
         preferred_columns: &[usize],
     ) -> Result<Fragment> {
         let input_estimates = inputs.iter().map(|input| &input.estimate).collect_vec();
-        let estimate = estimate_node(plan, &input_estimates, self.environment.tables);
+        let mut estimate = estimate_node(plan, &input_estimates, self.environment.tables);
         if has_volatile_expression(plan) {
             inputs.iter_mut().for_each(Fragment::evaluate_once);
         }
-        let mut fragment = self.distribute_operator(plan, inputs, &estimate, preferred_columns)?;
+        let mut fragment =
+            self.distribute_operator(plan, inputs, &mut estimate, preferred_columns)?;
         fragment.plan = rename_columns(fragment.plan, plan.schema())?;
         fragment.estimate = estimate;
         fragment.is_repeatable =
@@ -211,7 +218,7 @@ impl Distributor<'_> {
         &mut self,
         plan: &LogicalPlan,
         mut inputs: Vec<Fragment>,
-        estimate: &Estimate,
+        estimate: &mut Estimate,
         preferred_columns: &[usize],
     ) -> Result<Fragment> {
         if matches!(plan, LogicalPlan::Union(_)) {

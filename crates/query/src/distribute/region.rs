@@ -15,16 +15,18 @@ use itertools::Itertools;
 use rumordb_execution::{ExchangeReadExec, Placement, Routing, StageIndex};
 use rumordb_types::{Layout, NodeId};
 
-use super::Distributor;
+use super::fragment::Fragment;
+use super::join_strategy::compute_transfer_cost;
+use super::{Distributor, PlanningEnvironment};
 use crate::ShuffleScope;
 
-/// The assumed speed of the link between two regions, in each direction, and that at which one node
-/// routes, sends, receives and processes rows.
-const LINK_BYTES_PER_SECOND: f64 = 125e6;
+/// The assumed speed at which one node routes, sends, receives and processes rows.
 const NODE_BYTES_PER_SECOND: f64 = 50e6;
-const SCAN_SECONDS_PER_ROW: f64 = 20e-9;
+const SCAN_SECONDS_PER_ROW: f64 = 10e-9;
 /// The encoded size of rows, as a fraction of their transfer cost.
 const ENCODED_FRACTION: f64 = 0.35;
+/// A region counts as complete if it can read this fraction of the partitions.
+const MIN_READABLE_FRACTION: f64 = 0.9;
 
 /// What the planner knows of the work of a closed stage.
 #[derive(Clone, Copy)]
@@ -38,91 +40,133 @@ pub(super) struct StageWork {
 }
 
 impl StageWork {
+    pub fn new(fragment: &Fragment) -> Self {
+        let has_scan = !fragment.table_names.is_empty();
+        Self {
+            scanned_row_count: if has_scan { fragment.input_row_count } else { 0.0 },
+            transfer_cost: compute_transfer_cost(&fragment.estimate),
+            is_repeatable: fragment.is_repeatable,
+        }
+    }
+
     /// Returns the time of all nodes together, if the stage's tables are scanned `scan_count` times.
     fn compute_node_seconds(self, scan_count: f64) -> f64 {
         scan_count * self.scanned_row_count * SCAN_SECONDS_PER_ROW
             + ENCODED_FRACTION * self.transfer_cost / NODE_BYTES_PER_SECOND
     }
+}
 
-    /// Returns the time of each link, if the output is hashed among `region_count` regions.
-    fn compute_link_seconds(self, region_count: f64) -> f64 {
-        ENCODED_FRACTION * self.transfer_cost / region_count.powi(2) / LINK_BYTES_PER_SECOND
+impl PlanningEnvironment<'_> {
+    /// Returns how many times longer the links between regions take than `task_count` nodes, for
+    /// bytes that those receive from all regions. It is at least 1.
+    pub fn compute_link_penalty(&self, task_count: f64) -> f64 {
+        (task_count * NODE_BYTES_PER_SECOND * self.compute_link_seconds(1.0)).max(1.0)
     }
 
-    fn is_faster_in_each_region(self, node_count: f64, region_count: f64) -> bool {
-        self.compute_node_seconds(region_count) / node_count
-            < self.compute_link_seconds(region_count)
+    /// Returns the time of each link, if `byte_count` bytes move between random nodes.
+    pub fn compute_link_seconds(&self, byte_count: f64) -> f64 {
+        match self.region_count {
+            1 => 0.0,
+            count => byte_count / count.pow(2) as f64 / self.thresholds.link_bytes_per_second,
+        }
     }
 }
 
 impl<'a> Distributor<'a> {
-    /// Keeps the shuffles within regions where `rumordb.shuffle_scope` or their estimated times ask for it.
-    pub(super) fn choose_regions(&mut self) {
-        let environment = self.environment;
-        let layout = environment.layout;
-        let region_count = layout.group_partitions_by_region().len();
-        let complete_regions = self.list_complete_regions();
-        if region_count == 1 || environment.has_backlog {
-            return;
-        }
-        let mut splittable_stages =
-            (0..self.stages.len()).filter(|&index| self.is_splittable(index)).collect_vec();
-        match environment.settings.shuffle_scope {
-            ShuffleScope::Cluster => return,
-            ShuffleScope::OneRegion => return self.move_to_one_region(),
-            ShuffleScope::EachRegion => {}
-            // A setting that forces a strategy asks for a comparison on the same nodes.
-            ShuffleScope::Auto if environment.settings != Default::default() => return,
-            ShuffleScope::Auto => {
-                let mut large_shuffles = self.list_large_shuffles();
-                splittable_stages.retain(|index| {
-                    complete_regions.len() == region_count
-                        && large_shuffles.contains(index)
-                        && self.stage_work[*index]
-                            .is_faster_in_each_region(self.count_nodes(), region_count as f64)
-                });
-                large_shuffles.retain(|index| !splittable_stages.contains(index));
-                let own_region = get_region(layout, environment.node);
-                let nearby_count =
-                    layout.nodes.iter().filter(|node| Some(&node.region) == own_region).count();
-                let node_seconds =
-                    self.stage_work.iter().map(|work| work.compute_node_seconds(1.0));
-                let link_seconds = large_shuffles
-                    .iter()
-                    .map(|&index| self.stage_work[index].compute_link_seconds(region_count as f64));
-                if complete_regions.contains(&own_region)
-                    && node_seconds.sum::<f64>() / (nearby_count as f64) < link_seconds.sum()
-                {
-                    return self.move_to_one_region();
-                }
-            }
-        }
-        splittable_stages.into_iter().for_each(|index| self.split_among_regions(index));
+    /// Returns whether a hash shuffle of `fragment` to all partitions will be split among the regions.
+    pub(super) fn is_split_expected(&self, fragment: &Fragment) -> bool {
+        fragment.is_repeatable
+            && self.prefers_split(StageWork::new(fragment))
+            && self.reads_only_broadcasts(&fragment.plan)
     }
 
-    /// Returns the regions in which every partition has a replica that can read the query's cut at once.
+    fn prefers_split(&self, work: StageWork) -> bool {
+        let environment = self.environment;
+        let (region_count, byte_count) =
+            (environment.region_count, ENCODED_FRACTION * work.transfer_cost);
+        match environment.settings.shuffle_scope {
+            _ if region_count == 1 || environment.has_backlog => false,
+            ShuffleScope::EachRegion => true,
+            // A setting that forces a strategy asks for a comparison on the same nodes.
+            _ if environment.settings != Default::default() => false,
+            _ => {
+                self.is_large_shuffle(work)
+                    && work.compute_node_seconds(region_count as f64) / self.count_nodes()
+                        < environment.compute_link_seconds(byte_count)
+                    && self.list_complete_regions().len() == region_count
+            }
+        }
+    }
+
+    fn is_large_shuffle(&self, work: StageWork) -> bool {
+        ENCODED_FRACTION * work.transfer_cost
+            >= self.environment.thresholds.bytes_per_task * self.count_nodes()
+    }
+
+    fn reads_only_broadcasts(&self, plan: &Arc<dyn ExecutionPlan>) -> bool {
+        let is_broadcast =
+            |stage: StageIndex| matches!(self.stages[stage].routing, Routing::Broadcast);
+        list_producers(plan).into_iter().all(is_broadcast)
+    }
+
+    /// Keeps the shuffles within regions where `rumordb.shuffle_scope` or their estimated times ask for it.
+    pub(super) fn choose_regions(&mut self) {
+        let PlanningEnvironment { settings, region_count, has_backlog, .. } = *self.environment;
+        if region_count == 1 || has_backlog {
+            return;
+        }
+        let is_split = |&index: &usize| {
+            self.prefers_split(self.stage_work[index]) && self.is_splittable(index)
+        };
+        let split_stages = (0..self.stages.len()).filter(is_split).collect_vec();
+        if settings.shuffle_scope == ShuffleScope::OneRegion
+            || settings == Default::default() && self.is_faster_in_one_region(&split_stages)
+        {
+            return self.move_to_one_region();
+        }
+        split_stages.into_iter().for_each(|index| self.split_among_regions(index));
+    }
+
+    /// Returns whether the coordinator's region needs less time for the whole query than the links
+    /// need for its large shuffles other than `split_stages`.
+    fn is_faster_in_one_region(&self, split_stages: &[StageIndex]) -> bool {
+        let (environment, layout) = (self.environment, self.environment.layout);
+        let own_region = get_region(layout, environment.node);
+        let nearby_count =
+            layout.nodes.iter().filter(|node| Some(&node.region) == own_region).count();
+        let node_seconds: f64 =
+            self.stage_work.iter().map(|work| work.compute_node_seconds(1.0)).sum();
+        let shuffles =
+            self.list_large_shuffles().into_iter().filter(|index| !split_stages.contains(index));
+        let transfer_cost: f64 = shuffles.map(|index| self.stage_work[index].transfer_cost).sum();
+        node_seconds / (nearby_count as f64)
+            < environment.compute_link_seconds(ENCODED_FRACTION * transfer_cost)
+            && self.list_complete_regions().contains(&own_region)
+    }
+
+    /// Returns the regions in which nearly every partition has a replica that can read the query's cut
+    /// at once. The tasks of the other partitions run in another region.
     fn list_complete_regions(&self) -> Vec<Option<&'a String>> {
         let (layout, read_plan) = (self.environment.layout, self.environment.read_plan);
-        let mut regions = layout.nodes.iter().map(|node| Some(&node.region)).unique().collect_vec();
-        for partition in &layout.partitions {
+        let regions = layout.partitions.iter().flat_map(|partition| {
             let replicas = read_plan.get_replicas(partition.id).iter();
             let replicas = replicas.filter(|node| !read_plan.avoided_nodes.contains(node));
-            regions
-                .retain(|&region| replicas.clone().any(|&node| get_region(layout, node) == region));
-        }
-        regions
+            replicas.map(|&node| get_region(layout, node)).unique()
+        });
+        let min_count = MIN_READABLE_FRACTION * layout.partitions.len() as f64;
+        let counts = regions.counts().into_iter();
+        counts.filter(|&(_, count)| count as f64 >= min_count).map(|(region, _)| region).collect()
     }
 
     /// Returns the stages that hash much output among all regions, and have no regional combiner.
     fn list_large_shuffles(&self) -> Vec<StageIndex> {
-        let min_byte_count = self.environment.thresholds.bytes_per_task * self.count_nodes();
         let is_regional = |&producer: &StageIndex| {
             matches!(self.stages[producer].routing, Routing::RegionalHash { .. })
         };
         let stages = self.stages.iter().zip(&self.stage_work);
         let indices = stages.positions(|(stage, work)| {
             matches!(stage.routing, Routing::Hash { .. })
-                && ENCODED_FRACTION * work.transfer_cost >= min_byte_count
+                && self.is_large_shuffle(*work)
                 && !list_producers(&stage.plan).iter().any(is_regional)
         });
         indices.collect()
@@ -134,15 +178,13 @@ impl<'a> Distributor<'a> {
         let has_all_partitions = |placement: &Placement| {
             matches!(placement, Placement::Partitions { partitions: None, .. })
         };
-        let is_broadcast =
-            |&producer: &StageIndex| matches!(self.stages[producer].routing, Routing::Broadcast);
         let mut consumers =
             self.stages.iter().filter(|other| list_producers(&other.plan).contains(&index));
         matches!(stage.routing, Routing::Hash { .. } | Routing::RegionalHash { .. })
             && self.stage_work[index].is_repeatable
             && has_all_partitions(&stage.placement)
             && stage.key_outputs.is_empty()
-            && list_producers(&stage.plan).iter().all(is_broadcast)
+            && self.reads_only_broadcasts(&stage.plan)
             && consumers.all(|consumer| has_all_partitions(&consumer.placement))
     }
 
@@ -177,24 +219,4 @@ fn get_region(layout: &Layout, node: NodeId) -> Option<&String> {
 fn list_producers(plan: &Arc<dyn ExecutionPlan>) -> Vec<StageIndex> {
     let own_producer = plan.downcast_ref::<ExchangeReadExec>().map(ExchangeReadExec::get_stage);
     plan.children().into_iter().flat_map(list_producers).chain(own_producer).collect()
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn only_a_large_shuffle_on_many_nodes_is_split_among_the_regions() {
-        for (node_count, byte_count, expected) in
-            [(300.0, 8e9, true), (300.0, 4e8, false), (12.0, 8e9, false)]
-        {
-            let transfer_cost = byte_count / ENCODED_FRACTION;
-            let work = StageWork { scanned_row_count: 3e9, transfer_cost, is_repeatable: true };
-            assert_eq!(
-                work.is_faster_in_each_region(node_count, 3.0),
-                expected,
-                "{node_count} nodes"
-            );
-        }
-    }
 }

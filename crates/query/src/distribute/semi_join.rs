@@ -32,6 +32,8 @@ const TEST_COST: f64 = 1.0;
 const EXCHANGE_COST: f64 = 2.5;
 /// Keys that leave more of the rows are not worth the wait for them.
 const MAX_REMAINING_FRACTION: f64 = 0.5;
+/// Every node fetches all keys. They may occupy the links between regions for this long.
+const MAX_LINK_SECONDS: f64 = 0.4;
 /// Keys are collected if they would pay at this fraction of their estimated number.
 const OPTIMISTIC_FRACTION: f64 = 0.25;
 
@@ -53,7 +55,9 @@ impl Distributor<'_> {
         join: &Join,
         fragments: &Sides<Fragment>,
     ) -> Result<(Movement, Option<Reduction>)> {
-        let inputs = JoinInput::describe_sides(join, fragments);
+        let inputs = JoinInput::describe_sides(join, fragments, self);
+        let link_limit =
+            MAX_LINK_SECONDS / self.environment.compute_link_seconds(KEY_COST * self.count_nodes());
         let (plain_cost, plain_movement) = self.choose_movement(join, &inputs);
         let is_forced = self.environment.settings.join_strategy == JoinStrategy::SemiJoin;
         let (mut best, mut best_gain) =
@@ -78,11 +82,11 @@ impl Distributor<'_> {
             let saving = earlier_saving + own_saving - self.compute_fixed_cost(&inputs, side);
             let key_cost = KEY_COST * reduction.key_count;
             let gain = saving - OPTIMISTIC_FRACTION * key_cost;
-            if gain > best_gain
-                && (is_forced || reduction.remaining_fraction <= MAX_REMAINING_FRACTION)
-            {
+            let is_useful = reduction.remaining_fraction <= MAX_REMAINING_FRACTION
+                && OPTIMISTIC_FRACTION * reduction.key_count <= link_limit;
+            if gain > best_gain && (is_forced || is_useful) {
                 let memory_limit = self.environment.thresholds.max_broadcast_bytes / 16.0;
-                let useful_limit = reduction.key_limit.min(saving / KEY_COST);
+                let useful_limit = reduction.key_limit.min(saving / KEY_COST).min(link_limit);
                 reduction.key_limit =
                     if is_forced { memory_limit } else { memory_limit.min(useful_limit) };
                 let is_expected = is_forced || reduction.key_count <= reduction.key_limit;

@@ -22,7 +22,7 @@ impl Distributor<'_> {
     ) -> Result<Fragment> {
         if !self.shared_stages.contains_key(&shared.name) {
             let rows = self.distribute_node(&shared.plan, preferred_columns)?;
-            let reader = self.store_rows(rows)?;
+            let reader = self.store_rows(Fragment { estimate: shared.estimate.clone(), ..rows })?;
             self.shared_stages.insert(shared.name.clone(), (self.stages.len() - 1, reader));
         }
         Ok(self.shared_stages[&shared.name].1.clone())

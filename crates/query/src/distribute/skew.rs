@@ -27,12 +27,14 @@ use super::join::{
     LEFT, RIGHT, Sides, get_keys, get_schema, ignores_null_keys, is_preserved, list_key_columns,
 };
 use super::join_strategy::{JoinInput, Shuffle};
-use super::{Distributor, is_repeatable};
+use super::{Distributor, PlanningEnvironment, is_repeatable};
 use crate::estimate::{ColumnEstimate, estimate_group_count};
 use crate::rewrite::prune_columns;
 
 /// A key is a heavy hitter if its rows exceed this fraction of the mean load of a task.
 const MIN_LOAD_FRACTION: f64 = 0.005;
+/// Rows are skewed if their most frequent key has this many times the rows of the lightest heavy hitter.
+const MIN_SKEW_RATIO: f64 = 20.0;
 const MAX_HEAVY_HITTER_COUNT: usize = 256;
 /// With fewer keys per task, hashing loads the busiest of 30 tasks 10% above the mean.
 const MIN_KEYS_PER_TASK: f64 = 500.0;
@@ -56,6 +58,23 @@ impl Skew {
     }
 }
 
+impl PlanningEnvironment<'_> {
+    /// Returns whether hashing `row_count` rows by `keys` would load `task_count` tasks unevenly.
+    pub fn is_skewed(&self, keys: &[ColumnEstimate], row_count: f64, task_count: usize) -> bool {
+        let top_fraction = list_frequent_keys(keys, true).first().map_or(0.0, |key| key.1);
+        self.settings.skew_handling
+            && task_count > 1
+            && (has_few_keys(keys, row_count, task_count)
+                || top_fraction * row_count
+                    >= MIN_SKEW_RATIO * self.compute_min_heavy_row_count(row_count, task_count))
+    }
+
+    fn compute_min_heavy_row_count(&self, row_count: f64, task_count: usize) -> f64 {
+        let task_row_count = row_count / task_count as f64;
+        MIN_LOAD_FRACTION * task_row_count.max(self.thresholds.rows_per_thread)
+    }
+}
+
 impl Distributor<'_> {
     /// Returns the heavy hitters of the input that has the most rows in them.
     pub(super) fn plan_skew_handling(
@@ -69,7 +88,7 @@ impl Distributor<'_> {
             return None;
         }
         let row_count = inputs[LEFT].estimate.row_count + inputs[RIGHT].estimate.row_count;
-        let min_row_count = self.compute_min_heavy_row_count(row_count, task_count);
+        let min_row_count = self.environment.compute_min_heavy_row_count(row_count, task_count);
         let key_row_counts = [LEFT, RIGHT].map(|side| {
             let keys = list_frequent_join_keys(join, side, inputs, shuffle).into_iter();
             keys.map(|(hash, fraction)| (hash, fraction * inputs[side].estimate.row_count))
@@ -89,6 +108,19 @@ impl Distributor<'_> {
             .map(list_heavy_keys)
             .max_by_key(|(_, keys)| keys.iter().map(|key| key.1 as u64).sum::<u64>())
             .filter(|(_, keys)| !keys.is_empty())?;
+        // Heavy hitters leave the output without a split, so a light skew is better ignored. A key that
+        // is frequent in both inputs loads its task with the product of its rows.
+        let (top_hash, top_row_count) = keys[0];
+        let has_pairs = matches!(
+            join.join_type,
+            JoinType::Inner | JoinType::Left | JoinType::Right | JoinType::Full
+        );
+        let matches = key_row_counts[1 - side].iter().find(|key| has_pairs && key.0 == top_hash);
+        if top_row_count * matches.map_or(1.0, |key| key.1.max(1.0))
+            < MIN_SKEW_RATIO * min_row_count
+        {
+            return None;
+        }
         let is_on_every_node = self.count_tasks(&inputs[side].location) == task_count;
         let key_columns = list_key_columns(join, side);
         let is_concentrated = inputs[side]
@@ -117,26 +149,6 @@ impl Distributor<'_> {
                 && other.get_transfer_cost() * task_count as f64 <= 0.1 * input.get_transfer_cost()
                 && has_few_keys(&select_keys(input, shuffle), input.estimate.row_count, task_count)
         })
-    }
-
-    /// Returns whether hashing `row_count` rows by `keys` would load `task_count` tasks unevenly.
-    pub(super) fn is_skewed(
-        &self,
-        keys: &[ColumnEstimate],
-        row_count: f64,
-        task_count: usize,
-    ) -> bool {
-        let top_fraction = list_frequent_keys(keys, true).first().map_or(0.0, |key| key.1);
-        self.environment.settings.skew_handling
-            && task_count > 1
-            && (has_few_keys(keys, row_count, task_count)
-                || top_fraction * row_count
-                    >= 20.0 * self.compute_min_heavy_row_count(row_count, task_count))
-    }
-
-    fn compute_min_heavy_row_count(&self, row_count: f64, task_count: usize) -> f64 {
-        let task_row_count = row_count / task_count as f64;
-        MIN_LOAD_FRACTION * task_row_count.max(self.environment.thresholds.rows_per_thread)
     }
 
     /// Keeps those heavy hitters of `skew` that are valid for `join`.

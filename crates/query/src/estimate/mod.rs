@@ -34,6 +34,9 @@ use crate::stored_table::{find_table_schema, list_projection};
 const UNKNOWN_ROW_COUNT: f64 = 1000.0;
 /// The size assumed for a computed value of variable size.
 const UNKNOWN_VALUE_BYTES: f64 = 24.0;
+/// A query groups by a computed value, such as a decile or a gap in days, because it expects few
+/// groups. Their assumed number is its upper bound to this power.
+const UNKNOWN_KEY_EXPONENT: f64 = 0.4;
 
 /// The estimated output of a plan.
 #[derive(Clone, Debug)]
@@ -60,6 +63,9 @@ pub(crate) struct ColumnEstimate {
     /// The stored table of which one row determines the value, and its row count. Keys from one table
     /// have no more combinations than it has rows.
     pub source_table: Option<(TableId, f64)>,
+    /// Whether no statistics describe the values, as for the results of a window function, so that
+    /// `distinct_count` is only an upper bound.
+    pub is_unknown: bool,
 }
 
 /// The source of the estimates of stored tables.
@@ -142,12 +148,24 @@ fn estimate_scan(scan: &TableScan, tables: &dyn TableEstimates) -> Estimate {
     estimate.select_columns(&list_projection(scan))
 }
 
+/// Estimates the rows of the fact table of `scan` that pass the filters on its own columns.
+pub(crate) fn estimate_fused_input(scan: &FusedScanNode, tables: &dyn TableEstimates) -> Estimate {
+    let table = tables.estimate_table(scan.get_table());
+    let schema = || DFSchema::try_from(scan.get_table().to_arrow()).ok();
+    match conjunction(scan.list_table_filters().cloned()) {
+        Some(predicate) if let Some(schema) = schema() => {
+            selectivity::apply_predicate(&table, &predicate, &schema)
+        }
+        _ => Estimate::clone(&table),
+    }
+}
+
 fn estimate_fused_scan(
     scan: &FusedScanNode,
     plan: &LogicalPlan,
     tables: &dyn TableEstimates,
 ) -> Estimate {
-    let table = tables.estimate_table(scan.get_table());
+    let table = estimate_fused_input(scan, tables);
     let mut estimate = Estimate::unknown(scan.get_row_estimate(), plan);
     for (index, column) in estimate.columns.iter_mut().enumerate() {
         if let Some(stored) = scan.find_table_column(index).map(|index| &table.columns[index]) {
@@ -194,13 +212,26 @@ fn estimate_aggregate(aggregate: &Aggregate, input: &Estimate) -> Estimate {
     });
     let mut output =
         Estimate { row_count, columns: columns.collect() }.fill_columns(&aggregate.schema);
-    // Counts are close to the mean size of a group, so `count(*) = 1` can select many groups.
     for (call, column) in aggregate.aggr_expr.iter().rev().zip(output.columns.iter_mut().rev()) {
-        if SimpleCall::parse(call).is_some_and(|call| call.get_name() == "count") {
-            column.distinct_count = row_count.min(2.0 * input.row_count / row_count);
+        let Some(call) = SimpleCall::parse(call) else { continue };
+        match call.get_name() {
+            // Counts are close to the mean size of a group, so `count(*) = 1` can select many groups.
+            "count" => {
+                (column.distinct_count, column.is_unknown) =
+                    (2.0 * input.row_count / row_count, false)
+            }
+            "min" | "max" => {
+                let argument = input.estimate_expression(call.argument, aggregate.input.schema());
+                *column = ColumnEstimate {
+                    heavy_hitters: Arc::default(),
+                    source_table: None,
+                    ..argument
+                };
+            }
+            _ => {}
         }
     }
-    output
+    output.set_row_count(row_count)
 }
 
 /// Estimates the number of distinct combinations of `keys` in `row_count` rows.
@@ -231,17 +262,6 @@ pub(crate) fn estimate_combined_row_count(
     count_combinations(counts, task_row_count) * task_count as f64
 }
 
-/// Returns whether hashing rows by `key` gives each of `task_count` tasks about the same load.
-pub(crate) fn is_evenly_hashed(
-    key: &ColumnEstimate,
-    task_count: usize,
-    rows_per_thread: f64,
-) -> bool {
-    let task_count = task_count as f64;
-    key.distinct_count >= task_count * rows_per_thread / 100.0
-        && key.get_top_fraction() * task_count <= 0.5
-}
-
 fn count_combinations(distinct_counts: impl Iterator<Item = f64>, row_count: f64) -> f64 {
     let (product, highest) = distinct_counts
         .fold((1.0, 1.0_f64), |(product, highest), count| (product * count, highest.max(count)));
@@ -257,7 +277,9 @@ fn count_drawn_values(value_count: f64, draw_count: f64) -> f64 {
 impl Estimate {
     /// Returns the estimate of `row_count` rows of `plan` whose values are all distinct.
     pub fn unknown(row_count: f64, plan: &LogicalPlan) -> Self {
-        Self { row_count: row_count.max(1.0), columns: Vec::new() }.fill_columns(plan.schema())
+        let fields = plan.schema().fields().iter();
+        let columns = fields.map(|field| ColumnEstimate::unknown(row_count, field.data_type()));
+        Self { row_count: row_count.max(1.0), columns: columns.collect() }
     }
 
     /// Returns the size of all rows.
@@ -286,7 +308,12 @@ impl Estimate {
             Expr::GroupingSet(set) => set.distinct_expr(),
             _ => vec![expression],
         });
-        self.estimate_expressions(expressions, aggregate.input.schema())
+        let mut keys = self.estimate_expressions(expressions, aggregate.input.schema());
+        for key in keys.iter_mut().filter(|key| key.is_unknown) {
+            key.distinct_count = key.distinct_count.powf(UNKNOWN_KEY_EXPONENT);
+            key.is_unknown = false;
+        }
+        keys
     }
 
     /// Estimates each of `expressions` over these rows, whose columns `schema` names.
@@ -324,6 +351,7 @@ impl Estimate {
             unknown.value_bytes = unknown.value_bytes.max(text_bytes);
         }
         ColumnEstimate {
+            is_unknown: limit.is_none() && arguments.iter().any(|column| column.is_unknown),
             null_fraction: arguments.iter().map(|column| column.null_fraction).fold(0.0, f64::max),
             range: only_argument
                 .filter(|_| data_type.is_temporal())
@@ -372,7 +400,8 @@ impl Estimate {
     /// Appends an unknown column for each trailing field of `schema` that has no estimate.
     fn fill_columns(mut self, schema: &DFSchema) -> Self {
         for field in schema.fields().iter().skip(self.columns.len()) {
-            self.columns.push(ColumnEstimate::unknown(self.row_count, field.data_type()));
+            let column = ColumnEstimate::unknown(self.row_count, field.data_type());
+            self.columns.push(ColumnEstimate { is_unknown: true, ..column });
         }
         self
     }
@@ -408,6 +437,7 @@ impl ColumnEstimate {
             range: None,
             heavy_hitters: Arc::default(),
             source_table: None,
+            is_unknown: false,
         }
     }
 }

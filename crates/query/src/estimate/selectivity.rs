@@ -63,6 +63,9 @@ fn estimate_conjunct(input: &Estimate, predicate: &Expr, schema: &DFSchema) -> f
             negate(list.negated, fractions.sum())
         }
         Expr::Like(like) | Expr::SimilarTo(like) => negate(like.negated, PATTERN_SELECTIVITY),
+        Expr::Column(_) if !estimate_operand(predicate).heavy_hitters.is_empty() => {
+            estimate_equality(&estimate_operand(predicate), &true.into())
+        }
         Expr::IsNull(operand) => estimate_operand(operand).null_fraction,
         Expr::IsNotNull(operand) => 1.0 - estimate_operand(operand).null_fraction,
         Expr::Not(nested) => 1.0 - estimate_nested(nested),

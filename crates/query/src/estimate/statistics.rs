@@ -107,6 +107,7 @@ fn scale_samples(
             range,
             heavy_hitters: heavy_hitters.collect(),
             source_table: Some((table.id, row_count)),
+            is_unknown: false,
         }
     };
     let columns = (0..table.columns.len()).map(estimate_column).collect();

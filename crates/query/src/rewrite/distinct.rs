@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use datafusion::common::Result;
 use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::common::{NullEquality, Result};
 use datafusion::logical_expr::{Aggregate, Expr, JoinType, LogicalPlan, when};
 use itertools::Itertools;
 
@@ -17,15 +17,19 @@ use crate::estimate::estimate_plan;
 pub(super) fn deduplicate_inner_inputs(
     plan: LogicalPlan,
     context: &RewriteContext,
-) -> Result<LogicalPlan> {
-    let rewritten = plan.transform_up(|node| {
+) -> Result<Transformed<LogicalPlan>> {
+    plan.transform_up(|node| {
         let LogicalPlan::Join(mut join) = node else { return Ok(Transformed::no(node)) };
+        let needs_null_keys = join.null_aware || join.null_equality == NullEquality::NullEqualsNull;
         let inner = match join.join_type {
             JoinType::LeftSemi | JoinType::LeftAnti | JoinType::LeftMark => &mut join.right,
             JoinType::RightSemi | JoinType::RightAnti | JoinType::RightMark => &mut join.left,
             _ => return Ok(Transformed::no(LogicalPlan::Join(join))),
         };
-        let estimate = estimate_plan(inner, context.environment.tables);
+        let mut estimate = estimate_plan(inner, context.environment.tables);
+        if let ([key], false) = (&mut estimate.columns[..], needs_null_keys) {
+            key.null_fraction = 0.0;
+        }
         let is_reduced =
             context.is_combiner_useful(&estimate.columns, estimate.row_count, estimate.row_count);
         let PlanningEnvironment { settings, thresholds, layout, .. } = context.environment;
@@ -33,7 +37,8 @@ pub(super) fn deduplicate_inner_inputs(
         let is_skewed = settings.skew_handling
             && estimate.row_count >= thresholds.rows_per_thread
             && matches!(&estimate.columns[..], [key] if key.get_top_fraction() * task_count > 0.5);
-        if !estimate.columns.is_empty() && (is_reduced || is_skewed) {
+        let is_deduplicated = !estimate.columns.is_empty() && (is_reduced || is_skewed);
+        if is_deduplicated {
             let columns = inner.schema().columns().into_iter().map(Expr::Column).collect();
             *inner = Arc::new(LogicalPlan::Aggregate(Aggregate::try_new(
                 inner.clone(),
@@ -41,9 +46,8 @@ pub(super) fn deduplicate_inner_inputs(
                 Vec::new(),
             )?));
         }
-        Ok(Transformed::yes(LogicalPlan::Join(join)))
-    })?;
-    Ok(rewritten.data)
+        Ok(Transformed::new_transformed(LogicalPlan::Join(join), is_deduplicated))
+    })
 }
 
 /// Splits each large aggregate whose `DISTINCT` functions have one argument into two levels. The

@@ -20,6 +20,8 @@ use crate::stored_table::contains_node;
 
 /// The distinct values must fill this many threads, and be this many times the groups.
 const MIN_VALUE_RATIO: f64 = 2.0;
+/// If the groups fill more threads, the other functions need a large shuffle of their own.
+const MAX_GROUP_LOAD: f64 = 2.0;
 
 /// Splits each aggregate of `plan` that has a large distinct count beside other functions.
 pub(crate) fn separate_distinct_counts(
@@ -99,7 +101,10 @@ fn is_large_distinct_count(
         || aggregate.group_expr.iter().any(Expr::is_volatile)
         || !is_repeatable(input)
         || contains_node(input, |node| {
-            matches!(node, LogicalPlan::Aggregate(_) | LogicalPlan::Union(_))
+            matches!(
+                node,
+                LogicalPlan::Aggregate(_) | LogicalPlan::Union(_) | LogicalPlan::Subquery(_)
+            )
         })
     {
         return false;
@@ -108,7 +113,9 @@ fn is_large_distinct_count(
     let group_count =
         estimate_group_count(&estimate.estimate_group_keys(aggregate), estimate.row_count);
     let value_count = estimate.estimate_expression(call.argument, schema).distinct_count;
-    value_count >= MIN_VALUE_RATIO * group_count.max(environment.thresholds.rows_per_thread)
+    let rows_per_thread = environment.thresholds.rows_per_thread;
+    value_count >= MIN_VALUE_RATIO * group_count.max(rows_per_thread)
+        && group_count <= MAX_GROUP_LOAD * rows_per_thread
 }
 
 /// Returns the join of one aggregate for each list of call indices in `branches`.

@@ -4,13 +4,13 @@ use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use datafusion::common::Result;
-use datafusion::logical_expr::{Expr, LogicalPlan, TableScan};
+use datafusion::logical_expr::{Aggregate, Expr, LogicalPlan, TableScan};
 use rumordb_fusion::{FusionOptions, PlanningContext, fuse_plan};
 use rumordb_types::TableSchema;
 
 use super::scans::narrow_scans;
 use crate::JoinStrategy;
-use crate::distribute::PlanningEnvironment;
+use crate::distribute::{PlanningEnvironment, is_reduced_by_combiner};
 use crate::estimate::estimate_plan;
 use crate::stored_table::find_table_schema;
 
@@ -34,6 +34,14 @@ pub(super) fn fuse_scans(
 impl PlanningContext for PlanningEnvironment<'_> {
     fn get_table_schema(&self, scan: &TableScan) -> Option<Arc<TableSchema>> {
         find_table_schema(scan).filter(|table| !self.uncommitted.contains_key(&table.id))
+    }
+
+    fn needs_combiner(&self, aggregate: &Aggregate) -> bool {
+        let input = estimate_plan(&aggregate.input, self.tables);
+        let (keys, task_count) =
+            (input.estimate_group_keys(aggregate), self.layout.partitions.len());
+        is_reduced_by_combiner(&keys, input.row_count, task_count)
+            || self.is_skewed(&keys, input.row_count, task_count)
     }
 
     fn run_subquery(&self, plan: LogicalPlan) -> Result<Vec<RecordBatch>> {

@@ -14,9 +14,9 @@ use datafusion::logical_expr::{Expr, Join, JoinType, LogicalPlan, Projection};
 use itertools::Itertools;
 use rumordb_sql::has_volatile_expression;
 
-use crate::estimate::{
-    Estimate, TableEstimates, estimate_key_selectivity, estimate_plan, estimate_selectivity,
-};
+use crate::distribute::PlanningEnvironment;
+use crate::estimate::{Estimate, estimate_key_selectivity, estimate_plan, estimate_selectivity};
+use crate::stored_table::contains_node;
 
 /// The search takes time in 3 to this power. A larger tree is ordered in parts.
 const MAX_RELATION_COUNT: usize = 11;
@@ -25,6 +25,8 @@ const MAX_RELATION_COUNT: usize = 11;
 const BUILD_COST: f64 = 3.0;
 /// The cost of a wider row is mostly that of copying it.
 const NARROW_ROW_BYTES: f64 = 64.0;
+/// A fused scan looks up a table of which it has this many times the rows, and then moves none of its own.
+const MIN_ROWS_PER_LOOKUP_ROW: f64 = 8.0;
 
 /// A set of relations, with one bit for each.
 type RelationSet = usize;
@@ -33,15 +35,15 @@ type RelationSet = usize;
 #[recursive::recursive]
 pub(super) fn reorder_joins(
     plan: LogicalPlan,
-    tables: &dyn TableEstimates,
+    environment: &PlanningEnvironment,
 ) -> Result<Transformed<LogicalPlan>> {
     let Some(mut graph) = JoinGraph::flatten(&plan) else {
-        return plan.map_children(|child| reorder_joins(child, tables));
+        return plan.map_children(|child| reorder_joins(child, environment));
     };
     for relation in &mut graph.relations {
-        *relation = Arc::new(reorder_joins(LogicalPlan::clone(relation), tables)?.data);
+        *relation = Arc::new(reorder_joins(LogicalPlan::clone(relation), environment)?.data);
     }
-    let splits = graph.search_splits(tables);
+    let splits = graph.search_splits(environment);
     let tree = graph.build_tree(splits.len() - 1, &splits)?;
     let columns = plan.schema().columns().into_iter().map(Expr::Column).collect();
     Ok(Transformed::yes(LogicalPlan::Projection(Projection::try_new(columns, tree)?)))
@@ -92,9 +94,12 @@ impl JoinGraph {
     }
 
     /// Returns, for each set of relations, the left input of its best join.
-    fn search_splits(&self, tables: &dyn TableEstimates) -> Vec<RelationSet> {
-        let estimates =
-            self.relations.iter().map(|relation| estimate_plan(relation, tables)).collect_vec();
+    fn search_splits(&self, environment: &PlanningEnvironment) -> Vec<RelationSet> {
+        let estimates = self
+            .relations
+            .iter()
+            .map(|relation| estimate_plan(relation, environment.tables))
+            .collect_vec();
         let factors = self.list_cardinality_factors(&estimates);
         let set_count = 1 << self.relations.len();
         let count_rows = |set: RelationSet| {
@@ -111,6 +116,14 @@ impl JoinGraph {
         let sizes = (0..set_count).map(compute_size).collect_vec();
         let mut costs = vec![(0, 0.0); set_count];
         let mut splits = vec![0; set_count];
+        let task_count = environment.layout.partitions.len() as f64;
+        let link_penalty = environment.compute_link_penalty(task_count);
+        let is_aggregate = |node: &LogicalPlan| matches!(node, LogicalPlan::Aggregate(_));
+        let aggregates =
+            self.relations.iter().positions(|relation| contains_node(relation, is_aggregate));
+        let aggregates: RelationSet = aggregates.map(|index| 1 << index).sum();
+        // Whether the rows of each set have moved, so that their next shuffle crosses the regions.
+        let mut is_shuffled = vec![false; set_count];
         for set in (1..set_count).filter(|set| !set.is_power_of_two()) {
             costs[set] = (usize::MAX, 0.0);
             let next_subset =
@@ -123,13 +136,20 @@ impl JoinGraph {
                 }
                 let has_key =
                     self.equalities.iter().any(|pair| orient_pair(pair, left, right).is_some());
-                let own_cost = sizes[set] + sizes[left] + BUILD_COST * sizes[right];
+                let is_lookup = !is_shuffled[left]
+                    && right & aggregates == 0
+                    && row_counts[right] * MIN_ROWS_PER_LOOKUP_ROW <= row_counts[left];
+                let moves_left =
+                    !is_lookup && row_counts[right] * task_count * link_penalty > row_counts[left];
+                let left_cost = if moves_left && is_shuffled[left] { link_penalty } else { 1.0 };
+                let own_cost = sizes[set] + left_cost * sizes[left] + BUILD_COST * sizes[right];
                 let cost = (
                     cross_product_count + usize::from(!has_key),
                     costs[left].1 + costs[right].1 + own_cost,
                 );
                 if cost < costs[set] {
                     (costs[set], splits[set]) = (cost, left);
+                    is_shuffled[set] = is_shuffled[left] || moves_left;
                 }
             }
         }

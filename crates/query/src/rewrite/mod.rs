@@ -101,8 +101,8 @@ impl RewriteContext<'_> {
         let tables = self.environment.tables;
         let reordered = aggregate_inner_joins(plan, self)?
             .transform_data(|plan| pull_up_outer_joins(plan, tables))?
-            .transform_data(|plan| push_down_semi_joins(plan, tables))?
-            .transform_data(|plan| reorder_joins(plan, tables))?
+            .transform_data(|plan| push_down_semi_joins(plan, self.environment))?
+            .transform_data(|plan| reorder_joins(plan, self.environment))?
             .transform_data(|plan| postpone_small_joins(plan, tables))?
             .transform_data(|plan| reduce_joined_groups(plan, self))?;
         self.remove_unused_columns(reordered)
@@ -117,8 +117,8 @@ impl RewriteContext<'_> {
         let plan = aggregate_eagerly(plan, self, Eagerness::BeforeFusion)?.data;
         // A fused scan is faster than the general combiners below, so it takes what it can first.
         let plan = fuse_scans(plan, self.environment)?;
-        let plan = deduplicate_inner_inputs(plan, self)?;
-        let combined = aggregate_eagerly(plan, self, Eagerness::AfterFusion)?;
+        let combined = deduplicate_inner_inputs(plan, self)?
+            .transform_data(|plan| aggregate_eagerly(plan, self, Eagerness::AfterFusion))?;
         narrow_scans(match combined.transformed {
             true => fuse_scans(combined.data, self.environment)?,
             false => combined.data,
@@ -134,11 +134,14 @@ impl RewriteContext<'_> {
 
     /// Returns a leaf whose copies read one evaluation of `plan`, whose joins are already ordered.
     fn share_plan(&self, plan: LogicalPlan) -> Result<LogicalPlan> {
+        self.build_shared_plan(plan).map(SharedPlan::into_plan)
+    }
+
+    fn build_shared_plan(&self, plan: LogicalPlan) -> Result<SharedPlan> {
         let estimate = estimate_plan(&plan, self.environment.tables);
         let plan =
             self.rewrite_aggregates(remove_unused_columns(plan, self.environment.session)?)?;
-        Ok(SharedPlan { name: self.generate_name("shared"), plan: plan.into(), estimate }
-            .into_plan())
+        Ok(SharedPlan { name: self.generate_name("shared"), plan: plan.into(), estimate })
     }
 
     /// Returns a plan whose copies all have the same rows of `plan`. A scan, also with the lookups of

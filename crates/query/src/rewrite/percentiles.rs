@@ -24,6 +24,8 @@ use datafusion::logical_expr::{
 };
 use itertools::Itertools;
 use rumordb_sql::{OrderedSetCall, build_logarithmic_bucket, remove_float_cast};
+use rumordb_types::Value;
+use rumordb_types::hash::hash_value;
 
 use super::RewriteContext;
 use super::two_level::{
@@ -37,6 +39,8 @@ const MIN_GROUP_LOAD: f64 = 0.02;
 const MIN_PAIR_LOAD: f64 = 2.0;
 /// The buckets of all groups in one factor of two of the values.
 const BUCKETS_PER_OCTAVE: f64 = 1024.0;
+/// Most values are assumed to lie within this many factors of two.
+const DENSE_OCTAVE_COUNT: f64 = 4.0;
 
 /// Rewrites the aggregates below each projection of `plan` that has percentiles of large groups.
 pub(super) fn count_percentile_values(
@@ -277,7 +281,14 @@ impl<'a> Counting<'a> {
             vec![min(self.value.clone()).alias("value"), count(self.value.clone()).alias("count")];
         let histogram = self.aggregate_input(bucket.clone(), calls)?;
         let partials = histogram.schema().fields()[self.keys.len() + 3..].to_vec();
-        let histogram = self.context.share_plan(self.mark_buckets(histogram, fractions)?)?;
+        let mut histogram =
+            self.context.build_shared_plan(self.mark_buckets(histogram, fractions)?)?;
+        if let Some(is_marked) = histogram.estimate.columns.last_mut() {
+            let marked_fraction =
+                fractions.len() as f64 / (DENSE_OCTAVE_COUNT * f64::from(1 << precision));
+            is_marked.heavy_hitters = [(hash_value(&Value::Boolean(true)), marked_fraction)].into();
+        }
+        let histogram = histogram.into_plan();
 
         let join_keys = self.list_key_columns().chain([ident("bucket")]).collect_vec();
         let marked_keys = join_keys

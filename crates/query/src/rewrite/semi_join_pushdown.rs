@@ -8,7 +8,8 @@ use datafusion::logical_expr::{Expr, Join, JoinType, LogicalPlan, Projection};
 use rumordb_sql::has_volatile_expression;
 
 use super::join_order::find_inner_join;
-use crate::estimate::{TableEstimates, estimate_plan};
+use crate::distribute::PlanningEnvironment;
+use crate::estimate::estimate_plan;
 
 /// A semi join moves if it keeps at most this fraction of its rows.
 const MAX_SELECTIVITY: f64 = 0.5;
@@ -18,9 +19,9 @@ const MAX_INPUT_FRACTION: f64 = 0.05;
 /// Moves each selective semi join of `plan` to the relation whose columns it tests.
 pub(super) fn push_down_semi_joins(
     plan: LogicalPlan,
-    tables: &dyn TableEstimates,
+    environment: &PlanningEnvironment,
 ) -> Result<Transformed<LogicalPlan>> {
-    plan.transform_down(|node| match push_below_join(&node, tables) {
+    plan.transform_down(|node| match push_below_join(&node, environment) {
         Some(join) => {
             let columns = node.schema().columns().into_iter().map(Expr::Column).collect();
             let projection = Projection::try_new(columns, Arc::new(LogicalPlan::Join(join)))?;
@@ -31,7 +32,7 @@ pub(super) fn push_down_semi_joins(
 }
 
 /// Returns the inner join below `plan`, with `plan` applied to one of its inputs.
-fn push_below_join(plan: &LogicalPlan, tables: &dyn TableEstimates) -> Option<Join> {
+fn push_below_join(plan: &LogicalPlan, environment: &PlanningEnvironment) -> Option<Join> {
     let LogicalPlan::Join(semi_join) = plan else { return None };
     if semi_join.join_type != JoinType::LeftSemi || has_volatile_expression(plan) {
         return None;
@@ -45,12 +46,18 @@ fn push_below_join(plan: &LogicalPlan, tables: &dyn TableEstimates) -> Option<Jo
     let input = [&mut join.left, &mut join.right]
         .into_iter()
         .find(|input| columns.iter().all(|column| input.schema().has_column(column)))?;
-    let count_rows = |plan: &LogicalPlan| estimate_plan(plan, tables).row_count;
+    let count_rows = |plan: &LogicalPlan| estimate_plan(plan, environment.tables).row_count;
     let joined_row_count = count_rows(&semi_join.left);
     let is_useful = count_rows(plan) <= MAX_SELECTIVITY * joined_row_count
         || count_rows(input) <= MAX_INPUT_FRACTION * joined_row_count;
+    // After a shuffle, the join could be no lookup, and its own shuffle would cross the regions.
+    let task_count = environment.layout.partitions.len() as f64;
+    let link_penalty = environment.compute_link_penalty(task_count);
+    let crosses_regions = link_penalty * count_rows(plan) > joined_row_count
+        && count_rows(&semi_join.right) * task_count * link_penalty > count_rows(input)
+        && count_rows(input) > MAX_INPUT_FRACTION * joined_row_count;
     // Below a selective join, the semi join would have more rows to examine.
-    if !is_useful || count_rows(input) > 2.0 * joined_row_count {
+    if !is_useful || crosses_regions || count_rows(input) > 2.0 * joined_row_count {
         return None;
     }
     let (left, schema) = (input.clone(), input.schema().clone());

@@ -27,6 +27,7 @@ use super::subqueries::build_memory_scan;
 use super::two_level::{SimpleCall, has_grouping_sets, inline_projections};
 use crate::distribute::{is_repeatable, mark_task_local};
 use crate::estimate::{estimate_group_count, estimate_plan};
+use crate::planning::optimize_plan;
 use crate::shared_plan::SharedPlan;
 
 /// With more rows, the last of them rarely stand out from the thresholds.
@@ -36,6 +37,7 @@ const REPORTED_LOAD: f64 = 0.2;
 /// A task reports at most this fraction of its keys.
 const MAX_REPORTED_FRACTION: f64 = 0.1;
 const CANDIDATES_PER_ROW: usize = 10;
+const MAX_ROWS_PER_COUNTED_VALUE: f64 = 1000.0;
 
 /// Replaces each such aggregate of `plan` by its first rows, where the thresholds prove them.
 pub(super) fn select_top_groups(
@@ -43,10 +45,7 @@ pub(super) fn select_top_groups(
     context: &RewriteContext,
 ) -> Result<LogicalPlan> {
     let environment = context.environment;
-    // On few nodes, the combiner leaves so few rows that a second scan costs more than their shuffle.
-    if environment.settings != Default::default()
-        || environment.layout.partitions.len() <= 2 * environment.thresholds.merge_fan_in
-    {
+    if environment.settings != Default::default() {
         return Ok(plan);
     }
     let rewritten = plan.transform_down(|node| match &node {
@@ -68,7 +67,22 @@ fn compute_top_rows(sort: &Sort, context: &RewriteContext) -> Result<Option<Logi
         return Ok(None);
     };
     let (input, outputs) = inline_projections(aggregate)?;
+    let Some(call) = SimpleCall::parse(&outputs[index]) else { return Ok(None) };
     let estimate = estimate_plan(input, environment.tables);
+    let is_distinct = call.call.params.distinct;
+    let is_promising = match is_distinct {
+        // The count of a group bounds its distinct count, closely if the values are many.
+        true => {
+            let value_count =
+                estimate.estimate_expression(call.argument, input.schema()).distinct_count;
+            value_count * MAX_ROWS_PER_COUNTED_VALUE >= estimate.row_count
+        }
+        // On few nodes, the combiner leaves so few rows that a second scan costs more than their shuffle.
+        false => environment.layout.partitions.len() > 2 * environment.thresholds.merge_fan_in,
+    };
+    if !is_promising {
+        return Ok(None);
+    }
     let keys =
         estimate.estimate_expressions(&outputs[..aggregate.group_expr.len()], input.schema());
     let Some(key_index) = keys.iter().position_max_by_key(|key| key.distinct_count as u64) else {
@@ -86,12 +100,16 @@ fn compute_top_rows(sort: &Sort, context: &RewriteContext) -> Result<Option<Logi
     {
         return Ok(None);
     }
-    let Some(score) = build_score(&outputs[index], input, order.nulls_first) else {
+    let Some(score) = build_score(&call, input, order.nulls_first) else {
         return Ok(None);
     };
     let groups = LogicalPlanBuilder::new(input.clone())
         .aggregate([outputs[key_index].clone().unalias().alias("key")], [score.alias("score")])?;
-    let candidate_count = CANDIDATES_PER_ROW * row_count + reported_count as usize / 10;
+    let candidate_count = match is_distinct {
+        // The second pass ships most rows of each candidate.
+        true => CANDIDATES_PER_ROW / 2 * row_count + reported_count as usize / 100,
+        false => CANDIDATES_PER_ROW * row_count + reported_count as usize / 10,
+    };
     let candidates =
         plan_candidates(groups.build()?, reported_count as usize, candidate_count, context)?;
     let batches = environment.coordinator.run_plan(candidates)?;
@@ -118,11 +136,7 @@ fn compute_top_rows(sort: &Sort, context: &RewriteContext) -> Result<Option<Logi
     let lowest_bound = lowest_bound.cast_to(&order.expr.get_type(sort.input.schema())?)?;
     let proven = LogicalPlanBuilder::new(restricted.data)
         .filter(order.expr.clone().gt(lit(lowest_bound)))?;
-    let proven = environment.session.optimizer().optimize(
-        proven.build()?,
-        environment.session,
-        |_, _| {},
-    )?;
+    let proven = optimize_plan(proven.build()?, environment)?;
     let rows = environment
         .coordinator
         .run_plan(context.rewrite_aggregates(context.rewrite_joins(proven)?)?)?;
@@ -150,8 +164,7 @@ fn find_aggregate_column<'a>(
 
 /// Returns a call that is never negative or NULL, and at least as high as `call` is for any subset of
 /// its rows. Returns `None` if `call` can be NULL and `has_nulls_first`.
-fn build_score(call: &Expr, input: &LogicalPlan, has_nulls_first: bool) -> Option<Expr> {
-    let call = SimpleCall::parse(call).filter(|call| !call.call.params.distinct)?;
+fn build_score(call: &SimpleCall, input: &LogicalPlan, has_nulls_first: bool) -> Option<Expr> {
     let (argument, schema) = (call.argument, input.schema());
     let data_type = argument.get_type(schema).ok()?;
     let can_be_null = |part: &Expr| match part {
@@ -160,7 +173,11 @@ fn build_score(call: &Expr, input: &LogicalPlan, has_nulls_first: bool) -> Optio
     };
     let has_filter = call.call.params.filter.is_some();
     match call.get_name() {
-        "count" => Some(Expr::AggregateFunction(call.call.clone())),
+        "count" => {
+            let mut count = call.call.clone();
+            count.params.distinct = false;
+            Some(Expr::AggregateFunction(count))
+        }
         "sum" if has_nulls_first && (has_filter || argument.exists(can_be_null).ok()?) => None,
         "sum" if has_filter && can_fail(argument, schema) => None,
         "sum" if data_type.is_integer() || data_type.is_decimal() => {

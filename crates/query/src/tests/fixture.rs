@@ -35,6 +35,7 @@ pub const TINY_THRESHOLDS: Thresholds = Thresholds {
     rows_per_thread: 12.0,
     merge_fan_in: 2,
     max_broadcast_bytes: 1e4,
+    link_bytes_per_second: 1e6,
 };
 
 /// Marks a query for plan nodes that `rumordb_sql` does not produce.

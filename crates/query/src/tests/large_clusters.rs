@@ -13,14 +13,16 @@ use rumordb_execution::{Placement, Routing};
 use rumordb_replication::ReadPlan;
 use rumordb_sql::{TableResolver, build_session_state, plan_query};
 use rumordb_types::ColumnType::{self, BigInt, Integer, Text, Timestamp};
-use rumordb_types::hash::hash_bytes;
+use rumordb_types::hash::{hash_bytes, hash_integer};
 use rumordb_types::{
     ColumnDefinition, ColumnId, Distribution, Layout, SqlResult, TableId, TableSchema, Value,
 };
 
 use crate::distribute::{Coordinator, PlanningEnvironment, Thresholds, distribute_plan};
 use crate::estimate::{ColumnEstimate, Estimate, TableEstimates};
-use crate::rewrite::rewrite_plan;
+use crate::explain::describe_graph;
+use crate::planning::optimize_plan;
+use crate::rewrite::{materialize_shared_groups, rewrite_plan};
 use crate::{QuerySettings, StoredTable};
 
 const NODE_COUNT: u16 = 300;
@@ -32,8 +34,10 @@ fn list_columns(table: &str) -> &'static [(&'static str, ColumnType, f64)] {
         "sales" => &[
             ("sale_id", BigInt, 3e9),
             ("store_id", Integer, 1400.0),
-            ("item_id", BigInt, 2e7),
-            ("sold_at", Timestamp, 364.0),
+            ("item_id", BigInt, 7e6),
+            ("customer_id", BigInt, 3e7),
+            ("sold_at", Timestamp, 3e7),
+            ("discount", MONEY, 45.0),
             ("week", Integer, 52.0),
             ("quantity", Integer, 20.0),
         ],
@@ -41,7 +45,9 @@ fn list_columns(table: &str) -> &'static [(&'static str, ColumnType, f64)] {
             ("item_id", BigInt, 4e7),
             ("category", Text, 200.0),
             ("brand_id", Integer, 5e4),
+            ("brand", Text, 5e4),
             ("price", MONEY, 2e4),
+            ("unit_cost", MONEY, 2e4),
         ],
         "brands" => &[("brand_id", Integer, 5e4), ("country", Text, 20.0)],
         "prices" => &[
@@ -51,7 +57,7 @@ fn list_columns(table: &str) -> &'static [(&'static str, ColumnType, f64)] {
             ("valid_to", Timestamp, 364.0),
             ("price", MONEY, 2e4),
         ],
-        _ => &[("store_id", Integer, 1400.0), ("region", Text, 6.0)],
+        _ => &[("store_id", Integer, 1400.0), ("region", Text, 6.0), ("format", Text, 4.0)],
     }
 }
 
@@ -64,7 +70,7 @@ impl TableResolver for Retail {
             id: ColumnId(id),
             name: name.into(),
             column_type,
-            is_nullable: false,
+            is_nullable: name == "customer_id",
             is_hidden: false,
             missing_value: Value::Null,
         });
@@ -82,14 +88,25 @@ impl TableEstimates for Retail {
     fn estimate_table(&self, table: &TableSchema) -> Arc<Estimate> {
         let columns = list_columns(&table.name);
         let row_count = columns[0].2;
-        let columns = columns.iter().map(|&(_, _, distinct_count)| ColumnEstimate {
-            source_table: None,
-            distinct_count,
-            partition_distinct_count: distinct_count.min(row_count / f64::from(NODE_COUNT)),
-            null_fraction: 0.0,
-            value_bytes: 8.0,
-            range: None,
-            heavy_hitters: Arc::default(),
+        let columns = columns.iter().map(|&(name, column_type, distinct_count)| {
+            let mut column = ColumnEstimate {
+                source_table: Some((table.id, row_count)),
+                partition_distinct_count: distinct_count.min(row_count / f64::from(NODE_COUNT)),
+                ..ColumnEstimate::unknown(distinct_count, &column_type.to_arrow())
+            };
+            column.value_bytes = column.value_bytes.min(8.0);
+            match (table.name.as_str(), name) {
+                ("sales", "item_id") => {
+                    column.partition_distinct_count = 3.1e6;
+                    column.heavy_hitters = [(hash_integer(1), 0.09)].into();
+                }
+                ("sales", "customer_id") => {
+                    (column.partition_distinct_count, column.null_fraction) = (5.3e6, 0.4)
+                }
+                ("sales", "sold_at") => column.range = Some((1_767_571_200.0, 1_799_020_800.0)),
+                _ => {}
+            }
+            column
         });
         Arc::new(Estimate { row_count, columns: columns.collect() })
     }
@@ -100,8 +117,9 @@ impl Coordinator for Retail {
         internal_err!("unexpected local plan {plan}")
     }
 
-    fn run_plan(&self, plan: LogicalPlan) -> Result<Vec<RecordBatch>> {
-        internal_err!("unexpected subquery {plan}")
+    /// Without rows, a search for the highest groups fails, and so all groups are computed.
+    fn run_plan(&self, _: LogicalPlan) -> Result<Vec<RecordBatch>> {
+        Ok(Vec::new())
     }
 }
 
@@ -118,6 +136,7 @@ fn plan_in_regions(
         read_plan: &ReadPlan { replicas, layout: layout.clone().into(), ..ReadPlan::default() },
         session: &session,
         layout: &layout,
+        region_count: region_count.into(),
         node: layout.nodes[0].id,
         tables: &Retail,
         uncommitted: &Default::default(),
@@ -128,7 +147,10 @@ fn plan_in_regions(
         coordinator: &Retail,
     };
     let statement = Parser::parse_sql(&PostgreSqlDialect {}, sql).unwrap().remove(0);
-    let plan = session.optimize(&plan_query(&session, statement, &Retail).unwrap().plan).unwrap();
+    let plan = plan_query(&session, statement, &Retail).unwrap().plan;
+    let plan = session.analyzer().execute_and_check(plan, session.config_options(), |_, _| {});
+    let plan = materialize_shared_groups(plan.unwrap(), &Retail, &|plan| Retail.run_plan(plan));
+    let plan = optimize_plan(plan.unwrap(), &environment).unwrap();
     describe_plan(rewrite_plan(plan, &environment).unwrap(), &environment)
 }
 
@@ -177,5 +199,36 @@ fn only_large_shuffles_stay_within_regions_that_hold_every_partition() {
             .to_owned()
         });
         assert_eq!(scope, expected, "{sql} in {region_count} regions");
+    }
+}
+
+/// Run with `--nocapture` to see the plans.
+#[test]
+fn large_groupings_send_few_rows_between_regions() {
+    const MAX_ROW_COUNT: f64 = 1e8;
+    let files = [
+        include_str!("../../../workload/sql/fact_join.sql"),
+        include_str!("../../../workload/sql/large_groupings.sql"),
+        include_str!("../../../workload/sql/large_groupings_2.sql"),
+    ];
+    for query in files.iter().flat_map(|file| file.split("-- name: ").skip(1)) {
+        let (name, sql) = query.split_once('\n').unwrap();
+        let plan = plan_in_regions(sql, 3, |plan, environment| {
+            let graph = distribute_plan(&plan, environment).unwrap();
+            describe_graph(&graph, None, environment.layout).join("\n")
+        });
+        println!("==== {name}\n{plan}");
+        assert!(!plan.contains("coordinator's region") && !plan.contains("KeyFilter"), "{name}");
+        for stage in plan.split("Stage ").skip(1) {
+            let routing = stage.lines().next().unwrap();
+            let copy_count = match routing {
+                _ if routing.ends_with("broadcast") => f64::from(NODE_COUNT),
+                _ if routing.contains("hash shuffle") && !routing.contains("regions") => 1.0,
+                _ => continue,
+            };
+            let (_, estimate) = stage.split_once("estimated output: ").unwrap();
+            let row_count: f64 = estimate.split_once(' ').unwrap().0.parse().unwrap();
+            assert!(row_count * copy_count <= MAX_ROW_COUNT, "{name}: {stage}");
+        }
     }
 }

@@ -18,6 +18,7 @@ const THRESHOLDS: Thresholds = Thresholds {
     rows_per_thread: 500.0,
     merge_fan_in: 4,
     max_broadcast_bytes: 1e6,
+    link_bytes_per_second: 125e6,
 };
 const AUTO: QuerySettings = QuerySettings {
     join_strategy: JoinStrategy::Auto,

@@ -186,3 +186,6 @@ SELECT id FROM returns WHERE id < 9 AND k IN (SELECT a.k FROM sales a JOIN sales
 -- Windows over no rows, and the highest counts of an outer join.
 SELECT DISTINCT count(*) OVER (), sum(amount) OVER () FROM sales WHERE quantity + id < -5
 SELECT i.id / 3, count(s.id) FROM items i LEFT JOIN sales s ON s.k = i.id GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 2
+-- Distinct counts by a key with a heavy hitter, and the highest of them.
+SELECT k, count(DISTINCT id / 2), count(DISTINCT quantity), sum(amount) FROM sales GROUP BY 1
+SELECT k, count(DISTINCT id / 2), count(DISTINCT quantity), sum(amount) FROM sales GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 2

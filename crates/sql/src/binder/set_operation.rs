@@ -95,6 +95,10 @@ impl Binder<'_> {
                     .map(|(plan, number)| (plan, Some(number)))?,
                 false => (relation.plan.clone(), None),
             };
+            let columns = keys.iter().chain(&copy_number).map(|key| key.try_as_col().cloned());
+            if let Some(columns) = columns.collect::<Option<Vec<_>>>() {
+                return Ok((LogicalPlanBuilder::new(plan), columns));
+            }
             let aliased_keys: Vec<_> = keys
                 .into_iter()
                 .chain(copy_number)

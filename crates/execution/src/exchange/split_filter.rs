@@ -1,0 +1,79 @@
+//! Lets the scan of a [`crate::Routing::RegionSplitHash`] skip the rows that its task would drop.
+
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, BooleanArray, NullArray, RecordBatch};
+use datafusion::physical_expr::utils::collect_columns;
+use datafusion::physical_plan::PhysicalExpr;
+use datafusion::physical_plan::coop::CooperativeExec;
+use itertools::Itertools;
+use rumordb_kernels::pack_bits;
+use rumordb_types::SqlResult;
+
+use super::{ShareMapping, find_split_group, hash_keys};
+use crate::HeavyHitterRouting;
+use crate::key_filter::evaluate_keys;
+use crate::task::Fragment;
+
+/// The filter tests this many upper bits of the hash of a key.
+const SLOT_BITS: u32 = 15;
+
+/// Keeps all rows that one task sends, and a few others.
+#[derive(Debug)]
+pub struct SplitFilter {
+    keys: Vec<Arc<dyn PhysicalExpr>>,
+    columns: Vec<usize>,
+    is_slot_kept: Box<[bool; 1 << SLOT_BITS]>,
+}
+
+impl SplitFilter {
+    /// Returns the filter of task `task_index`, if `fragment` is one leaf whose output is split.
+    pub(crate) fn new(fragment: &Fragment, task_index: usize) -> Option<Self> {
+        let routing = fragment.output.hash_routing.as_ref()?;
+        let ShareMapping::Split(groups) = &routing.share_mapping else { return None };
+        let mut leaf = &fragment.plan;
+        while leaf.is::<CooperativeExec>() {
+            leaf = leaf.children()[0];
+        }
+        let heavy_hitters = routing.heavy_hitters.as_ref();
+        if !leaf.children().is_empty()
+            || heavy_hitters.is_some_and(|heavy| heavy.routing == HeavyHitterRouting::SelfJoin)
+        {
+            return None;
+        }
+        let mut is_slot_kept = Box::new([false; 1 << SLOT_BITS]);
+        for &share in find_split_group(groups, task_index) {
+            let start = routing.range_ends.get(share.wrapping_sub(1)).copied().unwrap_or(0);
+            let end = routing.range_ends.get(share).copied().unwrap_or(u64::MAX);
+            is_slot_kept.get_mut(locate_slot(start)..=locate_slot(end))?.fill(true);
+        }
+        for &hash in heavy_hitters.iter().flat_map(|heavy| &heavy.hashes) {
+            is_slot_kept[locate_slot(hash)] = true;
+        }
+        let columns = fragment.keys.iter().flat_map(collect_columns).map(|column| column.index());
+        let columns = columns.sorted().dedup().collect_vec();
+        (!columns.is_empty()).then(|| Self { keys: fragment.keys.clone(), columns, is_slot_kept })
+    }
+
+    /// Returns the ascending indices of the output columns of the leaf that the filter reads.
+    pub fn get_columns(&self) -> &[usize] {
+        &self.columns
+    }
+
+    /// Returns the rows to keep, given the `values` of [`Self::get_columns`].
+    pub fn test_rows(&self, values: &[ArrayRef]) -> SqlResult<BooleanArray> {
+        let unread_column: ArrayRef = Arc::new(NullArray::new(values[0].len()));
+        let columns = (0..=self.columns[values.len() - 1]).map(|index| {
+            let position = self.columns.binary_search(&index);
+            ("", position.map_or(&unread_column, |position| &values[position]).clone())
+        });
+        let hashes = hash_keys(&evaluate_keys(&self.keys, &RecordBatch::try_from_iter(columns)?)?)?;
+        let is_slot_kept = &*self.is_slot_kept;
+        Ok(pack_bits(&hashes, |hash| is_slot_kept[locate_slot(hash)]).into())
+    }
+}
+
+#[inline]
+fn locate_slot(hash: u64) -> usize {
+    (hash >> (u64::BITS - SLOT_BITS)) as usize
+}
