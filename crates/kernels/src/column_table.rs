@@ -146,6 +146,9 @@ impl ColumnTable {
         let mask = u32::MAX >> max_offset.leading_zeros();
         let read_offset = move |word: u32| word >> shift & mask;
         let values = match (i32::try_from(bounds.min), i32::try_from(bounds.max)) {
+            (Ok(0), Ok(_)) if self.columns.len() == 1 => {
+                IntegerVector::from_lanes::<i32>(words.inner().clone(), bounds)
+            }
             (Ok(base), Ok(_)) => IntegerVector::from_lanes(
                 map_values(words, move |word| base.wrapping_add_unsigned(read_offset(word))),
                 bounds,

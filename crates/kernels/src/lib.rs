@@ -24,6 +24,7 @@ mod interner;
 mod logic;
 mod loops;
 mod packing;
+mod runs;
 mod selection;
 mod shards;
 mod sort;
@@ -51,6 +52,7 @@ pub use loops::{
     find_extremes, gather_values, map_values, pack_bits, scatter_values, update_values, zip_values,
 };
 pub use packing::{PackedBits, PackedSequence, PackedVector};
+pub use runs::RunTable;
 pub use selection::{
     RankIndex, build_bitmap, count_set_bits, expand_bits, filter_bits, filter_values,
     list_set_bits, take_bits,

@@ -3,6 +3,7 @@
 
 use arrow::buffer::{BooleanBuffer, Buffer};
 use multiversion::multiversion;
+use rumordb_segment::prefetch_address;
 
 /// The fewer instructions a random access takes, the more cache misses overlap.
 const UNROLL_COUNT: usize = 8;
@@ -134,15 +135,6 @@ fn prefetch_elements<T>(first_element: *const T, indices: Option<&[u32; UNROLL_C
         indices
             .iter()
             .for_each(|&index| prefetch_address(first_element.wrapping_add(index as usize)));
-    }
-}
-
-#[inline(always)]
-fn prefetch_address<T>(_address: *const T) {
-    #[cfg(target_arch = "x86_64")]
-    // SAFETY: a prefetch does not access memory, whatever the address.
-    unsafe {
-        std::arch::x86_64::_mm_prefetch::<{ std::arch::x86_64::_MM_HINT_T0 }>(_address.cast());
     }
 }
 

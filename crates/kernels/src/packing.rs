@@ -166,9 +166,7 @@ fn pack_words(values: &[u32], width: u32) -> Vec<u8> {
 
 fn unpack_words(mut bytes: &[u8], width: u32, length: usize) -> SqlResult<Vec<u32>> {
     check_byte_count(bytes, compute_packed_length(length, width))?;
-    let mut values = vec![0; length];
-    PackedValues::take_from(&mut bytes, length, width)?.unpack_values(&mut values);
-    Ok(values)
+    Ok(PackedValues::take_from(&mut bytes, length, width)?.collect_values(length).0)
 }
 
 fn check_byte_count(bytes: &[u8], expected_byte_count: usize) -> SqlResult<()> {

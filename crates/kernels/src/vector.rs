@@ -205,9 +205,11 @@ impl IntegerVector {
     }
 
     /// Returns this vector with NULL also wherever `nulls` has one.
+    #[inline]
     pub fn with_nulls(mut self, nulls: Option<NullBuffer>) -> Self {
-        let nulls = nulls.filter(|nulls| nulls.null_count() > 0);
-        self.nulls = NullBuffer::union(self.nulls.as_ref(), nulls.as_ref());
+        if let Some(nulls) = nulls.filter(|nulls| nulls.null_count() > 0) {
+            self.nulls = NullBuffer::union(self.nulls.as_ref(), Some(&nulls));
+        }
         self
     }
 

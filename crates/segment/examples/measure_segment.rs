@@ -78,13 +78,10 @@ fn measure_scans(segment: &Segment) -> SqlResult<()> {
     let columns =
         MAIN_QUERY_COLUMNS.map(|id| segment.get_column(ColumnId(id)).expect("a sales column"));
     report_time("unpack the main query's columns, per row", row_count, || {
-        let (mut cursors, mut output) = (columns.map(Column::open_cursor), vec![0; VECTOR_SIZE]);
+        let mut cursors = columns.map(Column::open_cursor);
         for vector_index in 0..segment.get_vector_count() {
             for cursor in &mut cursors {
-                if cursor.read_offsets(vector_index, &mut output)?.is_none() {
-                    cursor.read_codes(vector_index, &mut output)?;
-                }
-                black_box(&output);
+                black_box(cursor.unpack_vector(vector_index)?);
             }
         }
         Ok(())

@@ -5,10 +5,12 @@
 //! so one loop with a variable width compiles to vector instructions. Input needs no alignment,
 //! and a list of any length is padded by less than 64 bytes.
 
+use std::mem::MaybeUninit;
+
 use multiversion::multiversion;
 use rumordb_types::SqlResult;
 
-use crate::build_corruption_error;
+use crate::{build_corruption_error, prefetch_address};
 
 const LANE_COUNT: usize = 16;
 const WORD_GROUP_LENGTH: usize = 4 * LANE_COUNT;
@@ -103,15 +105,30 @@ impl<'a> PackedValues<'a> {
 
     /// Writes the first `output.len()` values and returns their maximum.
     pub fn unpack_values(self, output: &mut [u32]) -> u32 {
+        self.store_values(output, |value| value)
+    }
+
+    /// Returns the first `count` values and their maximum.
+    pub fn collect_values(self, count: usize) -> (Vec<u32>, u32) {
+        let mut values = Vec::with_capacity(count);
+        let maximum =
+            self.store_values(&mut values.spare_capacity_mut()[..count], MaybeUninit::new);
+        // SAFETY: `store_values` has initialized `count` elements.
+        unsafe { values.set_len(count) };
+        (values, maximum)
+    }
+
+    /// Sets every element of `output` to `convert` of its value, and returns the highest value.
+    fn store_values<T>(self, output: &mut [T], convert: impl Fn(u32) -> T + Copy) -> u32 {
         if self.word_groups.is_empty() {
-            output.fill(0);
+            output.fill_with(|| convert(0));
             return 0;
         }
         let (groups, remainder) = output.as_chunks_mut::<LANE_COUNT>();
-        let mut maximum = unpack_groups(self.word_groups, self.width, groups);
-        for (value, index) in remainder.iter_mut().zip(groups.len() * LANE_COUNT..) {
-            *value = self.get_value(index);
-            maximum = maximum.max(*value);
+        let mut maximum = unpack_groups(self.word_groups, self.width, groups, convert);
+        for (element, index) in remainder.iter_mut().zip(groups.len() * LANE_COUNT..) {
+            let value = self.get_value(index);
+            (*element, maximum) = (convert(value), maximum.max(value));
         }
         maximum
     }
@@ -130,18 +147,25 @@ impl<'a> PackedValues<'a> {
 }
 
 #[multiversion(targets("x86_64+avx512f", "x86_64+avx2"))]
-fn unpack_groups(word_groups: &[[u8; WORD_GROUP_LENGTH]], width: u32, output: &mut [Lanes]) -> u32 {
+fn unpack_groups<T, F: Fn(u32) -> T>(
+    word_groups: &[[u8; WORD_GROUP_LENGTH]],
+    width: u32,
+    output: &mut [[T; LANE_COUNT]],
+    convert: F,
+) -> u32 {
     let mask = u32::MAX >> (32 - width);
     let mut maxima = [0; LANE_COUNT];
     for (index, group) in output.iter_mut().enumerate() {
         let bit_index = index * width as usize;
+        // The page of the next vector follows. The processor's prefetcher loses a stream that short.
+        prefetch_address(word_groups.as_ptr_range().end.wrapping_add(bit_index / 32));
         let low: Lanes = bytemuck::cast(word_groups[bit_index / 32]);
         // If the values end in the low words, the mask removes whatever is read here.
         let high: Lanes = bytemuck::cast(word_groups[(bit_index + width as usize - 1) / 32]);
         let shift = (bit_index % 32) as u32;
         for lane in 0..LANE_COUNT {
-            group[lane] = (low[lane] >> shift | high[lane] << 1 << (31 - shift)) & mask;
-            maxima[lane] = maxima[lane].max(group[lane]);
+            let value = (low[lane] >> shift | high[lane] << 1 << (31 - shift)) & mask;
+            (group[lane], maxima[lane]) = (convert(value), maxima[lane].max(value));
         }
     }
     maxima.into_iter().max().unwrap_or(0)

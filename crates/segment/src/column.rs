@@ -11,7 +11,9 @@ use crate::page::PageSource;
 use crate::physical::has_integer_values;
 use crate::statistics::StatisticsBuilder;
 use crate::vector_pages::VectorPages;
-use crate::{ColumnCursor, ColumnStatistics, Dictionary, DictionaryCodes, VECTOR_SIZE};
+use crate::{
+    ColumnCursor, ColumnStatistics, Dictionary, DictionaryCodes, OffsetFrame, VECTOR_SIZE,
+};
 
 /// A column of a segment. Cloning is cheap.
 #[derive(Clone, Debug)]
@@ -90,6 +92,15 @@ impl Column {
         let vector = self.get_encoding().get_vectors().get(vector_index)?;
         let has_values = usize::from(vector.null_count) < self.get_vector_rows(vector_index).len();
         (has_values && self.has_integer_values()).then(|| (vector.minimum, vector.get_maximum()))
+    }
+
+    /// Returns the meaning of the offsets of one vector. None for a dictionary column, for offsets
+    /// over 32 bits, and without [`Self::has_integer_values`].
+    pub fn get_vector_frame(&self, vector_index: usize) -> Option<OffsetFrame> {
+        (self.has_integer_values() && self.get_dictionary().is_none()).then_some(())?;
+        let vector = self.get_encoding().get_vectors().get(vector_index)?;
+        let max_offset = vector.max_offset.try_into().ok()?;
+        Some(OffsetFrame { base: vector.minimum, step: vector.step, max_offset })
     }
 
     /// Returns the number of NULLs in one vector. None for byte strings without a dictionary.

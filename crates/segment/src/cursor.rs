@@ -12,7 +12,7 @@ use crate::bit_packing::PackedValues;
 use crate::byte_page::BytePageReader;
 use crate::dictionary::DictionaryEntries;
 use crate::footer::{Encoding, VectorDescriptor, compute_code_width};
-use crate::integer_vector::{OffsetFrame, OffsetPage};
+use crate::integer_vector::OffsetPage;
 use crate::page::PageReader;
 use crate::physical::{build_byte_array, build_integer_array};
 use crate::vector_pages::VectorPages;
@@ -73,22 +73,18 @@ impl ColumnCursor {
         Ok(row_count)
     }
 
-    /// Writes the offsets of a vector; a NULL has offset 0. Returns None, and reads nothing, for a
-    /// dictionary column, for offsets over 32 bits, and without [`Column::has_integer_values`].
-    pub fn read_offsets(
-        &mut self,
-        vector_index: usize,
-        output: &mut [u32],
-    ) -> SqlResult<Option<OffsetFrame>> {
-        if !self.column.has_integer_values() || self.column.get_dictionary().is_some() {
-            return Ok(None);
+    /// Returns the codes of a vector of a dictionary column. For another column, returns the offsets
+    /// in [`Column::get_vector_frame`], with 0 for NULL.
+    pub fn unpack_vector(&mut self, vector_index: usize) -> SqlResult<Vec<u32>> {
+        if self.column.get_dictionary().is_some() {
+            let (packed, row_count) =
+                read_packed_codes(&self.column, &mut self.reader, vector_index)?;
+            let (codes, max_code) = packed.collect_values(row_count);
+            return check_code(&self.column, max_code).map(|()| codes);
         }
         let (vector, row_count) = find_vector(&self.column, vector_index)?;
-        let Ok(max_offset) = u32::try_from(vector.max_offset) else { return Ok(None) };
         let page = self.reader.read_vector_page(&self.column, vector_index)?;
-        OffsetPage::parse_page(&vector, row_count, page)?
-            .unpack_offsets(limit_output(output, row_count)?)?;
-        Ok(Some(OffsetFrame { base: vector.minimum, step: vector.step, max_offset }))
+        OffsetPage::parse_page(&vector, row_count, page)?.collect_offsets()
     }
 
     /// Writes the codes of a dictionary column, and returns the row count. NULL has the code

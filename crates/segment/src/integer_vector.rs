@@ -126,15 +126,19 @@ impl<'a> OffsetPage<'a> {
         })
     }
 
-    /// Writes the lower 32 bits of each offset.
-    pub fn unpack_offsets(&self, output: &mut [u32]) -> SqlResult<()> {
-        let offset = self.low_halves.unpack_values(output);
+    /// Returns the lower 32 bits of each offset.
+    pub fn collect_offsets(&self) -> SqlResult<Vec<u32>> {
+        let (offsets, max_offset) = self.low_halves.collect_values(self.row_count);
+        self.check_offset(max_offset).map(|()| offsets)
+    }
+
+    fn check_offset(&self, offset: u32) -> SqlResult<()> {
         check_integrity(u64::from(offset) <= self.vector.max_offset, "an offset is out of range")
     }
 
     /// Writes each value. `scratch` has the length of `output`.
     pub fn unpack_integers(&self, output: &mut [i64], scratch: &mut [u32]) -> SqlResult<()> {
-        self.unpack_offsets(scratch)?;
+        self.check_offset(self.low_halves.unpack_values(scratch))?;
         scale_offsets(scratch, self.vector, output);
         if self.vector.get_widths().1 > 0 {
             self.high_halves.unpack_values(scratch);

@@ -63,6 +63,16 @@ pub const TARGET_ROW_COUNT: usize = 2_500_000;
 /// The highest row count of a segment.
 pub const MAX_ROW_COUNT: usize = 1 << 24;
 
+/// Starts to load the cache line of an address, which need not be valid.
+#[inline(always)]
+pub fn prefetch_address<T>(_address: *const T) {
+    #[cfg(target_arch = "x86_64")]
+    // SAFETY: a prefetch does not access memory, whatever the address.
+    unsafe {
+        std::arch::x86_64::_mm_prefetch::<{ std::arch::x86_64::_MM_HINT_T0 }>(_address.cast());
+    }
+}
+
 fn build_corruption_error(cause: impl std::fmt::Display) -> SqlError {
     rumordb_types::error::build_corruption_error("segment", cause)
 }

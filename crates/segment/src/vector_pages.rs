@@ -54,6 +54,7 @@ impl VectorPages {
         vector_index: usize,
     ) -> SqlResult<&'a [u8]> {
         let vectors = column.get_encoding().get_vectors();
+        crate::prefetch_address(vectors.as_ptr().wrapping_add(vector_index + 2));
         let Self::Cached(last_group) = self else {
             return reader.read_page(vectors[vector_index].page);
         };

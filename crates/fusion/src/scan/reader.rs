@@ -15,8 +15,8 @@ use rumordb_kernels::{
     GroupKey, IntegerVector, count_set_bits, expand_bits, filter_bits, filter_values,
     list_set_bits, map_values,
 };
-use rumordb_segment::{ColumnCursor, VECTOR_SIZE};
-use rumordb_types::SqlResult;
+use rumordb_segment::{ColumnCursor, OffsetFrame, VECTOR_SIZE};
+use rumordb_types::{SqlError, SqlResult};
 
 use self::lookups::{Expansion, LookupState};
 use super::batches::{DeferredRows, MAX_SPARSE_ROW_COUNT};
@@ -208,6 +208,24 @@ impl<'a> VectorReader<'a> {
         Ok(self.read_selected(index)?.to_indices(first_value, domain.entry_count as u32))
     }
 
+    /// Returns the frame of the stored column `index`, if the selected rows are many of one vector
+    /// that is stored as offsets.
+    pub(super) fn find_frame(&self, index: usize) -> Option<OffsetFrame> {
+        let Selection::Vector(vector_index, _) = self.selection else { return None };
+        self.scan.get_column(index)?.get_vector_frame(vector_index)
+    }
+
+    /// Reads the offsets in [`Self::find_frame`], or the codes, of the selected rows of one vector.
+    pub(super) fn read_offsets(&mut self, index: usize) -> SqlResult<Vec<u32>> {
+        let (Selection::Vector(vector_index, rows), Some(cursor)) =
+            (self.selection.clone(), self.open_cursor(index))
+        else {
+            return Err(SqlError::internal(format!("column {index} has no selected vector")));
+        };
+        let offsets = cursor.unpack_vector(vector_index)?;
+        Ok(rows.map(|rows| filter_values(&offsets, &rows)).unwrap_or(offsets))
+    }
+
     pub(super) fn read_array(&mut self, index: usize) -> SqlResult<ArrayRef> {
         let program = &self.scan.program;
         let Some(definition) = program.table.columns.get(index) else {
@@ -304,25 +322,20 @@ impl<'a> VectorReader<'a> {
                 return IntegerVector::from_array(&cursor.take_distinct_rows(&rows)?);
             }
         };
-        let select_offsets = |mut offsets: Vec<u32>| {
-            offsets.truncate(selection.as_ref().map_or(selected_count, BooleanBuffer::len));
-            selection.as_ref().map(|rows| filter_values(&offsets, rows)).unwrap_or(offsets)
-        };
-        let mut offsets = vec![0; VECTOR_SIZE];
         if let Some(max_code) = max_code {
-            cursor.read_codes(vector_index, &mut offsets)?;
-            return Ok(IntegerVector::from_offsets(select_offsets(offsets), 0, 1, max_code));
+            return Ok(IntegerVector::from_offsets(self.read_offsets(index)?, 0, 1, max_code));
         }
-        let frame = cursor.read_offsets(vector_index, &mut offsets)?;
-        let Some((frame, offsets)) = frame.map(|frame| (frame, select_offsets(offsets))) else {
+        let Some(OffsetFrame { base, step, max_offset }) = column.get_vector_frame(vector_index)
+        else {
             let values = IntegerVector::from_array(&cursor.read_array(vector_index)?)?;
             return Ok(selection.map(|rows| values.filter_values(&rows)).unwrap_or(values));
         };
         let select_nulls = |nulls: NullBuffer| {
             selection.map(|rows| filter_bits(nulls.inner(), &rows).into()).unwrap_or(nulls)
         };
-        let values = IntegerVector::from_offsets(offsets, frame.base, frame.step, frame.max_offset);
-        Ok(values.with_nulls(cursor.read_validity(vector_index)?.map(select_nulls)))
+        let nulls = cursor.read_validity(vector_index)?.map(select_nulls);
+        Ok(IntegerVector::from_offsets(self.read_offsets(index)?, base, step, max_offset)
+            .with_nulls(nulls))
     }
 
     /// Returns `None` for a column that the segment lacks.

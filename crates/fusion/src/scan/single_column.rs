@@ -10,7 +10,7 @@ use std::sync::{Arc, OnceLock};
 use arrow::buffer::BooleanBuffer;
 use itertools::Itertools;
 use parking_lot::Mutex;
-use rumordb_kernels::IntegerVector;
+use rumordb_kernels::{IntegerVector, RunTable};
 use rumordb_types::SqlResult;
 
 use super::expression::{ArrowExpression, Node, Values};
@@ -20,8 +20,8 @@ use super::{Domain, Encoding, SegmentScan, VectorReader};
 /// Finding a step costs about as much as evaluating this many rows.
 const ROWS_PER_STEP: usize = 128;
 const MAX_STEP_COUNT: usize = 20_000;
-/// Interning the entries of an operand is optional, and pays only if they repeat this often.
-const MIN_ROWS_PER_INTERNED_ENTRY: usize = 16;
+/// A table that replaces a kernel, or interns an operand, pays only if its entries repeat this often.
+const MIN_ROWS_PER_OPTIONAL_ENTRY: usize = 16;
 
 #[derive(Debug)]
 pub(super) struct SingleColumnExpression {
@@ -44,8 +44,15 @@ pub(super) struct SingleColumnExpression {
 #[derive(Debug, Default)]
 pub(super) struct PrecomputedValues {
     steps: OnceLock<Option<Arc<StepFunction>>>,
-    /// Its value for each entry of a domain.
-    table: OnceLock<Option<(Domain, IntegerVector)>>,
+    table: OnceLock<Option<DomainTable>>,
+}
+
+/// The value of an expression for each entry of a domain.
+#[derive(Debug)]
+struct DomainTable {
+    domain: Domain,
+    values: IntegerVector,
+    runs: Option<RunTable>,
 }
 
 impl SingleColumnExpression {
@@ -72,13 +79,24 @@ impl SingleColumnExpression {
         {
             return Ok(Some(IntegerVector::repeat_value(value, reader.get_row_count())));
         }
-        if self.per_row.is_cheap() {
+        if let Some((steps, _)) = steps
+            && let Some(runs) =
+                reader.find_frame(self.column).and_then(|frame| steps.build_run_table(frame))
+        {
+            return Ok(Some(runs.take_values(&reader.read_offsets(self.column)?)));
+        }
+        // A kernel would first have to decode the codes of a dictionary.
+        if self.per_row.is_cheap()
+            && scan.get_column(self.column).is_none_or(|column| column.get_dictionary().is_none())
+        {
             return Ok(None);
         }
-        if let Some((domain, table)) =
-            precomputed.table.get_or_init(|| self.build_table(scan).ok()?)
-        {
-            return Ok(Some(table.take_values(&reader.read_codes(self.column, domain)?)));
+        if let Some(table) = precomputed.table.get_or_init(|| self.build_table(scan).ok()?) {
+            let codes = reader.read_codes(self.column, &table.domain)?;
+            return Ok(Some(match &table.runs {
+                Some(runs) => runs.take_values(&codes),
+                None => table.values.take_values(&codes),
+            }));
         }
         let Some((steps, vectors)) = steps else { return Ok(None) };
         if let [(bounds, _)] = vectors[..] {
@@ -130,15 +148,17 @@ impl SingleColumnExpression {
         Ok(steps.inspect(|steps| *self.known_steps.lock() = Some(Arc::clone(steps))))
     }
 
-    fn build_table(&self, scan: &SegmentScan) -> SqlResult<Option<(Domain, IntegerVector)>> {
-        let is_optional = self.is_operand && matches!(self.encoding, Encoding::Interned(_));
+    fn build_table(&self, scan: &SegmentScan) -> SqlResult<Option<DomainTable>> {
+        let is_optional = self.per_row.is_cheap()
+            || self.is_operand && matches!(self.encoding, Encoding::Interned(_));
         let max_entry_count =
-            scan.count_rows() / if is_optional { MIN_ROWS_PER_INTERNED_ENTRY } else { 1 };
+            scan.count_rows() / if is_optional { MIN_ROWS_PER_OPTIONAL_ENTRY } else { 1 };
         let domain =
             scan.find_domain(self.column).filter(|domain| domain.entry_count <= max_entry_count);
         let Some(domain) = domain else { return Ok(None) };
         let entries = domain.read_entries()?;
         let results = self.expression.apply_to_arrays(vec![entries.clone()], entries.len())?;
-        Ok(Some((domain, IntegerVector::build_table(&[self.encoding.encode_array(&results)?]))))
+        let values = IntegerVector::build_table(&[self.encoding.encode_array(&results)?]);
+        Ok(Some(DomainTable { domain, runs: RunTable::from_table(&values), values }))
     }
 }

@@ -7,7 +7,10 @@ use arrow::array::ArrayRef;
 use arrow::buffer::BooleanBuffer;
 use arrow::compute::kernels::cmp::distinct;
 use arrow::datatypes::DataType;
-use rumordb_kernels::{IntegerVector, filter_values, get_type_bounds, map_values, update_values};
+use rumordb_kernels::{
+    IntegerVector, RunTable, filter_values, get_type_bounds, map_values, update_values,
+};
+use rumordb_segment::OffsetFrame;
 use rumordb_types::SqlResult;
 
 use super::Encoding;
@@ -107,9 +110,7 @@ impl StepSearch<'_> {
         let values =
             self.encoding.encode_array(&self.evaluate_at(self.expression, starts.clone())?)?;
         // A determinant can change where the expression does not, such as the day within a week.
-        let changes = BooleanBuffer::collect_bool(starts.len(), |step| {
-            step == 0 || values.get_value(step) != values.get_value(step - 1)
-        });
+        let changes = BooleanBuffer::collect_bool(starts.len(), |step| values.is_run_start(step));
         let (starts, values) = (filter_values(&starts, &changes), values.filter_values(&changes));
         Ok(Some(StepFunction { table: StepTable::build_table(&starts, max), starts, max, values }))
     }
@@ -163,6 +164,21 @@ impl StepFunction {
     pub fn find_constant(&self, (min, max): (i64, i64)) -> Option<Option<i128>> {
         let step = self.find_step(min);
         (step == self.find_step(max)).then(|| self.values.get_value(step))
+    }
+
+    /// Returns the value for each offset of `frame`, unless it has too many steps.
+    pub fn build_run_table(&self, frame: OffsetFrame) -> Option<RunTable> {
+        let max = frame.base.wrapping_add_unsigned(u64::from(frame.max_offset) * frame.step);
+        let first_step = self.find_step(frame.base);
+        let starts = &self.starts[first_step + 1..=self.find_step(max)];
+        (starts.len() < RunTable::MAX_RUN_COUNT).then(|| {
+            let offsets =
+                starts.iter().map(|start| start.abs_diff(frame.base).div_ceil(frame.step) as u32);
+            RunTable::new(
+                offsets.collect(),
+                &self.values.slice_values(first_step, starts.len() + 1),
+            )
+        })
     }
 
     /// Returns the value for each of `column`, which are from `min` to `max`.

@@ -178,7 +178,8 @@ fn check_vectors(column: &Column, mut cursor: ColumnCursor, values: &[Value]) {
             continue;
         }
         assert_eq!(cursor.read_integers(vector_index, &mut integers).unwrap(), values.len());
-        let frame = cursor.read_offsets(vector_index, &mut offsets).unwrap();
+        let (frame, offsets) =
+            (column.get_vector_frame(vector_index), cursor.unpack_vector(vector_index).unwrap());
         let mut bounds: Option<(i64, i64)> = None;
         for (row, value) in values.iter().enumerate() {
             let expected = match *value {
