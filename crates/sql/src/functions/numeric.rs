@@ -6,7 +6,8 @@ use arrow::array::{
     Array, ArrayRef, AsArray, Decimal128Array, Decimal256Array, Int32Array, StringArray,
 };
 use arrow::datatypes::{DataType, Int32Type, Int64Type, i256};
-use bigdecimal::{BigDecimal, Context, One, RoundingMode, Signed, ToPrimitive, Zero};
+use bigdecimal::num_bigint::BigInt;
+use bigdecimal::{BigDecimal, One, RoundingMode, Signed, ToPrimitive, Zero};
 use datafusion::common::ScalarValue;
 use datafusion::logical_expr::Expr;
 use rumordb_kernels::Rounding;
@@ -24,8 +25,10 @@ use crate::cast::fit_big_integer;
 use crate::sql_type::{ROUNDED_NUMERIC, ROUNDED_NUMERIC_SCALE};
 use crate::text::number::{convert_to_big_integer, round_to_scale};
 
-/// The digits of intermediate results.
-const WORKING_PRECISION: u64 = 60;
+/// The fractional digits of intermediate results, and their fractional bits in binary.
+const FIXED_POINT_SCALE: u32 = 84;
+const FRACTION_BIT_COUNT: usize = 300;
+const SQUARING_COUNT: usize = 16;
 /// The digits of a power or a logarithm that are certain. Rounding to them restores exact results.
 const RESULT_PRECISION: u64 = 38;
 /// `exp` of a larger magnitude is out of range.
@@ -157,9 +160,15 @@ pub(super) fn apply_function(arguments: &[ArrayRef]) -> SqlResult<ArrayRef> {
 
 fn compute_function(name: &str, operands: &[BigDecimal]) -> SqlResult<BigDecimal> {
     match (name, operands) {
-        ("sqrt", [value]) => value.sqrt_with_context(&build_context()).ok_or_else(|| {
-            SqlError::new(INVALID_POWER_ARGUMENT, "cannot take square root of a negative number")
-        }),
+        ("sqrt", [value]) if value.is_negative() => Err(SqlError::new(
+            INVALID_POWER_ARGUMENT,
+            "cannot take square root of a negative number",
+        )),
+        ("sqrt", [value]) => {
+            let (digits, scale) =
+                value.with_scale((2 * FIXED_POINT_SCALE).into()).into_bigint_and_scale();
+            Ok(BigDecimal::new(digits.sqrt(), scale / 2))
+        }
         ("exp", [value]) => compute_exponential(value),
         ("ln", [value]) => compute_logarithm(value),
         ("power", [base, exponent]) => {
@@ -168,7 +177,10 @@ fn compute_function(name: &str, operands: &[BigDecimal]) -> SqlResult<BigDecimal
         (_, [value]) => compute_function(name, &[10.into(), value.clone()]),
         (_, [base, _]) if base.is_one() => Err(arrow::error::ArrowError::DivideByZero.into()),
         _ => {
-            let quotient = compute_logarithm(&operands[1])? / compute_logarithm(&operands[0])?;
+            let quotient = divide_decimals(
+                &compute_logarithm(&operands[1])?,
+                &compute_logarithm(&operands[0])?,
+            );
             Ok(quotient.with_prec(RESULT_PRECISION))
         }
     }
@@ -198,7 +210,7 @@ fn compute_power(base: &BigDecimal, exponent: &BigDecimal) -> SqlResult<BigDecim
     Ok(if base.is_negative() && !exponent.half().is_integer() { -magnitude } else { magnitude })
 }
 
-/// Sums the Taylor series of `value / 256`, and squares the sum eight times.
+/// Sums the Taylor series of `value / 2^SQUARING_COUNT`, and squares the sum that many times.
 fn compute_exponential(value: &BigDecimal) -> SqlResult<BigDecimal> {
     if value.abs() > MAX_EXPONENT {
         return if value.is_negative() {
@@ -207,13 +219,24 @@ fn compute_exponential(value: &BigDecimal) -> SqlResult<BigDecimal> {
             Err(build_range_error())
         };
     }
-    let (reduced, mut term, mut sum) =
-        (value / BigDecimal::from(256), BigDecimal::one(), BigDecimal::one());
-    for index in 1..45 {
-        term = (term * &reduced / BigDecimal::from(index)).with_prec(WORKING_PRECISION);
-        sum += &term;
+    // Binary fixed point needs a shift after each product, where decimal digits need a division.
+    let unit = BigInt::from(10).pow(FIXED_POINT_SCALE);
+    let (digits, _) = value.with_scale(FIXED_POINT_SCALE.into()).into_bigint_and_scale();
+    let reduced = (digits.abs() << (FRACTION_BIT_COUNT - SQUARING_COUNT)) / &unit;
+    let mut term = BigInt::one() << FRACTION_BIT_COUNT;
+    let (mut sum, mut index) = (BigInt::ZERO, 0_u32);
+    while !term.is_zero() {
+        (sum, index) = (sum + &term, index + 1);
+        term = ((term * &reduced) >> FRACTION_BIT_COUNT) / index;
     }
-    Ok((0..8).fold(sum, |power, _| power.with_prec(WORKING_PRECISION).square()))
+    let power = (0..SQUARING_COUNT).fold(sum, |power, _| (&power * &power) >> FRACTION_BIT_COUNT);
+    Ok(match value.is_negative() {
+        true => BigDecimal::new(
+            (unit.pow(2) << FRACTION_BIT_COUNT) / power,
+            (2 * FIXED_POINT_SCALE).into(),
+        ),
+        false => BigDecimal::new((power * unit) >> FRACTION_BIT_COUNT, FIXED_POINT_SCALE.into()),
+    })
 }
 
 /// Refines the floating-point logarithm with one step of Halley's method, which triples its digits.
@@ -226,14 +249,15 @@ fn compute_logarithm(value: &BigDecimal) -> SqlResult<BigDecimal> {
         )
     })?;
     let power = compute_exponential(&estimate)?;
-    Ok(estimate + (value - &power).double() / (value + &power))
+    Ok(estimate + divide_decimals(&(value - &power).double(), &(value + &power)))
 }
 
-fn build_context() -> Context {
-    Context::default()
-        .with_prec(WORKING_PRECISION)
-        .unwrap_or_default()
-        .with_rounding_mode(RoundingMode::HalfUp)
+/// Returns the quotient with [`FIXED_POINT_SCALE`] digits. The operator `/` computes them one by one.
+fn divide_decimals(dividend: &BigDecimal, divisor: &BigDecimal) -> BigDecimal {
+    let (divisor, scale) = divisor.as_bigint_and_scale();
+    let (dividend, _) =
+        dividend.with_scale(scale + i64::from(FIXED_POINT_SCALE)).into_bigint_and_scale();
+    BigDecimal::new(dividend / &*divisor, FIXED_POINT_SCALE.into())
 }
 
 pub(super) fn build_range_error() -> SqlError {

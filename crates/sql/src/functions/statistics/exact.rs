@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, Decimal256Array};
-use arrow::datatypes::DataType;
+use arrow::datatypes::{DataType, i256};
 use bigdecimal::num_bigint::BigInt;
 use bigdecimal::{BigDecimal, ToPrimitive, Zero};
 use rumordb_kernels::LeadingDigit;
@@ -18,14 +18,28 @@ use crate::functions::numeric::build_range_error;
 use crate::sql_type::{
     ROUNDED_NUMERIC, ROUNDED_NUMERIC_SCALE, find_column_type, has_undeclared_scale,
 };
-use crate::text::number::{convert_to_big_integer, round_to_scale};
+use crate::text::number::round_to_scale;
 
-/// A sum of integers that cannot overflow. It allocates only when it exceeds 128 bits.
+/// A 256-bit value is split into limbs, so that its square needs only multiplications of 64 bits.
+const LIMB_WIDTH: usize = 56;
+const LIMB_COUNT: usize = 5;
+
+/// Returns the limbs of `value`, lowest first. Only the last has a sign.
+fn split_limbs(value: i256) -> [i64; LIMB_COUNT] {
+    std::array::from_fn(|index| {
+        let limb = (value >> (index * LIMB_WIDTH) as u8).as_i128() as i64;
+        if index + 1 < LIMB_COUNT { limb & !(-1 << LIMB_WIDTH) } else { limb }
+    })
+}
+
+/// A sum of integers that cannot overflow. It rarely allocates.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(from = "Vec<u8>", into = "Vec<u8>")]
 struct UnboundedSum {
-    /// The sum is `narrow + wide`.
+    /// The sum is `narrow + limbs + wide`.
     narrow: i128,
+    /// The digits of a number in base `2^LIMB_WIDTH`, lowest first and without carries.
+    limbs: Vec<i128>,
     wide: BigInt,
 }
 
@@ -37,14 +51,25 @@ impl UnboundedSum {
         }
     }
 
+    fn add_limbs<const COUNT: usize>(&mut self, limbs: [i128; COUNT]) {
+        self.limbs.resize(COUNT.max(self.limbs.len()), 0);
+        for (index, (sum, limb)) in self.limbs.iter_mut().zip(limbs).enumerate() {
+            *sum = sum.checked_add(limb).unwrap_or_else(|| {
+                self.wide += BigInt::from(*sum) << (index * LIMB_WIDTH);
+                limb
+            });
+        }
+    }
+
     fn compute_total(&self) -> BigInt {
-        &self.wide + self.narrow
+        let limbs = self.limbs.iter().rfold(BigInt::ZERO, |sum, limb| (sum << LIMB_WIDTH) + limb);
+        limbs + &self.wide + self.narrow
     }
 }
 
 impl From<Vec<u8>> for UnboundedSum {
     fn from(bytes: Vec<u8>) -> Self {
-        Self { narrow: 0, wide: BigInt::from_signed_bytes_le(&bytes) }
+        Self { wide: BigInt::from_signed_bytes_le(&bytes), ..Self::default() }
     }
 }
 
@@ -76,9 +101,15 @@ impl Moments for ExactMoments {
                 moments.sum.add_narrow(narrow);
                 moments.square_sum.add_narrow(narrow * narrow);
             } else {
-                let wide = convert_to_big_integer(value);
-                moments.square_sum.wide += &wide * &wide;
-                moments.sum.wide += wide;
+                let limbs = split_limbs(value);
+                let mut squares = [0; 2 * LIMB_COUNT - 1];
+                for (index, &limb) in limbs.iter().enumerate() {
+                    for (square, &other) in squares[index..].iter_mut().zip(&limbs) {
+                        *square += i128::from(limb) * i128::from(other);
+                    }
+                }
+                moments.sum.add_limbs(limbs.map(i128::from));
+                moments.square_sum.add_limbs(squares);
             }
         }
         Ok(())
@@ -152,4 +183,24 @@ fn find_leading_digit(value: &BigDecimal) -> LeadingDigit {
     let scale = 3 - value.order_of_magnitude();
     let first_digits = value.with_scale(scale).into_bigint_and_scale().0;
     LeadingDigit::from_unscaled(first_digits.to_u128().unwrap_or(0), scale as i32)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::text::number::convert_to_big_integer;
+
+    #[test]
+    fn moments_of_wide_values_are_exact() {
+        let values = (0..150).map(|exponent| i256::from(-3).wrapping_pow(exponent));
+        let values = Vec::from_iter(values.chain([-(i256::ONE << 250_u8) - i256::ONE]));
+        let array: ArrayRef = Arc::new(Decimal256Array::from(values.clone()));
+        // The limbs of the last value have nearly all bits set, so their sums overflow.
+        let rows = (0..values.len()).chain(std::iter::repeat_n(values.len() - 1, 20_000));
+        let mut groups = [ExactMoments::default()];
+        ExactMoments::add_rows(&mut groups, &[array], rows.clone().map(|row| (row, 0))).unwrap();
+        let expected = rows.map(|row| convert_to_big_integer(values[row]));
+        assert_eq!(groups[0].sum.compute_total(), expected.clone().sum());
+        assert_eq!(groups[0].square_sum.compute_total(), expected.map(|value| value.pow(2)).sum());
+    }
 }
