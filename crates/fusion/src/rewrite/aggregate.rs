@@ -23,7 +23,9 @@ const PARTIAL_QUALIFIER: &str = "partial aggregate";
 /// The distinct count of a join key from which the grouping keys that it determines are deferred.
 const MIN_DEFERRING_KEY_COUNT: f64 = 10_000.0;
 /// Aggregates are split by [`PartialPhase::Grouping`] only if that leaves at most this share of the rows.
-const MAX_GROUPED_FRACTION: f64 = 0.005;
+const MAX_GROUPED_FRACTION: f64 = 0.25;
+/// The same with a `DISTINCT` aggregate, for which the planner has other plans.
+const MAX_DISTINCT_GROUPED_FRACTION: f64 = 0.005;
 
 /// The bytes of an interned value beside its own, and the copies of it while its buffers grow.
 const INTERNED_OVERHEAD_BYTES: f64 = 32.0;
@@ -115,7 +117,12 @@ impl Rewriter<'_> {
                 leaf_columns.push(index);
             }
         }
-        let max_group_count = MAX_GROUPED_FRACTION * self.context.estimate_row_count(input);
+        let max_fraction =
+            match phases.iter().any(|phase| matches!(phase, PartialPhase::Grouping(.., true))) {
+                true => MAX_DISTINCT_GROUPED_FRACTION,
+                false => MAX_GROUPED_FRACTION,
+            };
+        let max_group_count = max_fraction * self.context.estimate_row_count(input);
         if !pipeline.can_group_by(&outputs)
             || outputs.len() + hidden_key_count > PartialAggregator::MAX_KEY_COUNT
             || outputs.len() > leaf_keys.len()

@@ -19,8 +19,7 @@ use crate::specification::{
 
 /// Owners index all qualifying rows, which costs more than a plain join above this ratio.
 const MAX_DIMENSION_ROWS_PER_FACT_ROW: f64 = 0.5;
-/// The same for a dimension that each region must repartition, and for a dimension against all stored
-/// rows of a fact table of which few are selected.
+/// The same against all stored fact rows, if few are selected or each region must repartition the dimension.
 const MAX_DIMENSION_ROWS_PER_STORED_ROW: f64 = 0.125;
 /// Fetching and indexing a dimension row costs about as much as sending the keys of this many fact rows.
 const FACT_ROWS_PER_FETCHED_ROW: f64 = 32.0;
@@ -91,7 +90,7 @@ impl Rewriter<'_> {
             ),
             None if request.needs_primary_key || !request.may_repeat_rows => return None,
             None => {
-                self.is_repartition_cheap(plan, keys, row_count, request).then_some(())?;
+                self.is_repartition_cheap(fact, plan, keys, row_count, request).then_some(())?;
                 let build_key = |key| Expression(remove_widening_casts(&table, key).clone());
                 let source =
                     DimensionSource::Repartitioned(table_keys.iter().map(build_key).collect());
@@ -197,6 +196,7 @@ impl Rewriter<'_> {
     /// Returns whether owners should index `plan` by `keys`, after they repartition `input_row_count` rows.
     pub(super) fn is_repartition_cheap(
         &self,
+        fact: &Pipeline,
         plan: &LogicalPlan,
         keys: &[Expr],
         input_row_count: f64,
@@ -212,7 +212,8 @@ impl Rewriter<'_> {
             && self.is_fact_large(request)
             && request.allows_rows_per_key(rows_per_key)
             && 8.0 * value_count <= self.options.max_task_bytes
-            && input_row_count <= request.fact_row_count * MAX_DIMENSION_ROWS_PER_STORED_ROW
+            && input_row_count <= request.fact_row_count
+            && input_row_count <= fact.stored_row_count * MAX_DIMENSION_ROWS_PER_STORED_ROW
     }
 
     /// Returns whether owners index `plan` by its primary key faster than a plain join runs.
@@ -252,13 +253,12 @@ impl Rewriter<'_> {
         indices: &[usize],
     ) -> Option<Vec<Expression>> {
         // A row has one key for each lookup, so the key cannot depend on which match it is joined with.
-        let first_expanding =
-            fact.scan.list_lookups().position(|lookup| lookup.dimension.has_duplicate_keys());
+        let lookups = Vec::from_iter(fact.scan.list_lookups());
         let choose_key = |&index: &usize| {
             let key = remove_widening_casts(fact, &request.fact_keys[index]);
             let key = find_equal_key(fact, key).unwrap_or(key);
             let mut sources = key.column_refs().into_iter().filter_map(parse_lookup_column);
-            let is_fixed = sources.all(|(at, _)| first_expanding.is_none_or(|first| at < first));
+            let is_fixed = sources.all(|(at, _)| !lookups[at].dimension.has_duplicate_keys());
             is_fixed.then(|| Expression(key.clone()))
         };
         let keys: Vec<_> = indices.iter().map(choose_key).collect::<Option<_>>()?;

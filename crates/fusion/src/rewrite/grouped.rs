@@ -23,8 +23,8 @@ impl Rewriter<'_> {
         keys: &[Expr],
         request: &LookupRequest,
     ) -> Option<JoinedInput> {
-        let rows =
-            (!request.needs_primary_key).then(|| self.extract_groups(plan, keys, request))??;
+        let rows = (!request.needs_primary_key)
+            .then(|| self.extract_groups(fact, plan, keys, request))??;
         (request.may_repeat_rows || !rows.has_duplicate_keys).then_some(())?;
         let key_indices = Vec::from_iter(0..keys.len());
         let outputs = (0..plan.schema().fields().len())
@@ -44,6 +44,7 @@ impl Rewriter<'_> {
 
     fn extract_groups(
         &self,
+        fact: &Pipeline,
         plan: &LogicalPlan,
         keys: &[Expr],
         request: &LookupRequest,
@@ -65,7 +66,8 @@ impl Rewriter<'_> {
             columns = columns.iter().map(|&index| trace_key(node, index)).collect::<Option<_>>()?;
         }
         let table = self.extract_table(input)?;
-        self.is_repartition_cheap(plan, keys, table.filtered_row_count, request).then_some(())?;
+        self.is_repartition_cheap(fact, plan, keys, table.filtered_row_count, request)
+            .then_some(())?;
         let input_keys = columns.iter().map(|&index| Expression(table.columns[index].clone()));
         let source = DimensionSource::Repartitioned(input_keys.collect());
         let mut rows = GroupedRows {
@@ -156,7 +158,9 @@ fn translate_operator(node: &LogicalPlan) -> Option<Operator> {
 
 fn is_order_sensitive(node: &LogicalPlan) -> bool {
     let LogicalPlan::Aggregate(aggregate) = node else {
-        return matches!(node, LogicalPlan::Window(_));
+        let is_numbering = |operator: Operator| operator.match_row_number().is_some();
+        return matches!(node, LogicalPlan::Window(_))
+            && !translate_operator(node).is_some_and(is_numbering);
     };
     let has_exact_type = |value: &Expr| {
         let data_type = value.get_type(aggregate.input.schema());

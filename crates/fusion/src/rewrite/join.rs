@@ -6,7 +6,9 @@
 
 use datafusion::common::NullEquality;
 use datafusion::logical_expr::utils::conjunction;
-use datafusion::logical_expr::{Expr, Join, JoinType, LogicalPlan, Operator, binary_expr, when};
+use datafusion::logical_expr::{
+    Expr, Join, JoinType, LogicalPlan, Operator, binary_expr, lit, when,
+};
 use rumordb_sql::can_fail;
 use rumordb_types::Distribution;
 
@@ -16,7 +18,8 @@ use super::dimension::{
 };
 use super::pipeline::{Pipeline, inline_columns};
 use crate::specification::{
-    Dimension, Expression, Lookup, LookupKind, LookupMethod, Step, fits_64_bits,
+    Dimension, Expression, Lookup, LookupKind, LookupMethod, Step, build_lookup_column,
+    fits_64_bits,
 };
 
 impl Rewriter<'_> {
@@ -129,6 +132,9 @@ impl Rewriter<'_> {
     ) -> Option<JoinedInput> {
         let mut extended = fact.clone();
         let joined = match reads_join(plan) {
+            true if request.kind == LookupKind::LeftOuter => {
+                self.split_outer_input(&mut extended, plan, keys, request)
+            }
             true => self.split_input(&mut extended, plan, keys, request),
             false => self.join_table(&mut extended, plan, keys, request),
         };
@@ -140,7 +146,49 @@ impl Rewriter<'_> {
         joined
     }
 
-    /// Does the same for the inputs of `plan`, and applies `plan` itself to the joined rows.
+    /// Like [`Self::split_input`], for an outer join. Each table becomes an outer lookup, and the
+    /// columns of `plan` are NULL unless all its inner lookups match and all its filters pass.
+    fn split_outer_input(
+        &self,
+        fact: &mut Pipeline,
+        plan: &LogicalPlan,
+        keys: &[Expr],
+        request: &LookupRequest,
+    ) -> Option<JoinedInput> {
+        let (first_step, first_lookup) = (fact.scan.steps.len(), fact.inner_dimensions.len());
+        let request =
+            LookupRequest { kind: LookupKind::Inner, needs_primary_key: true, ..request.clone() };
+        let joined = self.split_input(fact, plan, keys, &request)?;
+        let (schema, mut conditions) = (fact.scan.build_input_schema().ok()?, Vec::new());
+        // Filters and keys are now also evaluated for the rows that an earlier one would have removed.
+        for step in fact.scan.steps.split_off(first_step) {
+            match step {
+                Step::Filter(filter) if !can_fail(&filter.0, &schema) => conditions.push(filter.0),
+                Step::Lookup(mut lookup)
+                    if lookup.kind != LookupKind::Anti
+                        && !lookup.keys.iter().any(|key| can_fail(&key.0, &schema)) =>
+                {
+                    if lookup.kind == LookupKind::Inner {
+                        let outputs = &mut lookup.dimension.outputs;
+                        let lookup_index = fact.scan.list_lookups().count();
+                        conditions.push(build_lookup_column(lookup_index, outputs.len()).into());
+                        outputs.push(Expression(lit(true)));
+                    }
+                    fact.scan
+                        .steps
+                        .push(Step::Lookup(Lookup { kind: LookupKind::LeftOuter, ..lookup }));
+                }
+                _ => return None,
+            }
+        }
+        fact.inner_dimensions[first_lookup..].fill(None);
+        let condition = conjunction(conditions)?;
+        let columns =
+            joined.columns.into_iter().map(|column| when(condition.clone(), column).end().ok());
+        Some(JoinedInput { columns: columns.collect::<Option<_>>()?, ..joined })
+    }
+
+    /// Like [`Self::join_input`] for each input of `plan`, and then applies `plan` itself to the joined rows.
     fn split_input(
         &self,
         fact: &mut Pipeline,

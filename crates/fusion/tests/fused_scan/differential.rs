@@ -137,6 +137,22 @@ const QUERIES: &[(&str, &str)] = &[
     ),
     // Joins, filters and projections as dimensions.
     (
+        "SELECT one, country, count(*), sum(total) FROM sales s LEFT JOIN (SELECT i.id, 1 AS one, country, price / divisor AS total FROM items i JOIN makers m ON m.id = maker_id WHERE divisor > 0 AND (cost > 100 OR country = 'country-1')) d ON d.id = s.item_id GROUP BY 1, 2",
+        "left outer semi-join with makers",
+    ),
+    (
+        "SELECT country, region, count(*), count(d.id) FROM sales s LEFT JOIN (SELECT i.id, divisor, coalesce(country, 'none') AS country FROM items i LEFT JOIN makers m ON m.id = maker_id WHERE price > 300) d ON d.id = s.item_id AND quantity > divisor LEFT JOIN stores st ON st.id = divisor GROUP BY 1, 2",
+        "left outer semi-join with makers",
+    ),
+    (
+        "SELECT country, sum(amount) FROM sales s LEFT JOIN prices p ON p.item_id = s.item_id AND amount > quantity LEFT JOIN items i ON i.id = s.item_id LEFT JOIN makers m ON m.id = maker_id + store_id % 2 GROUP BY 1",
+        "with makers",
+    ),
+    (
+        "SELECT age, sum(amount), count(*) FROM sales s JOIN (SELECT *, row_number() OVER (PARTITION BY amount > 5, item_id ORDER BY valid_to DESC NULLS LAST, valid_from) AS age FROM prices) p USING (item_id) GROUP BY 1",
+        "with prices",
+    ),
+    (
         "SELECT country, sum(total) FROM sales s JOIN (SELECT i.id, country, price + m.id AS total FROM makers m JOIN items i ON m.id = maker_id WHERE cost > m.id OR country = 'country-1') d ON d.id = s.item_id GROUP BY 1",
         "with makers",
     ),
@@ -230,7 +246,7 @@ const QUERIES: &[(&str, &str)] = &[
     ),
     (
         "SELECT country, count(*) FROM sales s LEFT JOIN (items i JOIN makers m ON m.id = maker_id) ON i.id = s.item_id GROUP BY 1",
-        "with a subquery",
+        "left outer semi-join with makers",
     ),
     (
         "SELECT count(*) FROM sales s WHERE item_id IN (SELECT id FROM items ORDER BY price, id LIMIT 500)",

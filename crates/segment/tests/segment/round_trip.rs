@@ -167,7 +167,7 @@ fn check_chunks(column: &Column, expected: &ArrayRef) {
 }
 
 fn check_vectors(column: &Column, mut cursor: ColumnCursor, values: &[Value]) {
-    let (mut integers, mut offsets) = (vec![0; VECTOR_SIZE], vec![0; VECTOR_SIZE]);
+    let mut integers = vec![0; VECTOR_SIZE];
     for (vector_index, values) in values.chunks(VECTOR_SIZE).enumerate() {
         let expected_validity: Vec<bool> =
             values.iter().map(|value| *value != Value::Null).collect();
