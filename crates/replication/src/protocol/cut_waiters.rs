@@ -11,13 +11,13 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use rumordb_types::{OriginId, PartitionId, SqlError, SqlState, VersionVector};
+use rumordb_types::{NodeId, OriginId, PartitionId, SqlError, SqlState, VersionVector};
 
 use super::context::Context;
 use super::frontier::Frontier;
 use super::replicas::Replicas;
 use super::sources::Sources;
-use super::{Lane, Message, RequestId, Response, SetId};
+use super::{Lane, LogRange, Message, RequestId, Response, SetId};
 
 const DEMAND_TIMEOUT: Duration = Duration::from_millis(200);
 /// The state machine runs at least once a second, so a longer gap is a pause of this process.
@@ -35,7 +35,12 @@ const BUSY_STALL_TIMEOUT: Duration = Duration::from_secs(120);
 
 #[derive(Default)]
 pub(super) struct CutWaiters {
-    pub sources: Sources,
+    sources: Sources,
+    /// What each replica must pull urgently.
+    urgent_vectors: BTreeMap<PartitionId, VersionVector>,
+    /// The earliest deadline of the last pass over the waiters, or zero after a change. During a
+    /// reconciliation, each of many waiters lacks hundreds of entries, so not every event can have a pass.
+    update_time: Duration,
     waiters: Vec<Waiter>,
     last_run_time: Duration,
     /// The demands in flight: the sequence that each will bring at least, and its deadline.
@@ -69,6 +74,7 @@ impl CutWaiters {
     ) {
         let (pull_time, deadline) =
             (context.now + DEMAND_TIMEOUT, context.now.saturating_add(timeout));
+        self.invalidate_waiters();
         self.waiters.push(Waiter {
             request,
             partition,
@@ -82,6 +88,21 @@ impl CutWaiters {
         });
     }
 
+    /// Records that a replica or the frontier has changed.
+    pub fn invalidate_waiters(&mut self) {
+        self.update_time = Duration::ZERO;
+    }
+
+    pub fn handle_source_reply(
+        &mut self,
+        now: Duration,
+        source: (PartitionId, NodeId),
+        ranges: Vec<LogRange>,
+    ) {
+        self.invalidate_waiters();
+        self.sources.handle_reply(now, source, ranges);
+    }
+
     /// Ends the current waits at their timeouts, because storage has failed to apply deltas.
     pub fn enforce_timeouts(&mut self) {
         self.waiters.iter_mut().for_each(|waiter| waiter.is_extensible = false);
@@ -93,7 +114,7 @@ impl CutWaiters {
         context: &mut Context,
         replicas: &Replicas,
         frontier: &Frontier,
-    ) -> BTreeMap<PartitionId, VersionVector> {
+    ) -> &BTreeMap<PartitionId, VersionVector> {
         if context.now > std::mem::replace(&mut self.last_run_time, context.now) + MAX_RUN_INTERVAL
         {
             for waiter in &mut self.waiters {
@@ -101,6 +122,22 @@ impl CutWaiters {
                 waiter.progress.1 = context.now;
             }
         }
+        if context.peers.is_changed || context.now >= self.update_time {
+            let wake_time = context.wake_time.take();
+            self.urgent_vectors = self.update_waiters(context, replicas, frontier);
+            let update_time = std::mem::replace(&mut context.wake_time, wake_time);
+            self.update_time = update_time.unwrap_or(context.now + MAX_RUN_INTERVAL);
+        }
+        context.is_due(self.update_time);
+        &self.urgent_vectors
+    }
+
+    fn update_waiters(
+        &mut self,
+        context: &mut Context,
+        replicas: &Replicas,
+        frontier: &Frontier,
+    ) -> BTreeMap<PartitionId, VersionVector> {
         self.sources.expire_replies(context);
         self.waiters.retain_mut(|waiter| !waiter.finish_if_due(context, replicas, &self.sources));
         self.search_sources(context, replicas);

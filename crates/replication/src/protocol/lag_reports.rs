@@ -31,6 +31,8 @@ pub(super) struct LagReports {
     lagging_up_nodes: NodeSet,
     /// When each other member of their replica sets is next pinged, until it answers.
     ping_times: BTreeMap<NodeId, Duration>,
+    /// The earliest of those times in the future, or zero after a change.
+    update_time: Duration,
 }
 
 impl LagReports {
@@ -40,6 +42,7 @@ impl LagReports {
         if previous == self.lagging {
             return;
         }
+        self.update_time = Duration::ZERO;
         self.backlog_times.retain(|&node, _| self.lagging.contains(node));
         let delay = BACKLOG_DELAY * u32::from(context.peers.states.returning.is_empty());
         let is_new = |&node: &NodeId| self.lagging.contains(node) && !previous.contains(node);
@@ -50,10 +53,14 @@ impl LagReports {
 
     pub fn handle_ping_reply(&mut self, node: NodeId) {
         self.ping_times.remove(&node);
+        self.update_time = Duration::ZERO;
     }
 
     /// Pings the unconfirmed nodes, and updates the peers' states.
     pub fn advance_reports(&mut self, context: &mut Context) {
+        if !context.peers.is_changed && !context.is_due(self.update_time) {
+            return;
+        }
         self.update_unconfirmed_nodes(context);
         for (&node, time) in &mut self.ping_times {
             if !context.peers.is_down(node) && context.is_due(*time) {
@@ -64,6 +71,8 @@ impl LagReports {
         let unconfirmed = self.ping_times.keys().copied().collect();
         let backlogged = self.backlog_times.iter().filter(|(_, time)| context.is_due(**time));
         let backlogged = backlogged.map(|(&node, _)| node).collect();
+        let times = self.ping_times.values().chain(self.backlog_times.values()).copied();
+        self.update_time = times.filter(|&time| time > context.now).min().unwrap_or(Duration::MAX);
         let Peers { states, is_changed, .. } = &mut context.peers;
         *is_changed |= states.unconfirmed != unconfirmed || states.backlogged != backlogged;
         (states.unconfirmed, states.backlogged) = (unconfirmed, backlogged);

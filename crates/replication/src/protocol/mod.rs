@@ -344,6 +344,7 @@ impl Protocol {
         self.router.advance_routes(context);
         self.relay.advance_forwards(context);
         if self.compared_version != gossiper.get_frontier_version() {
+            self.cut_waiters.invalidate_waiters();
             let held = replicas.get_held_vector(gossiper.get_frontier());
             gossiper.confirm_held_commits(context.node, &held);
             gossiper.forget_departed_nodes(context);
@@ -356,7 +357,7 @@ impl Protocol {
         }
         let urgent_vectors =
             self.cut_waiters.advance_waiters(context, replicas, gossiper.get_frontier());
-        self.anti_entropy.advance_pulls(context, replicas, &urgent_vectors);
+        self.anti_entropy.advance_pulls(context, replicas, urgent_vectors);
         self.scrubber.advance_scrub(context, replicas, gossiper.get_frontier());
     }
 

@@ -50,6 +50,8 @@ pub(super) struct Retirement {
     is_changed: bool,
     /// The sequence of each origin that differs from the base, and the first check that found it.
     candidates: BTreeMap<OriginId, (u64, Duration)>,
+    /// The last frontier that was sent, and its compact form. A recovering node's peers all ask for it.
+    last_compaction: Option<(Arc<Frontier>, (BaseId, Arc<Frontier>))>,
     check_time: Duration,
     question_time: Duration,
 }
@@ -59,16 +61,27 @@ impl Retirement {
         let id = layers.get_parent_id(layers.get_newest_id());
         let (adoption, is_changed, candidates, check_time, question_time) = Default::default();
         let bases = Arc::new(Bases::new(layers, id));
-        Self { bases, adoption, is_changed, candidates, check_time, question_time }
+        Self {
+            bases,
+            adoption,
+            is_changed,
+            candidates,
+            last_compaction: None,
+            check_time,
+            question_time,
+        }
     }
 
     /// Replaces each [`Message::Gossip`] among `actions` by its compact form.
-    pub fn compact_messages(&self, actions: &mut [Action]) {
+    pub fn compact_messages(&mut self, actions: &mut [Action]) {
         for action in actions {
             if let Action::Send(_, _, message) = action
                 && let Message::Gossip(gossip) = message
             {
-                let (base, frontier) = self.bases.compact_frontier(&gossip.frontier);
+                self.last_compaction.take_if(|(last, _)| !Arc::ptr_eq(last, &gossip.frontier));
+                let compact =
+                    || (gossip.frontier.clone(), self.bases.compact_frontier(&gossip.frontier));
+                let (base, frontier) = self.last_compaction.get_or_insert_with(compact).1.clone();
                 let (gossip, adoption) =
                     (Gossip { frontier, ..gossip.clone() }, self.adoption.clone());
                 *message =
@@ -134,6 +147,7 @@ impl Retirement {
             let usable_id = if is_complete { *id } else { self.bases.layers.get_parent_id(*id) };
             if usable_id > self.bases.id {
                 self.bases = Arc::new(Bases::new(self.bases.layers.clone(), usable_id));
+                self.last_compaction = None;
             }
         }
         std::mem::take(&mut self.is_changed)

@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use rand::seq::IndexedRandom;
-use rumordb_types::{NodeId, Seals, VersionVector};
+use rumordb_types::{CommitId, NodeId, Seals, VersionVector};
 
 use super::Message;
 use super::context::Context;
@@ -35,7 +35,23 @@ const REFRESH_INTERVAL: Duration = Duration::from_secs(10);
 struct ReturnedNode {
     /// Its last commits, once it has answered.
     commits: Option<VersionVector>,
+    /// One of `commits` that was not visible at the last check. There is a check for each node and
+    /// event, so it must not pass over a whole vector.
+    awaited_commit: Option<CommitId>,
     question_time: Duration,
+}
+
+impl ReturnedNode {
+    fn check_visibility(&mut self, readable: &Frontier, seals: &Seals) -> bool {
+        let Some(commits) = &self.commits else { return false };
+        let is_missing = |&commit: &CommitId| !readable.covers_commit(commit);
+        let is_awaited = |commit: &CommitId| is_missing(commit) && !seals.is_void(*commit);
+        self.awaited_commit = self.awaited_commit.filter(is_awaited).or_else(|| {
+            let valid = seals.select_valid_commits(commits);
+            valid.iter().map(|(origin, sequence)| CommitId { origin, sequence }).find(is_missing)
+        });
+        self.awaited_commit.is_none()
+    }
 }
 
 #[derive(Default)]
@@ -107,8 +123,11 @@ impl Returns {
             Some(previous) => commits.meet(previous),
             None => commits.join(log_ends),
         }
-        *known =
-            ReturnedNode { commits: Some(commits), question_time: context.now + REFRESH_INTERVAL };
+        *known = ReturnedNode {
+            commits: Some(commits),
+            awaited_commit: None,
+            question_time: context.now + REFRESH_INTERVAL,
+        };
     }
 
     /// Forgets the nodes whose commits `readable` holds, and asks those that have not answered.
@@ -119,10 +138,9 @@ impl Returns {
                 self.add_node(context, node);
             }
         }
-        let is_visible = |commits: &_| readable.covers(&seals.select_valid_commits(commits));
         self.nodes.retain(|&node, known| {
             let is_finished =
-                context.peers.is_down(node) || known.commits.as_ref().is_some_and(is_visible);
+                context.peers.is_down(node) || known.check_visibility(readable, seals);
             context.peers.set_returning(node, !is_finished);
             !is_finished
         });
