@@ -10,6 +10,7 @@ use datafusion::execution::{SendableRecordBatchStream, TryEmitter};
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use itertools::Itertools;
+use rumordb_kernels::take_array;
 use rumordb_sql::convert_error;
 use rumordb_types::{SqlError, SqlResult, SqlState};
 
@@ -29,6 +30,12 @@ pub fn build_batch(
 ) -> SqlResult<RecordBatch> {
     let options = RecordBatchOptions::new().with_row_count(Some(row_count));
     Ok(RecordBatch::try_new_with_options(schema.clone(), columns, &options)?)
+}
+
+/// Returns the rows of `batch` with `indices`.
+pub fn take_rows(batch: &RecordBatch, indices: &[u32]) -> SqlResult<RecordBatch> {
+    let columns = batch.columns().iter().map(|column| take_array(column, indices));
+    build_batch(batch.schema_ref(), columns.try_collect()?, indices.len())
 }
 
 /// Returns the bytes that the rows of `batch` take, without the rest of the buffers that it slices.
@@ -86,7 +93,7 @@ impl BatchBuffer {
     }
 
     /// Removes the batches and returns their concatenation, for which memory stays reserved.
-    pub fn take_rows(&mut self, schema: &SchemaRef) -> SqlResult<RecordBatch> {
+    pub fn concatenate_batches(&mut self, schema: &SchemaRef) -> SqlResult<RecordBatch> {
         let batches = std::mem::take(&mut self.batches);
         if batches.is_empty() {
             return Ok(RecordBatch::new_empty(schema.clone()));

@@ -6,8 +6,7 @@
 use std::fmt;
 use std::sync::Arc;
 
-use arrow::array::{RecordBatch, UInt32Array};
-use arrow::compute::take_record_batch;
+use arrow::array::RecordBatch;
 use datafusion::common::Result;
 use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
@@ -155,17 +154,17 @@ impl RankFilter {
             if has_memory && row_count < max_row_count && next_batch.is_some() {
                 continue;
             }
-            let rows = buffer.take_rows(&schema)?;
+            let rows = buffer.concatenate_batches(&schema)?;
             let mut kept_rows = self.select_rows(&rows).await?;
             if next_batch.is_none() || (!has_memory && 4 * kept_rows.len() > row_count) {
                 for indices in std::mem::take(&mut kept_rows).chunks(BATCH_ROW_COUNT) {
-                    emit_rows(&rows, indices.to_vec(), emitter).await?;
+                    emit_rows(&rows, indices, emitter).await?;
                 }
             }
             row_count = kept_rows.len();
             max_row_count = max_row_count.max(GROWTH_FACTOR * row_count);
             buffer = BatchBuffer::new(reservation.new_empty());
-            buffer_for_sort(&mut buffer, take_record_batch(&rows, &UInt32Array::from(kept_rows))?);
+            buffer_for_sort(&mut buffer, take_rows(&rows, &kept_rows)?);
         }
         Ok(())
     }

@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, RecordBatch, UInt32Array};
-use arrow::compute::{rank, take_record_batch};
+use arrow::array::{ArrayRef, RecordBatch};
+use arrow::compute::rank;
 use arrow::datatypes::{DataType, Schema};
 use datafusion::execution::async_try_stream;
 use datafusion::execution::memory_pool::MemoryConsumer;
@@ -68,10 +68,10 @@ async fn emit_sorted_rows(
         }
     }
     drop(batches);
-    let rows = buffer.take_rows(&sort.schema())?;
+    let rows = buffer.concatenate_batches(&sort.schema())?;
     let (sorted_rows, _) = sort_rows(&rows, sort.expr())?;
     for indices in sorted_rows {
-        emit_rows(&rows, indices, emitter).await?;
+        emit_rows(&rows, &indices, emitter).await?;
     }
     Ok(())
 }
@@ -97,16 +97,15 @@ pub fn sort_rows(
 /// Emits the `rows` with `indices`, in batches with a bounded amount of text.
 pub async fn emit_rows(
     rows: &RecordBatch,
-    indices: Vec<u32>,
+    indices: &[u32],
     emitter: &mut BatchEmitter,
 ) -> SqlResult<()> {
     let mut sizes = RowSizes::new(indices.len());
     for offsets in rows.columns().iter().filter_map(|column| list_byte_offsets(column)) {
-        sizes.add_values(&offsets, &indices);
+        sizes.add_values(&offsets, indices);
     }
-    let indices = UInt32Array::from(indices);
     for slice in sizes.split_rows() {
-        emitter.emit(take_record_batch(rows, &indices.slice(slice.offset, slice.row_count))?).await;
+        emitter.emit(take_rows(rows, &indices[slice.offset..][..slice.row_count])?).await;
     }
     Ok(())
 }

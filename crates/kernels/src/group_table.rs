@@ -1,25 +1,29 @@
 //! A hash table that assigns dense ids to tuples of nullable 64-bit integers.
 //!
-//! Linear probing compares only the upper halves of hashes. The keys are then compared column by
+//! Linear probing compares only some bits of hashes. The keys are then compared column by
 //! column, and the rare row that differs probes again.
 
-use arrow::buffer::{BooleanBuffer, ScalarBuffer};
+use arrow::buffer::ScalarBuffer;
 
 use crate::dictionary::GroupKey;
-use crate::loops::{gather_values, map_values, pack_bits, update_values, zip_values};
+use crate::loops::{gather_values, map_values, pack_bits, update_values};
 use crate::vector::IntegerVector;
 use crate::window::{KeyRange, SlotLayout, count_slots};
 
 /// The number of rows whose first entries are loaded together, so that their cache misses overlap.
 const PREFETCH_ROW_COUNT: usize = 256;
 
+/// With fewer entries, more probes meet another group and mispredict a branch.
+const ENTRIES_PER_GROUP: usize = 3;
+
 /// The distinct tuples of several keys.
 #[derive(Debug)]
 pub struct GroupTable {
     key_count: usize,
     group_count: usize,
-    /// The upper half of a group's hash, and its id plus one. An empty entry is 0.
-    entries: Vec<u64>,
+    /// The lower half of a group's hash, whose lowest bits are replaced by the group's id plus one.
+    /// Those are as many bits as a position has. An empty entry is 0.
+    entries: Vec<u32>,
     /// The values of each key by group, with 0 for NULL. After the first NULL, a further column has
     /// the mask of each group's keys that are NULL.
     columns: Vec<Vec<i64>>,
@@ -43,7 +47,7 @@ impl GroupTable {
 
     /// Returns the size of the buffers.
     pub fn get_byte_count(&self) -> usize {
-        8 * (self.entries.capacity() + self.columns.iter().map(Vec::capacity).sum::<usize>())
+        4 * self.entries.capacity() + 8 * self.columns.iter().map(Vec::capacity).sum::<usize>()
     }
 
     /// Returns the id of each row's group, and adds the groups that are new.
@@ -51,33 +55,29 @@ impl GroupTable {
         self.reserve_entries(self.group_count + row_count);
         let mut columns: Vec<ScalarBuffer<i64>> =
             keys.iter().map(|key| key.replace_nulls(0)).collect();
-        let mut hashes = hash_rows(row_count, &columns);
         if self.columns.len() > self.key_count || keys.iter().any(|key| key.nulls.is_some()) {
             let mut null_masks = vec![0_i64; row_count];
             for (key_index, key) in keys.iter().enumerate() {
                 key.visit_null_rows(|row| null_masks[row] |= 1 << key_index);
             }
-            update_values(&mut hashes, &null_masks, |hash, mask| {
-                hash ^ mix_value(0, mask).rotate_left(32)
-            });
             self.columns.resize_with(self.key_count + 1, || vec![0; self.group_count]);
             columns.push(null_masks.into());
         }
+        let hashes = self.hash_groups(row_count, &columns);
         let (mut ids, new_rows) = self.probe_hashes(&hashes);
-        let mut different_rows = BooleanBuffer::new_unset(row_count);
+        let mut different_rows = Vec::new();
         for (stored, column) in self.columns.iter_mut().zip(&columns) {
-            stored.extend(gather_values(column, &new_rows, |value| value));
-            if new_rows.len() < row_count {
-                let differences = zip_values(
-                    &gather_values(stored, &ids, |value| value),
-                    column,
-                    |one, other| one != other,
-                );
-                different_rows =
-                    &different_rows | &pack_bits(&differences, |is_different| is_different);
+            if new_rows.len() == row_count {
+                stored.extend_from_slice(column);
+                continue;
+            }
+            stored.extend(new_rows.iter().map(|&row| column[row as usize]));
+            let values = gather_values(stored, &ids, |value| value);
+            if values[..] != column[..] {
+                different_rows.extend((0..row_count).filter(|&row| values[row] != column[row]));
             }
         }
-        for row in different_rows.set_indices() {
+        for row in different_rows {
             ids[row] = self.find_or_add_group(hashes[row], &columns, row);
         }
         ids
@@ -113,6 +113,17 @@ impl GroupTable {
         (0..self.key_count).map(read_key).collect()
     }
 
+    /// Returns the hash of each of the `row_count` rows of `columns`, which may end with the NULL masks.
+    fn hash_groups(&self, row_count: usize, columns: &[impl AsRef<[i64]>]) -> Vec<u64> {
+        let mut hashes = hash_rows(row_count, &columns[..self.key_count]);
+        if let Some(masks) = columns.get(self.key_count) {
+            update_values(&mut hashes, masks.as_ref(), |hash, mask| {
+                hash ^ mix_value(0, mask).rotate_left(32)
+            });
+        }
+        hashes
+    }
+
     fn get_position(&self, hash: u64) -> usize {
         (hash >> (u64::BITS - self.entries.len().trailing_zeros())) as usize
     }
@@ -120,7 +131,7 @@ impl GroupTable {
     /// Returns the id of the first group with each of `hashes`, and the rows that added a group.
     fn probe_hashes(&mut self, hashes: &[u64]) -> (Vec<u32>, Vec<u32>) {
         let (position_mask, first_id) = (self.entries.len() - 1, self.group_count);
-        let shift = position_mask.leading_zeros();
+        let (shift, id_mask) = (position_mask.leading_zeros(), position_mask as u32);
         let mut ids = map_values(hashes, move |hash| (hash >> shift) as u32);
         let (entries, mut new_rows, mut new_count) =
             (self.entries.as_mut_slice(), vec![0; hashes.len()], 0);
@@ -130,15 +141,15 @@ impl GroupTable {
                 ids.iter().fold(0, |all, &position| all ^ entries[position as usize]),
             );
             for ((id, &hash), row) in ids.iter_mut().zip(hashes).zip(first_row..) {
-                let mut position = *id as usize;
+                let (mut position, tag) = (*id as usize, hash as u32 & !id_mask);
                 // One branch serves both an empty entry and an equal hash, which are unpredictable.
-                while entries[position].min((entries[position] ^ hash) >> 32) != 0 {
+                while entries[position].min((entries[position] ^ tag) & !id_mask) != 0 {
                     position = (position + 1) & position_mask;
                 }
                 let (entry, new_entry) =
-                    (entries[position], build_entry(hash, first_id + new_count));
+                    (entries[position], build_entry(hash, first_id + new_count, position_mask));
                 entries[position] = std::hint::select_unpredictable(entry == 0, new_entry, entry);
-                (*id, new_rows[new_count]) = (entries[position] as u32 - 1, row);
+                (*id, new_rows[new_count]) = ((entries[position] & id_mask) - 1, row);
                 new_count += usize::from(entry == 0);
             }
         }
@@ -156,7 +167,9 @@ impl GroupTable {
     /// position of an empty entry for it.
     fn find_group(&self, hash: u64, get_value: impl Fn(usize) -> i64) -> Result<u32, usize> {
         let mut position = self.get_position(hash);
-        while let Some(id) = (self.entries[position] as u32).checked_sub(1) {
+        while let Some(id) =
+            (self.entries[position] & (self.entries.len() - 1) as u32).checked_sub(1)
+        {
             if self
                 .columns
                 .iter()
@@ -175,7 +188,7 @@ impl GroupTable {
             Ok(id) => return id,
             Err(position) => position,
         };
-        self.entries[position] = build_entry(hash, self.group_count);
+        self.entries[position] = build_entry(hash, self.group_count, self.entries.len() - 1);
         self.columns.iter_mut().zip(columns).for_each(|(stored, column)| stored.push(column[row]));
         self.group_count += 1;
         self.group_count as u32 - 1
@@ -183,18 +196,18 @@ impl GroupTable {
 
     /// Makes room for a total of `group_count` groups.
     pub(crate) fn reserve_entries(&mut self, group_count: usize) {
-        let entry_count = (2 * group_count + 1).next_power_of_two();
+        let entry_count = (ENTRIES_PER_GROUP * group_count + 1).next_power_of_two();
         if entry_count <= self.entries.len() {
             return;
         }
-        for entry in std::mem::replace(&mut self.entries, vec![0; entry_count]) {
-            if entry != 0 {
-                let mut position = self.get_position(entry);
-                while self.entries[position] != 0 {
-                    position = (position + 1) & (entry_count - 1);
-                }
-                self.entries[position] = entry;
+        self.entries = vec![0; entry_count];
+        for (id, hash) in self.hash_groups(self.group_count, &self.columns).into_iter().enumerate()
+        {
+            let mut position = self.get_position(hash);
+            while self.entries[position] != 0 {
+                position = (position + 1) & (entry_count - 1);
             }
+            self.entries[position] = build_entry(hash, id, entry_count - 1);
         }
     }
 }
@@ -205,10 +218,13 @@ fn list_ranges(keys: &[IntegerVector]) -> Vec<KeyRange> {
 
 /// Returns the hash of each of the `row_count` rows of `columns`. It is independent of the key hash,
 /// of which a partition or a shard has only a narrow range.
-pub(crate) fn hash_rows(row_count: usize, columns: &[ScalarBuffer<i64>]) -> Vec<u64> {
-    let mut hashes = vec![0_u64; row_count];
-    for column in columns {
-        update_values(&mut hashes, column, mix_value);
+pub(crate) fn hash_rows(row_count: usize, columns: &[impl AsRef<[i64]>]) -> Vec<u64> {
+    let Some((first_column, other_columns)) = columns.split_first() else {
+        return vec![0; row_count];
+    };
+    let mut hashes = map_values(first_column.as_ref(), |value| mix_value(0, value));
+    for column in other_columns {
+        update_values(&mut hashes, column.as_ref(), mix_value);
     }
     hashes
 }
@@ -219,6 +235,6 @@ fn mix_value(hash: u64, value: i64) -> u64 {
     (product ^ product >> 32).wrapping_mul(0xd6e8_feb8_6659_fd93)
 }
 
-fn build_entry(hash: u64, id: usize) -> u64 {
-    hash >> 32 << 32 | (id as u64 + 1)
+fn build_entry(hash: u64, id: usize, position_mask: usize) -> u32 {
+    hash as u32 & !(position_mask as u32) | (id as u32 + 1)
 }

@@ -14,6 +14,8 @@ use hashbrown::{DefaultHashBuilder, HashTable};
 use rumordb_types::{SqlError, SqlResult, SqlState};
 
 use crate::group_table::GroupTable;
+use crate::loops::gather_values;
+use crate::take::{gather_bytes, take_array};
 use crate::vector::IntegerVector;
 
 /// The last of 16 bytes holds the length.
@@ -60,7 +62,9 @@ impl ValueInterner {
     /// Returns the id of each value of `array`, and NULL for each NULL.
     pub fn intern_values(&mut self, array: &ArrayRef) -> SqlResult<IntegerVector> {
         let (values, nulls) = (self.convert_to_bytes(array)?, array.logical_nulls());
-        let mut groups = self.group_short_values(&values).into_iter();
+        let groups = self.group_short_values(&values);
+        let mut ids = gather_values(&self.short_ids, &groups, |id| id);
+        let mut groups = groups.into_iter();
         let Self { bytes, offsets, short_ids, long_ids, hasher, .. } = self;
         let intern_value = |index| {
             let value = values.value(index);
@@ -81,7 +85,9 @@ impl ValueInterner {
             let entry = long_ids.entry(widen_hash(hash), is_equal, |&(_, hash)| widen_hash(hash));
             entry.or_insert_with(|| (append_value(bytes, offsets, value), hash)).get().0
         };
-        let ids = (0..array.len()).map(intern_value).collect();
+        if ids.len() < array.len() || ids.contains(&UNASSIGNED_ID) {
+            ids = (0..array.len()).map(intern_value).collect();
+        }
         let max_id = self.get_value_count().saturating_sub(1) as u32;
         Ok(IntegerVector::from_offsets(ids, 0, 1, max_id).with_nulls(nulls))
     }
@@ -138,9 +144,9 @@ impl ValueInterner {
             let message = "the distinct values of one expression exceed 2 GiB in one partition";
             return Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message));
         }
-        let new_ids = self.decoded_values.len()..self.get_value_count();
-        let values = new_ids.map(|id| get_slice(&self.bytes, &self.offsets, id));
-        self.decoded_values = concat(&[&self.decoded_values, &self.decode_values(values)?])?;
+        let new_ids =
+            Vec::from_iter(self.decoded_values.len() as u32..self.get_value_count() as u32);
+        self.decoded_values = concat(&[&self.decoded_values, &self.decode_values(&new_ids)?])?;
         Ok(Arc::clone(&self.decoded_values))
     }
 
@@ -148,9 +154,7 @@ impl ValueInterner {
     pub fn decode_ids(&self, ids: &IntegerVector) -> SqlResult<ArrayRef> {
         let valid_ids =
             ids.nulls.as_ref().map_or(ids.clone(), |nulls| ids.filter_values(nulls.inner()));
-        let valid_ids = valid_ids.to_indices(0, 0);
-        let values = valid_ids.iter().map(|&id| get_slice(&self.bytes, &self.offsets, id as usize));
-        let values = self.decode_values(values)?;
+        let values = self.decode_values(&valid_ids.to_indices(0, 0))?;
         let Some(nulls) = &ids.nulls else { return Ok(values) };
         let mut positions = 0..;
         let indices = nulls.iter().map(|is_valid| is_valid.then(|| positions.next())?);
@@ -167,16 +171,16 @@ impl ValueInterner {
         get_slice(&self.bytes, &self.offsets, id as usize).len()
     }
 
-    fn decode_values<'a>(&self, values: impl Iterator<Item = &'a [u8]>) -> SqlResult<ArrayRef> {
+    fn decode_values(&self, ids: &[u32]) -> SqlResult<ArrayRef> {
+        let [starts, ends] =
+            [0, 1].map(|skip| gather_values(&self.offsets[skip..], ids, |offset| offset));
+        let values = gather_bytes(&self.bytes, &starts, &ends, None)?;
         Ok(match (&self.converter, self.decoded_values.data_type()) {
             (Some(converter), _) => {
-                let parser = converter.parser();
-                converter.convert_rows(values.map(|value| parser.parse(value)))?.remove(0)
+                converter.convert_rows(&converter.from_binary(values))?.remove(0)
             }
-            (None, DataType::Utf8) => {
-                Arc::new(StringArray::try_from_binary(BinaryArray::from_iter_values(values))?)
-            }
-            (None, _) => Arc::new(BinaryArray::from_iter_values(values)),
+            (None, DataType::Utf8) => Arc::new(StringArray::try_from_binary(values)?),
+            (None, _) => Arc::new(values),
         })
     }
 
@@ -246,6 +250,9 @@ impl IntegerVector {
         if self.bounds.min < 0 || self.bounds.max >= values.len() as i128 {
             let (bounds, value_count) = (self.bounds, values.len());
             return Err(SqlError::internal(format!("ids in {bounds:?} for {value_count} values")));
+        }
+        if self.nulls.is_none() {
+            return take_array(values, &self.to_indices(0, 0));
         }
         Ok(take(values, &UInt32Array::new(self.to_indices(0, 0), self.nulls.clone()), None)?)
     }

@@ -29,6 +29,7 @@ mod selection;
 mod shards;
 mod sort;
 mod summands;
+mod take;
 mod vector;
 mod window;
 
@@ -65,6 +66,7 @@ pub use sort::SortedRows;
 pub use summands::{
     SummandUnit, Summands, convert_sums, split_decimals, split_floats, split_wide_decimals,
 };
+pub use take::take_array;
 pub use vector::{Bounds, IntegerVector};
 
 #[cfg(test)]

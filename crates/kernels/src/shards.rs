@@ -151,7 +151,8 @@ fn compute_shards(groups: &Groups) -> Vec<u8> {
             ((u64::from(code) * scale) >> 32) as u8
         });
     }
-    let columns = groups.keys.iter().map(|key| key.decode_values().replace_nulls(0)).collect_vec();
+    let columns =
+        groups.keys.iter().map(|key| key.decode_values().replace_nulls(0_i64)).collect_vec();
     // A hash table uses the highest bits.
     map_values(&hash_rows(groups.group_count, &columns), |hash| {
         ((hash >> 32) as usize % DIVIDED_SHARD_COUNT) as u8

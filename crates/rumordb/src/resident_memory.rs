@@ -1,9 +1,13 @@
 //! The size of this process, which admission control keeps within `memory_limit_mib`.
 
-use std::sync::Arc;
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
-use libmimalloc_sys::{mi_collect, mi_option_arena_purge_min_size, mi_option_set};
+use libmimalloc_sys::{
+    mi_collect, mi_option_arena_purge_min_size, mi_option_arena_purge_mult, mi_option_set,
+};
 use rumordb_execution::ProcessMemory;
 
 /// Transparent huge pages speed up queries, but would add 20 MiB to an idle node. They are off until
@@ -11,6 +15,9 @@ use rumordb_execution::ProcessMemory;
 const MIN_HUGE_PAGE_SIZE: usize = 32 << 20;
 /// Under a lower limit they stay off, because their unused parts would leave queries no memory.
 const MIN_HUGE_PAGE_LIMIT: usize = 1 << 30;
+/// With huge pages, the allocator keeps freed memory for this long instead of 4 s, so that the next
+/// query reuses it. The kernel takes up to half of a large query's CPU time to supply new pages.
+const PURGE_DELAY_SECONDS: std::ffi::c_long = 60;
 const MAX_MONITOR_INTERVAL: Duration = Duration::from_millis(100);
 /// The monitor measures once for each growth by a sixteenth of the limit, at this speed.
 const MAX_GROWTH_BYTES_PER_SECOND: f64 = 1e9;
@@ -31,6 +38,10 @@ impl ResidentMemory {
         const MIN_PURGE_KIB: std::ffi::c_long = 64;
         // SAFETY: the option exists, and no other thread reads it yet.
         unsafe { mi_option_set(mi_option_arena_purge_min_size, MIN_PURGE_KIB) };
+        if limit >= MIN_HUGE_PAGE_LIMIT {
+            // SAFETY: as above. The option multiplies a delay of 1 s.
+            unsafe { mi_option_set(mi_option_arena_purge_mult, PURGE_DELAY_SECONDS) };
+        }
         set_huge_pages(false);
         let memory = Arc::new(Self { limit });
         let monitored = memory.clone();
@@ -60,7 +71,7 @@ impl ResidentMemory {
         let mut size = read_resident_size();
 
         if size > Some(self.limit - 3 * self.get_reserve_size()) {
-            // The allocator otherwise keeps freed memory for several seconds, and an operator that has
+            // The allocator otherwise keeps freed memory for up to a minute, and an operator that has
             // reserved memory can fill it between two measurements.
             release_free_memory(true);
             size = read_resident_size();
@@ -93,7 +104,11 @@ fn set_huge_pages(_is_enabled: bool) {
 }
 
 fn read_resident_size() -> Option<usize> {
-    let text = std::fs::read_to_string("/proc/self/statm").ok()?;
+    // The query threads measure every 2 ms, and opening the file costs more than reading it.
+    static FILE: LazyLock<Option<File>> = LazyLock::new(|| File::open("/proc/self/statm").ok());
+    let mut buffer = [0; 128];
+    let length = FILE.as_ref()?.read_at(&mut buffer, 0).ok()?;
+    let text = str::from_utf8(&buffer[..length]).ok()?;
     let mut page_counts = text.split(' ').skip(1).map(|field| field.parse::<usize>().ok());
     let (resident_count, file_backed_count) = (page_counts.next()??, page_counts.next()??);
     Some(resident_count.saturating_sub(file_backed_count) * rustix::param::page_size())

@@ -209,9 +209,12 @@ impl ColumnCursor {
                 self.read_integers(vector_index, output)
             })?;
             match self.read_validity(vector_index)? {
-                Some(validity) => rows
-                    .iter()
-                    .for_each(|&row| nulls.append(validity.is_valid(row as usize % VECTOR_SIZE))),
+                Some(validity) if validity.len() == rows.len() => nulls.append_buffer(&validity),
+                Some(validity) => {
+                    let is_valid =
+                        |index: usize| validity.is_valid(rows[index] as usize % VECTOR_SIZE);
+                    nulls.append_buffer(&BooleanBuffer::collect_bool(rows.len(), is_valid).into());
+                }
                 None => nulls.append_n_non_nulls(rows.len()),
             }
         }

@@ -1,9 +1,10 @@
 //! The wire format of a record batch. Both ends know the schema, so only values are sent.
 //!
-//! Integers, decimals and times are bit-packed as offsets from their minimum. Strings are
-//! dictionary-coded if they repeat, and otherwise compressed with LZ4. Nested types fall back to
-//! Arrow IPC. `journal/exchange.md` has the measurements.
+//! Integers, decimals and times are bit-packed as offsets from their minimum, and a NULL takes only
+//! its validity bit. Strings are dictionary-coded if they repeat, and otherwise compressed with LZ4.
+//! Nested types fall back to Arrow IPC. `journal/exchange.md` has the measurements.
 
+use std::borrow::Cow;
 use std::io::Cursor;
 use std::ops::Range;
 use std::sync::Arc;
@@ -16,6 +17,8 @@ use arrow::ipc::reader::StreamReader;
 use arrow::ipc::writer::StreamWriter;
 use bytes::Bytes;
 use hashbrown::HashMap;
+use itertools::Itertools;
+use rumordb_kernels::{filter_values, list_set_bits, map_values, take_array};
 use rumordb_segment::{decode_hashes, encode_hashes};
 use rumordb_types::hash::{hash_integer, invert_integer_hash};
 use rumordb_types::{SqlError, SqlResult};
@@ -136,7 +139,7 @@ fn decode_column(
     match layout {
         ValueLayout::Bits => Ok(Arc::new(BooleanArray::new(read_bits(reader, row_count)?, nulls))),
         ValueLayout::Fixed { width } => {
-            let values = decode_fixed_values(reader, data_type, width, row_count)?;
+            let values = decode_fixed_values(reader, data_type, width, row_count, nulls.as_ref())?;
             let builder = ArrayData::builder(data_type.clone()).len(row_count).nulls(nulls);
             Ok(make_array(builder.add_buffer(values).build()?))
         }
@@ -169,15 +172,15 @@ fn encode_fixed_values(
     nulls: Option<&NullBuffer>,
     output: &mut Vec<u8>,
 ) {
-    fn widen_values<T: ArrowNativeType + Into<i64>>(data: &ArrayData) -> Option<Vec<i64>> {
-        Some(data.buffer::<T>(0)[..data.len()].iter().map(|&value| value.into()).collect())
+    fn widen_values<T: ArrowNativeType + Into<i64>>(data: &ArrayData) -> Option<Cow<'_, [i64]>> {
+        Some(map_values(&data.buffer::<T>(0)[..data.len()], T::into).into())
     }
     let integers = match width {
         _ if !is_packable(data.data_type()) => None,
         1 => widen_values::<i8>(data),
         2 => widen_values::<i16>(data),
         4 => widen_values::<i32>(data),
-        8 => widen_values::<i64>(data),
+        8 => Some(data.buffer::<i64>(0)[..data.len()].into()),
         _ => {
             let values = &data.buffer::<i128>(0)[..data.len()];
             let is_narrow = values.iter().all(|&value| i64::try_from(value).is_ok());
@@ -190,21 +193,22 @@ fn encode_fixed_values(
             .extend_from_slice(&data.buffers()[0][data.offset() * width..][..data.len() * width]);
     };
     if let Some(nulls) = nulls {
-        // The values under NULLs are arbitrary, and must not widen the range.
-        let filler = nulls.valid_indices().next().map_or(0, |index| integers[index]);
-        (!nulls.inner()).set_indices().for_each(|index| integers[index] = filler);
+        integers = filter_values(&integers, nulls.inner()).into();
     }
     let start = output.len();
     write_varint(PACKED_TAG, output);
     write_integers(&integers, output);
-    let hashes = integers.iter().map(|&value| hash_integer(value));
-    if width == 8 && hashes.clone().take(HASH_ORDER_SAMPLE_SIZE).is_sorted_by(u64::lt) {
-        let mut list = vec![HASH_LIST_TAG as u8];
-        let mut encoded = Vec::new();
-        encode_hashes(&hashes.collect::<Vec<_>>(), &mut encoded);
+    let sample = integers.iter().dedup().take(HASH_ORDER_SAMPLE_SIZE);
+    if width == 8
+        && output.len() - start > integers.len()
+        && sample.map(|&value| hash_integer(value) >> 32).is_sorted()
+    {
+        let (mut list, mut encoded) = (vec![HASH_LIST_TAG as u8], Vec::new());
+        encode_hashes(&map_values(&integers, hash_integer), &mut encoded);
         write_bytes(&encoded, &mut list);
         if list.len() < output.len() - start {
-            output.splice(start.., list);
+            output.truncate(start);
+            output.extend(list);
         }
     }
 }
@@ -214,12 +218,24 @@ fn decode_fixed_values(
     data_type: &DataType,
     width: usize,
     row_count: usize,
+    nulls: Option<&NullBuffer>,
 ) -> SqlResult<Buffer> {
-    let tag = reader.read_varint()?;
+    /// Moves `values` to the valid rows of `nulls`.
+    fn expand_values<T: ArrowNativeType>(values: Vec<T>, nulls: Option<&NullBuffer>) -> Buffer {
+        let Some(nulls) = nulls else { return values.into() };
+        let mut expanded_values = vec![T::default(); nulls.len()];
+        for (row, value) in list_set_bits(nulls.inner()).into_iter().zip(values) {
+            expanded_values[row as usize] = value;
+        }
+        expanded_values.into()
+    }
+    let (tag, count) = (reader.read_varint()?, row_count - nulls.map_or(0, NullBuffer::null_count));
     if tag == HASH_LIST_TAG && width == 8 {
-        let mut hashes = Vec::with_capacity(row_count);
-        decode_hashes(reader.read_bytes()?, &mut hashes).map_err(|_| build_format_error())?;
-        return Ok(hashes.into_iter().map(invert_integer_hash).collect::<Vec<_>>().into());
+        let mut hashes = Vec::with_capacity(count);
+        if decode_hashes(reader.read_bytes()?, &mut hashes).is_err() || hashes.len() != count {
+            return Err(build_format_error());
+        }
+        return Ok(expand_values(map_values(&hashes, invert_integer_hash), nulls));
     }
     if tag == RAW_TAG || !is_packable(data_type) {
         let mut buffer = MutableBuffer::new(row_count * width);
@@ -227,11 +243,11 @@ fn decode_fixed_values(
         return Ok(buffer.into());
     }
     Ok(match width {
-        1 => reader.read_integers(row_count, |value| value as i8)?.into(),
-        2 => reader.read_integers(row_count, |value| value as i16)?.into(),
-        4 => reader.read_integers(row_count, |value| value as i32)?.into(),
-        8 => reader.read_integers(row_count, |value| value)?.into(),
-        _ => reader.read_integers(row_count, i128::from)?.into(),
+        1 => expand_values(reader.read_integers(count, |value| value as i8)?, nulls),
+        2 => expand_values(reader.read_integers(count, |value| value as i16)?, nulls),
+        4 => expand_values(reader.read_integers(count, |value| value as i32)?, nulls),
+        8 => expand_values(reader.read_integers(count, |value| value)?, nulls),
+        _ => expand_values(reader.read_integers(count, i128::from)?, nulls),
     })
 }
 
@@ -248,7 +264,7 @@ fn encode_strings(array: &BinaryArray, output: &mut Vec<u8>) {
 /// Returns the distinct strings of `array` and each row's index among them, unless over a quarter
 /// of the rows are distinct.
 fn build_dictionary(array: &BinaryArray) -> Option<(BinaryArray, Vec<i64>)> {
-    let mut codes_by_entry = HashMap::<&[u8], i64>::new();
+    let mut codes_by_entry = HashMap::<&[u8], i64>::with_capacity(array.len() / 4 + 1);
     let (mut entries, mut codes) = (Vec::new(), Vec::with_capacity(array.len()));
     for index in 0..array.len() {
         let value = array.value(index);
@@ -290,7 +306,10 @@ fn decode_strings(
     }
     let tag = reader.read_varint()?;
     let entries = decode_string_data(reader, tag, data_type, entry_count, None)?;
-    Ok(take(&entries, &UInt32Array::new(codes.into(), nulls), None)?)
+    match nulls {
+        Some(_) => Ok(take(&entries, &UInt32Array::new(codes.into(), nulls), None)?),
+        None => take_array(&entries, &codes),
+    }
 }
 
 fn decode_string_data(

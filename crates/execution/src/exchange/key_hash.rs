@@ -2,10 +2,11 @@
 
 use arrow::array::{Array, ArrayRef, AsArray};
 use arrow::compute::cast;
-use arrow::datatypes::{DataType, IntervalUnit, TimeUnit};
+use arrow::datatypes::{DataType, Int32Type, Int64Type, IntervalUnit, TimeUnit};
 use arrow::row::{RowConverter, SortField};
+use rumordb_kernels::{map_values, update_values};
 use rumordb_types::SqlResult;
-use rumordb_types::hash::{NULL_HASH, combine_hashes, hash_array, hash_bytes};
+use rumordb_types::hash::{NULL_HASH, combine_hashes, hash_array, hash_bytes, hash_integer};
 
 /// Returns the hash that routes each row of `keys`. It equals [`rumordb_types::hash::hash_columns`]
 /// for the types of stored columns, and accepts every other type too.
@@ -13,9 +14,7 @@ pub fn hash_keys(keys: &[ArrayRef]) -> SqlResult<Vec<u64>> {
     let Some((first, rest)) = keys.split_first() else { return Ok(Vec::new()) };
     let mut hashes = hash_column(first)?;
     for column in rest {
-        for (hash, column_hash) in hashes.iter_mut().zip(hash_column(column)?) {
-            *hash = combine_hashes(*hash, column_hash);
-        }
+        update_values(&mut hashes, &hash_column(column)?, combine_hashes);
     }
     Ok(hashes)
 }
@@ -24,7 +23,11 @@ fn hash_column(array: &ArrayRef) -> SqlResult<Vec<u64>> {
     use DataType::*;
     let hash_as = |data_type| hash_column(&cast(array, &data_type)?);
     let mut hashes = match array.data_type() {
-        Boolean | Int32 | Int64 | Float32 | Float64 | Decimal128(..) | Utf8 | Binary | Date32 => {
+        Int32 => map_values(array.as_primitive::<Int32Type>().values(), |value| {
+            hash_integer(value.into())
+        }),
+        Int64 => map_values(array.as_primitive::<Int64Type>().values(), hash_integer),
+        Boolean | Float32 | Float64 | Decimal128(..) | Utf8 | Binary | Date32 => {
             return hash_array(array);
         }
         FixedSizeBinary(16)

@@ -33,10 +33,13 @@ pub fn write_integers(values: &[i64], output: &mut Vec<u8>) {
     write_varint((base << 1 ^ base >> 63) as u64, output);
     write_varint(step, output);
     write_varint(bit_width.into(), output);
-    match step {
+    let compute_offset = move |value: i64| value.wrapping_sub(base) as u64;
+    match (step, build_exact_division(step)) {
         _ if bit_width == 0 => {}
-        1 => pack_offsets(offsets, bit_width, output),
-        _ => pack_offsets(offsets.map(build_exact_division(step)), bit_width, output),
+        (1, _) => pack_offsets(values, compute_offset, bit_width, output),
+        (_, divide) => {
+            pack_offsets(values, move |value| divide(compute_offset(value)), bit_width, output)
+        }
     }
 }
 
@@ -53,7 +56,7 @@ fn find_step(offsets: impl Iterator<Item = u64> + Clone) -> u64 {
 
 /// Returns a function that divides a multiple of `divisor` with one multiplication by its inverse
 /// modulo 2^64. For any other value its result exceeds `u64::MAX / divisor`.
-fn build_exact_division(divisor: u64) -> impl Fn(u64) -> u64 + Clone {
+fn build_exact_division(divisor: u64) -> impl Fn(u64) -> u64 + Copy {
     let (shift, odd_part) = (divisor.trailing_zeros(), divisor >> divisor.trailing_zeros());
     // Each step of Newton's method doubles the correct bits, of which there are three at first.
     let refine =
@@ -69,17 +72,18 @@ fn compute_greatest_common_divisor(mut left: u64, mut right: u64) -> u64 {
     left
 }
 
-/// Packs the lower 32 bits of all offsets, and then any higher bits.
+/// Packs the lower 32 bits of the offsets of all `values`, and then any higher bits.
 fn pack_offsets(
-    offsets: impl ExactSizeIterator<Item = u64> + Clone,
+    values: &[i64],
+    compute_offset: impl Fn(i64) -> u64 + Copy,
     bit_width: u32,
     output: &mut Vec<u8>,
 ) {
-    if offsets.len() < MIN_PACKED_COUNT {
-        return offsets.for_each(|offset| write_varint(offset, output));
+    if values.len() < MIN_PACKED_COUNT {
+        return values.iter().for_each(|&value| write_varint(compute_offset(value), output));
     }
     for shift in (0..bit_width).step_by(32) {
-        let limb = Vec::from_iter(offsets.clone().map(|offset| (offset >> shift) as u32));
+        let limb = map_values(values, move |value| (compute_offset(value) >> shift) as u32);
         pack_values(&limb, (bit_width - shift).min(32), output);
     }
 }

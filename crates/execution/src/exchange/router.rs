@@ -2,22 +2,30 @@
 //!
 //! Splitting each batch among hundreds of destinations would yield tiny chunks. The router
 //! therefore collects batches, and then orders their rows by destination with one counting sort.
+//! On a large cluster it also orders them by the hash of an integer key. That hash is a bijection, so
+//! the key then travels as the small differences between neighboring hashes.
 
 use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::array::{RecordBatch, UInt32Array};
-use arrow::compute::{concat, take};
+use arrow::array::RecordBatch;
+use arrow::compute::concat;
+use arrow::datatypes::DataType;
 use datafusion::execution::memory_pool::MemoryReservation;
+use datafusion::physical_expr::expressions::Column;
 use datafusion::physical_plan::PhysicalExpr;
 use hashbrown::HashSet;
-use rumordb_kernels::{list_set_bits, map_values, pack_bits};
+use itertools::Itertools;
+use rumordb_kernels::{
+    IntegerVector, SortedRows, filter_values, list_set_bits, map_values, pack_bits, take_array,
+    zip_values,
+};
 use rumordb_types::SqlResult;
 use serde::{Deserialize, Serialize};
 
 use super::encoding::encode_chunks;
 use super::{Chunk, hash_keys};
-use crate::batch::{build_batch, compute_batch_size};
+use crate::batch::{build_batch, compute_batch_size, take_rows};
 use crate::key_filter::evaluate_keys;
 use crate::{HeavyHitterRouting, HeavyHitters, SelfJoinInput};
 
@@ -25,6 +33,9 @@ use crate::{HeavyHitterRouting, HeavyHitters, SelfJoinInput};
 const TARGET_CHUNK_ROW_COUNT: usize = 2048;
 /// The most bytes that are collected before encoding.
 const MAX_PENDING_SIZE: usize = 8 << 20;
+
+/// From this many shares on, the bytes that the order of hashes saves cost more than sorting does.
+const MIN_SORTED_SHARE_COUNT: usize = 24;
 
 const FILTER_SLOT_COUNT: usize = 4096;
 
@@ -125,8 +136,8 @@ impl HashRouting {
                 .map(|bound| (bound >> 32) as u32);
             if low == high { low } else { u32::MAX }
         });
-        if shares.contains(&u32::MAX) {
-            shares = hashes.iter().map(|&hash| self.find_share(hash) as u32).collect();
+        for row in list_set_bits(&pack_bits(&shares, |share| share == u32::MAX)) {
+            shares[row as usize] = self.find_share(hashes[row as usize]) as u32;
         }
         shares
     }
@@ -168,6 +179,8 @@ pub struct Router {
     flush_count: usize,
     pending_batches: Vec<RecordBatch>,
     pending_destinations: Vec<u32>,
+    /// The upper half of the hash of each pending row. Empty unless rows are sorted by it.
+    pending_hashes: Vec<u32>,
     reservation: MemoryReservation,
 }
 
@@ -194,13 +207,14 @@ impl Router {
             keys,
             pending_batches: Vec::new(),
             pending_destinations: Vec::new(),
+            pending_hashes: Vec::new(),
             reservation,
         }
     }
 
     /// Adds the rows of `batch`, and returns the chunks that are ready, each with its share.
     pub fn route_batch(&mut self, batch: RecordBatch) -> SqlResult<Vec<(usize, Chunk)>> {
-        self.append_destinations(&batch)?;
+        let batch = self.append_destinations(batch)?;
         let is_full = self.reservation.try_grow(compute_batch_size(&batch)).is_err()
             || self.reservation.size() >= MAX_PENDING_SIZE
             || self.pending_destinations.len()
@@ -217,7 +231,7 @@ impl Router {
         // One column at a time stays in the cache between its two copies.
         let sort_column = |index| {
             let parts = Vec::from_iter(batches.iter().map(|batch| batch.column(index).as_ref()));
-            take(&concat(&parts)?, &row_indices, None)
+            take_array(&concat(&parts)?, &row_indices)
         };
         let columns = (0..schema.fields().len()).map(sort_column).collect::<Result<_, _>>()?;
         let rows = build_batch(&schema, columns, row_indices.len())?;
@@ -233,22 +247,21 @@ impl Router {
             }
         }
         self.flush_count += 1;
-        self.pending_destinations.clear();
         self.reservation.free();
         Ok(chunks)
     }
 
-    fn append_destinations(&mut self, batch: &RecordBatch) -> SqlResult<()> {
-        let keys = evaluate_keys(&self.keys, batch)?;
-        let hashes = hash_keys(&keys)?;
-        let (routing, first_row) = (&self.routing, self.pending_destinations.len());
+    /// Returns the rows of `batch` that this task sends, and records their destinations.
+    fn append_destinations(&mut self, mut batch: RecordBatch) -> SqlResult<RecordBatch> {
+        let keys = evaluate_keys(&self.keys, &batch)?;
+        let (routing, mut hashes) = (&self.routing, hash_keys(&keys)?);
         let ranges = routing.find_shares(&hashes, self.unevenness);
         let buckets = map_values(&hashes, |hash| routing.find_bucket(hash) as u32);
-        self.pending_destinations.extend(ranges.iter().zip(&buckets).map(|(&range, bucket)| {
-            (self.range_shares[range as usize] * routing.bucket_count) as u32 + bucket
-        }));
+        let (range_shares, bucket_count) = (&self.range_shares[..], routing.bucket_count);
+        let mut destinations = zip_values(&ranges, &buckets, move |range, bucket| {
+            (range_shares[range as usize] * bucket_count) as u32 + bucket
+        });
         let heavy_destination = self.count_destinations() as u32;
-        let destinations = &mut self.pending_destinations[first_row..];
         if !self.heavy_hashes.is_empty() {
             let filter = &*self.heavy_filter;
             let candidates = pack_bits(&hashes, |hash| filter[locate_filter_slot(hash)]);
@@ -265,7 +278,22 @@ impl Router {
                 destinations[row as usize] = heavy_destination + 1;
             }
         }
-        Ok(())
+        if self.is_destination_kept.contains(&false) {
+            let is_destination_kept = &self.is_destination_kept[..];
+            let is_kept =
+                pack_bits(&destinations, move |index| is_destination_kept[index as usize]);
+            (destinations, hashes) =
+                (filter_values(&destinations, &is_kept), filter_values(&hashes, &is_kept));
+            batch = take_rows(&batch, &list_set_bits(&is_kept))?;
+        }
+        if matches!(&self.keys[..], [key] if key.is::<Column>())
+            && *keys[0].data_type() == DataType::Int64
+            && routing.get_share_count() >= MIN_SORTED_SHARE_COUNT
+        {
+            self.pending_hashes.extend(hashes.iter().map(|hash| (hash >> 32) as u32));
+        }
+        self.pending_destinations.extend(destinations);
+        Ok(batch)
     }
 
     /// Returns ranges of the sorted rows, each with the destinations that receive it. `ends` holds
@@ -306,30 +334,31 @@ impl Router {
     }
 
     /// Returns the indices of the collected rows by destination, and where each destination ends.
-    fn sort_pending_rows(&self) -> (UInt32Array, Vec<usize>) {
-        let mut positions = vec![0; self.count_destinations() + 2];
-        self.pending_destinations
-            .iter()
-            .for_each(|&destination| positions[destination as usize] += 1);
-        // The dropped rows are sorted after the kept ones, so that the loop over the rows has no branch.
-        let (mut kept_count, mut dropped_start) = (0, self.pending_destinations.len());
-        let mut ends = Vec::with_capacity(positions.len());
-        for (position, &is_kept) in positions.iter_mut().zip(&self.is_destination_kept) {
-            if is_kept {
-                kept_count += std::mem::replace(position, kept_count);
-            } else {
-                dropped_start -= *position;
-                *position = dropped_start;
-            }
-            ends.push(kept_count);
+    fn sort_pending_rows(&mut self) -> (Vec<u32>, Vec<usize>) {
+        let destinations = std::mem::take(&mut self.pending_destinations);
+        let (mut ends, mut row_count) = (vec![0; self.count_destinations() + 2], 0);
+        destinations.iter().for_each(|&destination| ends[destination as usize] += 1);
+        let mut positions = ends.clone();
+        for (position, end) in positions.iter_mut().zip(&mut ends) {
+            row_count += std::mem::replace(position, row_count);
+            *end = row_count;
         }
-        let mut row_indices = vec![0; self.pending_destinations.len()];
-        for (row, &destination) in self.pending_destinations.iter().enumerate() {
-            row_indices[positions[destination as usize]] = row as u32;
+        if !self.pending_hashes.is_empty() {
+            let keys = [
+                (destinations, ends.len() as u32),
+                (std::mem::take(&mut self.pending_hashes), u32::MAX),
+            ];
+            let keys = keys.map(|(values, max)| {
+                (IntegerVector::from_offsets(values, 0, 1, max), Default::default())
+            });
+            return (SortedRows::new(row_count, &keys).concat(), ends);
+        }
+        let mut row_indices = vec![0; row_count];
+        for (&destination, row) in destinations.iter().zip(0..) {
+            row_indices[positions[destination as usize]] = row;
             positions[destination as usize] += 1;
         }
-        row_indices.truncate(kept_count);
-        (row_indices.into(), ends)
+        (row_indices, ends)
     }
 
     fn count_destinations(&self) -> usize {

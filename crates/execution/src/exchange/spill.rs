@@ -3,8 +3,7 @@
 
 use std::sync::Arc;
 
-use arrow::array::{RecordBatch, UInt32Array};
-use arrow::compute::take_record_batch;
+use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
 use futures::stream::BoxStream;
 use futures::{StreamExt, stream};
@@ -15,6 +14,7 @@ use super::buffer::OutputBuffer;
 use super::encoding::encode_chunks;
 use super::read::decode_pages;
 use crate::TaskEnvironment;
+use crate::batch::take_rows;
 use crate::key_filter::mix_fingerprint;
 use crate::runtime::yield_periodically;
 
@@ -44,7 +44,7 @@ impl SpilledRows {
             parts[hash as usize % Self::PART_COUNT].push(row);
         }
         for (part, indices) in parts.into_iter().enumerate() {
-            let rows = take_record_batch(batch, &UInt32Array::from(indices))?;
+            let rows = take_rows(batch, &indices)?;
             for bytes in encode_chunks(&rows, 0..rows.num_rows())? {
                 self.buffer.append_chunk(part, Chunk::from(bytes))?;
             }

@@ -11,7 +11,7 @@ use datafusion::physical_expr::expressions::Column;
 use itertools::Itertools;
 use proptest::prelude::*;
 use rumordb_fuzz::{ARROW_ALLOCATION_LIMIT, fuzz_decoder_with_limit};
-use rumordb_types::hash::{NULL_HASH, hash_columns, hash_integer};
+use rumordb_types::hash::{NULL_HASH, hash_bytes, hash_columns, hash_integer};
 use rumordb_types::layout::split_hash_space;
 
 use super::encoding::{MAX_CHUNK_ROW_COUNT, decode_batch, encode_chunks};
@@ -216,4 +216,45 @@ fn heavy_hitter_is_kept_spread_or_replicated() {
             expected
         );
     }
+}
+
+#[test]
+fn split_routers_of_a_large_cluster_send_each_row_once_and_compress_its_key() {
+    // The keys have 50 random bits, and every fourth is NULL.
+    let generate_key =
+        |row: i64| (row % 4 > 0).then(|| (hash_bytes(&row.to_le_bytes()) >> 14) as i64);
+    let (keys, rows) = (Int64Array::from_iter((0..90_000).map(generate_key)), 0..90_000);
+    let batch =
+        build_batch(vec![Arc::new(keys), Arc::new(Int64Array::from_iter_values(rows.clone()))]);
+    let ranges = split_hash_space(30);
+    let routing = HashRouting {
+        range_ends: ranges[..29].iter().map(|range| *range.end()).collect(),
+        bucket_count: 1,
+        heavy_hitters: None,
+        has_local_share: true,
+        share_mapping: ShareMapping::Split(vec![(0..9).collect(), (9..30).collect()]),
+    };
+    let pool: Arc<dyn MemoryPool> = Arc::new(UnboundedMemoryPool::default());
+    let (mut received_rows, mut byte_count) = (Vec::new(), 0);
+    for task_index in [4, 34] {
+        let (keys, reservation) =
+            (vec![Arc::new(Column::new("0", 0)) as _], MemoryConsumer::new("").register(&pool));
+        let mut router = Router::new(routing.clone(), keys, task_index, reservation);
+        for (share, chunk) in
+            [router.route_batch(batch.clone()).unwrap(), router.flush_rows().unwrap()].concat()
+        {
+            let decoded = decode_batch(&chunk.bytes, &batch.schema()).unwrap();
+            let [keys, rows] =
+                [0, 1].map(|index| decoded.column(index).as_primitive::<Int64Type>());
+            assert!(keys.iter().eq(rows.values().iter().copied().map(generate_key)));
+            assert!(
+                keys.iter().all(|key| ranges[share].contains(&key.map_or(NULL_HASH, hash_integer)))
+            );
+            received_rows.extend_from_slice(rows.values());
+            byte_count += chunk.bytes.len();
+        }
+    }
+    assert!(received_rows.into_iter().sorted().eq(rows));
+    // A row's index takes 17 bits, and the key on average three quarters of 38.
+    assert!(byte_count < 90_000 * 47 / 8, "{byte_count} bytes");
 }

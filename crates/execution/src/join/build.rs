@@ -66,7 +66,7 @@ impl JoinContext {
             }
             growth?;
         }
-        let rows = buffer.take_rows(&self.program.input_schemas[BUILD])?;
+        let rows = buffer.concatenate_batches(&self.program.input_schemas[BUILD])?;
         IndexedRows::build(&self.program, rows, buffer.reservation).map(BuildRows::Indexed)
     }
 

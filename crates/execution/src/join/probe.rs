@@ -5,13 +5,13 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use arrow::array::*;
 use arrow::buffer::{BooleanBuffer, NullBuffer, ScalarBuffer};
-use arrow::compute::{SortOptions, take};
+use arrow::compute::SortOptions;
 use arrow::datatypes::{DataType, Float32Type, Float64Type, Int64Type, SchemaRef};
 use datafusion::common::{JoinSide, NullEquality};
 use datafusion::execution::memory_pool::MemoryReservation;
 use datafusion::physical_plan::joins::utils::ColumnIndex;
 use itertools::Itertools;
-use rumordb_kernels::{list_set_bits, map_values, pack_bits};
+use rumordb_kernels::{gather_values, list_set_bits, pack_bits, take_array, zip_values};
 use rumordb_sql::{RowSlice, convert_error};
 use rumordb_types::SqlResult;
 
@@ -85,13 +85,24 @@ impl IndexedRows {
         let Keys { columns, fingerprints, nulls, is_exact } =
             program.evaluate_keys(PROBE, batch)?;
         let is_exact = is_exact && self.has_exact_fingerprints;
+        let compared_key_count = match is_exact {
+            true => 0,
+            // The fingerprint and the first integer determine the second.
+            false
+                if is_integer_pair(&columns)
+                    && program.null_equality == NullEquality::NullEqualsNothing =>
+            {
+                1
+            }
+            false => columns.len(),
+        };
         let needs_one_match = !program.emits_pairs && program.single_rows[BUILD].is_none();
         let stops_at_first = needs_one_match && is_exact && program.filter.is_none();
         let mut search = self.table.start_search(fingerprints, nulls.as_ref());
         let (mut is_matched, mut time_slice) = (vec![false; batch.num_rows()], TimeSlice::start());
         while let Some(mut pairs) = self.table.find_pairs(&mut search, stops_at_first) {
             for (build_key, probe_key) in
-                self.key_columns.iter().zip(&columns).filter(|_| !is_exact)
+                self.key_columns.iter().zip(&columns).take(compared_key_count)
             {
                 retain_equal_keys(&mut pairs, build_key, probe_key, program.null_equality)?;
             }
@@ -170,13 +181,12 @@ impl IndexedRows {
             };
             offsets.inspect(|offsets| sizes.add_values(offsets, rows));
         }
-        let rows = [pairs.build_rows, pairs.probe_rows].map(UInt32Array::from);
+        let rows = [pairs.build_rows, pairs.probe_rows];
         sizes.split_rows().into_iter().map(move |RowSlice { offset, row_count, .. }| {
-            let [build_rows, probe_rows] =
-                rows.each_ref().map(|rows| rows.slice(offset, row_count));
+            let [build_rows, probe_rows] = rows.each_ref().map(|rows| &rows[offset..][..row_count]);
             let take_column = |column: &ColumnIndex| match column.side {
-                JoinSide::Left => take(self.rows.column(column.index), &build_rows, None),
-                _ => take(batch.column(column.index), &probe_rows, None),
+                JoinSide::Left => take_array(self.rows.column(column.index), build_rows),
+                _ => take_array(batch.column(column.index), probe_rows),
             };
             build_batch(schema, columns.iter().map(take_column).try_collect()?, row_count)
         })
@@ -207,7 +217,7 @@ impl JoinProgram {
             _ if matches_nulls => {
                 (crate::hash_keys(&columns)?.iter().map(|&hash| hash as i64).collect(), false)
             }
-            [first, second] if columns.iter().all(|column| is_integer_type(column.data_type())) => {
+            [first, second] if is_integer_pair(&columns) => {
                 let [first, second] =
                     [first, second].map(std::slice::from_ref).map(compute_fingerprints);
                 combine_integers(&first?, &second?)
@@ -228,12 +238,12 @@ impl JoinProgram {
         is_matched: BooleanBuffer,
         emitter: &mut BatchEmitter,
     ) -> SqlResult<()> {
-        let indices = UInt32Array::from(match self.single_rows[side] {
+        let indices = match self.single_rows[side] {
             None => return Ok(()),
             Some(SingleRows::Matched) => list_set_bits(&is_matched),
             Some(SingleRows::Unmatched) => list_set_bits(&!&is_matched),
             Some(SingleRows::Marked) => (0..rows.num_rows() as u32).collect(),
-        });
+        };
         if indices.is_empty() {
             return Ok(());
         }
@@ -242,7 +252,7 @@ impl JoinProgram {
             columns.push(match (column.side, side) {
                 (JoinSide::None, _) => Arc::new(BooleanArray::from(is_matched.clone())),
                 (JoinSide::Left, BUILD) | (JoinSide::Right, PROBE) => {
-                    take(rows.column(column.index), &indices, None)?
+                    take_array(rows.column(column.index), &indices)?
                 }
                 _ => new_null_array(field.data_type(), indices.len()),
             });
@@ -260,12 +270,15 @@ fn retain_equal_keys(
 ) -> SqlResult<()> {
     if let [Some(build_key), Some(probe_key)] =
         [build_key, probe_key].map(|key| key.as_primitive_opt::<Int64Type>())
-        && null_equality == NullEquality::NullEqualsNothing
+        && (null_equality == NullEquality::NullEqualsNothing
+            || build_key.null_count() + probe_key.null_count() == 0)
     {
         // A loop of only loads overlaps their cache misses.
         let (build_values, probe_values) = (build_key.values(), probe_key.values());
-        let values = map_values(&pairs.build_rows, |row| build_values[row as usize]);
-        pairs.retain_pairs(|index, _, probe_row| values[index] == probe_values[probe_row]);
+        let values = gather_values(build_values, &pairs.build_rows, |value| value);
+        if values != gather_values(probe_values, &pairs.probe_rows, |value| value) {
+            pairs.retain_pairs(|index, _, probe_row| values[index] == probe_values[probe_row]);
+        }
     } else {
         let compare = make_comparator(build_key, probe_key, SortOptions::default())?;
         pairs.retain_pairs(|_, build_row, probe_row| compare(build_row, probe_row).is_eq());
@@ -273,11 +286,14 @@ fn retain_equal_keys(
     Ok(())
 }
 
+fn is_integer_pair(columns: &[ArrayRef]) -> bool {
+    columns.len() == 2 && columns.iter().all(|column| is_integer_type(column.data_type()))
+}
+
 /// Returns a fingerprint of each pair, and whether all values have 32 bits, which makes it unique.
 fn combine_integers(first: &[i64], second: &[i64]) -> (ScalarBuffer<i64>, bool) {
-    let pairs = first.iter().zip(second);
-    let is_narrow = pairs.clone().fold(0, |bits, (first, second)| bits | first | second) >> 32 == 0;
-    (pairs.map(|(first, second)| first.rotate_left(32) ^ second).collect(), is_narrow)
+    let is_narrow = first.iter().zip(second).all(|(first, second)| (first | second) >> 32 == 0);
+    (zip_values(first, second, |first, second| first.rotate_left(32) ^ second).into(), is_narrow)
 }
 
 fn remove_negative_zeros(column: ArrayRef) -> ArrayRef {

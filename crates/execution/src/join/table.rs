@@ -4,7 +4,9 @@
 //! so that the cache misses of different rows overlap.
 
 use arrow::buffer::{NullBuffer, ScalarBuffer};
-use rumordb_kernels::{list_set_bits, map_values, pack_bits};
+use rumordb_kernels::{
+    filter_values, gather_values, list_set_bits, map_values, pack_bits, scatter_values,
+};
 
 use crate::key_filter::mix_fingerprint;
 
@@ -22,7 +24,7 @@ pub struct HashTable {
     shift: u32,
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 #[repr(C, packed(4))]
 struct Entry {
     fingerprint: i64,
@@ -48,15 +50,22 @@ impl HashTable {
     pub fn build(fingerprints: &[i64], nulls: Option<&NullBuffer>) -> Self {
         let slot_count = (2 * fingerprints.len()).next_power_of_two().max(1024);
         let (mut heads, shift) = (vec![END_OF_CHAIN; slot_count], 64 - slot_count.ilog2());
-        let insert_row = |(row, &fingerprint): (usize, &i64)| {
-            let head = &mut heads[(mix_fingerprint(fingerprint) >> shift) as usize];
-            let next_row = *head;
-            if nulls.is_none_or(|nulls| nulls.is_valid(row)) {
-                *head = row as u32;
+        let mut entries =
+            map_values(fingerprints, |fingerprint| Entry { fingerprint, next_row: END_OF_CHAIN });
+        for start in (0..fingerprints.len()).step_by(PAIR_BATCH_SIZE) {
+            let rows = start as u32..fingerprints.len().min(start + PAIR_BATCH_SIZE) as u32;
+            let mut rows = Vec::from_iter(rows);
+            if let Some(nulls) = nulls {
+                rows = filter_values(&rows, &nulls.inner().slice(start, rows.len()));
             }
-            Entry { fingerprint, next_row }
-        };
-        let entries = fingerprints.iter().enumerate().map(insert_row).collect();
+            let slots = gather_values(fingerprints, &rows, move |key| {
+                (mix_fingerprint(key) >> shift) as u32
+            });
+            scatter_values(&mut heads, &slots, &rows, |head, row| {
+                entries[row as usize].next_row = head;
+                row
+            });
+        }
         Self { heads, entries, shift }
     }
 
@@ -68,7 +77,7 @@ impl HashTable {
     ) -> Search {
         let shift = self.shift;
         let slots = map_values(&fingerprints, move |key| (mix_fingerprint(key) >> shift) as u32);
-        let heads = map_values(&slots, |slot| self.heads[slot as usize]);
+        let heads = gather_values(&self.heads, &slots, |head| head);
         let has_chain = pack_bits(&heads, |head| head != END_OF_CHAIN);
         let probe_rows =
             list_set_bits(&nulls.map_or(has_chain.clone(), |nulls| &has_chain & nulls.inner()));
@@ -106,7 +115,7 @@ impl HashTable {
         let (build_rows, probe_rows) = (&mut pending.build_rows[..], &mut pending.probe_rows[..]);
         let (build_matches, probe_matches) = (&mut pairs.build_rows[..], &mut pairs.probe_rows[..]);
         // The stores below depend on the entries, and would make later loads wait for them.
-        let entries = map_values(build_rows, |row| self.entries[row as usize]);
+        let entries = gather_values(&self.entries, build_rows, |entry| entry);
         for (index, Entry { fingerprint, next_row }) in entries.into_iter().enumerate() {
             let (build_row, probe_row) = (build_rows[index], probe_rows[index]);
             let is_match = fingerprint == fingerprints[probe_row as usize];

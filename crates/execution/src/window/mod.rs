@@ -119,7 +119,7 @@ impl WindowProgram {
         mut buffer: BatchBuffer,
         emitter: &mut BatchEmitter,
     ) -> SqlResult<()> {
-        let rows = buffer.take_rows(&self.plan.children()[0].schema())?;
+        let rows = buffer.concatenate_batches(&self.plan.children()[0].schema())?;
         let (mut columns, row_count) = (rows.columns().to_vec(), rows.num_rows());
         if row_count == 0 {
             return Ok(());
