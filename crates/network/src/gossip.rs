@@ -78,7 +78,9 @@ fn handle_datagram(state: &NetworkState, bytes: &[u8], source: SocketAddr) -> Ou
     let Some((sender, packet)) = decoded.filter(|&(sender, _)| !state.is_blocked(sender)) else {
         return Vec::new();
     };
-    state.open_peer(sender).address.lock().get_or_insert(source);
+    let peer = state.open_peer(sender);
+    peer.address.lock().get_or_insert(source);
+    *peer.protocol_version.lock() = Some(PROTOCOL_VERSION);
     state.update_membership(|membership| membership.handle_packet(sender, packet))
 }
 
@@ -88,9 +90,11 @@ fn report_incompatible_version(
     source: SocketAddr,
     next_warning_time: &mut Instant,
 ) {
-    if let Some(version) = find_incompatible_version(&state.gossip_key, bytes)
-        && *next_warning_time <= Instant::now()
-    {
+    let Some((sender, version)) = find_incompatible_version(&state.gossip_key, bytes) else {
+        return;
+    };
+    *state.open_peer(sender).protocol_version.lock() = Some(version);
+    if *next_warning_time <= Instant::now() {
         *next_warning_time = Instant::now() + VERSION_WARNING_INTERVAL;
         tracing::warn!(
             "the node at {source} has protocol version {version}, and this node has version \

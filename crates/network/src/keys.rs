@@ -48,12 +48,17 @@ pub struct ClusterKeys {
 impl ClusterKeys {
     /// Generates the keys of a new cluster.
     pub fn generate() -> Result<Self, KeyError> {
-        let key_pair = generate_key_pair()?;
+        let authority_private_key = generate_key_pair()?.serialize_pem();
         Ok(Self {
-            authority_certificate: build_authority_parameters().self_signed(&key_pair)?.pem(),
-            authority_private_key: key_pair.serialize_pem(),
+            authority_certificate: Self::issue_authority_certificate(&authority_private_key)?,
+            authority_private_key,
             cluster_secret: rand::random(),
         })
+    }
+
+    /// Returns a self-signed certificate of the authority with `private_key`. Both are in PEM.
+    pub fn issue_authority_certificate(private_key: &str) -> Result<String, KeyError> {
+        Ok(build_authority_parameters().self_signed(&KeyPair::from_pem(private_key)?)?.pem())
     }
 
     /// Issues credentials for `node`. The certificate is also valid for the DNS name or IP address
@@ -92,7 +97,7 @@ fn build_authority_parameters() -> CertificateParams {
 /// The credentials of one node.
 #[derive(Clone)]
 pub struct NodeKeys {
-    /// The certificate of the cluster's authority, in PEM.
+    /// The certificate of the cluster's authority, in PEM. During a rotation there are two.
     pub authority_certificate: String,
     /// The node's certificate, in PEM.
     pub certificate: String,
@@ -116,7 +121,9 @@ impl NodeKeys {
         verify_node_certificate(&certificate, node)?;
         let private_key = PrivateKeyDer::from_pem_slice(self.private_key.as_bytes())?;
         let mut roots = RootCertStore::empty();
-        roots.add(CertificateDer::from_pem_slice(self.authority_certificate.as_bytes())?)?;
+        for authority in CertificateDer::pem_slice_iter(self.authority_certificate.as_bytes()) {
+            roots.add(authority?)?;
+        }
         let roots = Arc::new(roots);
         #[allow(
             deprecated,

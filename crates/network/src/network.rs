@@ -152,6 +152,14 @@ impl Network {
         self.state.membership_view.subscribe()
     }
 
+    /// Returns the protocol version of `node`, or `None` if no packet of it has arrived.
+    pub fn get_protocol_version(&self, node: NodeId) -> Option<u8> {
+        if node == self.state.node {
+            return Some(crate::PROTOCOL_VERSION);
+        }
+        *self.state.get_peer(node).ok()?.protocol_version.lock()
+    }
+
     /// Returns the id of this node.
     pub fn get_node_id(&self) -> NodeId {
         self.state.node

@@ -21,6 +21,8 @@ pub struct Peer {
     pub id: NodeId,
     /// It is `None` until the host of a new node is resolved, or that node sends a packet.
     pub address: Mutex<Option<SocketAddr>>,
+    /// The version in its latest membership packet.
+    pub protocol_version: Mutex<Option<u8>>,
     is_down: AtomicBool,
     outgoing_connections: Mutex<[Option<Arc<OutgoingConnection>>; CLASS_COUNT]>,
     incoming_connections: Mutex<[Option<CancellationToken>; CLASS_COUNT]>,
@@ -34,6 +36,7 @@ impl Peer {
         Self {
             id,
             address: Mutex::default(),
+            protocol_version: Mutex::default(),
             is_down: AtomicBool::new(false),
             outgoing_connections: Mutex::default(),
             incoming_connections: Mutex::default(),

@@ -15,7 +15,7 @@ use serde_json::json;
 
 use crate::config::{self, CONFIG_VERSION, Member, NodeConfig};
 
-const AUTHORITY_KEY_FILE: &str = "authority.key";
+pub const AUTHORITY_KEY_FILE: &str = "authority.key";
 const PASSWORD_LENGTH: usize = 24;
 
 /// Returns the entry of `member` in `cluster.json`.
@@ -87,8 +87,8 @@ pub fn rewrite_addresses(output_directory: &Path, members: &[Member]) -> Result<
     Ok(())
 }
 
-/// Applies `update` to the configuration of each node in `output_directory`, the first node's last.
-pub fn update_node_lists(output_directory: &Path, update: impl Fn(&mut NodeConfig)) -> Result<()> {
+/// Returns the configuration of each node in `output_directory` with its path, ordered by node id.
+pub fn list_node_configs(output_directory: &Path) -> Result<Vec<(NodeConfig, PathBuf)>> {
     let mut configs = Vec::new();
     for entry in output_directory.read_dir()? {
         let path = entry?.path().join(config::CONFIG_FILE);
@@ -97,7 +97,12 @@ pub fn update_node_lists(output_directory: &Path, update: impl Fn(&mut NodeConfi
         }
     }
     configs.sort_by_key(|(config, _)| config.get_own_member().id);
-    for (mut config, path) in configs.into_iter().rev() {
+    Ok(configs)
+}
+
+/// Applies `update` to the configuration of each node in `output_directory`, the first node's last.
+pub fn update_node_lists(output_directory: &Path, update: impl Fn(&mut NodeConfig)) -> Result<()> {
+    for (mut config, path) in list_node_configs(output_directory)?.into_iter().rev() {
         update(&mut config);
         write_private_file(&path, &toml::to_string(&config)?)?;
     }
@@ -109,7 +114,7 @@ pub struct NodeFiles {
     /// Its paths are as they stand in the file.
     pub config: NodeConfig,
     pub password: String,
-    cluster_keys: ClusterKeys,
+    pub cluster_keys: ClusterKeys,
 }
 
 impl NodeFiles {

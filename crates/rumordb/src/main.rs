@@ -42,7 +42,7 @@ enum Command {
     Cluster(cluster::ClusterCommand),
     /// Write the configuration and keys for a cluster of separate machines
     Init(init::InitOptions),
-    /// Add and remove the nodes of a running cluster
+    /// Add and remove the nodes of a running cluster, and replace their certificates
     #[command(subcommand)]
     Admin(admin::AdminCommand),
     /// Run one node in the foreground

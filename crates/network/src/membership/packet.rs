@@ -95,10 +95,12 @@ pub fn decode_packet(key: &[u8; 32], recipient: NodeId, bytes: &[u8]) -> Option<
     (addressee == recipient).then_some((sender, packet))
 }
 
-/// Returns the protocol version of `bytes`, if that is an authentic packet of another version.
-pub fn find_incompatible_version(key: &[u8; 32], bytes: &[u8]) -> Option<u8> {
-    let version = *bytes.first()?;
-    (version != PROTOCOL_VERSION && verify_packet(key, bytes).is_some()).then_some(version)
+/// Returns the sender and the protocol version of `bytes`, if that is an authentic packet of another
+/// version. Every version must keep these two fields and the MAC.
+pub fn find_incompatible_version(key: &[u8; 32], bytes: &[u8]) -> Option<(NodeId, u8)> {
+    let version = *bytes.first().filter(|&&version| version != PROTOCOL_VERSION)?;
+    let sender = postcard::from_bytes(verify_packet(key, bytes)?.get(1..)?).ok()?;
+    Some((sender, version))
 }
 
 /// Returns `bytes` without their MAC, if that is valid.
@@ -143,7 +145,7 @@ mod tests {
         assert_eq!(find_incompatible_version(&KEY, &bytes), None);
         let (content, mac) = bytes.split_last_chunk_mut().unwrap();
         *mac = blake3::keyed_hash(&KEY, content).into();
-        assert_eq!(find_incompatible_version(&KEY, &bytes), Some(1));
+        assert_eq!(find_incompatible_version(&KEY, &bytes), Some((NodeId(1), 1)));
         assert_eq!(decode_packet(&KEY, NodeId(2), &bytes), None);
     }
 

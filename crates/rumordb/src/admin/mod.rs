@@ -1,10 +1,11 @@
-//! The `admin` commands, which add and remove the nodes of a running cluster.
+//! The `admin` commands, which add and remove the nodes of a running cluster, and replace their keys.
 //!
 //! A command first sends its request to any node, and then changes the files. So it can be repeated
 //! after a failure.
 
 mod addition;
 mod connection;
+mod rotation;
 mod status;
 
 use std::path::PathBuf;
@@ -34,6 +35,13 @@ pub enum AdminCommand {
         location: Location,
         #[command(flatten)]
         options: RemovalOptions,
+    },
+    /// Replace the certificate authority and the nodes' keys, in three steps
+    RotateCertificates {
+        /// The directory that `rumordb init` wrote, or `config` in that of a local cluster
+        #[arg(long = "config-dir", value_name = "DIR")]
+        config_directory: PathBuf,
+        step: rotation::RotationStep,
     },
     /// Show the nodes, and the progress of their addition or removal
     Status {
@@ -97,6 +105,9 @@ pub async fn run_command(command: AdminCommand) -> Result<()> {
             addition::add_nodes(&location, options).await
         }
         AdminCommand::RemoveNode { location, options } => remove_nodes(&location, options).await,
+        AdminCommand::RotateCertificates { config_directory, step } => {
+            rotation::rotate_certificates(&config_directory, step)
+        }
         AdminCommand::Status { location, should_wait } => {
             let mut connection = AdminConnection::new(&location)?;
             if should_wait {
