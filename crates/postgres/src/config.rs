@@ -18,6 +18,8 @@ pub struct PostgresConfig {
     pub tls: Option<TlsIdentity>,
     /// The key that authenticates session tokens. All nodes of a cluster share it.
     pub token_key: [u8; 32],
+    /// The file descriptors that the process may open. Clients get only a part of them.
+    pub open_file_limit: usize,
     /// The host and port at which clients reach each node, for `system.nodes`.
     pub client_addresses: BTreeMap<NodeId, (String, u16)>,
 }

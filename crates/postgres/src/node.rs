@@ -23,7 +23,7 @@ use crate::expiry::CutPins;
 use crate::metrics::RequestMetrics;
 use crate::plan::PlanCache;
 use crate::session::TemporarySchemas;
-use crate::system::{RunningQueries, register_service};
+use crate::system::{ConnectionRegistry, QueryHistory, RunningQueries, register_service};
 
 /// The statements that may be planned at the same time.
 const PLANNING_THREAD_COUNT: usize = 16;
@@ -43,6 +43,8 @@ pub struct Node {
     pub plan_cache: PlanCache,
     pub metrics: RequestMetrics,
     pub running_queries: Arc<RunningQueries>,
+    pub connections: ConnectionRegistry,
+    pub query_history: QueryHistory,
     pub cut_pins: CutPins,
     pub temporary_schemas: TemporarySchemas,
     pub token_key: [u8; 32],
@@ -67,6 +69,8 @@ impl Node {
             session_state: Arc::new(rumordb_sql::build_session_state()),
             plan_cache: PlanCache::default(),
             metrics: RequestMetrics::new(),
+            connections: ConnectionRegistry::default(),
+            query_history: QueryHistory::default(),
             cut_pins: CutPins::default(),
             temporary_schemas: TemporarySchemas::default(),
             token_key: config.token_key,

@@ -10,19 +10,22 @@ use rumordb_query::QueryEngine;
 use rumordb_replication::Replication;
 use rumordb_types::{SqlError, SqlResult, SqlState};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::sync::Semaphore;
 use tokio_util::sync::{CancellationToken, DropGuard};
 use tokio_util::task::TaskTracker;
 
 use crate::PostgresConfig;
-use crate::access::RoleDirectory;
+use crate::access::{Principal, RoleDirectory};
 use crate::expiry::run_expiry_rounds;
 use crate::node::Node;
-use crate::protocol::{Authenticator, CancelRegistry, Connection, Handshake};
+use crate::protocol::{Authenticator, Connection, Handshake};
 use crate::session::{Session, run_temporary_table_cleanup};
 
 /// All stores of a chain may connect at the same moment.
 const LISTEN_BACKLOG: u32 = 4096;
 const MAX_CONNECTION_COUNT: usize = 10_000;
+/// Further connections for the role of the configuration, so that it can end others.
+const RESERVED_CONNECTION_COUNT: usize = 3;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(60);
 /// The pause after `accept` fails, which it does while the process has no free descriptor.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
@@ -33,7 +36,10 @@ const KEEPALIVE_TIME: Duration = Duration::from_secs(60);
 pub struct PostgresServer {
     local_address: SocketAddr,
     node: Arc<Node>,
+    sessions: TaskTracker,
     tasks: TaskTracker,
+    /// Closes the listener.
+    drain: CancellationToken,
     shutdown_guard: DropGuard,
 }
 
@@ -41,7 +47,9 @@ pub struct PostgresServer {
 struct Endpoint {
     node: Arc<Node>,
     authenticator: Authenticator,
-    cancel_registry: Arc<CancelRegistry>,
+    max_connection_count: usize,
+    /// The connections that have authenticated.
+    sessions: TaskTracker,
     tasks: TaskTracker,
     shutdown: CancellationToken,
 }
@@ -65,18 +73,27 @@ impl PostgresServer {
                 &config,
                 RoleDirectory::new(&config, replication.clone())?,
             )?,
+            max_connection_count: MAX_CONNECTION_COUNT.min(config.open_file_limit / 2),
+            sessions: TaskTracker::new(),
             node: Node::start(config, replication, engine),
-            cancel_registry: Arc::default(),
             tasks: tasks.clone(),
             shutdown: shutdown.clone(),
         });
-        let node = endpoint.node.clone();
-        tasks.spawn(shutdown.clone().run_until_cancelled_owned(endpoint.accept_clients(listener)));
+        let (node, sessions) = (endpoint.node.clone(), endpoint.sessions.clone());
+        let drain = shutdown.child_token();
+        tasks.spawn(drain.clone().run_until_cancelled_owned(endpoint.accept_clients(listener)));
         tasks.spawn(shutdown.clone().run_until_cancelled_owned(run_expiry_rounds(node.clone())));
         tasks.spawn(
             shutdown.clone().run_until_cancelled_owned(run_temporary_table_cleanup(node.clone())),
         );
-        Ok(Self { local_address, node, tasks, shutdown_guard: shutdown.drop_guard() })
+        Ok(Self {
+            local_address,
+            node,
+            sessions,
+            tasks,
+            drain,
+            shutdown_guard: shutdown.drop_guard(),
+        })
     }
 
     /// Returns the address that clients connect to.
@@ -89,6 +106,26 @@ impl PostgresServer {
         self.node.metrics.register_metrics(registry);
     }
 
+    /// Returns a function that tells whether the server still accepts clients.
+    pub fn build_listening_check(&self) -> impl Fn() -> bool + Clone + use<> {
+        let drain = self.drain.clone();
+        move || !drain.is_cancelled()
+    }
+
+    /// Closes the listener, and each connection once it is outside a transaction. Returns when no
+    /// connection is left, or after `timeout`.
+    pub async fn drain_connections(&self, timeout: Duration) {
+        self.drain.cancel();
+        self.node.connections.drain_connections();
+        self.sessions.close();
+        if tokio::time::timeout(timeout, self.sessions.wait()).await.is_err() {
+            tracing::warn!(
+                count = self.sessions.len(),
+                "closing connections with open transactions"
+            );
+        }
+    }
+
     /// Closes the listener and all connections, and waits for their tasks.
     pub async fn shutdown(self) {
         drop(self.shutdown_guard);
@@ -99,7 +136,9 @@ impl PostgresServer {
 
 impl Endpoint {
     async fn accept_clients(self: Arc<Self>, listener: TcpListener) {
-        loop {
+        // Further clients wait in the listener's backlog, where they take no file descriptor.
+        let sockets = Arc::new(Semaphore::new(self.max_connection_count / 4 * 5));
+        while let Ok(permit) = sockets.clone().acquire_owned().await {
             match listener.accept().await {
                 Ok((socket, address)) => {
                     let endpoint = self.clone();
@@ -109,6 +148,7 @@ impl Endpoint {
                             if let Err(error) = endpoint.serve_client(socket, address).await {
                                 tracing::debug!(%address, %error, "client connection ended");
                             }
+                            drop(permit);
                         },
                     ));
                 }
@@ -118,6 +158,23 @@ impl Endpoint {
                 }
             }
         }
+    }
+
+    /// Fails with SQLSTATE 53300 if the node has no room for a connection of `principal`.
+    fn check_connection_count(&self, principal: &Principal) -> SqlResult<()> {
+        let limit = self.max_connection_count;
+        let is_administrator = matches!(principal, Principal::Administrator);
+        if self.node.connections.count_connections()
+            < limit + if is_administrator { RESERVED_CONNECTION_COUNT } else { 0 }
+        {
+            return Ok(());
+        }
+        let message = format!("this node has reached its limit of {limit} clients");
+        let error = SqlError::new(SqlState::TOO_MANY_CONNECTIONS, message);
+        Err(match limit {
+            MAX_CONNECTION_COUNT => error,
+            _ => error.with_hint("The limit is half of the process's limit on open files."),
+        })
     }
 
     async fn serve_client(&self, socket: TcpStream, address: SocketAddr) -> io::Result<()> {
@@ -130,23 +187,19 @@ impl Endpoint {
                     (transport, principal, parameters)
                 }
                 Handshake::Cancel(transport, request) => {
-                    self.cancel_registry.cancel_statement(&request);
+                    if let Some(key) = request.secret_key.as_i32() {
+                        self.node.connections.cancel_statement(request.pid, key);
+                    }
                     return transport.close_stream().await;
                 }
                 Handshake::Refused => return Ok(()),
             };
-        let session = if self.tasks.len() > MAX_CONNECTION_COUNT {
-            let message =
-                format!("this node has reached its limit of {MAX_CONNECTION_COUNT} clients");
-            Err(SqlError::new(SqlState::TOO_MANY_CONNECTIONS, message))
-        } else {
-            Session::start(self.node.clone(), principal, address.ip(), parameters)
-        };
+        let session = self
+            .check_connection_count(&principal)
+            .and_then(|()| Session::start(self.node.clone(), principal, address.ip(), parameters));
         match session {
             Ok(session) => {
-                let interruptions = self.cancel_registry.register_connection();
-                transport.write_message(interruptions.build_key_message())?;
-                Connection::new(transport, session, interruptions).run().await
+                self.sessions.track_future(Connection::new(transport, session).run()).await
             }
             Err(error) => {
                 transport.write_error("FATAL", error)?;

@@ -32,7 +32,8 @@ pub async fn start_monitoring(
     server: &PostgresServer,
 ) -> Result<()> {
     let replication = executor.get_replication().clone();
-    let report_readiness = async move || match replication.is_ready() {
+    let is_listening = server.build_listening_check();
+    let report_readiness = async move || match replication.is_ready() && is_listening() {
         true => (StatusCode::OK, "ready\n"),
         false => (StatusCode::SERVICE_UNAVAILABLE, "not ready\n"),
     };

@@ -34,6 +34,8 @@ use crate::peer_addresses::{
 use crate::resident_memory::ResidentMemory;
 use crate::resources;
 
+/// The time that running statements and open transactions get to finish at a shutdown.
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(10);
 /// Acknowledged writes are already durable, so a shutdown that takes longer is abandoned.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -173,6 +175,7 @@ async fn serve_until_signal(
         }
     }
     tracing::info!("shutting down");
+    server.drain_connections(DRAIN_TIMEOUT).await;
     let shutdown = async {
         server.shutdown().await;
         replication.shutdown().await;
@@ -282,6 +285,7 @@ fn build_postgres_config(
             private_key_pem: keys.private_key.clone(),
         }),
         token_key: keys.derive_key("rumordb session tokens"),
+        open_file_limit: resources::get_open_file_limit(),
         client_addresses: client_addresses.collect(),
     })
 }

@@ -49,6 +49,10 @@ pub fn raise_open_file_limit() {
     }
 }
 
+pub fn get_open_file_limit() -> usize {
+    getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize)
+}
+
 /// Reads the number that follows `prefix` at the start of a line.
 fn read_number(path: impl AsRef<Path>, prefix: &str) -> Option<usize> {
     let text = fs::read_to_string(path).ok()?;

@@ -14,6 +14,7 @@ use crate::sql_type::format_base_name;
 pub const OID_TYPE_OID: u32 = 26;
 /// A pair of an integer element and its position, as `_pg_expandarray` returns it.
 pub(crate) const RECORD_OID: u32 = 2249;
+pub(crate) const REGPROC_OID: u32 = 24;
 pub(crate) const JSON_OID: u32 = 114;
 
 /// A row of `pg_type` other than an array type.

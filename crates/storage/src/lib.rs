@@ -73,5 +73,5 @@ pub use recovery::export_stored_replica;
 pub use replay::ConflictKind;
 pub use segment_delta::SegmentDelta;
 pub use snapshot::{SnapshotPart, TableSnapshot};
-pub use statistics::TableStatistics;
+pub use statistics::{TableSize, TableStatistics};
 pub use storage::{DeltaOutcome, Storage, StorageOptions};

@@ -1,10 +1,14 @@
 //! The statistics of a table in one replica, merged from those of its segments.
 
+use std::sync::Arc;
+
 use rumordb_segment::ColumnStatistics;
-use rumordb_types::{SqlResult, TableSchema};
+use rumordb_types::{PartitionId, SqlResult, TableId, TableSchema};
 use serde::{Deserialize, Serialize};
 
 use crate::replica::Table;
+use crate::snapshot::build_snapshot;
+use crate::storage::Storage;
 
 /// Segments are omitted only if together they hold under one row in this many.
 const OMITTED_SHARE_DIVISOR: u64 = 16;
@@ -38,4 +42,30 @@ pub(crate) fn merge_statistics(
         }
     }
     Ok(TableStatistics { row_count, columns })
+}
+
+/// The size of one table in one replica.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct TableSize {
+    /// The number of current rows.
+    pub row_count: u64,
+    /// The size of its segments, which also hold replaced and deleted rows.
+    pub byte_count: u64,
+}
+
+impl Storage {
+    /// Returns the size of each table that is not dropped in the replica of `partition`.
+    pub fn measure_tables(&self, partition: PartitionId) -> SqlResult<Vec<(TableId, TableSize)>> {
+        let replica = self.get_replica(partition)?;
+        let measure_table = |(&id, table): (&TableId, &Arc<Table>)| {
+            let snapshot =
+                build_snapshot(&replica.add_expiries(table, &replica.vector), &replica.vector)?;
+            let byte_count = table.segments.iter().map(|segment| segment.get_byte_count()).sum();
+            Ok((id, TableSize { row_count: snapshot.count_rows(), byte_count }))
+        };
+        let tables = replica.tables.iter().filter(|(id, table)| {
+            replica.catalog.find_drop(**id).is_none() && table.discarded.is_none()
+        });
+        tables.map(measure_table).collect()
+    }
 }

@@ -53,6 +53,8 @@ pub struct Plan {
     /// The plan is valid only while this is the session's catalog and search path.
     pub name_scope: NameScope,
     pub text: String,
+    /// The text that system tables show.
+    pub public_text: Arc<str>,
     /// Whether `text` is a template, whose parameters are literals.
     pub is_template: bool,
     pub parameter_count: usize,
@@ -90,8 +92,8 @@ impl Plan {
             let (statement, parameter_count) = parser::parse_statement(&text, is_template)?;
             (plan_statement(statement, &name_scope)?, parameter_count)
         };
-        let description = Mutex::default();
-        Ok(Self { kind, name_scope, text, is_template, parameter_count, description })
+        let (description, public_text) = (Mutex::default(), build_public_text(&text, &kind));
+        Ok(Self { kind, name_scope, text, public_text, is_template, parameter_count, description })
     }
 
     /// Returns whether the statement usually runs without DataFusion.
@@ -108,6 +110,21 @@ impl Plan {
             _ => true,
         }
     }
+}
+
+/// Returns the start of `text`. A statement that can hold a password, a verifier or a session token
+/// is reduced to its first two words.
+fn build_public_text(text: &str, kind: &PlanKind) -> Arc<str> {
+    const MAX_BYTE_COUNT: usize = 4096;
+    if let PlanKind::Control(ControlStatement::Set { .. })
+    | PlanKind::Ddl(DdlPlan::Access(_) | DdlPlan::RestoreCatalog(_)) = kind
+    {
+        let is_delimiter = |symbol: char| !symbol.is_alphabetic() && !" \n\t._".contains(symbol);
+        let prefix = text.split(is_delimiter).next().unwrap_or_default();
+        let words = prefix.split_whitespace().take(2).collect::<Vec<_>>().join(" ");
+        return format!("{words:.100} ...").into();
+    }
+    text[..text.floor_char_boundary(MAX_BYTE_COUNT)].into()
 }
 
 fn plan_statement(statement: Statement, name_scope: &NameScope) -> SqlResult<PlanKind> {

@@ -67,7 +67,8 @@ impl NameScope {
         // Only a superuser's table may hide one of `pg_catalog` from other roles.
         let is_hidden = name.schema.is_none()
             && relation.owner.is_some()
-            && PgTable::find_by_name("pg_catalog", &name.name).is_some();
+            && (PgTable::find_by_name("pg_catalog", &name.name).is_some()
+                || name.name == "pg_stat_activity");
         (!is_hidden).then_some(relation)
     }
 

@@ -5,24 +5,29 @@
 
 use std::io;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
+use futures::future::OptionFuture;
 use pgwire::messages::PgWireFrontendMessage;
 use pgwire::messages::response::{CommandComplete, EmptyQueryResponse, ReadyForQuery};
-use pgwire::messages::startup::ParameterStatus;
+use pgwire::messages::startup::{BackendKeyData, ParameterStatus, SecretKey};
 use rumordb_types::{SqlError, SqlState};
 
 use super::extended::Namespace;
-use super::interruption::Interruptions;
+use super::interruption::{Interruptions, build_termination};
 use super::transport::{FUNCTION_CALL_TYPE, Received, Transport};
 use crate::parser::TransactionStatement;
 use crate::session::{Outcome, PreparedStatement, Session, Settings};
 use crate::values::Argument;
 
+const FATAL_ERROR_TIMEOUT: Duration = Duration::from_secs(1);
+
 /// Why the processing of a message stopped.
 pub enum Failure {
     /// The transaction fails and the connection stays usable.
     Statement(SqlError),
+    /// The client gets the error, and the connection ends.
+    Fatal(SqlError),
     /// The connection is closed.
     Connection(io::Error),
 }
@@ -55,7 +60,12 @@ pub struct Connection {
 
 impl Connection {
     /// Returns the connection of an authenticated client.
-    pub fn new(transport: Transport, session: Session, interruptions: Interruptions) -> Self {
+    pub fn new(transport: Transport, session: Session) -> Self {
+        let connection = session.get_connection();
+        let interruptions = Interruptions::new(
+            connection.cancel_requests.subscribe(),
+            connection.termination.clone(),
+        );
         Self {
             transport,
             session,
@@ -68,12 +78,23 @@ impl Connection {
 
     /// Serves the client until it terminates. An open transaction is then discarded.
     pub async fn run(mut self) -> io::Result<()> {
+        match self.serve_requests().await {
+            Ok(()) => Ok(()),
+            Err(Failure::Connection(error)) => Err(error),
+            Err(Failure::Fatal(error) | Failure::Statement(error)) => {
+                self.close_with_error(error).await
+            }
+        }
+    }
+
+    async fn serve_requests(&mut self) -> ProtocolResult<()> {
+        let connection = self.session.get_connection();
+        let cancel_key = SecretKey::I32(connection.cancel_key);
+        self.transport.write_message(BackendKeyData::new(connection.process_id, cancel_key))?;
         self.send_ready_for_query().await?;
         let mut request_start = None;
         loop {
-            let Some(received) = self.read_message(request_start.is_none()).await? else {
-                return Ok(());
-            };
+            let received = self.read_message(request_start.is_none()).await?;
             self.session.record_message_time();
             let (start_time, previous_commit) = *request_start
                 .get_or_insert_with(|| (Instant::now(), self.session.get_last_commit()));
@@ -94,8 +115,9 @@ impl Connection {
             };
             match result {
                 Ok(()) => {}
-                Err(Failure::Connection(error)) => return Err(error),
+                Err(Failure::Connection(_) | Failure::Fatal(_)) => return result,
                 Err(Failure::Statement(error)) => {
+                    self.session.report_statement_end(Some(error.state));
                     self.session.get_node().metrics.record_error(error.state);
                     self.session.fail_transaction();
                     self.write_notices()?;
@@ -115,21 +137,33 @@ impl Connection {
         }
     }
 
-    /// Reads the next message. If the connection `is_idle` in a transaction for longer than
-    /// `idle_in_transaction_session_timeout`, sends the fatal error and returns `None`.
-    async fn read_message(&mut self, is_idle: bool) -> io::Result<Option<Received>> {
+    /// Reads the next message. If the connection `is_idle`, between two requests, it ends after
+    /// `idle_in_transaction_session_timeout` in a transaction, and else when its node shuts down.
+    async fn read_message(&mut self, is_idle: bool) -> ProtocolResult<Received> {
+        let (connection, is_in_block) =
+            (self.session.get_connection(), self.session.is_in_transaction_block());
+        let end_request =
+            if is_idle && !is_in_block { &connection.drain } else { &connection.termination };
         let timeout = self.session.get_settings().get_idle_transaction_timeout();
-        let Some(timeout) = timeout.filter(|_| is_idle && self.session.is_in_transaction_block())
-        else {
-            return self.transport.read_message().await.map(Some);
-        };
-        if let Ok(received) = tokio::time::timeout(timeout, self.transport.read_message()).await {
-            return received.map(Some);
+        let timeout = timeout.filter(|_| is_idle && is_in_block).map(tokio::time::sleep);
+        tokio::select! {
+            biased;
+            () = end_request.cancelled() => Err(build_termination()),
+            received = self.transport.read_message() => Ok(received?),
+            Some(()) = OptionFuture::from(timeout) => {
+                let message = "terminating connection due to idle-in-transaction timeout";
+                let state = SqlState::IDLE_IN_TRANSACTION_SESSION_TIMEOUT;
+                Err(Failure::Fatal(SqlError::new(state, message)))
+            }
         }
-        let message = "terminating connection due to idle-in-transaction timeout";
-        let error = SqlError::new(SqlState::IDLE_IN_TRANSACTION_SESSION_TIMEOUT, message);
-        self.transport.write_error("FATAL", error)?;
-        self.transport.flush().await.map(|()| None)
+    }
+
+    /// Frees the session, and then tells the client the cause, unless that does not read.
+    async fn close_with_error(self, error: SqlError) -> io::Result<()> {
+        let Self { mut transport, session, namespace, .. } = self;
+        drop((namespace, session));
+        transport.write_error("FATAL", error)?;
+        tokio::time::timeout(FATAL_ERROR_TIMEOUT, transport.flush()).await?
     }
 
     /// Executes `statement` up to its first row.
@@ -138,6 +172,7 @@ impl Connection {
         statement: &PreparedStatement,
         arguments: Vec<Argument>,
     ) -> ProtocolResult<Outcome> {
+        self.session.report_statement_start(statement);
         if let Some(statement) = statement.get_transaction_statement() {
             let is_savepoint_rollback = matches!(statement, TransactionStatement::RollbackTo(_));
             let tag = self.session.execute_transaction_statement(statement).await?;
@@ -157,6 +192,7 @@ impl Connection {
     /// Appends the pending notices and the command tag, which is empty for an empty statement.
     pub(super) fn write_completion(&mut self, tag: String) -> io::Result<()> {
         self.write_notices()?;
+        self.session.report_command_tag(&tag);
         if tag.is_empty() {
             return self.transport.write_message(EmptyQueryResponse::new());
         }
@@ -169,6 +205,7 @@ impl Connection {
     }
 
     pub(super) fn start_statement(&mut self) {
+        self.session.report_statement_end(None);
         self.interruptions.start_statement(self.session.get_settings().get_statement_timeout());
     }
 
@@ -211,6 +248,7 @@ impl Connection {
     }
 
     async fn send_ready_for_query(&mut self) -> io::Result<()> {
+        self.session.report_idle_state();
         if !self.session.is_in_transaction_block() {
             self.namespace.portals.clear();
         }

@@ -1,63 +1,32 @@
-//! Ends a statement early: on a cancel request, its timeout, a disconnect or a panic.
+//! Ends a statement early: on a cancel request, its timeout, a termination, a disconnect or a panic.
 //!
 //! An interrupted step's future is dropped, which frees its query on every node.
 
-use std::collections::HashMap;
 use std::io;
 use std::panic::AssertUnwindSafe;
-use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::OptionFuture;
-use parking_lot::Mutex;
-use pgwire::messages::cancel::CancelRequest;
-use pgwire::messages::startup::{BackendKeyData, SecretKey};
 use rumordb_types::{SqlError, SqlResult, SqlState};
 use tokio::sync::watch;
 use tokio::time::Instant;
+use tokio_util::sync::CancellationToken;
 
 use super::connection::{Failure, ProtocolResult};
 use super::transport::Transport;
 use crate::node::convert_panic;
 
-/// The process id and the secret that identify a connection in a cancel request.
-type CancelKey = (i32, i32);
-
-/// The open connections of a node, by cancel key.
-#[derive(Default)]
-pub struct CancelRegistry(Mutex<HashMap<CancelKey, watch::Sender<()>>>);
-
-impl CancelRegistry {
-    /// Registers a connection until the returned value is dropped.
-    pub fn register_connection(self: &Arc<Self>) -> Interruptions {
-        let key = (rand::random_range(1..i32::MAX), rand::random());
-        let (sender, cancel_requests) = watch::channel(());
-        self.0.lock().insert(key, sender);
-        Interruptions { registry: self.clone(), key, cancel_requests, deadline: None }
-    }
-
-    /// Cancels the running statement of the connection that `request` names, if there is one.
-    pub fn cancel_statement(&self, request: &CancelRequest) {
-        let Some(secret) = request.secret_key.as_i32() else { return };
-        if let Some(sender) = self.0.lock().get(&(request.pid, secret)) {
-            sender.send_replace(());
-        }
-    }
-}
-
 /// The events that can interrupt one connection's statement.
 pub struct Interruptions {
-    registry: Arc<CancelRegistry>,
-    key: CancelKey,
     cancel_requests: watch::Receiver<()>,
+    termination: CancellationToken,
     deadline: Option<Instant>,
 }
 
 impl Interruptions {
-    /// Returns the message that tells the client its cancel key.
-    pub fn build_key_message(&self) -> BackendKeyData {
-        BackendKeyData::new(self.key.0, SecretKey::I32(self.key.1))
+    pub fn new(cancel_requests: watch::Receiver<()>, termination: CancellationToken) -> Self {
+        Self { cancel_requests, termination, deadline: None }
     }
 
     /// Forgets earlier cancel requests and starts `timeout`.
@@ -91,7 +60,9 @@ impl Interruptions {
         };
         let deadline = self.deadline;
         // A result whose next rows are always ready would never reach the branches below.
-        if self.cancel_requests.has_changed().unwrap_or(false) {
+        if self.termination.is_cancelled() {
+            return Err(build_termination());
+        } else if self.cancel_requests.has_changed().unwrap_or(false) {
             return Err(build_error("user request"));
         } else if deadline.is_some_and(|deadline| deadline <= Instant::now()) {
             return Err(build_error("statement timeout"));
@@ -101,16 +72,17 @@ impl Interruptions {
             biased;
             result = AssertUnwindSafe(step).catch_unwind() => Ok(result.map_err(convert_panic)??),
             Ok(()) = self.cancel_requests.changed() => Err(build_error("user request")),
+            () = self.termination.cancelled() => Err(build_termination()),
             Some(()) = timeout => Err(build_error("statement timeout")),
             failure = failure => Err(failure),
         }
     }
 }
 
-impl Drop for Interruptions {
-    fn drop(&mut self) {
-        self.registry.0.lock().remove(&self.key);
-    }
+/// Returns the failure of a connection that `pg_terminate_backend` or a shutdown ends.
+pub(super) fn build_termination() -> Failure {
+    let message = "terminating connection due to administrator command";
+    Failure::Fatal(SqlError::new(SqlState::ADMIN_SHUTDOWN, message))
 }
 
 #[cfg(test)]
@@ -119,7 +91,7 @@ mod tests {
 
     #[tokio::test]
     async fn panic_in_a_step_is_an_internal_error() {
-        let mut interruptions = Arc::new(CancelRegistry::default()).register_connection();
+        let mut interruptions = Interruptions::new(watch::channel(()).1, CancellationToken::new());
         let step = async { panic!("index 3 is out of range") };
         let result = interruptions.run_until_failure::<()>(step, std::future::pending()).await;
         let Err(Failure::Statement(error)) = result else { panic!("expected a statement error") };

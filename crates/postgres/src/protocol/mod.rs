@@ -11,5 +11,4 @@ mod startup;
 mod transport;
 
 pub use connection::Connection;
-pub use interruption::CancelRegistry;
 pub use startup::{Authenticator, DATABASE_NAME, Handshake};

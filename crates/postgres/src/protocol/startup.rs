@@ -238,6 +238,7 @@ mod tests {
             password: "secret".into(),
             tls: None,
             token_key: [7; 32],
+            open_file_limit: usize::MAX,
             client_addresses: BTreeMap::new(),
         };
         let roles = RoleDirectory::new(&config, cluster.get_node(0).clone()).unwrap();

@@ -15,7 +15,6 @@ use crate::parser::ControlStatement;
 use crate::plan::query::BoundQuery;
 use crate::plan::{ConflictAction, PlanKind};
 use crate::protocol::DATABASE_NAME;
-use crate::system::SystemTable;
 
 impl Session {
     /// Checks what `plan` does besides running queries.
@@ -64,8 +63,7 @@ impl Session {
     /// Checks every table and view that `query` reads.
     pub(super) fn authorize_query(&self, query: &BoundQuery) -> SqlResult<()> {
         for (table, _) in &query.system_tables {
-            if !matches!(table, SystemTable::Nodes | SystemTable::Columns | SystemTable::LastQuery)
-            {
+            if !table.is_public() {
                 self.require_superuser("read this system table")?;
             }
         }

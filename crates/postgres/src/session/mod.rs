@@ -1,5 +1,6 @@
 //! The state of one connection, and the execution of its statements.
 
+mod activity;
 mod alteration;
 mod authorization;
 mod backup;
@@ -50,6 +51,7 @@ use rumordb_types::{ClientId, CommitId, Cut, Layout, SqlResult, SqlState, Versio
 pub use settings::Settings;
 pub use temporary::{TemporarySchemas, run_temporary_table_cleanup};
 
+use self::activity::ActivityReporter;
 use self::cut::Freshness;
 use self::search_path::CachedSearchPath;
 use self::selections::Selections;
@@ -68,6 +70,7 @@ type Arguments = Arc<Vec<Argument>>;
 pub struct Session {
     node: Arc<Node>,
     principal: Principal,
+    activity: ActivityReporter,
     /// The identity by role and source address, until the session sets a token.
     client: Option<ClientId>,
     /// What the session has written or read.
@@ -106,6 +109,7 @@ impl Session {
         let identity = format!("{user}\0{}", address.to_canonical());
         let settings = Arc::new(Settings::new(user));
         let mut session = Self {
+            activity: ActivityReporter::new(node.clone(), &principal, address, settings.clone()),
             node,
             principal,
             client: Some(ClientId(hash_bytes(identity.as_bytes()))),

@@ -22,6 +22,10 @@ pub struct PreparedStatement {
 }
 
 impl PreparedStatement {
+    pub(super) fn get_plan(&self) -> Arc<Plan> {
+        self.plan.lock().clone()
+    }
+
     /// Returns the statement if it starts or ends a transaction or a savepoint.
     pub fn get_transaction_statement(&self) -> Option<TransactionStatement> {
         match &self.plan.lock().kind {
@@ -147,6 +151,8 @@ impl Session {
             settings: self.get_settings().clone(),
             administrator: self.node.administrator.clone(),
             principal: self.principal.clone(),
+            process_id: self.get_connection().process_id,
+            table_sizes: None,
             transaction_timestamp: self.get_transaction_time().timestamp_micros(),
             statement_timestamp: self.message_time.timestamp_micros(),
             is_describing: false,

@@ -12,7 +12,7 @@ use rumordb_execution::TableOverlay;
 use rumordb_query::QueryRequest;
 use rumordb_replication::ReadPlan;
 use rumordb_sql::convert_error;
-use rumordb_storage::CatalogTable;
+use rumordb_storage::{CatalogTable, Privilege};
 use rumordb_types::hash::hash_key;
 use rumordb_types::{
     Cut, Distribution, PartitionId, SqlResult, SqlState, TableId, TableSchema, Value,
@@ -22,8 +22,8 @@ use super::cut::ReadKind;
 use super::write_buffer::TableIndex;
 use super::{Arguments, Outcome, RowSource, Rows, Session};
 use crate::plan::KeyLookup;
-use crate::plan::query::{BoundQuery, SettingChange};
-use crate::system::{self, SystemTable};
+use crate::plan::query::{BoundQuery, QueryContext, SettingChange};
+use crate::system::{self, SystemTable, TableSizes};
 use crate::values::{Row, build_batch, read_rows};
 
 /// The time after which a key lookup fails with SQLSTATE 58R01.
@@ -86,9 +86,17 @@ impl Session {
             }
             if bound.describes_catalog {
                 self.refresh_catalog().await?;
-                if !Arc::ptr_eq(&self.statement_catalog, &self.get_catalog()) {
+                if bound.uses_table_sizes
+                    || !Arc::ptr_eq(&self.statement_catalog, &self.get_catalog())
+                {
                     self.statement_catalog = self.get_catalog();
-                    bound = self.bind_query(query, arguments, inputs).await?;
+                    let mut context = self.build_query_context();
+                    if bound.uses_table_sizes {
+                        // Tools list tables with their sizes, and must work while data is missing.
+                        context.table_sizes =
+                            TableSizes::fetch_sizes(&self.node.replication).await.ok();
+                    }
+                    bound = self.bind_query_in_context(context, query, arguments, inputs).await?;
                 }
             }
             for change in &bound.setting_changes {
@@ -116,9 +124,14 @@ impl Session {
                 for table in &bound.stored_tables {
                     self.record_selection(table.schema.id, None);
                 }
+                self.activity.add_usage(output.usage.clone());
                 self.last_usage = Some(output.usage);
             }
-            let source = RowSource::Stream(registration.attach_rows(batches));
+            let mut batches = registration.attach_rows(batches);
+            if let Some((index, signal)) = bound.signal_call {
+                batches = self.send_signals(batches, index, signal);
+            }
+            let source = RowSource::Stream(batches);
             Ok(Rows { columns: bound.columns, source, command })
         }
         .boxed()
@@ -132,6 +145,16 @@ impl Session {
         inputs: Vec<RecordBatch>,
     ) -> SqlResult<BoundQuery> {
         let context = self.build_query_context();
+        self.bind_query_in_context(context, query, arguments, inputs).await
+    }
+
+    async fn bind_query_in_context(
+        &mut self,
+        context: QueryContext,
+        query: Arc<ast::Statement>,
+        arguments: Arguments,
+        inputs: Vec<RecordBatch>,
+    ) -> SqlResult<BoundQuery> {
         let bound =
             self.node.run_planning(move || context.plan_query(&query, &arguments, inputs)).await?;
         self.authorize_query(&bound).map(|()| bound)
@@ -334,6 +357,21 @@ impl Session {
             SystemTable::ReplicationLag => system::list_region_lags(&self.node.replication).await,
             SystemTable::LastQuery => system::list_usage(&self.node, self.last_usage.as_ref()),
             SystemTable::Queries => system::list_queries(&self.node.replication).await,
+            SystemTable::QueryHistory => {
+                system::list_history(&self.node.replication, self.get_role_filter()).await
+            }
+            SystemTable::Connections => {
+                system::list_connections(&self.node.replication, self.get_role_filter()).await
+            }
+            SystemTable::Tables => {
+                self.refresh_catalog().await?;
+                let sizes = TableSizes::fetch_sizes(&self.node.replication).await?;
+                let catalog = self.get_catalog();
+                let tables = catalog.list_tables().filter(|table| {
+                    table.view.is_none() && self.has_privilege(table, Privilege::Select)
+                });
+                tables.map(|table| sizes.build_row(table)).collect()
+            }
             SystemTable::Resources => system::list_resources(&self.node.replication).await,
             SystemTable::Columns => {
                 self.refresh_catalog().await?;

@@ -107,6 +107,12 @@ impl Settings {
         &self.values[SESSION_AUTHORIZATION]
     }
 
+    /// Returns `application_name`, truncated to PostgreSQL's 63 bytes.
+    pub fn get_application_name(&self) -> &str {
+        let name = self.values.get("application_name").map_or("", String::as_str);
+        &name[..name.floor_char_boundary(63)]
+    }
+
     /// Returns the spelling in PostgreSQL of the parameter `name`.
     pub fn find_canonical_name(name: &str) -> SqlResult<&'static str> {
         find_definition(name).map(|definition| definition.0)

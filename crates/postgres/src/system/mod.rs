@@ -1,18 +1,24 @@
 //! The tables of the schemas `system` and `pg_catalog`.
 
 mod activity;
+mod connections;
+mod history;
 mod layout;
 mod pg_catalog;
 mod remote;
 mod replication;
+mod table_sizes;
 
 pub use activity::RunningQueries;
+pub use connections::{ConnectionRegistry, ConnectionState, RoleFilter, Signal};
+pub use history::{QueryHistory, StatementRecord};
 use itertools::Itertools;
 pub use layout::list_members;
 pub use pg_catalog::{CatalogRows, PgTable};
 pub use remote::{
     cancel_queries, confirm_expiries, fetch_catalog_version, fetch_peer_catalog,
-    fetch_time_reports, list_queries, list_resources, list_stored_replicas, register_service,
+    fetch_time_reports, list_connections, list_history, list_queries, list_resources,
+    list_stored_replicas, register_service, signal_connection,
 };
 pub use replication::{list_region_lags, list_replication_states};
 use rumordb_query::QueryUsage;
@@ -20,6 +26,7 @@ use rumordb_replication::{NodeState, ReadPlan, Replication};
 use rumordb_sql::ResultColumn;
 use rumordb_storage::{Catalog, Conflict, ConflictValue};
 use rumordb_types::{ColumnType, CommitId, Layout, NodeId, SqlResult, Value};
+pub use table_sizes::TableSizes;
 
 use crate::node::Node;
 use crate::values::{Row, TypeFamily, format_value, get_type_family};
@@ -36,6 +43,10 @@ pub enum SystemTable {
     Conflicts,
     LastQuery,
     Queries,
+    QueryHistory,
+    /// `pg_stat_activity`.
+    Connections,
+    Tables,
     Resources,
     Columns,
     Expiries,
@@ -54,11 +65,19 @@ impl SystemTable {
             "conflicts" => Self::Conflicts,
             "last_query" => Self::LastQuery,
             "queries" => Self::Queries,
+            "query_history" => Self::QueryHistory,
+            "tables" => Self::Tables,
             "resources" => Self::Resources,
             "columns" => Self::Columns,
             "expiries" => Self::Expiries,
             _ => return None,
         })
+    }
+
+    /// Returns whether every role may read the table. Some then show only the role's own rows.
+    pub fn is_public(self) -> bool {
+        use SystemTable::{Columns, Connections, LastQuery, Nodes, QueryHistory, Tables};
+        matches!(self, Columns | Connections | LastQuery | Nodes | QueryHistory | Tables)
     }
 
     /// Returns the columns, in the order of the values of a row.
@@ -71,6 +90,7 @@ impl SystemTable {
                 ("state", Text),
                 ("host", Text),
                 ("port", Integer),
+                ("protocol_version", Integer),
             ],
             Self::Layout => &[
                 ("node", Text),
@@ -131,6 +151,38 @@ impl SystemTable {
                 ("started_at", ColumnType::TimestampTz),
                 ("query", Text),
             ],
+            Self::QueryHistory => &[
+                ("node", Text),
+                ("pid", Integer),
+                ("user_name", Text),
+                ("application_name", Text),
+                ("started_at", ColumnType::TimestampTz),
+                ("duration_seconds", DoublePrecision),
+                ("row_count", BigInt),
+                ("error_code", Text),
+                ("cpu_seconds", DoublePrecision),
+                ("rows_scanned", BigInt),
+                ("bytes_sent", BigInt),
+                ("query", Text),
+            ],
+            Self::Connections => &[
+                ("node", Text),
+                ("datname", Text),
+                ("pid", Integer),
+                ("usename", Text),
+                ("application_name", Text),
+                ("client_addr", Text),
+                ("backend_start", ColumnType::TimestampTz),
+                ("query_start", ColumnType::TimestampTz),
+                ("state", Text),
+                ("query", Text),
+            ],
+            Self::Tables => &[
+                ("table_name", Text),
+                ("row_count", BigInt),
+                ("stored_bytes", BigInt),
+                ("replicated_bytes", BigInt),
+            ],
             Self::Resources => &[
                 ("node", Text),
                 ("query_count", BigInt),
@@ -166,12 +218,14 @@ pub fn list_nodes(node: &Node) -> Vec<Row> {
     let build_row = |(id, state): (NodeId, NodeState)| {
         let (descriptor, address) = (layout.get_node(id)?, node.find_client_address(id));
         let (host, port) = address.unzip();
+        let version = node.replication.get_network().get_protocol_version(id);
         Some(vec![
             Value::Text(descriptor.name.clone()),
             Value::Text(descriptor.region.clone()),
             Value::Text(state.to_string()),
             host.map_or(Value::Null, Value::Text),
             port.map_or(Value::Null, |port| Value::Integer(port.into())),
+            version.map_or(Value::Null, |version| Value::Integer(version.into())),
         ])
     };
     node.replication.list_node_states().into_iter().filter_map(build_row).collect()

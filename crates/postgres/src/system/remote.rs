@@ -1,5 +1,6 @@
 //! Reads the summaries, conflicts and catalogs of other nodes' replicas, and their running queries.
 
+use std::collections::HashMap;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -11,15 +12,16 @@ use rumordb_network::{NetworkError, ServiceId, TrafficClass};
 use rumordb_replication::{
     CATCH_UP_CALL_TIMEOUT, CompactCut, NodeState, ReadPlan, Replication, ReplicationHealth,
 };
-use rumordb_storage::{Conflict, ReplicaSummary, Storage, TimeProbe, TimeReport};
+use rumordb_storage::{Conflict, ReplicaSummary, Storage, TableSize, TimeProbe, TimeReport};
 use rumordb_types::{
-    Layout, NodeId, PartitionId, SqlError, SqlResult, SqlState, Value, VersionVector,
+    Layout, NodeId, PartitionId, SqlError, SqlResult, SqlState, TableId, Value, VersionVector,
 };
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout_at};
 
 use super::activity::build_resource_row;
+use super::connections::{RoleFilter, Signal, get_connection_node};
 use super::layout::list_local_replicas;
 use crate::node::{Node, convert_join_error};
 use crate::values::Row;
@@ -49,6 +51,10 @@ enum Request {
     ListStoredReplicas,
     ReportTimes(Vec<TimeProbe>),
     ConfirmExpiries(VersionVector),
+    ListConnections(RoleFilter),
+    ListHistory(RoleFilter),
+    SignalConnection(i32, Signal, RoleFilter),
+    MeasureTables,
 }
 
 /// Answers the requests of this module at `node`.
@@ -94,6 +100,46 @@ pub(super) async fn fetch_health(replication: &Replication) -> Vec<(String, Repl
 /// Returns the rows of `system.queries`, from the nodes that answer.
 pub async fn list_queries(replication: &Replication) -> Vec<Row> {
     fetch_node_rows(replication, Request::ListQueries).await
+}
+
+/// Returns the rows of `pg_stat_activity` that pass `filter`, from the nodes that answer.
+pub async fn list_connections(replication: &Replication, filter: RoleFilter) -> Vec<Row> {
+    fetch_node_rows(replication, Request::ListConnections(filter)).await
+}
+
+/// Returns the rows of `system.query_history` that pass `filter`, from the nodes that answer.
+pub async fn list_history(replication: &Replication, filter: RoleFilter) -> Vec<Row> {
+    fetch_node_rows(replication, Request::ListHistory(filter)).await
+}
+
+/// Sends `signal` to the connection with `process_id` at any node, and returns whether there is one.
+pub async fn signal_connection(
+    replication: &Replication,
+    process_id: i32,
+    signal: Signal,
+    filter: RoleFilter,
+) -> SqlResult<bool> {
+    let node = get_connection_node(process_id);
+    match call_node(replication, node, &Request::SignalConnection(process_id, signal, filter)).await
+    {
+        Ok(result) => result,
+        Err(NetworkError::UnknownNode(_)) => Ok(false),
+        Err(error) => {
+            let name = super::get_node_name(&replication.get_network().get_layout(), node);
+            let message = format!("cannot signal connection {process_id} at node {name}: {error}");
+            Err(SqlError::new(SqlState::DATA_UNAVAILABLE, message))
+        }
+    }
+}
+
+/// The size of each table in each replica of one node.
+type ReplicaSizes = HashMap<PartitionId, Vec<(TableId, TableSize)>>;
+
+/// Returns the sizes at each node that answers.
+pub(super) async fn fetch_replica_sizes(
+    replication: &Replication,
+) -> HashMap<NodeId, ReplicaSizes> {
+    call_all_nodes(replication, Request::MeasureTables).await.into_iter().collect()
 }
 
 /// Returns the rows of `system.resources`, from the nodes that answer.
@@ -259,7 +305,7 @@ async fn fetch_partition_conflicts(
     Err(build_unavailable_error(&read_plan.layout, "system.conflicts", partition, &cause))
 }
 
-fn build_unavailable_error(
+pub(super) fn build_unavailable_error(
     layout: &Layout,
     table_name: &str,
     partition: PartitionId,
@@ -307,6 +353,23 @@ async fn answer_request(node: Weak<Node>, request: Bytes) -> SqlResult<Bytes> {
         }
         Request::CancelQueries(ids) => {
             Ok(encode_message(&SqlResult::Ok(node.running_queries.cancel_queries(&ids))))
+        }
+        Request::ListConnections(filter) => {
+            Ok(encode_message(&SqlResult::Ok(node.connections.list_rows(filter))))
+        }
+        Request::ListHistory(filter) => {
+            Ok(encode_message(&SqlResult::Ok(node.query_history.list_rows(filter))))
+        }
+        Request::SignalConnection(process_id, signal, filter) => {
+            Ok(encode_message(&node.connections.signal_connection(process_id, signal, filter)))
+        }
+        Request::MeasureTables => {
+            let measure_replicas = |storage: &Storage| -> SqlResult<ReplicaSizes> {
+                let partitions =
+                    storage.list_replicas().into_iter().map(|(partition, _)| partition.id);
+                partitions.map(|id| Ok((id, storage.measure_tables(id)?))).collect()
+            };
+            read_storage(&replication, measure_replicas).await
         }
         Request::ListResources => {
             let row = build_resource_row(node.engine.get_executor().get_resource_usage());

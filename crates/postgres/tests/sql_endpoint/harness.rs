@@ -45,6 +45,7 @@ impl SqlCluster {
                 private_key_pem: identity.signing_key.serialize_pem(),
             }),
             token_key: [7; 32],
+            open_file_limit: usize::MAX,
             client_addresses: Default::default(),
         };
         let (mut engines, mut servers) = (Vec::new(), Vec::new());

@@ -1,6 +1,7 @@
 //! Tests of the SQL endpoint through tokio-postgres, on in-process clusters.
 
 mod access;
+mod activity;
 mod concurrent_migrations;
 mod conflicts;
 mod consistency;

@@ -11,7 +11,7 @@ use tokio_postgres::types::{Format, FromSql, IsNull, ToSql, Type, to_sql_checked
 
 use crate::harness::{SqlCluster, check_sql, format_error, run_sql, wait_for_result, wait_until};
 
-const ENDLESS_QUERY: &str = "SELECT max(n % 7) FROM generate_series(1, 1000000000000) AS n";
+pub const ENDLESS_QUERY: &str = "SELECT max(n % 7) FROM generate_series(1, 1000000000000) AS n";
 
 /// Each type with a text form, and the binary form that PostgreSQL 15 sends for it.
 const SAMPLES: [(&str, &str, &str); 18] = [

@@ -144,6 +144,21 @@ async fn postgres_fdw_imports_reads_and_writes_tables() {
 }
 
 #[tokio::test]
+async fn adbc_ingests_and_reads_arrow_tables_as_with_postgresql() {
+    compare_program(PYTHON, &["check_adbc.py"]).await;
+}
+
+#[tokio::test]
+async fn ibis_runs_expressions_and_creates_tables_as_with_postgresql() {
+    compare_program(PYTHON, &["check_ibis.py"]).await;
+}
+
+#[tokio::test]
+async fn pgcli_describes_and_completes_names_as_with_postgresql() {
+    compare_program(PYTHON, &["check_pgcli.py"]).await;
+}
+
+#[tokio::test]
 async fn node_postgres_exchanges_types_as_with_postgresql() {
     compare_program("node", &["check_node.mjs"]).await;
 }

@@ -15,6 +15,7 @@ mod history;
 mod independent_sessions;
 mod layout_changes;
 mod load;
+mod maintenance;
 mod monitoring;
 #[cfg(target_os = "linux")]
 mod overload;

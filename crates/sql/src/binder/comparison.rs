@@ -21,6 +21,7 @@ use crate::TimeZone;
 use crate::functions::decimal::find_decimal_size;
 use crate::functions::internal::InternalFunction;
 use crate::functions::ordering::{INTERVAL_LENGTH, PACKED_INTERVAL};
+use crate::pg_type::REGPROC_OID;
 
 /// A comparison with a longer list becomes one function call instead of a tree of `OR` or `AND`.
 const MAX_EXPANDED_LIST_LENGTH: usize = 32;
@@ -186,6 +187,11 @@ impl Binder<'_> {
         mut candidates: Vec<Typed>,
     ) -> Result<(Expr, Vec<Expr>)> {
         self.trim_varchars(candidates.iter_mut().chain([&mut left]).collect())?;
+        // A `regproc` is held as its name, and the name of OID 0 is a hyphen.
+        if left.sql_type == SqlType::Catalog(REGPROC_OID) {
+            let zeros = candidates.iter_mut().filter(|candidate| candidate.expression == lit(0));
+            zeros.for_each(|zero| *zero = Typed::from_scalar("-"));
+        }
         let context = candidates
             .iter()
             .map(|candidate| candidate.sql_type)

@@ -16,6 +16,9 @@ use super::apply_to_arrays;
 use super::builtin::{Arguments, declare_builtins};
 use crate::{PgType, quote_identifier, resolve_type_oid};
 
+/// The pseudo-type `trigger`. It has no values, but tools name it to filter `pg_proc`.
+const TRIGGER_OID: i64 = 2279;
+
 declare_builtins! {
     quote_ident(Text) -> Text = Rows(|row| Ok(Value::Text(quote_identifier(row.get_text(0)))));
     quote_json(Text) -> Text = Rows(quote_json);
@@ -55,7 +58,12 @@ fn format_type_name(row: &Arguments) -> SqlResult<Value> {
     const HEADER_SIZE: i64 = 4;
     let (oid, size) = (row.get_integer(0), row.get_integer(1) - HEADER_SIZE);
     let Some((found, is_array)) = oid.try_into().ok().and_then(PgType::find_by_oid) else {
-        return Ok(Value::Text(if oid == 0 { "-" } else { "???" }.into()));
+        let name = match oid {
+            0 => "-",
+            TRIGGER_OID => "trigger",
+            _ => "???",
+        };
+        return Ok(Value::Text(name.into()));
     };
     let size = match found.column_type {
         _ if size < 0 => String::new(),
@@ -69,6 +77,9 @@ fn format_type_name(row: &Arguments) -> SqlResult<Value> {
 fn parse_type_name(row: &Arguments) -> SqlResult<Value> {
     /// Bounds the recursion over a type.
     const MAX_NAME_BYTES: usize = 100;
+    if row.get_text(0) == "trigger" {
+        return Ok(Value::Integer(TRIGGER_OID));
+    }
     let name = Some(row.get_text(0)).filter(|name| name.len() <= MAX_NAME_BYTES);
     let parser = Parser::new(&PostgreSqlDialect {}).try_with_sql(name.unwrap_or_default());
     let data_type = parser.and_then(|mut parser| parser.parse_data_type()).ok();

@@ -7,11 +7,12 @@ mod definitions;
 mod depth;
 mod rewrite;
 mod set_config;
+mod signal_call;
 mod table_references;
 mod view_text;
 mod views;
 
-use std::cell::{OnceCell, RefCell};
+use std::cell::{Cell, OnceCell, RefCell};
 use std::collections::HashSet;
 use std::sync::Arc;
 
@@ -30,13 +31,14 @@ use rumordb_types::{ColumnType, SqlError, SqlResult, TableSchema, Value};
 
 pub use self::set_config::SettingChange;
 use self::set_config::{extract_setting_changes, extract_setting_query};
+use self::signal_call::extract_signal_call;
 use self::views::{Relations, expand_views};
 use super::{Bindings, NameScope, build_undefined_table_error};
 use crate::access::Principal;
 use crate::parser::syntax::quote_name;
 use crate::protocol::DATABASE_NAME;
 use crate::session::Settings;
-use crate::system::{CatalogRows, PgTable, SystemTable};
+use crate::system::{CatalogRows, PgTable, Signal, SystemTable, TableSizes};
 use crate::values::{
     Argument, ParameterType, Row, build_batch, build_projected_batch, describe_columns,
     format_value, list_visible_columns,
@@ -54,6 +56,9 @@ pub struct QueryContext {
     /// The name of the role in the configuration.
     pub administrator: Arc<str>,
     pub principal: Principal,
+    pub process_id: i32,
+    /// Without them, `pg_table_size` returns NULL.
+    pub table_sizes: Option<TableSizes>,
     /// The start of the transaction, in microseconds since 1970.
     pub transaction_timestamp: i64,
     /// The arrival of the latest message from the client, in the same unit.
@@ -73,6 +78,10 @@ pub struct BoundQuery {
     pub system_tables: Vec<(SystemTable, Arc<MemTable>)>,
     /// Whether the plan holds rows of `pg_catalog` or `information_schema`.
     pub describes_catalog: bool,
+    /// Whether the plan depends on [`QueryContext::table_sizes`].
+    pub uses_table_sizes: bool,
+    /// The index of the column in which the plan returns process ids, and the signal for them.
+    pub signal_call: Option<(usize, Signal)>,
     /// The calls of `set_config`, which the session must apply.
     pub setting_changes: Vec<SettingChange>,
     /// The query of the arguments of any other call of `set_config`. The session must apply its
@@ -105,13 +114,18 @@ impl QueryContext {
             time_zone: self.settings.get_time_zone(),
         };
         let setting_changes = extract_setting_changes(&mut query, &bindings, &self.settings)?;
+        let signal_call = extract_signal_call(&mut query);
         let setting_query = extract_setting_query(&mut query)?;
         let relations = expand_views(&mut query, self)?;
 
         let resolver = Resolver::new(self, &relations, inputs);
-        let planned = rumordb_sql::plan_query(&self.state, query, &resolver)?;
+        let mut planned = rumordb_sql::plan_query(&self.state, query, &resolver)?;
         depth::check_plan_depth(&planned.plan)?;
         rumordb_sql::check_result_width(planned.columns.len())?;
+        if let Some((index, _)) = signal_call {
+            let column = &mut planned.columns[index];
+            *column = ResultColumn::new(&column.name, ColumnType::Boolean);
+        }
         Ok(BoundQuery {
             plan: planned.plan,
             columns: planned.columns.into(),
@@ -119,6 +133,8 @@ impl QueryContext {
             instant_literals: planned.instant_literals,
             system_tables: resolver.system_tables.into_inner(),
             describes_catalog: resolver.catalog_rows.get().is_some(),
+            uses_table_sizes: resolver.uses_table_sizes.get(),
+            signal_call,
             setting_changes,
             setting_query,
             relations,
@@ -199,6 +215,7 @@ struct Resolver<'a> {
     relations: &'a Relations,
     system_tables: RefCell<Vec<(SystemTable, Arc<MemTable>)>>,
     catalog_rows: OnceCell<SqlResult<CatalogRows>>,
+    uses_table_sizes: Cell<bool>,
 }
 
 impl<'a> Resolver<'a> {
@@ -209,6 +226,7 @@ impl<'a> Resolver<'a> {
             relations,
             system_tables: RefCell::default(),
             catalog_rows: OnceCell::new(),
+            uses_table_sizes: Cell::new(false),
         }
     }
 
@@ -246,6 +264,9 @@ impl TableResolver for Resolver<'_> {
             "system" if let Some(table) = SystemTable::find_by_name(table_name) => {
                 self.resolve_system_table(table)
             }
+            "pg_catalog" if table_name == "pg_stat_activity" => {
+                self.resolve_system_table(SystemTable::Connections)
+            }
             _ if let Some(table) = self.find_pg_table(name) => {
                 Ok(build_memory_table(table.build_batch(self.get_catalog_rows()?)?)?)
             }
@@ -280,6 +301,7 @@ impl TableResolver for Resolver<'_> {
         key_columns: &str,
         value_column: &str,
     ) -> SqlResult<Vec<(String, String)>> {
+        self.uses_table_sizes.update(|is_used| is_used || value_column == "stored_bytes");
         Ok(self.get_catalog_rows()?.list_pairs(table, key_columns, value_column))
     }
 
@@ -290,10 +312,10 @@ impl TableResolver for Resolver<'_> {
     ) -> Option<SqlResult<Parameter>> {
         let QueryContext { settings, transaction_timestamp, statement_timestamp, .. } =
             self.context;
-        let column_type = if matches!(name, "now" | "statement_timestamp") {
-            ColumnType::TimestampTz
-        } else {
-            ColumnType::Text
+        let column_type = match name {
+            "now" | "statement_timestamp" => ColumnType::TimestampTz,
+            "pg_backend_pid" => ColumnType::Integer,
+            _ => ColumnType::Text,
         };
         let text = match (name, arguments) {
             ("now", []) => Ok(format_value(column_type, &Value::Integer(*transaction_timestamp))),
@@ -304,6 +326,7 @@ impl TableResolver for Resolver<'_> {
             ("current_user" | "current_role" | "session_user" | "user", []) => {
                 settings.get_value("session_authorization")
             }
+            ("pg_backend_pid", []) => Ok(self.context.process_id.to_string()),
             ("version", []) => {
                 settings.get_value("server_version").map(|version| format!("PostgreSQL {version}"))
             }

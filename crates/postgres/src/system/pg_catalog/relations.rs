@@ -137,6 +137,9 @@ impl CatalogRows {
         if let Some(parameters) = format_parameters(table) {
             fields.extend(build_fields!(reloptions = format_array(parameters)));
         }
+        if let Some(sizes) = &context.table_sizes {
+            fields.extend(build_fields!(stored_bytes = sizes.get_size(table).byte_count));
+        }
         fields.extend(self.add_privileges(table, context));
         self.add_class(&relation, fields);
         self.add_comments(oid, table, &visible);

@@ -119,6 +119,12 @@ impl CatalogRows {
 
     fn add_type(&mut self, pg_type: &PgType) {
         let PgType { name, oid, array_oid, size, category, .. } = pg_type;
+        // ADBC identifies a type by the name of its receive function.
+        let prefix = match *name {
+            "json" | "numeric" | "record" | "uuid" => format!("{name}_"),
+            _ if matches!(category, 'D' | 'T') => format!("{name}_"),
+            _ => name.to_string(),
+        };
         let fields = build_fields!(
             oid = oid,
             typname = name,
@@ -126,7 +132,10 @@ impl CatalogRows {
             typtype = if *category == 'P' { "p" } else { "b" },
             typcategory = category,
             typarray = array_oid,
-            typinput = format!("{name}in"),
+            typinput = format!("{prefix}in"),
+            typoutput = format!("{prefix}out"),
+            typreceive = format!("{prefix}recv"),
+            typsend = format!("{prefix}send"),
             typstorage = get_storage_code(pg_type),
             typcollation = get_collation_oid(pg_type),
         );

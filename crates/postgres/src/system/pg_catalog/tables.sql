@@ -52,7 +52,9 @@ CREATE TABLE pg_tables (schemaname name, tablename name, tableowner name, tables
 CREATE TABLE pg_type (oid oid, typname name, typnamespace oid DEFAULT '11', typowner oid DEFAULT '10',
     typlen int2 DEFAULT '-1', typbyval bool, typtype "char" DEFAULT 'b', typcategory "char" DEFAULT 'A',
     typispreferred bool, typisdefined bool DEFAULT 't', typdelim "char" DEFAULT ',', typrelid oid, typelem oid,
-    typarray oid, typinput regproc DEFAULT 'array_in', typstorage "char" DEFAULT 'x', typnotnull bool,
+    typarray oid, typinput regproc DEFAULT 'array_in', typoutput regproc DEFAULT 'array_out',
+    typreceive regproc DEFAULT 'array_recv', typsend regproc DEFAULT 'array_send',
+    typstorage "char" DEFAULT 'x', typnotnull bool,
     typbasetype oid, typtypmod int4 DEFAULT '-1', typndims int4, typcollation oid, typdefault text, typacl text[]);
 CREATE TABLE pg_user (usename name, usesysid oid, usecreatedb bool, usesuper bool, userepl bool,
     usebypassrls bool, passwd text DEFAULT '********', valuntil timestamptz, useconfig text[]);
@@ -130,7 +132,8 @@ CREATE TABLE pg_policy (oid oid, polname name, polrelid oid, polcmd "char", polp
     polqual text, polwithcheck text);
 CREATE TABLE pg_proc (oid oid, proname name, pronamespace oid, proowner oid, prolang oid, prokind "char",
     proretset bool, provolatile "char", pronargs int2, prorettype oid, proargtypes oidvector,
-    proallargtypes oid[], proargmodes "char"[], proargnames text[], prosrc text, proacl text[]);
+    proallargtypes oid[], proargmodes "char"[], proargnames text[], proargdefaults text,
+    prosrc text, proacl text[]);
 CREATE TABLE pg_publication (oid oid, pubname name, pubowner oid, puballtables bool, pubinsert bool,
     pubupdate bool, pubdelete bool, pubtruncate bool, pubviaroot bool);
 CREATE TABLE pg_publication_namespace (oid oid, pnpubid oid, pnnspid oid);
