@@ -116,7 +116,7 @@ async fn wait_for_expected_results(client: &Client) {
 }
 
 async fn write_archive() {
-    let cluster = create_cluster().await;
+    let cluster = create_cluster(1).await;
     cluster.run_admin_command("add-node --count 3").await;
     cluster.restart_nodes().await;
     cluster.run_admin_command("status --wait").await;

@@ -13,7 +13,7 @@ use crate::harness::{copy_lines, query_rows, wait_for_lines};
 const RECLAMATION_DELAY: Duration = Duration::from_secs(100);
 
 pub async fn write_archive() {
-    let cluster = create_cluster().await;
+    let cluster = create_cluster(1).await;
     cluster.run_admin_command("add-node --count 4").await;
     cluster.restart_nodes().await;
     cluster.run_admin_command("status --wait").await;

@@ -6,6 +6,7 @@
 
 mod concurrent_writes;
 mod generation;
+mod incompatible_peer;
 
 use std::fs;
 use std::process::Command;
@@ -106,7 +107,7 @@ fn is_fixture_requested() -> bool {
 
 /// Starts four nodes on the data directories in the archive at `archive_path`.
 async fn extract_cluster(archive_path: &str) -> Cluster {
-    let cluster = create_cluster().await;
+    let cluster = create_cluster(1).await;
     cluster.run_admin_command("add-node --count 3").await;
     cluster.stop_nodes().await;
     fs::remove_dir_all(cluster.get_directory().join("n0")).unwrap();
@@ -115,13 +116,16 @@ async fn extract_cluster(archive_path: &str) -> Cluster {
     cluster
 }
 
-/// Starts an empty cluster of one node. The cluster id derives from `cluster.secret`, which is
+/// Starts an empty cluster in one region. The cluster id derives from `cluster.secret`, which is
 /// constant here, so that the archive needs no keys.
-async fn create_cluster() -> Cluster {
-    let cluster = Cluster::start(1, 1).await;
+async fn create_cluster(node_count: usize) -> Cluster {
+    let cluster = Cluster::start(node_count, 1).await;
     cluster.stop_nodes().await;
-    fs::write(cluster.get_directory().join("config/n0/cluster.secret"), "0".repeat(64)).unwrap();
-    fs::remove_dir_all(cluster.get_node(0).data_directory).unwrap();
+    for node in cluster.list_nodes() {
+        let path = cluster.get_directory().join(format!("config/{}/cluster.secret", node.name));
+        fs::write(path, "0".repeat(64)).unwrap();
+        fs::remove_dir_all(node.data_directory).unwrap();
+    }
     cluster.restart_nodes().await;
     cluster
 }
