@@ -38,6 +38,11 @@ with dbapi.connect("postgresql://") as connection, connection.cursor() as cursor
         objects = connection.adbc_get_objects(
             catalog_filter="rumordb", db_schema_filter="public", table_name_filter=name
         )
-        print(objects.read_all().to_pylist())
+        [table] = objects.read_all().to_pylist()[0]["catalog_db_schemas"][0]["db_schema_tables"]
+        # The driver's queries have no ORDER BY.
+        print(table["table_type"], sorted(map(str, table["table_columns"])))
+        for constraint in table["table_constraints"]:
+            if constraint["constraint_type"] == "PRIMARY KEY":
+                print(sorted(constraint["constraint_column_names"]))
     cursor.adbc_ingest("staged", sales[:10], temporary=True)
     print(cursor.execute("SELECT count(*) FROM sales JOIN staged USING (id)").fetchall())

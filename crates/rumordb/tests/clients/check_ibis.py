@@ -29,6 +29,10 @@ ranked = revenue.mutate(rank=ibis.rank().over(group_by="month", order_by="revenu
 print(backend.create_table("ranked", ranked).order_by("month", "name").execute())
 print(backend.create_table("ranked", revenue, overwrite=True).count().execute())
 print(backend.create_view("large", sales.filter(sales.quantity > 5)).count().execute())
-print(backend.sql("SELECT item, max(sold_at) AS time FROM sales GROUP BY 1").order_by("item").to_pyarrow())
+print(
+    backend.sql("SELECT item, max(sold_at) AS time FROM sales GROUP BY 1")
+    .order_by("item")
+    .to_pyarrow()
+)
 backend.drop_view("large")
 backend.drop_table("sales")
