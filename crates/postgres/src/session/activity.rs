@@ -134,6 +134,7 @@ impl Session {
     pub fn report_idle_state(&mut self) {
         self.activity.finish_statement(None);
         let mut activity = self.activity.connection.activity.lock();
+        activity.response_time = Instant::now();
         activity.settings = self.get_settings().clone();
         activity.state = match self.get_transaction_status() {
             TransactionStatus::Idle => "idle",

@@ -61,6 +61,7 @@ use crate::access::Principal;
 use crate::node::Node;
 use crate::parser::{BackupCall, ControlStatement};
 use crate::plan::{Bindings, Plan, PlanKind};
+use crate::system::cancel_abandoned_queries;
 use crate::values::Argument;
 
 /// The values of a statement's parameters, which its work on other threads shares.
@@ -161,6 +162,11 @@ impl Session {
                     if self
                         .is_resolved_by_newer_catalog(&error, &plan.name_scope.catalog)
                         .await? => {}
+                // A failed `FETCH` has closed its cursor, so only the client can start that again.
+                Err(error)
+                    if error.state == SqlState::OUT_OF_MEMORY
+                        && Box::pin(cancel_abandoned_queries(&self.node.replication)).await
+                        && !matches!(plan.kind, PlanKind::Fetch(_)) => {}
                 result => return result,
             }
         }

@@ -68,8 +68,8 @@ impl Session {
             if matches!(**query, ast::Statement::Query(_)) { "SELECT" } else { "EXPLAIN" };
         let (query, arguments) = (query.clone(), arguments.clone());
         async move {
-            let user = self.get_settings().get_user();
-            let registration = self.node.running_queries.register_query(query.clone(), user);
+            let connection = self.get_connection().clone();
+            let registration = self.node.running_queries.register_query(query.clone(), connection);
             let mut bound =
                 self.bind_query(query.clone(), arguments.clone(), inputs.clone()).await?;
             if let Some(setting_query) = &bound.setting_query {
@@ -113,10 +113,11 @@ impl Session {
             let mut batches = Box::pin(output.stream.map_err(convert_error).peekable());
             if let Some(cut) = output.cut {
                 // A cut that cannot be read must not enter the token, or later queries fail too.
+                // A statement that lacks memory may start again if the client has no row yet.
                 let first_batch =
                     registration.run_step(async { Ok(batches.as_mut().peek().await) }).await?;
                 if let Some(Err(error)) = first_batch
-                    && error.state == SqlState::DATA_UNAVAILABLE
+                    && [SqlState::DATA_UNAVAILABLE, SqlState::OUT_OF_MEMORY].contains(&error.state)
                 {
                     return Err(error.clone());
                 }

@@ -2,8 +2,9 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::Poll;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use chrono::Utc;
 use datafusion::sql::sqlparser::ast;
@@ -13,6 +14,7 @@ use rumordb_execution::ResourceUsage;
 use rumordb_types::{SqlError, SqlResult, SqlState, Value};
 use tokio_util::sync::CancellationToken;
 
+use super::ConnectionState;
 use crate::session::BatchStream;
 use crate::values::Row;
 
@@ -21,6 +23,8 @@ const BYTES_PER_QUERY: usize = 1 << 20;
 const MIN_QUERY_LIMIT: usize = 100;
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 const MAX_POLL_COUNT: usize = 100;
+/// The idle time of a client after which its unread result yields its memory to other statements.
+const ABANDONMENT_TIMEOUT: Duration = Duration::from_secs(30);
 /// The characters of a query that `system.queries` shows.
 const MAX_TEXT_LENGTH: usize = 4096;
 
@@ -32,9 +36,12 @@ pub struct RunningQueries {
 
 struct RunningQuery {
     statement: Arc<ast::Statement>,
-    user: String,
+    connection: Arc<ConnectionState>,
+    /// When the session last received a batch, or `None` while it waits for one.
+    batch_time: Mutex<Option<Instant>>,
     start_timestamp: i64,
     cancellation: CancellationToken,
+    is_abandoned: AtomicBool,
     /// Kept here, so that cancellation also frees a query whose client does not read.
     rows: Mutex<Option<BatchStream>>,
 }
@@ -53,17 +60,19 @@ impl RunningQueries {
         Arc::new(Self { queries: Mutex::default(), limit })
     }
 
-    /// Lists `statement` of `user` as running.
+    /// Lists `statement` of `connection` as running.
     pub fn register_query(
         self: &Arc<Self>,
         statement: Arc<ast::Statement>,
-        user: &str,
+        connection: Arc<ConnectionState>,
     ) -> QueryRegistration {
         let query = Arc::new(RunningQuery {
             statement,
-            user: user.to_owned(),
+            connection,
+            batch_time: Mutex::default(),
             start_timestamp: Utc::now().timestamp_micros(),
             cancellation: CancellationToken::new(),
+            is_abandoned: AtomicBool::new(false),
             rows: Mutex::default(),
         });
         let id = format!("{:016x}", rand::random::<u64>());
@@ -91,7 +100,7 @@ impl RunningQueries {
         let build_row = |(id, query): (String, Arc<RunningQuery>)| {
             vec![
                 Value::Text(id),
-                Value::Text(query.user.clone()),
+                Value::Text(query.connection.activity.lock().settings.get_user().to_owned()),
                 Value::Integer(query.start_timestamp),
                 Value::Text(query.statement.to_string().chars().take(MAX_TEXT_LENGTH).collect()),
             ]
@@ -108,12 +117,46 @@ impl RunningQueries {
         };
         queries.inspect(cancel_query).count()
     }
+
+    /// Cancels the queries whose clients have neither read a row nor sent a request for
+    /// [`ABANDONMENT_TIMEOUT`], such as forgotten cursors, and returns their number.
+    pub(super) fn cancel_abandoned_queries(&self) -> usize {
+        let mut ids = Vec::new();
+        for (id, query) in self.queries.lock().iter() {
+            let response_time = query.connection.activity.lock().response_time;
+            if query
+                .batch_time
+                .lock()
+                .is_some_and(|time| time.max(response_time).elapsed() >= ABANDONMENT_TIMEOUT)
+            {
+                query.is_abandoned.store(true, Ordering::Relaxed);
+                ids.push(id.clone());
+            }
+        }
+        self.cancel_queries(&ids)
+    }
+}
+
+impl RunningQuery {
+    fn build_cancellation(&self) -> SqlError {
+        let cause = match self.is_abandoned.load(Ordering::Relaxed) {
+            true => {
+                format!("a lack of memory after its client was idle for {ABANDONMENT_TIMEOUT:?}")
+            }
+            false => "a DELETE from system.queries".to_owned(),
+        };
+        SqlError::new(SqlState::QUERY_CANCELED, format!("canceling statement due to {cause}"))
+    }
 }
 
 impl QueryRegistration {
     /// Runs `step` of the query, or fails with SQLSTATE 57014 if the query is cancelled.
     pub async fn run_step<T>(&self, step: impl Future<Output = SqlResult<T>>) -> SqlResult<T> {
-        self.query.cancellation.run_until_cancelled(step).await.ok_or_else(build_cancellation)?
+        self.query
+            .cancellation
+            .run_until_cancelled(step)
+            .await
+            .ok_or_else(|| self.query.build_cancellation())?
     }
 
     /// Returns `rows`, the result of the query, which end with SQLSTATE 57014 if it is cancelled.
@@ -123,9 +166,11 @@ impl QueryRegistration {
             let next_batch =
                 std::future::poll_fn(|context| match &mut *registration.query.rows.lock() {
                     Some(rows) => rows.poll_next_unpin(context).map(Option::transpose),
-                    None => Poll::Ready(Err(build_cancellation())),
+                    None => Poll::Ready(Err(registration.query.build_cancellation())),
                 });
+            *registration.query.batch_time.lock() = None;
             let batch = registration.run_step(next_batch).await?;
+            *registration.query.batch_time.lock() = Some(Instant::now());
             Ok(batch.map(|batch| (batch, registration)))
         };
         stream::try_unfold(self, read_batch).fuse().boxed()
@@ -147,9 +192,42 @@ pub(super) fn build_resource_row(usage: ResourceUsage) -> Row {
         .into()
 }
 
-fn build_cancellation() -> SqlError {
-    SqlError::new(
-        SqlState::QUERY_CANCELED,
-        "canceling statement due to a DELETE from system.queries",
-    )
+#[cfg(test)]
+mod tests {
+    use std::net::Ipv4Addr;
+
+    use arrow::array::RecordBatch;
+    use arrow::datatypes::Schema;
+    use futures::TryStreamExt;
+    use rumordb_types::NodeId;
+
+    use super::*;
+    use crate::session::Settings;
+    use crate::system::ConnectionRegistry;
+
+    #[tokio::test]
+    async fn only_a_result_whose_client_neither_reads_nor_sends_is_abandoned() {
+        let (queries, past) = (RunningQueries::new(0), Instant::now() - ABANDONMENT_TIMEOUT);
+        let settings = Arc::new(Settings::new("analyst".into()));
+        let connection = ConnectionRegistry::default().add_connection(
+            NodeId(0),
+            None,
+            Ipv4Addr::LOCALHOST.into(),
+            settings,
+        );
+        let statement = ast::Statement::Query(crate::parser::parse_query("SELECT 1").unwrap());
+        let registration = queries.register_query(statement.into(), connection.clone());
+        let query = registration.query.clone();
+        let batch = RecordBatch::new_empty(Schema::empty().into());
+        let mut rows = registration.attach_rows(stream::repeat(Ok(batch)).boxed());
+
+        *query.batch_time.lock() = Some(past);
+        assert_eq!(queries.cancel_abandoned_queries(), 0);
+        connection.activity.lock().response_time = past;
+        rows.try_next().await.unwrap();
+        assert_eq!(queries.cancel_abandoned_queries(), 0);
+        *query.batch_time.lock() = Some(past);
+        assert_eq!(queries.cancel_abandoned_queries(), 1);
+        assert!(rows.try_next().await.unwrap_err().message.contains("idle for 30s"));
+    }
 }

@@ -7,6 +7,7 @@
 use std::collections::HashMap;
 use std::net::IpAddr;
 use std::sync::Arc;
+use std::time::Instant;
 
 use chrono::Utc;
 use parking_lot::Mutex;
@@ -80,6 +81,8 @@ pub struct Activity {
     pub settings: Arc<Settings>,
     /// The value of `pg_stat_activity.state`.
     pub state: &'static str,
+    /// The end of the response to its last request.
+    pub response_time: Instant,
     /// The start timestamp and the text of the running or the last statement.
     pub statement: Option<(i64, Arc<str>)>,
 }
@@ -116,7 +119,12 @@ impl ConnectionRegistry {
             cancel_requests: watch::Sender::default(),
             drain: termination.child_token(),
             termination,
-            activity: Mutex::new(Activity { settings, state: "idle", statement: None }),
+            activity: Mutex::new(Activity {
+                settings,
+                state: "idle",
+                response_time: Instant::now(),
+                statement: None,
+            }),
             role,
             address,
             start_timestamp: Utc::now().timestamp_micros(),
@@ -177,7 +185,7 @@ impl ConnectionRegistry {
     pub(super) fn list_rows(&self, filter: RoleFilter) -> Vec<Row> {
         let connections: Vec<_> = self.0.lock().by_process_id.values().cloned().collect();
         let build_row = |connection: &Arc<ConnectionState>| {
-            let Activity { settings, state, statement } = connection.activity.lock().clone();
+            let Activity { settings, state, statement, .. } = connection.activity.lock().clone();
             let (start_timestamp, text) = statement.unzip();
             vec![
                 Value::Text(DATABASE_NAME.to_owned()),

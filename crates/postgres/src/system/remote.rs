@@ -55,6 +55,8 @@ enum Request {
     ListHistory(RoleFilter),
     SignalConnection(i32, Signal, RoleFilter),
     MeasureTables,
+    CheckMemoryPressure,
+    CancelAbandonedQueries,
 }
 
 /// Answers the requests of this module at `node`.
@@ -156,6 +158,26 @@ pub async fn list_stored_replicas(replication: &Replication) -> Vec<Row> {
 pub async fn cancel_queries(replication: &Replication, ids: Vec<String>) -> usize {
     let counts = call_all_nodes::<usize>(replication, Request::CancelQueries(ids)).await;
     counts.into_iter().map(|(_, count)| count).sum()
+}
+
+/// Frees memory after a statement has lacked it, and returns whether there was any to free.
+///
+/// A result that no client reads holds memory on every node that runs its query. All such queries
+/// are cancelled, unless little memory is reserved: then the statement was too large by itself.
+pub async fn cancel_abandoned_queries(replication: &Replication) -> bool {
+    /// Lets the nodes free the memory of a query that has just ended.
+    const RELEASE_DELAY: Duration = Duration::from_millis(250);
+    tokio::time::sleep(RELEASE_DELAY).await;
+    let pressures = call_all_nodes::<bool>(replication, Request::CheckMemoryPressure).await;
+    if !pressures.into_iter().any(|(_, has_pressure)| has_pressure) {
+        return false;
+    }
+    let counts = call_all_nodes::<usize>(replication, Request::CancelAbandonedQueries).await;
+    let has_cancelled = counts.into_iter().any(|(_, count)| count > 0);
+    if has_cancelled {
+        tokio::time::sleep(RELEASE_DELAY).await;
+    }
+    has_cancelled
 }
 
 /// Returns the reports of the nodes that answer.
@@ -362,6 +384,13 @@ async fn answer_request(node: Weak<Node>, request: Bytes) -> SqlResult<Bytes> {
         }
         Request::SignalConnection(process_id, signal, filter) => {
             Ok(encode_message(&node.connections.signal_connection(process_id, signal, filter)))
+        }
+        Request::CheckMemoryPressure => {
+            let usage = node.engine.get_executor().get_resource_usage();
+            Ok(encode_message(&SqlResult::Ok(usage.memory_size > usage.memory_limit / 4)))
+        }
+        Request::CancelAbandonedQueries => {
+            Ok(encode_message(&SqlResult::Ok(node.running_queries.cancel_abandoned_queries())))
         }
         Request::MeasureTables => {
             let measure_replicas = |storage: &Storage| -> SqlResult<ReplicaSizes> {
