@@ -17,6 +17,22 @@ set again for each batch, which matters only for lists far longer than a batch.
 
 The same probe of 22 kinds of list found `ORDER BY` and `GROUP BY` quadratic: 1.5 s for 1,500 sort keys, and 16.6 s for 6,000.
 
+## Arrays of a million elements
+
+An array parameter became one syntax node and one expression for each element: over 1 KiB each, which ended a node of 512 MiB.
+
+| option | verdict |
+| --- | --- |
+| `IN (SELECT unnest(...))` | a subquery is not allowed in every clause |
+| `row_in_list` | would build a set of a million keys for each batch |
+| a cache of that set | needs an owner that frees it with the query |
+| one list constant, sorted by the binder, and a binary search for each row | chosen: it has no state |
+
+Above 20,000 elements the parameter is one string literal. The binder still applies its ordinary rules to each element, 1,024 at a
+time, so the types and comparisons cannot differ from those of a short array. `= ANY` and `unnest` of a million integers now stay within
+512 MiB (measured, debug build). Such a list no longer skips segments, and its speed was not measured in a release build.
+A `bpchar[]` parameter, and operators other than `= ANY` and `<> ALL`, still expand.
+
 ## Memory
 
 - An idle connection kept an output buffer of up to 1 MiB. It now keeps at most what held 8 KiB.

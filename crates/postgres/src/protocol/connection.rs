@@ -163,7 +163,11 @@ impl Connection {
         let Self { mut transport, session, namespace, .. } = self;
         drop((namespace, session));
         transport.write_error("FATAL", error)?;
-        tokio::time::timeout(FATAL_ERROR_TIMEOUT, transport.flush()).await?
+        let close = async {
+            transport.flush().await?;
+            transport.close_stream().await
+        };
+        tokio::time::timeout(FATAL_ERROR_TIMEOUT, close).await?
     }
 
     /// Executes `statement` up to its first row.
