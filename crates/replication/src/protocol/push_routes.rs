@@ -9,7 +9,7 @@
 //! wall clock. A replica then also applies a whole round at once. A wrong clock only costs messages.
 //! A push that has failed, or whose router is suspected, travels directly.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rumordb_network::TrafficClass;
@@ -84,10 +84,12 @@ impl Context {
 /// The duties of this node as a router.
 #[derive(Default)]
 pub(super) struct Router {
-    /// The pushes that wait, by their receiver, and their senders.
+    /// The pushes that wait, by their receiver.
     pushes: BTreeMap<NodeId, Vec<Push>>,
-    senders: BTreeSet<NodeId>,
-    push_deadline: Option<Duration>,
+    /// When the first of those arrived.
+    first_push_time: Option<Duration>,
+    /// When each sender's last pushes arrived. Only the senders of the previous round are awaited.
+    push_times: BTreeMap<NodeId, Duration>,
     /// For each unanswered push, the key in `replies` and the time of its arrival.
     unanswered_pushes: BTreeMap<u64, (ReplyKey, Duration)>,
     replies: BTreeMap<ReplyKey, Replies>,
@@ -108,8 +110,8 @@ struct Replies {
 impl Router {
     pub fn queue_pushes(&mut self, now: Duration, sender: NodeId, pushes: Vec<(NodeId, Push)>) {
         let Some(key) = pushes.first().map(|(_, push)| (sender, push.id)) else { return };
-        self.senders.insert(sender);
-        self.push_deadline.get_or_insert(now + MAX_PUSH_DELAY);
+        self.push_times.insert(sender, now);
+        self.first_push_time.get_or_insert(now);
         for (head, push) in pushes {
             if self.unanswered_pushes.insert(push.id, (key, now)).is_none() {
                 self.replies.entry(key).or_default().missing_count += 1;
@@ -145,11 +147,14 @@ impl Router {
 
     /// Sends the pushes and the replies that are complete or overdue.
     pub fn advance_routes(&mut self, context: &mut Context) {
-        if let Some(deadline) = self.push_deadline {
-            let is_awaited =
-                |&node| !self.senders.contains(&node) && context.peers.is_responsive(node);
-            if !context.grid.row.iter().any(is_awaited) || context.is_due(deadline) {
-                (self.push_deadline, self.senders) = Default::default();
+        if let Some(start_time) = self.first_push_time {
+            let previous_round =
+                start_time.saturating_sub(context.topology.push_interval * 3 / 2)..start_time;
+            let is_awaited = |time| previous_round.contains(time);
+            if !self.push_times.values().any(is_awaited)
+                || context.is_due(start_time + MAX_PUSH_DELAY)
+            {
+                self.first_push_time = None;
                 for (head, pushes) in std::mem::take(&mut self.pushes) {
                     context.send_message(head, TrafficClass::Delta, Message::Pushes(pushes));
                 }

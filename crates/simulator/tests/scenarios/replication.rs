@@ -61,6 +61,17 @@ fn one_paused_mirror_costs_a_commit_only_the_hedge_delay() {
 }
 
 #[test]
+fn hedges_become_rare_if_all_mirrors_are_equally_slow() {
+    let [fast, slow] = [0, 20].map(|delay| {
+        let (mut cluster, mut history) = start_cluster(6, 1);
+        cluster.nodes[1..].iter_mut().for_each(|node| node.disk_delay = delay * MILLISECOND);
+        history.run_writes(&mut cluster, &[FIRST], BASKET, (100 * MILLISECOND, 3 * SECOND));
+        cluster.traffic.class_byte_counts[&Some(TrafficClass::Commit as u8)]
+    });
+    assert!(slow < fast * 5 / 4, "{slow} bytes against {fast}");
+}
+
+#[test]
 fn paused_mirrors_are_replaced_at_the_cost_of_one_timeout() {
     let (mut cluster, mut history) = start_cluster(6, 1);
     [NodeId(1), NodeId(2)].into_iter().for_each(|mirror| cluster.pause_node(mirror, 10 * SECOND));
