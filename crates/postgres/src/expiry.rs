@@ -11,6 +11,7 @@ use rumordb_replication::{CommitRequest, NodeState, Replication};
 use rumordb_storage::CatalogTable;
 use rumordb_types::{ColumnType, CommitId, Cut, Value, VersionVector};
 
+use crate::erasure::retire_log_files;
 use crate::node::Node;
 use crate::system::{confirm_expiries, fetch_time_reports};
 use crate::values::format_value;
@@ -53,8 +54,7 @@ pub async fn run_expiry_rounds(node: Arc<Node>) {
     let (replication, mut last_commit) = (&node.replication, None);
     loop {
         let node_count = replication.list_node_states().len();
-        tokio::time::sleep(MIN_ROUND_INTERVAL.max(ROUND_INTERVAL_PER_NODE * node_count as u32))
-            .await;
+        tokio::time::sleep(compute_round_interval(node_count)).await;
         let cut = replication.get_stable_cut();
         node.cut_pins.set_stable_frontier(cut.vector.clone());
         let unreleased = replication.get_storage().list_unreleased_expiries(&cut.vector);
@@ -62,11 +62,19 @@ pub async fn run_expiry_rounds(node: Arc<Node>) {
             let confirmations = confirm_expiries(replication, unreleased).await;
             replication.get_storage().release_expiries(&confirmations, node_count);
         }
+        if let Err(error) = retire_log_files(&node).await {
+            tracing::warn!(%error, "cannot remove the log files from before an erasure");
+        }
         if is_first_node(replication) && last_commit.is_none_or(|id| cut.vector.contains_commit(id))
         {
             last_commit = commit_due_expiries(replication, cut, node_count).await;
         }
     }
+}
+
+/// Returns the time between two rounds in a cluster of `node_count` nodes.
+pub fn compute_round_interval(node_count: usize) -> Duration {
+    MIN_ROUND_INTERVAL.max(ROUND_INTERVAL_PER_NODE * node_count as u32)
 }
 
 /// Returns the storage parameters of `table`, as the elements of `pg_class.reloptions`.

@@ -13,6 +13,7 @@
 mod access;
 mod config;
 mod copy;
+mod erasure;
 mod expiry;
 mod limits;
 mod metrics;

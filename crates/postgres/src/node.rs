@@ -19,6 +19,7 @@ use tokio::task::JoinError;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::PostgresConfig;
+use crate::erasure::LogRetirement;
 use crate::expiry::CutPins;
 use crate::metrics::RequestMetrics;
 use crate::plan::PlanCache;
@@ -47,6 +48,7 @@ pub struct Node {
     pub query_history: QueryHistory,
     pub cut_pins: CutPins,
     pub temporary_schemas: TemporarySchemas,
+    pub log_retirement: LogRetirement,
     pub token_key: [u8; 32],
     /// The name of the role in the configuration.
     pub administrator: Arc<str>,
@@ -73,6 +75,7 @@ impl Node {
             query_history: QueryHistory::default(),
             cut_pins: CutPins::default(),
             temporary_schemas: TemporarySchemas::default(),
+            log_retirement: LogRetirement::default(),
             token_key: config.token_key,
             administrator: config.user.into(),
             client_addresses: config.client_addresses,

@@ -16,6 +16,7 @@ use tokio_util::task::TaskTracker;
 
 use crate::PostgresConfig;
 use crate::access::{Principal, RoleDirectory};
+use crate::erasure::run_erasure_rounds;
 use crate::expiry::run_expiry_rounds;
 use crate::node::Node;
 use crate::protocol::{Authenticator, Connection, Handshake};
@@ -82,6 +83,8 @@ impl PostgresServer {
         let (node, sessions) = (endpoint.node.clone(), endpoint.sessions.clone());
         let drain = shutdown.child_token();
         tasks.spawn(drain.clone().run_until_cancelled_owned(endpoint.accept_clients(listener)));
+        let erasure_rounds = run_erasure_rounds(node.replication.clone());
+        tasks.spawn(shutdown.clone().run_until_cancelled_owned(erasure_rounds));
         tasks.spawn(shutdown.clone().run_until_cancelled_owned(run_expiry_rounds(node.clone())));
         tasks.spawn(
             shutdown.clone().run_until_cancelled_owned(run_temporary_table_cleanup(node.clone())),

@@ -70,7 +70,11 @@ impl Storage {
         let Some(table) = replica.find_readable_table(schema.id, cut)? else {
             return Ok(Some(ChangedRows { range, rows: Vec::new() }));
         };
-        let count_expiries = |vector| replica.list_expiries(schema.id, vector).len();
+        // An erasure can change what the expiries do.
+        let count_expiries = |vector| match replica.list_expiries(schema.id, vector).len() {
+            0 => 0,
+            count => count + replica.erasures.list_commits(vector).count(),
+        };
         if count_expiries(&range.floor) < count_expiries(&range.ceiling) {
             return Ok(None);
         }

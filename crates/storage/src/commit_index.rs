@@ -6,8 +6,8 @@
 
 use std::collections::{BTreeMap, HashSet};
 use std::ops::{Range, RangeInclusive};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 use roaring::RoaringBitmap;
@@ -74,6 +74,7 @@ pub(crate) struct CommitIndex {
     cache_id: u64,
     /// The first rows of the pages that were loaded into `cache`. They leave it with the index.
     loaded_pages: Mutex<HashSet<u32>>,
+    deletion_rows: OnceLock<RoaringBitmap>,
 }
 
 impl Drop for CommitIndex {
@@ -192,6 +193,7 @@ impl CommitIndex {
             cache: files.commit_cache.clone(),
             cache_id: NEXT_CACHE_ID.fetch_add(1, Ordering::Relaxed),
             loaded_pages: Mutex::default(),
+            deletion_rows: OnceLock::new(),
         })
     }
 
@@ -243,6 +245,21 @@ impl CommitIndex {
             }));
         }
         Ok(provenances)
+    }
+
+    /// Returns the rows whose action is a deletion. The first call reads all pages.
+    pub fn find_deletions(&self) -> SqlResult<&RoaringBitmap> {
+        if let Some(rows) = self.deletion_rows.get() {
+            return Ok(rows);
+        }
+        let mut rows = RoaringBitmap::new();
+        self.visit_runs(|run| {
+            if run.first.action.is_deletion() {
+                rows.insert_range(run.rows);
+            }
+            Ok(())
+        })?;
+        Ok(self.deletion_rows.get_or_init(|| rows))
     }
 
     /// Returns the rows whose commits `vector` does not hold.

@@ -18,6 +18,7 @@ use xxhash_rust::xxh3::{xxh3_64_with_seed, xxh3_128, xxh3_128_with_seed};
 use crate::catalog::CATALOG_TABLE_ID;
 use crate::conflicts::DELETION_TABLE_ID;
 use crate::encoding::{encode_value, hash_to_bytes};
+use crate::erasure::ERASURE_TABLE_ID;
 use crate::expiry::EXPIRY_TABLE_ID;
 use crate::operation::Provenance;
 use crate::replica::Replica;
@@ -43,7 +44,8 @@ pub(crate) struct ProvenanceEncoder {
 /// Returns the number of current rows of user tables.
 pub(crate) fn count_rows(replica: &Replica) -> SqlResult<u64> {
     let tables = replica.tables.iter().filter(|(id, table)| {
-        let is_internal = [CATALOG_TABLE_ID, DELETION_TABLE_ID, EXPIRY_TABLE_ID].contains(id);
+        let is_internal =
+            [CATALOG_TABLE_ID, DELETION_TABLE_ID, EXPIRY_TABLE_ID, ERASURE_TABLE_ID].contains(id);
         !is_internal && replica.catalog.find_drop(**id).is_none() && table.discarded.is_none()
     });
     let tables = tables.map(|(_, table)| replica.add_expiries(table, &replica.vector));
@@ -55,13 +57,15 @@ pub(crate) fn summarize_replica(replica: &Replica) -> SqlResult<ReplicaSummary> 
     for (id, table) in &replica.tables {
         let seen_by_drop = replica.catalog.find_drop(*id);
         let table = replica.add_expiries(table, &replica.vector);
-        for (index, segment) in table.segments.iter().enumerate() {
+        let table = replica.add_erasures(table, &replica.vector);
+        let segments = table.segments.iter().zip(table.find_deleted_operations()?);
+        for (index, (segment, deleted)) in segments.enumerate() {
             sum = sum.wrapping_add(match seen_by_drop {
                 Some(seen) => sum_operation_hashes(
                     segment,
-                    Some(&table.find_rows_after_drop(segment, seen)?),
+                    Some(&(table.find_rows_after_drop(segment, seen)? - deleted)),
                 )?,
-                None => sum_other_hashes(segment, table.find_erased_rows(index)?)?,
+                None => sum_other_hashes(segment, table.find_erased_rows(index)? | deleted)?,
             });
         }
     }
@@ -75,9 +79,11 @@ pub(crate) fn compute_cut_digest(replica: &Replica, cut: &VersionVector) -> SqlR
     let (catalog, mut sum) = (replica.build_catalog(cut), 0u128);
     for &id in replica.tables.keys().filter(|&&id| catalog.find_drop(id).is_none()) {
         let Some(table) = replica.find_readable_table(id, cut)? else { continue };
-        for (index, segment) in table.segments.iter().enumerate() {
+        let table = replica.add_erasures(table, cut);
+        let segments = table.segments.iter().zip(table.find_deleted_operations()?);
+        for (index, (segment, deleted)) in segments.enumerate() {
             let excluded =
-                segment.commits.find_rows_outside(cut)? | table.find_erased_rows(index)?;
+                segment.commits.find_rows_outside(cut)? | table.find_erased_rows(index)? | deleted;
             sum = sum.wrapping_add(sum_other_hashes(segment, excluded)?);
         }
     }

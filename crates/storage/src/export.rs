@@ -3,13 +3,13 @@
 //! A header is followed by [`Record`]s in postcard's encoding: the version vector; the tables by id,
 //! each with its keys in order; and the conflicts by id. A key has its operations in replay order,
 //! and then its current row as scans read it. Of a dropped table only the operations that are
-//! conflicts remain, and of any table none that an expiry has erased.
+//! conflicts remain, and of any table none that an expiry or a deletion has erased.
 
 use std::io::{BufWriter, Write};
 
 use bytes::Bytes;
 use itertools::Itertools;
-
+use roaring::RoaringBitmap;
 use rumordb_types::{HashRange, Seals, SqlResult, TableId, VersionVector};
 use serde::{Deserialize, Serialize};
 
@@ -71,10 +71,10 @@ pub(crate) fn export_replica(
     })?;
     for (&id, table) in &replica.tables {
         let mut sorter = ExternalSorter::new(files, memory_limit);
-        for segment_index in
-            table.segments.iter().positions(|found| found.kind != SegmentKind::Summaries)
-        {
-            add_rows(table, segment_index, replica.catalog.find_drop(id), &mut sorter)?;
+        for (index, deleted) in table.find_deleted_operations()?.iter().enumerate() {
+            if table.segments[index].kind != SegmentKind::Summaries {
+                add_rows(table, (index, deleted), replica.catalog.find_drop(id), &mut sorter)?;
+            }
         }
         write_table(id, sorter, &mut write_record)?;
     }
@@ -93,9 +93,10 @@ pub(crate) fn export_replica(
     Ok(output.flush()?)
 }
 
+/// Adds the rows of the segment with `segment_index`, without the `deleted` ones.
 fn add_rows(
     table: &Table,
-    segment_index: usize,
+    (segment_index, deleted): (usize, &RoaringBitmap),
     seen_by_drop: Option<&VersionVector>,
     sorter: &mut ExternalSorter<SortedRow>,
 ) -> SqlResult<()> {
@@ -108,6 +109,7 @@ fn add_rows(
         }
         None => segment.list_all_rows() - &invisible,
     };
+    exported_rows -= deleted;
     let columns = table.schema.columns.iter().map(|column| column.id).enumerate();
     let columns = columns.sorted_by_key(|&(_, id)| id).collect_vec();
     let mut encoder = ProvenanceEncoder::default();

@@ -11,8 +11,8 @@
 //! [`Storage::apply_deltas`] encodes deltas as small segments (`segment_delta`), adds those to a copy
 //! of the state (`ingest`), appends them to a log (`log`), and then publishes the copy.
 //! [`Storage::run_maintenance`] merges segments (`merge_policy`, `merge`) and writes checkpoints
-//! (`maintenance`, `manifest`), and removes expired rows (`expiry`). No thread outlives a call, and the crate
-//! reaches files and time only through its parameters.
+//! (`maintenance`, `manifest`), and removes expired and deleted rows (`expiry`, `erasure`). No thread
+//! outlives a call, and the crate reaches files and time only through its parameters.
 
 mod blocks;
 mod catalog;
@@ -24,6 +24,7 @@ mod damage;
 mod delta_selection;
 mod digest;
 mod encoding;
+mod erasure;
 mod expiry;
 mod export;
 mod external_sort;
@@ -67,6 +68,7 @@ pub use catalog::{
 pub use changed_rows::{ChangedRows, CutRange};
 pub use conflicts::{Conflict, ConflictValue, build_conflict_deletion};
 pub use digest::ReplicaSummary;
+pub use erasure::build_erasure;
 pub use expiry::{ExpiryRound, ExpirySummary, TimeProbe, TimeReport};
 pub use partitions::split_blocks;
 pub use recovery::export_stored_replica;

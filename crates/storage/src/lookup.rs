@@ -75,7 +75,7 @@ fn find_stale_keys(table: &Table, batch: &KeyBatch, cut: &VersionVector) -> SqlR
     let mut are_stale = vec![false; batch.keys.len()];
     for segment in &table.segments {
         batch.mark_keys(segment, &segment.flags.pending, &mut are_stale)?;
-        batch.mark_keys(segment, &table.expiries.find_unresolved_rows(segment)?, &mut are_stale)?;
+        batch.mark_keys(segment, &table.find_unresolved_rows(segment)?, &mut are_stale)?;
     }
     let filter = OperationFilter { outside: Some(cut), ..Default::default() };
     visit_operations(table, batch, &filter, |chunk| {
@@ -96,7 +96,7 @@ pub(crate) fn compute_summaries(
 ) -> SqlResult<Vec<KeySummary>> {
     let mut search = SummarySearch { table, batch, cut, summaries: vec![None; batch.keys.len()] };
     // The stored summaries do not reflect an expiry that the flags do not.
-    let has_summaries = table.expiries.seen_by_pending.is_none();
+    let has_summaries = table.are_expiries_resolved();
     if has_summaries {
         let nearest_index = table.find_nearest_version(cut, 0)?;
         for (attempt, version_index) in (0..=nearest_index).rev().enumerate() {
@@ -176,7 +176,7 @@ fn replay_keys(
     for stored in load_stored_keys(table, &table.segments, batch)? {
         let prefix = stored.prefix.filter(|prefix| {
             let length = stored.operation_count.saturating_sub(prefix.get_operation_count());
-            table.expiries.seen_by_pending.is_none() && length <= max_length.unwrap_or(u64::MAX)
+            table.are_expiries_resolved() && length <= max_length.unwrap_or(u64::MAX)
         });
         prefixes.push(prefix);
     }

@@ -7,9 +7,10 @@
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
-use rumordb_types::{PartitionId, SqlResult, TableId};
+use rumordb_types::{PartitionId, SqlError, SqlResult, TableId};
 
 use crate::digest::compute_segment_digest;
+use crate::erasure::Rewrite;
 use crate::files::{Blob, FileId};
 use crate::manifest::Manifest;
 use crate::merge::{Destination, Merge, Omission};
@@ -30,14 +31,23 @@ const RETRY_DELAY_MICROSECONDS: u64 = 5_000_000;
 /// The state of the thread that runs maintenance. Times are microseconds since the Unix epoch.
 #[derive(Debug, Default)]
 pub(crate) struct Maintenance {
-    failure_time: Option<u64>,
+    /// The end time and the error of the last task, if that has failed.
+    failure: Option<(u64, SqlError)>,
     /// When each dropped table that is not yet discarded was first noticed.
     drop_times: HashMap<(PartitionId, TableId), u64>,
     /// The segments that have too few erased operations for a rewrite.
     checked_segment_ids: HashSet<u64>,
+    /// The remaining work of the running erasures.
+    rewrites: Vec<Rewrite>,
     /// The number of replays of deferred keys that later arrivals made useless, and the last's end.
     failed_replay_count: usize,
     failed_replay_time: u64,
+}
+
+impl Maintenance {
+    pub fn get_failure(&self) -> Option<SqlError> {
+        self.failure.as_ref().map(|(_, error)| error.clone())
+    }
 }
 
 impl Storage {
@@ -47,15 +57,17 @@ impl Storage {
         let mut maintenance = self.maintenance.lock();
         let now = self.clock.get_unix_microseconds();
         if maintenance
-            .failure_time
-            .is_some_and(|time| now.abs_diff(time) < RETRY_DELAY_MICROSECONDS)
+            .failure
+            .as_ref()
+            .is_some_and(|(time, _)| now.abs_diff(*time) < RETRY_DELAY_MICROSECONDS)
         {
             return Ok(false);
         }
         self.discard_dropped_tables(&mut maintenance, now);
         self.drop_obsolete_versions(now);
         let result = self.run_next_task(&mut maintenance, now);
-        maintenance.failure_time = result.is_err().then(|| self.clock.get_unix_microseconds());
+        maintenance.failure =
+            result.clone().err().map(|error| (self.clock.get_unix_microseconds(), error));
         result
     }
 
@@ -118,6 +130,7 @@ impl Storage {
         self.install_locations(&mut writer, &moved);
         writer.log_byte_count -= log_byte_count;
         writer.merge_count -= merge_count;
+        writer.manifest_file_number = file_number;
         writer.checkpoint_time = self.clock.get_unix_microseconds();
         drop(writer);
 
@@ -139,11 +152,14 @@ impl Storage {
         if self.write_checkpoint(is_checkpoint_due)? {
             return Ok(true);
         }
-        if self.apply_released_expiries(now)? {
+        let due_commits = self.take_due_commits(now);
+        self.start_erasures(&due_commits)?;
+        if self.apply_released_expiries(&due_commits)? || !due_commits.is_empty() {
             maintenance.checked_segment_ids.clear();
         }
         if self.run_resolution(maintenance, now)?
             || self.reclaim_segment(&mut maintenance.checked_segment_ids)?
+            || (!self.has_merge_backlog() && self.continue_erasures(&mut maintenance.rewrites)?)
         {
             return Ok(true);
         }

@@ -10,16 +10,14 @@ use rumordb_types::{Partition, SqlError, SqlResult, TableSchema, VersionVector};
 use serde::{Deserialize, Serialize};
 
 use crate::catalog::validate_schema;
-use crate::encoding::{compress_value, decompress_extended_value};
+use crate::encoding::{compress_value, decompress_extended_value, decompress_value};
 use crate::expiry::{ExpirySet, Reclamation};
 use crate::files::{FileId, FileStore};
 use crate::replica::{Replica, Table};
 use crate::stored_segment::{SegmentDescriptor, SegmentKind, StoredSegment};
 
 /// The first bytes of the file. The format covers the commit indexes and the catalog entries.
-const FORMAT_HEADER: &[u8] = b"rumordb storage 2\n";
-/// The header of release 0.1, which stored no [`TableExtension`]s and no conflict rules.
-const VERSION_1_HEADER: &[u8] = b"rumordb storage 1\n";
+const FORMAT_HEADER: &[u8] = b"rumordb storage 3\n";
 const FORMAT_NAME: &[u8] = b"rumordb storage ";
 const DESCRIPTION: &str = "the storage manifest";
 
@@ -35,6 +33,9 @@ struct ReplicaDescriptor {
     partition: Partition,
     vector: VersionVector,
     tables: Vec<TableDescriptor>,
+    /// Since version 3. The list of these follows the [`TableExtension`]s.
+    #[serde(skip)]
+    finished_erasures: VersionVector,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -75,6 +76,7 @@ impl Manifest {
             partition: replica.partition.clone(),
             vector: replica.vector.clone(),
             tables: replica.tables.values().map(describe_table).collect(),
+            finished_erasures: replica.erasures.finished_commits.clone(),
         };
         Self { file_number, replicas: replicas.map(describe_replica).collect() }
     }
@@ -82,18 +84,27 @@ impl Manifest {
     /// Returns the stored manifest, or None if the directory is new.
     pub fn read_from(files: &FileStore) -> SqlResult<Option<Self>> {
         let Some(contents) = files.read_manifest()? else { return Ok(None) };
-        let encoded =
-            contents.strip_prefix(FORMAT_HEADER).or(contents.strip_prefix(VERSION_1_HEADER));
-        let encoded = encoded.ok_or_else(|| match contents.strip_prefix(FORMAT_NAME) {
-            Some(&[version @ b'3'..=b'9', b'\n', ..]) => SqlError::unsupported(format!(
-                "format version {} of {DESCRIPTION}",
-                char::from(version)
-            )),
-            _ => build_corruption_error(DESCRIPTION, "unknown format"),
-        })?;
-        let (mut manifest, extensions): (Self, Option<Vec<TableExtension>>) =
-            decompress_extended_value(encoded, DESCRIPTION)?;
-        let mut extensions = extensions.into_iter().flatten();
+        let Some(&[version @ b'1'..=b'9', b'\n', ref encoded @ ..]) =
+            contents.strip_prefix(FORMAT_NAME)
+        else {
+            return Err(build_corruption_error(DESCRIPTION, "unknown format"));
+        };
+        let (mut manifest, extensions, finished_erasures): (Self, Vec<_>, Vec<_>) = match version {
+            // Version 1, of release 0.1, has no extensions.
+            b'1' | b'2' => {
+                let (manifest, extensions) = decompress_extended_value(encoded, DESCRIPTION)?;
+                (manifest, extensions.unwrap_or_default(), Vec::new())
+            }
+            b'3' => decompress_value(encoded, DESCRIPTION)?,
+            _ => {
+                let feature = format!("format version {} of {DESCRIPTION}", char::from(version));
+                return Err(SqlError::unsupported(feature));
+            }
+        };
+        for (replica, commits) in manifest.replicas.iter_mut().zip(finished_erasures) {
+            replica.finished_erasures = commits;
+        }
+        let mut extensions = extensions.into_iter();
         for table in manifest.replicas.iter_mut().flat_map(|replica| &mut replica.tables) {
             table.restore_extension(extensions.next());
         }
@@ -107,7 +118,8 @@ impl Manifest {
     pub fn encode_contents(&self) -> SqlResult<Vec<u8>> {
         let tables = self.replicas.iter().flat_map(|replica| &replica.tables);
         let extensions = tables.map(TableDescriptor::build_extension).collect_vec();
-        Ok([FORMAT_HEADER, &compress_value(&(self, extensions))?].concat())
+        let erasures = self.replicas.iter().map(|replica| &replica.finished_erasures).collect_vec();
+        Ok([FORMAT_HEADER, &compress_value(&(self, extensions, erasures))?].concat())
     }
 
     pub fn list_referenced_files(&self) -> BTreeSet<FileId> {
@@ -166,6 +178,7 @@ impl TableDescriptor {
 impl ReplicaDescriptor {
     fn open_replica(self, files: &FileStore) -> SqlResult<Replica> {
         let mut replica = Replica { vector: self.vector, ..Replica::new(self.partition) };
+        Arc::make_mut(&mut replica.erasures).finished_commits = self.finished_erasures;
         let mut tables = BTreeMap::new();
         // The table of expiries precedes those of users, because its id is lower.
         for TableDescriptor {

@@ -116,6 +116,11 @@ impl Action {
         size_of_val(assignments) + value_sizes.sum::<usize>()
     }
 
+    /// Returns whether the action removes the row of its key.
+    pub fn is_deletion(&self) -> bool {
+        matches!(self, Self::Delete | Self::ChangeKey(_))
+    }
+
     /// Returns whether the action writes its stored row to a key that has none. Otherwise only the
     /// key columns of the stored row have values.
     pub fn has_row(&self) -> bool {

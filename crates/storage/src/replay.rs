@@ -190,6 +190,11 @@ impl KeyState {
         }
     }
 
+    /// Returns whether `commit` has not seen one of the deletions since there last was a row.
+    pub fn has_unseen_deletion(&self, commit: &CommitHeader) -> bool {
+        self.deleters.iter().any(|&(deleter, _)| !commit.has_seen(deleter))
+    }
+
     fn get_writers(&self, column: ColumnId) -> &[CommitId] {
         let entry = self.column_writers.iter().find(|(id, _)| *id == column);
         entry.map_or(self.inserter.as_slice(), |(_, writers)| writers)

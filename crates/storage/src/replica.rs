@@ -11,6 +11,7 @@ use rumordb_types::{
 };
 
 use crate::catalog::{CATALOG_TABLE_ID, Catalog, CatalogRecord};
+use crate::erasure::{ERASURE_TABLE_ID, ErasureScope, Erasures};
 use crate::expiry::{EXPIRY_TABLE_ID, Expiry, ExpirySet, Reclamation};
 use crate::operation::{Key, Provenance, Row};
 use crate::stored_segment::StoredSegment;
@@ -29,6 +30,7 @@ pub(crate) struct Replica {
     pub catalog: Arc<Catalog>,
     /// The parsed rows of the table of expiries, by the table that they concern.
     pub expiries: Arc<BTreeMap<TableId, Vec<Arc<Expiry>>>>,
+    pub erasures: Arc<Erasures>,
     /// Makes concurrent summaries wait for the digests that the first one computes.
     pub summary_lock: Arc<Mutex<()>>,
 }
@@ -50,6 +52,9 @@ pub(crate) struct Table {
     pub discarded: Option<VersionVector>,
     /// The expiries that the flags reflect. A reader's copy also has the pending ones of its cut.
     pub expiries: ExpirySet,
+    /// The deletions of the erasures that are being removed. A reader's copy has those of all
+    /// unfinished erasures in its cut.
+    pub erasure_scope: Option<Arc<ErasureScope>>,
     pub reclamation: Reclamation,
 }
 
@@ -63,6 +68,7 @@ impl Replica {
             catalog_records: Arc::default(),
             catalog: Arc::default(),
             expiries: Arc::default(),
+            erasures: Arc::default(),
             summary_lock: Arc::default(),
         }
     }
@@ -125,11 +131,12 @@ impl Replica {
         Arc::new(Catalog::from_records(self.catalog_records.iter().filter(is_in_cut)))
     }
 
-    /// Parses the rows of the new `segments` of the table `id`, if it is the catalog or the expiries.
+    /// Parses the rows of the new `segments` of the table `id`, if it is an internal table of entries.
     pub fn parse_entries(&mut self, id: TableId, segments: &[Arc<StoredSegment>]) -> SqlResult<()> {
         match id {
             CATALOG_TABLE_ID => self.extend_catalog(segments),
             EXPIRY_TABLE_ID => self.extend_expiries(segments),
+            ERASURE_TABLE_ID => Arc::make_mut(&mut self.erasures).add_segments(segments),
             _ => Ok(()),
         }
     }
@@ -156,6 +163,7 @@ impl Table {
             has_unsummarized_keys: false,
             discarded,
             expiries,
+            erasure_scope: None,
             reclamation,
         }
     }

@@ -80,7 +80,7 @@ pub(crate) fn build_snapshot(table: &Table, cut: &VersionVector) -> SqlResult<Ta
         let outside = segment.commits.find_rows_outside(cut)?;
         let (stale_rows, invisible) = match version {
             None => {
-                let unresolved = table.expiries.find_unresolved_rows(segment)?;
+                let unresolved = table.find_unresolved_rows(segment)?;
                 (&outside & &**replayed | &**pending | unresolved, outside | &**pending)
             }
             Some(version) => {

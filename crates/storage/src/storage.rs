@@ -1,7 +1,9 @@
 //! The replicas of one node: the write path, and the entry points of reads.
 
+use std::borrow::Cow;
 use std::io::Write;
 use std::sync::Arc;
+use std::time::Duration;
 
 use arc_swap::ArcSwap;
 use itertools::Itertools;
@@ -48,6 +50,8 @@ pub struct StorageOptions {
     pub embedded_byte_count: u64,
     /// How long queries at earlier cuts can still read a dropped table, or expired rows.
     pub discard_delay_microseconds: u64,
+    /// The shortest time between two erasures that no `VACUUM` has requested.
+    pub erasure_interval: Duration,
     /// The number of threads that encode or resolve one large delta, including the caller.
     pub thread_count: usize,
 }
@@ -90,6 +94,10 @@ pub(crate) struct Writer {
     pub merge_count: u64,
     /// A lower bound of the numbers of the files that a running merge creates.
     pub merge_file_number: Option<u64>,
+    /// The file number of the last checkpoint of this process.
+    pub manifest_file_number: u64,
+    /// The manifests and logs below this file number may hold the operations of a finished erasure.
+    pub erasure_file_number: u64,
     /// In microseconds since the Unix epoch.
     pub checkpoint_time: u64,
 }
@@ -102,6 +110,7 @@ impl Default for StorageOptions {
             cache_byte_count: 256 << 20,
             embedded_byte_count: 64 << 10,
             discard_delay_microseconds: 60_000_000,
+            erasure_interval: Duration::from_secs(24 * 3600),
             thread_count: 1,
         }
     }
@@ -317,7 +326,8 @@ impl Storage {
         let stored = self.get_replica(partition)?;
         let mut replica = Replica::clone(&stored);
         for table in replica.tables.values_mut() {
-            let mut resolved = stored.apply_expiries(table, &stored.vector)?;
+            let erased = stored.add_erasures(Cow::Borrowed(table), &stored.vector);
+            let mut resolved = stored.apply_expiries(&erased, &stored.vector)?;
             self.create_resolver().resolve_table(&mut resolved)?;
             *table = Arc::new(resolved);
         }

@@ -43,6 +43,7 @@ pub enum ControlStatement {
     UnlistenAll,
     /// `CALL rumordb.wait_until_visible()`.
     WaitUntilVisible,
+    Vacuum,
     Backup(BackupCall),
     ChangeLayout(rumordb_replication::LayoutRequest),
 }

@@ -154,6 +154,9 @@ fn plan_statement(statement: Statement, name_scope: &NameScope) -> SqlResult<Pla
             for table in tables {
                 name_scope.get_table(&parser::syntax::get_table_name(&table)?)?;
             }
+            if tag == "VACUUM" {
+                return Ok(PlanKind::Control(ControlStatement::Vacuum));
+            }
             return Ok(PlanKind::Control(ControlStatement::Set {
                 assignments: Vec::new(),
                 is_local: false,

@@ -95,6 +95,7 @@ impl Session {
                 self.node.replication.change_layout(request.clone()).await?;
                 "CALL"
             }
+            ControlStatement::Vacuum => Box::pin(self.execute_vacuum()).await.map(|()| "VACUUM")?,
             ControlStatement::UnlistenAll => "UNLISTEN",
             ControlStatement::WaitUntilVisible => {
                 self.join_client_writes().await;

@@ -32,6 +32,7 @@ mod temporary;
 mod token;
 mod token_catalog;
 mod transaction;
+mod vacuum;
 mod views;
 mod write_buffer;
 

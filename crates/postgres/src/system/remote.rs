@@ -14,7 +14,7 @@ use rumordb_replication::{
 };
 use rumordb_storage::{Conflict, ReplicaSummary, Storage, TableSize, TimeProbe, TimeReport};
 use rumordb_types::{
-    Layout, NodeId, PartitionId, SqlError, SqlResult, SqlState, TableId, Value, VersionVector,
+    Cut, Layout, NodeId, PartitionId, SqlError, SqlResult, SqlState, TableId, Value, VersionVector,
 };
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -23,6 +23,7 @@ use tokio::time::{Instant, timeout_at};
 use super::activity::build_resource_row;
 use super::connections::{RoleFilter, Signal, get_connection_node};
 use super::layout::list_local_replicas;
+use crate::erasure::remove_erased_values;
 use crate::node::{Node, convert_join_error};
 use crate::values::Row;
 
@@ -57,6 +58,8 @@ enum Request {
     MeasureTables,
     CheckMemoryPressure,
     CancelAbandonedQueries,
+    NeedsErasure(CompactCut),
+    ExpediteErasure(VersionVector),
 }
 
 /// Answers the requests of this module at `node`.
@@ -196,6 +199,22 @@ pub async fn confirm_expiries(
 ) -> Vec<VersionVector> {
     let responses = call_all_nodes(replication, Request::ConfirmExpiries(commits)).await;
     responses.into_iter().map(|(_, confirmed)| confirmed).collect()
+}
+
+/// Returns, for each node that answers, whether it holds a deletion in `cut` that awaits an erasure.
+pub async fn fetch_erasure_needs(replication: &Replication, cut: &Cut) -> Vec<bool> {
+    let responses =
+        call_all_nodes(replication, Request::NeedsErasure(replication.compact_cut(cut)));
+    responses.await.into_iter().map(|(_, needs_erasure)| needs_erasure).collect()
+}
+
+/// Returns, for each node that answers, whether the erasures in `commits` are finished there.
+pub async fn expedite_erasure(
+    replication: &Replication,
+    commits: VersionVector,
+) -> Vec<SqlResult<bool>> {
+    let responses = call_all_nodes(replication, Request::ExpediteErasure(commits)).await;
+    responses.into_iter().map(|(_, is_finished)| is_finished).collect()
 }
 
 /// Returns the rows with which each node answers `request`, with its name as their first value.
@@ -413,6 +432,16 @@ async fn answer_request(node: Weak<Node>, request: Bytes) -> SqlResult<Bytes> {
         Request::ConfirmExpiries(mut commits) => {
             commits.meet(&node.cut_pins.get_lower_bound());
             Ok(encode_message(&SqlResult::Ok(commits)))
+        }
+        Request::NeedsErasure(cut) => {
+            let cut = replication.expand_cut(&cut)?.vector;
+            let search = read_storage(&replication, move |storage| storage.needs_erasure(&cut));
+            // The first search of a long history can take minutes, and a needless erasure is harmless.
+            let response = tokio::time::timeout(NODE_TIMEOUT / 2, search).await;
+            response.unwrap_or_else(|_| Ok(encode_message(&SqlResult::Ok(true))))
+        }
+        Request::ExpediteErasure(commits) => {
+            Ok(encode_message(&SqlResult::Ok(remove_erased_values(&node, commits).await)))
         }
         Request::SummarizeReplica(partition) => {
             read_storage(&replication, move |storage| storage.summarize_replica(partition)).await

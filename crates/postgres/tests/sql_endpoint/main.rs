@@ -6,6 +6,7 @@ mod concurrent_migrations;
 mod conflicts;
 mod consistency;
 mod copy;
+mod erasure;
 mod harness;
 mod key_lists;
 mod limits;

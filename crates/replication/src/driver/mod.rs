@@ -41,6 +41,7 @@ const READINESS_TIMEOUT: Duration = Duration::from_secs(5);
 /// The replication of one node. Its futures may be awaited on any tokio runtime.
 pub struct Replication {
     storage: Arc<Storage>,
+    workers: Arc<Workers>,
     network: Arc<Network>,
     clock: Arc<dyn Clock>,
     inputs: InputSender,
@@ -80,6 +81,7 @@ impl Replication {
             seed,
             &mut recovered,
         )?;
+        let workers = Arc::new(workers);
         let time =
             Time { monotonic: Duration::ZERO, unix_microseconds: clock.get_unix_microseconds() };
         let protocol = Protocol::new(recovered, topology, &options, rand::random(), time);
@@ -93,7 +95,7 @@ impl Replication {
             network: network.clone(),
             clock: clock.clone(),
             start_time,
-            threads: Threads::start(workers, inputs.clone())?,
+            threads: Threads::start(workers.clone(), inputs.clone())?,
             transport: Transport::start(&network, inputs.clone(), options.compute_buffer_size()),
             view: view.clone(),
             layout_state: layout_state_sender,
@@ -106,6 +108,7 @@ impl Replication {
         });
         Ok(Arc::new(Self {
             storage,
+            workers,
             network,
             clock,
             inputs,
@@ -281,6 +284,23 @@ impl Replication {
         self.send_request(Request::WaitUntilVisible { vector: cut.vector.clone(), timeout })
             .await
             .map(drop)
+    }
+
+    /// Makes the existing files of the commit log disappear once their commits are released. It
+    /// blocks while the log is being written.
+    pub fn retire_log_files(&self) {
+        self.workers.retire_log_files();
+    }
+
+    /// Starts a truncation of the log if a retired file still exists, and returns whether one does.
+    pub async fn truncate_retired_log_files(&self) -> SqlResult<bool> {
+        let workers = self.workers.clone();
+        let has_files = tokio::task::spawn_blocking(move || workers.has_retired_log_files()).await;
+        let has_files = has_files.map_err(|error| SqlError::internal(error.to_string()))??;
+        if has_files {
+            self.send_request(Request::TruncateLogs).await?;
+        }
+        Ok(has_files)
     }
 
     /// Returns the sequences `(from, to]` of each origin that this node's log holds, ascending.

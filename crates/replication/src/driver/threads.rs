@@ -33,9 +33,8 @@ pub(super) struct Threads {
 }
 
 impl Threads {
-    pub fn start(workers: Workers, inputs: InputSender) -> std::io::Result<Self> {
+    pub fn start(workers: Arc<Workers>, inputs: InputSender) -> std::io::Result<Self> {
         let is_stopping = Arc::new(AtomicBool::new(false));
-        let workers = Arc::new(workers);
         let start_maintenance = |name: &str, is_urgent| {
             let (workers, inputs, stop_flag) =
                 (workers.clone(), inputs.clone(), is_stopping.clone());

@@ -77,6 +77,8 @@ struct Writer {
     active: Option<ActiveFile>,
     spare_files: Vec<FileName>,
     next_number: u64,
+    /// The files with lower numbers are retired: they are neither appended to nor reused.
+    first_reusable_number: u64,
     random: Xoshiro256PlusPlus,
 }
 
@@ -105,6 +107,7 @@ impl CommitLog {
         let writer = Writer {
             active: None,
             spare_files: Vec::new(),
+            first_reusable_number: 0,
             next_number: names.last().map_or(0, |name| name.number + 1),
             random: Xoshiro256PlusPlus::seed_from_u64(seed),
         };
@@ -217,9 +220,9 @@ impl CommitLog {
             self.index.lock().remove_file(name);
             let path = self.get_path(name);
             let length = self.file_system.open_file(&path)?.get_length()?;
-            let spare_files = &mut self.writer.lock().spare_files;
-            let is_reusable =
-                (self.file_size..MAX_REUSED_SIZE_FACTOR * self.file_size).contains(&length);
+            let Writer { spare_files, first_reusable_number, .. } = &mut *self.writer.lock();
+            let is_reusable = name.number >= *first_reusable_number
+                && (self.file_size..MAX_REUSED_SIZE_FACTOR * self.file_size).contains(&length);
             if is_reusable && spare_files.len() < MAX_SPARE_FILE_COUNT {
                 spare_files.push(name);
             } else {
@@ -227,6 +230,24 @@ impl CommitLog {
             }
         }
         Ok(())
+    }
+
+    /// Makes truncation remove all existing files once their commits are released. The active file
+    /// and the unwritten part of a reused one would otherwise keep old values for any length of time.
+    pub fn retire_files(&self) {
+        let writer = &mut *self.writer.lock();
+        (writer.active, writer.first_reusable_number) = (None, writer.next_number);
+        writer.spare_files.drain(..).for_each(|name| _ = self.dropped_files.0.send(name));
+    }
+
+    /// Returns whether a file from before the last [`Self::retire_files`] still exists.
+    pub fn has_retired_files(&self) -> io::Result<bool> {
+        let first_number = self.writer.lock().first_reusable_number;
+        let names = self.file_system.list_directory(&self.directory)?;
+        Ok(names
+            .iter()
+            .filter_map(|name| FileName::parse(name))
+            .any(|name| name.number < first_number))
     }
 
     /// Removes some of the dropped files. It takes no lock that the writer needs.

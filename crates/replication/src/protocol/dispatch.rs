@@ -49,6 +49,10 @@ impl Protocol {
             Request::WaitForCut { partition, vector, timeout } => {
                 self.cut_waiters.add_waiter(context, id, (partition, &vector), timeout, false);
             }
+            Request::TruncateLogs => {
+                Lane::ALL.into_iter().for_each(|lane| self.checkpointer.schedule_truncation(lane));
+                context.send_response(id, Ok(Response::Finished));
+            }
             Request::ListLogRanges => {
                 let ranges = self.holders.iter().flat_map(|(&origin, holder)| {
                     holder.held.list_ranges().into_iter().map(move |(from, to)| (origin, from, to))

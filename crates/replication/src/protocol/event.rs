@@ -62,6 +62,7 @@ pub enum Action {
 #[expect(missing_docs, reason = "those methods describe the variants and their fields")]
 pub enum Request {
     ListLogRanges,
+    TruncateLogs,
     Commit(PreparedCommit),
     CatchUpToCut { partition: PartitionId, vector: VersionVector, timeout: Duration },
     WaitForCut { partition: PartitionId, vector: VersionVector, timeout: Duration },

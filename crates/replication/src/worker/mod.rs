@@ -210,6 +210,17 @@ impl Workers {
         has_worked == Some(true)
     }
 
+    /// Makes the existing files of both logs disappear once their commits are released.
+    pub fn retire_log_files(&self) {
+        self.live_log.retire_files();
+        self.bulk_log.retire_files();
+    }
+
+    /// Returns whether one of those files still exists.
+    pub fn has_retired_log_files(&self) -> SqlResult<bool> {
+        Ok(self.live_log.has_retired_files()? || self.bulk_log.has_retired_files()?)
+    }
+
     /// Returns whether merges have fallen behind the writes.
     pub fn has_merge_backlog(&self) -> bool {
         self.storage.has_merge_backlog()

@@ -9,6 +9,7 @@ mod commands;
 mod configuration;
 mod conformance;
 mod dimension_cache;
+mod erasure;
 mod faults;
 mod harness;
 mod history;

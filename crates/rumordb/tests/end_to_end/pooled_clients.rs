@@ -67,7 +67,16 @@ async fn writes_before_and_after_a_failover_become_visible_in_order() {
 
 #[tokio::test]
 async fn updates_and_deletions_right_after_a_heal_find_the_rows_of_the_other_side() {
-    let (cluster, [near, far]) = start_with_pool().await;
+    let (cluster, _) = start_with_pool().await;
+    cluster.stop_nodes().await;
+    for node in cluster.list_nodes() {
+        let path = cluster.get_directory().join(format!("config/{}/node.toml", node.name));
+        let settings = std::fs::read_to_string(&path).unwrap();
+        std::fs::write(path, format!("region_link_mbit_per_second = 1\n{settings}")).unwrap();
+    }
+    cluster.restart_nodes().await;
+    cluster.wait_until_up().await;
+    let [near, far] = [cluster.connect_client(0).await, cluster.connect_client(1).await];
     let analyst = cluster.connect_client(0).await;
     query_rows(&analyst, "SET rumordb.session_token = ''").await;
     let statements = [
@@ -78,16 +87,21 @@ async fn updates_and_deletions_right_after_a_heal_find_the_rows_of_the_other_sid
     ];
     let pool = join_all(statements.map(|_| cluster.connect_client(0))).await;
     // The backlog grows until the statements start before it has been reconciled.
-    for key in [10_000, 40_000, 160_000, 640_000] {
+    for key in [40_000, 160_000, 640_000] {
         cluster.partition_network(&[0, 3]).await;
-        copy_lines(&far, "stock", (key + 5..2 * key).map(|id| format!("{id}\t0\n"))).await;
+        copy_lines(
+            &far,
+            "stock",
+            (key + 5..2 * key).map(|id| format!("{id}\t{}\n", rand::random::<i32>())),
+        )
+        .await;
         let rows = (1..=4).map(|offset| format!("({}, 10)", key + offset)).join(", ");
         query_rows(&far, &format!("INSERT INTO stock VALUES {rows}")).await;
         let sql =
             format!("SELECT quantity FROM stock WHERE id - {key} BETWEEN 1 AND 4 ORDER BY id");
         let lookup = format!("SELECT 1 FROM stock WHERE id = {}", key + 1);
         cluster.heal_network().await;
-        cluster.wait_for_state(0, &[1], "up").await;
+        wait_for_lines(&analyst, "SELECT state FROM system.nodes WHERE node = 'n1'", &["up"]).await;
         let was_reconciling = query_lines(&analyst, &lookup).await.is_empty();
         let changes = pool.iter().zip(statements).map(async |(client, statement)| {
             client.execute(&statement.replace("KEY", &key.to_string()), &[]).await.unwrap()

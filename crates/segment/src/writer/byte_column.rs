@@ -84,6 +84,10 @@ impl ByteColumnEncoder {
         self.abandon_dictionary(sink)?;
         let mut statistics = column.read_statistics()?.clone();
         let included_count = count_included_rows(column.get_row_count(), excluded_rows) as u64;
+        if included_count < column.get_row_count() as u64 {
+            // A bound may be the value of an excluded row, which must leave the disk with that row.
+            statistics.bounds = None;
+        }
         let hitter_counts = statistics.heavy_hitters.iter_mut().map(|hitter| &mut hitter.row_count);
         for count in hitter_counts.chain([&mut statistics.byte_count]) {
             *count = count.saturating_mul(included_count) / column.get_row_count().max(1) as u64;

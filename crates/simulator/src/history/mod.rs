@@ -39,7 +39,7 @@ pub struct Write {
     /// The register that the commit updates.
     register: Option<i64>,
     /// Whether it changes the catalog, and so depends on all earlier commits of its origin.
-    is_ddl: bool,
+    pub is_ddl: bool,
     token: Cut,
     start_time: Duration,
     pub outcome: Option<SqlResult<CommitReceipt>>,

@@ -8,6 +8,7 @@ use rumordb_types::{Cut, NodeId, PartitionId, SqlState, TableSchema, Value};
 
 use super::{History, Write};
 use crate::cluster::Cluster;
+use crate::node::Process;
 use crate::tables::{REGISTER_COUNT, REGISTER_SCHEMA};
 
 impl History {
@@ -35,6 +36,23 @@ impl History {
         let stored_keys = rows.into_keys().collect();
         self.check_keys(cluster, &plan.cut, &stored_keys);
         self.check_registers(cluster, plan, &stored_keys)
+    }
+
+    /// Returns the indices of the writes in the cut of `plan`, also of those without a receipt.
+    pub fn list_visible_writes(
+        &self,
+        cluster: &Cluster,
+        plan: &ReadPlan,
+    ) -> Option<BTreeSet<usize>> {
+        let first_keys = self.writes.iter().map(|write| write.keys.start);
+        let rows = read_rows(cluster, plan, &SCHEMA, first_keys.clone())?;
+        Some(
+            first_keys
+                .enumerate()
+                .filter(|(_, key)| rows.contains_key(key))
+                .map(|(index, _)| index)
+                .collect(),
+        )
     }
 
     /// Checks that `stored_keys` are those of whole commits, and of exactly the commits in `cut`.
@@ -140,10 +158,14 @@ pub fn read_rows(
     // A replica also lacks the rows that its source had discarded, before it has that expiry itself.
     let names_later_expiry = |message: &str| {
         let processes = cluster.nodes.iter().filter_map(|node| node.process.as_ref());
-        processes.flat_map(|process| process.storage.list_expiries()).any(|expiry| {
-            expiry.table_name == schema.name
-                && !plan.cut.vector.contains_commit(expiry.commit)
-                && message.contains(&format!("expired in commit {} ", expiry.commit))
+        let mut commits = processes.flat_map(|Process { storage, .. }| {
+            let expiries = storage.list_expiries().into_iter();
+            let expiries = expiries.filter(|expiry| expiry.table_name == schema.name);
+            expiries.map(|expiry| expiry.commit).chain(storage.list_held_erasures())
+        });
+        commits.any(|commit| {
+            !plan.cut.vector.contains_commit(commit)
+                && message.contains(&format!("expired in commit {commit} "))
         })
     };
     let mut found = BTreeMap::new();

@@ -17,6 +17,7 @@ use rumordb_types::{
 use super::Run;
 use crate::cluster::Cluster;
 use crate::history::{BASKET, read_rows};
+use crate::node::Process;
 use crate::tables::{build_definition, build_nullable_column};
 
 const PERIOD_MICROSECONDS: i64 = 4_000_000;
@@ -140,11 +141,10 @@ impl ExpiringTable {
     }
 }
 
-/// Releases expiries at `node`, and returns a new one if it is the first node that is up.
-fn run_expiry_round(cluster: &Cluster, node: NodeId) -> Option<CommitRequest> {
-    let view = cluster.get_view(node).filter(|_| !cluster.is_paused(node))?;
-    let (storage, nodes): (&Storage, _) =
-        (&cluster.get_process(node)?.storage, cluster.list_nodes());
+/// Releases the expiries and erasures at `node` if it runs, and returns the nodes that it reaches.
+pub(super) fn release_commits(cluster: &Cluster, node: NodeId) -> Option<Vec<&Process>> {
+    let (process, nodes) =
+        (cluster.get_process(node).filter(|_| !cluster.is_paused(node))?, cluster.list_nodes());
     let is_reachable = |&&peer: &&NodeId| {
         let links = [(node, peer), (peer, node)];
         !cluster.is_paused(peer)
@@ -153,8 +153,15 @@ fn run_expiry_round(cluster: &Cluster, node: NodeId) -> Option<CommitRequest> {
     let peers = nodes.iter().filter(is_reachable).filter_map(|&peer| cluster.get_process(peer));
     let stable_cuts =
         peers.clone().map(|peer| peer.protocol.get_view().get_stable_cut().vector.clone());
-    storage.release_expiries(&stable_cuts.collect::<Vec<_>>(), nodes.len());
+    process.storage.release_expiries(&stable_cuts.collect::<Vec<_>>(), nodes.len());
+    Some(peers.collect())
+}
 
+/// Releases expiries at `node`, and returns a new one if it is the first node that is up.
+fn run_expiry_round(cluster: &Cluster, node: NodeId) -> Option<CommitRequest> {
+    let (peers, view) = (release_commits(cluster, node)?.into_iter(), cluster.get_view(node)?);
+    let (storage, nodes): (&Storage, _) =
+        (&cluster.get_process(node)?.storage, cluster.list_nodes());
     nodes
         .iter()
         .find(|&&other| view.get_node_state(other) == NodeState::Up)

@@ -11,6 +11,7 @@
 //! | I5 | each cut against the token, and against the writes of a client without a token |
 //! | I7 | the attempts from which a scan's result derives, and its rows |
 
+mod erasure;
 mod expiry;
 mod faults;
 mod layout_changes;
@@ -26,6 +27,7 @@ use rand::RngExt;
 use rumordb_filesystem::MemoryFileSystem;
 use rumordb_types::{CommitId, Cut, NodeId, SqlState};
 
+use self::erasure::CustomerWrite;
 use self::expiry::ExpiringTable;
 pub use self::layout_changes::{FIRST_LAYOUT_CHANGE_SEED, FIRST_RETURNING_NODE_SEED};
 use self::sessions::Session;
@@ -74,6 +76,8 @@ struct Run {
     /// When the cluster last converged, so that it can lose another disk.
     convergence_time: Duration,
     expiring_table: Option<ExpiringTable>,
+    /// It is `None` in a run without erasures.
+    customer_writes: Option<Vec<CustomerWrite>>,
     coverage: Coverage,
 }
 
@@ -134,6 +138,7 @@ pub fn run_seed(seed: u64) -> (Traffic, Coverage) {
         let duration = run.cluster.random.random_range(Duration::ZERO..limit);
         run.run_for(duration);
         run.run_expiry_rounds();
+        run.run_erasure_round();
         run.check_stable_cuts();
         run.check_notices();
         if run.cluster.random.random_bool(0.02) {
@@ -145,6 +150,7 @@ pub fn run_seed(seed: u64) -> (Traffic, Coverage) {
     if run.has_returning_nodes {
         run.check_returning_nodes();
     }
+    run.check_last_erasure();
     run.check_catalogs();
     run.check_query_availability();
     run.check_notices_end();
@@ -171,6 +177,11 @@ fn has_retention(seed: u64) -> bool {
     seed % 5 == 2
 }
 
+/// Returns whether the run erases deleted values. Half of these runs also have retention.
+fn has_erasures(seed: u64) -> bool {
+    matches!(seed % 10, 3 | 7)
+}
+
 impl Run {
     fn start(seed: u64) -> Self {
         let (node_count, region_count) = match seed % 32 {
@@ -180,7 +191,7 @@ impl Run {
         tracing::info!(node_count, region_count, "starting a cluster");
         let failure_detector = FailureDetector::Production;
         let mut options = Options { failure_detector, ..Options::with_small_files(SCRUB_INTERVAL) };
-        if has_retention(seed) {
+        if has_retention(seed) || has_erasures(seed) {
             options.storage.discard_delay_microseconds = 2_000_000;
         }
         let build_session = |index| Session::new(NodeId(index as u16 % node_count));
@@ -199,6 +210,7 @@ impl Run {
             old_disk: None,
             convergence_time: Duration::ZERO,
             expiring_table: None,
+            customer_writes: has_erasures(seed).then(Vec::new),
             coverage: Coverage::new(),
         }
     }

@@ -103,7 +103,9 @@ impl Run {
         let token = token.get_or_insert_default();
         token.join(&session.token);
         let node = session.node;
-        let mutations = mutation.into_iter().chain(self.build_expiring_write(token)).collect();
+        let mutations =
+            [mutation, self.build_expiring_write(token), self.build_customer_write(token)];
+        let mutations = mutations.into_iter().flatten().collect();
         let writes = ((register < REGISTER_COUNT).then_some(register), mutations);
         let write = self.history.start_transaction(&mut self.cluster, node, token, shape, writes);
         self.history.announce_writer(&mut self.cluster, write);
@@ -124,6 +126,7 @@ impl Run {
         self.check_client_token(self.sessions[index].node);
         self.run_for(Duration::from_millis(100));
         self.check_expiring_rows(&plan);
+        self.check_customers(&plan);
         let is_checked = self.cached_tables.check_table(
             &self.cluster,
             &plan,

@@ -12,6 +12,8 @@ fn promises_hold_under_random_faults() {
         "checked lookups of all keys",
         "checked joins with cached rows",
         "checked lookups after an expiry",
+        "checked customers",
+        "erased values",
         "retried tasks of checked scans",
         "power losses inside a job",
     ] {

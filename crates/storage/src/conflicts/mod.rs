@@ -105,7 +105,7 @@ pub(crate) fn visit_conflicts(
             return Err(replica.build_discarded_error(table));
         }
         replica.check_expiries(table, cut)?;
-        let table = replica.add_expiries(table, cut);
+        let table = replica.add_erasures(replica.add_expiries(table, cut), cut);
         let search = ConflictSearch::new(replica, &table, cut, seals, &catalog)?;
         search.visit_conflicts(&mut visit_batch)?;
     }

@@ -47,6 +47,11 @@ pub(super) struct ConflictSearch<'a> {
     alterations: Option<&'a TableAlterations>,
     /// The schema of `table` with the current names.
     renamed_schema: Arc<TableSchema>,
+    /// The commits whose deletions erase operations.
+    erasing_commits: VersionVector,
+    /// Whether the summaries tell which keys have no conflict. They know nothing of those that a
+    /// `DROP`, an expiry, a void commit or an unfinished erasure causes.
+    has_summaries: bool,
     /// For each segment. Every key with a conflict at the cut has such a row.
     candidate_rows: Vec<RoaringBitmap>,
 }
@@ -70,13 +75,18 @@ impl<'a> ConflictSearch<'a> {
             }
             Ok(expiries.find_hidden_rows(segment)? - expiries.find_erasable_rows(segment)?)
         };
+        let find_erasing_rows = |segment: &StoredSegment| match &table.erasure_scope {
+            Some(scope) => scope.find_deletions(segment),
+            None => Ok(RoaringBitmap::new()),
+        };
         let find_rows = |segment: &Arc<StoredSegment>| match seen_by_drop {
             Some(seen) => table.find_rows_after_drop(segment, seen),
             None if segment.flags.replayed.is_empty() => find_late_rows(segment),
             // An operation outside the cut may be what prevents a conflict of the others.
             None => Ok(segment.commits.find_rows_outside(cut)? & &*segment.flags.replayed
                 | &*segment.flags.conflicting
-                | expiries.find_unresolved_rows(segment)?
+                | table.find_unresolved_rows(segment)?
+                | find_erasing_rows(segment)?
                 | find_late_rows(segment)?),
         };
         let valid = seals.select_valid_commits(&replica.vector);
@@ -90,6 +100,13 @@ impl<'a> ConflictSearch<'a> {
                 | segment.commits.find_rows_outside(&valid)?)
         };
         let candidate_rows = table.segments.iter().map(add_void_rows).try_collect()?;
+        let is_erasing = table.erasure_scope.as_ref().map(|scope| scope.has_deletions(table));
+        let has_summaries = seen_by_drop.is_none()
+            && expiries.is_empty()
+            && alterations.is_none_or(|all| all.dropped_columns.is_empty())
+            && valid == replica.vector
+            && is_erasing.transpose()? != Some(true);
+        let erasing_commits = replica.erasures.join_frontiers(cut);
         Ok(Self {
             replica,
             table,
@@ -98,6 +115,8 @@ impl<'a> ConflictSearch<'a> {
             seen_by_drop,
             alterations,
             renamed_schema,
+            erasing_commits,
+            has_summaries,
             candidate_rows,
         })
     }
@@ -133,13 +152,7 @@ impl<'a> ConflictSearch<'a> {
         }
         let batch = batch
             .select_keys(&are_visited.iter().positions(|is_visited| !is_visited).collect_vec())?;
-        let vector = &self.replica.vector;
-        // A summary knows nothing of the conflicts that these cause.
-        if self.seen_by_drop.is_some()
-            || !self.table.expiries.is_empty()
-            || self.alterations.is_some_and(|all| !all.dropped_columns.is_empty())
-            || self.seals.select_valid_commits(vector) != *vector
-        {
+        if !self.has_summaries {
             return Ok(batch);
         }
         let summaries = compute_summaries(self.table, &batch, self.cut)?;
@@ -188,7 +201,7 @@ impl<'a> ConflictSearch<'a> {
     ) -> Vec<(OperationId, ReplayConflict)> {
         let (table, commit, mut conflicts) = (self.table, provenance.commit.id, Vec::new());
         let is_erased = match self.seen_by_drop {
-            Some(_) => table.expiries.can_erase(&table.schema, operation),
+            Some(_) => operation.is_deleted || table.expiries.can_erase(&table.schema, operation),
             None => *expiry_state == ExpiryState::Erased,
         };
         if is_erased {
@@ -204,10 +217,19 @@ impl<'a> ConflictSearch<'a> {
             let dropped =
                 self.alterations.and_then(|all| all.find_dropped_values(&table.schema, operation));
             conflicts.extend(dropped.map(|conflict| (id, conflict)));
-            // A retained update lacks its row because that is erased.
+            // Such a change of a key finds no row only because it has erased that itself.
+            let has_erased_row = replay.state.row.is_none()
+                && provenance.action.is_deletion()
+                && self.erasing_commits.contains_commit(commit)
+                && !replay.state.has_unseen_deletion(&provenance.commit);
+            // A retained update or change of a key lacks its row because that has expired.
             if let Some(conflict) = replay.state.apply_operation(&table.schema, provenance, row)
-                && (*expiry_state, conflict.kind)
-                    != (ExpiryState::Retained, ConflictKind::MissingRow)
+                && !(*expiry_state == ExpiryState::Retained
+                    && matches!(
+                        conflict.kind,
+                        ConflictKind::MissingRow | ConflictKind::ConcurrentKeyChange
+                    ))
+                && !has_erased_row
             {
                 conflicts.push((id, conflict));
             }

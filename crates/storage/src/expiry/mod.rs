@@ -25,7 +25,7 @@ pub(crate) use rule::{ExpirySet, ExpiryState};
 use rumordb_types::{
     ColumnDefinition, CommitId, SqlError, SqlResult, SqlState, TableId, TableSchema, VersionVector,
 };
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::catalog::{build_entry_schema, parse_entry_row};
 use crate::replica::{Replica, Table, visit_operations};
@@ -49,6 +49,10 @@ struct ExpiryEntry {
     seen: VersionVector,
     /// The part of `seen` that was committed at least one retention period earlier.
     aged: VersionVector,
+    /// Whether the expiry erases no deletion, because an erasure may depend on that. The entries of
+    /// release 0.1 end before this field.
+    #[serde(deserialize_with = "deserialize_optional_flag")]
+    keeps_deletions: bool,
 }
 
 /// An entry with the commit that inserted it.
@@ -75,8 +79,15 @@ impl Replica {
         expiries.filter(|expiry| cut.contains_commit(expiry.commit)).cloned().collect_vec()
     }
 
-    /// Returns `table` with the expiries in `cut`, which must hold those that it has already.
+    /// Returns `table` with what determines its rows at `cut`: the expiries, and if it has any, the
+    /// erasures. An operation that one of those erases may have been what kept its key from expiring.
     pub fn add_expiries<'a>(&self, table: &'a Table, cut: &VersionVector) -> Cow<'a, Table> {
+        let table = self.add_pending_expiries(table, cut);
+        if table.expiries.is_empty() { table } else { self.add_erasures(table, cut) }
+    }
+
+    /// Returns `table` with the expiries in `cut`, which must hold those that it has already.
+    fn add_pending_expiries<'a>(&self, table: &'a Table, cut: &VersionVector) -> Cow<'a, Table> {
         let expiries = self.list_expiries(table.schema.id, cut);
         match table.expiries.build_superset(expiries) {
             Some(expiries) => {
@@ -94,10 +105,15 @@ impl Replica {
             return Ok(());
         };
         let message = format!(
-            "rows of table \"{}\" have expired in commit {commit} after the cut, and the replica of \
-             partition {} has discarded them",
+            "rows of table \"{}\" were erased or expired in commit {commit} after the cut, and the \
+             replica of partition {} has discarded them",
             table.schema.name, self.partition.id
         );
         Err(SqlError::new(SqlState::DATA_UNAVAILABLE, message))
     }
+}
+
+/// Decodes the last field of an entry, which is false if the entry lacks it.
+fn deserialize_optional_flag<'a, D: Deserializer<'a>>(input: D) -> Result<bool, D::Error> {
+    Ok(bool::deserialize(input).unwrap_or(false))
 }

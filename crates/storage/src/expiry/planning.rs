@@ -156,7 +156,15 @@ impl ExpiryRound {
         let mut aged = last_old_entry.map(|entry| entry.seen.clone()).unwrap_or_default();
         aged.meet(&self.cut);
         let (column, seen) = (probe.column.clone(), self.cut.clone());
-        Some(ExpiryEntry { table: probe.table, column, times, issue_time, seen, aged })
+        Some(ExpiryEntry {
+            table: probe.table,
+            column,
+            times,
+            issue_time,
+            seen,
+            aged,
+            keeps_deletions: true,
+        })
     }
 }
 

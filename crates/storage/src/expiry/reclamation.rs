@@ -7,13 +7,14 @@ use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
 
 use itertools::Itertools;
-use rumordb_types::{CommitId, SqlResult, VersionVector};
+use roaring::RoaringBitmap;
+use rumordb_types::{CommitId, PartitionId, SqlResult, TableId, VersionVector};
 use serde::{Deserialize, Serialize};
 
 use crate::merge::Omission;
 use crate::replica::{Replica, Table};
 use crate::storage::Storage;
-use crate::stored_segment::SegmentKind;
+use crate::stored_segment::{SegmentKind, StoredSegment};
 
 /// A segment is rewritten once one row in this many is erased.
 const ERASED_SHARE_DIVISOR: u64 = 4;
@@ -24,7 +25,7 @@ pub(crate) type ReleaseTimes = BTreeMap<CommitId, u64>;
 /// What a replica may lack of one table. It travels with the ranges that the replica supplies (I3).
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Reclamation {
-    /// The expiries that a cut must hold.
+    /// The expiries and erasures that a cut must hold.
     pub expiry_commits: VersionVector,
     /// Holds the commit of each removed operation.
     pub erased_commits: VersionVector,
@@ -41,12 +42,13 @@ impl Replica {
     /// Returns a copy of `table` whose flags reflect the expiries in `cut`. The keys whose rows those
     /// may change become pending, and all summaries are discarded.
     pub fn apply_expiries(&self, table: &Table, cut: &VersionVector) -> SqlResult<Table> {
-        let mut table = self.add_expiries(table, cut).into_owned();
-        if table.discarded.is_none() && table.expiries.seen_by_pending.is_some() {
+        let mut table = self.add_pending_expiries(table, cut).into_owned();
+        if table.discarded.is_none() && !table.are_expiries_resolved() {
             table.segments.retain(|segment| segment.kind != SegmentKind::Summaries);
-            for segment in &mut table.segments {
-                let rows = table.expiries.find_unresolved_rows(segment)?;
-                *Arc::make_mut(&mut Arc::make_mut(segment).flags.pending) |= rows;
+            for index in 0..table.segments.len() {
+                let rows = table.find_unresolved_rows(&table.segments[index])?;
+                *Arc::make_mut(&mut Arc::make_mut(&mut table.segments[index]).flags.pending) |=
+                    rows;
             }
         }
         table.expiries.seen_by_pending = None;
@@ -55,16 +57,22 @@ impl Replica {
 }
 
 impl Storage {
-    /// Returns the commits in `cut` of the expiries that await [`Self::release_expiries`].
+    /// Returns the commits in `cut` of the expiries and erasures that await [`Self::release_expiries`].
     pub fn list_unreleased_expiries(&self, cut: &VersionVector) -> VersionVector {
+        let commits = self.list_unreleased_commits(cut).into_iter();
+        commits.map(|commit| (commit.origin, commit.sequence)).collect()
+    }
+
+    fn list_unreleased_commits(&self, cut: &VersionVector) -> Vec<CommitId> {
         let (state, release_times) = (self.state.load(), self.release_times.lock());
-        let commits = state.list_tables().flat_map(|(replica, table)| {
+        let expiries = state.list_tables().flat_map(|(replica, table)| {
             let released = &table.reclamation.expiry_commits;
             let expiries = replica.list_expiries(table.schema.id, cut).into_iter();
             expiries.map(|expiry| expiry.commit).filter(|&commit| !released.contains_commit(commit))
         });
-        let commits = commits.filter(|commit| !release_times.contains_key(commit));
-        commits.map(|commit| (commit.origin, commit.sequence)).collect()
+        let replicas = state.replicas.values();
+        let erasures = replicas.flat_map(|replica| replica.erasures.list_unfinished_commits(cut));
+        expiries.chain(erasures).filter(|commit| !release_times.contains_key(commit)).collect()
     }
 
     /// Lets maintenance discard the rows of some expiries. Each of the `confirmations` is the part of
@@ -75,39 +83,38 @@ impl Storage {
         if confirmations.len() <= node_count / 2 {
             return;
         }
-        let (state, mut release_times) = (self.state.load(), self.release_times.lock());
-        for (replica, table) in state.list_tables() {
-            for expiry in replica.list_expiries(table.schema.id, &confirmations[0]) {
-                if !table.reclamation.expiry_commits.contains_commit(expiry.commit)
-                    && confirmations.iter().all(|held| held.contains_commit(expiry.commit))
-                {
-                    let now = self.clock.get_unix_microseconds();
-                    release_times.entry(expiry.commit).or_insert(now);
-                }
+        let now = self.clock.get_unix_microseconds();
+        for commit in self.list_unreleased_commits(&confirmations[0]) {
+            if confirmations.iter().all(|held| held.contains_commit(commit)) {
+                self.release_times.lock().entry(commit).or_insert(now);
             }
         }
     }
 
-    /// Makes the flags of the tables reflect the released expiries whose delay has passed. Returns
-    /// whether there were any.
-    pub(crate) fn apply_released_expiries(&self, now: u64) -> SqlResult<bool> {
+    /// Removes and returns the released commits whose delay has passed.
+    pub(crate) fn take_due_commits(&self, now: u64) -> VersionVector {
         let is_due =
             |_: &_, time: &mut u64| now.abs_diff(*time) >= self.options.discard_delay_microseconds;
         let due = self.release_times.lock().extract_if(.., is_due).collect_vec();
-        let due = due.iter().map(|(commit, _)| (commit.origin, commit.sequence)).collect();
+        due.iter().map(|(commit, _)| (commit.origin, commit.sequence)).collect()
+    }
+
+    /// Makes the flags of the tables reflect the expiries in `due`. Returns whether there were any.
+    pub(crate) fn apply_released_expiries(&self, due: &VersionVector) -> SqlResult<bool> {
         let (state, mut has_applied) = (self.state.load_full(), false);
         for (replica, table) in state.list_tables() {
             let (partition, id) = (replica.partition.id, table.schema.id);
             let mut released = table.reclamation.expiry_commits.clone();
-            for expiry in replica.list_expiries(id, &due) {
+            for expiry in replica.list_expiries(id, due) {
                 released.advance_origin(expiry.commit.origin, expiry.commit.sequence);
             }
-            if released == table.expiries.commits {
+            let expiries = replica.list_expiries(id, &released);
+            if expiries.iter().all(|expiry| table.expiries.commits.contains_commit(expiry.commit)) {
                 continue;
             }
             // Until the replica holds all that an expiry has seen, it cannot tell which keys are live.
             let is_complete = replica.vector.covers(&released)
-                && replica.list_expiries(id, &released).iter().all(|expiry| {
+                && expiries.iter().all(|expiry| {
                     replica.vector.covers(&state.seals.select_valid_commits(&expiry.entry.seen))
                 });
             if is_complete {
@@ -147,24 +154,38 @@ impl Storage {
                     checked_ids.insert(segment.id);
                     continue;
                 }
-                let mut commits = VersionVector::default();
-                segment.commits.visit_runs(|run| {
-                    let CommitId { origin, sequence } = run.first.commit.id;
-                    if rows.range_cardinality(run.rows) > 0 {
-                        commits.advance_origin(origin, sequence);
-                    }
-                    Ok(())
-                })?;
-                let (partition, id) = (replica.partition.id, table.schema.id);
-                self.change_table(&mut self.writer.lock(), partition, id, |table| {
-                    table.reclamation.erased_commits.join(&commits)
-                });
-                let inputs = vec![segment.clone()];
-                self.run_background_merge(partition, id, inputs, Omission::Rows(&rows))?;
+                self.rewrite_segment(
+                    replica.partition.id,
+                    table.schema.id,
+                    segment.clone(),
+                    &rows,
+                )?;
                 return Ok(true);
             }
         }
         *checked_ids = stored_ids;
         Ok(false)
+    }
+
+    /// Replaces `segment` of the table `id` by one without the erased `rows`.
+    pub(crate) fn rewrite_segment(
+        &self,
+        partition: PartitionId,
+        id: TableId,
+        segment: Arc<StoredSegment>,
+        rows: &RoaringBitmap,
+    ) -> SqlResult<()> {
+        let mut commits = VersionVector::default();
+        segment.commits.visit_runs(|run| {
+            let CommitId { origin, sequence } = run.first.commit.id;
+            if rows.range_cardinality(run.rows) > 0 {
+                commits.advance_origin(origin, sequence);
+            }
+            Ok(())
+        })?;
+        self.change_table(&mut self.writer.lock(), partition, id, |table| {
+            table.reclamation.erased_commits.join(&commits)
+        });
+        self.run_background_merge(partition, id, vec![segment], Omission::Rows(rows))
     }
 }

@@ -41,15 +41,6 @@ impl ExpirySet {
         })
     }
 
-    /// Returns the operations of `segment` whose flags may not reflect the pending expiries.
-    pub fn find_unresolved_rows(&self, segment: &StoredSegment) -> SqlResult<RoaringBitmap> {
-        let replayed = &*segment.flags.replayed;
-        match self.seen_by_pending.as_ref().filter(|_| !replayed.is_empty()) {
-            Some(seen) => Ok(segment.commits.find_rows_outside(seen)? & replayed),
-            None => Ok(RoaringBitmap::new()),
-        }
-    }
-
     /// Returns the operations of `segment` for which [`Self::can_erase`] holds.
     pub fn find_erasable_rows(&self, segment: &StoredSegment) -> SqlResult<RoaringBitmap> {
         let (mut rows, summary) = (RoaringBitmap::new(), segment.commits.get_summary());
@@ -85,6 +76,27 @@ impl ExpirySet {
 }
 
 impl Table {
+    /// Returns whether the stored rows and summaries reflect all expiries of the table.
+    pub fn are_expiries_resolved(&self) -> bool {
+        self.expiries.seen_by_pending.is_none()
+            && (self.expiries.is_empty() || self.erasure_scope.is_none())
+    }
+
+    /// Returns operations of `segment` of each key whose flags may not reflect those expiries.
+    pub fn find_unresolved_rows(&self, segment: &StoredSegment) -> SqlResult<RoaringBitmap> {
+        let (mut rows, replayed) = (RoaringBitmap::new(), &*segment.flags.replayed);
+        if self.are_expiries_resolved() || replayed.is_empty() {
+            return Ok(rows);
+        }
+        if let Some(seen) = &self.expiries.seen_by_pending {
+            rows = segment.commits.find_rows_outside(seen)? & replayed;
+        }
+        if let Some(scope) = &self.erasure_scope {
+            rows |= scope.find_deletions(segment)?;
+        }
+        Ok(rows)
+    }
+
     /// Returns the operations of `segment` that remain after a `DROP` that has seen `seen`. It
     /// discards those that keep a key alive, so each operation expires by itself.
     pub fn find_rows_after_drop(

@@ -1,8 +1,8 @@
 //! What a set of expiries does to the operations and the row of one key.
 //!
 //! A row that is written below the bound is hidden at once, and is a conflict. Its operation is
-//! erased only after a whole retention period. So are updates and deletions, which have no time of
-//! their own, and may belong to a row that a node which is cut off has inserted.
+//! erased only after a whole retention period. So are updates, which have no time of their own, and
+//! may belong to a row that a node which is cut off has inserted. Deletions stay.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -95,6 +95,13 @@ impl ExpirySet {
         self.expiries.iter().any(|expiry| expiry.entry.can_erase(schema, operation))
     }
 
+    /// Returns whether an expiry may erase the deletions of `commit`. Those must erase nothing
+    /// themselves, or a replica could remove a deletion before the row that it has deleted.
+    pub fn may_erase_deletion(&self, commit: CommitId) -> bool {
+        let mut entries = self.expiries.iter().map(|expiry| &expiry.entry);
+        entries.any(|entry| !entry.keeps_deletions && entry.aged.contains_commit(commit))
+    }
+
     /// Returns whether `row` is below the bound of an expiry for which `is_applicable` holds.
     pub fn hides_row(
         &self,
@@ -150,6 +157,9 @@ impl ExpiryEntry {
     /// an operation without a row is `i64::MIN`.
     pub(super) fn find_erasable_times(&self, provenance: &Provenance) -> Option<Range<i64>> {
         let commit = provenance.commit.id;
+        if self.keeps_deletions && provenance.action.is_deletion() {
+            return None;
+        }
         if self.aged.contains_commit(commit) {
             return Some(i64::MIN..self.times.end);
         }

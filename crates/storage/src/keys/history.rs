@@ -7,6 +7,7 @@
 use rumordb_types::{HybridTimestamp, SqlResult};
 
 use super::{KeyBatch, OperationFilter, RowAddress, visit_operations};
+use crate::erasure::Deletions;
 use crate::expiry::ExpiryState;
 use crate::operation::{Position, Provenance, Row, measure_values};
 use crate::replica::Table;
@@ -23,6 +24,8 @@ pub(crate) struct StoredOperation {
     /// Empty unless the action has a row.
     pub row: Row,
     pub expiry_state: ExpiryState,
+    /// Whether a deletion has erased it. Its `expiry_state` is then `Erased` too.
+    pub is_deleted: bool,
 }
 
 impl StoredOperation {
@@ -59,13 +62,25 @@ pub(crate) fn visit_histories(
     mut visit_operation: impl FnMut(&StoredOperation, &[StoredOperation]) -> SqlResult<()>,
 ) -> SqlResult<()> {
     let filter = &OperationFilter::default();
+    let deletions = Deletions::load(table, batch)?;
+    let mark_if_deleted = |operation: StoredOperation| {
+        let StoredOperation { key_index, provenance, .. } = &operation;
+        match deletions.is_erased(*key_index, provenance, provenance.get_position()) {
+            true => {
+                StoredOperation { expiry_state: ExpiryState::Erased, is_deleted: true, ..operation }
+            }
+            false => operation,
+        }
+    };
     if table.expiries.is_empty() {
-        return visit_in_replay_order(table, batch, filter, |found| visit_operation(&found, &[]));
+        return visit_in_replay_order(table, batch, filter, |operation| {
+            visit_operation(&mark_if_deleted(operation), &[])
+        });
     }
     let mut histories: Vec<_> = batch.keys.iter().map(|_| Vec::new()).collect();
     visit_in_replay_order(table, batch, filter, |operation| {
         batch.charge_bytes(operation.get_byte_count())?;
-        histories[operation.key_index].push(operation);
+        histories[operation.key_index].push(mark_if_deleted(operation));
         Ok(())
     })?;
     for mut operations in histories {
@@ -99,6 +114,7 @@ fn collect_earliest(
                 row: if provenance.action.has_row() { chunk.take_row(index)? } else { Row::new() },
                 provenance,
                 expiry_state: ExpiryState::Live,
+                is_deleted: false,
             };
             byte_count += operation.get_byte_count();
             collected.push(operation);

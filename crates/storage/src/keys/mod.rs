@@ -6,4 +6,4 @@ mod scan;
 
 pub(crate) use batch::{BatchSizer, KeyBatch, MAX_KEY_BATCH_SIZE, RowAddress};
 pub(crate) use history::{StoredOperation, visit_histories, visit_in_replay_order};
-pub(crate) use scan::{OperationFilter, visit_operations};
+pub(crate) use scan::{FoundOperation, OperationFilter, visit_operations};

@@ -66,8 +66,10 @@ impl Changes {
                 let masked = &table.segments[address.segment_index].flags.masked;
                 summary.state.row.is_some() && !masked.contains(address.row_index)
             };
-            // An expiry may erase the operation that has the flag.
-            let keeps_flag = stored.has_conflict_flag && table.expiries.is_empty();
+            // An expiry or a deletion may erase the operation that has the flag.
+            let keeps_flag = stored.has_conflict_flag
+                && table.expiries.is_empty()
+                && table.erasure_scope.is_none();
             let outcome = Outcome {
                 current_row: summary.stored_row.filter(is_current),
                 needs_conflict_flag: summary.may_have_conflict && !keeps_flag,

@@ -99,6 +99,12 @@ impl UpdateOrder {
         self.columns.iter().any(|order| order.column == column)
     }
 
+    /// Moves a decoded barrier, which lacks its ordinal, to the end of its commit. An erasure adds
+    /// a deletion a second time, which must not count as following an insert of the same commit.
+    pub fn close_barrier(&mut self) {
+        self.barrier.iter_mut().for_each(|barrier| barrier.ordinal = u64::MAX);
+    }
+
     pub fn append_barrier(&mut self, position: Position) {
         self.barrier = Some(position.into());
         self.columns.clear();

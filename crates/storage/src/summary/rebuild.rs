@@ -102,6 +102,10 @@ impl KeyRebuild {
         }
         // The operations that an expiry has seen are classified together, so none may follow.
         self.prefix.take_if(|_| table.expiries.has_seen(commit.id));
+        // A prefix before such a deletion may hold the values that it erases.
+        if let Some(scope) = &table.erasure_scope {
+            self.prefix.take_if(|_| scope.contains_deletion(&operation.provenance));
+        }
         if operation.expiry_state != ExpiryState::Erased
             && self.summary.append_operation(table, operation.into(), later_operations)
             // One flag marks the key, unless an expiry may erase its operation.

@@ -81,6 +81,7 @@ pub(crate) fn load_stored_keys(
                 let (mut summary, prefix): (KeySummary, _) = decode_value(bytes, DESCRIPTION)?;
                 (summary.state.row, summary.stored_row) = (rows[index].take(), row_address);
                 summary.charged_byte_count = summary.state.row.as_deref().map_or(0, measure_values);
+                summary.order.close_barrier();
                 stored.operation_count = summary.operation_count;
                 stored.has_conflict_flag = summary.may_have_conflict;
                 (stored.summary, stored.prefix) = (Some(summary), prefix);

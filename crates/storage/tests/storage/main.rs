@@ -3,6 +3,7 @@
 mod catalog;
 mod conflict_rule;
 mod durability;
+mod erasure;
 mod expiry;
 mod faulty_file_system;
 mod large_data;

@@ -1,4 +1,4 @@
-//! Random writes and concurrent expiries, at replicas that discard rows at different times.
+//! Random writes with concurrent expiries and erasures, at replicas that discard rows at different times.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -9,8 +9,8 @@ use rumordb_storage::*;
 use rumordb_types::*;
 
 use crate::expiry::{TIME, create_expiring_table, get_integer, plan_expiry, reclaim_space};
-use crate::model::replay_model;
-use crate::random_histories::{list_seeds, start_random_node};
+use crate::model::{ModelConflict, replay_model};
+use crate::random_histories::{convert_conflict, list_seeds, start_random_node};
 use crate::support::*;
 
 const PERIOD: i64 = 20 * SECOND as i64;
@@ -32,6 +32,10 @@ struct History {
     /// Each commit with its operations, and with the cut that ends in it.
     commits: Vec<(Commit, Vec<Operation>, VersionVector)>,
     expiries: Vec<ModelExpiry>,
+    /// The commit and the frontier of each erasure.
+    erasures: Vec<(CommitId, VersionVector)>,
+    has_expiries: bool,
+    has_erasures: bool,
 }
 
 impl History {
@@ -45,6 +49,9 @@ impl History {
             reference,
             commits: Vec::new(),
             expiries: Vec::new(),
+            erasures: Vec::new(),
+            has_expiries: true,
+            has_erasures: false,
         }
     }
 
@@ -67,7 +74,11 @@ impl History {
             let catalog = self.reference.storage.get_catalog();
             (mutation, _) = catalog.build_drop_mutation(catalog.find_table("t").unwrap());
             operations.clear();
-        } else if random.random_ratio(1, 5)
+        } else if self.has_erasures && random.random_ratio(1, 10) {
+            (mutation, operations) = (build_erasure(&seen), Vec::new());
+            self.erasures.push((id, seen.clone()));
+        } else if self.has_expiries
+            && random.random_ratio(1, 5)
             && let Some(expiry) = plan_expiry(&[&self.reference], &seen, 1)
         {
             (mutation, operations) = (expiry, Vec::new());
@@ -94,6 +105,9 @@ impl History {
             0..3 => Operation::Insert { row },
             3 => Operation::InsertIfAbsent { row },
             4 => Operation::Upsert { row, assignments },
+            5 if self.has_erasures && random.random_ratio(1, 3) => {
+                Operation::ChangeKey { key, new_key: vec![Value::Integer(-1)] }
+            }
             5 => Operation::Delete { key },
             _ => Operation::Update { key, assignments },
         }
@@ -114,15 +128,44 @@ impl History {
         (row_time, row_time.max(get_assigned_time(operation)).unwrap_or(i64::MIN))
     }
 
-    /// Returns the rows at `cut`, without flags, checkpoints or segments.
-    fn compute_rows(&self, cut: &VersionVector) -> Vec<Row> {
-        let expiries = self.expiries.iter().filter(|expiry| cut.contains_commit(expiry.commit));
+    /// Returns the operations in `cut` of each key, without those that deletions erase at `erasure_cut`.
+    fn list_histories(
+        &self,
+        cut: &VersionVector,
+        erasure_cut: &VersionVector,
+    ) -> Vec<Vec<(&Commit, &Operation)>> {
         let commits = self.commits.iter().filter(|(commit, ..)| cut.contains_commit(commit.id));
         let operations = commits.flat_map(|(commit, operations, _)| {
             operations.iter().map(move |operation| (commit, operation))
         });
         let keys =
             operations.into_group_map_by(|(_, operation)| operation.iter_key(&self.schema).next());
+        let is_erasing = |deletion: &Commit| {
+            self.erasures.iter().any(|(erasure, frontier)| {
+                erasure_cut.contains_commit(*erasure) && frontier.contains_commit(deletion.id)
+            })
+        };
+        let mut histories = keys.into_values().collect_vec();
+        for history in &mut histories {
+            for index in (0..history.len()).rev() {
+                let (commit, operation) = history[index];
+                let is_erased = history[index + 1..].iter().any(|(later, operation)| {
+                    let has_seen = later.id == commit.id || later.has_seen(commit.id);
+                    is_deletion(operation) && is_erasing(later) && has_seen
+                });
+                if is_erased && !is_deletion(operation) {
+                    history.remove(index);
+                }
+            }
+        }
+        histories
+    }
+
+    /// Returns the rows at `cut`, without flags, checkpoints or segments.
+    fn compute_rows(&self, cut: &VersionVector) -> Vec<Row> {
+        let expiries = self.expiries.iter().filter(|expiry| cut.contains_commit(expiry.commit));
+        // Without expiries, the rows must be what they would be without erasures.
+        let erasure_cut = if self.has_expiries { cut } else { &VersionVector::default() };
         let compute_row = |mut operations: Vec<(&Commit, &Operation)>| {
             let mut previous_count = usize::MAX;
             while std::mem::replace(&mut previous_count, operations.len()) > operations.len() {
@@ -161,7 +204,7 @@ impl History {
             }
             read_row(&operations[start..], &|_| true)
         };
-        keys.into_values().filter_map(compute_row).sorted().collect()
+        self.list_histories(cut, erasure_cut).into_iter().filter_map(compute_row).sorted().collect()
     }
 
     fn erase_operations(&self, expiry: &ModelExpiry, operations: &mut Vec<(&Commit, &Operation)>) {
@@ -170,7 +213,9 @@ impl History {
         if seen.all(|(_, operation)| self.get_times(operation).1 < expiry.times.end) {
             operations.retain(|(commit, operation)| {
                 let is_timely = self.get_times(operation).0 >= Some(expiry.times.start);
-                !(if is_timely { &expiry.seen } else { &expiry.aged }).contains_commit(commit.id)
+                is_deletion(operation)
+                    || !(if is_timely { &expiry.seen } else { &expiry.aged })
+                        .contains_commit(commit.id)
             });
         }
     }
@@ -241,11 +286,26 @@ impl History {
         expected_rows
             .retain(|row| node.layout.find_partition(hash::hash_key([&row[0]])) == partition);
         assert_eq!(actual.0, expected_rows);
+        if !self.has_expiries {
+            let operations = self.list_histories(cut, cut).into_iter().flatten();
+            let is_compared = |(key, kind, ..): &ModelConflict| {
+                node.layout.find_partition(hash::hash_key(key)) == partition
+                    && kind != "concurrent_key_change"
+            };
+            let conflicts = actual.1.iter().map(convert_conflict).sorted().filter(is_compared);
+            let expected = replay_model(&self.schema, operations).1.into_iter().filter(is_compared);
+            let is_dropped = self.reference.storage.get_catalog().find_table("t").is_none();
+            assert!(is_dropped || conflicts.eq(expected), "the conflicts differ from the model");
+        }
         let expected = read_all(&self.reference.storage).unwrap();
         itertools::assert_equal(actual.1, expected.1);
         assert_eq!((actual.0, actual.2), (expected.0, expected.2));
         true
     }
+}
+
+fn is_deletion(operation: &Operation) -> bool {
+    matches!(operation, Operation::Delete { .. } | Operation::ChangeKey { .. })
 }
 
 fn get_assigned_time(operation: &Operation) -> Option<i64> {
@@ -261,11 +321,25 @@ fn get_assigned_time(operation: &Operation) -> Option<i64> {
 
 #[test]
 fn replicas_that_discard_at_different_times_match_the_model_and_converge() {
+    check_random_replicas(6, true, false);
+}
+
+#[test]
+fn replicas_that_erase_at_different_times_keep_all_rows_and_converge() {
+    check_random_replicas(4, false, true);
+}
+
+#[test]
+fn replicas_with_both_expiries_and_erasures_match_the_model_and_converge() {
+    check_random_replicas(4, true, true);
+}
+
+fn check_random_replicas(seed_count: u64, has_expiries: bool, has_erasures: bool) {
     let mut answer_counts = [0; 2];
-    for seed in list_seeds(6) {
+    for seed in list_seeds(seed_count) {
         println!("seed {seed}");
         let random = &mut StdRng::seed_from_u64(seed);
-        let mut history = History::start(random);
+        let mut history = History { has_expiries, has_erasures, ..History::start(random) };
         let mut nodes: [_; 3] = std::array::from_fn(|_| start_random_node(random));
         nodes.iter().for_each(|node| node.pull_all(&history.reference, 1 << 20));
         for step in 0..160 {

@@ -240,7 +240,7 @@ fn generate_counter_assignments(
         .collect()
 }
 
-fn convert_conflict(conflict: &Conflict) -> ModelConflict {
+pub fn convert_conflict(conflict: &Conflict) -> ModelConflict {
     let list_values =
         |values: &[ConflictValue]| values.iter().map(|named| named.value.clone()).collect();
     let (lost, winning) =

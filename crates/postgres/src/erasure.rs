@@ -1,0 +1,141 @@
+//! Commits erasures, which remove deleted values from all files: once a day, and for `VACUUM`.
+//!
+//! An erasure names the stable frontier, and applies to the deletions in it. Each node removes the
+//! values once no transaction reads an earlier cut, as for an expiry (`expiry`). It also retires the
+//! files of its commit log, which hold the same values.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use rumordb_replication::{CommitReceipt, CommitRequest, Replication};
+use rumordb_storage::build_erasure;
+use rumordb_types::{Clock, CommitId, Cut, SqlResult, SystemClock, VersionVector};
+use tokio::sync::Mutex;
+use tokio::time::{Instant, sleep};
+
+use crate::expiry::{compute_round_interval, is_first_node};
+use crate::node::{Node, convert_join_error};
+use crate::system::{confirm_expiries, expedite_erasure, fetch_erasure_needs};
+
+/// The number of times in each interval at which the first node checks whether an erasure is due.
+const CHECKS_PER_INTERVAL: u32 = 24;
+/// How long `VACUUM` waits for a commit to become stable, and then for earlier transactions to end.
+const VACUUM_TIMEOUT: Duration = Duration::from_secs(10);
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+/// The erasures after which this process has retired its log files.
+#[derive(Default)]
+pub struct LogRetirement(Mutex<VersionVector>);
+
+/// Commits an erasure once in each interval in which rows were deleted. Runs until it is cancelled.
+pub async fn run_erasure_rounds(replication: Arc<Replication>) {
+    let interval = replication.get_storage().get_erasure_interval();
+    let mut postponement_count = 0;
+    loop {
+        sleep(interval / CHECKS_PER_INTERVAL).await;
+        let cut = replication.get_stable_cut();
+        let is_due = replication.get_storage().find_last_erasure(&cut.vector).is_none_or(|last| {
+            Duration::from_micros(SystemClock.get_unix_microseconds().abs_diff(last.0)) >= interval
+        });
+        if !is_due || !is_first_node(&replication) {
+            continue;
+        }
+        let needs = fetch_erasure_needs(&replication, &cut).await;
+        // A node that has missed the erased rows cannot read their table while it catches up.
+        let has_absent_node = needs.len() < replication.list_node_states().len();
+        if has_absent_node && postponement_count < CHECKS_PER_INTERVAL {
+            postponement_count += 1;
+        } else if needs.contains(&true) {
+            match commit_erasure(&replication, cut).await {
+                Ok(_) => postponement_count = 0,
+                Err(error) => tracing::warn!(%error, "cannot commit an erasure"),
+            }
+        } else if !has_absent_node {
+            postponement_count = 0;
+        }
+    }
+}
+
+/// Erases what the deletions in `token` and in the stable frontier have seen, and waits until that
+/// has left the files of all nodes. If it has not, the result is the text of a warning.
+pub async fn erase_deleted_values(node: &Node, token: &Cut) -> SqlResult<Option<String>> {
+    let replication = &node.replication;
+    let node_count = replication.list_node_states().len();
+    let timeout = VACUUM_TIMEOUT + 3 * compute_round_interval(node_count);
+    let is_stable = || async { replication.get_stable_cut().vector.covers(&token.vector) };
+    if !poll_condition(timeout, is_stable).await {
+        let message =
+            "nothing was erased, because this session's writes have not reached all replicas";
+        return Ok(Some(message.into()));
+    }
+    let cut = replication.get_stable_cut();
+    let mut commits = replication.get_storage().list_erasures(&cut.vector);
+    if fetch_erasure_needs(replication, &cut).await.contains(&true) {
+        let CommitId { origin, sequence } = commit_erasure(replication, cut).await?.id;
+        commits.advance_origin(origin, sequence);
+    } else if commits.is_empty() {
+        return Ok(None);
+    }
+    let is_released = || async {
+        let confirmations = confirm_expiries(replication, commits.clone()).await;
+        confirmations.len() > node_count / 2 && confirmations.iter().all(|held| *held == commits)
+    };
+    if !poll_condition(timeout, is_released).await {
+        let message = "the deleted values stay on disk until earlier transactions and backups have \
+                       ended, and more than half of the nodes are reachable";
+        return Ok(Some(message.into()));
+    }
+    loop {
+        let answers = expedite_erasure(replication, commits.clone()).await;
+        if !answers.iter().cloned().collect::<SqlResult<Vec<_>>>()?.contains(&false) {
+            let absent_count = node_count.saturating_sub(answers.len());
+            return Ok((absent_count > 0).then(|| {
+                format!("{absent_count} of {node_count} nodes keep the deleted values until they are reachable")
+            }));
+        }
+        sleep(compute_round_interval(node_count) / 4).await;
+    }
+}
+
+/// Starts to remove the values of the erasures in `commits` from this node's files, and returns
+/// whether they are gone. All cuts in use must hold `commits`.
+pub async fn remove_erased_values(node: &Node, commits: VersionVector) -> SqlResult<bool> {
+    let is_stable = node.replication.get_stable_cut().vector.covers(&commits);
+    let has_log_files = retire_log_files(node).await?;
+    let storage = node.replication.get_storage().clone();
+    let is_removed = tokio::task::spawn_blocking(move || storage.expedite_erasures(&commits));
+    Ok(is_removed.await.map_err(convert_join_error)?? && is_stable && !has_log_files)
+}
+
+/// Retires the files of the commit log if a further erasure has become stable. Returns whether a
+/// retired file still exists.
+pub async fn retire_log_files(node: &Node) -> SqlResult<bool> {
+    let (replication, mut handled) = (node.replication.clone(), node.log_retirement.0.lock().await);
+    let erasures = replication.get_storage().list_erasures(&replication.get_stable_cut().vector);
+    if !handled.covers(&erasures) {
+        let retirement = tokio::task::spawn_blocking(move || replication.retire_log_files());
+        retirement.await.map_err(convert_join_error)?;
+        handled.join(&erasures);
+    }
+    Ok(!handled.is_empty() && node.replication.truncate_retired_log_files().await?)
+}
+
+async fn commit_erasure(replication: &Replication, cut: Cut) -> SqlResult<CommitReceipt> {
+    let mutations = vec![build_erasure(&cut.vector)];
+    replication.commit(CommitRequest { client: None, token: cut, read_cut: None, mutations }).await
+}
+
+/// Returns whether `condition` has become true within `timeout`.
+async fn poll_condition<F: Future<Output = bool>>(
+    timeout: Duration,
+    condition: impl Fn() -> F,
+) -> bool {
+    let deadline = Instant::now() + timeout;
+    while !condition().await {
+        if Instant::now() >= deadline {
+            return false;
+        }
+        sleep(POLL_INTERVAL).await;
+    }
+    true
+}

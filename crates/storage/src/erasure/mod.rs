@@ -1,0 +1,158 @@
+//! The erasure of deleted values.
+//!
+//! Storage keeps every operation, so a `DELETE` alone removes nothing from the disk. An *erasure* is
+//! a commit that names a stable frontier. Each deletion in that frontier then *erases* the earlier
+//! operations of its key that it had seen (`rule`). For example, a customer is inserted, updated and
+//! deleted. At a cut with the erasure, only the deletion remains of that key.
+//!
+//! Erased operations are in no replay, conflict, digest or export. Deletions are never erased, so
+//! the rule gives the same result whichever erased operations a replica still has. Replicas can
+//! therefore rewrite their files at any time (`removal`), and still exchange ranges and converge (I2).
+//! No row changes either, because a deletion removes the row whatever preceded it.
+
+mod removal;
+mod rule;
+
+use std::borrow::Cow;
+use std::sync::{Arc, LazyLock};
+use std::time::Duration;
+
+use rumordb_types::{
+    CommitId, HybridTimestamp, Mutation, SqlResult, TableId, TableSchema, VersionVector,
+};
+
+pub(crate) use self::removal::Rewrite;
+pub(crate) use self::rule::{Deletions, ErasureScope};
+use crate::catalog::{build_entry_mutation, build_entry_schema, parse_entry_row};
+use crate::replica::{Replica, Table, visit_operations};
+use crate::storage::Storage;
+use crate::stored_segment::StoredSegment;
+
+pub(crate) const ERASURE_TABLE_ID: TableId = TableId(4);
+
+static ERASURE_SCHEMA: LazyLock<Arc<TableSchema>> =
+    LazyLock::new(|| build_entry_schema(ERASURE_TABLE_ID, "erasures"));
+
+/// A row of the table of erasures.
+#[derive(Debug)]
+struct Erasure {
+    commit: CommitId,
+    timestamp: HybridTimestamp,
+    frontier: VersionVector,
+}
+
+/// The erasures that a replica holds, and its progress in removing their operations.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Erasures {
+    erasures: Vec<Arc<Erasure>>,
+    /// The commits of the erasures whose operations are in no segment.
+    pub finished_commits: VersionVector,
+    /// What `finished_commits` becomes once the segments of the running removal are rewritten.
+    started_commits: Option<VersionVector>,
+}
+
+/// Returns the write that erases what the deletions in the stable `frontier` have seen, in all
+/// tables. Its commit must depend on `frontier`.
+pub fn build_erasure(frontier: &VersionVector) -> Mutation {
+    build_entry_mutation(&ERASURE_SCHEMA, &[frontier])
+}
+
+impl Erasures {
+    /// Parses the rows of `segments`, which belong to the table of erasures.
+    pub fn add_segments(&mut self, segments: &[Arc<StoredSegment>]) -> SqlResult<()> {
+        visit_operations(segments, |provenance, row| {
+            let (commit, timestamp) = (provenance.commit.id, provenance.commit.timestamp);
+            let frontier = parse_entry_row(&row)?;
+            self.erasures.push(Arc::new(Erasure { commit, timestamp, frontier }));
+            Ok(())
+        })
+    }
+
+    /// Iterates over the commits of the erasures in `cut`.
+    pub fn list_commits(&self, cut: &VersionVector) -> impl Iterator<Item = CommitId> {
+        self.list_erasures(cut).map(|erasure| erasure.commit)
+    }
+
+    /// Does the same for those whose operations may still be stored.
+    pub fn list_unfinished_commits(&self, cut: &VersionVector) -> impl Iterator<Item = CommitId> {
+        self.list_commits(cut).filter(|&commit| !self.finished_commits.contains_commit(commit))
+    }
+
+    /// Returns the commits whose deletions erase operations at `cut`.
+    pub fn join_frontiers(&self, cut: &VersionVector) -> VersionVector {
+        let mut frontier = VersionVector::default();
+        self.list_erasures(cut).for_each(|erasure| frontier.join(&erasure.frontier));
+        frontier
+    }
+
+    fn list_erasures(&self, cut: &VersionVector) -> impl Iterator<Item = &Arc<Erasure>> {
+        self.erasures.iter().filter(|erasure| cut.contains_commit(erasure.commit))
+    }
+
+    /// Returns the scope of the unfinished erasures in `cut`, if there are any.
+    fn build_scope(&self, cut: &VersionVector) -> Option<Arc<ErasureScope>> {
+        self.list_unfinished_commits(cut).next()?;
+        let [within, outside] = [cut, &self.finished_commits].map(|cut| self.join_frontiers(cut));
+        Some(Arc::new(ErasureScope { within, outside }))
+    }
+}
+
+impl Replica {
+    /// Returns `table` with the erasures in `cut`, which must hold those that it has already.
+    pub fn add_erasures<'a>(
+        &self,
+        mut table: Cow<'a, Table>,
+        cut: &VersionVector,
+    ) -> Cow<'a, Table> {
+        if let Some(scope) = self.erasures.build_scope(cut) {
+            let table = table.to_mut();
+            (table.erasure_scope, table.versions) = (Some(scope), Arc::default());
+        }
+        table
+    }
+}
+
+impl Storage {
+    /// Returns the shortest time between two automatic erasures.
+    pub fn get_erasure_interval(&self) -> Duration {
+        self.options.erasure_interval
+    }
+
+    /// Returns the commits of the erasures that each replica holds.
+    pub fn list_held_erasures(&self) -> Vec<CommitId> {
+        let state = self.state.load();
+        state
+            .replicas
+            .values()
+            .flat_map(|found| found.erasures.list_commits(&found.vector))
+            .collect()
+    }
+
+    /// Returns the smallest vector with those of them that are in `cut`.
+    pub fn list_erasures(&self, cut: &VersionVector) -> VersionVector {
+        let commits =
+            self.list_held_erasures().into_iter().filter(|&commit| cut.contains_commit(commit));
+        commits.map(|commit| (commit.origin, commit.sequence)).collect()
+    }
+
+    /// Returns the timestamp of the latest erasure in `cut` that a replica holds.
+    pub fn find_last_erasure(&self, cut: &VersionVector) -> Option<HybridTimestamp> {
+        let state = self.state.load();
+        let erasures = state.replicas.values().flat_map(|found| found.erasures.list_erasures(cut));
+        erasures.map(|erasure| erasure.timestamp).max()
+    }
+
+    /// Returns whether a replica holds a deletion in `cut` that no erasure in `cut` applies to.
+    pub fn needs_erasure(&self, cut: &VersionVector) -> SqlResult<bool> {
+        for replica in self.state.load_full().replicas.values() {
+            let outside = replica.erasures.join_frontiers(cut);
+            let scope = ErasureScope { within: cut.clone(), outside };
+            for table in replica.tables.values() {
+                if scope.has_deletions(table)? {
+                    return Ok(true);
+                }
+            }
+        }
+        Ok(false)
+    }
+}

@@ -1,0 +1,202 @@
+//! The removal of erased operations from the files of a replica.
+//!
+//! An erasure is released like an expiry, once all cuts in use hold it. Maintenance then takes three
+//! steps. After a restart it repeats them from the first.
+//!
+//! 1. Each table with a deletion refuses the cuts that lack the erasure (I6), and replays the deleted
+//!    keys, so that their summaries and conflict flags depend on no erased operation.
+//! 2. Each segment with an erased operation, or with an outdated row of such a key, is rewritten.
+//! 3. The erasure counts as finished, and a checkpoint removes the replaced files and the log.
+
+use std::sync::Arc;
+
+use itertools::Itertools;
+use roaring::RoaringBitmap;
+use rumordb_types::{CommitId, PartitionId, SqlResult, TableId, VersionVector};
+
+use super::{ErasureScope, Erasures};
+use crate::files::FileId;
+use crate::keys::KeyBatch;
+use crate::replica::Table;
+use crate::state::State;
+use crate::storage::Storage;
+
+/// The rows that must leave one segment.
+#[derive(Debug)]
+pub(crate) struct Rewrite {
+    partition: PartitionId,
+    table: TableId,
+    segment_id: u64,
+    rows: RoaringBitmap,
+}
+
+impl Storage {
+    /// Lets maintenance remove the operations of some erasures without the usual delay, and returns
+    /// whether they have left all files. Each entry of `commits` is an erasure that all cuts in use hold.
+    pub fn expedite_erasures(&self, commits: &VersionVector) -> SqlResult<bool> {
+        let state = self.state.load();
+        if let Some(error) = self.maintenance.try_lock().and_then(|idle| idle.get_failure()) {
+            return Err(error);
+        }
+        if !state.replicas.values().all(|found| found.erasures.finished_commits.covers(commits)) {
+            let now = self.clock.get_unix_microseconds();
+            let release_time = now.wrapping_sub(self.options.discard_delay_microseconds);
+            let commits = commits.iter().map(|(origin, sequence)| CommitId { origin, sequence });
+            self.release_times.lock().extend(commits.map(|commit| (commit, release_time)));
+            return Ok(false);
+        }
+        // A log outlives its checkpoint while it holds a block of any table that is not yet merged.
+        let Some(_exclusion) = self.checkpoint_lock.try_lock() else { return Ok(false) };
+        let writer = self.writer.lock();
+        let is_old_log = |file: &FileId| matches!(*file, FileId::Log(number) if number < writer.erasure_file_number);
+        Ok(writer.manifest_file_number >= writer.erasure_file_number
+            && !self.files.list_files()?.iter().any(is_old_log))
+    }
+
+    /// Takes the first step for the erasures in `released`.
+    pub(crate) fn start_erasures(&self, released: &VersionVector) -> SqlResult<()> {
+        let state = self.state.load_full();
+        for (&partition, replica) in &state.replicas {
+            let Erasures { finished_commits, started_commits, .. } = &*replica.erasures;
+            let previous = started_commits.as_ref().unwrap_or(finished_commits);
+            let mut commits = previous.clone();
+            for CommitId { origin, sequence } in replica.erasures.list_commits(released) {
+                commits.advance_origin(origin, sequence);
+            }
+            // An operation that arrived after the rewrite would stay.
+            let is_complete = |scope: &Arc<ErasureScope>| {
+                replica.vector.covers(&state.seals.select_valid_commits(&scope.within))
+            };
+            if commits != *previous
+                && let Some(scope) = replica.erasures.build_scope(&commits).filter(is_complete)
+            {
+                for (&id, table) in &replica.tables {
+                    if scope.has_deletions(table)? {
+                        let table = self.set_erasure_scope(partition, id, &commits, &scope)?;
+                        table.visit_deleted_keys(|batch| self.replay_keys(partition, id, batch))?;
+                    }
+                }
+                self.change_erasures(partition, |erasures| {
+                    erasures.started_commits = Some(commits)
+                });
+            }
+        }
+        Ok(())
+    }
+
+    /// Performs one of `rewrites`, or plans further ones, or takes the third step. Returns false if
+    /// there was nothing to do.
+    pub(crate) fn continue_erasures(&self, rewrites: &mut Vec<Rewrite>) -> SqlResult<bool> {
+        let state = self.state.load_full();
+        if let Some(Rewrite { partition, table, segment_id, rows }) = rewrites.pop() {
+            let stored = state.replicas.get(&partition).and_then(|found| found.tables.get(&table));
+            let mut segments = stored.into_iter().flat_map(|stored| &stored.segments);
+            // If a merge has replaced the segment, the next plan finds its rows again.
+            if let Some(segment) = segments.find(|segment| segment.id == segment_id).cloned() {
+                drop(state);
+                self.rewrite_segment(partition, table, segment, &rows)?;
+            }
+            return Ok(true);
+        }
+        for (&partition, replica) in &state.replicas {
+            let Some(commits) = &replica.erasures.started_commits else { continue };
+            let tables = replica.tables.iter().filter(|(_, table)| table.erasure_scope.is_some());
+            let is_resolving =
+                |table: &Table| table.discarded.is_none() && table.has_pending_rows();
+            if tables.clone().any(|(_, table)| is_resolving(table)) {
+                continue;
+            }
+            for (&id, table) in tables {
+                let planned = plan_rewrites(partition, table)?;
+                if planned.is_empty() {
+                    self.change_table(&mut self.writer.lock(), partition, id, |table| {
+                        (table.erasure_scope, table.versions) = Default::default();
+                    });
+                }
+                rewrites.extend(planned);
+            }
+            if rewrites.is_empty() {
+                let mut writer = self.writer.lock();
+                writer.erasure_file_number = self.files.allocate_number();
+                drop(writer);
+                self.change_erasures(partition, |erasures| {
+                    (erasures.finished_commits, erasures.started_commits) = (commits.clone(), None);
+                });
+                self.writer.lock().merge_count += 1;
+            }
+            return Ok(true);
+        }
+        Ok(false)
+    }
+
+    /// Makes the table `id` require the erasures in `commits`, and returns it.
+    fn set_erasure_scope(
+        &self,
+        partition: PartitionId,
+        id: TableId,
+        commits: &VersionVector,
+        scope: &Arc<ErasureScope>,
+    ) -> SqlResult<Table> {
+        let mut writer = self.writer.lock();
+        let replica = self.get_replica(partition)?;
+        // The earlier expiries determine which deletions erase anything.
+        let mut expiry_cut = scope.within.clone();
+        expiry_cut.join(&replica.tables[&id].expiries.commits);
+        let mut table = replica.apply_expiries(&replica.tables[&id], &expiry_cut)?;
+        table.reclamation.expiry_commits.join(&table.expiries.commits);
+        table.reclamation.expiry_commits.join(commits);
+        table.erasure_scope = Some(scope.clone());
+        self.change_table(&mut writer, partition, id, |stored| *stored = table.clone());
+        Ok(table)
+    }
+
+    /// Resolves the deletions of the keys of `batch` again. They do not follow the summaries that
+    /// already hold them, so that replays the keys.
+    fn replay_keys(&self, partition: PartitionId, id: TableId, batch: &KeyBatch) -> SqlResult<()> {
+        let (mut writer, mut addresses) = (self.writer.lock(), Vec::new());
+        self.get_replica(partition)?.tables[&id].visit_deletions(batch, |found| {
+            addresses.push(found.address);
+            Ok(())
+        })?;
+        self.change_table(&mut writer, partition, id, |table| {
+            for address in addresses {
+                let flags = &mut Arc::make_mut(&mut table.segments[address.segment_index]).flags;
+                Arc::make_mut(&mut flags.pending).insert(address.row_index);
+            }
+        });
+        drop(writer);
+        self.resolve_pending_rows().map(drop)
+    }
+
+    fn change_erasures(&self, partition: PartitionId, change: impl FnOnce(&mut Erasures)) {
+        let _writer = self.writer.lock();
+        let mut state = State::clone(&self.state.load());
+        if let Some(replica) = state.replicas.get_mut(&partition) {
+            change(Arc::make_mut(&mut Arc::make_mut(replica).erasures));
+        }
+        self.state.store(Arc::new(state));
+    }
+}
+
+fn plan_rewrites(partition: PartitionId, table: &Table) -> SqlResult<Vec<Rewrite>> {
+    let mut removed_rows = table.find_deleted_operations()?;
+    table.visit_deleted_keys(|batch| {
+        for (segment, rows) in table.segments.iter().zip(&mut removed_rows) {
+            if !segment.has_operations() {
+                let key_rows = batch.find_rows(segment)?;
+                let indices = key_rows.iter_range(0..segment.get_row_count());
+                rows.extend(indices.map(|found| found.row_index).filter(|&row_index| {
+                    table.discarded.is_some() || segment.flags.masked.contains(row_index)
+                }));
+            }
+        }
+        Ok(())
+    })?;
+    let rewrites = table.segments.iter().zip(removed_rows).map(|(segment, rows)| Rewrite {
+        partition,
+        table: table.schema.id,
+        segment_id: segment.id,
+        rows,
+    });
+    Ok(rewrites.filter(|rewrite| !rewrite.rows.is_empty()).collect_vec())
+}

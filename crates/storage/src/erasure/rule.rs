@@ -1,0 +1,132 @@
+//! Which operations the deletions of a table erase.
+//!
+//! A deletion erases an insert or an update of its key if it follows that in replay order and has
+//! seen it. A change of the primary key counts as a deletion of the old key. A write that the
+//! deletion has not seen stays, and so stays a conflict: no concurrent write is lost silently.
+
+use itertools::Itertools;
+use roaring::RoaringBitmap;
+use rumordb_types::{SqlResult, VersionVector};
+
+use crate::keys::{
+    BatchSizer, FoundOperation, KeyBatch, MAX_KEY_BATCH_SIZE, OperationFilter, visit_operations,
+};
+use crate::operation::{CommitHeader, Position, Provenance};
+use crate::replica::Table;
+use crate::stored_segment::{SegmentKind, StoredSegment};
+
+/// Selects the deletions whose erased operations may still be stored.
+#[derive(Debug)]
+pub(crate) struct ErasureScope {
+    /// The frontiers of all erasures.
+    pub(super) within: VersionVector,
+    /// The frontiers of the finished ones.
+    pub(super) outside: VersionVector,
+}
+
+/// The deletions in the scope of a table, for each key of a batch and in replay order.
+pub(crate) struct Deletions(Vec<Vec<(Position, CommitHeader)>>);
+
+impl ErasureScope {
+    /// Returns whether `operation` is one of the deletions.
+    pub fn contains_deletion(&self, operation: &Provenance) -> bool {
+        operation.action.is_deletion()
+            && self.within.contains_commit(operation.commit.id)
+            && !self.outside.contains_commit(operation.commit.id)
+    }
+
+    /// Returns the rows of `segment` that are the deletions.
+    pub fn find_deletions(&self, segment: &StoredSegment) -> SqlResult<RoaringBitmap> {
+        let commits = &segment.commits;
+        if segment.kind != SegmentKind::History
+            || commits.get_summary().is_covered_by(&self.outside)
+            || commits.find_deletions()?.is_empty()
+        {
+            return Ok(RoaringBitmap::new());
+        }
+        let rows = commits.find_rows_outside(&self.outside)? & commits.find_deletions()?;
+        Ok(rows - commits.find_rows_outside(&self.within)?)
+    }
+
+    pub fn has_deletions(&self, table: &Table) -> SqlResult<bool> {
+        let deletions = table.segments.iter().map(|segment| self.find_deletions(segment));
+        deletions.process_results(|mut deletions| deletions.any(|rows| !rows.is_empty()))
+    }
+}
+
+impl Deletions {
+    pub fn load(table: &Table, batch: &KeyBatch) -> SqlResult<Self> {
+        let mut deletions = Vec::<Vec<_>>::new();
+        table.visit_deletions(batch, |found| {
+            let commit = &found.run.first.commit;
+            if !table.expiries.may_erase_deletion(commit.id) {
+                deletions.resize_with(batch.keys.len(), Vec::new);
+                deletions[found.key_index].push((found.get_position(), commit.clone()));
+            }
+            batch.charge_bytes(size_of::<(Position, CommitHeader)>())
+        })?;
+        deletions.iter_mut().for_each(|list| list.sort_by_key(|(position, _)| *position));
+        Ok(Self(deletions))
+    }
+
+    /// Returns whether `operation`, at `position` among those of the key with `key_index`, is erased.
+    pub fn is_erased(&self, key_index: usize, operation: &Provenance, position: Position) -> bool {
+        let Some(deletions) = self.0.get(key_index) else { return false };
+        let later = &deletions[deletions.partition_point(|(other, _)| *other <= position)..];
+        !operation.action.is_deletion()
+            && later.iter().any(|(_, commit)| commit.has_seen(operation.commit.id))
+    }
+}
+
+impl Table {
+    /// Returns the operations of each segment that the deletions in the table's scope erase.
+    pub fn find_deleted_operations(&self) -> SqlResult<Vec<RoaringBitmap>> {
+        let mut rows = vec![RoaringBitmap::new(); self.segments.len()];
+        self.visit_deleted_keys(|batch| {
+            let deletions = Deletions::load(self, batch)?;
+            visit_operations(self, batch, &OperationFilter::default(), |chunk| {
+                for found in chunk.operations {
+                    if deletions.is_erased(found.key_index, &found.run.first, found.get_position())
+                    {
+                        rows[found.address.segment_index].insert(found.address.row_index);
+                    }
+                }
+                Ok(())
+            })
+        })?;
+        Ok(rows)
+    }
+
+    /// Passes the keys of the deletions in the table's scope to `visit_batch`, some repeatedly.
+    pub(super) fn visit_deleted_keys(
+        &self,
+        mut visit_batch: impl FnMut(&KeyBatch) -> SqlResult<()>,
+    ) -> SqlResult<()> {
+        let Some(scope) = &self.erasure_scope else { return Ok(()) };
+        let mut sizer = BatchSizer::default();
+        for segment in &self.segments {
+            for rows in &scope.find_deletions(segment)?.iter().chunks(MAX_KEY_BATCH_SIZE) {
+                let keys = segment.read_keys(&rows.collect_vec())?;
+                sizer.process_keys(&self.schema, keys, &mut visit_batch)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Passes the deletions of the keys of `batch` that are in the table's scope to `visit_deletion`.
+    pub(super) fn visit_deletions(
+        &self,
+        batch: &KeyBatch,
+        mut visit_deletion: impl FnMut(&FoundOperation) -> SqlResult<()>,
+    ) -> SqlResult<()> {
+        let Some(scope) = &self.erasure_scope else { return Ok(()) };
+        let (within, outside) = (Some(&scope.within), Some(&scope.outside));
+        let filter = OperationFilter { within, outside, ..Default::default() };
+        visit_operations(self, batch, &filter, |chunk| {
+            let operations = chunk.operations.iter();
+            operations
+                .filter(|found| found.run.first.action.is_deletion())
+                .try_for_each(&mut visit_deletion)
+        })
+    }
+}
