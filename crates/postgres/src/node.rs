@@ -24,7 +24,9 @@ use crate::expiry::CutPins;
 use crate::metrics::RequestMetrics;
 use crate::plan::PlanCache;
 use crate::session::TemporarySchemas;
-use crate::system::{ConnectionRegistry, QueryHistory, RunningQueries, register_service};
+use crate::system::{
+    ConflictCursors, ConnectionRegistry, QueryHistory, RunningQueries, register_service,
+};
 
 /// The statements that may be planned at the same time.
 const PLANNING_THREAD_COUNT: usize = 16;
@@ -47,6 +49,7 @@ pub struct Node {
     pub connections: ConnectionRegistry,
     pub query_history: QueryHistory,
     pub cut_pins: CutPins,
+    pub conflict_cursors: Arc<ConflictCursors>,
     pub temporary_schemas: TemporarySchemas,
     pub log_retirement: LogRetirement,
     pub token_key: [u8; 32],
@@ -74,6 +77,7 @@ impl Node {
             connections: ConnectionRegistry::default(),
             query_history: QueryHistory::default(),
             cut_pins: CutPins::default(),
+            conflict_cursors: Arc::default(),
             temporary_schemas: TemporarySchemas::default(),
             log_retirement: LogRetirement::default(),
             token_key: config.token_key,

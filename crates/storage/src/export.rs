@@ -13,7 +13,7 @@ use roaring::RoaringBitmap;
 use rumordb_types::{HashRange, Seals, SqlResult, TableId, VersionVector};
 use serde::{Deserialize, Serialize};
 
-use crate::conflicts::visit_conflicts;
+use crate::conflicts::{Conflict, visit_conflicts};
 use crate::digest::ProvenanceEncoder;
 use crate::encoding::encode_value;
 use crate::external_sort::ExternalSorter;
@@ -79,7 +79,7 @@ pub(crate) fn export_replica(
         write_table(id, sorter, &mut write_record)?;
     }
     let mut sorter = ExternalSorter::new(files, memory_limit);
-    visit_conflicts(replica, &replica.vector, &Seals::default(), |mut conflict| {
+    let mut add_conflict = |mut conflict: Conflict| {
         // Replicas learn of added columns in any order, and of a dropped table's maybe never.
         for values in [&mut conflict.lost_values, &mut conflict.winning_values] {
             values.retain(|value| !value.is_missing_value);
@@ -87,6 +87,9 @@ pub(crate) fn export_replica(
         }
         let encoded = Bytes::from(encode_value(&conflict));
         sorter.add_item((conflict.id, encoded.clone()), encoded.len())
+    };
+    visit_conflicts(replica, &replica.vector, &Seals::default(), &Default::default(), |batch| {
+        batch.into_iter().try_for_each(&mut add_conflict)
     })?;
     sorter.visit_in_order(|(_, encoded)| write_record(Record::Conflict(&encoded)))?;
     write_record(Record::End)?;

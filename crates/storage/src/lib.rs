@@ -66,7 +66,9 @@ pub use catalog::{
     TableDump, ViewQuery, ViewSource,
 };
 pub use changed_rows::{ChangedRows, CutRange};
-pub use conflicts::{Conflict, ConflictValue, build_conflict_deletion};
+pub use conflicts::{
+    Conflict, ConflictFilter, ConflictValue, build_conflict_deletion, parse_conflict_id,
+};
 pub use digest::ReplicaSummary;
 pub use erasure::build_erasure;
 pub use expiry::{ExpiryRound, ExpirySummary, TimeProbe, TimeReport};

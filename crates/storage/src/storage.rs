@@ -10,11 +10,11 @@ use itertools::Itertools;
 use parking_lot::Mutex;
 use rumordb_segment::TARGET_ROW_COUNT;
 use rumordb_types::{
-    Clock, Delta, HashRange, MutationBody, PartitionId, Seals, SqlError, SqlResult, SqlState,
-    TableSchema, Value, VersionVector,
+    Clock, Delta, HashRange, MutationBody, PartitionId, Seals, SqlResult, TableSchema, Value,
+    VersionVector,
 };
 
-use crate::conflicts::{Conflict, visit_conflicts};
+use crate::conflicts::{Conflict, ConflictFilter, visit_conflicts};
 use crate::damage::Verification;
 use crate::delta_selection::select_new_deltas;
 use crate::digest::{self, ReplicaSummary};
@@ -30,9 +30,6 @@ use crate::snapshot::{TableSnapshot, build_snapshot};
 use crate::state::State;
 use crate::statistics::{TableStatistics, merge_statistics};
 use crate::{export, supply};
-
-/// Bounds the memory of [`Storage::read_conflicts`], at about 1 KiB for each conflict.
-const MAX_LISTED_CONFLICT_COUNT: usize = 500_000;
 
 /// With fewer rows, the footer and the padding of a segment outweigh its values.
 const MIN_SEGMENT_DELTA_ROW_COUNT: usize = 48;
@@ -262,36 +259,31 @@ impl Storage {
         )
     }
 
-    /// Returns the conflicts at `cut`. Each conflict is reported by exactly one partition. Fails
-    /// with 54000 if there are more than 500,000.
+    /// Returns all conflicts at `cut`, which take about 1 KiB each.
     pub fn read_conflicts(
         &self,
         partition: PartitionId,
         cut: &VersionVector,
     ) -> SqlResult<Vec<Conflict>> {
         let mut conflicts = Vec::new();
-        self.visit_conflicts(partition, cut, |conflict| {
-            if conflicts.len() == MAX_LISTED_CONFLICT_COUNT {
-                let message = format!(
-                    "partition {partition} has more than {MAX_LISTED_CONFLICT_COUNT} conflicts"
-                );
-                return Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message));
-            }
-            conflicts.push(conflict);
+        self.visit_conflicts(partition, cut, &ConflictFilter::default(), |batch| {
+            conflicts.extend(batch);
             Ok(())
         })?;
         Ok(conflicts)
     }
 
-    /// Passes each conflict at `cut` to `visit_conflict`, however many there are.
+    /// Passes at least the conflicts at `cut` that `filter` selects to `visit_batch`, in bounded
+    /// memory. A batch may be empty. Each conflict is reported by exactly one partition.
     pub fn visit_conflicts(
         &self,
         partition: PartitionId,
         cut: &VersionVector,
-        visit_conflict: impl FnMut(Conflict) -> SqlResult<()>,
+        filter: &ConflictFilter,
+        visit_batch: impl FnMut(Vec<Conflict>) -> SqlResult<()>,
     ) -> SqlResult<()> {
-        let state = self.state.load_full();
-        visit_conflicts(state.get_replica(partition)?, cut, &state.seals, visit_conflict)
+        let (replica, seals) = (self.get_replica(partition)?, self.state.load().seals.clone());
+        visit_conflicts(&replica, cut, &seals, filter, visit_batch)
     }
 
     /// Returns estimates of the newest rows.

@@ -15,17 +15,15 @@ use super::cut::ReadKind;
 use super::memory::Reservation;
 use super::parquet_export::{FileChunks, ROW_GROUP_BYTES, encode_parquet, read_snapshot_batches};
 use super::token::{decode_token, encode_token};
-use super::{BatchStream, Outcome, RowSource, Rows, Session};
-use crate::node::convert_join_error;
+use super::{Outcome, RowSource, Rows, Session};
 use crate::parser::{BackupCall, ExportSubject};
 use crate::plan::check::list_current_checks;
 use crate::plan::find_table;
-use crate::system::{SystemTable, build_conflict_row};
+use crate::system::{SystemTable, stream_local_conflicts};
 use crate::values::{build_batch, describe_columns};
 
 /// How long a replica waits for the commits of the cut.
 const CUT_TIMEOUT: Duration = Duration::from_secs(5);
-const CONFLICT_BATCH_ROW_COUNT: usize = 1024;
 
 /// Returns the columns of the result of any [`BackupCall`].
 pub fn describe_backup_call() -> Arc<[ResultColumn]> {
@@ -97,7 +95,7 @@ fn open_export(
             Ok(encode_json(&dump))
         }
         ExportSubject::Conflicts => {
-            let batches = stream_conflicts(storage.clone(), partition, cut.clone());
+            let batches = stream_local_conflicts(storage.clone(), partition, cut.clone())?;
             encode_parquet(&SystemTable::Conflicts.list_columns(), batches)
         }
         ExportSubject::Table(name) => {
@@ -108,29 +106,6 @@ fn open_export(
             encode_parquet(&columns, stream::iter(read_snapshot_batches(schema, snapshot)).boxed())
         }
     }
-}
-
-/// Returns the rows of `system.conflicts` that `partition` reports.
-fn stream_conflicts(
-    storage: Arc<Storage>,
-    partition: PartitionId,
-    cut: VersionVector,
-) -> BatchStream {
-    let (sender, mut receiver) = tokio::sync::mpsc::channel(1);
-    let last_batch = tokio::task::spawn_blocking(move || {
-        let (columns, mut rows) = (SystemTable::Conflicts.list_columns(), Vec::new());
-        storage.visit_conflicts(partition, &cut, |conflict| {
-            rows.push(build_conflict_row(conflict));
-            if rows.len() < CONFLICT_BATCH_ROW_COUNT {
-                return Ok(());
-            }
-            let result = sender.blocking_send(build_batch(&columns, &std::mem::take(&mut rows)));
-            result.map_err(|_| SqlError::internal("the export has ended"))
-        })?;
-        build_batch(&columns, &rows)
-    });
-    let last_batch = stream::once(async { last_batch.await.map_err(convert_join_error)? });
-    stream::poll_fn(move |context| receiver.poll_recv(context)).chain(last_batch).boxed()
 }
 
 fn encode_json(value: &impl serde::Serialize) -> FileChunks {

@@ -7,6 +7,7 @@ mod backup;
 mod bulk;
 mod catalog;
 mod check;
+mod conflict_deletion;
 mod control;
 mod copy_update;
 mod cursor;

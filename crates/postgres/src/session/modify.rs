@@ -60,26 +60,6 @@ impl Session {
         Ok(outcome)
     }
 
-    pub(super) async fn delete_conflicts(
-        &mut self,
-        query: &Arc<ast::Statement>,
-        arguments: &Arguments,
-    ) -> SqlResult<Outcome> {
-        self.check_transaction_is_writable("DELETE")?;
-        let ids = self.collect_ids(query, arguments).await?;
-        let tag = format!("DELETE {}", ids.len());
-        if !ids.is_empty() {
-            let mutation_index = self.transaction.writes.get_mutation_count();
-            self.transaction
-                .writes
-                .add_mutation(&self.node, rumordb_storage::build_conflict_deletion(&ids)?)?;
-            self.transaction
-                .deleted_conflicts
-                .extend(ids.into_iter().map(|id| (Value::Text(id), mutation_index)));
-        }
-        Ok(Outcome::Completed(tag))
-    }
-
     /// Cancels the queries whose ids `query` returns. A rollback does not undo that.
     pub(super) async fn cancel_queries(
         &mut self,

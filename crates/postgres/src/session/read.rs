@@ -323,11 +323,19 @@ impl Session {
 
     /// Gathers what the engine needs from the session, and fills the system tables of `query`.
     async fn build_query_request(&mut self, query: &BoundQuery) -> SqlResult<QueryRequest> {
-        let reads_conflicts =
-            query.system_tables.iter().any(|(table, _)| *table == SystemTable::Conflicts);
         let relations = [&query.stored_tables[..], &query.relations.views].concat();
-        if reads_conflicts || !relations.is_empty() {
+        if query.conflict_table.is_some() || !relations.is_empty() {
             self.refresh_token(ReadKind::Scan, &relations).await?;
+        }
+        if let Some(table) = &query.conflict_table {
+            let read_plan = self.choose_read_plan(ReadKind::Scan).await?;
+            self.record_read(read_plan.cut.clone(), read_plan.notices.clone());
+            table.set_source(system::ConflictSource {
+                replication: self.node.replication.clone(),
+                read_plan,
+                deleted_ids: self.transaction.deleted_conflicts.keys().copied().collect(),
+                memory_limit: self.node.engine.get_executor().get_resource_usage().memory_limit,
+            });
         }
         for (table, provider) in &query.system_tables {
             let rows = self.list_system_rows(*table).await?;
@@ -382,13 +390,7 @@ impl Session {
                 self.refresh_catalog().await?;
                 system::list_expiries(&self.node.replication)
             }
-            SystemTable::Conflicts => {
-                let read_plan = self.choose_read_plan(ReadKind::Scan).await?;
-                let mut rows = system::list_conflicts(&self.node.replication, &read_plan).await?;
-                rows.retain(|row| !self.transaction.deleted_conflicts.contains_key(&row[0]));
-                self.record_read(read_plan.cut, read_plan.notices);
-                rows
-            }
+            SystemTable::Conflicts => Vec::new(),
         })
     }
 

@@ -12,7 +12,7 @@ use pgwire::messages::response::TransactionStatus;
 use rumordb_replication::CommitRequest;
 use rumordb_storage::{CATALOG_TABLE_ID, Catalog, CatalogTable, Privilege};
 use rumordb_types::{
-    Cut, Mutation, MutationBody, SqlError, SqlResult, SqlState, TableId, Value, VersionVector,
+    Cut, Mutation, MutationBody, SqlError, SqlResult, SqlState, TableId, VersionVector,
 };
 
 use super::cursor::Cursors;
@@ -38,7 +38,7 @@ pub(super) struct Transaction {
     /// The catalog with the transaction's own DDL, if it has any.
     pub catalog: Option<Arc<Catalog>>,
     /// The ids deleted from `system.conflicts`, each with the index of its mutation.
-    pub deleted_conflicts: HashMap<Value, usize>,
+    pub deleted_conflicts: HashMap<u128, usize>,
     /// The error and the end time of the last read before a write, if that read has timed out.
     pub read_failure: Option<(SqlError, Instant)>,
     pub cursors: Cursors,

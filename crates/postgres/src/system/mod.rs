@@ -1,6 +1,7 @@
 //! The tables of the schemas `system` and `pg_catalog`.
 
 mod activity;
+mod conflicts;
 mod connections;
 mod history;
 mod layout;
@@ -10,6 +11,7 @@ mod replication;
 mod table_sizes;
 
 pub use activity::RunningQueries;
+pub use conflicts::{ConflictCursors, ConflictSource, ConflictTable, stream_local_conflicts};
 pub use connections::{ConnectionRegistry, ConnectionState, RoleFilter, Signal};
 pub use history::{QueryHistory, StatementRecord};
 use itertools::Itertools;
@@ -23,14 +25,14 @@ pub use remote::{
 };
 pub use replication::{list_region_lags, list_replication_states};
 use rumordb_query::QueryUsage;
-use rumordb_replication::{NodeState, ReadPlan, Replication};
+use rumordb_replication::{NodeState, Replication};
 use rumordb_sql::ResultColumn;
-use rumordb_storage::{Catalog, Conflict, ConflictValue};
+use rumordb_storage::Catalog;
 use rumordb_types::{ColumnType, CommitId, Layout, NodeId, SqlResult, Value};
 pub use table_sizes::TableSizes;
 
 use crate::node::Node;
-use crate::values::{Row, TypeFamily, format_value, get_type_family};
+use crate::values::Row;
 
 /// A table whose rows are gathered for each query that names it.
 #[derive(Clone, Copy, PartialEq)]
@@ -247,25 +249,6 @@ pub async fn list_replicas(replication: &Replication) -> SqlResult<Vec<Row>> {
     Ok(rows.sorted().collect())
 }
 
-/// Returns the rows of `system.conflicts` at the cut of `read_plan`.
-pub async fn list_conflicts(
-    replication: &Replication,
-    read_plan: &ReadPlan,
-) -> SqlResult<Vec<Row>> {
-    let conflicts = remote::fetch_conflicts(replication, read_plan).await?;
-    Ok(conflicts.into_iter().map(build_conflict_row).collect())
-}
-
-/// Returns `conflict` as a row of `system.conflicts`.
-pub fn build_conflict_row(conflict: Conflict) -> Row {
-    let [key, lost, winning] =
-        [conflict.primary_key, conflict.lost_values, conflict.winning_values]
-            .map(|values| format_json(&values));
-    [conflict.id, conflict.table_name, key, conflict.kind.to_string(), lost, winning]
-        .map(Value::Text)
-        .into()
-}
-
 /// Returns the rows of `system.last_query`. There are none without a `usage`.
 pub fn list_usage(node: &Node, usage: Option<&QueryUsage>) -> Vec<Row> {
     let layout = node.replication.get_network().get_layout();
@@ -323,20 +306,4 @@ pub fn format_commit_id(id: CommitId) -> String {
 
 fn get_node_name(layout: &Layout, node: NodeId) -> String {
     layout.get_node(node).map_or_else(|| node.to_string(), |descriptor| descriptor.name.clone())
-}
-
-/// Returns a JSON object in column order. A NUMERIC is a JSON number with all its digits.
-fn format_json(values: &[ConflictValue]) -> String {
-    let format_member = |ConflictValue { column_name, column_type, value, .. }: &ConflictValue| {
-        let text = format_value(*column_type, value);
-        let json = match (value, get_type_family(*column_type)) {
-            (Value::Null, _) => "null".to_owned(),
-            (Value::Boolean(value), _) => value.to_string(),
-            (Value::Float(bits), _) if f64::from_bits(*bits).is_finite() => text,
-            (_, TypeFamily::Integer | TypeFamily::Numeric) => text,
-            _ => serde_json::Value::from(text).to_string(),
-        };
-        format!("{}: {json}", serde_json::Value::from(column_name.as_str()))
-    };
-    format!("{{{}}}", values.iter().map(format_member).join(", "))
 }

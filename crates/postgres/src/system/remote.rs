@@ -5,14 +5,14 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, stream};
 use itertools::Itertools;
 use rumordb_execution::ask_replicas;
 use rumordb_network::{NetworkError, ServiceId, TrafficClass};
 use rumordb_replication::{
     CATCH_UP_CALL_TIMEOUT, CompactCut, NodeState, ReadPlan, Replication, ReplicationHealth,
 };
-use rumordb_storage::{Conflict, ReplicaSummary, Storage, TableSize, TimeProbe, TimeReport};
+use rumordb_storage::{ReplicaSummary, Storage, TableSize, TimeProbe, TimeReport};
 use rumordb_types::{
     Cut, Layout, NodeId, PartitionId, SqlError, SqlResult, SqlState, TableId, Value, VersionVector,
 };
@@ -21,6 +21,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout_at};
 
 use super::activity::build_resource_row;
+use super::conflicts::{Page, PageRequest};
 use super::connections::{RoleFilter, Signal, get_connection_node};
 use super::layout::list_local_replicas;
 use crate::erasure::remove_erased_values;
@@ -30,8 +31,6 @@ use crate::values::Row;
 const SERVICE: ServiceId = ServiceId(70);
 const FORMAT_VERSION: u8 = 1;
 const CONCURRENT_CALL_COUNT: usize = 64;
-/// How long a replica waits for the cut. Three replicas fail within 10 seconds.
-const CUT_TIMEOUT: Duration = Duration::from_millis(2500);
 /// How long a read waits for any replica to report the catalog at its cut.
 const CATALOG_TIMEOUT: Duration = Duration::from_secs(7);
 /// How long a node that is not ready waits for the catalog of a peer.
@@ -42,7 +41,7 @@ const NODE_TIMEOUT: Duration = Duration::from_secs(5);
 #[derive(Serialize, Deserialize)]
 enum Request {
     SummarizeReplica(PartitionId),
-    ReadConflicts(PartitionId, CompactCut),
+    ReadConflicts(PageRequest),
     ReadCatalogVersion(PartitionId, CompactCut, Vec<String>, Duration),
     ReadCatalog,
     MeasureHealth,
@@ -243,18 +242,13 @@ async fn call_all_nodes<T: DeserializeOwned>(
     futures::future::join_all(calls).await.into_iter().flatten().collect()
 }
 
-/// Returns the conflicts of all partitions at the cut of `read_plan`.
-pub(super) async fn fetch_conflicts(
+/// Returns the answer of `node` to `request`, or the message of any error.
+pub(super) async fn fetch_conflict_page(
     replication: &Replication,
-    read_plan: &ReadPlan,
-) -> SqlResult<Vec<Conflict>> {
-    let calls = read_plan
-        .layout
-        .partitions
-        .iter()
-        .map(|partition| fetch_partition_conflicts(replication, read_plan, partition.id))
-        .collect_vec();
-    stream::iter(calls).buffered(CONCURRENT_CALL_COUNT).try_concat().await
+    node: NodeId,
+    request: PageRequest,
+) -> Result<Page, String> {
+    call_replica(replication, node, &Request::ReadConflicts(request)).await
 }
 
 /// Returns the version of the catalog at the cut of `read_plan`: the part that concerns `names`, or
@@ -328,22 +322,6 @@ fn read_catalog_version(
         [] => catalog.get_version().clone(),
         _ => catalog.get_name_version(names),
     })
-}
-
-async fn fetch_partition_conflicts(
-    replication: &Replication,
-    read_plan: &ReadPlan,
-    partition: PartitionId,
-) -> SqlResult<Vec<Conflict>> {
-    let request = Request::ReadConflicts(partition, replication.compact_cut(&read_plan.cut));
-    let mut cause = "no replica is reachable".to_owned();
-    for &node in read_plan.get_replicas(partition) {
-        match call_replica(replication, node, &request).await {
-            Ok(conflicts) => return Ok(conflicts),
-            Err(error) => cause = error,
-        }
-    }
-    Err(build_unavailable_error(&read_plan.layout, "system.conflicts", partition, &cause))
 }
 
 pub(super) fn build_unavailable_error(
@@ -455,10 +433,8 @@ async fn answer_request(node: Weak<Node>, request: Bytes) -> SqlResult<Bytes> {
             replication.wait_until_ready().await;
             read_storage(&replication, |storage| Ok(storage.encode_catalog())).await
         }
-        Request::ReadConflicts(partition, cut) => {
-            let cut = replication.expand_cut(&cut)?.vector;
-            replication.catch_up_to_cut(partition, &cut, CUT_TIMEOUT).await?;
-            read_storage(&replication, move |storage| storage.read_conflicts(partition, &cut)).await
+        Request::ReadConflicts(request) => {
+            Ok(encode_message(&node.conflict_cursors.answer_request(&replication, request).await))
         }
     }
 }
@@ -498,7 +474,7 @@ mod tests {
         }
         fuzz_type::<Request>();
         fuzz_type::<SqlResult<ReplicaSummary>>();
-        fuzz_type::<SqlResult<Vec<Conflict>>>();
+        fuzz_type::<SqlResult<Page>>();
         fuzz_type::<SqlResult<VersionVector>>();
     }
 }

@@ -11,6 +11,7 @@ mod harness;
 mod key_lists;
 mod limits;
 mod long_lists;
+mod many_conflicts;
 mod ownership;
 mod partitioned_ddl;
 mod protocol;

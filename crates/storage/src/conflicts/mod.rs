@@ -8,13 +8,14 @@
 mod altered_columns;
 mod search;
 
+use std::collections::BTreeSet;
 use std::sync::{Arc, LazyLock};
 
 use itertools::Itertools;
 use rumordb_types::hash::{hash_key, invert_integer_hash};
 use rumordb_types::{
-    ColumnType, Distribution, Mutation, MutationBody, Operation, Seals, SqlError, SqlResult,
-    SqlState, TableId, TableSchema, Value, VersionVector,
+    ColumnType, Distribution, HashRange, Mutation, MutationBody, Operation, Seals, SqlError,
+    SqlResult, SqlState, TableId, TableSchema, Value, VersionVector,
 };
 use serde::{Deserialize, Serialize};
 
@@ -70,34 +71,76 @@ pub struct ConflictValue {
     pub(crate) is_missing_value: bool,
 }
 
-/// Returns the write that removes the conflicts with `conflict_ids` from all replicas.
-pub fn build_conflict_deletion(conflict_ids: &[String]) -> SqlResult<Mutation> {
-    let operations = conflict_ids.iter().map(|id| Ok(Operation::Insert { row: parse_id(id)? }));
-    let body = MutationBody::Operations(operations.collect::<SqlResult<_>>()?);
-    Ok(Mutation { schema: DELETION_SCHEMA.clone(), body })
+/// Selects conflicts before their keys are replayed. The default selects all.
+#[derive(Default)]
+pub struct ConflictFilter<'a> {
+    /// Selects only the tables with these names.
+    pub table_names: Option<&'a BTreeSet<String>>,
+    /// Selects only the keys that may have a conflict with one of these ids.
+    pub ids: Option<&'a BTreeSet<String>>,
+    /// Selects only the primary keys for which this returns true.
+    pub selects_key: Option<&'a KeyPredicate<'a>>,
 }
 
-/// Passes the conflicts at `cut` whose key hash is in the replica's partition to `visit_conflict`.
+type KeyPredicate<'a> = dyn Fn(&[ConflictValue]) -> bool + 'a;
+
+impl ConflictFilter<'_> {
+    /// Returns whether an id starts with one of `key_hashes`.
+    fn selects_hashes(&self, key_hashes: &HashRange) -> bool {
+        self.ids.is_none_or(|ids| {
+            let (first, last) =
+                (format_id(*key_hashes.start(), 0), format_id(*key_hashes.end(), u64::MAX));
+            ids.range(first..=last).next().is_some()
+        })
+    }
+}
+
+/// Returns the write that removes the conflicts with `conflict_ids` from all replicas.
+pub fn build_conflict_deletion(conflict_ids: &[u128]) -> Mutation {
+    let operations =
+        conflict_ids.iter().map(|&id| Operation::Insert { row: build_deletion_row(id) });
+    Mutation {
+        schema: DELETION_SCHEMA.clone(),
+        body: MutationBody::Operations(operations.collect()),
+    }
+}
+
+/// Passes the conflicts at `cut` whose key hash is in the replica's partition to `visit_conflicts`,
+/// in batches that may be empty. They include all that `filter` selects.
 pub(crate) fn visit_conflicts(
     replica: &Replica,
     cut: &VersionVector,
     seals: &Seals,
-    mut visit_conflict: impl FnMut(Conflict) -> SqlResult<()>,
+    filter: &ConflictFilter,
+    mut visit_conflicts: impl FnMut(Vec<Conflict>) -> SqlResult<()>,
 ) -> SqlResult<()> {
     let deletions = replica.find_readable_table(DELETION_TABLE_ID, cut)?;
+    if !filter.selects_hashes(&replica.partition.hash_range) {
+        return Ok(());
+    }
     let mut visit_batch = |conflicts: Vec<Conflict>| {
-        let Some(table) = &deletions else {
-            return conflicts.into_iter().try_for_each(&mut visit_conflict);
-        };
-        let keys: Vec<_> = conflicts.iter().map(|conflict| parse_id(&conflict.id)).try_collect()?;
+        let Some(table) = &deletions else { return visit_conflicts(conflicts) };
+        let keys: Vec<_> = conflicts
+            .iter()
+            .map(|conflict| parse_conflict_id(&conflict.id))
+            .map_ok(build_deletion_row)
+            .try_collect()?;
         let pairs = conflicts.into_iter().zip(look_up_rows(table, &table.schema, &keys, cut)?);
-        pairs
-            .filter(|(_, deletion)| deletion.is_none())
-            .try_for_each(|(kept, _)| visit_conflict(kept))
+        visit_conflicts(
+            pairs.filter(|(_, deletion)| deletion.is_none()).map(|(kept, _)| kept).collect(),
+        )
     };
     let catalog = replica.build_catalog(cut);
     visit_batch(catalog.list_conflicts(&replica.partition.hash_range))?;
     for table in replica.tables.values() {
+        let new_name =
+            catalog.find_alterations(table.schema.id).and_then(|all| all.find_new_name(None));
+        if filter
+            .table_names
+            .is_some_and(|names| !names.contains(new_name.as_ref().unwrap_or(&table.schema.name)))
+        {
+            continue;
+        }
         let seen_by_drop = catalog.find_drop(table.schema.id);
         if let Some(discarded) = &table.discarded
             && !seen_by_drop.is_some_and(|seen| seen.covers(&seals.select_valid_commits(discarded)))
@@ -107,7 +150,7 @@ pub(crate) fn visit_conflicts(
         replica.check_expiries(table, cut)?;
         let table = replica.add_erasures(replica.add_expiries(table, cut), cut);
         let search = ConflictSearch::new(replica, &table, cut, seals, &catalog)?;
-        search.visit_conflicts(&mut visit_batch)?;
+        search.visit_conflicts(filter, &mut visit_batch)?;
     }
     Ok(())
 }
@@ -138,14 +181,17 @@ pub(crate) fn format_id(key_hash: u64, operations_hash: u64) -> String {
     format!("{key_hash:016x}{operations_hash:016x}")
 }
 
-/// Returns the row of the deletion table that deletes the conflict `id`.
-fn parse_id(id: &str) -> SqlResult<Key> {
-    let number = u128::from_str_radix(id, 16).map_err(|_| {
+/// Returns the number whose digits are [`Conflict::id`].
+pub fn parse_conflict_id(id: &str) -> SqlResult<u128> {
+    u128::from_str_radix(id, 16).map_err(|_| {
         SqlError::new(
             SqlState::INVALID_TEXT_REPRESENTATION,
             format!("invalid conflict id \"{id}\""),
         )
-    })?;
-    let key = invert_integer_hash((number >> 64) as u64);
-    Ok(vec![Value::Integer(key), Value::Integer(number as i64)])
+    })
+}
+
+/// Returns the row of the deletion table that deletes the conflict `id`.
+fn build_deletion_row(id: u128) -> Key {
+    vec![Value::Integer(invert_integer_hash((id >> 64) as u64)), Value::Integer(id as i64)]
 }

@@ -6,7 +6,7 @@ use itertools::Itertools;
 use roaring::RoaringBitmap;
 use rumordb_types::{CommitId, Seals, SqlResult, TableSchema, VersionVector};
 
-use super::{Conflict, format_id, hash_distribution_key, name_values};
+use super::{Conflict, ConflictFilter, format_id, hash_distribution_key, name_values};
 use crate::catalog::{Catalog, TableAlterations};
 use crate::encoding::hash_to_integer;
 use crate::expiry::ExpiryState;
@@ -121,18 +121,26 @@ impl<'a> ConflictSearch<'a> {
         })
     }
 
-    pub fn visit_conflicts(&self, visit_batch: &mut ConflictVisitor) -> SqlResult<()> {
+    pub fn visit_conflicts(
+        &self,
+        filter: &ConflictFilter,
+        visit_batch: &mut ConflictVisitor,
+    ) -> SqlResult<()> {
         let (schema, hash_range) = (&self.table.schema, &self.replica.partition.hash_range);
+        let is_selected = |key: &Key| {
+            let hash = hash_distribution_key(schema, key);
+            let name_key = || name_values(&self.renamed_schema, list_key_values(schema, key));
+            hash_range.contains(&hash)
+                && filter.selects_hashes(&(hash..=hash))
+                && filter.selects_key.is_none_or(|selects_key| selects_key(&name_key()))
+        };
         let mut sizer = BatchSizer::default();
         let mut visited_rows = vec![RoaringBitmap::new(); self.candidate_rows.len()];
         for (segment_index, rows) in self.candidate_rows.iter().enumerate() {
             for row_indices in &rows.iter().chunks(MAX_KEY_BATCH_SIZE) {
                 let row_indices = row_indices.collect_vec();
                 let keys = self.table.segments[segment_index].read_keys(&row_indices)?.into_iter();
-                let keys = keys
-                    .dedup()
-                    .filter(|key| hash_range.contains(&hash_distribution_key(schema, key)));
-                sizer.process_keys(schema, keys, |batch| {
+                sizer.process_keys(schema, keys.dedup().filter(is_selected), |batch| {
                     self.replay_keys(&self.select_keys(batch, &visited_rows)?, visit_batch)
                 })?;
                 visited_rows[segment_index].extend(row_indices);

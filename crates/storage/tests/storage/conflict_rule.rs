@@ -251,7 +251,7 @@ fn deleted_conflict_stays_deleted_but_a_further_lost_write_is_reported() {
     let sides = Sides::start();
     let (_, conflicts) = sides.write_concurrently(sides.build_increment(1), sides.build_set(0));
     let cut_before_deletion = sides.left.get_vector();
-    let deletion = build_conflict_deletion(&[conflicts[0].id.clone()]).unwrap();
+    let deletion = build_conflict_deletion(&[parse_conflict_id(&conflicts[0].id).unwrap()]);
     commit_at(&sides.left, 1, 30, vec![deletion]);
     exchange_commits(&sides.left, &sides.right);
     sides.right.finish_maintenance();

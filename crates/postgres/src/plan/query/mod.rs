@@ -38,7 +38,7 @@ use crate::access::Principal;
 use crate::parser::syntax::quote_name;
 use crate::protocol::DATABASE_NAME;
 use crate::session::Settings;
-use crate::system::{CatalogRows, PgTable, Signal, SystemTable, TableSizes};
+use crate::system::{CatalogRows, ConflictTable, PgTable, Signal, SystemTable, TableSizes};
 use crate::values::{
     Argument, ParameterType, Row, build_batch, build_projected_batch, describe_columns,
     format_value, list_visible_columns,
@@ -76,6 +76,8 @@ pub struct BoundQuery {
     pub instant_literals: HashSet<String>,
     /// The providers are empty, and must be filled before the plan runs.
     pub system_tables: Vec<(SystemTable, Arc<MemTable>)>,
+    /// The plan scans this in place of the provider of `system.conflicts` in `system_tables`.
+    pub conflict_table: Option<Arc<ConflictTable>>,
     /// Whether the plan holds rows of `pg_catalog` or `information_schema`.
     pub describes_catalog: bool,
     /// Whether the plan depends on [`QueryContext::table_sizes`].
@@ -132,6 +134,7 @@ impl QueryContext {
             stored_tables: relations.tables.iter().map(|(table, _)| table.clone()).collect(),
             instant_literals: planned.instant_literals,
             system_tables: resolver.system_tables.into_inner(),
+            conflict_table: resolver.conflict_table.into_inner(),
             describes_catalog: resolver.catalog_rows.get().is_some(),
             uses_table_sizes: resolver.uses_table_sizes.get(),
             signal_call,
@@ -214,6 +217,7 @@ struct Resolver<'a> {
     inputs: Vec<RecordBatch>,
     relations: &'a Relations,
     system_tables: RefCell<Vec<(SystemTable, Arc<MemTable>)>>,
+    conflict_table: OnceCell<Arc<ConflictTable>>,
     catalog_rows: OnceCell<SqlResult<CatalogRows>>,
     uses_table_sizes: Cell<bool>,
 }
@@ -225,6 +229,7 @@ impl<'a> Resolver<'a> {
             inputs,
             relations,
             system_tables: RefCell::default(),
+            conflict_table: OnceCell::new(),
             catalog_rows: OnceCell::new(),
             uses_table_sizes: Cell::new(false),
         }
@@ -243,11 +248,18 @@ impl<'a> Resolver<'a> {
 
     fn resolve_system_table(&self, table: SystemTable) -> SqlResult<Arc<dyn TableProvider>> {
         let mut tables = self.system_tables.borrow_mut();
-        if let Some((_, provider)) = tables.iter().find(|(known, _)| *known == table) {
-            return Ok(provider.clone());
+        let provider = match tables.iter().find(|(known, _)| *known == table) {
+            Some((_, provider)) => provider.clone(),
+            None => {
+                let provider = build_memory_table(build_batch(&table.list_columns(), &[])?)?;
+                tables.push((table, provider.clone()));
+                provider
+            }
+        };
+        if table == SystemTable::Conflicts {
+            let conflicts = ConflictTable::new()?;
+            return Ok(self.conflict_table.get_or_init(|| conflicts.into()).clone());
         }
-        let provider = build_memory_table(build_batch(&table.list_columns(), &[])?)?;
-        tables.push((table, provider.clone()));
         Ok(provider)
     }
 }
