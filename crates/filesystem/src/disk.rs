@@ -5,7 +5,9 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::{fs, io};
 
-use crate::{File, FileSystem};
+use rustix::io::Errno;
+
+use crate::{DiskSpace, File, FileSystem};
 
 /// The files below one directory. Each error names its absolute path.
 #[derive(Debug)]
@@ -85,11 +87,22 @@ impl FileSystem for DiskFileSystem {
         let path = self.root.join(path);
         add_path(&path, fs::remove_file(&path))
     }
+
+    fn measure_space(&self) -> Option<DiskSpace> {
+        rustix::fs::statvfs(&self.root).ok().map(|disk| DiskSpace {
+            total_byte_count: disk.f_blocks.saturating_mul(disk.f_frsize),
+            free_byte_count: disk.f_bavail.saturating_mul(disk.f_frsize),
+        })
+    }
 }
 
 impl File for DiskFile {
     fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
-        add_path(&self.path, self.file.read_exact_at(buffer, offset))
+        let classify_error = |error| match Errno::from_io_error(&error) {
+            Some(Errno::IO | Errno::BADMSG) => io::Error::new(io::ErrorKind::InvalidData, error),
+            _ => error,
+        };
+        add_path(&self.path, self.file.read_exact_at(buffer, offset).map_err(classify_error))
     }
 
     fn write_all_at(&self, data: &[u8], offset: u64) -> io::Result<()> {

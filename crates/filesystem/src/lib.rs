@@ -31,6 +31,11 @@ pub trait FileSystem: Debug + Send + Sync {
     /// Removes the file at `path`. Open handles stay readable.
     fn remove_file(&self, path: &Path) -> io::Result<()>;
 
+    /// Returns the size and the free space of the disk, if they are known.
+    fn measure_space(&self) -> Option<DiskSpace> {
+        None
+    }
+
     /// Returns the contents of the file at `path`.
     fn read_file(&self, path: &Path) -> io::Result<Vec<u8>> {
         let file = self.open_file(path)?;
@@ -50,9 +55,19 @@ pub trait FileSystem: Debug + Send + Sync {
     }
 }
 
+/// The space of a disk.
+#[derive(Clone, Copy, Debug)]
+pub struct DiskSpace {
+    /// The size of the disk.
+    pub total_byte_count: u64,
+    /// How much this process can still write.
+    pub free_byte_count: u64,
+}
+
 /// An open file.
 pub trait File: Debug + Send + Sync {
-    /// Fills `buffer` from `offset`.
+    /// Fills `buffer` from `offset`. A block that the device cannot read is an error of the kind
+    /// [`io::ErrorKind::InvalidData`], which callers treat like a wrong checksum.
     fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()>;
     /// Writes `data` at `offset`, extending the file as needed.
     fn write_all_at(&self, data: &[u8], offset: u64) -> io::Result<()>;

@@ -11,6 +11,7 @@
 mod api;
 mod batch;
 mod codec;
+mod disk_reserve;
 mod driver;
 #[cfg(test)]
 mod fuzz_tests;

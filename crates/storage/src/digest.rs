@@ -15,13 +15,9 @@ use rumordb_types::{ConflictRule, SqlResult, VersionVector};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64_with_seed, xxh3_128, xxh3_128_with_seed};
 
-use crate::catalog::CATALOG_TABLE_ID;
-use crate::conflicts::DELETION_TABLE_ID;
 use crate::encoding::{encode_value, hash_to_bytes};
-use crate::erasure::ERASURE_TABLE_ID;
-use crate::expiry::EXPIRY_TABLE_ID;
 use crate::operation::Provenance;
-use crate::replica::Replica;
+use crate::replica::{Replica, is_internal_table};
 use crate::snapshot::build_snapshot;
 use crate::stored_segment::StoredSegment;
 
@@ -44,9 +40,9 @@ pub(crate) struct ProvenanceEncoder {
 /// Returns the number of current rows of user tables.
 pub(crate) fn count_rows(replica: &Replica) -> SqlResult<u64> {
     let tables = replica.tables.iter().filter(|(id, table)| {
-        let is_internal =
-            [CATALOG_TABLE_ID, DELETION_TABLE_ID, EXPIRY_TABLE_ID, ERASURE_TABLE_ID].contains(id);
-        !is_internal && replica.catalog.find_drop(**id).is_none() && table.discarded.is_none()
+        !is_internal_table(**id)
+            && replica.catalog.find_drop(**id).is_none()
+            && table.discarded.is_none()
     });
     let tables = tables.map(|(_, table)| replica.add_expiries(table, &replica.vector));
     tables.map(|table| Ok(build_snapshot(&table, &replica.vector)?.count_rows())).sum()

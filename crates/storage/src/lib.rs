@@ -75,6 +75,7 @@ pub use expiry::{ExpiryRound, ExpirySummary, TimeProbe, TimeReport};
 pub use partitions::split_blocks;
 pub use recovery::export_stored_replica;
 pub use replay::ConflictKind;
+pub use replica::is_internal_table;
 pub use segment_delta::SegmentDelta;
 pub use snapshot::{SnapshotPart, TableSnapshot};
 pub use statistics::{TableSize, TableStatistics};

@@ -11,6 +11,7 @@ use rumordb_types::{
 };
 
 use crate::catalog::{CATALOG_TABLE_ID, Catalog, CatalogRecord};
+use crate::conflicts::DELETION_TABLE_ID;
 use crate::erasure::{ERASURE_TABLE_ID, ErasureScope, Erasures};
 use crate::expiry::{EXPIRY_TABLE_ID, Expiry, ExpirySet, Reclamation};
 use crate::operation::{Key, Provenance, Row};
@@ -215,6 +216,11 @@ impl Table {
     pub fn count_current_rows(&self) -> u64 {
         self.segments.iter().map(|segment| segment.count_current_rows()).sum()
     }
+}
+
+/// Returns whether storage itself defines the table `id`, and no user.
+pub fn is_internal_table(id: TableId) -> bool {
+    [CATALOG_TABLE_ID, DELETION_TABLE_ID, EXPIRY_TABLE_ID, ERASURE_TABLE_ID].contains(&id)
 }
 
 /// Passes each operation of `segments`, which are small, to `visit_operation`.

@@ -25,6 +25,7 @@ pub use self::priority::ThreadPriority;
 use self::threads::Threads;
 use self::transport::Transport;
 use crate::batch::{PreparedCommit, check_commit_size};
+use crate::disk_reserve::check_disk_reserve;
 use crate::protocol::{
     Access, ClientTable, CompactCut, Protocol, RecoveredState, RemoteWriters, Request, Response,
     Time, Topology, View, WriterLease,
@@ -42,6 +43,7 @@ const READINESS_TIMEOUT: Duration = Duration::from_secs(5);
 pub struct Replication {
     storage: Arc<Storage>,
     workers: Arc<Workers>,
+    file_system: Arc<dyn FileSystem>,
     network: Arc<Network>,
     clock: Arc<dyn Clock>,
     inputs: InputSender,
@@ -74,7 +76,7 @@ impl Replication {
         let mut recovered = RecoveredState::new(network.get_node_id());
         let (file_size, seed) = (options.log_file_size, rand::random());
         let workers = Workers::open(
-            file_system,
+            file_system.clone(),
             storage.clone(),
             topology.clone(),
             file_size,
@@ -109,6 +111,7 @@ impl Replication {
         Ok(Arc::new(Self {
             storage,
             workers,
+            file_system,
             network,
             clock,
             inputs,
@@ -124,6 +127,9 @@ impl Replication {
 
     /// Commits `request`, and returns once it is durable (I1).
     pub async fn commit(&self, request: CommitRequest) -> SqlResult<CommitReceipt> {
+        if let Some(space) = self.file_system.measure_space() {
+            check_disk_reserve(space, &request.mutations)?;
+        }
         let count_copies = || self.view.load().get_layout_state().compute_max_set_size();
         let commit = PreparedCommit::with_size_limit(request, self.max_commit_size, count_copies)?;
         match self.send_request(Request::Commit(commit)).await? {

@@ -36,6 +36,7 @@ use crate::batch::Batch;
 use crate::protocol::Checkpoint;
 
 const MAX_SPARE_FILE_COUNT: usize = 3;
+const DISK_BLOCK_SIZE: usize = 4096;
 
 /// One call removes this fraction of the dropped files, as a divisor. A heal drops hundreds at once,
 /// and commits share the disk.
@@ -127,8 +128,9 @@ impl CommitLog {
 
     fn recover_file(&self, name: FileName, recover: &mut impl FnMut(&LogEntry)) -> SqlResult<()> {
         // After a process crash the page cache may hold frames that are not on the disk yet.
-        self.file_system.open_file(&self.get_path(name))?.sync_data()?;
-        let bytes = self.file_system.read_file(&self.get_path(name))?;
+        let file = self.file_system.open_file(&self.get_path(name))?;
+        file.sync_data()?;
+        let bytes = read_intact_blocks(&*file, 0..file.get_length()?)?;
         let mut index = self.index.lock();
         index.add_file(name);
         let mut offset = 0;
@@ -302,8 +304,8 @@ impl CommitLog {
         after: u64,
     ) -> SqlResult<Vec<Arc<Batch>>> {
         let path = self.get_path(name);
-        let mut bytes = vec![0; (extent.offsets.end - extent.offsets.start) as usize];
-        self.file_system.open_file(&path)?.read_exact_at(&mut bytes, extent.offsets.start)?;
+        let bytes =
+            read_intact_blocks(&*self.file_system.open_file(&path)?, extent.offsets.clone())?;
         let (bytes, mut batches, mut offset) = (Bytes::from(bytes), Vec::new(), 0);
         loop {
             let frame = Frame::parse(&bytes[offset..], name.marker);
@@ -335,6 +337,25 @@ impl CommitLog {
     fn get_path(&self, name: FileName) -> PathBuf {
         self.directory.join(name.to_string())
     }
+}
+
+/// Returns the bytes of `file` in `range`, with zeros in place of the blocks that the device cannot
+/// read. Their frames then count as damaged, and the mirrors supply those commits.
+fn read_intact_blocks(file: &dyn File, range: Range<u64>) -> io::Result<Vec<u8>> {
+    let mut bytes = vec![0; (range.end - range.start) as usize];
+    if file.read_exact_at(&mut bytes, range.start).is_ok() {
+        return Ok(bytes);
+    }
+    for (block, offset) in bytes.chunks_mut(DISK_BLOCK_SIZE).zip(range.step_by(DISK_BLOCK_SIZE)) {
+        match file.read_exact_at(block, offset) {
+            Err(error) if error.kind() == io::ErrorKind::InvalidData => {
+                tracing::error!(%error, offset, "skipping an unreadable block of the commit log");
+                block.fill(0);
+            }
+            result => result?,
+        }
+    }
+    Ok(bytes)
 }
 
 fn write_zeros(file: &dyn File, range: Range<u64>) -> io::Result<()> {

@@ -10,9 +10,8 @@ use crate::harness::{
     Cluster, query_lines, query_rows, run_successfully, wait_for_lines, wait_until,
 };
 
-/// Checks that commits at node 0 fail with `expected_state` during `fault` on its disk or on all
-/// disks, that it then recovers without a restart, and that every acknowledged row is kept.
-async fn check_disk_fault(fault: &str, is_on_all_nodes: bool, expected_state: &str) {
+/// Returns a cluster with the library of `disk_faults.c`, and the directory for its links.
+async fn start_faulty_cluster() -> (Cluster, TempDir) {
     let directory = TempDir::new().unwrap();
     let library = directory.path().join("disk_faults.so");
     let source =
@@ -21,7 +20,13 @@ async fn check_disk_fault(fault: &str, is_on_all_nodes: bool, expected_state: &s
     compiler.args(["-shared", "-fPIC", "-o"]).args([&library, &source]);
     run_successfully(compiler).await;
     let environment = [("LD_PRELOAD", &*library), ("FAULT_DIRECTORY", directory.path())];
-    let cluster = Cluster::start_with_options(3, 3, 1024, &environment).await;
+    (Cluster::start_with_options(3, 3, 1024, &environment).await, directory)
+}
+
+/// Checks that commits at node 0 fail with `expected_state` during `fault` on its disk or on all
+/// disks, that it then recovers without a restart, and that every acknowledged row is kept.
+async fn check_disk_fault(fault: &str, is_on_all_nodes: bool, expected_state: &str) {
+    let (cluster, directory) = start_faulty_cluster().await;
     let (client, other_client) = (cluster.connect_client(0).await, cluster.connect_client(1).await);
     query_rows(&client, "CREATE TABLE sales (id INTEGER PRIMARY KEY)").await;
     query_rows(&client, "INSERT INTO sales VALUES (1)").await;
@@ -69,4 +74,27 @@ async fn full_disks_on_all_nodes_lose_nothing() {
 #[tokio::test]
 async fn commit_whose_sync_fails_is_not_acknowledged() {
     check_disk_fault("sync", false, "58030").await;
+}
+
+#[tokio::test]
+async fn node_with_an_unreadable_file_starts_and_recovers() {
+    let (cluster, directory) = start_faulty_cluster().await;
+    query_rows(&cluster.connect_client(0).await, "CREATE TABLE sales (id INTEGER)").await;
+    let (link, own_directory) = (directory.path().join("read"), cluster.get_node(0).data_directory);
+    for (row_count, subdirectory) in (1..).zip(["storage", "log/live"]) {
+        let client = cluster.connect_client(0).await;
+        query_rows(&client, "INSERT INTO sales VALUES (1)").await;
+        cluster.kill_nodes(&[0]).await;
+        let paths =
+            own_directory.join(subdirectory).read_dir().unwrap().map(|entry| entry.unwrap().path());
+        let log = paths.filter(|path| path.extension().is_some_and(|name| name == "log")).max();
+        _ = std::fs::remove_file(&link);
+        std::os::unix::fs::symlink(log.unwrap().canonicalize().unwrap(), &link).unwrap();
+        cluster.restart_nodes().await;
+        let client = cluster.connect_client(0).await;
+        wait_for_lines(&client, "SELECT count(*) FROM sales", &[row_count.to_string()]).await;
+        cluster.wait_until_converged().await;
+    }
+    assert!(cluster.read_log(&cluster.get_node(0)).contains("unreadable block"));
+    assert!(own_directory.join("damaged").exists());
 }

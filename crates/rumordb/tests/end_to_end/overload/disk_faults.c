@@ -1,5 +1,5 @@
-// Preloaded into nodes. While the symbolic link `full` or `sync` exists in $FAULT_DIRECTORY, writes
-// or syncs of the files below its target fail.
+// Preloaded into nodes. While the symbolic link `full`, `sync` or `read` exists in $FAULT_DIRECTORY,
+// writes, syncs or reads of the files below its target fail.
 #define _GNU_SOURCE
 #include <errno.h>
 #include <limits.h>
@@ -23,6 +23,10 @@ static int has_fault(int descriptor, const char *name, int error_number) {
 
 ssize_t pwrite64(int descriptor, const void *data, size_t size, off64_t offset) {
     return has_fault(descriptor, "full", ENOSPC) ? -1 : syscall(SYS_pwrite64, descriptor, data, size, offset);
+}
+
+ssize_t pread64(int descriptor, void *data, size_t size, off64_t offset) {
+    return has_fault(descriptor, "read", EIO) ? -1 : syscall(SYS_pread64, descriptor, data, size, offset);
 }
 
 int fdatasync(int descriptor) {
