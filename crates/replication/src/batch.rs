@@ -7,13 +7,13 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use rumordb_storage::CATALOG_TABLE_ID;
+use rumordb_storage::{CATALOG_TABLE_ID, map_on_threads};
 use rumordb_types::error::build_corruption_error;
 use rumordb_types::shared_bytes::{deserialize_bytes, share_input};
 use rumordb_types::{
     ClientId, Commit, CommitId, ConflictRule, Cut, Dependencies, Distribution, HybridTimestamp,
-    Mutation, MutationBody, OriginId, RuleContext, SqlError, SqlResult, SqlState, TableSchema,
-    VersionVector,
+    Mutation, MutationBody, Operation, OriginId, RuleContext, SqlError, SqlResult, SqlState,
+    TableSchema, VersionVector,
 };
 use serde::{Deserialize, Serialize};
 
@@ -36,6 +36,9 @@ const OPERATION_WEIGHT: u64 = 200;
 /// Smaller row operations are not worth compressing: they fill less than a disk block.
 const MIN_COMPRESSED_SIZE: usize = 2 << 10;
 
+/// A larger mutation is stored as several, so that threads can share its encoding and decoding.
+const MAX_MUTATION_OPERATION_COUNT: usize = 65_536;
+
 /// The encoding of a [`MutationBody`].
 #[derive(Debug, Serialize, Deserialize)]
 enum EncodedBody {
@@ -44,6 +47,40 @@ enum EncodedBody {
 }
 
 impl EncodedBody {
+    /// Encodes `body`, in several parts if it is large. Each part comes with its uncompressed size.
+    fn encode_parts(body: MutationBody, thread_count: usize) -> Vec<(Self, usize)> {
+        match body {
+            MutationBody::Operations(mut operations)
+                if operations.len() > MAX_MUTATION_OPERATION_COUNT =>
+            {
+                // Freeing the operations takes as long as encoding them, so the threads do that too.
+                let take_operation = |operation: &mut _| {
+                    std::mem::replace(operation, Operation::Delete { key: Vec::new() })
+                };
+                let chunks = operations.chunks_mut(MAX_MUTATION_OPERATION_COUNT).collect();
+                map_on_threads(chunks, thread_count, |chunk: &mut [_]| {
+                    Self::encode_body(
+                        &MutationBody::Operations(chunk.iter_mut().map(take_operation).collect()),
+                        false,
+                    )
+                })
+            }
+            _ => vec![Self::encode_body(&body, matches!(body, MutationBody::Operations(_)))],
+        }
+    }
+
+    fn encode_body(body: &MutationBody, may_compress: bool) -> (Self, usize) {
+        let encoded = encode_value(body);
+        let size = encoded.len();
+        if may_compress && (MIN_COMPRESSED_SIZE..=MAX_LIVE_COMMIT_SIZE).contains(&size) {
+            return (
+                Self::Lz4 { size, compressed: lz4_flex::block::compress(&encoded).into() },
+                size,
+            );
+        }
+        (Self::Plain(encoded), size)
+    }
+
     fn decode_body(&self) -> SqlResult<MutationBody> {
         const DESCRIPTION: &str = "a mutation in the commit log";
         match self {
@@ -73,13 +110,14 @@ pub struct PreparedCommit {
 impl PreparedCommit {
     /// Encodes the rows of `request`. Fails if they exceed [`MAX_COMMIT_SIZE`].
     pub fn new(request: CommitRequest) -> SqlResult<Self> {
-        Self::with_size_limit(request, MAX_COMMIT_SIZE, || 1)
+        Self::with_size_limit(request, MAX_COMMIT_SIZE, 1, || 1)
     }
 
     /// `count_copies` returns how often one message repeats the writes to replicated tables.
     pub(crate) fn with_size_limit(
         request: CommitRequest,
         size_limit: usize,
+        thread_count: usize,
         count_copies: impl FnOnce() -> usize,
     ) -> SqlResult<Self> {
         let (mut has_blocks, mut operation_count, mut size, mut replicated_size) = (false, 0, 0, 0);
@@ -89,20 +127,13 @@ impl PreparedCommit {
                 MutationBody::Operations(operations) => operation_count += operations.len() as u64,
                 _ => has_blocks = true,
             }
-            let encoded = encode_value(&body);
-            size += encoded.len();
-            if schema.distribution == Distribution::Replicated {
-                replicated_size += encoded.len();
+            for (body, part_size) in EncodedBody::encode_parts(body, thread_count) {
+                size += part_size;
+                if schema.distribution == Distribution::Replicated {
+                    replicated_size += part_size;
+                }
+                mutations.push((schema.clone(), body));
             }
-            let is_compressed = matches!(body, MutationBody::Operations(_))
-                && (MIN_COMPRESSED_SIZE..=MAX_LIVE_COMMIT_SIZE).contains(&encoded.len());
-            let body = if is_compressed {
-                let compressed = lz4_flex::block::compress(&encoded).into();
-                EncodedBody::Lz4 { size: encoded.len(), compressed }
-            } else {
-                EncodedBody::Plain(encoded)
-            };
-            mutations.push((schema, body));
         }
         check_commit_size(size, size_limit)?;
         if replicated_size > 0 {
@@ -122,6 +153,13 @@ impl PreparedCommit {
     pub(crate) fn is_catalog_change(&self) -> bool {
         self.mutations.iter().any(|(schema, _)| schema.id == CATALOG_TABLE_ID)
     }
+}
+
+/// Returns whether encoding `request` would delay the other tasks of its thread.
+pub(crate) fn has_large_mutation(request: &CommitRequest) -> bool {
+    request.mutations.iter().any(|mutation| {
+        matches!(&mutation.body, MutationBody::Operations(all) if all.len() > MAX_MUTATION_OPERATION_COUNT)
+    })
 }
 
 /// Fails with SQLSTATE 54000 if encoded writes of `size` bytes exceed `size_limit`.
@@ -272,22 +310,38 @@ impl Batch {
         last_sequences.into_iter().map(|(client, sequence)| (client, self.build_token(sequence)))
     }
 
-    /// Decodes the commits in `(after, up_to]`, each with its weight.
-    pub(crate) fn decode_commits(
+    /// Decodes the commits in `(after, up_to]`, and returns each one's weight and the results of
+    /// `convert`. That gets a whole commit, or on `thread_count` threads the parts of a large one.
+    pub(crate) fn decode_commits<R: Send>(
         &self,
-        after: u64,
-        up_to: u64,
-    ) -> impl Iterator<Item = SqlResult<(Commit, u64)>> {
-        self.list_records()
-            .filter(move |&(sequence, _)| after < sequence && sequence <= up_to)
-            .map(|(sequence, record)| Ok((self.decode_commit(sequence, record)?, record.weight)))
+        (after, up_to): (u64, u64),
+        thread_count: usize,
+        convert: impl Fn(Commit) -> SqlResult<R> + Sync,
+    ) -> impl Iterator<Item = SqlResult<(u64, Vec<R>)>> {
+        let records =
+            self.list_records().filter(move |&(sequence, _)| after < sequence && sequence <= up_to);
+        records.map(move |(sequence, record)| {
+            let part_count =
+                record.weight / (MAX_MUTATION_OPERATION_COUNT as u64 * OPERATION_WEIGHT);
+            let part_length = record.mutations.len().div_ceil(part_count.max(1) as usize);
+            let parts = record.mutations.chunks(part_length.max(1)).collect();
+            let results = map_on_threads(parts, thread_count, |mutations| {
+                convert(self.decode_commit(sequence, record, mutations)?)
+            });
+            Ok((record.weight, results.into_iter().collect::<SqlResult<_>>()?))
+        })
     }
 
     fn list_records(&self) -> impl Iterator<Item = (u64, &Record)> {
         (self.from.saturating_add(1)..=u64::MAX).zip(&self.records)
     }
 
-    fn decode_commit(&self, sequence: u64, record: &Record) -> SqlResult<Commit> {
+    fn decode_commit(
+        &self,
+        sequence: u64,
+        record: &Record,
+        mutations: &[(usize, EncodedBody)],
+    ) -> SqlResult<Commit> {
         let id = CommitId { origin: self.origin, sequence };
         let build_index_error =
             || build_corruption_error(&format!("commit {id}"), "an index is out of range");
@@ -314,7 +368,7 @@ impl Batch {
                 other_origins: vector.clone(),
                 rule,
             },
-            mutations: record.mutations.iter().map(decode_mutation).collect::<SqlResult<_>>()?,
+            mutations: mutations.iter().map(decode_mutation).collect::<SqlResult<_>>()?,
         })
     }
 }

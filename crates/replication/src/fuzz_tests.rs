@@ -19,7 +19,7 @@ fn fuzz_peer_messages() {
     let decode = |input: &[u8]| {
         let message = Message::decode(input).ok()?;
         if let Message::Mirror { batch, .. } = &message {
-            batch.decode_commits(0, u64::MAX).for_each(drop);
+            batch.decode_commits((0, u64::MAX), 1, Ok).for_each(drop);
         }
         Some(message.encode())
     };
@@ -69,7 +69,7 @@ fn fuzz_log_frames() {
         let log =
             CommitLog::open(disk.clone(), "log".into(), LOG_FILE_SIZE, 1, recover_entry).ok()?;
         for batch in log.read_batches(OriginId(1), 1, u64::MAX, u64::MAX).unwrap_or_default() {
-            batch.decode_commits(0, u64::MAX).for_each(drop);
+            batch.decode_commits((0, u64::MAX), 1, Ok).for_each(drop);
         }
         (entry_count > 0).then_some(())
     });

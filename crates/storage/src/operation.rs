@@ -1,9 +1,8 @@
 //! Operations in their stored form: a row of a segment, and the action that a commit did with it.
 
-use rumordb_types::array::build_array;
 use rumordb_types::{
-    Assignment, AssignmentAction, Commit, CommitId, Dependencies, HybridTimestamp, Operation,
-    SqlError, SqlResult, TableSchema, Value,
+    Assignment, AssignmentAction, ColumnId, Commit, CommitId, Dependencies, HybridTimestamp,
+    Operation, SqlError, SqlResult, TableSchema, Value,
 };
 use serde::{Deserialize, Serialize};
 
@@ -92,11 +91,6 @@ impl Action {
                 values.len()
             )));
         }
-        if let Self::Upsert(assignments) | Self::Update(assignments) = &action {
-            assignments
-                .iter()
-                .try_for_each(|assignment| validate_assignment(assignment, schema))?;
-        }
         Ok((action, values))
     }
 
@@ -146,16 +140,11 @@ pub(crate) fn extract_key(row: &[Value], schema: &TableSchema) -> Key {
     schema.primary_key.iter().map(|&index| row[index].clone()).collect()
 }
 
-fn validate_assignment(assignment: &Assignment, schema: &TableSchema) -> SqlResult<()> {
-    let index = schema.find_column_by_id(assignment.column);
-    let Some(index) = index.filter(|index| !schema.primary_key.contains(index)) else {
-        return Err(SqlError::internal(format!(
-            "table \"{}\" has no assignable column {}",
-            schema.name, assignment.column
-        )));
-    };
-    if let AssignmentAction::Set(value) = &assignment.action {
-        build_array(schema.columns[index].column_type, [value])?;
-    }
-    Ok(())
+/// Returns the index of `column`, and fails unless that is a column of `schema` outside its key.
+pub(crate) fn find_assignable_column(schema: &TableSchema, column: ColumnId) -> SqlResult<usize> {
+    let index =
+        schema.find_column_by_id(column).filter(|index| !schema.primary_key.contains(index));
+    index.ok_or_else(|| {
+        SqlError::internal(format!("table \"{}\" has no assignable column {column}", schema.name))
+    })
 }

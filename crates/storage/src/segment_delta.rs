@@ -3,24 +3,24 @@
 //! The holder of a log encodes a large delta once, and each replica logs and keeps those bytes. A
 //! replica encodes small deltas itself, those of all origins together.
 
-use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use rumordb_segment::Segment;
+use rumordb_types::array::build_array;
 use rumordb_types::{
-    Block, Commit, CommitId, Delta, Mutation, MutationBody, Operation, OriginId, PartitionId,
-    SqlError, SqlResult, TableSchema, Value, VersionVector,
+    Assignment, AssignmentAction, Block, Commit, CommitId, Delta, Mutation, MutationBody,
+    Operation, OriginId, PartitionId, SqlError, SqlResult, TableSchema, Value, VersionVector,
 };
 use serde::{Deserialize, Serialize};
 
 use crate::catalog::validate_schema;
 use crate::commit_index::{CommitIndexDescriptor, CommitIndexWriter};
 use crate::expiry::Reclamation;
-use crate::operation::{Action, CommitHeader, Provenance};
-use crate::parallel::map_in_parallel;
-use crate::stored_segment::{SegmentKind, encode_rows};
+use crate::operation::{Action, CommitHeader, Provenance, find_assignable_column};
+use crate::parallel::map_on_threads;
+use crate::stored_segment::{SegmentKind, encode_keys, encode_rows};
 
 /// The highest row count of a segment that is built from row operations.
 const MAX_PENDING_ROW_COUNT: usize = 65_536;
@@ -64,13 +64,16 @@ struct TableEncoder<'a> {
     schema: &'a Arc<TableSchema>,
     inserted: PendingRows<'a>,
     history: PendingRows<'a>,
+    /// The values that the pending operations assign, by column index. Their types are checked together.
+    assigned_values: BTreeMap<usize, Vec<&'a Value>>,
     /// The commit of the previous operation, with the ordinal of its next one.
     next_ordinal: Option<(CommitId, u64)>,
 }
 
 #[derive(Default)]
 struct PendingRows<'a> {
-    rows: Vec<Cow<'a, [Value]>>,
+    /// Whole rows, or for a history only keys.
+    rows: Vec<&'a [Value]>,
     commits: CommitIndexWriter,
 }
 
@@ -131,8 +134,8 @@ impl SegmentDelta {
 
 impl<'a> TableEncoder<'a> {
     fn new(schema: &'a Arc<TableSchema>) -> Self {
-        let (segments, inserted, history) = Default::default();
-        Self { segments, schema, inserted, history, next_ordinal: None }
+        let (segments, inserted, history, assigned_values) = Default::default();
+        Self { segments, schema, inserted, history, assigned_values, next_ordinal: None }
     }
 
     fn add_mutation(
@@ -180,16 +183,18 @@ impl<'a> TableEncoder<'a> {
         let first_ordinal = self.allocate_ordinals(commit, sorted.len() as u64);
         let ordinals = (first_ordinal..).step_by(MAX_PENDING_ROW_COUNT);
         let chunks: Vec<_> = sorted.chunks(MAX_PENDING_ROW_COUNT).zip(ordinals).collect();
-        let encode_chunk = |&(operations, ordinal): &(&[&'a Operation], u64)| -> SqlResult<_> {
+        let encode_chunk = |(operations, ordinal): (&[&'a Operation], u64)| -> SqlResult<_> {
+            // Each operation clones this vector, so threads must not share its reference count.
+            let mut dependencies = commit.dependencies.clone();
+            Arc::make_mut(&mut dependencies.other_origins);
+            let commit = &Commit { dependencies, mutations: Vec::new(), ..*commit };
             let mut encoder =
                 Self { next_ordinal: Some((commit.id, ordinal)), ..Self::new(schema) };
             operations.iter().try_for_each(|operation| encoder.add_operation(commit, operation))?;
             encoder.flush_pending_rows().map(|()| encoder.segments)
         };
-        for chunks in chunks.chunks(thread_count.max(1)) {
-            for segments in map_in_parallel(chunks, encode_chunk) {
-                self.segments.extend(segments?);
-            }
+        for segments in map_on_threads(chunks, thread_count, encode_chunk) {
+            self.segments.extend(segments?);
         }
         Ok(())
     }
@@ -197,17 +202,19 @@ impl<'a> TableEncoder<'a> {
     fn add_operation(&mut self, commit: &Commit, operation: &'a Operation) -> SqlResult<()> {
         let (action, values) = Action::split_operation(operation, self.schema)?;
         let provenance = self.allocate_provenance(commit, action, 1);
-        let pending = if provenance.action.has_row() {
-            self.inserted.rows.push(Cow::Borrowed(values));
-            &mut self.inserted
-        } else {
-            let mut row = vec![Value::Null; self.schema.columns.len()];
-            for (&index, value) in self.schema.primary_key.iter().zip(values) {
-                row[index] = value.clone();
+        if let Operation::Upsert { assignments, .. } | Operation::Update { assignments, .. } =
+            operation
+        {
+            for Assignment { column, action } in assignments {
+                let index = find_assignable_column(self.schema, *column)?;
+                if let AssignmentAction::Set(value) = action {
+                    self.assigned_values.entry(index).or_default().push(value);
+                }
             }
-            self.history.rows.push(Cow::Owned(row));
-            &mut self.history
-        };
+        }
+        let pending =
+            if provenance.action.has_row() { &mut self.inserted } else { &mut self.history };
+        pending.rows.push(values);
         pending.commits.append_rows(provenance, 1)?;
         if pending.rows.len() == MAX_PENDING_ROW_COUNT {
             self.flush_pending_rows()?;
@@ -253,13 +260,19 @@ impl<'a> TableEncoder<'a> {
     }
 
     fn flush_pending_rows(&mut self) -> SqlResult<()> {
+        for (index, values) in std::mem::take(&mut self.assigned_values) {
+            build_array(self.schema.columns[index].column_type, values)?;
+        }
         for (kind, pending) in
             [(SegmentKind::Inserted, &mut self.inserted), (SegmentKind::History, &mut self.history)]
         {
             let PendingRows { rows, commits } = std::mem::take(pending);
             if !rows.is_empty() {
-                let (data, commits) = (encode_rows(self.schema, &rows)?, commits.finish_index()?);
-                let schema = self.schema.clone();
+                let data = match kind {
+                    SegmentKind::History => encode_keys(self.schema, &rows)?,
+                    _ => encode_rows(self.schema, &rows)?,
+                };
+                let (schema, commits) = (self.schema.clone(), commits.finish_index()?);
                 self.segments.push(NewSegment { kind, schema, data, commits, is_block: false });
             }
         }

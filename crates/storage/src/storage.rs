@@ -24,6 +24,7 @@ use crate::ingest::Ingestion;
 use crate::log::LogWriter;
 use crate::lookup::look_up_rows;
 use crate::maintenance::Maintenance;
+use crate::parallel::map_on_threads;
 use crate::replica::Replica;
 use crate::segment_delta::SegmentDelta;
 use crate::snapshot::{TableSnapshot, build_snapshot};
@@ -140,6 +141,20 @@ impl Storage {
             [(delta, delta.from)],
             self.options.thread_count,
         )
+    }
+
+    /// Does the same for each of `deltas`. Several are encoded and freed at the same time.
+    pub fn encode_deltas(&self, deltas: Vec<Delta>) -> SqlResult<Vec<SegmentDelta>> {
+        let threads_per_delta = (self.options.thread_count / deltas.len().max(1)).max(1);
+        let encoded = map_on_threads(deltas, self.options.thread_count, |delta| {
+            SegmentDelta::encode_deltas(delta.partition, [(&delta, delta.from)], threads_per_delta)
+        });
+        encoded.into_iter().collect()
+    }
+
+    /// Returns the number of threads that may work on one large commit.
+    pub fn get_thread_count(&self) -> usize {
+        self.options.thread_count
     }
 
     /// Applies deltas of both forms as [`Self::apply_deltas`] does. The outcomes of `row_deltas`

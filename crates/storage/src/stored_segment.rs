@@ -3,7 +3,7 @@
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
-use arrow::array::ArrayRef;
+use arrow::array::{ArrayRef, new_null_array};
 use bytes::Bytes;
 use itertools::Itertools;
 use roaring::RoaringBitmap;
@@ -293,12 +293,36 @@ pub(crate) fn convert_to_arrays(
 /// Returns the bytes of a segment with `rows`, which have the columns of `schema`.
 pub(crate) fn encode_rows(schema: &TableSchema, rows: &[impl AsRef<[Value]>]) -> SqlResult<Bytes> {
     let schema = SegmentSchema::from(schema);
-    let mut writer = SegmentWriter::for_memory(schema.clone());
+    encode_in_parts(schema.clone(), rows, |rows| convert_to_arrays(&schema.columns, rows))
+}
+
+/// Does the same for rows that have `keys`, and NULL in all other columns.
+pub(crate) fn encode_keys(schema: &TableSchema, keys: &[&[Value]]) -> SqlResult<Bytes> {
+    encode_in_parts(SegmentSchema::from(schema), keys, |keys| {
+        let key_arrays = convert_to_arrays(&list_key_columns(schema), keys)?;
+        let build_column = |(index, column): (usize, &ColumnDefinition)| match schema
+            .primary_key
+            .iter()
+            .position(|&key_index| key_index == index)
+        {
+            Some(position) => key_arrays[position].clone(),
+            None => new_null_array(&column.column_type.to_arrow(), keys.len()),
+        };
+        Ok(schema.columns.iter().enumerate().map(build_column).collect())
+    })
+}
+
+fn encode_in_parts<T: AsRef<[Value]>>(
+    schema: SegmentSchema,
+    rows: &[T],
+    build_arrays: impl Fn(&[T]) -> SqlResult<Vec<ArrayRef>>,
+) -> SqlResult<Bytes> {
+    let mut writer = SegmentWriter::for_memory(schema);
     let (mut start, mut byte_count) = (0, 0);
     for (index, row) in rows.iter().enumerate() {
         byte_count += row.as_ref().iter().map(measure_heap_size).sum::<usize>();
         if byte_count >= MAX_ARRAY_BYTE_COUNT || index + 1 == rows.len() {
-            writer.append_rows(&convert_to_arrays(&schema.columns, &rows[start..=index])?)?;
+            writer.append_rows(&build_arrays(&rows[start..=index])?)?;
             (start, byte_count) = (index + 1, 0);
         }
     }

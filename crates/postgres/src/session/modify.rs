@@ -8,9 +8,12 @@
 use std::collections::HashSet;
 use std::sync::Arc;
 
-use arrow::array::{AsArray, RecordBatch};
+use arrow::array::{AsArray, BooleanArray, RecordBatch};
+use arrow::compute::filter_record_batch;
+use arrow::row::{RowConverter, SortField};
 use datafusion::sql::sqlparser::ast;
 use futures::{StreamExt, TryStreamExt};
+use itertools::Itertools;
 use rumordb_sql::assign_array_in_zone;
 use rumordb_types::{
     Assignment, MutationBody, Operation, SqlError, SqlResult, SqlState, TableSchema, Value,
@@ -19,7 +22,7 @@ use rumordb_types::{
 use super::insert::{Writes, yield_periodically};
 use super::memory::Reservation;
 use super::write_buffer::{check_transaction_size, measure_operations, measure_values};
-use super::{Arguments, Outcome, Session};
+use super::{Arguments, BatchStream, Outcome, Session};
 use crate::plan::{AssignmentPlan, Bindings, ModifyPlan};
 use crate::values::{
     Argument, Row, apply_assignments, build_projected_batch, check_assigned_columns,
@@ -196,30 +199,23 @@ impl Session {
         let schema = returned_schema.clone();
         let Bindings { transaction_timestamp, time_zone, .. } = self.build_bindings(arguments);
         let (plan, arguments) = (plan.clone(), arguments.clone());
-        // A join can return a row several times. PostgreSQL modifies it once.
-        let mut modified_keys = HashSet::new();
-        let convert_batch = move |batch: SqlResult<RecordBatch>| {
+        let batches = if plan.has_join { remove_repeated_keys(&plan, batches) } else { batches };
+        let convert_batch = move |batch: &RecordBatch| {
             let bindings = Bindings {
                 arguments: &arguments,
                 transaction_timestamp,
                 time_zone,
                 excluded_row: &[],
             };
-            Modification::from_batch(
-                &plan,
-                &schema,
-                &bindings,
-                &batch?,
-                &dependent_columns,
-                &mut modified_keys,
-            )
+            let part =
+                Modification::from_batch(&plan, &schema, &bindings, batch, &dependent_columns)?;
+            Ok((part.measure_writes(), part))
         };
-        let mut parts = self.node.run_stream(batches.map(convert_batch).boxed());
+        let mut parts = self.node.convert_stream(batches, convert_batch);
         let mut modification = Modification::default();
         let (mut reservation, mut byte_count) = (Reservation::default(), 0);
-        while let Some(Modification { writes, moved_rows }) = parts.try_next().await? {
-            byte_count += measure_operations(&writes.operations) + measure_operations(&moved_rows);
-            byte_count += writes.returned_rows.iter().map(|row| measure_values(row)).sum::<usize>();
+        while let Some((size, Modification { writes, moved_rows })) = parts.try_next().await? {
+            byte_count += size;
             self.reserve_statement_memory(&mut reservation, byte_count)?;
             modification.writes.operations.extend(writes.operations);
             modification.writes.returned_rows.extend(writes.returned_rows);
@@ -230,14 +226,21 @@ impl Session {
 }
 
 impl Modification {
-    /// Converts a batch of the plan's query, except for the rows whose key is in `modified_keys`.
+    /// Returns the approximate size in memory.
+    fn measure_writes(&self) -> usize {
+        let returned_sizes = self.writes.returned_rows.iter().map(|row| measure_values(row));
+        measure_operations(&self.writes.operations)
+            + measure_operations(&self.moved_rows)
+            + returned_sizes.sum::<usize>()
+    }
+
+    /// Converts a batch of the plan's query.
     fn from_batch(
         plan: &ModifyPlan,
         schema: &TableSchema,
         bindings: &Bindings,
         batch: &RecordBatch,
         dependent_columns: &[usize],
-        modified_keys: &mut HashSet<EncodedKey>,
     ) -> SqlResult<Self> {
         let (plans, joined_columns) =
             (plan.get_assignments(), plan.table.schema.columns.len()..schema.columns.len());
@@ -268,17 +271,15 @@ impl Modification {
             for (column, value) in joined_columns.clone().rev().zip(values.by_ref().rev()) {
                 old_row[column] = value;
             }
-            if !plan.has_join || modified_keys.insert(encode_key(schema, &old_row)?) {
-                let assignments = AssignmentPlan::bind_list(
-                    plans,
-                    schema,
-                    bindings,
-                    &old_row,
-                    values,
-                    dependent_columns,
-                )?;
-                modification.add_row(plan, old_row, assignments)?;
-            }
+            let assignments = AssignmentPlan::bind_list(
+                plans,
+                schema,
+                bindings,
+                &old_row,
+                values,
+                dependent_columns,
+            )?;
+            modification.add_row(plan, old_row, assignments)?;
         }
         Ok(modification)
     }
@@ -317,15 +318,32 @@ enum EncodedKey {
     Allocated(Box<[u8]>),
 }
 
-fn encode_key(schema: &TableSchema, row: &Row) -> SqlResult<EncodedKey> {
-    let key: Vec<_> = schema.primary_key.iter().map(|&column| &row[column]).collect();
-    let bytes = postcard::to_vec(&key).map_err(|error| SqlError::internal(error.to_string()))?;
-    let mut inline = [0; 23];
-    let Some(prefix) = inline.get_mut(..bytes.len()) else {
-        return Ok(EncodedKey::Allocated(bytes.into()));
+impl EncodedKey {
+    fn new(bytes: &[u8]) -> Self {
+        let mut inline = [0; 23];
+        let Some(prefix) = inline.get_mut(..bytes.len()) else {
+            return Self::Allocated(bytes.into());
+        };
+        prefix.copy_from_slice(bytes);
+        Self::Inline(inline)
+    }
+}
+
+/// Keeps the first row of each key in `batches`, the result of the query of `plan`. A join can
+/// return a row several times, and PostgreSQL modifies it once.
+fn remove_repeated_keys(plan: &ModifyPlan, batches: BatchStream) -> BatchStream {
+    let is_key_column = |column| plan.table.schema.primary_key.contains(column);
+    let key_columns: Vec<_> = plan.read_columns.iter().positions(is_key_column).collect();
+    let mut modified_keys = HashSet::new();
+    let filter_batch = move |batch: SqlResult<RecordBatch>| {
+        let batch = batch?;
+        let keys = batch.project(&key_columns)?;
+        let fields = keys.columns().iter().map(|array| SortField::new(array.data_type().clone()));
+        let keys = RowConverter::new(fields.collect())?.convert_columns(keys.columns())?;
+        let mask = keys.iter().map(|key| Some(modified_keys.insert(EncodedKey::new(key.data()))));
+        Ok(filter_record_batch(&batch, &BooleanArray::from_iter(mask))?)
     };
-    prefix.copy_from_slice(&bytes);
-    Ok(EncodedKey::Inline(inline))
+    batches.map(filter_batch).boxed()
 }
 
 /// Returns the row that has `values` in `columns`, and NULL in all others.

@@ -130,8 +130,17 @@ impl Replication {
         if let Some(space) = self.file_system.measure_space() {
             check_disk_reserve(space, &request.mutations)?;
         }
-        let count_copies = || self.view.load().get_layout_state().compute_max_set_size();
-        let commit = PreparedCommit::with_size_limit(request, self.max_commit_size, count_copies)?;
+        let (view, is_large) = (self.view.clone(), crate::batch::has_large_mutation(&request));
+        let (size_limit, thread_count) = (self.max_commit_size, self.storage.get_thread_count());
+        let count_copies = move || view.load().get_layout_state().compute_max_set_size();
+        let prepare_commit = move || {
+            PreparedCommit::with_size_limit(request, size_limit, thread_count, count_copies)
+        };
+        let commit = match is_large {
+            true => (tokio::task::spawn_blocking(prepare_commit).await)
+                .map_err(|error| SqlError::internal(error.to_string()))??,
+            false => prepare_commit()?,
+        };
         match self.send_request(Request::Commit(commit)).await? {
             Response::Committed(receipt) => Ok(receipt),
             other => Err(SqlError::internal(format!("a commit got the response {other:?}"))),

@@ -5,13 +5,18 @@
 
 use std::collections::BTreeMap;
 
-use rumordb_storage::{Storage, split_blocks};
-use rumordb_types::{Commit, Delta, Layout, NodeId, OriginId, PartitionId, SqlResult};
+use rumordb_storage::{SegmentDelta, Storage, split_blocks};
+use rumordb_types::{
+    Commit, Delta, Layout, MutationBody, NodeId, OriginId, PartitionId, SqlResult,
+};
 
 use super::{PushPrefixes, report_failure};
 use crate::codec::{CompressedDeltas, encode_value};
 use crate::log::CommitLog;
 use crate::protocol::{Lane, SetId, Topology};
+
+/// The weight of a range from which on several threads encode its partitions.
+const MIN_PARALLEL_WEIGHT: u64 = 16 << 20;
 
 /// Asks for the deltas of `origin` up to sequence `up_to`, for each of `destinations`.
 #[derive(Debug)]
@@ -62,6 +67,8 @@ struct SplitRange {
     from: u64,
     weights: Vec<u64>,
     parts: BTreeMap<PartitionId, Vec<Commit>>,
+    /// The deltas of the whole range that are encoded already. `parts` lacks their commits.
+    encoded_deltas: BTreeMap<PartitionId, SegmentDelta>,
 }
 
 impl DeltaBuilder<'_> {
@@ -77,7 +84,9 @@ impl DeltaBuilder<'_> {
         let mut results = Vec::new();
         for (index, &destination) in destinations.iter().enumerate() {
             if destination.after >= range.get_end() {
-                let result = self.split_range(destination.after, weight_limit);
+                let result = self
+                    .split_range(destination.after, weight_limit)
+                    .and_then(|range| self.encode_large_range(range, &destinations[index..]));
                 range = report_failure("reading the commit log", result).unwrap_or_default();
             }
             let is_last_use =
@@ -92,18 +101,54 @@ impl DeltaBuilder<'_> {
 
     fn split_range(&self, after: u64, weight_limit: u64) -> SqlResult<SplitRange> {
         let mut range = SplitRange { from: after, ..SplitRange::default() };
+        let layout = self.layout;
+        let split_commit = |mut commit: Commit| {
+            commit.mutations.iter_mut().try_for_each(|mutation| split_blocks(mutation, layout))?;
+            Ok(commit.split_by_partition(layout))
+        };
         for batch in self.log.read_batches(self.origin, after, self.up_to, weight_limit)? {
-            for decoded in batch.decode_commits(range.get_end(), self.up_to) {
-                let (mut commit, weight) = decoded?;
-                for mutation in &mut commit.mutations {
-                    split_blocks(mutation, self.layout)?;
-                }
+            let (sequences, thread_count) =
+                ((range.get_end(), self.up_to), self.storage.get_thread_count());
+            for decoded in batch.decode_commits(sequences, thread_count, split_commit) {
+                let (weight, parts) = decoded?;
                 range.weights.push(weight);
-                for (partition, part) in commit.split_by_partition(self.layout) {
-                    range.parts.entry(partition).or_default().push(part);
+                for (partition, part) in parts.into_iter().flatten() {
+                    append_part(range.parts.entry(partition).or_default(), part);
                 }
             }
         }
+        Ok(range)
+    }
+
+    /// Encodes the partitions of a large `range` together, if `destinations` need all of it or none.
+    fn encode_large_range(
+        &self,
+        mut range: SplitRange,
+        destinations: &[Destination],
+    ) -> SqlResult<SplitRange> {
+        let (from, to) = (range.from, range.get_end());
+        let destinations = destinations.iter().filter(|destination| destination.after < to);
+        if range.weights.iter().sum::<u64>() < MIN_PARALLEL_WEIGHT
+            || destinations.clone().any(|destination| destination.after != from)
+        {
+            return Ok(range);
+        }
+        let mut deltas = Vec::new();
+        for &partition in
+            destinations.flat_map(|found| &self.topology.get_set(found.set).partitions)
+        {
+            let commits = range.parts.remove(&partition).unwrap_or_default();
+            let delta = Delta { partition, origin: self.origin, from, to, commits };
+            if self.storage.prefers_segments(&delta) {
+                deltas.push(delta);
+            } else {
+                range.parts.insert(partition, delta.commits);
+            }
+        }
+        let partitions: Vec<_> = deltas.iter().map(|delta| delta.partition).collect();
+        range
+            .encoded_deltas
+            .extend(partitions.into_iter().zip(self.storage.encode_deltas(deltas)?));
         Ok(range)
     }
 
@@ -119,7 +164,9 @@ impl DeltaBuilder<'_> {
             commits.retain(|commit| commit.id.sequence > after);
             Delta { partition, origin: self.origin, from: after, to, commits }
         };
-        let deltas = self.topology.get_set(set).partitions.iter().map(build_delta);
+        let partitions = self.topology.get_set(set).partitions.iter();
+        let deltas =
+            partitions.clone().filter(|id| !range.encoded_deltas.contains_key(id)).map(build_delta);
         let (large, small): (Vec<_>, Vec<_>) =
             deltas.partition(|delta| self.storage.prefers_segments(delta));
         let payload = match is_confirmed {
@@ -134,6 +181,9 @@ impl DeltaBuilder<'_> {
                 .iter()
                 .map(|delta| self.storage.encode_delta(delta))
                 .collect::<SqlResult<_>>()?;
+            payload
+                .segment_deltas
+                .extend(partitions.filter_map(|id| range.encoded_deltas.get(id).cloned()));
             Ok(payload)
         });
         if !is_last_use {
@@ -148,5 +198,24 @@ impl DeltaBuilder<'_> {
 impl SplitRange {
     fn get_end(&self) -> u64 {
         self.from + self.weights.len() as u64
+    }
+}
+
+/// Appends `part` to `commits`. If it continues the last one, their operations become one mutation
+/// again, which storage then sorts by key as a whole.
+fn append_part(commits: &mut Vec<Commit>, part: Commit) {
+    let Some(commit) = commits.last_mut().filter(|commit| commit.id == part.id) else {
+        return commits.push(part);
+    };
+    for mut mutation in part.mutations {
+        if let Some(last) =
+            commit.mutations.last_mut().filter(|last| last.schema == mutation.schema)
+            && let (MutationBody::Operations(earlier), MutationBody::Operations(later)) =
+                (&mut last.body, &mut mutation.body)
+        {
+            earlier.append(later);
+        } else {
+            commit.mutations.push(mutation);
+        }
     }
 }

@@ -4,6 +4,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use itertools::Itertools;
 use roaring::RoaringBitmap;
 use rumordb_segment::KeyMatch;
 use rumordb_types::error::build_corruption_error;
@@ -186,5 +187,5 @@ impl Changes {
 
 fn build_bitmap(mut rows: Vec<u32>) -> RoaringBitmap {
     rows.sort_unstable();
-    rows.into_iter().collect()
+    RoaringBitmap::from_sorted_iter(rows.into_iter().dedup()).expect("the rows are sorted")
 }
