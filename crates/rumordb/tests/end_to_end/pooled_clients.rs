@@ -87,14 +87,12 @@ async fn updates_and_deletions_right_after_a_heal_find_the_rows_of_the_other_sid
     ];
     let pool = join_all(statements.map(|_| cluster.connect_client(0))).await;
     // The backlog grows until the statements start before it has been reconciled.
-    for key in [40_000, 160_000, 640_000] {
+    for key in [20_000, 80_000, 320_000] {
         cluster.partition_network(&[0, 3]).await;
-        copy_lines(
-            &far,
-            "stock",
-            (key + 5..2 * key).map(|id| format!("{id}\t{}\n", rand::random::<i32>())),
-        )
-        .await;
+        // With a backlog on both sides, no replica can serve both until it has been reconciled.
+        let format_line = |id| format!("{id}\t{}\n", rand::random::<i32>());
+        copy_lines(&far, "stock", (key + 5..2 * key).map(format_line)).await;
+        copy_lines(&analyst, "stock", (-2 * key..-key).map(format_line)).await;
         let rows = (1..=4).map(|offset| format!("({}, 10)", key + offset)).join(", ");
         query_rows(&far, &format!("INSERT INTO stock VALUES {rows}")).await;
         let sql =
