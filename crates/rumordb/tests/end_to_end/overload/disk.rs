@@ -10,10 +10,12 @@ use crate::harness::{
     Cluster, query_lines, query_rows, run_successfully, wait_for_lines, wait_until,
 };
 
+const LIBRARY_NAME: &str = "disk_faults.so";
+
 /// Returns a cluster with the library of `disk_faults.c`, and the directory for its links.
 async fn start_faulty_cluster() -> (Cluster, TempDir) {
     let directory = TempDir::new().unwrap();
-    let library = directory.path().join("disk_faults.so");
+    let library = directory.path().join(LIBRARY_NAME);
     let source =
         Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/end_to_end/overload/disk_faults.c");
     let mut compiler = Command::new("cc");
@@ -90,7 +92,10 @@ async fn node_with_an_unreadable_file_starts_and_recovers() {
         let log = paths.filter(|path| path.extension().is_some_and(|name| name == "log")).max();
         _ = std::fs::remove_file(&link);
         std::os::unix::fs::symlink(log.unwrap().canonicalize().unwrap(), &link).unwrap();
-        cluster.restart_nodes().await;
+        let mut restart = cluster.build_cluster_command("start");
+        restart.env("LD_PRELOAD", directory.path().join(LIBRARY_NAME));
+        restart.env("FAULT_DIRECTORY", directory.path());
+        run_successfully(restart).await;
         let client = cluster.connect_client(0).await;
         wait_for_lines(&client, "SELECT count(*) FROM sales", &[row_count.to_string()]).await;
         cluster.wait_until_converged().await;
