@@ -18,13 +18,14 @@ mod entry;
 mod mutations;
 mod names;
 mod node_catalog;
+mod replay;
 mod retention;
 mod schemas;
 mod table;
 mod table_changes;
 mod view;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 pub use access::{
@@ -39,24 +40,20 @@ pub use dump::{
     CatalogDump, GrantDump, RelationDump, RetentionDump, RoleDump, SchemaDump, TableDump,
 };
 pub(crate) use entry::{CatalogRecord, build_entry_mutation, build_entry_schema, parse_entry_row};
-use itertools::Itertools;
+use imbl::{OrdMap, OrdSet};
 pub use mutations::NewRelation;
 pub use names::{PUBLIC_SCHEMA, RelationName};
 pub use retention::{RetentionPeriod, RetentionPolicy};
-use rumordb_types::{ColumnId, CommitId, Cut, Mutation, Seals, SqlResult, TableId, VersionVector};
+use rumordb_types::{CommitId, Cut, Mutation, TableId, VersionVector};
 pub use schemas::{SchemaId, TEMPORARY_SCHEMA_PREFIX};
 pub use table::CatalogTable;
 pub(crate) use table::is_placeholder;
 pub use table_changes::TableChanges;
 pub use view::{CatalogView, ViewSource};
 
-use self::alteration::Change;
 use self::entry::Entry;
-use self::names::NameClaims;
-use self::retention::rank_policy;
-use self::table::derive_generation_id;
-use crate::encoding::hash_to_integer;
-use crate::operation::CommitHeader;
+use self::names::{NameClaims, NameVersions};
+use crate::operation::Position;
 
 /// The table that DDL writes to.
 pub const CATALOG_TABLE_ID: TableId = TableId(1);
@@ -65,6 +62,8 @@ pub const CATALOG_TABLE_ID: TableId = TableId(1);
 pub type CatalogChange = (Mutation, Cut);
 
 /// The tables and views at one cut. Except in `ended_generations`, an id is that of generation 0.
+///
+/// The maps that also hold dropped tables are persistent: a copy shares them with the original.
 #[derive(Clone, Debug, Default)]
 pub struct Catalog {
     tables: BTreeMap<String, Arc<CatalogTable>>,
@@ -73,18 +72,25 @@ pub struct Catalog {
     /// For each schema name: its generation, and whether that is dropped.
     schema_versions: BTreeMap<String, (u64, bool)>,
     /// All tables and views, dropped ones included.
-    creations: BTreeMap<TableId, Arc<Creation>>,
+    creations: OrdMap<TableId, Arc<Creation>>,
+    /// The keys of `creations` that are not in `drops`.
+    existing_ids: BTreeSet<TableId>,
     names: NameClaims<TableId>,
-    alterations: BTreeMap<TableId, TableAlterations>,
+    alterations: OrdMap<TableId, Arc<TableAlterations>>,
     /// The dropping commits and their dependencies.
-    drops: BTreeMap<TableId, Cut>,
+    drops: OrdMap<TableId, Cut>,
     /// The generations that have ended, each with the commits that its `DROP` or `TRUNCATE` has seen.
-    ended_generations: BTreeMap<TableId, VersionVector>,
-    /// The last commit of each origin with an entry for each id.
-    changes: BTreeMap<TableId, VersionVector>,
+    ended_generations: OrdMap<TableId, VersionVector>,
+    /// The id of generation 0, for each later generation.
+    original_ids: OrdMap<TableId, TableId>,
+    name_versions: NameVersions,
     version: VersionVector,
+    /// The positions of the records in the order of replay.
+    positions: OrdSet<Position>,
     /// For each index name: its version, and its table and definition unless it is dropped.
-    indexes: BTreeMap<String, (u64, Option<(TableId, IndexDefinition)>)>,
+    indexes: OrdMap<String, (u64, Option<(TableId, IndexDefinition)>)>,
+    /// The names of all indexes that each table has had.
+    index_names: OrdMap<TableId, OrdSet<String>>,
     /// For each table: the version of its policy, and the policy unless it is removed.
     retention_policies: BTreeMap<TableId, (u64, Option<RetentionPolicy>)>,
     access: Arc<AccessControl>,
@@ -152,57 +158,7 @@ impl Catalog {
 
     /// Returns the part of the version that determines what `names` refer to, and who may read them.
     pub fn get_name_version(&self, names: &[String]) -> VersionVector {
-        let tables = names.iter().flat_map(|name| self.names.list_claimants(name));
-        let mut version = self.changes.get(&CATALOG_TABLE_ID).cloned().unwrap_or_default();
-        let changes = tables.filter_map(|table| self.changes.get(&table));
-        changes.for_each(|changes| version.join(changes));
-        version
-    }
-
-    /// Returns the catalog that a transaction sees after its own DDL, `mutation`.
-    pub fn apply_uncommitted(&self, mutation: &Mutation) -> SqlResult<Self> {
-        let mut catalog = self.clone();
-        for entry in Entry::parse_mutation(mutation) {
-            catalog.add_entry(&Arc::new(entry?), &EntryCommit::default());
-        }
-        catalog.resolve_tables();
-        Ok(catalog)
-    }
-
-    /// Builds the catalog that `records` describe. They may repeat, and be in any order.
-    pub(crate) fn from_records<'a>(records: impl Iterator<Item = &'a CatalogRecord>) -> Self {
-        Self::from_valid_records(records, &Seals::default())
-    }
-
-    /// Does the same without the commits that `seals` make void.
-    pub(crate) fn from_valid_records<'a>(
-        records: impl Iterator<Item = &'a CatalogRecord>,
-        seals: &Seals,
-    ) -> Self {
-        let mut catalog = Self::default();
-        let get_key =
-            |record: &&CatalogRecord| (record.provenance.get_position(), record.is_provisional);
-        for record in
-            records.sorted_by_key(get_key).dedup_by(|left, right| get_key(left) == get_key(right))
-        {
-            let CommitHeader { id, dependencies, .. } = &record.provenance.commit;
-            let sequence = if record.is_provisional { 0 } else { id.sequence };
-            catalog.version.advance_origin(id.origin, sequence);
-            if seals.is_void(*id) {
-                continue;
-            }
-            let mut cut = record.build_dependency_cut();
-            let seen = cut.vector.clone();
-            cut.vector.advance_origin(id.origin, id.sequence);
-            // A commit has seen its own rows, but a vector can only hold it with its predecessors.
-            let has_seen_predecessors = dependencies.own_sequence.saturating_add(1) >= id.sequence;
-            let seen = if has_seen_predecessors { cut.vector.clone() } else { seen };
-            seals.remove_void_commits(&mut cut.vector);
-            let table = catalog.add_entry(&record.entry, &EntryCommit { id: Some(*id), seen, cut });
-            catalog.changes.entry(table).or_default().advance_origin(id.origin, sequence);
-        }
-        catalog.resolve_tables();
-        catalog
+        self.name_versions.get_version(names)
     }
 
     /// Returns this catalog with the roles and permissions of `newer`.
@@ -218,123 +174,7 @@ impl Catalog {
 
     /// Returns the alterations of the table with the generation `table`, if they rename or drop anything.
     pub(crate) fn find_alterations(&self, table: TableId) -> Option<&TableAlterations> {
-        let mut candidates = self.alterations.iter().filter(|(_, all)| !all.changes.is_empty());
-        let has_generation =
-            |id, last| (0..=last).any(|number| derive_generation_id(id, number) == table);
-        candidates.find(|(id, all)| has_generation(**id, all.generation)).map(|(_, all)| all)
-    }
-
-    /// Records `entry`, whose table may not be known yet, and returns the id that it names.
-    fn add_entry(&mut self, entry: &Arc<Entry>, commit: &EntryCommit) -> TableId {
-        let EntryCommit { seen, cut, .. } = commit;
-        let id = entry.get_table_id();
-        match &**entry {
-            Entry::CreateTable { definition, .. }
-            | Entry::CreateView { definition, .. }
-            | Entry::CreateRelation { definition, .. } => {
-                self.add_relation(id, &definition.name, entry, cut.clone())
-            }
-            Entry::SetSchema { name, generation, is_dropped } => {
-                self.add_schema_entry(name, (*generation, *is_dropped), cut)
-            }
-            Entry::AlterTable { alteration, replaced_change, .. } => {
-                let change_id = hash_to_integer(entry);
-                let change = Change {
-                    id: change_id,
-                    replaced_change: *replaced_change,
-                    alteration: alteration.clone(),
-                };
-                if self.alterations.entry(id).or_default().add_change(change, commit)
-                    && let Alteration::Rename(name) = alteration
-                {
-                    self.names.add_claim(name.to_string(), change_id, id);
-                }
-            }
-            Entry::DropTable { generation, .. } => {
-                self.end_generation(id, *generation, seen);
-                self.drops.entry(id).or_default().join(cut);
-            }
-            Entry::AddColumn { column, .. } => self.alterations.entry(id).or_default().add_column(
-                column.derive_id(id),
-                column,
-                cut,
-            ),
-            Entry::AddColumnAgain { column, .. } => {
-                let column_id = ColumnId(hash_to_integer(entry));
-                self.alterations.entry(id).or_default().add_column(column_id, column, cut);
-            }
-            Entry::SetIndex { index, exists, version, .. } => {
-                let current = self.indexes.entry(index.name.clone()).or_default();
-                if *version >= current.0 {
-                    *current = (*version, exists.then(|| (id, index.clone())));
-                }
-            }
-            Entry::SetRetention { policy, version, .. } => {
-                let new = (*version, *policy);
-                let current = self.retention_policies.entry(id).or_insert(new);
-                *current = std::cmp::max_by_key(*current, new, rank_policy);
-            }
-            Entry::ChangeAccess(change) => {
-                Arc::make_mut(&mut self.access).apply_change(change.clone());
-                self.access_cut.join(cut);
-            }
-            Entry::TruncateTable { generation, .. } => {
-                self.end_generation(id, *generation, seen);
-                let alterations = self.alterations.entry(id).or_default();
-                if *generation >= alterations.generation {
-                    alterations.generation = generation.saturating_add(1);
-                    alterations.cut.join(cut);
-                }
-            }
-        }
-        id
-    }
-
-    fn end_generation(&mut self, original_id: TableId, generation: u64, seen: &VersionVector) {
-        let id = derive_generation_id(original_id, generation);
-        self.ended_generations.entry(id).or_default().join(seen);
-    }
-
-    fn add_relation(&mut self, id: TableId, name: &str, entry: &Arc<Entry>, cut: Cut) {
-        if self.creations.contains_key(&id) {
-            return;
-        }
-        let find_source = |name: &String| {
-            let id = self.names.find_last_claim(name)?.object;
-            let inherited_id = self.creations.get(&id)?.entry.get_inherited_privilege_id();
-            Some((name.clone(), inherited_id.unwrap_or(id)))
-        };
-        let named_sources = match &**entry {
-            Entry::CreateView { query, .. } => {
-                query.dependencies.keys().filter_map(find_source).collect()
-            }
-            _ => BTreeMap::new(),
-        };
-        self.creations.insert(id, Arc::new(Creation { entry: entry.clone(), cut, named_sources }));
-        self.names.add_claim(name.to_owned(), id.0, id);
-    }
-
-    /// Derives the existing tables, views and schemas from the entries.
-    fn resolve_tables(&mut self) {
-        let existing = self.creations.iter().filter(|(id, _)| !self.drops.contains_key(id));
-        let tables = existing.filter_map(|(&id, creation)| self.resolve_table(id, creation));
-        // Concurrent replacements of a view share a privilege id. The one that has the name is last.
-        let tables = tables.sorted_by_key(|table| table.successor.is_none()).collect_vec();
-        let tables_by_id = tables.iter().map(|table| (table.privilege_id, table)).collect();
-        let resolve_view = |table: &CatalogTable| {
-            self.resolve_view(&self.creations[&table.original_id], &tables_by_id)
-        };
-        let views = tables.iter().map(resolve_view).collect_vec();
-        let tables =
-            tables.into_iter().zip(views).map(|(table, view)| CatalogTable { view, ..table });
-        self.tables = tables.map(|table| (table.name.clone(), Arc::new(table))).collect();
-        self.resolve_schemas();
-        // A `DROP` also ends the generation that a concurrent `TRUNCATE` has started.
-        for (&id, alterations) in &self.alterations {
-            if self.drops.contains_key(&id) {
-                let generation_id = derive_generation_id(id, alterations.generation);
-                self.ended_generations.entry(generation_id).or_default();
-            }
-        }
+        let original_id = self.original_ids.get(&table).unwrap_or(&table);
+        self.alterations.get(original_id).map(Arc::as_ref).filter(|all| !all.changes.is_empty())
     }
 }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use itertools::Itertools;
 use parking_lot::Mutex;
 use rumordb_types::{
-    OriginId, Partition, SqlError, SqlResult, SqlState, TableId, TableSchema, VersionVector,
+    OriginId, Partition, Seals, SqlError, SqlResult, SqlState, TableId, TableSchema, VersionVector,
 };
 
 use crate::catalog::{CATALOG_TABLE_ID, Catalog, CatalogRecord};
@@ -26,7 +26,7 @@ pub(crate) struct Replica {
     pub unreported: BTreeMap<OriginId, u64>,
     pub tables: BTreeMap<TableId, Arc<Table>>,
     /// The parsed rows of the catalog table.
-    pub catalog_records: Arc<Vec<CatalogRecord>>,
+    pub catalog_records: imbl::Vector<CatalogRecord>,
     /// The catalog at `vector`.
     pub catalog: Arc<Catalog>,
     /// The parsed rows of the table of expiries, by the table that they concern.
@@ -66,7 +66,7 @@ impl Replica {
             vector: VersionVector::default(),
             unreported: BTreeMap::new(),
             tables: BTreeMap::new(),
-            catalog_records: Arc::default(),
+            catalog_records: imbl::Vector::new(),
             catalog: Arc::default(),
             expiries: Arc::default(),
             erasures: Arc::default(),
@@ -126,7 +126,7 @@ impl Replica {
 
     pub fn build_catalog(&self, cut: &VersionVector) -> Arc<Catalog> {
         let is_in_cut = |record: &&CatalogRecord| cut.contains_commit(record.provenance.commit.id);
-        if self.catalog_records.iter().all(|record| is_in_cut(&record)) {
+        if cut.covers(self.catalog.get_version()) {
             return self.catalog.clone();
         }
         Arc::new(Catalog::from_records(self.catalog_records.iter().filter(is_in_cut)))
@@ -143,11 +143,13 @@ impl Replica {
     }
 
     fn extend_catalog(&mut self, segments: &[Arc<StoredSegment>]) -> SqlResult<()> {
-        let records = Arc::make_mut(&mut self.catalog_records);
+        let (known_count, records) = (self.catalog_records.len(), &mut self.catalog_records);
         visit_operations(segments, |provenance, row| {
-            CatalogRecord::parse_row(provenance, &row).map(|record| records.push(record))
+            CatalogRecord::parse_row(provenance, &row).map(|record| records.push_back(record))
         })?;
-        self.catalog = Arc::new(Catalog::from_records(records.iter()));
+        let appended =
+            self.catalog.append_records(records.skip(known_count).iter(), &Seals::default());
+        self.catalog = Arc::new(appended.unwrap_or_else(|| Catalog::from_records(records.iter())));
         Ok(())
     }
 }

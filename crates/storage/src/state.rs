@@ -1,6 +1,6 @@
 //! The replicas of one node and their joint catalog. A writer changes a copy and publishes it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use itertools::Itertools;
@@ -15,6 +15,8 @@ pub(crate) struct State {
     pub replicas: BTreeMap<PartitionId, Arc<Replica>>,
     /// Has the entries of all replicas, except those of void commits.
     pub catalog: Arc<Catalog>,
+    /// `catalog` without the provisional entries of `fetched_records`.
+    pub confirmed_catalog: Arc<Catalog>,
     /// Entries that another node has supplied ahead of the replicas. They are not stored.
     pub fetched_records: Arc<Vec<CatalogRecord>>,
     pub stable_cut: Option<Arc<VersionVector>>,
@@ -36,15 +38,20 @@ impl State {
     }
 
     pub fn replace_replicas(&mut self, replicas: Vec<Replica>) {
-        let mut is_catalog_changed = false;
+        let (mut new_records, mut has_lost_records) = (imbl::Vector::new(), false);
         for replica in replicas {
-            let catalog = replica.catalog.clone();
+            let records = replica.catalog_records.clone();
             let previous = self.replicas.insert(replica.partition.id, Arc::new(replica));
-            is_catalog_changed |=
-                previous.is_none_or(|previous| !Arc::ptr_eq(&previous.catalog, &catalog));
+            let known_count = previous.map_or(0, |previous| previous.catalog_records.len());
+            has_lost_records |= records.len() < known_count;
+            if records.len() > known_count {
+                new_records.append(records.skip(known_count));
+            }
         }
-        if is_catalog_changed {
+        if has_lost_records {
             self.rebuild_catalog();
+        } else if !new_records.is_empty() {
+            self.extend_catalog(new_records.iter());
         }
     }
 
@@ -57,12 +64,31 @@ impl State {
 
     pub fn rebuild_catalog(&mut self) {
         let confirmed = self.list_catalog_records().filter(|record| !record.is_provisional);
-        let confirmed: BTreeSet<_> = confirmed.map(|record| record.provenance.commit.id).collect();
+        self.set_confirmed_catalog(Catalog::from_valid_records(confirmed, &self.seals));
+    }
+
+    /// Updates the catalog after `new_records` were added to a replica or to `fetched_records`.
+    pub fn extend_catalog<'a>(&mut self, new_records: impl Iterator<Item = &'a CatalogRecord>) {
+        let confirmed = new_records.filter(|record| !record.is_provisional);
+        match self.confirmed_catalog.append_records(confirmed, &self.seals) {
+            Some(catalog) => self.set_confirmed_catalog(catalog),
+            None => self.rebuild_catalog(),
+        }
+    }
+
+    fn set_confirmed_catalog(&mut self, confirmed: Catalog) {
         Arc::make_mut(&mut self.fetched_records).retain(|record| {
-            !record.is_provisional || !confirmed.contains(&record.provenance.commit.id)
+            !record.is_provisional
+                || !confirmed.get_version().contains_commit(record.provenance.commit.id)
         });
-        self.catalog =
-            Arc::new(Catalog::from_valid_records(self.list_catalog_records(), &self.seals));
+        self.confirmed_catalog = Arc::new(confirmed);
+        self.catalog = self.confirmed_catalog.clone();
+        let provisional = self.fetched_records.iter().filter(|record| record.is_provisional);
+        if provisional.clone().next().is_some() {
+            let appended = self.catalog.append_records(provisional, &self.seals);
+            let rebuild = || Catalog::from_valid_records(self.list_catalog_records(), &self.seals);
+            self.catalog = Arc::new(appended.unwrap_or_else(rebuild));
+        }
     }
 
     pub fn list_catalog_records(&self) -> impl Iterator<Item = &CatalogRecord> {

@@ -8,13 +8,14 @@ use pgwire::messages::extendedquery::{
     Bind, BindComplete, Close, CloseComplete, Describe, Execute, Parse, ParseComplete,
     PortalSuspended, TARGET_TYPE_BYTE_PORTAL,
 };
+use rumordb_sql::ResultColumn;
 use rumordb_types::{SqlError, SqlResult, SqlState};
 
 use super::connection::{Connection, ProtocolResult};
 use super::results::{RowCursor, build_row_description};
 use crate::plan::Description;
 use crate::session::{Outcome, PreparedStatement};
-use crate::values::{Argument, Format, RowEncoder};
+use crate::values::{Argument, CHANGED_RESULT_TYPE_MESSAGE, Format, RowEncoder};
 
 /// The prepared statements and portals of a connection. The unnamed ones have the empty name.
 #[derive(Default)]
@@ -220,6 +221,23 @@ impl Connection {
         Ok(match self.execute_statement(statement, arguments).await? {
             Outcome::Rows(rows) => {
                 let described_columns = description.columns.as_deref().unwrap_or_default();
+                if !have_equal_names(described_columns, &rows.columns) {
+                    // An argument can change the name of a column too, so only a new description tells.
+                    let oids: Vec<_> =
+                        description.parameters.iter().map(|parameter| parameter.oid).collect();
+                    let current =
+                        Box::pin(self.session.describe_statement(statement, &oids)).await?;
+                    if !have_equal_names(
+                        described_columns,
+                        current.columns.as_deref().unwrap_or_default(),
+                    ) {
+                        return Err(SqlError::new(
+                            SqlState::FEATURE_NOT_SUPPORTED,
+                            CHANGED_RESULT_TYPE_MESSAGE,
+                        )
+                        .into());
+                    }
+                }
                 let encoder = RowEncoder::for_portal(
                     described_columns,
                     &rows.columns,
@@ -231,6 +249,10 @@ impl Connection {
             outcome => PortalState::Completed(self.complete_outcome(outcome).await?),
         })
     }
+}
+
+fn have_equal_names(left: &[ResultColumn], right: &[ResultColumn]) -> bool {
+    left.iter().zip(right).all(|(left, right)| left.name == right.name)
 }
 
 fn build_statement_error(name: &str) -> SqlError {

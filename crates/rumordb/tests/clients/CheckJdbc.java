@@ -34,6 +34,24 @@ public class CheckJdbc {
             checkFailure(connection);
             printResultMetadata(connection.prepareStatement("SELECT * FROM samples").getMetaData());
             printDatabaseMetadata(connection.getMetaData());
+            checkCachedStatement(connection);
+        }
+    }
+
+    static void checkCachedStatement(Connection connection) throws Exception {
+        connection.setAutoCommit(true);
+        var insert = connection.prepareStatement("INSERT INTO migrated (id) VALUES (?) RETURNING *");
+        var select = connection.prepareStatement("SELECT * FROM migrated WHERE id = ?");
+        int key = 0;
+        for (String migration : Files.readAllLines(Path.of("migrations.sql"))) {
+            connection.createStatement().execute(migration);
+            for (int count = 0; count < EXECUTION_COUNT; count++, key++) {
+                for (var statement : List.of(insert, select)) {
+                    statement.setInt(1, key);
+                    ResultSet rows = statement.executeQuery();
+                    printRows(rows.getMetaData().getColumnLabel(rows.getMetaData().getColumnCount()), rows);
+                }
+            }
         }
     }
 

@@ -1,9 +1,12 @@
 """asyncpg: the binary format, introspection of array types, COPY, cursors and a pool."""
 
 import asyncio
+from pathlib import Path
 
 import asyncpg
 from samples import COLUMN_COUNT, NULLS, SCHEMA, VALUES
+
+MIGRATIONS = Path("migrations.sql").read_text().splitlines()
 
 
 async def check_types(connection: asyncpg.Connection) -> None:
@@ -33,11 +36,11 @@ async def check_failure(connection: asyncpg.Connection) -> None:
 
 
 async def check_cached_statement(connection: asyncpg.Connection) -> None:
-    query = "SELECT * FROM samples WHERE id = $1"
-    [old_row] = await connection.fetch(query, 1)
-    await connection.execute("ALTER TABLE samples ADD COLUMN added int")
-    [new_row] = await connection.fetch(query, 1)
-    assert tuple(new_row) == (*old_row, None)
+    for key, migration in enumerate(MIGRATIONS):
+        await connection.execute(migration)
+        print(await connection.fetch("INSERT INTO migrated (id) VALUES ($1) RETURNING *", key))
+        print(await connection.fetch("SELECT * FROM migrated WHERE id = $1", key))
+        print(await connection.fetch("SELECT *, $1 FROM migrated ORDER BY id", "constant"))
 
 
 async def run_checks() -> None:

@@ -128,7 +128,8 @@ async fn pg_dump_copies_a_cluster_to_postgresql_and_back_to_the_cluster() {
     let expected = run_psql(&source, &["-c", sql]);
     run_psql(&target, &["-c", "CREATE ROLE reader", &file_option]);
     assert_eq!(run_psql(&target, &["-c", sql]), expected);
-    run_psql(&source, &["-c", "DROP SCHEMA shop CASCADE; DROP TABLE samples, sales", &file_option]);
+    let removal = r#"DROP SCHEMA shop CASCADE; DROP TABLE samples, sales, events, "Order Lines" CASCADE"#;
+run_psql(&source, &["-c", removal, &file_option]);
     assert_eq!(run_psql(&source, &["-c", sql]), expected);
 }
 

@@ -216,8 +216,13 @@ impl Binder<'_> {
                 }
                 Some(found)
                     if found.to_arrow().is_list()
-                        && !(matches!(operator, Operator::Eq | Operator::NotEq)
-                            && super::array::has_comparable_elements(found)) =>
+                        && !(matches!(
+                            operator,
+                            Operator::Eq
+                                | Operator::NotEq
+                                | Operator::IsDistinctFrom
+                                | Operator::IsNotDistinctFrom
+                        ) && super::array::has_comparable_elements(found)) =>
                 {
                     return refuse(format_args!("the comparison {found} {operator} {found}"));
                 }

@@ -1,9 +1,12 @@
 //! The names of tables and views, and the rule that gives a contested name to one object.
 
-use std::collections::BTreeMap;
 use std::fmt;
 
+use imbl::{OrdMap, OrdSet, Vector};
+use rumordb_types::{CommitId, TableId, VersionVector};
 use serde::{Deserialize, Serialize};
+
+use super::CATALOG_TABLE_ID;
 
 /// The schema that always exists.
 pub const PUBLIC_SCHEMA: &str = "public";
@@ -59,17 +62,17 @@ pub(super) struct Claim<T> {
 /// object whose current name comes from an earlier claim has lost to a concurrent statement, and
 /// stays usable under [`format_conflict_name`].
 #[derive(Clone, Debug)]
-pub(super) struct NameClaims<T>(BTreeMap<String, Vec<Claim<T>>>);
+pub(super) struct NameClaims<T>(OrdMap<String, Vector<Claim<T>>>);
 
 impl<T> Default for NameClaims<T> {
     fn default() -> Self {
-        Self(BTreeMap::new())
+        Self(OrdMap::new())
     }
 }
 
 impl<T: Copy> NameClaims<T> {
     pub fn add_claim(&mut self, name: String, id: u64, object: T) {
-        self.0.entry(name).or_default().push(Claim { id, object });
+        self.0.entry(name).or_default().push_back(Claim { id, object });
     }
 
     pub fn find_last_claim(&self, name: &str) -> Option<Claim<T>> {
@@ -82,12 +85,43 @@ impl<T: Copy> NameClaims<T> {
         let later_claims = self.0.get(name)?.iter().rev().take_while(|claim| claim.id != id);
         later_claims.last().map(|claim| claim.object)
     }
+}
 
-    /// Iterates over the objects that have claimed `name` in any schema, also if `name` is generated.
-    pub fn list_claimants<'a>(&'a self, name: &'a str) -> impl Iterator<Item = T> {
-        let is_similar = move |other: &str| get_base_name(other) == get_base_name(name);
-        let histories = self.0.iter().filter(move |(other, _)| is_similar(other));
-        histories.flat_map(|(_, claims)| claims).map(|claim| claim.object)
+/// For each name, the last commit of each origin that changed any table which has had it.
+///
+/// A name stands for itself in all schemas, because a new table can hide one that is later in a search path.
+#[derive(Clone, Debug, Default)]
+pub(super) struct NameVersions {
+    names: OrdMap<String, VersionVector>,
+    /// For each table, its names and the commits that changed it.
+    tables: OrdMap<TableId, (OrdSet<String>, VersionVector)>,
+}
+
+impl NameVersions {
+    pub fn add_name(&mut self, table: TableId, full_name: &str) {
+        let (names, version) = self.tables.entry(table).or_default();
+        names.insert(get_base_name(full_name).to_owned());
+        self.names.entry(get_base_name(full_name).to_owned()).or_default().join(version);
+    }
+
+    pub fn add_change(&mut self, table: TableId, CommitId { origin, sequence }: CommitId) {
+        let (names, version) = self.tables.entry(table).or_default();
+        version.advance_origin(origin, sequence);
+        for name in names.iter() {
+            self.names.entry(name.clone()).or_default().advance_origin(origin, sequence);
+        }
+    }
+
+    /// Returns the commits that concern `names`, schemas, roles or privileges.
+    pub fn get_version(&self, names: &[String]) -> VersionVector {
+        let mut version = self
+            .tables
+            .get(&CATALOG_TABLE_ID)
+            .map(|(_, version)| version.clone())
+            .unwrap_or_default();
+        let versions = names.iter().filter_map(|name| self.names.get(get_base_name(name)));
+        versions.for_each(|other| version.join(other));
+        version
     }
 }
 

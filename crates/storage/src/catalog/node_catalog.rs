@@ -75,8 +75,8 @@ impl Storage {
         let version = state.catalog.get_version();
         records.retain(|record| !version.contains_commit(record.provenance.commit.id));
         if !records.is_empty() {
-            Arc::make_mut(&mut state.fetched_records).extend(records);
-            state.rebuild_catalog();
+            Arc::make_mut(&mut state.fetched_records).extend_from_slice(&records);
+            state.extend_catalog(records.iter());
             self.state.store(Arc::new(state));
         }
         Ok(())

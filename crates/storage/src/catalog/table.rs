@@ -197,7 +197,12 @@ impl Catalog {
         table.propagate_names();
 
         let has_column = |column: &ColumnId| table.schema.find_column_by_id(*column).is_some();
-        let indexes = self.indexes.values().filter_map(|(_, index)| index.as_ref());
+        let indexes = self
+            .index_names
+            .get(&id)
+            .into_iter()
+            .flatten()
+            .filter_map(|name| self.indexes[name].1.as_ref());
         let indexes =
             indexes.filter(|(owner, index)| *owner == id && index.columns.iter().all(has_column));
         table.indexes = indexes.map(|(_, index)| index.clone()).collect();

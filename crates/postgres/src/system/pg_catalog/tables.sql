@@ -145,7 +145,7 @@ CREATE TABLE pg_sequence (seqrelid oid, seqtypid oid, seqstart int8, seqincremen
     seqmin int8, seqcache int8, seqcycle bool);
 CREATE TABLE pg_shdescription (objoid oid, classoid oid, description text);
 CREATE TABLE pg_statistic_ext (oid oid, stxrelid oid, stxname name, stxnamespace oid, stxstattarget int4,
-    stxkeys int2vector, stxkind "char"[]);
+    stxkeys int2vector, stxkind "char"[], stxowner oid);
 CREATE TABLE pg_tablespace (oid oid, spcname name, spcowner oid, spcacl text[], spcoptions text[]);
 CREATE TABLE pg_trigger (oid oid, tgrelid oid, tgparentid oid, tgname name, tgfoid oid, tgtype int2,
     tgenabled "char", tgisinternal bool, tgconstraint oid);

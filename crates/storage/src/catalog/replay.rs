@@ -1,0 +1,204 @@
+//! Builds a catalog from its entries, in the order of their commits.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use itertools::Itertools;
+use rumordb_types::{ColumnId, CommitId, Cut, Mutation, Seals, SqlResult, TableId, VersionVector};
+
+use super::alteration::{Alteration, Change, TableAlterations};
+use super::entry::{CatalogRecord, Entry};
+use super::retention::rank_policy;
+use super::table::derive_generation_id;
+use super::{Catalog, CatalogTable, Creation, EntryCommit};
+use crate::encoding::hash_to_integer;
+use crate::operation::CommitHeader;
+
+impl Catalog {
+    /// Returns the catalog that a transaction sees after its own DDL, `mutation`.
+    pub fn apply_uncommitted(&self, mutation: &Mutation) -> SqlResult<Self> {
+        let mut catalog = self.clone();
+        for entry in Entry::parse_mutation(mutation) {
+            catalog.add_entry(&Arc::new(entry?), &EntryCommit::default());
+        }
+        catalog.resolve_tables();
+        Ok(catalog)
+    }
+
+    /// Builds the catalog that `records` describe. They may repeat, and be in any order.
+    pub(crate) fn from_records<'a>(records: impl Iterator<Item = &'a CatalogRecord>) -> Self {
+        Self::from_valid_records(records, &Seals::default())
+    }
+
+    /// Does the same without the commits that `seals` make void.
+    pub(crate) fn from_valid_records<'a>(
+        records: impl Iterator<Item = &'a CatalogRecord>,
+        seals: &Seals,
+    ) -> Self {
+        Self::default()
+            .append_records(records, seals)
+            .expect("an empty catalog has no later record")
+    }
+
+    /// Returns this catalog with those of `records` that it lacks, in a time that does not depend on
+    /// its history. Returns `None` if one of them precedes one that it has.
+    pub(crate) fn append_records<'a>(
+        &self,
+        records: impl Iterator<Item = &'a CatalogRecord>,
+        seals: &Seals,
+    ) -> Option<Self> {
+        let mut catalog = self.clone();
+        for record in records
+            .sorted_by_key(|record| (record.provenance.get_position(), record.is_provisional))
+        {
+            let position = record.provenance.get_position();
+            if catalog.positions.insert(position).is_some() {
+                continue;
+            } else if catalog.positions.get_max() != Some(&position) {
+                return None;
+            }
+            let CommitHeader { id, dependencies, .. } = &record.provenance.commit;
+            let sequence = if record.is_provisional { 0 } else { id.sequence };
+            catalog.version.advance_origin(id.origin, sequence);
+            if seals.is_void(*id) {
+                continue;
+            }
+            let mut cut = record.build_dependency_cut();
+            let seen = cut.vector.clone();
+            cut.vector.advance_origin(id.origin, id.sequence);
+            // A commit has seen its own rows, but a vector can only hold it with its predecessors.
+            let has_seen_predecessors = dependencies.own_sequence.saturating_add(1) >= id.sequence;
+            let seen = if has_seen_predecessors { cut.vector.clone() } else { seen };
+            seals.remove_void_commits(&mut cut.vector);
+            let table = catalog.add_entry(&record.entry, &EntryCommit { id: Some(*id), seen, cut });
+            catalog.name_versions.add_change(table, CommitId { sequence, ..*id });
+        }
+        catalog.resolve_tables();
+        Some(catalog)
+    }
+
+    /// Records `entry`, whose table may not be known yet, and returns the id that it names.
+    fn add_entry(&mut self, entry: &Arc<Entry>, commit: &EntryCommit) -> TableId {
+        let EntryCommit { seen, cut, .. } = commit;
+        let id = entry.get_table_id();
+        match &**entry {
+            Entry::CreateTable { definition, .. }
+            | Entry::CreateView { definition, .. }
+            | Entry::CreateRelation { definition, .. } => {
+                self.add_relation(id, &definition.name, entry, cut.clone())
+            }
+            Entry::SetSchema { name, generation, is_dropped } => {
+                self.add_schema_entry(name, (*generation, *is_dropped), cut)
+            }
+            Entry::AlterTable { alteration, replaced_change, .. } => {
+                let change_id = hash_to_integer(entry);
+                let change = Change {
+                    id: change_id,
+                    replaced_change: *replaced_change,
+                    alteration: alteration.clone(),
+                };
+                if self.edit_alterations(id).add_change(change, commit)
+                    && let Alteration::Rename(name) = alteration
+                {
+                    self.claim_for_table(name.to_string(), change_id, id);
+                }
+            }
+            Entry::DropTable { generation, .. } => {
+                self.end_generation(id, *generation, seen);
+                self.drops.entry(id).or_default().join(cut);
+            }
+            Entry::AddColumn { column, .. } => {
+                self.edit_alterations(id).add_column(column.derive_id(id), column, cut)
+            }
+            Entry::AddColumnAgain { column, .. } => {
+                let column_id = ColumnId(hash_to_integer(entry));
+                self.edit_alterations(id).add_column(column_id, column, cut);
+            }
+            Entry::SetIndex { index, exists, version, .. } => {
+                self.index_names.entry(id).or_default().insert(index.name.clone());
+                let current = self.indexes.entry(index.name.clone()).or_default();
+                if *version >= current.0 {
+                    *current = (*version, exists.then(|| (id, index.clone())));
+                }
+            }
+            Entry::SetRetention { policy, version, .. } => {
+                let new = (*version, *policy);
+                let current = self.retention_policies.entry(id).or_insert(new);
+                *current = std::cmp::max_by_key(*current, new, rank_policy);
+            }
+            Entry::ChangeAccess(change) => {
+                Arc::make_mut(&mut self.access).apply_change(change.clone());
+                self.access_cut.join(cut);
+            }
+            Entry::TruncateTable { generation, .. } => {
+                self.end_generation(id, *generation, seen);
+                self.original_ids
+                    .insert(derive_generation_id(id, generation.saturating_add(1)), id);
+                let alterations = self.edit_alterations(id);
+                if *generation >= alterations.generation {
+                    alterations.generation = generation.saturating_add(1);
+                    alterations.cut.join(cut);
+                }
+            }
+        }
+        if self.drops.contains_key(&id) {
+            self.existing_ids.remove(&id);
+            // A `DROP` also ends the generation that a concurrent `TRUNCATE` has started.
+            if let Some(generation) = self.alterations.get(&id).map(|all| all.generation) {
+                self.end_generation(id, generation, &VersionVector::default());
+            }
+        }
+        id
+    }
+
+    fn end_generation(&mut self, original_id: TableId, generation: u64, seen: &VersionVector) {
+        let id = derive_generation_id(original_id, generation);
+        self.ended_generations.entry(id).or_default().join(seen);
+    }
+
+    fn add_relation(&mut self, id: TableId, name: &str, entry: &Arc<Entry>, cut: Cut) {
+        if self.creations.contains_key(&id) {
+            return;
+        }
+        let find_source = |name: &String| {
+            let id = self.names.find_last_claim(name)?.object;
+            let inherited_id = self.creations.get(&id)?.entry.get_inherited_privilege_id();
+            Some((name.clone(), inherited_id.unwrap_or(id)))
+        };
+        let named_sources = match &**entry {
+            Entry::CreateView { query, .. } => {
+                query.dependencies.keys().filter_map(find_source).collect()
+            }
+            _ => BTreeMap::new(),
+        };
+        self.creations.insert(id, Arc::new(Creation { entry: entry.clone(), cut, named_sources }));
+        self.existing_ids.insert(id);
+        self.claim_for_table(name.to_owned(), id.0, id);
+    }
+
+    fn claim_for_table(&mut self, name: String, claim_id: u64, table: TableId) {
+        self.name_versions.add_name(table, &name);
+        self.names.add_claim(name, claim_id, table);
+    }
+
+    fn edit_alterations(&mut self, table: TableId) -> &mut TableAlterations {
+        Arc::make_mut(self.alterations.entry(table).or_default())
+    }
+
+    /// Derives the existing tables, views and schemas from the entries.
+    fn resolve_tables(&mut self) {
+        let tables =
+            self.existing_ids.iter().filter_map(|id| self.resolve_table(*id, &self.creations[id]));
+        // Concurrent replacements of a view share a privilege id. The one that has the name is last.
+        let tables = tables.sorted_by_key(|table| table.successor.is_none()).collect_vec();
+        let tables_by_id = tables.iter().map(|table| (table.privilege_id, table)).collect();
+        let resolve_view = |table: &CatalogTable| {
+            self.resolve_view(&self.creations[&table.original_id], &tables_by_id)
+        };
+        let views = tables.iter().map(resolve_view).collect_vec();
+        let tables =
+            tables.into_iter().zip(views).map(|(table, view)| CatalogTable { view, ..table });
+        self.tables = tables.map(|table| (table.name.clone(), Arc::new(table))).collect();
+        self.resolve_schemas();
+    }
+}
