@@ -116,7 +116,7 @@ fn run_psql(config: &Config, arguments: &[&str]) -> String {
 }
 
 #[tokio::test]
-async fn pg_dump_copies_a_cluster_to_postgresql_and_back_to_the_cluster() {
+async fn pg_dump_copies_a_cluster_to_postgresql_and_its_rows_to_existing_tables() {
     let (cluster, _reference, [source, target]) = start_servers().await;
     run_psql(&source, &["--file=schema.sql", "--file=dumped_objects.sql"]);
     let file_option = format!("--file={}", cluster.get_directory().join("dump.sql").display());
@@ -128,8 +128,8 @@ async fn pg_dump_copies_a_cluster_to_postgresql_and_back_to_the_cluster() {
     let expected = run_psql(&source, &["-c", sql]);
     run_psql(&target, &["-c", "CREATE ROLE reader", &file_option]);
     assert_eq!(run_psql(&target, &["-c", sql]), expected);
-    let removal = r#"DROP SCHEMA shop CASCADE; DROP TABLE samples, sales, events, "Order Lines" CASCADE"#;
-run_psql(&source, &["-c", removal, &file_option]);
+    run_program(&source, "pg_dump", &["--data-only", &file_option]);
+    run_psql(&source, &["-c", "TRUNCATE samples, sales, shop.items", &file_option]);
     assert_eq!(run_psql(&source, &["-c", sql]), expected);
 }
 

@@ -12,4 +12,5 @@ mod maintenance;
 mod model;
 mod random_expiries;
 mod random_histories;
+mod random_migrations;
 mod support;

@@ -361,7 +361,7 @@ impl CatalogRows {
 }
 
 /// Returns the OID of the table of `pg_catalog` called `name`.
-fn get_system_table_oid(name: &str) -> u32 {
+pub(super) fn get_system_table_oid(name: &str) -> u32 {
     super::PgTable::find_by_name("pg_catalog", name).map_or(0, |table| table.oid)
 }
 

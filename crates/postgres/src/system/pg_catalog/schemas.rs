@@ -4,7 +4,7 @@ use itertools::Itertools;
 use rumordb_sql::quote_identifier;
 use rumordb_storage::{PUBLIC_SCHEMA, Permission, SchemaId, SchemaPrivilege};
 
-use super::relations::format_array;
+use super::relations::{format_array, get_system_table_oid};
 use super::rows::{CatalogRows, Fields, build_fields};
 use crate::plan::SearchPath;
 use crate::plan::query::QueryContext;
@@ -35,6 +35,14 @@ impl CatalogRows {
                 .extend(id.into_iter().flat_map(|id| self.describe_schema_privileges(id, context)));
             self.add_row("pg_namespace schemata", fields);
         }
+        // Without this comment, pg_dump would remove it from the restored database.
+        let fields = build_fields!(
+            objoid = self.get_schema_oid(PUBLIC_SCHEMA),
+            classoid = get_system_table_oid("pg_namespace"),
+            objsubid = 0,
+            description = "standard public schema"
+        );
+        self.add_row("pg_description", fields);
         let SearchPath { temporary_schema, schemas } = &*name_scope.search_path;
         let implicit = Some("pg_catalog".to_owned()).filter(|name| !schemas.contains(name));
         let fields = build_fields!(

@@ -89,6 +89,12 @@ async fn data_directories_of_the_first_version_are_readable_and_writable() {
     query_rows(&till, "INSERT INTO stock (item) VALUES (0)").await;
     query_rows(&client, "UPDATE stock SET quantity = quantity + 1 WHERE item = 1").await;
     wait_for_lines(&client, "TABLE totals", &["1000|500658"]).await;
+    let sql = "ALTER TABLE stock RENAME quantity TO amount; ALTER TABLE stock RENAME TO inventory; \
+               CREATE TABLE stock (quantity int); GRANT SELECT ON totals TO till";
+    query_rows(&client, sql).await;
+    wait_for_lines(&client, "TABLE totals", &["1000|500658"]).await;
+    wait_for_lines(&till, "SELECT has_table_privilege('totals', 'select')", &["t"]).await;
+    assert_eq!(get_error_code(&till, "TABLE totals").await, "42501");
 
     // A node skips or sets aside what it cannot decode, and recovers it from its peers.
     for node in cluster.list_nodes() {
