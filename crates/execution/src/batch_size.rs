@@ -70,6 +70,14 @@ pub fn list_byte_offsets(array: &dyn Array) -> Option<arrow::buffer::ScalarBuffe
     }
 }
 
+/// Like [`list_byte_offsets`], but returns `None` if no value of `array` can make a batch large.
+pub fn list_large_value_offsets(array: &dyn Array) -> Option<arrow::buffer::ScalarBuffer<i32>> {
+    list_byte_offsets(array).filter(|offsets| {
+        let sizes = offsets[1..].iter().zip(offsets).map(|(end, start)| end - start);
+        sizes.fold(0, i32::max) as usize > SMALL_CONSTANT_SIZE
+    })
+}
+
 /// The variable-length bytes of each row of a batch that an operator is about to build.
 pub struct RowSizes {
     row_count: usize,

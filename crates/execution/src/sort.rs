@@ -17,7 +17,7 @@ use rumordb_sql::convert_error;
 use rumordb_types::SqlResult;
 
 use crate::batch::*;
-use crate::batch_size::{RowSizes, list_byte_offsets};
+use crate::batch_size::{RowSizes, list_byte_offsets, list_large_value_offsets};
 use crate::evaluate_expression;
 use crate::operators::{Operator, OperatorInput};
 use crate::rank_filter::RankFilter;
@@ -101,7 +101,7 @@ pub async fn emit_rows(
     emitter: &mut BatchEmitter,
 ) -> SqlResult<()> {
     let mut sizes = RowSizes::new(indices.len());
-    for offsets in rows.columns().iter().filter_map(|column| list_byte_offsets(column)) {
+    for offsets in rows.columns().iter().filter_map(|column| list_large_value_offsets(column)) {
         sizes.add_values(&offsets, indices);
     }
     for slice in sizes.split_rows() {

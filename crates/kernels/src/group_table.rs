@@ -6,7 +6,8 @@
 use arrow::buffer::ScalarBuffer;
 
 use crate::dictionary::GroupKey;
-use crate::loops::{gather_values, map_values, pack_bits, update_values};
+use crate::loops::{gather_values, map_values, pack_bits, pack_flags, update_values};
+use crate::selection::list_set_bits;
 use crate::vector::IntegerVector;
 use crate::window::{KeyRange, SlotLayout, count_slots};
 
@@ -133,14 +134,14 @@ impl GroupTable {
         let (position_mask, first_id) = (self.entries.len() - 1, self.group_count);
         let (shift, id_mask) = (position_mask.leading_zeros(), position_mask as u32);
         let mut ids = map_values(hashes, move |hash| (hash >> shift) as u32);
-        let (entries, mut new_rows, mut new_count) =
+        let (entries, mut is_new, mut new_count) =
             (self.entries.as_mut_slice(), vec![0; hashes.len()], 0);
         let chunks = ids.chunks_mut(PREFETCH_ROW_COUNT).zip(hashes.chunks(PREFETCH_ROW_COUNT));
-        for ((ids, hashes), first_row) in chunks.zip((0..).step_by(PREFETCH_ROW_COUNT)) {
+        for ((ids, hashes), is_new) in chunks.zip(is_new.chunks_mut(PREFETCH_ROW_COUNT)) {
             std::hint::black_box(
                 ids.iter().fold(0, |all, &position| all ^ entries[position as usize]),
             );
-            for ((id, &hash), row) in ids.iter_mut().zip(hashes).zip(first_row..) {
+            for ((id, &hash), is_new) in ids.iter_mut().zip(hashes).zip(is_new) {
                 let (mut position, tag) = (*id as usize, hash as u32 & !id_mask);
                 // One branch serves both an empty entry and an equal hash, which are unpredictable.
                 while entries[position].min((entries[position] ^ tag) & !id_mask) != 0 {
@@ -149,13 +150,12 @@ impl GroupTable {
                 let (entry, new_entry) =
                     (entries[position], build_entry(hash, first_id + new_count, position_mask));
                 entries[position] = std::hint::select_unpredictable(entry == 0, new_entry, entry);
-                (*id, new_rows[new_count]) = ((entries[position] & id_mask) - 1, row);
+                (*id, *is_new) = ((entries[position] & id_mask) - 1, u8::from(entry == 0));
                 new_count += usize::from(entry == 0);
             }
         }
-        new_rows.truncate(new_count);
         self.group_count += new_count;
-        (ids, new_rows)
+        (ids, list_set_bits(&pack_flags(&is_new)))
     }
 
     /// Returns the id of the group with `keys`. No key of the table may be NULL.

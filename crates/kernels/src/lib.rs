@@ -7,7 +7,6 @@
 
 mod accumulator;
 mod aggregator;
-mod allocator;
 mod arithmetic;
 mod column_table;
 mod conversion;
@@ -35,7 +34,6 @@ mod window;
 
 pub use accumulator::AggregateFunction;
 pub use aggregator::{Groups, PartialAggregator};
-pub use allocator::RecyclingAllocator;
 pub use arithmetic::{ArithmeticOperator, apply_arithmetic};
 pub use column_table::{ColumnTable, GatheredWords};
 pub use conversion::{fits_64_bits, get_type_bounds};

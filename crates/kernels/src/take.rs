@@ -64,6 +64,9 @@ pub(crate) fn gather_bytes(
     if size > i32::MAX as usize {
         return Err(ArrowError::OffsetOverflowError(size).into());
     }
+    // The last values of a small dictionary are frequent, and need bytes after them too.
+    let padded_bytes = (bytes.len() < size).then(|| [bytes, &[0; SHORT_COPY_SIZE]].concat());
+    let bytes = padded_bytes.as_deref().unwrap_or(bytes);
     let (mut output, mut offsets) = (vec![0; size + SHORT_COPY_SIZE], vec![0; lengths.len() + 1]);
     let mut position = 0;
     for ((&start, &length), offset) in starts.iter().zip(&lengths).zip(&mut offsets[1..]) {

@@ -29,7 +29,7 @@ use rumordb_types::PartitionId;
 use crate::data_directory::DataDirectory;
 
 #[global_allocator]
-static ALLOCATOR: rumordb_kernels::RecyclingAllocator = rumordb_kernels::RecyclingAllocator;
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// A shared-nothing SQL database with gossip replication.
 #[derive(Parser)]

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use arrow::array::*;
 use arrow::buffer::{BooleanBuffer, Buffer, MutableBuffer, NullBuffer, OffsetBuffer};
 use arrow::compute::{cast, take};
-use arrow::datatypes::{ArrowNativeType, DataType, SchemaRef};
+use arrow::datatypes::{ArrowNativeType, DataType, Int32Type, SchemaRef};
 use arrow::ipc::reader::StreamReader;
 use arrow::ipc::writer::StreamWriter;
 use bytes::Bytes;
@@ -46,16 +46,30 @@ const DICTIONARY_TAG: u64 = 2;
 const COMPRESSED_TAG: u64 = 3;
 const HASH_LIST_TAG: u64 = 4;
 
-/// Encodes `rows` of `batch` in pieces of at most [`MAX_CHUNK_ROW_COUNT`] rows, and on average at most
-/// [`MAX_CHUNK_TEXT_SIZE`] bytes of text.
+/// A column to encode.
+pub struct ChunkColumn {
+    pub values: ArrayRef,
+    /// If given, `values` are 32-bit indices into these texts.
+    pub dictionary: Option<ArrayRef>,
+}
+
+/// Like [`encode_columns`], for the columns of `batch`.
 pub fn encode_chunks(batch: &RecordBatch, rows: Range<usize>) -> SqlResult<Vec<Bytes>> {
+    let columns =
+        batch.columns().iter().cloned().map(|values| ChunkColumn { values, dictionary: None });
+    encode_columns(&columns.collect_vec(), rows)
+}
+
+/// Encodes `rows` of `columns` in pieces of at most [`MAX_CHUNK_ROW_COUNT`] rows, and on average at most
+/// [`MAX_CHUNK_TEXT_SIZE`] bytes of text without a dictionary.
+pub fn encode_columns(columns: &[ChunkColumn], rows: Range<usize>) -> SqlResult<Vec<Bytes>> {
     let offsets =
-        batch.columns().iter().filter_map(|column| Some(column.as_string_opt::<i32>()?.offsets()));
+        columns.iter().filter_map(|column| Some(column.values.as_string_opt::<i32>()?.offsets()));
     let text_size: usize =
         offsets.map(|offsets| (offsets[rows.end] - offsets[rows.start]) as usize).sum();
     let step =
         rows.len().div_ceil(text_size / MAX_CHUNK_TEXT_SIZE + 1).clamp(1, MAX_CHUNK_ROW_COUNT);
-    let encode = |start| encode_batch(&batch.slice(start, step.min(rows.end - start)));
+    let encode = |start| encode_chunk(columns, start, step.min(rows.end - start));
     rows.clone().step_by(step).map(encode).collect()
 }
 
@@ -66,14 +80,26 @@ pub fn decompress_bytes(compressed: &[u8], size: usize) -> Option<Vec<u8>> {
     (bytes.len() == size).then_some(bytes)
 }
 
-fn encode_batch(batch: &RecordBatch) -> SqlResult<Bytes> {
-    let mut output = Vec::with_capacity(16 + batch.num_rows() * batch.num_columns() * 4);
-    write_varint(batch.num_rows() as u64, &mut output);
-    for column in batch.columns() {
-        encode_column(column, &mut output)?;
+fn encode_chunk(columns: &[ChunkColumn], first_row: usize, row_count: usize) -> SqlResult<Bytes> {
+    let mut output = Vec::with_capacity(16 + row_count * columns.len() * 8);
+    write_varint(row_count as u64, &mut output);
+    for column in columns {
+        let values = column.values.slice(first_row, row_count);
+        match &column.dictionary {
+            Some(entries) if (1..=row_count / 2).contains(&entries.len()) => {
+                write_nulls(&values, &mut output);
+                let codes = map_values(values.as_primitive::<Int32Type>().values(), i64::from);
+                write_dictionary(
+                    cast(entries, &DataType::Binary)?.as_binary(),
+                    &codes,
+                    &mut output,
+                );
+            }
+            Some(entries) => encode_column(&take(entries, &values, None)?, &mut output)?,
+            None => encode_column(&values, &mut output)?,
+        }
     }
-    output.shrink_to_fit();
-    Ok(output.into())
+    Ok(Bytes::copy_from_slice(&output))
 }
 
 /// Decodes one piece of [`encode_chunks`] for a batch with `schema`.
@@ -107,11 +133,8 @@ fn find_value_layout(data_type: &DataType) -> ValueLayout {
 
 fn encode_column(array: &ArrayRef, output: &mut Vec<u8>) -> SqlResult<()> {
     let layout = find_value_layout(array.data_type());
-    let nulls = array.nulls().filter(|nulls| nulls.null_count() > 0);
-    if !matches!(layout, ValueLayout::Nested) {
-        write_varint(nulls.is_some().into(), output);
-        nulls.inspect(|nulls| write_bits(nulls.inner(), output));
-    }
+    let nulls =
+        if matches!(layout, ValueLayout::Nested) { None } else { write_nulls(array, output) };
     match layout {
         ValueLayout::Bits => write_bits(array.as_boolean().values(), output),
         ValueLayout::Fixed { width } => encode_fixed_values(&array.to_data(), width, nulls, output),
@@ -150,6 +173,13 @@ fn decode_column(
             batch.columns().first().cloned().ok_or_else(build_format_error)
         }
     }
+}
+
+/// Writes the validity of `array`, and returns it if some value is NULL.
+fn write_nulls<'a>(array: &'a ArrayRef, output: &mut Vec<u8>) -> Option<&'a NullBuffer> {
+    let nulls = array.nulls().filter(|nulls| nulls.null_count() > 0);
+    write_varint(nulls.is_some().into(), output);
+    nulls.inspect(|nulls| write_bits(nulls.inner(), output))
 }
 
 fn write_bits(bits: &BooleanBuffer, output: &mut Vec<u8>) {
@@ -252,13 +282,17 @@ fn decode_fixed_values(
 }
 
 fn encode_strings(array: &BinaryArray, output: &mut Vec<u8>) {
-    if let Some((entries, codes)) = build_dictionary(array) {
-        write_varint(DICTIONARY_TAG, output);
-        write_varint(entries.len() as u64, output);
-        write_integers(&codes, output);
-        return encode_string_data(&entries, output);
+    match build_dictionary(array) {
+        Some((entries, codes)) => write_dictionary(&entries, &codes, output),
+        None => encode_string_data(array, output),
     }
-    encode_string_data(array, output);
+}
+
+fn write_dictionary(entries: &BinaryArray, codes: &[i64], output: &mut Vec<u8>) {
+    write_varint(DICTIONARY_TAG, output);
+    write_varint(entries.len() as u64, output);
+    write_integers(codes, output);
+    encode_string_data(entries, output);
 }
 
 /// Returns the distinct strings of `array` and each row's index among them, unless over a quarter

@@ -10,6 +10,7 @@ mod fetch;
 mod key_hash;
 mod keys;
 mod packing;
+mod pending_column;
 mod read;
 mod router;
 mod spill;

@@ -9,7 +9,6 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
-use arrow::compute::concat;
 use arrow::datatypes::DataType;
 use datafusion::execution::memory_pool::MemoryReservation;
 use datafusion::physical_expr::expressions::Column;
@@ -17,15 +16,15 @@ use datafusion::physical_plan::PhysicalExpr;
 use hashbrown::HashSet;
 use itertools::Itertools;
 use rumordb_kernels::{
-    IntegerVector, SortedRows, filter_values, list_set_bits, map_values, pack_bits, take_array,
-    zip_values,
+    IntegerVector, SortedRows, filter_values, list_set_bits, map_values, pack_bits, zip_values,
 };
 use rumordb_types::SqlResult;
 use serde::{Deserialize, Serialize};
 
-use super::encoding::encode_chunks;
+use super::encoding::encode_columns;
+use super::pending_column::PendingColumn;
 use super::{Chunk, hash_keys};
-use crate::batch::{build_batch, compute_batch_size, take_rows};
+use crate::batch::{compute_batch_size, take_rows};
 use crate::key_filter::evaluate_keys;
 use crate::{HeavyHitterRouting, HeavyHitters, SelfJoinInput};
 
@@ -177,7 +176,8 @@ pub struct Router {
     is_destination_kept: Vec<bool>,
     /// Rotates the destinations of heavy hitters, so that remainders do not favor one.
     flush_count: usize,
-    pending_batches: Vec<RecordBatch>,
+    /// Empty before the first batch.
+    pending_columns: Vec<PendingColumn>,
     pending_destinations: Vec<u32>,
     /// The upper half of the hash of each pending row. Empty unless rows are sorted by it.
     pending_hashes: Vec<u32>,
@@ -205,7 +205,7 @@ impl Router {
             unevenness: routing.measure_unevenness(),
             routing,
             keys,
-            pending_batches: Vec::new(),
+            pending_columns: Vec::new(),
             pending_destinations: Vec::new(),
             pending_hashes: Vec::new(),
             reservation,
@@ -219,26 +219,27 @@ impl Router {
             || self.reservation.size() >= MAX_PENDING_SIZE
             || self.pending_destinations.len()
                 >= self.count_destinations() * TARGET_CHUNK_ROW_COUNT;
-        self.pending_batches.push(batch);
+        for (index, values) in batch.columns().iter().enumerate() {
+            if index == self.pending_columns.len() {
+                self.pending_columns.push(PendingColumn::new(values.data_type())?);
+            }
+            self.pending_columns[index].append_values(values)?;
+        }
         if is_full { self.flush_rows() } else { Ok(Vec::new()) }
     }
 
     /// Returns the chunks of all collected rows, each with its share.
     pub fn flush_rows(&mut self) -> SqlResult<Vec<(usize, Chunk)>> {
-        let batches = std::mem::take(&mut self.pending_batches);
-        let Some(schema) = batches.first().map(RecordBatch::schema) else { return Ok(Vec::new()) };
+        if self.pending_destinations.is_empty() {
+            return Ok(Vec::new());
+        }
         let (row_indices, ends) = self.sort_pending_rows();
-        // One column at a time stays in the cache between its two copies.
-        let sort_column = |index| {
-            let parts = Vec::from_iter(batches.iter().map(|batch| batch.column(index).as_ref()));
-            take_array(&concat(&parts)?, &row_indices)
-        };
-        let columns = (0..schema.fields().len()).map(sort_column).collect::<Result<_, _>>()?;
-        let rows = build_batch(&schema, columns, row_indices.len())?;
-        drop(batches);
+        let columns =
+            self.pending_columns.iter_mut().map(|column| column.take_values(&row_indices));
+        let columns: Vec<_> = columns.try_collect()?;
         let (mut chunks, bucket_count) = (Vec::new(), self.routing.bucket_count);
         for (row_range, destinations, input) in self.list_deliveries(&ends) {
-            for bytes in encode_chunks(&rows, row_range)? {
+            for bytes in encode_columns(&columns, row_range)? {
                 chunks.extend(destinations.clone().map(|destination| {
                     let chunk =
                         Chunk { bucket: destination % bucket_count, input, bytes: bytes.clone() };

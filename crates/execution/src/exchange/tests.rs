@@ -153,6 +153,29 @@ fn long_batch_without_columns_keeps_its_row_count() {
     assert_eq!(concat_batches(&batch.schema(), &batches).unwrap(), batch);
 }
 
+/// Routes `batch` in slices by its first column, and returns the share, the chunk and the rows of each output.
+fn route_rows(
+    routing: HashRouting,
+    task_index: usize,
+    batch: &RecordBatch,
+) -> Vec<(usize, Chunk, RecordBatch)> {
+    let pool: Arc<dyn MemoryPool> = Arc::new(UnboundedMemoryPool::default());
+    let reservation = MemoryConsumer::new("").register(&pool);
+    let mut router =
+        Router::new(routing, vec![Arc::new(Column::new("0", 0))], task_index, reservation);
+    let mut chunks = Vec::new();
+    for start in (0..batch.num_rows()).step_by(100) {
+        chunks.extend(router.route_batch(batch.slice(start, 100)).unwrap());
+    }
+    chunks.extend(router.flush_rows().unwrap());
+    assert_eq!(pool.reserved(), 0);
+    let decode_chunk = |(share, chunk): (usize, Chunk)| {
+        let rows = decode_batch(&chunk.bytes, &batch.schema()).unwrap();
+        (share, chunk, rows)
+    };
+    chunks.into_iter().map(decode_chunk).collect()
+}
+
 const HOT_KEY: i64 = 7;
 
 /// Routes 600 hot and 20,000 distinct keys from producer task 2 to 3 shares of 2 buckets, and
@@ -166,24 +189,10 @@ fn route_keys(routing: Option<HeavyHitterRouting>) -> BTreeMap<(usize, usize), V
         has_local_share: true,
         share_mapping: ShareMapping::Identity,
     };
-    let pool: Arc<dyn MemoryPool> = Arc::new(UnboundedMemoryPool::default());
-    let mut router = Router::new(
-        routing,
-        vec![Arc::new(Column::new("0", 0))],
-        2,
-        MemoryConsumer::new("").register(&pool),
-    );
     let keys = Int64Array::from_iter_values((100..20_100).chain([HOT_KEY; 600]));
     let batch = build_batch(vec![Arc::new(keys)]);
-    let mut chunks = Vec::new();
-    for start in (0..batch.num_rows()).step_by(100) {
-        chunks.extend(router.route_batch(batch.slice(start, 100)).unwrap());
-    }
-    chunks.extend(router.flush_rows().unwrap());
-    assert_eq!(pool.reserved(), 0);
     let mut keys = BTreeMap::<_, Vec<i64>>::new();
-    for (share, chunk) in chunks {
-        let rows = decode_batch(&chunk.bytes, &batch.schema()).unwrap();
+    for (share, chunk, rows) in route_rows(routing, 2, &batch) {
         keys.entry((share, chunk.bucket))
             .or_default()
             .extend(rows.column(0).as_primitive::<Int64Type>().values());
@@ -234,16 +243,9 @@ fn split_routers_of_a_large_cluster_send_each_row_once_and_compress_its_key() {
         has_local_share: true,
         share_mapping: ShareMapping::Split(vec![(0..9).collect(), (9..30).collect()]),
     };
-    let pool: Arc<dyn MemoryPool> = Arc::new(UnboundedMemoryPool::default());
     let (mut received_rows, mut byte_count) = (Vec::new(), 0);
     for task_index in [4, 34] {
-        let (keys, reservation) =
-            (vec![Arc::new(Column::new("0", 0)) as _], MemoryConsumer::new("").register(&pool));
-        let mut router = Router::new(routing.clone(), keys, task_index, reservation);
-        for (share, chunk) in
-            [router.route_batch(batch.clone()).unwrap(), router.flush_rows().unwrap()].concat()
-        {
-            let decoded = decode_batch(&chunk.bytes, &batch.schema()).unwrap();
+        for (share, chunk, decoded) in route_rows(routing.clone(), task_index, &batch) {
             let [keys, rows] =
                 [0, 1].map(|index| decoded.column(index).as_primitive::<Int64Type>());
             assert!(keys.iter().eq(rows.values().iter().copied().map(generate_key)));
@@ -257,4 +259,30 @@ fn split_routers_of_a_large_cluster_send_each_row_once_and_compress_its_key() {
     assert!(received_rows.into_iter().sorted().eq(rows));
     // A row's index takes 17 bits, and the key on average three quarters of 38.
     assert!(byte_count < 90_000 * 47 / 8, "{byte_count} bytes");
+}
+
+#[test]
+fn routed_texts_survive_the_overflow_of_their_dictionary() {
+    // The column is first NULL, then has 7 values, and from row 9,000 on a new one in each row.
+    let generate_text = |row: i64| {
+        (row > 150 && row % 5 > 0).then(|| if row < 9000 { row % 7 } else { row }.to_string())
+    };
+    let texts = StringArray::from_iter((0..11_000).map(generate_text));
+    let batch =
+        build_batch(vec![Arc::new(Int64Array::from_iter_values(0..11_000)), Arc::new(texts)]);
+    let routing = HashRouting {
+        range_ends: vec![u64::MAX / 1000],
+        bucket_count: 1,
+        heavy_hitters: None,
+        has_local_share: true,
+        share_mapping: ShareMapping::Identity,
+    };
+    let mut row_count = 0;
+    for (_, _, rows) in route_rows(routing, 0, &batch) {
+        let expected =
+            rows.column(0).as_primitive::<Int64Type>().values().iter().copied().map(generate_text);
+        assert_eq!(rows.column(1).as_string(), &StringArray::from_iter(expected));
+        row_count += rows.num_rows();
+    }
+    assert_eq!(row_count, batch.num_rows());
 }

@@ -18,7 +18,7 @@ use rumordb_types::SqlResult;
 use super::table::{HashTable, RowPairs};
 use super::{BUILD, JoinProgram, PROBE, SingleRows};
 use crate::batch::{BATCH_ROW_COUNT, BatchEmitter, build_batch};
-use crate::batch_size::{RowSizes, list_byte_offsets};
+use crate::batch_size::{RowSizes, list_large_value_offsets};
 use crate::key_filter::{KeySet, compute_fingerprints, evaluate_keys, is_integer_type};
 use crate::runtime::TimeSlice;
 use crate::scan::evaluate_predicate;
@@ -26,7 +26,7 @@ use crate::scan::evaluate_predicate;
 /// The rows of the build side, indexed by key.
 pub struct IndexedRows {
     rows: RecordBatch,
-    /// The result of [`list_byte_offsets`] for each column.
+    /// The result of [`list_large_value_offsets`] for each column.
     byte_offsets: Vec<Option<ScalarBuffer<i32>>>,
     key_columns: Vec<ArrayRef>,
     has_exact_fingerprints: bool,
@@ -57,7 +57,11 @@ impl IndexedRows {
         Ok(Self {
             table: HashTable::build(&keys.fingerprints, keys.nulls.as_ref()),
             is_matched: (0..flag_count).map(|_| AtomicBool::new(false)).collect(),
-            byte_offsets: rows.columns().iter().map(|column| list_byte_offsets(column)).collect(),
+            byte_offsets: rows
+                .columns()
+                .iter()
+                .map(|column| list_large_value_offsets(column))
+                .collect(),
             key_columns: keys.columns,
             has_exact_fingerprints: keys.is_exact,
             rows,
@@ -177,7 +181,7 @@ impl IndexedRows {
         for column in columns {
             let (offsets, rows) = match column.side {
                 JoinSide::Left => (self.byte_offsets[column.index].clone(), &pairs.build_rows),
-                _ => (list_byte_offsets(batch.column(column.index)), &pairs.probe_rows),
+                _ => (list_large_value_offsets(batch.column(column.index)), &pairs.probe_rows),
             };
             offsets.inspect(|offsets| sizes.add_values(offsets, rows));
         }
@@ -268,10 +272,11 @@ fn retain_equal_keys(
     probe_key: &ArrayRef,
     null_equality: NullEquality,
 ) -> SqlResult<()> {
+    let ignores_nulls = null_equality == NullEquality::NullEqualsNothing
+        || build_key.null_count() + probe_key.null_count() == 0;
     if let [Some(build_key), Some(probe_key)] =
         [build_key, probe_key].map(|key| key.as_primitive_opt::<Int64Type>())
-        && (null_equality == NullEquality::NullEqualsNothing
-            || build_key.null_count() + probe_key.null_count() == 0)
+        && ignores_nulls
     {
         // A loop of only loads overlaps their cache misses.
         let (build_values, probe_values) = (build_key.values(), probe_key.values());
@@ -279,6 +284,13 @@ fn retain_equal_keys(
         if values != gather_values(probe_values, &pairs.probe_rows, |value| value) {
             pairs.retain_pairs(|index, _, probe_row| values[index] == probe_values[probe_row]);
         }
+    } else if let [Some(build_key), Some(probe_key)] =
+        [build_key, probe_key].map(|key| key.as_string_opt::<i32>())
+        && ignores_nulls
+    {
+        pairs.retain_pairs(|_, build_row, probe_row| {
+            build_key.value(build_row) == probe_key.value(probe_row)
+        });
     } else {
         let compare = make_comparator(build_key, probe_key, SortOptions::default())?;
         pairs.retain_pairs(|_, build_row, probe_row| compare(build_row, probe_row).is_eq());

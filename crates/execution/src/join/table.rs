@@ -1,9 +1,15 @@
 //! A chained hash table of key fingerprints.
 //!
 //! A batch is probed in rounds, each of which advances all its rows by one entry without a branch,
-//! so that the cache misses of different rows overlap.
+//! so that the cache misses of different rows overlap. The chain of a frequent key would take
+//! thousands of rounds with few rows each, so the rest of a long chain is cached as lists of its rows.
+
+use std::collections::HashMap;
+use std::sync::Arc;
 
 use arrow::buffer::{NullBuffer, ScalarBuffer};
+use itertools::Itertools;
+use parking_lot::RwLock;
 use rumordb_kernels::{
     filter_values, gather_values, list_set_bits, map_values, pack_bits, scatter_values,
 };
@@ -11,17 +17,30 @@ use rumordb_kernels::{
 use crate::key_filter::mix_fingerprint;
 
 /// The most bytes that the table takes for a row.
-pub const BYTES_PER_ROW: usize = 28;
+pub const BYTES_PER_ROW: usize = 32;
 const END_OF_CHAIN: u32 = u32::MAX;
 /// The pairs after which a search pauses, and the comparisons.
 const PAIR_BATCH_SIZE: usize = 4096;
 const MAX_COMPARISON_COUNT: usize = 1 << 17;
+/// The rounds after which a search continues in [`ChainSegment`]s, and the rows of each.
+const MAX_ROUND_COUNT: usize = 64;
+const SEGMENT_ROW_COUNT: usize = 256;
 
 pub struct HashTable {
     /// The first row of each chain.
     heads: Vec<u32>,
     entries: Vec<Entry>,
     shift: u32,
+    /// By their first rows. Each is listed when a search first reaches it.
+    segments: RwLock<HashMap<u32, Arc<ChainSegment>>>,
+}
+
+/// Consecutive entries of a chain.
+struct ChainSegment {
+    rows: Vec<u32>,
+    /// That of all `rows`, if it is the same.
+    fingerprint: Option<i64>,
+    next_row: u32,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -43,6 +62,8 @@ pub struct Search {
     fingerprints: ScalarBuffer<i64>,
     /// The probe rows whose chains have not ended, each with the entry to compare next.
     pub pending: RowPairs,
+    /// Counts the rounds, and after them the segments, which the pending rows take in turn.
+    step_count: usize,
 }
 
 impl HashTable {
@@ -66,7 +87,7 @@ impl HashTable {
                 row
             });
         }
-        Self { heads, entries, shift }
+        Self { heads, entries, shift, segments: RwLock::default() }
     }
 
     /// Starts to look for the rows of `fingerprints` that are not in `nulls`.
@@ -83,23 +104,75 @@ impl HashTable {
             list_set_bits(&nulls.map_or(has_chain.clone(), |nulls| &has_chain & nulls.inner()));
         let pending =
             RowPairs { build_rows: map_values(&probe_rows, |row| heads[row as usize]), probe_rows };
-        Search { fingerprints, pending }
+        Search { fingerprints, pending, step_count: 0 }
     }
 
     /// Returns further pairs with equal fingerprints, possibly none, or `None` if `search` has ended.
     /// With `stops_at_first`, a probe row is in at most one pair.
     pub fn find_pairs(&self, search: &mut Search, stops_at_first: bool) -> Option<RowPairs> {
-        let Search { fingerprints, pending } = search;
+        let Search { fingerprints, pending, step_count } = search;
         let (mut pairs, mut comparison_count) = (RowPairs::default(), 0);
         let pair_limit = PAIR_BATCH_SIZE.max(fingerprints.len());
         while pending.get_length() > 0
             && pairs.get_length() <= pair_limit
             && comparison_count < MAX_COMPARISON_COUNT
         {
-            comparison_count += pending.get_length();
-            self.compare_entries(fingerprints, pending, &mut pairs, stops_at_first);
+            *step_count += 1;
+            if *step_count <= MAX_ROUND_COUNT || stops_at_first {
+                comparison_count += pending.get_length();
+                self.compare_entries(fingerprints, pending, &mut pairs, stops_at_first);
+            } else {
+                comparison_count += SEGMENT_ROW_COUNT;
+                self.compare_segment(
+                    fingerprints,
+                    pending,
+                    *step_count % pending.get_length(),
+                    &mut pairs,
+                );
+            }
         }
         (comparison_count > 0).then_some(pairs)
+    }
+
+    /// Moves pair `index` of `pending` past one segment, and appends its matches to `pairs`.
+    fn compare_segment(
+        &self,
+        fingerprints: &[i64],
+        pending: &mut RowPairs,
+        index: usize,
+        pairs: &mut RowPairs,
+    ) {
+        let (segment, probe_row) =
+            (self.find_segment(pending.build_rows[index]), pending.probe_rows[index]);
+        let fingerprint = fingerprints[probe_row as usize];
+        if segment.fingerprint == Some(fingerprint) {
+            pairs.build_rows.extend_from_slice(&segment.rows);
+        } else if segment.fingerprint.is_none() {
+            let is_match = |&&row: &&u32| self.entries[row as usize].fingerprint == fingerprint;
+            pairs.build_rows.extend(segment.rows.iter().filter(is_match));
+        }
+        pairs.probe_rows.resize(pairs.build_rows.len(), probe_row);
+        pending.build_rows[index] = segment.next_row;
+        if segment.next_row == END_OF_CHAIN {
+            pending.build_rows.swap_remove(index);
+            pending.probe_rows.swap_remove(index);
+        }
+    }
+
+    fn find_segment(&self, first_row: u32) -> Arc<ChainSegment> {
+        if let Some(segment) = self.segments.read().get(&first_row) {
+            return segment.clone();
+        }
+        let (mut rows, mut next_row) = (Vec::new(), first_row);
+        while rows.len() < SEGMENT_ROW_COUNT && next_row != END_OF_CHAIN {
+            rows.push(next_row);
+            next_row = self.entries[next_row as usize].next_row;
+        }
+        let fingerprint =
+            rows.iter().map(|&row| self.entries[row as usize].fingerprint).all_equal_value().ok();
+        let segment = Arc::new(ChainSegment { rows, fingerprint, next_row });
+        self.segments.write().insert(first_row, segment.clone());
+        segment
     }
 
     /// Moves each of `pending` to its next entry, and appends those that matched to `pairs`.
@@ -148,5 +221,29 @@ impl RowPairs {
     fn set_length(&mut self, length: usize) {
         self.build_rows.resize(length, 0);
         self.probe_rows.resize(length, 0);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use itertools::iproduct;
+
+    use super::*;
+
+    #[test]
+    fn long_chains_with_one_or_two_keys_yield_each_pair_once() {
+        let find_slot = |key| mix_fingerprint(key) >> 48;
+        let colliding_key = (2..).find(|&key| find_slot(key) == find_slot(0)).unwrap();
+        let build_keys =
+            (0..3000).map(|row| [0, 1, colliding_key, -row][row as usize % 4]).collect_vec();
+        let probe_keys = vec![1, colliding_key, -7, 0, -8, 1];
+        let table = HashTable::build(&build_keys, None);
+        let mut search = table.start_search(probe_keys.clone().into(), None);
+        let pairs = std::iter::from_fn(|| table.find_pairs(&mut search, false))
+            .flat_map(|pairs| pairs.build_rows.into_iter().zip(pairs.probe_rows));
+        let expected = iproduct!(0..3000, 0..6).filter(|&(build_row, probe_row)| {
+            build_keys[build_row as usize] == probe_keys[probe_row as usize]
+        });
+        assert!(pairs.sorted().eq(expected));
     }
 }

@@ -1,5 +1,6 @@
 //! The vectorized `date_trunc`. It replaces DataFusion's, which fails outside the years 1677 to 2262.
 
+use std::cell::Cell;
 use std::sync::{Arc, LazyLock};
 
 use arrow::array::{Array, ArrayRef, AsArray, TimestampMicrosecondArray};
@@ -98,7 +99,17 @@ fn truncate_instants(unit: &str, array: &ArrayRef) -> SqlResult<ArrayRef> {
         Some((length, offset)) => instants.unary(|instant| {
             shift_finite(instant, -instant.wrapping_add(offset).rem_euclid(length))
         }),
-        None => instants.try_unary(|instant| truncate_to_unit(unit, instant))?,
+        None => {
+            // An instant between another and the start of that one's period has the same start.
+            let known_range = Cell::new((1, 0));
+            instants.try_unary(|instant| {
+                let (start, end) = known_range.get();
+                if !(start..=end).contains(&instant) {
+                    known_range.set((truncate_to_unit(unit, instant)?, instant));
+                }
+                SqlResult::Ok(known_range.get().0)
+            })?
+        }
     };
     Ok(Arc::new(truncated.with_data_type(array.data_type().clone())))
 }
