@@ -178,6 +178,13 @@ impl Rewriter<'_> {
             self.wrap_leading_subquery(start);
         } else if self.has_phrase(previous, "using") && self.has_phrase(end + 1, "as") {
             self.move_join_alias(start, end);
+        } else if self.starts_values_query(start)
+            && end > start
+            && !self.has_word(end + 1, &QUERY_CONTINUATIONS)
+            && [2, 4].iter().any(|&offset| self.has_phrase(start.wrapping_sub(offset), "into"))
+        {
+            // In `INSERT INTO [schema.]table (VALUES (1))`, the parser expects column names.
+            self.deletions.extend([start, end]);
         } else if self.is_misread_subquery(start) {
             self.replace_range(
                 start + 1..start + 1,
@@ -207,9 +214,7 @@ impl Rewriter<'_> {
     fn is_misread_subquery(&self, start: usize) -> bool {
         let previous = start.wrapping_sub(1);
         let is_quantified = self.has_word(previous, &["any", "all", "some"]);
-        if self.has_phrase(start + 1, "values")
-            && self.tokens.get(start + 2) == Some(&Token::LParen)
-        {
+        if self.starts_values_query(start) {
             // The rows of an `INSERT` stay as they are, because they take the types of its columns.
             let verb_index =
                 (0..start).rfind(|&index| self.has_word(index, &["insert", "select", "values"]));
@@ -222,6 +227,11 @@ impl Rewriter<'_> {
             && !self.has_word(start.wrapping_sub(2), &QUERY_CONTINUATIONS)
             && self.tokens.get(start + 1) == Some(&Token::LParen)
             && self.has_word(self.group_ends[start + 1] + 1, &QUERY_CONTINUATIONS)
+    }
+
+    /// Returns whether `VALUES (` follows the parenthesis at `start`.
+    fn starts_values_query(&self, start: usize) -> bool {
+        self.has_phrase(start + 1, "values") && self.tokens.get(start + 2) == Some(&Token::LParen)
     }
 
     /// Returns whether `[AS] name (column, ...)` follows the group at `start`, which is then a table.
