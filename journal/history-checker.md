@@ -290,10 +290,10 @@ whose commit id its client never learned: it justifies a failure if its node and
 | AI | 804, 809 | Seven queries failed at a replica that had missed writes in one fault, and lost its peers in the next | No reachable replica held what the sessions had read | None: see below |
 | AJ | 910 | Reads of an unknown table took 23 s, or got no response, at a recovering node | The statement restarted whenever a peer's catalog was newer, which other clients' DDL made it every time | Each source is tried once (b879205) |
 | AK | 908 | Two sessions that never left their node could not read until the heal | The readable cut had fallen back behind what they had read. Their commits then counted as blocked, shared origins with roaming sessions, and gained those dependencies | They keep the reserved origins (d578643) |
-| AL | 909 | Five queries failed at the start of a partition, because their node lacked a commit of the other side | Unknown. It resembles AK, and did not recur with that seed | None of its own |
+| AL | 909 | Five queries failed at the start of a partition, because their node lacked a commit of the other side | Unknown. It resembles AK, and did not recur with that seed | None of its own. [The rule for origins](origins.md) removes the cause of AK |
 | AM | 1003 | As AK, at a restarted node that reached both sides | Its log had released the session's commit, which was published but not readable | The same (c802da4) |
 | AN | 1103 | Four queries of two sessions failed during a partition, after each had dropped a table whose `CREATE` was not yet readable | One `CREATE` was from the other side: a documented limit, which the checker does not know. The other was from the same side; that session entered the shared origins, and we infer that it gained a roaming session's dependencies | [The rule for origins](origins.md) |
-| AO | 1107 | The refill of a damaged node took 125 s, against a limit of 120 s | Not examined. A node was being added during all that time, on the same 8 cores | **Open** |
+| AO | 1107 | The refill of a damaged node took 125 s, against a limit of 120 s | Not reproduced. A node was being added during all that time, on the same 8 cores. The limit is the checker's own: `Convergence` counts from the end of the writes | **Open** |
 
 For AI we considered reading only cuts that the replica in the node's own region holds. One slow node would then make its region stale for
 as long as it lags, and a full disk for ever. A cut now waits for that replica for one second. The checker also excuses such a query,

@@ -16,11 +16,12 @@ use crate::scan::Encoding;
 use crate::specification::Dimension;
 use crate::wire::{decode_message, encode_message};
 
+pub(super) fn fuzz_type<T: DeserializeOwned>() {
+    fuzz_messages(&encode_message(&()).unwrap(), |input| decode_message::<T>(input).ok());
+}
+
 #[test]
 fn fuzz_lookup_messages() {
-    fn fuzz_type<T: DeserializeOwned>() {
-        fuzz_messages(&encode_message(&()).unwrap(), |input| decode_message::<T>(input).ok());
-    }
     fuzz_type::<LookupRequest>();
     fuzz_type::<Dimension>();
     fuzz_type::<LookupResponse>();

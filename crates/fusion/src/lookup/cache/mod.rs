@@ -21,6 +21,8 @@ mod assembly;
 mod backfill;
 mod block;
 mod evaluation;
+#[cfg(test)]
+mod fuzz_tests;
 mod gather;
 mod protocol;
 mod reader;

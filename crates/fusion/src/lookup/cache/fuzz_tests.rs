@@ -1,0 +1,10 @@
+//! Wrong requests for changed rows, and wrong responses.
+
+use super::protocol::{EncodedRequest, EncodedResponse, Role};
+use crate::lookup::fuzz_tests::fuzz_type;
+
+#[test]
+fn fuzz_row_messages() {
+    fuzz_type::<(Role, EncodedRequest)>();
+    fuzz_type::<EncodedResponse>();
+}
