@@ -86,7 +86,7 @@ Pushes and their replies were 200 of a node's 293 messages a second at 300 nodes
 | messages before, after | 384, 255 | 293, 122 |
 | kB before, after | 384, 440 | 221, 259 |
 | longest staleness with the grid alone | 0.90 s | 2.0 s |
-| with gossip to one finger per round, in bursts, and a checkpoint at least every 100 ms | 0.75 s | 1.5 s |
+| with gossip to one finger per round, in bursts, and a checkpoint at least every 100 ms | 0.75 s | 1.5 s; 1.75 s after three boots |
 
 The grid alone made gossip slow. All nodes now publish at once and so gossip in step, and a change cannot pass both fingers of one round.
 

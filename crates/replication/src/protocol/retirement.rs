@@ -43,6 +43,9 @@ struct Adoption {
     nodes: NodeSet,
 }
 
+/// A base, and the entries that differ from it.
+type CompactFrontier = (BaseId, Arc<Frontier>);
+
 pub(super) struct Retirement {
     pub bases: Arc<Bases>,
     adoption: Adoption,
@@ -51,7 +54,7 @@ pub(super) struct Retirement {
     /// The sequence of each origin that differs from the base, and the first check that found it.
     candidates: BTreeMap<OriginId, (u64, Duration)>,
     /// The last frontier that was sent, and its compact form. A recovering node's peers all ask for it.
-    last_compaction: Option<(Arc<Frontier>, (BaseId, Arc<Frontier>))>,
+    last_compaction: Option<(Arc<Frontier>, CompactFrontier)>,
     check_time: Duration,
     question_time: Duration,
 }
