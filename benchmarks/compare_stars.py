@@ -6,10 +6,12 @@ exit status is 1 if an answer differs or a query fails.
 """
 
 import argparse
+import math
 import random
 import re
 import sys
 import tempfile
+import time
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
@@ -46,6 +48,9 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--schemas", nargs="+", choices=ITEM_KEYS, default=list(ITEM_KEYS))
     parser.add_argument("--seed", type=int, default=1, help="of the random queries")
     parser.add_argument("--count", type=int, default=75, help="random queries for each schema")
+    parser.add_argument(
+        "--max-seconds", type=float, default=math.inf, help="for the random queries of one schema"
+    )
     parser.add_argument(
         "--modify", action="store_true", help="update or delete rows before each random query"
     )
@@ -86,7 +91,10 @@ def compare_random_queries(
 ) -> list[Comparison]:
     """Run the random queries of one schema. They depend only on its name and the seed."""
     generator, comparisons = random.Random(f"{schema_name} {arguments.seed}"), []
+    deadline = time.monotonic() + arguments.max_seconds
     for index in range(arguments.count):
+        if time.monotonic() > deadline:
+            break
         modification, sql = generate_modification(generator), generate_query(generator, schema_name)
         if arguments.modify:
             engines.connection.execute(modification)
