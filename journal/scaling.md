@@ -90,6 +90,8 @@ Pushes and their replies were 200 of a node's 293 messages a second at 300 nodes
 
 The grid alone made gossip slow. All nodes now publish at once and so gossip in step, and a change cannot pass both fingers of one round.
 
+The random runs have too few nodes for a grid. A build in which two nodes suffice passed 900 seeds.
+
 48 real processes on one busy machine, at 200 rows a second each, ran once with each build. Delta messages fell from 209 to 102 a second. The
 thread that applies deltas fell from 5.2 to 3.5% of a core, and the network threads from 12.7 to 11.0%. Read leases added about 29 messages a
 second. Commit p99 rose from 10 to 17 ms: all 48 nodes now push at the same moment on the same cores, and the newer build had an unoptimized SQL
