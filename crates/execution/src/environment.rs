@@ -23,7 +23,7 @@ use crate::query_state::QueryState;
 use crate::runtime::CpuMeter;
 use crate::scheduler::{AttemptFailure, AttemptId};
 use crate::task::TaskAssignment;
-use crate::{Executor, MetricsHandle, QueryId, StageIndex};
+use crate::{Executor, MetricsHandle, NodeMetrics, QueryId, StageIndex};
 
 /// How often a task starts again after newer queries left it too little memory. Older queries need
 /// no limit, because their number only decreases.
@@ -219,6 +219,11 @@ impl TaskEnvironment {
     pub(crate) fn find_input(&self, stage: StageIndex) -> SqlResult<&StageInput> {
         let input = self.assignment.inputs.iter().find(|input| input.stage == stage);
         input.ok_or_else(|| SqlError::internal(format!("the task has no input from stage {stage}")))
+    }
+
+    pub(crate) fn add_node_metrics(&self, nodes: impl IntoIterator<Item = (NodeId, NodeMetrics)>) {
+        let mut report = self.report.lock();
+        nodes.into_iter().for_each(|(node, metrics)| *report.get_node_mut(node) += metrics);
     }
 
     pub(crate) fn add_output(&self, row_count: usize, byte_count: usize) {

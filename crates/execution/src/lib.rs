@@ -33,6 +33,7 @@ mod runtime;
 mod scan;
 pub mod scheduler;
 mod sort;
+mod subtask;
 mod suspicion;
 mod task;
 mod window;

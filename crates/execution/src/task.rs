@@ -25,6 +25,14 @@ pub struct Fragment {
     pub output: Arc<OutputDescriptor>,
 }
 
+impl Fragment {
+    /// Returns the fragment whose whole output travels with its reply.
+    pub fn with_inline_output(plan: Arc<dyn ExecutionPlan>) -> Self {
+        let output = Arc::new(OutputDescriptor { inline_limit: usize::MAX, ..Default::default() });
+        Self { plan, keys: Vec::new(), output }
+    }
+}
+
 /// What distinguishes one attempt from the others of its stage.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct TaskAssignment {
@@ -33,6 +41,8 @@ pub struct TaskAssignment {
     pub attempt: AttemptId,
     pub task_index: usize,
     pub partition: Option<PartitionId>,
+    /// Whether the stage has a [`crate::Stage::combiner`].
+    pub has_combiner: bool,
     pub inputs: Vec<StageInput>,
     /// The key outputs that the task reads, if they are complete.
     pub key_inputs: Vec<(KeySource, StageInput)>,

@@ -15,6 +15,7 @@ mod physical;
 mod resources;
 mod rewrite;
 mod scan;
+mod sharing;
 mod sink;
 mod specification;
 mod split_filter;
@@ -25,3 +26,4 @@ pub use lookup::{count_uncached_segments, start_dimension_cache, start_lookup_se
 pub use node::FusedScanNode;
 pub use physical::FusionCodec;
 pub use rewrite::{FusionOptions, PlanningContext, fuse_plan};
+pub use sharing::{SharingPolicy, start_scan_sharing};

@@ -126,8 +126,9 @@ impl ExecutionPlan for FusedScanExec {
         let (specification, schema) = (Arc::clone(&self.specification), self.schema());
         let (sender, batches) = mpsc::channel(0);
         let worker = async move {
-            let task =
-                shared_task.get_or_try_init(|| ScanTask::start_task(&specification, environment));
+            let task = shared_task.get_or_try_init(|| {
+                ScanTask::start_task(&specification, schema.clone(), environment)
+            });
             run_worker(task.await?, schema, sender).await
         };
         // Polling the stream runs the worker, which pauses while its last batch is not consumed.
@@ -144,7 +145,9 @@ async fn run_worker(task: &ScanTask, schema: SchemaRef, mut sender: BatchSender)
     while let Some(scan) = task.find_segment().await? {
         sink.start_segment(scan.count_unclaimed_vectors() * VECTOR_SIZE)?;
         let mut reader = VectorReader::new(&scan);
-        while let vector_indices @ [_, ..] = scan.claim_vectors() {
+        while let (vector_indices @ [_, ..], range) = task.claim_vectors(&scan) {
+            let vector_indices = &scan.select_vectors(vector_indices, range);
+            reader.value_range = range;
             task.environment.add_rows_scanned(scan.count_rows_of(vector_indices) as u64);
             let mut batches = Batches::new(vector_indices, scan.program.get_steps());
             while batches.select_batch(&mut reader)? {
@@ -160,12 +163,24 @@ async fn run_worker(task: &ScanTask, schema: SchemaRef, mut sender: BatchSender)
         drop(task.scanning_workers.write().await);
         sink.emit_shared_groups();
     }
-    send_batches(sink.as_mut(), &mut sender).await
+    send_batches(sink.as_mut(), &mut sender).await?;
+    while let Some(sharing) = &task.sharing
+        && let Some(batches) = sharing.await_subtask().await?
+    {
+        for batch in batches {
+            send_batch(batch, &mut sender).await?;
+        }
+    }
+    Ok(())
+}
+
+async fn send_batch(batch: RecordBatch, sender: &mut BatchSender) -> SqlResult<()> {
+    sender.send(Ok(batch)).await.map_err(|error| SqlError::internal(error.to_string()))
 }
 
 async fn send_batches(sink: &mut dyn Sink, sender: &mut BatchSender) -> SqlResult<()> {
     while let Some(batch) = sink.take_batch()? {
-        sender.send(Ok(batch)).await.map_err(|error| SqlError::internal(error.to_string()))?;
+        send_batch(batch, sender).await?;
         tokio::task::coop::consume_budget().await;
     }
     Ok(())

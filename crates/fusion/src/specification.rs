@@ -18,6 +18,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer, de, ser};
 
 use crate::grouped_rows::{GroupedRows, format_column_name};
 use crate::inline_rows::InlineRows;
+use crate::scan::ValueRange;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct ScanSpecification {
@@ -27,6 +28,8 @@ pub(crate) struct ScanSpecification {
     /// The output columns, or the grouping keys if there is a reduction.
     pub outputs: Vec<Expression>,
     pub reduction: Reduction,
+    /// The only rows that a subtask of a shared scan reads.
+    pub value_range: Option<ValueRange>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -124,7 +127,13 @@ pub(crate) enum LookupMethod {
 impl ScanSpecification {
     /// Returns the scan of all rows of `table`, without outputs.
     pub fn new(table: Arc<TableSchema>) -> Self {
-        Self { table, steps: Vec::new(), outputs: Vec::new(), reduction: Reduction::None }
+        Self {
+            table,
+            steps: Vec::new(),
+            outputs: Vec::new(),
+            reduction: Reduction::None,
+            value_range: None,
+        }
     }
 
     pub fn list_lookups(&self) -> impl Iterator<Item = &Lookup> {

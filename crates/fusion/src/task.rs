@@ -6,6 +6,7 @@
 
 use std::sync::{Arc, Weak};
 
+use arrow::datatypes::SchemaRef;
 use futures::future::{try_join, try_join_all};
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use parking_lot::Mutex;
@@ -14,7 +15,8 @@ use rumordb_types::SqlResult;
 
 use crate::lookup::{CacheReader, LookupClient};
 use crate::resources::spawn_task;
-use crate::scan::{Program, SegmentScan, split_into_waves};
+use crate::scan::{Program, SegmentScan, ValueRange, split_into_waves};
+use crate::sharing::ScanSharing;
 use crate::sink::SinkProgram;
 use crate::specification::ScanSpecification;
 use crate::split_filter::add_split_filter;
@@ -24,8 +26,10 @@ const CONCURRENT_WAVE_COUNT: usize = 2;
 pub(crate) struct ScanTask {
     pub environment: Arc<TaskEnvironment>,
     pub sink_program: SinkProgram,
+    pub sharing: Option<Arc<ScanSharing>>,
     /// Each worker holds a shared lock while it scans, so an exclusive lock waits for all of them.
     pub scanning_workers: tokio::sync::RwLock<()>,
+    value_range: Option<ValueRange>,
     ready_segments: tokio::sync::Mutex<BoxStream<'static, SqlResult<Arc<SegmentScan>>>>,
     started_segments: Mutex<Vec<Weak<SegmentScan>>>,
 }
@@ -33,6 +37,7 @@ pub(crate) struct ScanTask {
 impl ScanTask {
     pub async fn start_task(
         specification: &ScanSpecification,
+        schema: SchemaRef,
         environment: Arc<TaskEnvironment>,
     ) -> SqlResult<Self> {
         let pool = environment.get_memory_pool();
@@ -50,20 +55,41 @@ impl ScanTask {
         let cache = Arc::new(CacheReader::new(specification, &program, &environment)?);
         let snapshot = environment.read_snapshot(&specification.table).await?;
         let program = Arc::new(program);
-        let ready_segments = stream::iter(split_into_waves(snapshot.parts, pool))
-            .map(move |parts| SegmentScan::list_scans(&program, parts))
+        let (waves, range) = (split_into_waves(snapshot.parts, pool), specification.value_range);
+        let sharing = ScanSharing::new(specification, schema, &environment);
+        let sharing = sharing.filter(|_| waves.len() == 1).map(Arc::new);
+        let list_scans = move |parts| {
+            let mut scans = SegmentScan::list_scans(&program, parts);
+            scans.retain(|scan| !scan.select_vectors(&scan.vector_indices, range).is_empty());
+            scans
+        };
+        let wave_sharing = sharing.clone();
+        let ready_segments = stream::iter(waves)
+            .map(list_scans)
             .filter(|wave| std::future::ready(!wave.is_empty()))
-            .map(move |wave| spawn_task(prepare_wave(cache.clone(), clients.clone(), wave)))
+            .map(move |wave| {
+                spawn_task(prepare_wave(cache.clone(), clients.clone(), wave_sharing.clone(), wave))
+            })
             .buffered(CONCURRENT_WAVE_COUNT)
             .map_ok(|wave| stream::iter(wave).map(Ok))
             .try_flatten();
         Ok(Self {
             environment,
             sink_program,
+            sharing,
+            value_range: range,
             scanning_workers: Default::default(),
             ready_segments: ready_segments.fuse().boxed().into(),
             started_segments: Mutex::default(),
         })
+    }
+
+    /// Returns the next vectors of `scan` that no worker has claimed, and the rows to read from them.
+    pub fn claim_vectors<'a>(&self, scan: &'a SegmentScan) -> (&'a [usize], Option<ValueRange>) {
+        match &self.sharing {
+            Some(sharing) => sharing.claim_vectors(scan),
+            None => (scan.claim_vectors(), self.value_range),
+        }
     }
 
     /// Returns a segment that has unclaimed vectors, or `None` if no segment has.
@@ -84,6 +110,7 @@ impl ScanTask {
 async fn prepare_wave(
     cache: Arc<CacheReader>,
     clients: Vec<Arc<LookupClient>>,
+    sharing: Option<Arc<ScanSharing>>,
     wave: Vec<Arc<SegmentScan>>,
 ) -> SqlResult<Vec<Arc<SegmentScan>>> {
     cache.resolve_segments(&wave).await;
@@ -101,5 +128,7 @@ async fn prepare_wave(
     };
     let prefetches: Vec<_> = lookups.iter().map(|(client, _)| client.prefetch_rows()).collect();
     try_join(try_join_all(prefetches), resolve_lookups).await?;
+    let has_sent_keys = lookups.iter().any(|(client, _)| !client.has_small_dimension());
+    sharing.inspect(|sharing| sharing.share_scans(&wave, has_sent_keys));
     Ok(wave)
 }

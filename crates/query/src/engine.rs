@@ -9,7 +9,9 @@ use datafusion::logical_expr::LogicalPlan;
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use futures::TryStreamExt;
 use rumordb_execution::{Executor, ExecutorOptions, TableOverlay};
-use rumordb_fusion::{FusionCodec, start_dimension_cache, start_lookup_service};
+use rumordb_fusion::{
+    FusionCodec, SharingPolicy, start_dimension_cache, start_lookup_service, start_scan_sharing,
+};
 use rumordb_replication::{ReadDeadline, ReadPlan, Replication};
 use rumordb_sql::{convert_error, wrap_error};
 use rumordb_types::{Cut, SqlError, SqlResult, TableId};
@@ -77,6 +79,7 @@ impl QueryEngine {
         let executor = Executor::start(replication, options, vec![Arc::new(FusionCodec)])?;
         start_lookup_service(&executor);
         start_dimension_cache(&executor);
+        start_scan_sharing(&executor, SharingPolicy::Adaptive);
         Ok(Arc::new(Self { executor, statistics, thresholds }))
     }
 

@@ -355,6 +355,7 @@ impl Coordinator {
             attempt,
             task_index: task.index,
             partition: stage.partitions.get(task.index).copied(),
+            has_combiner: stage.encoded_combiner.is_some(),
             inputs: self.build_inputs(dispatch)?,
             key_inputs: stage
                 .key_sources

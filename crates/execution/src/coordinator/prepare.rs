@@ -143,8 +143,7 @@ impl<'a> QueryPreparation<'a> {
         let Some(plan) = combiner.filter(|_| !self.list_producers(index).any(is_gathered)) else {
             return Ok(None);
         };
-        let output = Arc::new(OutputDescriptor { inline_limit: usize::MAX, ..Default::default() });
-        self.executor.codec.encode_fragment(&Fragment { plan, keys: Vec::new(), output }).map(Some)
+        self.executor.codec.encode_fragment(&Fragment::with_inline_output(plan)).map(Some)
     }
 
     pub fn describe_stage(

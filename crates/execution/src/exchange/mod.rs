@@ -24,7 +24,7 @@ use bytes::Bytes;
 use rumordb_types::NodeId;
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::encoding::decompress_bytes;
+pub(crate) use self::encoding::{decode_batch, decompress_bytes};
 pub(crate) use self::fetch::serve_fetch;
 #[cfg(test)]
 pub(crate) use self::fetch::{FetchRequest, FetchResponse};

@@ -125,6 +125,7 @@ pub async fn serve_batch(executor: Arc<Executor>, request: Bytes) -> Bytes {
             attempt,
             task_index: 0,
             partition: None,
+            has_combiner: false,
             inputs: vec![StageInput { stage: stage_index, kind, share: 0, sources }],
             key_inputs: Vec::new(),
         };

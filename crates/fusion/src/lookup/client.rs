@@ -146,6 +146,11 @@ impl LookupClient {
         Ok(self.send_keys(&[entries].into(), None).await?.concat())
     }
 
+    /// Returns whether the qualifying rows are estimated to fit one small message.
+    pub fn has_small_dimension(&self) -> bool {
+        self.lookup.is_small
+    }
+
     /// Fetches the qualifying rows ahead of their first use, if that is the method of the lookup.
     pub async fn prefetch_rows(&self) -> SqlResult<()> {
         if self.lookup.method == LookupMethod::FetchRows {

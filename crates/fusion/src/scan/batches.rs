@@ -43,7 +43,7 @@ impl<'a> Batches<'a> {
             return Ok(true);
         }
         for &vector_index in self.vector_indices.by_ref() {
-            reader.select_vector(vector_index);
+            reader.select_vector(vector_index)?;
             let mut steps = self.steps.clone();
             while reader.get_row_count() > MAX_SPARSE_ROW_COUNT {
                 let Some(step) = steps.next() else { return Ok(true) };

@@ -14,6 +14,7 @@ mod reader;
 mod segment;
 mod single_column;
 mod step_function;
+mod value_range;
 mod wave;
 
 pub(crate) use batches::Batches;
@@ -25,4 +26,5 @@ pub(crate) use match_pruning::{MatchPruner, build_index_vector, expand_ranges};
 pub(crate) use program::{Output, OutputCompiler, Program};
 pub(crate) use reader::VectorReader;
 pub(crate) use segment::{Domain, SegmentScan};
+pub(crate) use value_range::ValueRange;
 pub(crate) use wave::split_into_waves;

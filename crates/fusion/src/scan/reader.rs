@@ -21,10 +21,12 @@ use rumordb_types::{SqlError, SqlResult};
 use self::lookups::{Expansion, LookupState};
 use super::batches::{DeferredRows, MAX_SPARSE_ROW_COUNT};
 use super::program::CompiledStep;
-use super::{Domain, SegmentScan};
+use super::{Domain, SegmentScan, ValueRange};
 
 pub(crate) struct VectorReader<'a> {
     scan: &'a SegmentScan,
+    /// If set, the rows outside it are not visible.
+    pub value_range: Option<ValueRange>,
     /// The state of each input column.
     columns: Vec<ColumnState>,
     /// The state of each lookup, for the selected rows.
@@ -55,6 +57,7 @@ impl<'a> VectorReader<'a> {
         let column_count = scan.program.table.columns.len() + scan.program.lookup_columns.len();
         Self {
             scan,
+            value_range: None,
             columns: (0..column_count).map(|_| ColumnState::default()).collect(),
             lookups: scan.program.lookups.iter().map(|_| LookupState::default()).collect(),
             expansion: Expansion::new(scan.program.lookups.len()),
@@ -65,14 +68,22 @@ impl<'a> VectorReader<'a> {
 
     /// Selects the visible rows of a vector that pass `steps`. Returns whether there are any.
     pub fn select_rows(&mut self, vector_index: usize, steps: Range<usize>) -> SqlResult<bool> {
-        self.select_vector(vector_index);
+        self.select_vector(vector_index)?;
         self.apply_steps(steps)
     }
 
     /// Selects the visible rows of a vector.
-    pub(super) fn select_vector(&mut self, vector_index: usize) {
+    pub(super) fn select_vector(&mut self, vector_index: usize) -> SqlResult<()> {
         self.select_stored_rows(vector_index);
         self.remove_excluded_rows(vector_index);
+        if let Some(range) = self.value_range
+            && !range.contains_vector(self.scan, vector_index)
+            && self.get_row_count() > 0
+        {
+            let rows = range.find_rows(&self.read_vector(range.column)?);
+            self.retain_rows(&rows);
+        }
+        Ok(())
     }
 
     /// Returns whether all rows of a vector, visible or not, pass `steps` without an error.

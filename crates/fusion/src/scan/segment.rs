@@ -17,7 +17,7 @@ use rumordb_types::{SqlError, SqlResult};
 use super::lookup_table::{LazyLookupTable, LookupTable};
 use super::single_column::PrecomputedValues;
 use super::wave::Wave;
-use super::{Batches, Program, VectorReader};
+use super::{Batches, Program, ValueRange, VectorReader};
 use crate::resources::VECTORS_PER_YIELD;
 
 /// The number of vectors on which the selectivity of steps is measured.
@@ -140,6 +140,17 @@ impl SegmentScan {
         let start = self.claimed_vector_count.fetch_add(VECTORS_PER_YIELD, Ordering::Relaxed);
         let unclaimed = self.vector_indices.get(start..).unwrap_or_default();
         &unclaimed[..unclaimed.len().min(VECTORS_PER_YIELD)]
+    }
+
+    /// Returns those of `vector_indices` that may have a row of `range`.
+    pub fn select_vectors(
+        &self,
+        vector_indices: &[usize],
+        range: Option<ValueRange>,
+    ) -> Vec<usize> {
+        let has_rows =
+            |&index: &usize| range.is_none_or(|range| range.may_intersect_vector(self, index));
+        vector_indices.iter().copied().filter(has_rows).collect()
     }
 
     pub fn count_unclaimed_vectors(&self) -> usize {

@@ -24,8 +24,9 @@ use rumordb_execution::{
     ExchangeReadExec, Executor, ExecutorOptions, Placement, Routing, Stage, StageGraph,
 };
 use rumordb_fusion::{
-    FusedScanNode, FusionCodec, FusionOptions, PlanningContext, count_uncached_segments, fuse_plan,
-    start_dimension_cache, start_lookup_service,
+    FusedScanNode, FusionCodec, FusionOptions, PlanningContext, SharingPolicy,
+    count_uncached_segments, fuse_plan, start_dimension_cache, start_lookup_service,
+    start_scan_sharing,
 };
 use rumordb_replication::ReadPlan;
 use rumordb_replication::testing::TestCluster;
@@ -80,6 +81,7 @@ impl Fixture {
             let options = ExecutorOptions { memory_limit, ..ExecutorOptions::default() };
             let executor = Executor::start(node, options, vec![Arc::new(FusionCodec)]).unwrap();
             start_lookup_service(&executor);
+            start_scan_sharing(&executor, SharingPolicy::Always);
             executor
         };
         let executors: Vec<_> = cluster.list_nodes().into_iter().map(start_executor).collect();

@@ -1,0 +1,56 @@
+//! Runs a part of a task on another replica of its partition.
+//!
+//! The rows return to the task, which emits them as its own. So the scheduler still sees one attempt
+//! with one output (I7).
+
+use std::sync::Arc;
+
+use arrow::array::RecordBatch;
+use datafusion::physical_plan::ExecutionPlan;
+use rumordb_types::{NodeId, SqlError, SqlResult, SqlState};
+
+use crate::TaskEnvironment;
+use crate::exchange::decode_batch;
+use crate::scheduler::AttemptFailure;
+use crate::task::{
+    Fragment, StageRequest, TaskAssignment, TaskRequest, call_task_service, encode_read_plan,
+    run_request,
+};
+
+impl TaskEnvironment {
+    /// Returns whether the planner expects so few output rows that relays merge them.
+    pub fn has_combiner(&self) -> bool {
+        self.assignment.has_combiner
+    }
+
+    /// Runs `plan`, which reads no exchange, on the task's partition at `node`, and returns its rows.
+    /// Dropping the future cancels it.
+    pub async fn run_subtask(
+        &self,
+        node: NodeId,
+        plan: Arc<dyn ExecutionPlan>,
+    ) -> SqlResult<Vec<RecordBatch>> {
+        let (executor, schema) = (self.get_executor().clone(), plan.schema());
+        let stage = StageRequest {
+            read_plan: encode_read_plan(&executor, self.get_read_plan()),
+            deadline: self.get_read_plan().deadline,
+            fragment: executor.codec.encode_fragment(&Fragment::with_inline_output(plan))?,
+        };
+        let (inputs, key_inputs) = Default::default();
+        let assignment = TaskAssignment { inputs, key_inputs, ..self.assignment };
+        let request = TaskRequest { assignment, stage };
+        let reply = match node == executor.get_node_id() {
+            true => run_request(executor, request).await,
+            false => call_task_service(executor, node, request).await,
+        };
+        self.add_node_metrics(reply.report.nodes);
+        let output = reply.outcome.map_err(|failure| match failure {
+            AttemptFailure::Fatal(error) | AttemptFailure::Refused(error) => error,
+            AttemptFailure::Unreachable | AttemptFailure::InputLost(_) => {
+                SqlError::new(SqlState::DATA_UNAVAILABLE, format!("node {node} did not answer"))
+            }
+        })?;
+        let chunks = output.inline_shares.iter().flatten();
+        chunks.map(|chunk| decode_batch(&chunk.bytes, &schema)).collect()
+    }
+}
