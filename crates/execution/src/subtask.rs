@@ -13,14 +13,19 @@ use crate::TaskEnvironment;
 use crate::exchange::decode_batch;
 use crate::scheduler::AttemptFailure;
 use crate::task::{
-    Fragment, StageRequest, TaskAssignment, TaskRequest, call_task_service, encode_read_plan,
-    run_request,
+    Fragment, StageRequest, TaskAssignment, TaskKind, TaskRequest, call_task_service,
+    encode_read_plan, run_request,
 };
 
 impl TaskEnvironment {
     /// Returns whether the planner expects so few output rows that relays merge them.
     pub fn has_combiner(&self) -> bool {
-        self.assignment.has_combiner
+        self.assignment.kind == TaskKind::Combined
+    }
+
+    /// Returns whether this is a subtask whose task, on another node, can also do the work itself.
+    pub fn is_remote_subtask(&self) -> bool {
+        self.assignment.kind == TaskKind::RemoteSubtask
     }
 
     /// Runs `plan`, which reads no exchange, on the task's partition at `node`, and returns its rows.
@@ -37,9 +42,11 @@ impl TaskEnvironment {
             fragment: executor.codec.encode_fragment(&Fragment::with_inline_output(plan))?,
         };
         let (inputs, key_inputs) = Default::default();
-        let assignment = TaskAssignment { inputs, key_inputs, ..self.assignment };
+        let is_local = node == executor.get_node_id();
+        let kind = if is_local { TaskKind::Ordinary } else { TaskKind::RemoteSubtask };
+        let assignment = TaskAssignment { kind, inputs, key_inputs, ..self.assignment };
         let request = TaskRequest { assignment, stage };
-        let reply = match node == executor.get_node_id() {
+        let reply = match is_local {
             true => run_request(executor, request).await,
             false => call_task_service(executor, node, request).await,
         };

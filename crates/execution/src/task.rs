@@ -33,6 +33,16 @@ impl Fragment {
     }
 }
 
+/// What becomes of the output of a task.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum TaskKind {
+    Ordinary,
+    /// Its stage has a [`crate::Stage::combiner`].
+    Combined,
+    /// It returns to a task on another replica.
+    RemoteSubtask,
+}
+
 /// What distinguishes one attempt from the others of its stage.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct TaskAssignment {
@@ -41,8 +51,7 @@ pub struct TaskAssignment {
     pub attempt: AttemptId,
     pub task_index: usize,
     pub partition: Option<PartitionId>,
-    /// Whether the stage has a [`crate::Stage::combiner`].
-    pub has_combiner: bool,
+    pub kind: TaskKind,
     pub inputs: Vec<StageInput>,
     /// The key outputs that the task reads, if they are complete.
     pub key_inputs: Vec<(KeySource, StageInput)>,

@@ -11,7 +11,7 @@ use futures::future::{try_join, try_join_all};
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 use rumordb_execution::TaskEnvironment;
-use rumordb_types::SqlResult;
+use rumordb_types::{SqlError, SqlResult, SqlState};
 
 use crate::lookup::{CacheReader, LookupClient};
 use crate::resources::spawn_task;
@@ -63,12 +63,14 @@ impl ScanTask {
             scans.retain(|scan| !scan.select_vectors(&scan.vector_indices, range).is_empty());
             scans
         };
-        let wave_sharing = sharing.clone();
+        let (wave_sharing, is_remote_subtask) = (sharing.clone(), environment.is_remote_subtask());
         let ready_segments = stream::iter(waves)
             .map(list_scans)
             .filter(|wave| std::future::ready(!wave.is_empty()))
             .map(move |wave| {
-                spawn_task(prepare_wave(cache.clone(), clients.clone(), wave_sharing.clone(), wave))
+                let (cache, clients, sharing) =
+                    (cache.clone(), clients.clone(), wave_sharing.clone());
+                spawn_task(prepare_wave(cache, clients, sharing, wave, is_remote_subtask))
             })
             .buffered(CONCURRENT_WAVE_COUNT)
             .map_ok(|wave| stream::iter(wave).map(Ok))
@@ -112,7 +114,12 @@ async fn prepare_wave(
     clients: Vec<Arc<LookupClient>>,
     sharing: Option<Arc<ScanSharing>>,
     wave: Vec<Arc<SegmentScan>>,
+    is_remote_subtask: bool,
 ) -> SqlResult<Vec<Arc<SegmentScan>>> {
+    if is_remote_subtask && cache.needs_large_build(&wave)? {
+        let message = "the replica has not cached the dimensions of the subtask";
+        return Err(SqlError::new(SqlState::DATA_UNAVAILABLE, message));
+    }
     cache.resolve_segments(&wave).await;
     let list_unresolved_scans = |(index, client)| {
         let scans = wave.iter().filter(|scan| !scan.has_lookup_table(index)).cloned();

@@ -32,7 +32,7 @@ use crate::relay::BatchReply;
 use crate::scheduler::*;
 use crate::suspicion::probe_node;
 use crate::task::{
-    Fragment, StageRequest, TaskAssignment, TaskReply, TaskRequest, call_task_service,
+    Fragment, StageRequest, TaskAssignment, TaskKind, TaskReply, TaskRequest, call_task_service,
     encode_read_plan, run_attempt,
 };
 use crate::{
@@ -355,7 +355,10 @@ impl Coordinator {
             attempt,
             task_index: task.index,
             partition: stage.partitions.get(task.index).copied(),
-            has_combiner: stage.encoded_combiner.is_some(),
+            kind: stage
+                .encoded_combiner
+                .as_ref()
+                .map_or(TaskKind::Ordinary, |_| TaskKind::Combined),
             inputs: self.build_inputs(dispatch)?,
             key_inputs: stage
                 .key_sources

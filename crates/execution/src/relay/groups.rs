@@ -26,8 +26,8 @@ pub fn list_groups(layout: &Layout) -> Vec<Vec<NodeId>> {
     regions.into_values().flat_map(split_region).collect()
 }
 
-/// Keeps the connections to all relays open and in use, and those of a relay to its group. The first
-/// query of a coordinator would otherwise wait two more round trips for handshakes.
+/// Keeps the connections to all relays and to the other replicas open, and those of a relay to its
+/// group. The first query would otherwise wait two more round trips for handshakes.
 pub async fn maintain_connections(executor: Weak<Executor>) {
     let mut interval = tokio::time::interval(KEEPALIVE_INTERVAL);
     interval.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
@@ -52,10 +52,12 @@ async fn probe_peers(network: Arc<Network>, slow_nodes: Vec<NodeId>) {
         let peer_count = if group[0] == network.get_node_id() { group.len() } else { 1 };
         group.into_iter().take(peer_count)
     });
+    let replicas = layout.list_node_partitions(network.get_node_id());
+    let peers = peers.chain(replicas.flat_map(|partition| partition.replicas.clone())).unique();
     let request = encode_message(&None::<QueryId>);
     let probe =
         |node| network.call_service(node, TrafficClass::Query, PROBE_SERVICE, request.clone());
-    join_all(peers.map(probe)).await;
+    join_all(peers.map(probe).collect_vec()).await;
 }
 
 #[cfg(test)]

@@ -36,7 +36,7 @@ use crate::metrics::TaskReport;
 use crate::protocol::{RELEASE_SERVICE, decode_message, encode_message};
 use crate::scheduler::{AttemptFailure, AttemptId};
 use crate::task::{
-    StageRequest, TaskAssignment, TaskReply, TaskRequest, call_task_service, run_request,
+    StageRequest, TaskAssignment, TaskKind, TaskReply, TaskRequest, call_task_service, run_request,
 };
 use crate::{Executor, KeySource, QueryId, StageIndex};
 
@@ -125,7 +125,7 @@ pub async fn serve_batch(executor: Arc<Executor>, request: Bytes) -> Bytes {
             attempt,
             task_index: 0,
             partition: None,
-            has_combiner: false,
+            kind: TaskKind::Ordinary,
             inputs: vec![StageInput { stage: stage_index, kind, share: 0, sources }],
             key_inputs: Vec::new(),
         };

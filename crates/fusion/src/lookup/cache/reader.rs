@@ -1,6 +1,7 @@
 //! Gives the segments of a task their lookup tables from the node's blocks, at the query's cut.
 
 use std::sync::Arc;
+use std::time::Instant;
 
 use futures::future::{join, try_join_all};
 use itertools::Itertools;
@@ -62,6 +63,13 @@ struct NewBlocks {
     is_scanned: bool,
 }
 
+impl LookupPlan<'_> {
+    fn is_large(&self) -> bool {
+        let key_counts = self.new_columns.iter().map(KeyColumn::estimate_key_count);
+        key_counts.sum::<usize>() > MAX_SMALL_KEY_COUNT
+    }
+}
+
 impl CacheReader {
     pub fn new(
         specification: &ScanSpecification,
@@ -103,7 +111,7 @@ impl CacheReader {
 
     /// Sets those lookup tables of `wave` that blocks can supply. After a failure the ordinary
     /// lookup sets the others, or reports which data is unavailable.
-    pub async fn resolve_segments(&self, wave: &[Arc<SegmentScan>]) {
+    pub async fn resolve_segments(self: &Arc<Self>, wave: &[Arc<SegmentScan>]) {
         // The second attempt follows the discarding of blocks, and fetches new ones.
         for _ in 0..2 {
             match self.try_resolve_segments(wave).await {
@@ -116,10 +124,50 @@ impl CacheReader {
         }
     }
 
+    /// Returns whether [`Self::resolve_segments`] would first have to build large blocks.
+    pub fn needs_large_build(&self, wave: &[Arc<SegmentScan>]) -> SqlResult<bool> {
+        Ok(self.plan_lookups(wave)?.iter().any(LookupPlan::is_large))
+    }
+
     /// Returns false if the blocks of a dimension were discarded because it has too many changes.
-    async fn try_resolve_segments(&self, wave: &[Arc<SegmentScan>]) -> SqlResult<bool> {
+    ///
+    /// A large build costs about ten warm scans. If each waiting query repeated it, or a cancelled task
+    /// abandoned it, a cold cluster would fall further behind with every query. So a node runs one at a
+    /// time, and to its end.
+    async fn try_resolve_segments(self: &Arc<Self>, wave: &[Arc<SegmentScan>]) -> SqlResult<bool> {
+        let plans = self.plan_lookups(wave)?;
+        if !plans.iter().any(LookupPlan::is_large) {
+            return self.execute_plans(plans).await;
+        }
+        drop(plans);
+        let arrival_time = Instant::now();
+        let mut failure_time = Arc::clone(&self.cache.build_failure_time).lock_owned().await;
+        if *failure_time > Some(arrival_time) {
+            return Err(build_unavailable_error("the fetch of another query has failed"));
+        } else if !self.needs_large_build(wave)? {
+            drop(failure_time);
+            return self.execute_plans(self.plan_lookups(wave)?).await;
+        }
+        let (reader, wave) = (Arc::clone(self), wave.to_vec());
+        let build = async move {
+            let result = reader.execute_plans(reader.plan_lookups(&wave)?).await;
+            result.inspect_err(|_| *failure_time = Some(Instant::now()))
+        };
+        let (executor, query) = (Arc::clone(&self.caller.executor), self.caller.query);
+        let node = executor.get_network().get_node_id();
+        let build = tokio::spawn(async move { executor.run_measured(query, build).await });
+        let (is_complete, cpu_time) = build.await.map_err(build_unavailable_error)??;
+        self.environment.add_call_metrics(node, 0, 0, cpu_time);
+        Ok(is_complete)
+    }
+
+    fn plan_lookups<'a>(&'a self, wave: &'a [Arc<SegmentScan>]) -> SqlResult<Vec<LookupPlan<'a>>> {
         let plans = self.lookups.iter().map(|lookup| self.plan_lookup(lookup, wave));
-        let plans: Vec<_> = plans.filter_ok(|plan| !plan.scans.is_empty()).try_collect()?;
+        plans.filter_ok(|plan| !plan.scans.is_empty()).try_collect()
+    }
+
+    async fn execute_plans(&self, plans: Vec<LookupPlan<'_>>) -> SqlResult<bool> {
+        let is_cut_recent = self.is_cut_recent();
         let builds = try_join_all(plans.iter().map(|plan| self.build_blocks(plan)).collect_vec());
         let (response, new_blocks) = join(self.fetch_changes(&plans), builds).await;
         let (response, mut is_complete) = (response?, true);
@@ -135,9 +183,7 @@ impl CacheReader {
                     match extract_changes(response, dimension.schema.id, label, columns)? {
                         Some(changes) => changes,
                         None => {
-                            if self.is_cut_recent()
-                                && response.find_table(dimension.schema.id).is_none()
-                            {
+                            if is_cut_recent && response.find_table(dimension.schema.id).is_none() {
                                 dimension
                                     .record_incomplete_changes(response, plan.contents.generation);
                                 is_complete = false;
@@ -147,7 +193,7 @@ impl CacheReader {
                     }
                 }
             };
-            if is_scanned && self.is_cut_recent() {
+            if is_scanned && is_cut_recent {
                 blocks.iter_mut().for_each(|(_, new)| new.block.apply_changes(&changes));
                 dimension.insert_blocks(&blocks, &self.caller.read_plan.cut.vector);
             }

@@ -49,6 +49,8 @@ pub(super) struct DimensionCache {
     /// The pool of the node's queries. It is unset if the cache is disabled.
     query_pool: OnceLock<Arc<dyn MemoryPool>>,
     dimensions: Mutex<HashMap<TableId, Arc<CachedDimension>>>,
+    /// When a query last failed to build large blocks. It is locked during such a build.
+    pub build_failure_time: Arc<tokio::sync::Mutex<Option<Instant>>>,
 }
 
 pub(super) struct CachedDimension {
