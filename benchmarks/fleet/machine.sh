@@ -127,7 +127,7 @@ drive_load() {
 # Adds writes at this machine's own node, so that a cut-off region diverges sooner.
 write_locally() {
     jq "{nodes: [.nodes[$MACHINE_INDEX]]}" "$cluster_file" >"$OUTPUT_DIRECTORY/local-cluster"
-    cluster_file=$OUTPUT_DIRECTORY/local-cluster drive_load local "$@" --connections 4 \
+    cluster_file=$OUTPUT_DIRECTORY/local-cluster drive_load local "$@" --connections 32 \
         --queries-per-second 0 --probes-per-second 0
     rm "$OUTPUT_DIRECTORY/local-cluster"
 }

@@ -92,6 +92,7 @@ pub struct Executor {
     /// Runs coordination, which must stay responsive while the query threads are busy.
     pub(crate) network_runtime: Handle,
     pub(crate) query_runtime: QueryRuntime,
+    background_runtime: QueryRuntime,
 }
 
 impl Executor {
@@ -123,6 +124,7 @@ impl Executor {
             slow_nodes: Arc::default(),
             network_runtime: Handle::current(),
             query_runtime,
+            background_runtime: QueryRuntime::start_background()?,
         });
         executor.register_services();
         tokio::spawn(relay::maintain_connections(Arc::downgrade(&executor)));
@@ -270,6 +272,11 @@ impl Executor {
     /// Returns the runtime of the query threads.
     pub fn get_runtime(&self) -> &Handle {
         self.query_runtime.get_handle()
+    }
+
+    /// Returns the runtime for work that no query waits for. Its thread has a lower priority.
+    pub fn get_background_runtime(&self) -> &Handle {
+        self.background_runtime.get_handle()
     }
 
     /// Returns the number of query threads.

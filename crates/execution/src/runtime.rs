@@ -29,6 +29,10 @@ const THREAD_STACK_SIZE: usize = 16 << 20;
 /// How long a stream and the operators above it keep a thread before other tasks get a turn.
 const TIME_SLICE: Duration = Duration::from_millis(1);
 
+/// Commits and gossip preempt queries.
+const QUERY_NICE_VALUE: i32 = 10;
+const BACKGROUND_NICE_VALUE: i32 = 15;
+
 thread_local! {
     static CURRENT_METER: RefCell<Option<CpuMeter>> = const { RefCell::new(None) };
 }
@@ -41,13 +45,22 @@ pub struct QueryRuntime {
 
 impl QueryRuntime {
     pub fn start(thread_count: usize) -> SqlResult<Self> {
+        Self::start_threads("query", thread_count, QUERY_NICE_VALUE)
+    }
+
+    /// Starts one thread that queries preempt.
+    pub fn start_background() -> SqlResult<Self> {
+        Self::start_threads("cache-fill", 1, BACKGROUND_NICE_VALUE)
+    }
+
+    fn start_threads(name: &str, thread_count: usize, nice_value: i32) -> SqlResult<Self> {
         // The tracer is global, so a second node in one process finds it already set.
         let _ = set_join_set_tracer(&MeterPropagator);
         let runtime = Builder::new_multi_thread()
             .worker_threads(thread_count)
-            .thread_name("query")
+            .thread_name(name)
             .thread_stack_size(THREAD_STACK_SIZE)
-            .on_thread_start(lower_thread_priority)
+            .on_thread_start(move || lower_thread_priority(nice_value))
             // A poll takes a millisecond or more, so a new task cannot wait for the default of dozens.
             .global_queue_interval(1)
             .enable_time()
@@ -118,13 +131,14 @@ pub fn convert_join_error(error: JoinError) -> SqlError {
     }
 }
 
-/// Lets commits and gossip preempt queries. Only Linux has a priority per thread.
-fn lower_thread_priority() {
+/// Only Linux has a priority per thread.
+fn lower_thread_priority(nice_value: i32) {
+    #[cfg(not(target_os = "linux"))]
+    let _ = nice_value;
     #[cfg(target_os = "linux")]
     {
-        const NICE_VALUE: i32 = 10;
         let thread = Some(rustix::thread::gettid());
-        if let Err(error) = rustix::process::setpriority_process(thread, NICE_VALUE) {
+        if let Err(error) = rustix::process::setpriority_process(thread, nice_value) {
             tracing::debug!(%error, "cannot lower the priority of a query thread");
         }
     }

@@ -44,7 +44,8 @@ impl TaskEnvironment {
         let (inputs, key_inputs) = Default::default();
         let is_local = node == executor.get_node_id();
         let kind = if is_local { TaskKind::Ordinary } else { TaskKind::RemoteSubtask };
-        let assignment = TaskAssignment { kind, inputs, key_inputs, ..self.assignment };
+        let assignment =
+            TaskAssignment { kind, hedged_node: None, inputs, key_inputs, ..self.assignment };
         let request = TaskRequest { assignment, stage };
         let reply = match is_local {
             true => run_request(executor, request).await,

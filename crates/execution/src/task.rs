@@ -14,7 +14,10 @@ use crate::exchange::{OutputDescriptor, OutputSummary, StageInput, write_output}
 use crate::metrics::TaskReport;
 use crate::protocol::{TASK_SERVICE, decode_message, encode_message};
 use crate::scheduler::{AttemptFailure, AttemptId};
+use crate::suspicion::probe_node;
 use crate::{Executor, KeySource, QueryId, TaskEnvironment};
+
+const HEDGE_PROBE_TIMEOUT: Duration = Duration::from_millis(120);
 
 /// What all tasks of a stage run.
 #[derive(Clone)]
@@ -52,6 +55,8 @@ pub struct TaskAssignment {
     pub task_index: usize,
     pub partition: Option<PartitionId>,
     pub kind: TaskKind,
+    /// The node of the slow attempt, if this one is a hedge.
+    pub hedged_node: Option<NodeId>,
     pub inputs: Vec<StageInput>,
     /// The key outputs that the task reads, if they are complete.
     pub key_inputs: Vec<(KeySource, StageInput)>,
@@ -109,6 +114,9 @@ pub async fn serve_task(executor: Arc<Executor>, request: Bytes) -> Bytes {
 
 /// Runs `request` on this node.
 pub async fn run_request(executor: Arc<Executor>, request: TaskRequest) -> TaskReply {
+    if let Some(node) = request.assignment.hedged_node {
+        delay_hedge(&executor, node).await;
+    }
     match open_environment(executor.clone(), request) {
         Ok((environment, fragment)) => {
             let decode =
@@ -116,6 +124,22 @@ pub async fn run_request(executor: Arc<Executor>, request: TaskRequest) -> TaskR
             run_attempt(environment, decode).await
         }
         Err(error) => AttemptFailure::Refused(error).into(),
+    }
+}
+
+/// Waits until this node is idle, or `slow_node` is silent. In an overloaded replica set every task is
+/// late, and hedges would only add to the overload.
+async fn delay_hedge(executor: &Executor, slow_node: NodeId) {
+    let wait_for_silence = async {
+        let probe = || probe_node(executor.get_network(), slow_node, None);
+        while let Ok(Ok(())) = tokio::time::timeout(HEDGE_PROBE_TIMEOUT, probe()).await {
+            tokio::time::sleep(HEDGE_PROBE_TIMEOUT).await;
+        }
+    };
+    tokio::select! {
+        biased;
+        () = executor.admission.wait_until_idle() => {}
+        () = wait_for_silence => {}
     }
 }
 

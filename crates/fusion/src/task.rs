@@ -113,7 +113,7 @@ async fn prepare_wave(
     cache: Arc<CacheReader>,
     clients: Vec<Arc<LookupClient>>,
     sharing: Option<Arc<ScanSharing>>,
-    wave: Vec<Arc<SegmentScan>>,
+    mut wave: Vec<Arc<SegmentScan>>,
     is_remote_subtask: bool,
 ) -> SqlResult<Vec<Arc<SegmentScan>>> {
     if is_remote_subtask && cache.needs_large_build(&wave)? {
@@ -136,6 +136,6 @@ async fn prepare_wave(
     let prefetches: Vec<_> = lookups.iter().map(|(client, _)| client.prefetch_rows()).collect();
     try_join(try_join_all(prefetches), resolve_lookups).await?;
     let has_sent_keys = lookups.iter().any(|(client, _)| !client.has_small_dimension());
-    sharing.inspect(|sharing| sharing.share_scans(&wave, has_sent_keys));
+    sharing.inspect(|sharing| sharing.share_scans(&mut wave, has_sent_keys));
     Ok(wave)
 }

@@ -126,6 +126,14 @@ impl Admission {
         Some(oldest_query)
     }
 
+    /// Waits until no query other than short ones needs a thread.
+    pub async fn wait_until_idle(&self) {
+        let is_busy = |usage: Usage| usage.get_level() > 0 && usage.idle_time < DEMAND_TIMEOUT;
+        while self.list_tickets().iter().any(|ticket| is_busy(ticket.get_usage())) {
+            tokio::time::sleep(DEMAND_TIMEOUT).await;
+        }
+    }
+
     /// Returns the tickets in use, oldest first.
     fn list_tickets(&self) -> Vec<Arc<Ticket>> {
         let mut tickets = self.tickets.lock();

@@ -39,9 +39,13 @@ impl Coordinator {
             let group_index = group_indices.get(&node).filter(|_| uses_relays[task.stage]);
             (task.stage, group_index.ok_or(node))
         };
+        let ranks: HashMap<_, _> = groups.iter().flatten().zip(0..).collect();
+        let slow_nodes = self.executor.slow_nodes.list_nodes();
         let batched = batched
             .iter()
-            .sorted_by_key(|dispatch| (get_key(dispatch), dispatch.node))
+            .sorted_by_key(|dispatch| {
+                (get_key(dispatch), slow_nodes.contains(&dispatch.node), ranks.get(&dispatch.node))
+            })
             .collect_vec();
         batched.chunk_by(|left, right| get_key(left) == get_key(right)).try_for_each(|batch| {
             match batch {

@@ -76,21 +76,9 @@ pub fn start_query(
     let suspected_nodes = executor.suspected_nodes.list_nodes(executor.get_network());
     let schema = stages[stages.len() - 1].fragment.plan.schema();
     let (sender, receiver) = mpsc::channel(2);
-    // A query that is kept in one region does not leave it for a slow node.
-    let avoids_slow_nodes = descriptors.iter().all(|stage| stage.is_balanced)
-        && stages.iter().any(|stage| stage.encoded_combiner.is_some());
     let mut scheduler = Scheduler::new(descriptors, executor.get_node_id(), suspected_nodes);
     scheduler.set_deadline(read_plan.deadline.limit_timeout(Duration::MAX));
     scheduler.avoid_nodes(read_plan.avoided_nodes.iter().copied());
-    if avoids_slow_nodes {
-        scheduler.avoid_nodes(
-            executor
-                .slow_nodes
-                .list_nodes(&read_plan.layout)
-                .into_iter()
-                .filter(|&node| has_two_alternatives(&read_plan, node)),
-        );
-    }
     let coordinator = Coordinator {
         scheduler,
         executor: executor.clone(),
@@ -110,16 +98,6 @@ pub fn start_query(
     let coordination =
         AbortOnDropHandle::new(executor.network_runtime.spawn(coordinator.run_query()));
     Ok(ResultStream::new(schema, metrics, receiver, coordination))
-}
-
-/// Returns whether each partition of `node` has two other replicas that are up and in sync. A single
-/// one would have to run three tasks.
-fn has_two_alternatives(read_plan: &ReadPlan, node: NodeId) -> bool {
-    let is_alternative =
-        |other: &&NodeId| **other != node && !read_plan.avoided_nodes.contains(other);
-    (read_plan.layout.list_node_partitions(node)).all(|partition| {
-        read_plan.get_replicas(partition.id).iter().filter(is_alternative).count() >= 2
-    })
 }
 
 struct Coordinator {
@@ -359,6 +337,7 @@ impl Coordinator {
                 .encoded_combiner
                 .as_ref()
                 .map_or(TaskKind::Ordinary, |_| TaskKind::Combined),
+            hedged_node: self.scheduler.find_hedged_node(task, attempt),
             inputs: self.build_inputs(dispatch)?,
             key_inputs: stage
                 .key_sources

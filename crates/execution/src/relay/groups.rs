@@ -12,31 +12,33 @@ use super::MAX_DIRECT_TASK_COUNT;
 use crate::protocol::{PROBE_SERVICE, encode_message};
 use crate::{Executor, QueryId};
 
-const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(12);
+const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(20);
 
 /// Returns groups of about the square root of the node count, each within one region. The relay of
 /// a group is its first node that has a task, so all coordinators use the same few connections.
 pub fn list_groups(layout: &Layout) -> Vec<Vec<NodeId>> {
     let max_size = layout.nodes.len().isqrt().max(2);
     let regions = layout.nodes.iter().map(|node| (&node.region, node.id)).into_group_map();
-    let split_region = |nodes: Vec<NodeId>| {
+    // Equal positions in all regions would make each node of a replica set a relay.
+    let split_region = |(region_index, (_, mut nodes)): (usize, (_, Vec<NodeId>))| {
         let size = nodes.len().div_ceil(nodes.len().div_ceil(max_size));
+        nodes.rotate_left(region_index % size);
         nodes.chunks(size).map(<[_]>::to_vec).collect_vec()
     };
-    regions.into_values().flat_map(split_region).collect()
+    regions.into_iter().sorted().enumerate().flat_map(split_region).collect()
 }
 
-/// Keeps the connections to all relays and to the other replicas open, and those of a relay to its
-/// group. The first query would otherwise wait two more round trips for handshakes.
+/// Keeps the connections open that queries use: to the relays, the other replicas and the node's region.
+/// The first query would otherwise wait two more round trips for handshakes.
 pub async fn maintain_connections(executor: Weak<Executor>) {
     let mut interval = tokio::time::interval(KEEPALIVE_INTERVAL);
     interval.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
-    interval.reset_after(KEEPALIVE_INTERVAL / 4);
+    interval.reset_after(KEEPALIVE_INTERVAL / 10);
     loop {
         interval.tick().await;
         let Some(executor) = executor.upgrade() else { return };
         let network = executor.get_network().clone();
-        let slow_nodes = executor.slow_nodes.list_nodes(&network.get_layout());
+        let slow_nodes = executor.slow_nodes.list_nodes();
         drop(executor);
         _ = tokio::time::timeout(KEEPALIVE_INTERVAL, probe_peers(network, slow_nodes)).await;
     }
@@ -47,17 +49,25 @@ async fn probe_peers(network: Arc<Network>, slow_nodes: Vec<NodeId>) {
     if layout.nodes.len() <= MAX_DIRECT_TASK_COUNT {
         return;
     }
+    let get_region = |node| layout.get_node(node).map(|node| &node.region);
     let peers = list_groups(&layout).into_iter().flat_map(|mut group| {
         group.sort_by_key(|node| slow_nodes.contains(node));
-        let peer_count = if group[0] == network.get_node_id() { group.len() } else { 1 };
-        group.into_iter().take(peer_count)
+        let is_near = get_region(group[0]) == get_region(network.get_node_id());
+        group.into_iter().take(if is_near { usize::MAX } else { 1 })
     });
     let replicas = layout.list_node_partitions(network.get_node_id());
-    let peers = peers.chain(replicas.flat_map(|partition| partition.replicas.clone())).unique();
-    let request = encode_message(&None::<QueryId>);
-    let probe =
-        |node| network.call_service(node, TrafficClass::Query, PROBE_SERVICE, request.clone());
-    join_all(peers.map(probe).collect_vec()).await;
+    let replicas = replicas.flat_map(|partition| partition.replicas.clone());
+    let mut peers = peers.chain(replicas).sorted().dedup().collect_vec();
+    // A burst of probes, from one node or to one, would delay a query.
+    let own_index = peers.partition_point(|&node| node < network.get_node_id());
+    peers.rotate_left(own_index);
+    let (request, spacing) =
+        (encode_message(&None::<QueryId>), KEEPALIVE_INTERVAL / 2 / peers.len() as u32);
+    let probe = async |(node, index): (NodeId, u32)| {
+        tokio::time::sleep(spacing * index).await;
+        network.call_service(node, TrafficClass::Query, PROBE_SERVICE, request.clone()).await
+    };
+    join_all(peers.into_iter().zip(0..).map(probe).collect_vec()).await;
 }
 
 #[cfg(test)]

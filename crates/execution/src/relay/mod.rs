@@ -21,7 +21,6 @@ use bytes::Bytes;
 use futures::future::{BoxFuture, ready};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use itertools::Itertools;
 use parking_lot::Mutex;
 use rumordb_network::TrafficClass;
 use rumordb_types::NodeId;
@@ -89,11 +88,6 @@ pub async fn serve_batch(executor: Arc<Executor>, request: Bytes) -> Bytes {
         return Bytes::new();
     };
     let query_state = executor.queries.open_state(query);
-    // Only tasks that read no exchange have equal work, and so show the speed of their nodes.
-    let scans =
-        (assignments.iter().filter(|(_, task)| combiner.is_some() && task.inputs.is_empty()))
-            .map(|(node, task)| (*node, task.attempt))
-            .into_group_map();
     let start_attempt = |(node, mut assignment): (NodeId, TaskAssignment)| {
         assignment.inputs.extend_from_slice(&broadcast_inputs);
         assignment.key_inputs.clone_from(&key_inputs);
@@ -106,13 +100,6 @@ pub async fn serve_batch(executor: Arc<Executor>, request: Bytes) -> Bytes {
     };
     let mut attempts: HashMap<_, _> = assignments.into_iter().map(start_attempt).collect();
     let mut reply = collect_replies(&mut attempts).await;
-    for (&node, ids) in &scans {
-        if let [id] = ids[..]
-            && (reply.has_stragglers || attempts.is_empty())
-        {
-            slow_nodes::report_scan(&executor, node, attempts.contains_key(&id));
-        }
-    }
     if let Some((stage_index, fragment)) = combiner {
         let sources = reply.separate.iter().filter_map(|(_, reply)| find_inline_source(reply));
         let (kind, sources) = (ExchangeKind::Gather, sources.collect());
@@ -125,6 +112,7 @@ pub async fn serve_batch(executor: Arc<Executor>, request: Bytes) -> Bytes {
             attempt,
             task_index: 0,
             partition: None,
+            hedged_node: None,
             kind: TaskKind::Ordinary,
             inputs: vec![StageInput { stage: stage_index, kind, share: 0, sources }],
             key_inputs: Vec::new(),

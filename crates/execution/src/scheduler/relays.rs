@@ -8,7 +8,7 @@ use std::time::Duration;
 use rumordb_types::NodeId;
 
 use super::stage::Attempt;
-use super::{Action, AttemptId, Scheduler};
+use super::{Action, AttemptId, Scheduler, TaskId};
 
 impl Scheduler {
     /// Reports that `attempt` was started through `relay`.
@@ -39,6 +39,13 @@ impl Scheduler {
     /// Iterates over the relays that have not replied since one of their attempts was overtaken.
     pub fn list_overtaken_relays(&self) -> impl Iterator<Item = NodeId> {
         self.overtaken_relays.iter().copied()
+    }
+
+    /// Returns the node of the slow attempt of `task` that `attempt` hedges, if it is a hedge.
+    pub fn find_hedged_node(&self, task: TaskId, attempt: AttemptId) -> Option<NodeId> {
+        let is_hedged = self.stages[task.stage].hedged_tasks.contains(&task.index);
+        let first = self.get_task(task).attempts.first()?;
+        (is_hedged && first.id != attempt).then_some(first.node)
     }
 
     /// Returns whether `node` is neither suspected nor slow.

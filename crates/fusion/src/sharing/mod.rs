@@ -37,6 +37,8 @@ use crate::specification::{Reduction, ScanSpecification};
 
 /// A smaller scan ends sooner than a subtask could.
 const MIN_SHARED_ROW_COUNT: usize = 1 << 20;
+/// A segment is small if it has less than this part of the rows, as a divisor.
+const SMALL_SEGMENT_DIVISOR: usize = 8;
 /// The time for which a task measures its speed first. It reports again whenever its age has tripled.
 const FIRST_REPORT_DELAY: Duration = Duration::from_millis(20);
 const DECISION_INTERVAL: Duration = Duration::from_millis(10);
@@ -110,11 +112,13 @@ impl ScanSharing {
 
     /// Starts to share `scans`, which are all segments of the task and have no claimed vector.
     /// `has_sent_keys` says that their lookups were not cached, so that a subtask would repeat them.
-    pub fn share_scans(&self, scans: &[Arc<SegmentScan>], has_sent_keys: bool) {
+    pub fn share_scans(&self, scans: &mut [Arc<SegmentScan>], has_sent_keys: bool) {
         let row_count = scans.iter().map(|scan| scan.count_rows()).sum();
         if self.policy == SharingPolicy::Always
             || (row_count >= MIN_SHARED_ROW_COUNT && !has_sent_keys)
         {
+            // Only values above all claimed ones can move, and small segments have the latest rows.
+            scans.sort_by_cached_key(|scan| scan.count_rows() < row_count / SMALL_SEGMENT_DIVISOR);
             let mut state = self.state.lock();
             (state.scans, state.remaining_row_count) = (scans.to_vec(), row_count);
         }

@@ -16,12 +16,12 @@ use rumordb_network::TrafficClass;
 use rumordb_replication::ReadPlan;
 use rumordb_storage::{CutRange, Storage};
 use rumordb_types::array::{build_array, read_value};
-use rumordb_types::hash::{hash_integer, invert_integer_hash};
+use rumordb_types::hash::{hash_bytes, hash_integer, invert_integer_hash};
 use rumordb_types::{
     ColumnType, HashRange, NodeId, PartitionId, SqlError, SqlResult, SqlState, TableSchema, Value,
     VersionVector,
 };
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep, timeout};
 
 use super::protocol::{
     EncodedResponse, KeyedRow, OwnerGroup, ROW_SERVICE, Role, RowRequest, RowResponse,
@@ -41,12 +41,15 @@ const REFRESH_HEDGE_DELAY: Duration = Duration::from_millis(800);
 /// The number of nodes that are tried as a relay or as one collector.
 const CANDIDATE_COUNT: usize = 3;
 const CALL_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long an owner waits for the commits of a label. It lets the next replica answer first, whose
+/// response is usable where that of a replica that has just returned is not.
+const LABEL_TIMEOUT: Duration = Duration::from_millis(300);
 /// The limit on the changed rows of a table. Sending more to every node costs more than a new fetch.
 const MAX_CHANGED_ROW_COUNT: usize = 32_768;
 const MIN_CHANGED_ROW_LIMIT_PER_PARTITION: usize = 256;
 /// All nodes of a region request keys at once, so each owner reads about as many as each node
-/// requests. This many reads cost as much as one scan of a large dimension, which all would share.
-const MAX_KEY_READ_COUNT: usize = 768;
+/// requests. This many reads cost about as much as a scan of the dimension, and a call from each node.
+const MAX_KEY_READ_COUNT: usize = 4096;
 
 /// Makes the calls of one task, relay or refresh.
 pub(super) struct RowCaller {
@@ -69,7 +72,7 @@ impl RowCaller {
     /// Asks the owners of all partitions that `request` concerns.
     pub async fn gather_rows(&self, request: &RowRequest) -> SqlResult<RowResponse> {
         let (sender, groups) = (self.build_sender(request), self.group_partitions(request));
-        if groups.len() <= 2 * MAX_DIRECT_OWNER_COUNT || request.floor.is_none() {
+        if groups.len() <= 2 * MAX_DIRECT_OWNER_COUNT || request.label.is_none() {
             return sender.call_owners(&groups).await;
         }
         let calls = groups
@@ -91,7 +94,8 @@ impl RowCaller {
         {
             return self.gather_rows(request).await;
         }
-        let first_index = query.map_or(0, |query| query.random_bits as usize % partitions.len());
+        let first_index = query.map_or_else(|| self.hash_region(), |query| query.random_bits);
+        let first_index = first_index as usize % partitions.len();
         let relays = (partitions.iter().cycle().skip(first_index).take(partitions.len()))
             .filter_map(|partition| self.rank_replicas(partition.id).first().copied());
         let relays = relays.unique().take(CANDIDATE_COUNT).collect_vec();
@@ -99,6 +103,11 @@ impl RowCaller {
             (self.build_sender(request), query.map_or(Role::RefreshRelay, Role::QueryRelay));
         let hedge_delay = query.map_or(REFRESH_HEDGE_DELAY, |_| RELAY_HEDGE_DELAY);
         sender.race_nodes(&relays, &role, hedge_delay).await
+    }
+
+    fn hash_region(&self) -> u64 {
+        let node = self.read_plan.layout.get_node(self.executor.get_network().get_node_id());
+        node.map_or(0, |node| hash_bytes(node.region.as_bytes()))
     }
 
     fn build_sender<'a>(&'a self, request: &'a RowRequest) -> RequestSender<'a> {
@@ -123,7 +132,7 @@ impl RowCaller {
         let has_keys =
             |range| request.tables.iter().any(|table| !find_slice(&table.keys, range).is_empty());
         (self.read_plan.layout.partitions.iter())
-            .filter(|partition| request.floor.is_some() || has_keys(&partition.hash_range))
+            .filter(|partition| request.label.is_some() || has_keys(&partition.hash_range))
             .map(|partition| {
                 (self.rank_replicas(partition.id), (partition.id, partition.hash_range.clone()))
             })
@@ -221,6 +230,15 @@ pub(super) async fn read_partitions(
     for (partition, _) in &partitions {
         replication.wait_for_cut(*partition, &request.cut.vector, CALL_TIMEOUT).await?;
     }
+    if let Some(CutRange { ceiling, .. }) = &request.label {
+        // The label may be from the other side of a partition, so this must not pull its commits.
+        let lacks_label =
+            |(partition, _): &_| !replication.get_storage().get_vector(*partition).covers(ceiling);
+        let deadline = Instant::now() + LABEL_TIMEOUT;
+        while partitions.iter().any(lacks_label) && Instant::now() < deadline {
+            sleep(LABEL_TIMEOUT / 30).await;
+        }
+    }
     let partition_count = executor.get_network().get_layout().partitions.len().max(1);
     let max_row_count =
         (MAX_CHANGED_ROW_COUNT / partition_count).max(MIN_CHANGED_ROW_LIMIT_PER_PARTITION);
@@ -244,7 +262,7 @@ fn read_partition(
     let (cut, mut range, mut tables) = (&request.cut.vector, None::<CutRange>, Vec::new());
     let mut read_table = |TableRequest { schema, keys }: &TableRequest| -> SqlResult<_> {
         let mut changed_rows = Vec::new();
-        if let Some(floor) = &request.floor {
+        if let Some(CutRange { floor, .. }) = &request.label {
             let Some(changes) =
                 storage.read_changes(*partition, schema, floor, cut, max_row_count)?
             else {

@@ -8,7 +8,7 @@ use rumordb_network::ServiceId;
 use rumordb_storage::CutRange;
 use rumordb_types::{
     ColumnDefinition, ColumnId, Cut, Distribution, HashRange, NodeId, OriginId, PartitionId,
-    SqlResult, TableId, TableSchema, Value, VersionVector,
+    SqlResult, TableId, TableSchema, Value,
 };
 use serde::{Deserialize, Serialize};
 
@@ -46,8 +46,8 @@ pub(super) struct OwnerGroup {
 #[derive(Clone)]
 pub(super) struct RowRequest {
     pub cut: Cut,
-    /// If set, the request also asks for the keys that have an operation outside this vector.
-    pub floor: Option<VersionVector>,
+    /// If set, the request also asks for the rows that differ between `cut` and a cut of this range.
+    pub label: Option<CutRange>,
     /// Each table occurs once.
     pub tables: Vec<TableRequest>,
 }
@@ -82,7 +82,8 @@ pub(super) struct TableRows {
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) struct EncodedRequest {
     cut: CompactCut,
-    floor: Option<VectorDifference>,
+    /// The floor and the ceiling.
+    label: Option<[VectorDifference; 2]>,
     tables: Vec<TableRequest>,
 }
 
@@ -90,16 +91,15 @@ pub(super) struct EncodedRequest {
 pub(super) struct EncodedResponse {
     /// What a [`Role::RefreshRelay`] has chosen. Any other response has the cut of its request.
     choice: Option<(QueryId, CompactCut)>,
-    floor: VectorDifference,
-    ceiling: VectorDifference,
+    range: [VectorDifference; 2],
     tables: Vec<TableRows>,
 }
 
 impl RowRequest {
-    /// Extends the request by the columns and keys of `tables`, and lowers its floor to `floor`.
-    pub fn extend_request(&mut self, floor: Option<&VersionVector>, tables: &[TableRequest]) {
-        if let Some(floor) = floor {
-            self.floor.get_or_insert_with(|| self.cut.vector.clone()).meet(floor);
+    /// Extends the request by the columns and keys of `tables`, and widens its label by `label`.
+    pub fn extend_request(&mut self, label: Option<&CutRange>, tables: &[TableRequest]) {
+        for cut in label.iter().flat_map(|label| [&label.floor, &label.ceiling]) {
+            self.label.get_or_insert_with(|| CutRange::from_cut(&self.cut.vector)).add_cut(cut);
         }
         for table in tables {
             match self.tables.iter_mut().find(|known| known.schema.id == table.schema.id) {
@@ -127,7 +127,7 @@ impl RowRequest {
         };
         EncodedRequest {
             cut: executor.get_replication().compact_cut(&self.cut),
-            floor: self.floor.as_ref().map(|floor| floor.list_changes(&self.cut.vector)),
+            label: self.label.as_ref().map(|label| encode_range(&self.cut, label)),
             tables: self.tables.iter().map(select_keys).collect(),
         }
     }
@@ -136,8 +136,8 @@ impl RowRequest {
 impl EncodedRequest {
     pub fn decode_request(self, executor: &Executor) -> SqlResult<RowRequest> {
         let cut = executor.get_replication().expand_cut(&self.cut)?;
-        let floor = self.floor.map(|floor| apply_difference(&cut, &floor)).transpose()?;
-        Ok(RowRequest { cut, floor, tables: self.tables })
+        let label = self.label.map(|label| decode_range(&cut, label)).transpose()?;
+        Ok(RowRequest { cut, label, tables: self.tables })
     }
 }
 
@@ -191,8 +191,7 @@ impl RowResponse {
             choice: self
                 .query
                 .map(|query| (query, executor.get_replication().compact_cut(&self.cut))),
-            floor: self.range.floor.list_changes(&self.cut.vector),
-            ceiling: self.range.ceiling.list_changes(&self.cut.vector),
+            range: encode_range(&self.cut, &self.range),
             tables: request.tables.iter().filter_map(select_rows).collect(),
         }
     }
@@ -208,9 +207,7 @@ impl EncodedResponse {
             Some((query, cut)) => (Some(query), executor.get_replication().expand_cut(&cut)?),
             None => (None, request.cut.clone()),
         };
-        let (floor, ceiling) =
-            (apply_difference(&cut, &self.floor)?, apply_difference(&cut, &self.ceiling)?);
-        Ok(RowResponse { cut, range: CutRange { floor, ceiling }, tables: self.tables, query })
+        Ok(RowResponse { range: decode_range(&cut, self.range)?, cut, tables: self.tables, query })
     }
 }
 
@@ -244,8 +241,13 @@ pub(super) fn project_schema<'a>(
     })
 }
 
-fn apply_difference(cut: &Cut, difference: &VectorDifference) -> SqlResult<VersionVector> {
-    cut.vector
-        .apply_changes(difference)
-        .ok_or_else(|| build_protocol_error("expected sorted origins"))
+fn encode_range(cut: &Cut, range: &CutRange) -> [VectorDifference; 2] {
+    [&range.floor, &range.ceiling].map(|vector| vector.list_changes(&cut.vector))
+}
+
+fn decode_range(cut: &Cut, differences: [VectorDifference; 2]) -> SqlResult<CutRange> {
+    match differences.map(|difference| cut.vector.apply_changes(&difference)) {
+        [Some(floor), Some(ceiling)] => Ok(CutRange { floor, ceiling }),
+        _ => Err(build_protocol_error("expected sorted origins")),
+    }
 }

@@ -14,6 +14,7 @@ use super::block::{Block, CachedColumn};
 use super::evaluation::{Evaluator, list_input_columns};
 use super::gather::{RowCaller, build_unavailable_error, prefers_key_reads};
 use super::protocol::{RowRequest, RowResponse};
+use super::segment_keys::select_visible_keys;
 use super::state::{
     BlockId, CachedDimension, Contents, DimensionCache, KeyColumn, SegmentBlock, extract_changes,
 };
@@ -24,6 +25,8 @@ use crate::specification::{DimensionSource, Lookup, LookupMethod, ScanSpecificat
 const MAX_SMALL_KEY_COUNT: usize = 262_144;
 /// It builds a larger block only if it selects a row for each so many keys.
 const MAX_KEYS_PER_SELECTED_ROW: usize = 8;
+/// The missing blocks of a task are *large* if they have more keys together.
+const MAX_TEMPORARY_KEY_COUNT: usize = 32_768;
 /// A query whose cut is this much older than the stable frontier leaves the cache as it is.
 const MAX_CUT_AGE_MICROSECONDS: u64 = 10_000_000;
 
@@ -59,14 +62,26 @@ struct LookupPlan<'a> {
 #[derive(Default)]
 struct NewBlocks {
     blocks: Vec<(BlockId, SegmentBlock)>,
-    /// Whether the owners have scanned the dimension for them. The others are cheap to build again.
-    is_scanned: bool,
+    /// Whether they enter the cache. The others are cheap to build again, and valid only for this query.
+    is_kept: bool,
 }
 
 impl LookupPlan<'_> {
     fn is_large(&self) -> bool {
         let key_counts = self.new_columns.iter().map(KeyColumn::estimate_key_count);
-        key_counts.sum::<usize>() > MAX_SMALL_KEY_COUNT
+        key_counts.sum::<usize>() > MAX_TEMPORARY_KEY_COUNT
+    }
+
+    /// Returns those of the ascending `hashes` that a visible row of a segment without a block may have.
+    /// Usually there is none, because the refresh fetches the keys of a commit before a cut holds it.
+    fn select_visible_keys(&self, hashes: &[u64]) -> SqlResult<Vec<u64>> {
+        let mut keys = Vec::new();
+        for (scan, column) in self.scans.iter().filter(|_| !hashes.is_empty()) {
+            if !self.contents.has_block(column.get_block_id(), &self.lookup.columns) {
+                keys.extend(select_visible_keys(scan, &column.column, hashes)?);
+            }
+        }
+        Ok(keys.into_iter().sorted_unstable().dedup().collect())
     }
 }
 
@@ -131,7 +146,7 @@ impl CacheReader {
 
     /// Returns false if the blocks of a dimension were discarded because it has too many changes.
     ///
-    /// A large build costs about ten warm scans. If each waiting query repeated it, or a cancelled task
+    /// A large build costs up to ten warm scans. If each waiting query repeated it, or a cancelled task
     /// abandoned it, a cold cluster would fall further behind with every query. So a node runs one at a
     /// time, and to its end.
     async fn try_resolve_segments(self: &Arc<Self>, wave: &[Arc<SegmentScan>]) -> SqlResult<bool> {
@@ -171,7 +186,7 @@ impl CacheReader {
         let builds = try_join_all(plans.iter().map(|plan| self.build_blocks(plan)).collect_vec());
         let (response, new_blocks) = join(self.fetch_changes(&plans), builds).await;
         let (response, mut is_complete) = (response?, true);
-        for (mut plan, NewBlocks { mut blocks, is_scanned }) in plans.into_iter().zip(new_blocks?) {
+        for (mut plan, NewBlocks { mut blocks, is_kept }) in plans.into_iter().zip(new_blocks?) {
             let CachedLookup { dimension, columns, .. } = plan.lookup;
             let changes = match self.find_other_label(&plan).zip(response.as_ref()) {
                 None => Block::from_rows(
@@ -193,7 +208,7 @@ impl CacheReader {
                     }
                 }
             };
-            if is_scanned && is_cut_recent {
+            if is_kept && is_cut_recent {
                 blocks.iter_mut().for_each(|(_, new)| new.block.apply_changes(&changes));
                 dimension.insert_blocks(&blocks, &self.caller.read_plan.cut.vector);
             }
@@ -246,7 +261,7 @@ impl CacheReader {
         for plan in plans {
             if let Some(label) = self.find_other_label(plan) {
                 let table = plan.lookup.dimension.build_request(&plan.lookup.columns, &[]);
-                request.extend_request(Some(&label.floor), &[table]);
+                request.extend_request(Some(label), &[table]);
             }
         }
         if request.tables.is_empty() {
@@ -262,8 +277,9 @@ impl CacheReader {
         let (CachedLookup { dimension, columns, .. }, pool) =
             (plan.lookup, self.environment.get_memory_pool());
         let assembly = Assembly::start_assembly(&plan.new_columns, columns, &plan.contents, pool)?;
-        let is_scanned =
-            plan.contents.blocks.is_empty() || !prefers_key_reads(assembly.unknown_keys.len());
+        let is_kept = plan.contents.blocks.is_empty() || plan.is_large();
+        let is_scanned = plan.contents.blocks.is_empty()
+            || (is_kept && !prefers_key_reads(assembly.unknown_keys.len()));
         let fetched = if is_scanned {
             // The background work waits for a large fetch. Frequent small ones must not starve it.
             let is_large = assembly.unknown_keys.len() > MAX_SMALL_KEY_COUNT;
@@ -273,17 +289,32 @@ impl CacheReader {
             defer_refresh();
             fetched
         } else {
-            let tables = vec![dimension.build_request(columns, &assembly.unknown_keys)];
-            let response = self
-                .caller
-                .gather_rows(&RowRequest { tables, ..self.build_empty_request() })
-                .await?;
-            let rows = response.find_table(dimension.schema.id);
-            let rows =
-                rows.ok_or_else(|| build_unavailable_error("an owner has discarded them"))?;
-            Block::from_rows(&rows.requested_rows, &rows.column_ids, columns)?
+            let keys = match is_kept {
+                true => assembly.unknown_keys.to_vec(),
+                false => plan.select_visible_keys(&assembly.unknown_keys)?,
+            };
+            self.fetch_keys(plan.lookup, &assembly.unknown_keys, &keys).await?
         };
-        Ok(NewBlocks { blocks: assembly.finish_blocks(fetched)?, is_scanned })
+        Ok(NewBlocks { blocks: assembly.finish_blocks(fetched)?, is_kept })
+    }
+
+    /// Returns the block of the ascending `hashes`, in which only its subset `keys` can have rows.
+    async fn fetch_keys(
+        &self,
+        lookup: &CachedLookup,
+        hashes: &[u64],
+        keys: &[u64],
+    ) -> SqlResult<Block> {
+        let CachedLookup { dimension, columns, .. } = lookup;
+        let tables = vec![dimension.build_request(columns, keys)];
+        let request = RowRequest { tables, ..self.build_empty_request() };
+        let response = self.caller.gather_rows(&request).await?;
+        let table = response.find_table(dimension.schema.id);
+        let table = table.ok_or_else(|| build_unavailable_error("an owner has discarded them"))?;
+        let omitted_keys = hashes.iter().filter(|hash| keys.binary_search(hash).is_err());
+        let rows = (omitted_keys.map(|&hash| (hash, None)))
+            .merge_by(table.requested_rows.iter().cloned(), |one, other| one.0 <= other.0);
+        Block::from_rows(&rows.collect_vec(), &table.column_ids, columns)
     }
 
     fn set_lookup_tables(&self, plan: LookupPlan, changes: Block) -> SqlResult<()> {
@@ -309,7 +340,7 @@ impl CacheReader {
     }
 
     fn build_empty_request(&self) -> RowRequest {
-        RowRequest { cut: self.caller.read_plan.cut.clone(), floor: None, tables: Vec::new() }
+        RowRequest { cut: self.caller.read_plan.cut.clone(), label: None, tables: Vec::new() }
     }
 
     fn is_cut_recent(&self) -> bool {

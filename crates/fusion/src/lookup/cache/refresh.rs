@@ -58,14 +58,13 @@ pub(super) struct Inventory {
 }
 
 impl RecentCuts {
-    /// Returns the commits that all recent cuts hold, if there is such a cut.
-    pub fn compute_floor(&self) -> Option<VersionVector> {
+    /// Returns the range of the recent cuts, if there are any.
+    pub fn compute_range(&self) -> Option<CutRange> {
         let cuts = self.0.lock();
-        let recent = cuts.iter().filter(|(time, _)| time.elapsed() < RECENT_CUT_AGE);
-        recent.map(|(_, cut)| cut.clone()).reduce(|mut floor, cut| {
-            floor.meet(&cut);
-            floor
-        })
+        let mut recent = cuts.iter().filter(|(time, _)| time.elapsed() < RECENT_CUT_AGE);
+        let mut range = CutRange::from_cut(&recent.next()?.1);
+        recent.for_each(|(_, cut)| range.add_cut(cut));
+        Some(range)
     }
 
     /// `is_continuous` says that the changes since the earlier cuts were few enough to list.
@@ -95,7 +94,7 @@ async fn run_round(executor: Arc<Executor>) -> SqlResult<()> {
         return Ok(());
     }
     let read_plan = replication.choose_cut(&Default::default()).await?;
-    let mut request = RowRequest { cut: read_plan.cut.clone(), floor: None, tables: Vec::new() };
+    let mut request = RowRequest { cut: read_plan.cut.clone(), label: None, tables: Vec::new() };
     let mut caller =
         RowCaller { executor, query: QueryId::generate_random(), read_plan, environment: None };
     let mut refreshes = Vec::new();
@@ -109,7 +108,7 @@ async fn run_round(executor: Arc<Executor>) -> SqlResult<()> {
         }
         let keys = refresh.assembly.as_ref().map_or(&[][..], |assembly| &assembly.unknown_keys);
         request.extend_request(
-            Some(&label.floor),
+            Some(label),
             &[refresh.dimension.build_request(&refresh.columns, keys)],
         );
         refreshes.push(refresh);
@@ -204,7 +203,7 @@ impl Refresh {
             && dimension.measure_time_since_scan() >= BACKFILL_INTERVAL
             && let Ok(lock) = Arc::clone(&dimension.backfill_lock).try_lock_owned()
         {
-            tokio::spawn(async move {
+            round.1.executor.get_background_runtime().clone().spawn(async move {
                 if let Err(error) =
                     run_backfill_step(&dimension, &columns, &round.0, &round.1).await
                 {

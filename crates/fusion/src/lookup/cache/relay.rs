@@ -88,7 +88,10 @@ async fn relay_query(
     let mut last_gather = relay.last_gather.subscribe();
     let is_sufficient = |gather: &Option<(RowRequest, SharedResult)>| {
         gather.as_ref().is_some_and(|(gathered, result)| {
-            result.is_err() || includes_request(gathered, request)
+            result
+                .as_ref()
+                .ok()
+                .is_none_or(|response| includes_request(gathered, response, request))
         })
     };
     // A node with an old label needs a further gather, for which the other tasks do not wait.
@@ -101,10 +104,10 @@ async fn relay_query(
     };
     let mut union = request.clone();
     match &*relay.last_gather.borrow() {
-        Some((gathered, _)) => union.extend_request(gathered.floor.as_ref(), &gathered.tables),
+        Some((gathered, _)) => union.extend_request(gathered.label.as_ref(), &gathered.tables),
         // The other tasks' nodes can be one refresh behind that of the first.
         None => union
-            .extend_request(executor.get_node_state::<RecentCuts>().compute_floor().as_ref(), &[]),
+            .extend_request(executor.get_node_state::<RecentCuts>().compute_range().as_ref(), &[]),
     }
     let read_plan = ReadPlan {
         cut: request.cut.clone(),
@@ -116,16 +119,17 @@ async fn relay_query(
     result
 }
 
-/// Returns whether the response to `gathered` has all changes that `request` asks for.
-fn includes_request(gathered: &RowRequest, request: &RowRequest) -> bool {
-    let floors = request.floor.as_ref().zip(gathered.floor.as_ref());
-    floors.is_some_and(|(floor, gathered_floor)| floor.covers(gathered_floor))
-        && request.tables.iter().all(|table| {
-            let known = gathered.tables.iter().find(|known| known.schema.id == table.schema.id);
-            known.is_some_and(|known| {
-                table.schema.columns.iter().all(|column| known.schema.columns.contains(column))
-            })
+/// Returns whether a gather for `request` would add nothing to the `response` to `gathered`.
+fn includes_request(gathered: &RowRequest, response: &RowResponse, request: &RowRequest) -> bool {
+    let labels = request.label.as_ref().zip(gathered.label.as_ref());
+    labels.is_some_and(|(label, gathered_label)| {
+        gathered_label.contains_range(label) || response.range.contains_range(label)
+    }) && request.tables.iter().all(|table| {
+        let known = gathered.tables.iter().find(|known| known.schema.id == table.schema.id);
+        known.is_some_and(|known| {
+            table.schema.columns.iter().all(|column| known.schema.columns.contains(column))
         })
+    })
 }
 
 fn join_refresh_batch(executor: &Arc<Executor>, request: &RowRequest) -> BatchResult {
@@ -138,7 +142,7 @@ fn join_refresh_batch(executor: &Arc<Executor>, request: &RowRequest) -> BatchRe
             task.map(|result| result.map_err(build_unavailable_error)?).boxed().shared(),
         )
     });
-    union.extend_request(request.floor.as_ref(), &request.tables);
+    union.extend_request(request.label.as_ref(), &request.tables);
     result.clone()
 }
 
@@ -151,7 +155,9 @@ async fn gather_refresh_batch(executor: Arc<Executor>) -> SharedResult {
     let batch = relay.batch.lock().take();
     let (request, _) = batch.expect("only this task closes its batch");
     let read_plan = executor.get_replication().choose_cut(&Cut::default()).await?;
-    let request = RowRequest { cut: read_plan.cut.clone(), ..request };
+    let mut request = RowRequest { cut: read_plan.cut.clone(), ..request };
+    // The batch must not wait for commits that only one node's label has.
+    request.label.iter_mut().for_each(|label| label.ceiling = read_plan.cut.vector.clone());
     let caller =
         RowCaller { executor, query: QueryId::generate_random(), read_plan, environment: None };
     let response = caller.gather_rows(&request).await;

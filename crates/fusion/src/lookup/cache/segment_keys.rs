@@ -6,10 +6,13 @@ use rumordb_segment::{Column, Segment, sort_hashes};
 use rumordb_types::SqlResult;
 use rumordb_types::hash::hash_integer;
 
-use crate::scan::{Domain, EntryCodes};
+use crate::scan::{Domain, EntryCodes, SegmentScan};
 
 /// The highest number of integers in a range whose members all count as keys.
 const MAX_RANGE_SIZE: usize = 1 << 16;
+
+/// Reading the keys of more rows costs more than fetching a few needless ones.
+const MAX_FILTERED_ROW_COUNT: usize = 1 << 15;
 
 pub(super) struct StoredKeys {
     /// The ascending hashes of the keys. An index in this list is an *entry*.
@@ -82,6 +85,23 @@ impl StoredKeys {
                 }
             }
     }
+}
+
+/// Returns at least those of the ascending `hashes` that a visible row of `scan` has in `column`.
+pub(super) fn select_visible_keys(
+    scan: &SegmentScan,
+    column: &Column,
+    hashes: &[u64],
+) -> SqlResult<Vec<u64>> {
+    let row_count = scan.segment.get_row_count();
+    let excluded_rows = scan.excluded_rows.as_ref().filter(|_| row_count <= MAX_FILTERED_ROW_COUNT);
+    let Some(excluded_rows) = excluded_rows else { return Ok(hashes.to_vec()) };
+    let keys = IntegerVector::from_array(&column.open_cursor().read_rows(0..row_count)?)?;
+    Ok((keys.to_integers().iter().zip(0..))
+        .filter(|&(_, row)| !excluded_rows.contains(row))
+        .map(|(&key, _)| hash_integer(key))
+        .filter(|hash| hashes.binary_search(hash).is_ok())
+        .collect())
 }
 
 /// Returns the distinct `hashes` in ascending order, and the index among those of each of `hashes`.
