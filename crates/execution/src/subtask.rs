@@ -29,10 +29,12 @@ impl TaskEnvironment {
     }
 
     /// Runs `plan`, which reads no exchange, on the task's partition at `node`, and returns its rows.
-    /// Dropping the future cancels it.
+    /// If it hedges the same subtask on `hedged_node`, it waits until `node` is idle or that node is
+    /// silent. Dropping the future cancels it.
     pub async fn run_subtask(
         &self,
         node: NodeId,
+        hedged_node: Option<NodeId>,
         plan: Arc<dyn ExecutionPlan>,
     ) -> SqlResult<Vec<RecordBatch>> {
         let (executor, schema) = (self.get_executor().clone(), plan.schema());
@@ -45,7 +47,7 @@ impl TaskEnvironment {
         let is_local = node == executor.get_node_id();
         let kind = if is_local { TaskKind::Ordinary } else { TaskKind::RemoteSubtask };
         let assignment =
-            TaskAssignment { kind, hedged_node: None, inputs, key_inputs, ..self.assignment };
+            TaskAssignment { kind, hedged_node, inputs, key_inputs, ..self.assignment };
         let request = TaskRequest { assignment, stage };
         let reply = match is_local {
             true => run_request(executor, request).await,

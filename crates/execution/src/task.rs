@@ -132,8 +132,9 @@ pub async fn run_request(executor: Arc<Executor>, request: TaskRequest) -> TaskR
 async fn delay_hedge(executor: &Executor, slow_node: NodeId) {
     let wait_for_silence = async {
         let probe = || probe_node(executor.get_network(), slow_node, None);
+        let start_time = Instant::now();
         while let Ok(Ok(())) = tokio::time::timeout(HEDGE_PROBE_TIMEOUT, probe()).await {
-            tokio::time::sleep(HEDGE_PROBE_TIMEOUT).await;
+            tokio::time::sleep(HEDGE_PROBE_TIMEOUT + start_time.elapsed() / 2).await;
         }
     };
     tokio::select! {

@@ -159,18 +159,20 @@ impl MergePolicy {
     }
 }
 
-/// Parallel connections deliver the blocks of a sorted file in any order. If the key ranges of
-/// `blocks` are disjoint, this sorts them, so that each vector of the result has narrow bounds.
+/// Parallel connections deliver the blocks of a sorted file in any order. If most of `blocks` overlap
+/// only a third of the others in their keys, this sorts them, so that vectors get narrow bounds.
 fn restore_key_order(blocks: MergeInputs) -> MergeInputs {
     fn get_key_bounds(block: &StoredSegment) -> Option<&(Value, Value)> {
         block.data.get_column(*block.data.get_schema().key_columns.first()?)?.get_bounds()
     }
     let sorted = blocks.iter().sorted_by_key(|block| get_key_bounds(block)).cloned().collect_vec();
-    let are_disjoint =
-        sorted.iter().map(|block| get_key_bounds(block)).tuple_windows().all(
-            |pair| matches!(pair, (Some((_, maximum)), Some((minimum, _))) if maximum <= minimum),
-        );
-    if are_disjoint { sorted } else { blocks }
+    let pairs = sorted.iter().zip(sorted.iter().skip(sorted.len().div_ceil(3)));
+    let are_disjoint = |(block, later): &(&Arc<_>, &Arc<_>)| {
+        get_key_bounds(block)
+            .zip(get_key_bounds(later))
+            .is_some_and(|(one, other)| one.1 <= other.0)
+    };
+    if 2 * pairs.clone().filter(are_disjoint).count() > pairs.len() { sorted } else { blocks }
 }
 
 fn measure_size(segment: &StoredSegment) -> u64 {

@@ -13,6 +13,10 @@ use super::Action;
 
 /// The silence after which a watched node is probed.
 const PROBE_INTERVAL: Duration = Duration::from_millis(150);
+/// The interval grows with the age of the query. The probes of all queries that wait for an overloaded
+/// node would otherwise take a good part of its cores.
+const AGE_DIVISOR: u32 = 4;
+const MAX_AGED_PROBE_INTERVAL: Duration = Duration::from_secs(1);
 /// The interval per watched node where that is longer, which limits a query to 500 probes a second.
 const PROBE_INTERVAL_PER_NODE: Duration = Duration::from_millis(2);
 /// The interval at which every participant is probed, to renew the query's lease.
@@ -146,7 +150,8 @@ impl Liveness {
     ) {
         watched_nodes.sort_unstable();
         watched_nodes.dedup();
-        let interval = PROBE_INTERVAL.max(PROBE_INTERVAL_PER_NODE * watched_nodes.len() as u32);
+        let interval = (now / AGE_DIVISOR).clamp(PROBE_INTERVAL, MAX_AGED_PROBE_INTERVAL);
+        let interval = interval.max(PROBE_INTERVAL_PER_NODE * watched_nodes.len() as u32);
         for (&node, state) in &mut self.nodes {
             let is_silent =
                 now >= state.checked_at + interval && watched_nodes.binary_search(&node).is_ok();

@@ -6,7 +6,7 @@ use rumordb_execution::*;
 use crate::fixture::*;
 use crate::gate::add_gate;
 
-/// Returns a gated scan whose combiner passes all rows on. Nodes 0, 1 and 2 of nine are its relays.
+/// Returns a gated scan whose combiner passes all rows on. Nodes 0, 4 and 8 of nine are its relays.
 fn build_relayed_scan(fixture: &Fixture) -> Vec<Stage> {
     let mut stages =
         vec![build_partition_stage(add_gate(fixture.build_scan(&[ID])), Routing::Gather)];
@@ -28,7 +28,7 @@ async fn relays_run_the_combiner() {
 #[tokio::test(flavor = "multi_thread")]
 async fn stalled_or_stopped_member_or_relay_changes_no_row() {
     let mut fixture = Fixture::start(9, 1000).await;
-    for (node, is_stopped) in [(4, false), (1, false), (5, true), (1, true)] {
+    for (node, is_stopped) in [(1, false), (4, false), (2, true), (4, true)] {
         fixture.gates[node].set_closed(true);
         let stream = fixture.start_query(build_relayed_scan(&fixture)).unwrap();
         if is_stopped {
@@ -42,15 +42,13 @@ async fn stalled_or_stopped_member_or_relay_changes_no_row() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn persistently_slow_node_stops_getting_scans() {
+async fn stalled_member_is_hedged_in_every_query() {
     let fixture = Fixture::start(9, 1000).await;
-    fixture.gates[4].set_closed(true);
-    for _ in 0..50 {
+    fixture.gates[7].set_closed(true);
+    for _ in 0..5 {
         let (rows, metrics) = fixture.run_query(build_relayed_scan(&fixture)).await.unwrap();
         assert_eq!(rows, fixture.list_rows(&[ID]));
-        if sum_metrics(&metrics).retry_count == 0 {
-            return fixture.wait_until_released().await;
-        }
+        assert!(sum_metrics(&metrics).retry_count > 0);
     }
-    panic!("expected a query without a task on node 4");
+    fixture.wait_until_released().await;
 }

@@ -6,12 +6,12 @@ use serde::{Deserialize, Serialize};
 
 /// The time to start a subtask and return its result, during which its node scans none of its rows.
 /// It assumes replicas in different regions.
-const SUBTASK_DELAY_SECONDS: f64 = 0.04;
+const SUBTASK_DELAY_SECONDS: f64 = 0.05;
 /// A node that is still busy hides half of that: the transit of the request.
 const RESULT_DELAY_SECONDS: f64 = SUBTASK_DELAY_SECONDS / 2.0;
 /// Rows move only if that shortens the task by this time, and by this part of its remaining time.
-const MIN_GAIN_SECONDS: f64 = 0.015;
-const MIN_GAIN_RATIO: f64 = 0.15;
+const MIN_GAIN_SECONDS: f64 = 0.03;
+const MIN_GAIN_RATIO: f64 = 0.22;
 
 /// The remaining work of one task, and its speed so far.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

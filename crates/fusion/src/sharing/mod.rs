@@ -40,7 +40,7 @@ const MIN_SHARED_ROW_COUNT: usize = 1 << 20;
 /// A segment is small if it has less than this part of the rows, as a divisor.
 const SMALL_SEGMENT_DIVISOR: usize = 8;
 /// The time for which a task measures its speed first. It reports again whenever its age has tripled.
-const FIRST_REPORT_DELAY: Duration = Duration::from_millis(20);
+const FIRST_REPORT_DELAY: Duration = Duration::from_millis(25);
 const DECISION_INTERVAL: Duration = Duration::from_millis(10);
 const MAX_SUBTASK_COUNT: usize = 6;
 /// A subtask is late after one and a half times its expected duration, and this margin.
@@ -232,21 +232,22 @@ impl ScanSharing {
         let worker_count = self.environment.get_executor().get_thread_count();
         let plan = FusedScanExec::new(specification.into(), self.schema.clone(), worker_count);
         let plan = Arc::new(plan);
-        let run_on = |node| {
+        let run_on = |node, hedged_node| {
             let (environment, plan) = (Arc::clone(&self.environment), Arc::clone(&plan));
-            async move { environment.run_subtask(node, plan).await }
+            async move { environment.run_subtask(node, hedged_node, plan).await }
         };
-        let (mut remote, local) = (spawn_task(run_on(node)).boxed(), run_on(self.get_node()));
+        let mut remote = spawn_task(run_on(node, None)).boxed();
+        let (retry, hedge) = (run_on(self.get_node(), None), run_on(self.get_node(), Some(node)));
         let deadline = tokio::time::sleep(expected_duration * 3 / 2 + SUBTASK_MARGIN);
         Box::pin(async move {
             tokio::select! {
                 biased;
-                result = &mut remote => return if result.is_ok() { result } else { local.await },
+                result = &mut remote => return if result.is_ok() { result } else { retry.await },
                 () = deadline => {}
             }
             tokio::select! {
                 Ok(batches) = remote => Ok(batches),
-                result = local => result,
+                result = hedge => result,
             }
         })
     }
