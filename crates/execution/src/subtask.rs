@@ -8,9 +8,11 @@ use std::sync::Arc;
 use arrow::array::RecordBatch;
 use datafusion::physical_plan::ExecutionPlan;
 use rumordb_types::{NodeId, SqlError, SqlResult, SqlState};
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::TaskEnvironment;
 use crate::exchange::decode_batch;
+use crate::runtime::convert_join_error;
 use crate::scheduler::AttemptFailure;
 use crate::task::{
     Fragment, StageRequest, TaskAssignment, TaskKind, TaskRequest, call_task_service,
@@ -50,7 +52,11 @@ impl TaskEnvironment {
             TaskAssignment { kind, hedged_node, inputs, key_inputs, ..self.assignment };
         let request = TaskRequest { assignment, stage };
         let reply = match is_local {
-            true => run_request(executor, request).await,
+            // A hedge that waited on the query threads would keep its own query from being idle.
+            true => {
+                let run = executor.network_runtime.clone().spawn(run_request(executor, request));
+                AbortOnDropHandle::new(run).await.map_err(convert_join_error)?
+            }
             false => call_task_service(executor, node, request).await,
         };
         self.add_node_metrics(reply.report.nodes);

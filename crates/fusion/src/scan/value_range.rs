@@ -64,3 +64,21 @@ impl ValueRange {
         })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use arrow::array::Int64Array;
+
+    use super::*;
+
+    #[test]
+    fn each_value_and_null_is_in_exactly_one_of_the_split_ranges() {
+        let values = [i64::MIN, -1, 0, 1, 7, 8, i64::MAX].map(Some).into_iter().chain([None]);
+        let values = IntegerVector::from_array(&Int64Array::from_iter(values)).unwrap();
+        let mut own = ValueRange::new(0);
+        let [upper, middle] = [7, 0].map(|max| own.split_above(max).unwrap());
+        assert_eq!(own.split_above(0), None);
+        let list_rows = |range: ValueRange| Vec::from_iter(range.find_rows(&values).set_indices());
+        assert_eq!([own, middle, upper].map(list_rows), [vec![0, 1, 2, 7], vec![3, 4], vec![5, 6]]);
+    }
+}

@@ -4,4 +4,5 @@ mod differential;
 mod dimension_cache;
 mod failures;
 mod fixture;
+mod sharing;
 mod tables;
