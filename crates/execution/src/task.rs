@@ -17,6 +17,8 @@ use crate::scheduler::{AttemptFailure, AttemptId};
 use crate::suspicion::probe_node;
 use crate::{Executor, KeySource, QueryId, TaskEnvironment};
 
+/// A stalled task on a node that answers probes is hedged after this time, also by a busy node.
+const MAX_HEDGE_DELAY: Duration = Duration::from_secs(5);
 const HEDGE_PROBE_TIMEOUT: Duration = Duration::from_millis(120);
 
 /// What all tasks of a stage run.
@@ -141,6 +143,7 @@ async fn delay_hedge(executor: &Executor, slow_node: NodeId) {
         biased;
         () = executor.admission.wait_until_idle() => {}
         () = wait_for_silence => {}
+        () = tokio::time::sleep(MAX_HEDGE_DELAY) => {}
     }
 }
 

@@ -236,18 +236,14 @@ impl ScanSharing {
             let (environment, plan) = (Arc::clone(&self.environment), Arc::clone(&plan));
             async move { environment.run_subtask(node, hedged_node, plan).await }
         };
-        let mut remote = spawn_task(run_on(node, None)).boxed();
+        let remote = spawn_task(run_on(node, None)).boxed();
         let (retry, hedge) = (run_on(self.get_node(), None), run_on(self.get_node(), Some(node)));
         let deadline = tokio::time::sleep(expected_duration * 3 / 2 + SUBTASK_MARGIN);
         Box::pin(async move {
             tokio::select! {
                 biased;
-                result = &mut remote => return if result.is_ok() { result } else { retry.await },
-                () = deadline => {}
-            }
-            tokio::select! {
-                Ok(batches) = remote => Ok(batches),
-                result = hedge => result,
+                result = remote => if result.is_ok() { result } else { retry.await },
+                result = deadline.then(|()| hedge) => result,
             }
         })
     }

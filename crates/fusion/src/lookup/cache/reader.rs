@@ -1,7 +1,7 @@
 //! Gives the segments of a task their lookup tables from the node's blocks, at the query's cut.
 
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use futures::future::{join, try_join_all};
 use itertools::Itertools;
@@ -27,6 +27,8 @@ const MAX_SMALL_KEY_COUNT: usize = 262_144;
 const MAX_KEYS_PER_SELECTED_ROW: usize = 8;
 /// The missing blocks of a task are *large* if they have more keys together.
 const MAX_TEMPORARY_KEY_COUNT: usize = 32_768;
+/// How long a query waits for the build of another, which admission control may have paused.
+const BUILD_WAIT_TIMEOUT: Duration = Duration::from_secs(8);
 /// A query whose cut is this much older than the stable frontier leaves the cache as it is.
 const MAX_CUT_AGE_MICROSECONDS: u64 = 10_000_000;
 
@@ -156,7 +158,10 @@ impl CacheReader {
         }
         drop(plans);
         let arrival_time = Instant::now();
-        let mut failure_time = Arc::clone(&self.cache.build_failure_time).lock_owned().await;
+        let lock = Arc::clone(&self.cache.build_failure_time).lock_owned();
+        let mut failure_time = tokio::time::timeout(BUILD_WAIT_TIMEOUT, lock)
+            .await
+            .map_err(build_unavailable_error)?;
         if *failure_time > Some(arrival_time) {
             return Err(build_unavailable_error("the fetch of another query has failed"));
         } else if !self.needs_large_build(wave)? {
