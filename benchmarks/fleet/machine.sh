@@ -132,13 +132,17 @@ write_locally() {
     rm "$OUTPUT_DIRECTORY/local-cluster"
 }
 
-# usage: inject_fault kill|pause|slow SECONDS
+# usage: inject_fault kill|empty|pause|slow SECONDS
 inject_fault() {
     local process_id end_time=$((EPOCHSECONDS + $2))
     process_id=$(<"$process_id_file")
     echo "$1 n$MACHINE_INDEX $EPOCHREALTIME $end_time" >>"$OUTPUT_DIRECTORY/faults.txt"
     case $1 in
     kill) kill -KILL "$process_id" && sleep "$2" && start_node ;;
+    empty)
+        kill -KILL "$process_id" && sleep "$2"
+        rm --recursive "$(read_node_field data_directory)" && start_node
+        ;;
     pause) kill -STOP "$process_id" && sleep "$2" && kill -CONT "$process_id" ;;
     slow)
         while ((EPOCHSECONDS < end_time)); do
