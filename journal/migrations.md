@@ -75,4 +75,6 @@ A profile suggests that the remaining growth is maintenance, which visits the em
 - 520 random steps of DDL, writes and restarts, each followed by a join, a scan, a lookup and a view, agreed with PostgreSQL, and left no
   conflict. That script is not in the repository.
 - `random_migrations.rs` applies random DDL and writes at three replicas in random orders, and compares their exports.
+- Readers at two nodes got 2,411 right answers and no error during 30 swaps of a table and of one of its columns.
+- A data directory and a backup that commit 3d36cce had written, with views of views, opened with unchanged privileges. The directory's export was the same.
 - pg_dump has the OIDs of `pg_class`, `pg_namespace` and others compiled in, and failed with "schema with OID 11 does not exist" until ours matched.

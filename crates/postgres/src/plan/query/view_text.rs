@@ -6,7 +6,9 @@ use rumordb_storage::{CatalogView, PUBLIC_SCHEMA};
 use rumordb_types::SqlResult;
 
 use super::table_references::{set_table_name, visit_table_references};
-use super::views::{build_alias, build_derived_table, format_dependency_name};
+use super::views::{
+    build_alias, build_derived_table, format_dependency_name, resolve_builtin_table,
+};
 use crate::parser;
 use crate::parser::syntax::{self, TableName, quote_name};
 use crate::plan::NameScope;
@@ -16,9 +18,10 @@ impl NameScope {
     /// Returns the query `text` with a schema before each table and view outside `public`.
     pub fn qualify_table_names(&self, text: &str) -> SqlResult<String> {
         rewrite_table_references(text, |factor, name| {
-            if let Some(relation) = self.find_relation(&name)
-                && relation.sql_name.schema != PUBLIC_SCHEMA
-            {
+            let Some(relation) = self.find_relation(&name) else {
+                return resolve_builtin_table(factor, &name, &self.search_path.schemas);
+            };
+            if relation.sql_name.schema != PUBLIC_SCHEMA {
                 set_table_name(factor, &relation.sql_name.schema, &name.name);
             }
             Ok(())

@@ -65,11 +65,7 @@ pub(super) fn expand_views(
     let qualifiers = list_qualifiers_with_schema(query);
     visit_table_references(query, |factor, name| {
         let Some(relation) = context.name_scope.find_relation(&name) else {
-            return expander.resolve_builtin_table(
-                factor,
-                &name,
-                &context.name_scope.search_path.schemas,
-            );
+            return resolve_builtin_table(factor, &name, &context.name_scope.search_path.schemas);
         };
         if !matches!(factor, TableFactor::Table { alias: Some(alias), .. } if syntax::normalize_identifier(&alias.name) != name.name)
         {
@@ -99,6 +95,26 @@ pub(super) fn format_dependency_name(name: &TableName) -> String {
     RelationName::new(name.schema.as_deref().unwrap_or(PUBLIC_SCHEMA), &name.name).to_string()
 }
 
+/// Qualifies `name`, which is not in the catalog, so that no `WITH` query around a view captures it.
+pub(super) fn resolve_builtin_table(
+    factor: &mut TableFactor,
+    name: &TableName,
+    schemas: &[String],
+) -> SqlResult<()> {
+    let has_table = |schema: &&str| match *schema {
+        "system" => SystemTable::find_by_name(&name.name).is_some(),
+        "pg_catalog" => name.name.starts_with("pg_"),
+        schema => PgTable::find_by_name(schema, &name.name).is_some(),
+    };
+    let schema = match name.schema.as_deref() {
+        Some(schema) => Some(schema).filter(|schema| !schema.starts_with(RESOLVED_SCHEMA_PREFIX)),
+        None => schemas.iter().map(String::as_str).chain(["pg_catalog"]).find(has_table),
+    };
+    let schema = schema.ok_or_else(|| build_undefined_table_error(&name.to_string()))?;
+    set_table_name(factor, schema, &name.name);
+    Ok(())
+}
+
 /// Returns the `table` of each `schema.table.column` in `query`.
 fn list_qualifiers_with_schema(query: &ast::Statement) -> BTreeSet<String> {
     let mut qualifiers = BTreeSet::new();
@@ -122,29 +138,6 @@ struct ViewExpander<'a> {
 }
 
 impl ViewExpander<'_> {
-    /// Qualifies `name`, which is not in the catalog, so that no `WITH` query around a view captures it.
-    fn resolve_builtin_table(
-        &self,
-        factor: &mut TableFactor,
-        name: &TableName,
-        schemas: &[String],
-    ) -> SqlResult<()> {
-        let has_table = |schema: &&str| match *schema {
-            "system" => SystemTable::find_by_name(&name.name).is_some(),
-            "pg_catalog" => name.name.starts_with("pg_"),
-            schema => PgTable::find_by_name(schema, &name.name).is_some(),
-        };
-        let schema = match name.schema.as_deref() {
-            Some(schema) => {
-                Some(schema).filter(|schema| !schema.starts_with(RESOLVED_SCHEMA_PREFIX))
-            }
-            None => schemas.iter().map(String::as_str).chain(["pg_catalog"]).find(has_table),
-        };
-        let schema = schema.ok_or_else(|| build_undefined_table_error(&name.to_string()))?;
-        set_table_name(factor, schema, &name.name);
-        Ok(())
-    }
-
     /// Makes `factor`, which says `name`, read `relation` with the privileges of `reader`.
     fn resolve_relation(
         &mut self,
@@ -213,7 +206,7 @@ impl ViewExpander<'_> {
         visit_table_references(&mut query, |factor, name| {
             let full_name = format_dependency_name(&name);
             let Some(known_names) = view.query.dependencies.get(&full_name) else {
-                return self.resolve_builtin_table(factor, &name, &[]);
+                return resolve_builtin_table(factor, &name, &[]);
             };
             let source = view.find_source(&full_name);
             let table =

@@ -114,3 +114,5 @@ LOCK TABLE items IN ACCESS SHARE MODE
 --> error 25P01
 BEGIN; LOCK TABLE items IN ACCESS SHARE MODE; COMMIT
 --> 0
+SET search_path = public, information_schema; CREATE VIEW found AS SELECT table_schema FROM tables WHERE table_name = 'items'; RESET search_path; TABLE found
+--> [public]
