@@ -32,12 +32,16 @@ fn fetch_token(cluster: &mut Cluster, node: NodeId) -> (ClientToken, Duration) {
     (answer, cluster.now - start_time)
 }
 
-/// Returns whether a statement of the client of [`FIRST`] at `node` would need a lookup.
+/// Returns whether a read of the client of [`FIRST`] at `node` would need a lookup.
 fn needs_lookup(cluster: &mut Cluster, node: NodeId) -> bool {
+    may_have_remote_writes(cluster, node, Access::Read)
+}
+
+fn may_have_remote_writes(cluster: &mut Cluster, node: NodeId, access: Access) -> bool {
     let now = cluster.now;
     let time = cluster.get_node(node).get_time(now).monotonic;
     let remote_writers = cluster.get_process(node).unwrap().protocol.get_remote_writers();
-    remote_writers.may_contain(get_client(FIRST), Access::Read, time)
+    remote_writers.may_contain(get_client(FIRST), access, time)
 }
 
 #[test]
@@ -83,8 +87,11 @@ fn a_node_that_was_paused_during_an_announcement_finds_the_write() {
     cluster.pause_node(READER, 700 * MILLISECOND);
     let resumption_time = cluster.now + 699 * MILLISECOND;
     let commit = write_as_session(&mut cluster, &mut history);
+    assert!(cluster.now < resumption_time);
     // A session can run as soon as the process resumes, before the state machine does.
-    cluster.run_for(resumption_time.saturating_sub(cluster.now));
+    cluster.run_for(resumption_time - cluster.now);
+    // A commit uses no read lease, so only the detection of the pause causes its lookup.
+    assert!(may_have_remote_writes(&mut cluster, READER, Access::Commit));
     assert!(needs_lookup(&mut cluster, READER));
     assert!(fetch_token(&mut cluster, READER).0.token.vector.contains_commit(commit));
 }
