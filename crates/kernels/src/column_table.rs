@@ -46,6 +46,23 @@ enum TableColumn {
         nulls: Option<NullBuffer>,
     },
     Separate(IntegerVector),
+    Mapped(MappedColumn),
+}
+
+/// A column whose values can be ids that stand for other values.
+#[derive(Debug)]
+pub struct MappedColumn {
+    /// The values, or their ids.
+    pub values: IntegerVector,
+    /// The value for each id, and then that for NULL.
+    pub mapping: Option<IntegerVector>,
+}
+
+impl MappedColumn {
+    fn resolve_ids(&self, ids: IntegerVector) -> IntegerVector {
+        let Some(mapping) = &self.mapping else { return ids };
+        mapping.take_values(&ids.to_indices(0, mapping.length as u32 - 1))
+    }
 }
 
 /// The words of a [`ColumnTable`] at some indices, once a column has needed them.
@@ -88,6 +105,18 @@ impl ColumnTable {
         Self::build_table(&columns.into_iter().map(|column| vec![column]).collect::<Vec<_>>())
     }
 
+    /// Returns the table of `columns` for up to `row_count` gathers. If those are fewer than the
+    /// entries, nothing is packed, and only the gathered ids are resolved.
+    pub fn from_mapped_columns(columns: Vec<MappedColumn>, row_count: usize) -> Self {
+        if columns.iter().any(|column| row_count < column.values.length) {
+            let columns = columns.into_iter().map(TableColumn::Mapped).collect();
+            return Self { words: Words::U8(Vec::new()), columns };
+        }
+        Self::from_columns(
+            columns.iter().map(|column| column.resolve_ids(column.values.clone())).collect(),
+        )
+    }
+
     /// Returns the entries at the set bits of `mask`, which has one bit per entry.
     pub fn filter_entries(&self, mask: &BooleanBuffer) -> Self {
         let words =
@@ -117,6 +146,12 @@ impl ColumnTable {
     ) -> Self {
         let select_column = |column: &TableColumn| match *column {
             TableColumn::Separate(ref values) => TableColumn::Separate(select_values(values)),
+            TableColumn::Mapped(MappedColumn { ref values, ref mapping }) => {
+                TableColumn::Mapped(MappedColumn {
+                    values: select_values(values),
+                    mapping: mapping.clone(),
+                })
+            }
             TableColumn::Packed { bounds, shift, ref nulls } => {
                 let nulls = nulls.as_ref().map(|nulls| select_bits(nulls.inner()).into());
                 TableColumn::Packed { bounds, shift, nulls }
@@ -135,6 +170,9 @@ impl ColumnTable {
     ) -> IntegerVector {
         let (bounds, shift, nulls) = match &self.columns[index] {
             TableColumn::Separate(column) => return column.take_values(indices),
+            TableColumn::Mapped(column) => {
+                return column.resolve_ids(column.values.take_values(indices));
+            }
             TableColumn::Packed { bounds, shift, nulls } => (*bounds, *shift, nulls),
         };
         let words = gathered.0.get_or_insert_with(|| match &self.words {
@@ -169,7 +207,9 @@ impl ColumnTable {
             TableColumn::Packed { nulls, .. } => {
                 nulls.as_ref().map_or(0, |nulls| nulls.buffer().len())
             }
-            TableColumn::Separate(column) => column.get_byte_count(),
+            TableColumn::Separate(values) | TableColumn::Mapped(MappedColumn { values, .. }) => {
+                values.get_byte_count()
+            }
         };
         self.columns.iter().map(count_bytes).sum::<usize>()
             + match &self.words {

@@ -35,7 +35,7 @@ mod window;
 pub use accumulator::AggregateFunction;
 pub use aggregator::{Groups, PartialAggregator};
 pub use arithmetic::{ArithmeticOperator, apply_arithmetic};
-pub use column_table::{ColumnTable, GatheredWords};
+pub use column_table::{ColumnTable, GatheredWords, MappedColumn};
 pub use conversion::{fits_64_bits, get_type_bounds};
 pub use decimal::{DecimalVector, get_power_of_ten, get_type_scale};
 pub use dense_set::{DenseSet, PackedSet, UnitedSet, unite_sets};

@@ -94,12 +94,11 @@ impl LookupTable {
     pub fn from_entry_values(
         codes: EntryCodes,
         entries: BooleanBuffer,
-        columns: Vec<IntegerVector>,
+        columns: ColumnTable,
         kind: LookupKind,
         reservation: MemoryReservation,
     ) -> SqlResult<Self> {
-        let matches = Matches { entries, columns: ColumnTable::from_columns(columns) };
-        Self::from_parts(codes, matches, None, kind, reservation)
+        Self::from_parts(codes, Matches { entries, columns }, None, kind, reservation)
     }
 
     fn from_parts(

@@ -15,7 +15,7 @@ use datafusion::execution::memory_pool::MemoryPool;
 use datafusion::logical_expr::Expr;
 use itertools::Itertools;
 use rumordb_execution::{build_batch, evaluate_expression};
-use rumordb_kernels::{IntegerVector, build_bitmap, take_bits};
+use rumordb_kernels::{ColumnTable, IntegerVector, MappedColumn, build_bitmap, take_bits};
 use rumordb_segment::{Segment, VECTOR_SIZE};
 use rumordb_sql::convert_error;
 use rumordb_types::{ColumnDefinition, SqlResult};
@@ -107,12 +107,13 @@ impl Evaluator {
         })
     }
 
-    /// Returns the table of `source`, whose `values` are in the order of `codes`.
+    /// Returns the table for `row_count` rows of `source`, whose `values` are in the order of `codes`.
     pub fn build_table(
         &self,
         codes: EntryCodes,
         values: EntryValues,
         source: KeyColumn,
+        row_count: usize,
     ) -> SqlResult<LookupTable> {
         let code_count = values.matches.len() + usize::from(source.column.get_null_count() > 0);
         let mut matches = values.matches.clone();
@@ -122,21 +123,21 @@ impl Evaluator {
         }
         let mut computed = self.scan_entries(&mut matches, &values, source.segment)?.into_iter();
         let build_output = |(mapping, encoding): (&Option<ColumnMapping>, _)| match mapping {
-            Some(ColumnMapping { index, results: None }) => Ok(values.columns[*index].1.clone()),
-            Some(ColumnMapping { index, results: Some(results) }) => {
-                let ids = values.columns[*index].1.to_indices(0, results.get_length() as u32 - 1);
-                Ok(results.take_values(&ids))
-            }
+            Some(ColumnMapping { index, results }) => Ok(MappedColumn {
+                values: values.columns[*index].1.clone(),
+                mapping: results.clone(),
+            }),
             None => {
                 let (vector, source) = computed.next().expect("the program has each other output");
                 convert_ids(vector, source, encoding)
+                    .map(|values| MappedColumn { values, mapping: None })
             }
         };
         let columns = self.outputs.iter().zip(&self.encodings).map(build_output).try_collect()?;
         LookupTable::from_entry_values(
             codes,
             pad_bits(&matches, code_count),
-            columns,
+            ColumnTable::from_mapped_columns(columns, row_count),
             self.kind,
             reserve_memory(&self.pool, PURPOSE, 0)?,
         )
@@ -159,7 +160,7 @@ impl Evaluator {
         let table = LookupTable::from_entry_values(
             EntryCodes::RowIndices,
             pad_bits(matches, matches.len().next_multiple_of(VECTOR_SIZE)),
-            columns,
+            ColumnTable::from_columns(columns),
             LookupKind::Inner,
             reservation,
         );

@@ -332,13 +332,14 @@ impl CacheReader {
             let SegmentBlock { keys, block } = &plan.contents.blocks[&column.get_block_id()];
             let Some(mut block) = block.select_columns(columns) else { continue };
             let (shared, keys, key_column) = (Arc::clone(&shared), Arc::clone(keys), *key_column);
+            let row_count = scan.count_rows();
             scan.set_lookup_table(*index, move || {
                 let (evaluator, changes) = &*shared;
                 block.apply_changes(changes);
                 let values =
                     keys.get_code_entries().map(|entries| block.values.take_entries(entries));
                 let codes = keys.build_codes(key_column, column.column.clone());
-                evaluator.build_table(codes, values.unwrap_or(block.values), column)
+                evaluator.build_table(codes, values.unwrap_or(block.values), column, row_count)
             });
         }
         Ok(())
