@@ -11,6 +11,7 @@ set -euo pipefail
 
 PATH=$BUNDLE_DIRECTORY:$PATH
 cluster_file=$BUNDLE_DIRECTORY/config/cluster.json
+config_file=$BUNDLE_DIRECTORY/config/n$MACHINE_INDEX/node.toml
 process_id_file=$OUTPUT_DIRECTORY/node.pid
 node_count=$(jq '.nodes | length' "$cluster_file")
 
@@ -19,8 +20,7 @@ read_node_field() {
 }
 
 start_node() {
-    rumordb node --config "$BUNDLE_DIRECTORY/config/n$MACHINE_INDEX/node.toml" \
-        &>>"$OUTPUT_DIRECTORY/node.log" &
+    rumordb node --config "$config_file" &>>"$OUTPUT_DIRECTORY/node.log" &
     echo $! >"$process_id_file"
     sample_node $! >>"$OUTPUT_DIRECTORY/samples.txt" 2>/dev/null &
 }
@@ -141,7 +141,8 @@ inject_fault() {
     kill) kill -KILL "$process_id" && sleep "$2" && start_node ;;
     empty)
         kill -KILL "$process_id" && sleep "$2"
-        rm --recursive "$(read_node_field data_directory)" && start_node
+        rm --recursive "$(grep ^data_directory "$config_file" | cut --delimiter '"' --fields 2)"
+        start_node
         ;;
     pause) kill -STOP "$process_id" && sleep "$2" && kill -CONT "$process_id" ;;
     slow)
