@@ -240,10 +240,14 @@ last three rows above by reading.
 | A write behind a new partition | No notice needed for 5 s, against a documented 4 s | Always needs the notice, since reads wait for a lease |
 | The simulator's client after a heal | Any time for which its node counted as down; no statement | At most 4 s. A test on real nodes updates and deletes by key and by predicate, and enlarges the backlog until another client proves that it was not yet reconciled |
 
+A fourth review confirmed the first row, and led to four more conditions. A probe or a statement must have waited for the whole 250 ms. A
+reader's pause counts only until 250 ms after its end, not 5 s. A further fault no longer stands for a lost mirror if the probes show the
+write only in reachable logs. The tests assert the 10 s of a failure and the 15 s of a notice, extended by the measured stalls.
+
 Options for the evidence of a lag: `system.replicas` has only digests, and waits for unreachable nodes. Asking the nodes after a failure sees
 the state after a heal. Storing every sample would take gigabytes at 300 nodes (computed), so only those near a failure enter the record.
 For overload, the run-queue times in `/proc` miss a slow debug build, and do not exist for `attach`. What remains inferred is a write
-whose commit id its client never learned: it justifies a failure if its node and a second one are unreachable.
+whose commit id its client never learned: it justifies a failure if its node is unreachable, and so is a node whose log holds commits of that node.
 
 ## Violations
 

@@ -192,6 +192,7 @@ impl<'a> Load<'a> {
         history.nodes = nodes
             .map(|node| NodeName { name: node.name.clone(), region: node.region.clone() })
             .collect();
+        history.held_commits.sort_by_key(|sample| sample.end_time);
         history.write_file(&self.options.output_directory.join(HISTORY_FILE_NAME))?;
         Ok(history)
     }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use rumordb_types::{
-    ClientId, CommitId, Cut, Layout, Mutation, NodeId, PartitionId, VersionVector,
+    ClientId, CommitId, Cut, HybridTimestamp, Layout, Mutation, NodeId, PartitionId, VersionVector,
 };
 use serde::{Deserialize, Serialize};
 
@@ -33,6 +33,8 @@ pub struct CommitRequest {
 pub struct CommitReceipt {
     /// The origin and sequence.
     pub id: CommitId,
+    /// The timestamp that orders the commit. That of `token` can be later.
+    pub timestamp: HybridTimestamp,
     /// The session's next token. It holds the request's token, the commit, the earlier commits of
     /// its origin and their dependencies.
     pub token: Cut,

@@ -290,6 +290,11 @@ impl Batch {
         self.records.last().map(|record| record.timestamp).unwrap_or_default()
     }
 
+    /// Returns the timestamp of the commit with `sequence`, which the batch must hold.
+    pub(crate) fn get_commit_timestamp(&self, sequence: u64) -> HybridTimestamp {
+        self.records[(sequence - self.from - 1) as usize].timestamp
+    }
+
     /// Returns the cost of applying the commits, in bytes or their equivalent.
     pub(crate) fn get_weight(&self) -> u64 {
         self.records.iter().fold(0, |sum, record| sum.saturating_add(record.weight))

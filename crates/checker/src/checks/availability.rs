@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use super::held_commits::{SampleIndex, find_commit_without_copy};
+use super::held_commits::{find_commit_without_copy, list_last_samples};
 use super::requirements::{Requirements, collect_requirements};
 use super::sessions::{Origins, contains_word};
 use super::tables::UNDEFINED_TABLE;
@@ -25,7 +25,6 @@ struct FaultContext<'a> {
     earliest_time: u64,
     requirements: Requirements,
     origins: &'a Origins<'a>,
-    samples: &'a SampleIndex<'a>,
 }
 
 pub(super) fn check_availability(
@@ -39,7 +38,6 @@ pub(super) fn check_availability(
     }
     let grace_time = convert_to_milliseconds(limits.fault_grace_time);
     let mut requirements = collect_requirements(history);
-    let samples = &SampleIndex::new(history);
     for (index, operation) in history.operations.iter().enumerate() {
         let mut faults =
             list_recent_faults(history, operation.start_time..operation.end_time, limits);
@@ -54,7 +52,6 @@ pub(super) fn check_availability(
             earliest_time: operation.start_time.saturating_sub(grace_time),
             requirements: requirements.remove(&index).unwrap_or_default(),
             origins,
-            samples,
         };
         context.check_outcome(limits, report);
     }
@@ -156,8 +153,8 @@ impl FaultContext<'_> {
         let is_recovering = code == DATA_UNAVAILABLE
             && self.has_own_fault(FaultKind::affects_disk)
             && (runs_query || !self.has_reachable_peer());
-        let duration = self.operation.end_time - self.operation.start_time;
-        let is_late = duration > convert_to_milliseconds(limits.failure_time)
+        let times = self.operation.start_time..self.operation.end_time;
+        let is_late = limits.is_exceeded(limits.failure_time, self.history, times)
             && !self.has_own_fault(|kind| kind == FaultKind::Pause);
         if is_recovering {
             return is_late.then_some(Promise::NamedFailures);
@@ -183,7 +180,7 @@ impl FaultContext<'_> {
         let Operation { start_time, end_time, .. } = *self.operation;
         let mut times = self.faults.iter().map(|fault| fault.end_time.clamp(start_time, end_time));
         times.any(|time| {
-            let samples = self.samples.list_last_samples(time);
+            let samples = list_last_samples(self.history, time);
             let is_unreadable = |(&partition, replicas): (&u32, &Vec<usize>)| {
                 replicas.iter().all(|&replica| {
                     unreachable.contains(&replica)
@@ -229,9 +226,22 @@ impl FaultContext<'_> {
         let outage_start = self.faults.iter().map(|fault| fault.start_time).min().unwrap_or(0);
         let grace_time = self.operation.start_time - self.earliest_time;
         // Only a mirror can have reported the write of a failed node, so it must have failed too.
-        unreachable.len() > 1
-            && (self.requirements.unknown_write_times.iter())
-                .any(|(node, time)| unreachable.contains(node) && time + grace_time >= outage_start)
+        let has_unreachable_mirror = |node: usize| {
+            let is_of_node = |(origin, _): &(usize, _)| {
+                self.find_write(&CommitId { origin: *origin, sequence: 0 })
+                    .is_some_and(|write| write.node == node)
+            };
+            list_last_samples(self.history, self.operation.start_time).iter().any(|sample| {
+                sample.node != node
+                    && unreachable.contains(&sample.node)
+                    && sample.log_ranges.iter().any(is_of_node)
+            })
+        };
+        self.requirements.unknown_write_times.iter().any(|(&node, time)| {
+            unreachable.contains(&node)
+                && time + grace_time >= outage_start
+                && has_unreachable_mirror(node)
+        })
     }
 
     /// Returns the write with the id `commit`, or else the nearest recorded one of its origin.

@@ -1,27 +1,20 @@
 //! Whether a replica could obtain a cut, according to what the nodes held at the time.
 
-use std::collections::BTreeMap;
-
 use itertools::Itertools;
 
 use crate::history::{CommitId, HeldCommits, History};
 
-/// The samples of each node, in the order of their times.
-pub(super) struct SampleIndex<'a>(BTreeMap<usize, Vec<&'a HeldCommits>>);
+/// An older sample says nothing about a node.
+const MAX_SAMPLE_AGE_MILLISECONDS: u64 = 30_000;
 
-impl<'a> SampleIndex<'a> {
-    pub fn new(history: &'a History) -> Self {
-        let samples = history.held_commits.iter().sorted_by_key(|sample| sample.end_time);
-        Self(samples.into_group_map_by(|sample| sample.node).into_iter().collect())
-    }
-
-    /// Returns the last sample of each node up to `time`.
-    pub fn list_last_samples(&self, time: u64) -> Vec<&'a HeldCommits> {
-        let find_last_sample = |samples: &Vec<&'a HeldCommits>| {
-            samples[..samples.partition_point(|sample| sample.end_time <= time)].last().copied()
-        };
-        self.0.values().filter_map(find_last_sample).collect()
-    }
+/// Returns the last sample of each node up to `time`.
+pub(super) fn list_last_samples(history: &History, time: u64) -> Vec<&HeldCommits> {
+    let end = history.held_commits.partition_point(|sample| sample.end_time <= time);
+    (history.held_commits[..end].iter().rev())
+        .take_while(|sample| sample.end_time + MAX_SAMPLE_AGE_MILLISECONDS >= time)
+        .unique_by(|sample| sample.node)
+        .take(history.nodes.len())
+        .collect()
 }
 
 /// Returns the first commit of the origin of `commit`, up to that one, whose rows for `partition`

@@ -25,6 +25,7 @@ mod tokenless;
 mod totals;
 
 use std::fmt::Display;
+use std::ops::Range;
 use std::time::Duration;
 
 use crate::history::{Answer, ClientKind, Cut, History, Operation, Outcome, Query};
@@ -129,6 +130,8 @@ pub struct Limits {
     pub fault_grace_time: Duration,
     /// The age from which a missing write needs a notice.
     pub staleness_time: Duration,
+    /// Whether the delays that the probes have measured extend `failure_time` and `staleness_time`.
+    pub adds_stalls: bool,
 }
 
 impl Limits {
@@ -140,7 +143,17 @@ impl Limits {
         response_time: Duration::from_secs(30),
         fault_grace_time: Duration::from_secs(5),
         staleness_time: Duration::from_secs(15),
+        adds_stalls: false,
     };
+
+    /// Returns whether `times` last longer than `limit`.
+    fn is_exceeded(&self, limit: Duration, history: &History, times: Range<u64>) -> bool {
+        let overlaps = history.stalls.iter().map(|stall| {
+            stall.end_time.min(times.end).saturating_sub(stall.start_time.max(times.start))
+        });
+        let deadline = times.start + convert_to_milliseconds(limit);
+        times.end > deadline && !(self.adds_stalls && times.end <= deadline + overlaps.sum::<u64>())
+    }
 }
 
 /// Returns all violations in `history`, in the order of their times.

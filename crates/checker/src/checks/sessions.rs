@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, HashMap};
 use itertools::Itertools;
 
 use super::tokenless::may_miss_write;
-use super::{Limits, Promise, Report, convert_to_milliseconds, describe_operation};
-use crate::history::{ClientKind, Cut, History, Operation, Outcome};
+use super::{Limits, Promise, Report, describe_operation};
+use crate::history::{ClientKind, Cut, History, OMISSION_PHRASE, Operation, Outcome};
 
 /// The acknowledged writes, by origin and sequence.
 pub(super) type Origins<'a> = BTreeMap<usize, BTreeMap<u32, &'a Operation>>;
@@ -117,7 +117,7 @@ pub(super) fn has_omission_notice(
     operation: &Operation,
     write: &Operation,
 ) -> bool {
-    has_notice(operation, "this client", &history.nodes[write.node].name)
+    has_notice(operation, OMISSION_PHRASE, &history.nodes[write.node].name)
 }
 
 pub(super) fn index_commits<'a>(history: &'a History, report: &mut Report) -> Origins<'a> {
@@ -146,7 +146,7 @@ fn check_staleness(
         let first_missing = cut.get_sequence(origin) + 1;
         let Some((_, write)) = commits.range(first_missing..).next() else { continue };
         let age = read.start_time.saturating_sub(write.end_time);
-        if age > convert_to_milliseconds(limits.staleness_time)
+        if limits.is_exceeded(limits.staleness_time, history, write.end_time..read.start_time)
             && !has_notice(read, "", &history.nodes[write.node].region)
         {
             let problem = format!(

@@ -4,14 +4,16 @@
 //! Across nodes, both promises require that the node which took a write, or its mirror, answers. So
 //! the failure of one node justifies no omission.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
+use std::ops::Range;
 
 use itertools::Itertools;
 
 use super::availability::{list_recent_faults, list_unreachable_nodes};
+use super::held_commits::list_last_samples;
 use super::sessions::{check_own_writes, has_omission_notice, list_read_cuts};
 use super::{Limits, Report};
-use crate::history::{Cut, FaultKind, History, Operation};
+use crate::history::{Cut, FaultKind, HeldCommits, History, Operation};
 
 /// The time within which a node must report a client's writes, apart from 1 ms for each node.
 const ANSWER_MILLISECONDS: u64 = 250;
@@ -71,14 +73,15 @@ pub(super) fn may_miss_write(
     if write.node == operation.node {
         return false;
     }
-    if has_omission_notice(history, operation, write) && has_stall(history, operation, write) {
-        return true;
-    }
+    let is_paused = history.faults.iter().any(|fault| {
+        fault.kind == FaultKind::Pause
+            && fault.nodes.contains(&operation.node)
+            && overlaps_lookup(fault.start_time..fault.end_time, operation)
+    });
     let faults = list_recent_faults(history, operation.start_time..operation.end_time, limits);
-    let is_paused = (faults.iter())
-        .any(|fault| fault.kind == FaultKind::Pause && fault.nodes.contains(&operation.node));
-    // Any node can be the mirror, and a fault at the time of the write can leave it without one.
-    let may_lack_mirror = || {
+    let unreachable = list_unreachable_nodes(history, &faults, operation.node);
+    // Without a further fault, a write has a mirror.
+    let has_further_fault = || {
         let faults = list_recent_faults(history, write.start_time..operation.end_time, limits);
         faults.iter().any(|fault| {
             fault.kind.affects_network()
@@ -86,19 +89,62 @@ pub(super) fn may_miss_write(
         })
     };
     is_paused
-        || (list_unreachable_nodes(history, &faults, operation.node).contains(&write.node)
-            && may_lack_mirror())
+        || (unreachable.contains(&write.node)
+            && has_further_fault()
+            && !are_mirrors_reachable(history, operation, write, &unreachable))
+        || (has_omission_notice(history, operation, write)
+            && has_missed_deadline(history, operation, write))
 }
 
-/// Returns whether a probe has found the node of `operation` or of `write` unresponsive, during
-/// `operation` or during a timeout that ended at its start. A node that has missed one timeout is
-/// not asked again until it responds.
-fn has_stall(history: &History, operation: &Operation, write: &Operation) -> bool {
-    history.stalls.iter().any(|stall| {
-        [operation.node, write.node].contains(&stall.node)
-            && stall.start_time <= operation.end_time
-            && operation.start_time <= stall.end_time + ANSWER_MILLISECONDS
-    })
+/// Returns whether the probes show `write` in the log of another node, and in that of none of the
+/// `unreachable` ones. They do not show which of those copies has confirmed the write.
+fn are_mirrors_reachable(
+    history: &History,
+    operation: &Operation,
+    write: &Operation,
+    unreachable: &BTreeSet<usize>,
+) -> bool {
+    let Some(commit) = write.get_commit() else { return false };
+    let mut samples = list_last_samples(history, operation.start_time);
+    samples.retain(|sample| sample.node != write.node);
+    let has_copy = |sample: &HeldCommits| {
+        let mut ranges = sample.log_ranges.iter();
+        ranges.any(|(origin, range)| *origin == commit.origin && range.contains(&commit.sequence))
+    };
+    // A node that has stopped just after the write may have received it after its last sample.
+    let may_have_copy = |sample: &HeldCommits| {
+        has_copy(sample)
+            || (sample.start_time <= write.end_time
+                && write.start_time <= sample.end_time + ANSWER_MILLISECONDS)
+    };
+    let (lost, reachable): (Vec<_>, Vec<_>) =
+        samples.into_iter().partition(|sample| unreachable.contains(&sample.node));
+    reachable.into_iter().any(has_copy) && !lost.into_iter().any(may_have_copy)
+}
+
+/// Returns whether the record shows that the node of `write` was too slow for the node of
+/// `operation`. A probe of one of them must have been late. And that probe, or a statement whose
+/// notice names the node, must have waited for the whole deadline.
+fn has_missed_deadline(history: &History, operation: &Operation, write: &Operation) -> bool {
+    let stalls = (history.stalls.iter())
+        .filter(|stall| [operation.node, write.node].contains(&stall.node))
+        .map(|stall| stall.start_time..stall.end_time);
+    let first_index = (history.operations)
+        .partition_point(|other| other.end_time + ANSWER_MILLISECONDS < operation.start_time);
+    let waits = std::iter::once(operation)
+        .chain(&history.operations[first_index..])
+        .filter(|other| other.node == operation.node && has_omission_notice(history, other, write))
+        .map(|other| other.start_time..other.end_time);
+    stalls.clone().any(|times| overlaps_lookup(times, operation))
+        && (stalls.chain(waits)).any(|times| {
+            times.end - times.start >= ANSWER_MILLISECONDS && overlaps_lookup(times, operation)
+        })
+}
+
+/// Returns whether `times` overlap `operation`, or a deadline that ended at its start. A node that
+/// has missed one deadline is not asked again until it responds.
+fn overlaps_lookup(times: Range<u64>, operation: &Operation) -> bool {
+    times.start <= operation.end_time && operation.start_time <= times.end + ANSWER_MILLISECONDS
 }
 
 fn index_writes(history: &History) -> HashMap<u32, Writes<'_>> {

@@ -8,8 +8,8 @@ use parking_lot::{Mutex, MutexGuard};
 use serde::Deserialize;
 
 use crate::history::{
-    Answer, CommitId, Cut, DATA_UNAVAILABLE, HeldCommits, History, Operation, Outcome, Query,
-    Request, Row,
+    Answer, CommitId, Cut, DATA_UNAVAILABLE, HeldCommits, History, OMISSION_PHRASE, Operation,
+    Outcome, Query, Request, Row,
 };
 use crate::schema::Basket;
 
@@ -53,11 +53,12 @@ impl Recorder {
         self.history.lock()
     }
 
-    /// Adds `operation` to the history, and if it has failed, the samples of that time.
+    /// Adds `operation` to the history, and the samples of its time if it has failed or may omit writes.
     pub fn add_operation(&self, operation: Operation) {
         let mut history = self.lock_history();
         if matches!(&operation.outcome, Outcome::Failed { code, .. } if code == DATA_UNAVAILABLE)
             || operation.request == Request::Backup
+            || operation.notices.iter().any(|notice| notice.contains(OMISSION_PHRASE))
         {
             let is_relevant = |sample: &HeldCommits| {
                 sample.end_time + SAMPLE_MARGIN_MILLISECONDS >= operation.start_time

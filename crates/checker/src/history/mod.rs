@@ -19,6 +19,9 @@ pub(crate) use crate::cut::{CommitId, Cut};
 /// The SQLSTATE of a query that cannot read its cut.
 pub(crate) const DATA_UNAVAILABLE: &str = "58R01";
 
+/// Identifies a notice which says that a statement may lack writes of its own client.
+pub(crate) const OMISSION_PHRASE: &str = "this client";
+
 /// The record of one run.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct History {
@@ -33,7 +36,7 @@ pub struct History {
     pub(crate) partitions: Partitions,
     pub(crate) layout_changes: Vec<LayoutChange>,
     pub(crate) replica_samples: Vec<ReplicaSample>,
-    /// What the nodes held at the time of each failed query.
+    /// What the nodes held at the time of each failed query and omission notice, by end time.
     pub(crate) held_commits: Vec<HeldCommits>,
     pub(crate) stalls: Vec<Stall>,
     /// In the order of completion.

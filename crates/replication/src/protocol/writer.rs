@@ -202,6 +202,13 @@ pub(super) fn acknowledge_batch(
         if let Some(CommitId { origin, sequence }) = request.void_commit {
             token.vector.advance_origin(origin, sequence);
         }
-        context.send_response(request.id, Ok(Response::Committed(CommitReceipt { id, token })));
+        context.send_response(
+            request.id,
+            Ok(Response::Committed(CommitReceipt {
+                id,
+                timestamp: batch.get_commit_timestamp(sequence),
+                token,
+            })),
+        );
     }
 }

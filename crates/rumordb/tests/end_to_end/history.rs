@@ -11,13 +11,12 @@ use tempfile::TempDir;
 
 use crate::harness::{Cluster, WAIT_TIMEOUT, try_query_lines, wait_until};
 
-/// A debug build on shared cores does not meet the documented response times, so they are not
-/// asserted here. The time for which a fault justifies a failure is the documented one.
+/// A debug build on shared cores responds slowly. The promised times of a failure and of a notice
+/// are asserted, extended by the stalls that the probes have measured meanwhile.
 const LIMITS: Limits = Limits {
-    failure_time: WAIT_TIMEOUT,
     connect_time: WAIT_TIMEOUT,
     response_time: WAIT_TIMEOUT,
-    staleness_time: WAIT_TIMEOUT,
+    adds_stalls: true,
     ..Limits::DOCUMENTED
 };
 

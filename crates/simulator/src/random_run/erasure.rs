@@ -113,7 +113,7 @@ impl Run {
         });
         let add_position = |write: &'a CustomerWrite| {
             let receipt = self.history.writes[write.0].get_receipt()?;
-            Some(((receipt.token.timestamp, receipt.id), write))
+            Some(((receipt.timestamp, receipt.id), write))
         };
         let ordered: Option<BTreeMap<_, _>> = writes.map(add_position).collect();
         Some(ordered?.into_values().collect())

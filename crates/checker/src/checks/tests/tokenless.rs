@@ -57,3 +57,31 @@ fn finds_omitted_write_without_a_stall_of_the_two_nodes_at_that_time() {
         });
     }
 }
+
+#[test]
+fn finds_omitted_write_after_a_short_stall_an_earlier_pause_or_an_unrelated_fault() {
+    let add_causes: [fn(&mut History, bool); 3] = [
+        |history, is_bad| {
+            let start_time = if is_bad { 900 } else { 700 };
+            history.stalls.push(Stall { node: 0, start_time, end_time: 1000 });
+        },
+        |history, is_bad| {
+            add_fault(history, FaultKind::Pause, &[1]);
+            history.faults[0].end_time = if is_bad { 700 } else { 1000 };
+        },
+        |history, is_bad| {
+            add_fault(history, FaultKind::Kill, &[0, 2]);
+            let (node, log_ranges) = (if is_bad { 3 } else { 2 }, vec![(0, 1..=1)]);
+            history.held_commits.push(HeldCommits { node, log_ranges, ..Default::default() });
+        },
+    ];
+    for add_cause in add_causes {
+        assert_planted(&[ReadYourWrites], |history, is_bad| {
+            add_cause(history, is_bad);
+            add_basket(history, FIRST_CONNECTION, 0, 1);
+            let read = add_scan(history, FIRST_CONNECTION, [0, 0], &[]);
+            (read.connection, read.node, read.notices) = (1, 1, vec![OMISSION_NOTICE.into()]);
+            (read.start_time, read.end_time) = (1000, 1010);
+        });
+    }
+}
