@@ -56,3 +56,13 @@ monotonic reads across a restart. While a node that is up cannot apply deltas, t
 
 The scrub has a low priority but no rate limit, and reads through the operating system's cache. Replicas that are all
 damaged in different pages are not combined. A damaged `identity.json` still stops the node.
+
+## Unreadable blocks and full disks
+
+`EIO` on one file ended a node at each start. A failed read now counts as damage: storage sets its files aside, and the commit log skips the
+unreadable blocks like frames with a wrong checksum.
+
+`DROP TABLE` could not free a full disk, because the commit and the checkpoint must write. A ballast file would need the size of a checkpoint on every
+node, and other writers would take its space once it is released. So commits to tables are refused while less than a reserve is free. On a file system
+of 300 MiB, one node refused inserts at 26 MiB free, accepted the `DROP`, and had 288 MiB free 80 s later (measured once). Deltas from other nodes, and
+other programs, can still use up the reserve.

@@ -37,3 +37,10 @@ The test that disk use levels off was split accordingly.
 - A change of a key whose insert had expired was a conflict only at the replicas that happened to replay it. It no longer is one.
 - Found by reading: a merge that copies pages of long values also copied their minimum and maximum, which can be the deleted value.
   The commit log kept values in its active file and in the tails of reused files. An erasure now retires both.
+
+## Runs
+
+The storage model passed 250 seeds with erasures, and 250 with both erasures and expiries. The simulator ran 840 seeds with erasures, a third each
+with plain faults, layout changes and returning nodes. Its check was wrong in three ways, and storage in none: it did not accept the refusal of a cut
+before an erasure, it did not know that a commit with DDL has seen all earlier ones of its origin, and it ordered writes by their batch's timestamp.
+All failing seeds pass with the corrected check. The history checker runs no `VACUUM`.
