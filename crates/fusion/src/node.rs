@@ -40,9 +40,9 @@ impl FusedScanNode {
         self.row_estimate as f64
     }
 
-    /// Returns the estimated number of distinct values of the output column with `index`.
-    pub fn get_distinct_estimate(&self, index: usize) -> f64 {
-        *self.distinct_estimates.get(index).unwrap_or(&self.row_estimate) as f64
+    /// Returns the estimated distinct count of the output column with `index`, unless it is an aggregate.
+    pub fn get_distinct_estimate(&self, index: usize) -> Option<f64> {
+        self.distinct_estimates.get(index).map(|&count| count as f64)
     }
 
     /// Returns whether the leaf has reduced its rows so far that a further combiner in the same task

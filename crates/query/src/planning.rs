@@ -13,7 +13,7 @@ use arrow::array::RecordBatch;
 use datafusion::common::Result;
 use datafusion::execution::SessionState;
 use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
-use datafusion::logical_expr::LogicalPlan;
+use datafusion::logical_expr::{LogicalPlan, TableScan};
 use datafusion::physical_plan::ExecutionPlan;
 use futures::TryStreamExt;
 use rumordb_execution::{Executor, MetricsHandle, Placement, Routing, Stage, StageGraph};
@@ -24,7 +24,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::QueryRequest;
 use crate::distribute::{Coordinator, PlanningEnvironment, Thresholds, distribute_plan};
-use crate::estimate::{Estimate, StatisticsCache, TableEstimates};
+use crate::estimate::{Estimate, StatisticsCache, TableEstimates, estimate_scan};
 use crate::rewrite::{
     evaluate_scalar_subqueries, materialize_plan, materialize_recursion_inputs,
     materialize_shared_groups, remove_needless_distincts, rewrite_plan, separate_distinct_counts,
@@ -50,6 +50,7 @@ pub(crate) struct QueryPlanner {
     cancellation: CancellationToken,
     session: SessionState,
     table_estimates: RefCell<HashMap<TableId, Arc<Estimate>>>,
+    scan_estimates: RefCell<Vec<(TableScan, Estimate)>>,
     subqueries: RefCell<Vec<(StageGraph, MetricsHandle)>>,
     subquery_memory: MemoryReservation,
 }
@@ -81,6 +82,7 @@ impl QueryPlanner {
             cancellation,
             session,
             table_estimates: RefCell::default(),
+            scan_estimates: RefCell::default(),
             subqueries: RefCell::default(),
             subquery_memory,
         }
@@ -199,5 +201,20 @@ impl TableEstimates for QueryPlanner {
     fn estimate_table(&self, table: &TableSchema) -> Arc<Estimate> {
         let mut estimates = self.table_estimates.borrow_mut();
         estimates.entry(table.id).or_insert_with(|| self.statistics.estimate_table(table)).clone()
+    }
+
+    /// The rewrites estimate each scan hundreds of times.
+    fn estimate_scan(&self, scan: &TableScan) -> Estimate {
+        let mut estimates = self.scan_estimates.borrow_mut();
+        let is_equal = |(other, _): &(TableScan, _)| {
+            Arc::ptr_eq(&other.source, &scan.source)
+                && other.projection == scan.projection
+                && other.filters == scan.filters
+        };
+        let index = estimates.iter().rposition(is_equal).unwrap_or_else(|| {
+            estimates.push((scan.clone(), estimate_scan(scan, self)));
+            estimates.len() - 1
+        });
+        estimates[index].1.clone()
     }
 }

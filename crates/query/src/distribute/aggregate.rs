@@ -395,7 +395,7 @@ pub(crate) fn is_reduced_by_combiner(
 }
 
 /// Returns the expressions of each set that `grouping` stands for.
-fn list_grouping_sets(grouping: &GroupingSet) -> Result<Vec<Vec<&Expr>>> {
+pub(crate) fn list_grouping_sets(grouping: &GroupingSet) -> Result<Vec<Vec<&Expr>>> {
     Ok(match grouping {
         GroupingSet::GroupingSets(sets) => sets.iter().map(|set| set.iter().collect()).collect(),
         GroupingSet::Rollup(keys) => {

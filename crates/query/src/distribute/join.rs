@@ -91,8 +91,16 @@ impl Distributor<'_> {
                 Routing::Hash { keys: self.lower_expressions(keys, schema)?, heavy_hitters };
             inputs = map_side(inputs, side, |input| {
                 let input = self.drop_null_keys(join, side, input)?;
+                let positions =
+                    input.split.as_ref().and_then(|split| split.find_positions(&columns));
+                let stays_local = input.location == shuffle.location
+                    && positions
+                        .is_some_and(|positions| positions.into_iter().eq(0..columns.len()));
                 let rows =
                     self.exchange_rows(input, routing, shuffle.location.clone(), thread_count)?;
+                if stays_local {
+                    self.stage_work[self.stages.len() - 1].transfer_cost = 0.0;
+                }
                 Ok(Fragment { split, ..rows })
             })?;
         }

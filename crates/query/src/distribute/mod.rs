@@ -49,7 +49,7 @@ use rumordb_replication::ReadPlan;
 use rumordb_sql::{PushDownColumnSelection, has_volatile_expression, is_fence};
 use rumordb_types::{Layout, NodeId, TableId};
 
-pub(crate) use self::aggregate::is_reduced_by_combiner;
+pub(crate) use self::aggregate::{is_reduced_by_combiner, list_grouping_sets};
 use self::fragment::{Fragment, Location};
 pub(crate) use self::join::ignores_unmatched_rows;
 use self::lowering::{find_key_column, project_columns, rename_columns};
@@ -209,8 +209,9 @@ impl Distributor<'_> {
             self.distribute_operator(plan, inputs, &mut estimate, preferred_columns)?;
         fragment.plan = rename_columns(fragment.plan, plan.schema())?;
         fragment.estimate = estimate;
+        // Within one query, all readers of a shared plan get the same rows.
         fragment.is_repeatable =
-            fragment.location == Location::Partitions(None) && is_repeatable(plan);
+            fragment.location == Location::Partitions(None) && !contains_node(plan, may_vary);
         Ok(fragment)
     }
 
@@ -316,13 +317,20 @@ fn apply_unnest(unnest: &Unnest, mut input: Fragment) -> Result<Fragment> {
 
 /// Returns whether every evaluation of `plan` at one cut gives the same rows.
 pub(crate) fn is_repeatable(plan: &LogicalPlan) -> bool {
-    !contains_node(plan, |node| match node {
+    !contains_node(plan, |node| {
+        may_vary(node)
+            || SharedPlan::from_plan(node).is_some_and(|shared| !is_repeatable(&shared.plan))
+    })
+}
+
+/// Returns whether the operator `node` can compute different rows from the same input.
+fn may_vary(node: &LogicalPlan) -> bool {
+    match node {
         LogicalPlan::Limit(_) | LogicalPlan::Window(_) | LogicalPlan::RecursiveQuery(_) => true,
         LogicalPlan::Sort(sort) => sort.fetch.is_some(),
         LogicalPlan::Aggregate(aggregate) if depends_on_row_order(aggregate) => true,
-        _ if let Some(shared) = SharedPlan::from_plan(node) => !is_repeatable(&shared.plan),
         _ => has_volatile_expression(node),
-    })
+    }
 }
 
 /// Returns whether `aggregate` may have a function such as `string_agg` or a floating-point sum.

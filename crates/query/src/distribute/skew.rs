@@ -61,7 +61,8 @@ impl Skew {
 impl PlanningEnvironment<'_> {
     /// Returns whether hashing `row_count` rows by `keys` would load `task_count` tasks unevenly.
     pub fn is_skewed(&self, keys: &[ColumnEstimate], row_count: f64, task_count: usize) -> bool {
-        let top_fraction = list_frequent_keys(keys, true).first().map_or(0.0, |key| key.1);
+        let top_fraction =
+            keys.iter().map(ColumnEstimate::get_top_fraction).reduce(f64::min).unwrap_or(0.0);
         self.settings.skew_handling
             && task_count > 1
             && (has_few_keys(keys, row_count, task_count)

@@ -72,6 +72,11 @@ pub(crate) struct ColumnEstimate {
 pub(crate) trait TableEstimates {
     /// Returns the estimate of all rows and columns of `table`.
     fn estimate_table(&self, table: &TableSchema) -> Arc<Estimate>;
+
+    /// Returns the result of [`estimate_scan`], which an implementation may cache.
+    fn estimate_scan(&self, scan: &TableScan) -> Estimate {
+        estimate_scan(scan, self)
+    }
 }
 
 /// Estimates the output of `plan`.
@@ -88,7 +93,7 @@ pub(crate) fn estimate_node(
     tables: &dyn TableEstimates,
 ) -> Estimate {
     match (plan, inputs) {
-        (LogicalPlan::TableScan(scan), _) => estimate_scan(scan, tables),
+        (LogicalPlan::TableScan(scan), _) => tables.estimate_scan(scan),
         (LogicalPlan::Projection(projection), [input]) => Estimate {
             row_count: input.row_count,
             columns: input.estimate_expressions(&projection.expr, projection.input.schema()),
@@ -133,7 +138,8 @@ pub(crate) fn estimate_node(
     }
 }
 
-fn estimate_scan(scan: &TableScan, tables: &dyn TableEstimates) -> Estimate {
+/// Estimates the output of `scan`.
+pub(crate) fn estimate_scan(scan: &TableScan, tables: &(impl TableEstimates + ?Sized)) -> Estimate {
     let Some(table) = find_table_schema(scan) else {
         return Estimate { row_count: UNKNOWN_ROW_COUNT, columns: Vec::new() }
             .fill_columns(&scan.projected_schema);
@@ -178,7 +184,9 @@ fn estimate_fused_scan(
                 false => stored.clone(),
             };
         }
-        column.distinct_count = scan.get_distinct_estimate(index);
+        let distinct_count = scan.get_distinct_estimate(index);
+        column.distinct_count = distinct_count.unwrap_or(scan.get_row_estimate());
+        column.is_unknown = distinct_count.is_none();
     }
     estimate.set_row_count(scan.get_row_estimate())
 }

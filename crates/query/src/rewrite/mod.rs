@@ -9,8 +9,10 @@ mod fingerprint;
 mod fusion;
 mod global_window;
 mod group_reduction;
+mod grouping_sets;
 mod join_order;
 mod nested_aggregates;
+mod not_in;
 mod outer_aggregation;
 mod outer_join_order;
 mod outer_join_pullup;
@@ -28,6 +30,7 @@ mod window_edges;
 
 use std::cell::Cell;
 
+use arrow::array::RecordBatch;
 use datafusion::common::Result;
 use datafusion::common::tree_node::Transformed;
 use datafusion::logical_expr::LogicalPlan;
@@ -42,8 +45,10 @@ use self::eager_aggregation::{Eagerness, aggregate_eagerly};
 use self::fusion::fuse_scans;
 use self::global_window::partition_global_windows;
 use self::group_reduction::reduce_joined_groups;
+use self::grouping_sets::separate_grouping_sets;
 use self::join_order::reorder_joins;
 use self::nested_aggregates::remove_nested_aggregates;
+use self::not_in::remove_null_aware_joins;
 use self::outer_aggregation::aggregate_inner_joins;
 use self::outer_join_order::postpone_small_joins;
 use self::outer_join_pullup::pull_up_outer_joins;
@@ -74,6 +79,7 @@ pub(crate) fn rewrite_plan(
 ) -> Result<LogicalPlan> {
     let context = RewriteContext { environment, name_count: Cell::new(0) };
     let simplified = remove_nested_aggregates(plan, &context)?
+        .transform_data(|plan| remove_null_aware_joins(plan, &context))?
         .transform_data(|plan| group_distinct_windows(plan, &context))?
         .transform_data(|plan| aggregate_union_inputs(plan, &context))?
         .transform_data(|plan| aggregate_below_period_joins(plan, &context))?;
@@ -110,6 +116,7 @@ impl RewriteContext<'_> {
 
     /// The second half, which splits the windows and aggregates of `plan`, and fuses its scans.
     fn rewrite_aggregates(&self, plan: LogicalPlan) -> Result<LogicalPlan> {
+        let plan = self.remove_unused_columns(separate_grouping_sets(plan, self)?)?;
         let plan = self.remove_unused_columns(count_percentile_values(plan, self)?)?;
         let plan = self.remove_unused_columns(partition_global_windows(plan, self)?)?;
         let plan = self.remove_unused_columns(separate_distinct_arguments(plan, self)?)?;
@@ -123,6 +130,11 @@ impl RewriteContext<'_> {
             true => fuse_scans(combined.data, self.environment)?,
             false => combined.data,
         })
+    }
+
+    /// Returns the rows of the optimized `plan` at the cut of the query.
+    fn rewrite_and_run(&self, plan: LogicalPlan) -> Result<Vec<RecordBatch>> {
+        self.environment.coordinator.run_plan(self.rewrite_aggregates(self.rewrite_joins(plan)?)?)
     }
 
     fn remove_unused_columns(&self, plan: Transformed<LogicalPlan>) -> Result<LogicalPlan> {

@@ -136,10 +136,7 @@ fn compute_top_rows(sort: &Sort, context: &RewriteContext) -> Result<Option<Logi
     let lowest_bound = lowest_bound.cast_to(&order.expr.get_type(sort.input.schema())?)?;
     let proven = LogicalPlanBuilder::new(restricted.data)
         .filter(order.expr.clone().gt(lit(lowest_bound)))?;
-    let proven = optimize_plan(proven.build()?, environment)?;
-    let rows = environment
-        .coordinator
-        .run_plan(context.rewrite_aggregates(context.rewrite_joins(proven)?)?)?;
+    let rows = context.rewrite_and_run(optimize_plan(proven.build()?, environment)?)?;
     let is_complete = rows.iter().map(|batch| batch.num_rows()).sum::<usize>() >= row_count;
     is_complete.then(|| build_memory_scan(&sort.input, rows)).transpose()
 }

@@ -18,7 +18,7 @@ use itertools::Itertools;
 use rumordb_sql::build_arithmetic;
 
 use super::RewriteContext;
-use super::global_window::add_output;
+use super::global_window::{UNDIVIDED_RANGE, add_output, add_window};
 use crate::estimate::ColumnEstimate;
 
 /// The index of the partition of the edges. No range has it.
@@ -82,7 +82,8 @@ impl NeighborCalls {
         context: &RewriteContext,
     ) -> Result<LogicalPlanBuilder> {
         let add_call = |calls: &mut Vec<Expr>, mut call: WindowFunction, partition: &Expr| {
-            call.params.partition_by = vec![partition.clone()];
+            let keys = self.0[0].call.params.partition_by.iter();
+            call.params.partition_by = keys.chain([partition]).cloned().collect();
             add_output(calls, call.into(), context)
         };
         let (mut extreme_calls, mut edge_calls, mut results) = (Vec::new(), Vec::new(), Vec::new());
@@ -132,13 +133,13 @@ impl NeighborCalls {
                     .alias(name),
             );
         }
-        let input = input.window(range_calls)?.window(extreme_calls)?;
+        let input = add_window(input, range_calls)?.window(extreme_calls)?;
         let columns = input.schema().columns().into_iter().map(Expr::Column).collect_vec();
+        let is_edge_row = is_edge_row.and(range.clone().not_eq(lit(UNDIVIDED_RANGE)));
         let partition = when(is_edge_row, lit(EDGE_PARTITION)).otherwise(range.clone())?;
         let input =
             input.project(columns.iter().cloned().chain([partition.alias(partition_name)]))?;
-        LogicalPlanBuilder::new(LogicalPlanBuilder::window_plan(input.build()?, edge_calls)?)
-            .project(columns.into_iter().chain(results))
+        add_window(input, edge_calls)?.project(columns.into_iter().chain(results))
     }
 }
 

@@ -189,3 +189,12 @@ SELECT i.id / 3, count(s.id) FROM items i LEFT JOIN sales s ON s.k = i.id GROUP 
 -- Distinct counts by a key with a heavy hitter, and the highest of them.
 SELECT k, count(DISTINCT id / 2), count(DISTINCT quantity), sum(amount) FROM sales GROUP BY 1
 SELECT k, count(DISTINCT id / 2), count(DISTINCT quantity), sum(amount) FROM sales GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 2
+-- Large grouping sets, large subqueries of NOT IN, and windows with large partitions.
+SELECT tag, k, id / 2, grouping(tag, k), count(*), sum(amount), min(tag) FROM sales GROUP BY ROLLUP (1, 2, 3)
+SELECT tag, quantity, count(DISTINCT id / 2), sum(amount) FROM sales GROUP BY CUBE (1, 2)
+SELECT id FROM returns WHERE k NOT IN (SELECT k FROM sales)
+SELECT id FROM returns WHERE k NOT IN (SELECT id * 2 FROM sales)
+SELECT id FROM returns WHERE k NOT IN (SELECT k FROM sales WHERE id + quantity < -5)
+SELECT id, rank() OVER w, sum(amount) OVER w, cume_dist() OVER w FROM sales WINDOW w AS (PARTITION BY k ORDER BY quantity)
+SELECT id, lag(amount, 2) OVER w, ntile(3) OVER w FROM sales WINDOW w AS (PARTITION BY k IS NULL ORDER BY amount, id)
+SELECT id, sum(amount) OVER (PARTITION BY k), count(*) OVER (PARTITION BY k IS NULL) FROM sales
