@@ -25,6 +25,8 @@ const NODE_BYTES_PER_SECOND: f64 = 50e6;
 const SCAN_SECONDS_PER_ROW: f64 = 10e-9;
 /// The encoded size of rows, as a fraction of their transfer cost.
 const ENCODED_FRACTION: f64 = 0.35;
+/// Time on the links counts more than that of nodes, because commits and other queries wait behind it.
+const LINK_TIME_WEIGHT: f64 = 2.0;
 /// A region counts as complete if it can read this fraction of the partitions.
 const MIN_READABLE_FRACTION: f64 = 0.9;
 
@@ -91,8 +93,9 @@ impl<'a> Distributor<'a> {
             _ if environment.settings != Default::default() => false,
             _ => {
                 self.is_large_shuffle(work)
+                    && environment.compute_link_penalty(self.count_nodes()) > 1.0
                     && work.compute_node_seconds(region_count as f64) / self.count_nodes()
-                        < environment.compute_link_seconds(byte_count)
+                        < LINK_TIME_WEIGHT * environment.compute_link_seconds(byte_count)
                     && self.list_complete_regions().len() == region_count
             }
         }

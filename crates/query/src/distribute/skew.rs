@@ -9,6 +9,7 @@
 //! that exists has a match somewhere, and all its unmatched rows are dropped; any other key is
 //! hashed.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 
 use arrow::array::AsArray;
@@ -35,7 +36,7 @@ use crate::rewrite::prune_columns;
 const MIN_LOAD_FRACTION: f64 = 0.005;
 /// Rows are skewed if their most frequent key has this many times the rows of the lightest heavy hitter.
 const MIN_SKEW_RATIO: f64 = 20.0;
-const MAX_HEAVY_HITTER_COUNT: usize = 256;
+const MAX_HEAVY_HITTER_COUNT: usize = 320;
 /// With fewer keys per task, hashing loads the busiest of 30 tasks 10% above the mean.
 const MIN_KEYS_PER_TASK: f64 = 500.0;
 /// Keys that are too few to hash evenly count as heavy hitters if each has this many rows.
@@ -95,33 +96,30 @@ impl Distributor<'_> {
             keys.map(|(hash, fraction)| (hash, fraction * inputs[side].estimate.row_count))
                 .collect_vec()
         });
+        let has_pairs = matches!(
+            join.join_type,
+            JoinType::Inner | JoinType::Left | JoinType::Right | JoinType::Full
+        );
         let list_heavy_keys = |side: usize| {
-            let is_heavy = |&(hash, row_count): &(u64, f64)| {
-                let mut other_keys = key_row_counts[1 - side].iter();
-                row_count >= min_row_count
-                    && !other_keys.any(|other| other.0 == hash && other.1 > row_count)
+            let other_row_counts: HashMap<_, _> =
+                key_row_counts[1 - side].iter().copied().collect();
+            // A key that is frequent in both inputs loads its task with the product of its rows.
+            let compute_load = |&(hash, row_count): &(u64, f64)| {
+                let other_row_count =
+                    other_row_counts.get(&hash).map_or(1.0, |count| count.max(1.0));
+                let load = if has_pairs { row_count * other_row_count } else { row_count };
+                (load >= min_row_count && other_row_count <= row_count.max(1.0))
+                    .then_some((hash, load))
             };
-            (side, key_row_counts[side].iter().copied().filter(is_heavy).collect_vec())
+            (side, key_row_counts[side].iter().filter_map(compute_load).collect_vec())
         };
         let (side, keys) = ([LEFT, RIGHT].into_iter())
             .filter(|&side| shuffle.stationary_side != Some(side))
             .filter(|&side| !is_preserved(join, 1 - side) || can_confirm_keys(join, side))
             .map(list_heavy_keys)
-            .max_by_key(|(_, keys)| keys.iter().map(|key| key.1 as u64).sum::<u64>())
-            .filter(|(_, keys)| !keys.is_empty())?;
-        // Heavy hitters leave the output without a split, so a light skew is better ignored. A key that
-        // is frequent in both inputs loads its task with the product of its rows.
-        let (top_hash, top_row_count) = keys[0];
-        let has_pairs = matches!(
-            join.join_type,
-            JoinType::Inner | JoinType::Left | JoinType::Right | JoinType::Full
-        );
-        let matches = key_row_counts[1 - side].iter().find(|key| has_pairs && key.0 == top_hash);
-        if top_row_count * matches.map_or(1.0, |key| key.1.max(1.0))
-            < MIN_SKEW_RATIO * min_row_count
-        {
-            return None;
-        }
+            .max_by_key(|(_, keys)| keys.iter().map(|key| key.1).sum::<f64>() as u64)
+            // Heavy hitters leave the output without a split, so a light skew is better ignored.
+            .filter(|(_, keys)| keys.iter().any(|key| key.1 >= MIN_SKEW_RATIO * min_row_count))?;
         let is_on_every_node = self.count_tasks(&inputs[side].location) == task_count;
         let key_columns = list_key_columns(join, side);
         let is_concentrated = inputs[side]
@@ -241,25 +239,44 @@ fn list_frequent_join_keys(
     list_frequent_keys(&select_keys(&inputs[side], shuffle), !ignores_null_keys(join, side))
 }
 
-/// Returns the hashes of the combinations of frequent values of `columns`, most frequent first,
+/// Returns the hashes of the combinations of frequent values of `columns`, most probable first,
 /// each with an upper bound of its fraction of the rows: the columns may be correlated.
 fn list_frequent_keys(columns: &[ColumnEstimate], includes_null: bool) -> Vec<(u64, f64)> {
     let list_values = |column: &ColumnEstimate| {
         let null =
             Some((NULL_HASH, column.null_fraction)).filter(|null| includes_null && null.1 > 0.0);
-        keep_most_frequent(column.heavy_hitters.iter().copied().chain(null))
+        let values = column.heavy_hitters.iter().copied().chain(null);
+        keep_most_probable(values.map(|(hash, fraction)| FrequentKey {
+            hash,
+            probability: fraction,
+            max_fraction: fraction,
+        }))
     };
-    let combine = |prefixes: Vec<(u64, f64)>, values: Vec<(u64, f64)>| {
-        let pairs = prefixes.iter().cartesian_product(&values);
-        keep_most_frequent(
-            pairs.map(|(prefix, value)| (combine_hashes(prefix.0, value.0), prefix.1.min(value.1))),
-        )
+    let combine = |prefixes: Vec<FrequentKey>, values: Vec<FrequentKey>| {
+        // The pair of the i-th prefix and the j-th value is at best in position i * j.
+        let pairs = prefixes.iter().zip(1..).flat_map(|(prefix, position)| {
+            values.iter().take(MAX_HEAVY_HITTER_COUNT / position).map(move |value| FrequentKey {
+                hash: combine_hashes(prefix.hash, value.hash),
+                probability: prefix.probability * value.probability,
+                max_fraction: prefix.max_fraction.min(value.max_fraction),
+            })
+        });
+        keep_most_probable(pairs)
     };
-    columns.iter().map(list_values).reduce(combine).unwrap_or_default()
+    let keys = columns.iter().map(list_values).reduce(combine).unwrap_or_default();
+    keys.into_iter().map(|key| (key.hash, key.max_fraction)).collect()
 }
 
-fn keep_most_frequent(keys: impl Iterator<Item = (u64, f64)>) -> Vec<(u64, f64)> {
-    keys.sorted_by(|left, right| right.1.total_cmp(&left.1)).take(MAX_HEAVY_HITTER_COUNT).collect()
+struct FrequentKey {
+    hash: u64,
+    /// Its fraction of the rows if its columns are independent.
+    probability: f64,
+    max_fraction: f64,
+}
+
+fn keep_most_probable(keys: impl Iterator<Item = FrequentKey>) -> Vec<FrequentKey> {
+    let keys = keys.sorted_by(|left, right| right.probability.total_cmp(&left.probability));
+    keys.take(MAX_HEAVY_HITTER_COUNT).collect()
 }
 
 fn has_few_keys(keys: &[ColumnEstimate], row_count: f64, task_count: usize) -> bool {

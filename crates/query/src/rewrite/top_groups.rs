@@ -1,7 +1,8 @@
-//! The exact first groups of `GROUP BY key ORDER BY sum(x) DESC LIMIT n`, without a shuffle of all groups.
+//! The exact first groups of `GROUP BY key ORDER BY count(DISTINCT x) DESC LIMIT n`, without a shuffle
+//! of the values of all groups. `count(x)` bounds that count, and a combiner reduces its rows.
 //!
-//! 1. Each task sums its own rows by key, and reports only its highest sums. The lowest of those is its
-//!    *threshold*: a key that it has not reported has at most that sum there.
+//! 1. Each task counts its own rows by key, and reports only its highest counts. The lowest of those is
+//!    its *threshold*: a key that it has not reported has at most that count there.
 //! 2. That gives an upper bound of the total of every key. The keys with the highest bounds are the
 //!    *candidates*.
 //! 3. The query runs for the candidates alone. If `n` of its groups exceed the lowest bound of a
@@ -10,7 +11,6 @@
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{Result, ScalarValue};
 use datafusion::execution::FunctionRegistry;
-use datafusion::functions::expr_fn::greatest;
 use datafusion::functions_window::expr_fn::row_number;
 use datafusion::logical_expr::expr::WindowFunction;
 use datafusion::logical_expr::{
@@ -18,14 +18,14 @@ use datafusion::logical_expr::{
     lit, when,
 };
 use itertools::Itertools;
-use rumordb_sql::{build_arithmetic, build_sum, can_fail, match_arithmetic, remove_unused_columns};
+use rumordb_sql::{build_arithmetic, build_sum, remove_unused_columns};
 
 use super::RewriteContext;
 use super::fusion::fuse_scans;
 use super::scans::narrow_scans;
 use super::subqueries::build_memory_scan;
 use super::two_level::{SimpleCall, has_grouping_sets, inline_projections};
-use crate::distribute::{is_repeatable, mark_task_local};
+use crate::distribute::{is_reduced_by_combiner, is_repeatable, mark_task_local};
 use crate::estimate::{estimate_group_count, estimate_plan};
 use crate::planning::optimize_plan;
 use crate::shared_plan::SharedPlan;
@@ -36,7 +36,8 @@ const MAX_ROW_COUNT: usize = 300;
 const REPORTED_LOAD: f64 = 0.2;
 /// A task reports at most this fraction of its keys.
 const MAX_REPORTED_FRACTION: f64 = 0.1;
-const CANDIDATES_PER_ROW: usize = 10;
+const CANDIDATES_PER_ROW: usize = 5;
+/// If values repeat more often, a count is far above the distinct count.
 const MAX_ROWS_PER_COUNTED_VALUE: f64 = 1000.0;
 
 /// Replaces each such aggregate of `plan` by its first rows, where the thresholds prove them.
@@ -67,22 +68,13 @@ fn compute_top_rows(sort: &Sort, context: &RewriteContext) -> Result<Option<Logi
         return Ok(None);
     };
     let (input, outputs) = inline_projections(aggregate)?;
-    let Some(call) = SimpleCall::parse(&outputs[index]) else { return Ok(None) };
-    let estimate = estimate_plan(input, environment.tables);
-    let is_distinct = call.call.params.distinct;
-    let is_promising = match is_distinct {
-        // The count of a group bounds its distinct count, closely if the values are many.
-        true => {
-            let value_count =
-                estimate.estimate_expression(call.argument, input.schema()).distinct_count;
-            value_count * MAX_ROWS_PER_COUNTED_VALUE >= estimate.row_count
-        }
-        // On few nodes, the combiner leaves so few rows that a second scan costs more than their shuffle.
-        false => environment.layout.partitions.len() > 2 * environment.thresholds.merge_fan_in,
-    };
-    if !is_promising {
+    let is_distinct_count =
+        |call: &SimpleCall| call.get_name() == "count" && call.call.params.distinct;
+    let Some(call) = SimpleCall::parse(&outputs[index]).filter(is_distinct_count) else {
         return Ok(None);
-    }
+    };
+    let estimate = estimate_plan(input, environment.tables);
+    let value_count = estimate.estimate_expression(call.argument, input.schema()).distinct_count;
     let keys =
         estimate.estimate_expressions(&outputs[..aggregate.group_expr.len()], input.schema());
     let Some(key_index) = keys.iter().position_max_by_key(|key| key.distinct_count as u64) else {
@@ -93,6 +85,8 @@ fn compute_top_rows(sort: &Sort, context: &RewriteContext) -> Result<Option<Logi
     if key.distinct_count.min(key.partition_distinct_count) * MAX_REPORTED_FRACTION < reported_count
         || estimate_group_count(&keys, estimate.row_count)
             > (2.0 * key.distinct_count).min(estimate.row_count / 4.0)
+        || value_count * MAX_ROWS_PER_COUNTED_VALUE < estimate.row_count
+        || !is_reduced_by_combiner(&keys, estimate.row_count, environment.layout.partitions.len())
         || !is_repeatable(input)
         || !outputs[key_index]
             .get_type(input.schema())
@@ -100,16 +94,12 @@ fn compute_top_rows(sort: &Sort, context: &RewriteContext) -> Result<Option<Logi
     {
         return Ok(None);
     }
-    let Some(score) = build_score(&call, input, order.nulls_first) else {
-        return Ok(None);
-    };
+    let mut score = call.call.clone();
+    score.params.distinct = false;
+    let score = Expr::AggregateFunction(score);
     let groups = LogicalPlanBuilder::new(input.clone())
         .aggregate([outputs[key_index].clone().unalias().alias("key")], [score.alias("score")])?;
-    let candidate_count = match is_distinct {
-        // The second pass ships most rows of each candidate.
-        true => CANDIDATES_PER_ROW / 2 * row_count + reported_count as usize / 100,
-        false => CANDIDATES_PER_ROW * row_count + reported_count as usize / 10,
-    };
+    let candidate_count = CANDIDATES_PER_ROW * row_count + reported_count as usize / 100;
     let candidates =
         plan_candidates(groups.build()?, reported_count as usize, candidate_count, context)?;
     let batches = environment.coordinator.run_plan(candidates)?;
@@ -154,34 +144,6 @@ fn find_aggregate_column<'a>(
         LogicalPlan::Filter(filter) => find_aggregate_column(expression, &filter.input),
         LogicalPlan::Projection(projection) if !projection.expr.iter().any(Expr::is_volatile) => {
             find_aggregate_column(&projection.expr[index], &projection.input)
-        }
-        _ => None,
-    }
-}
-
-/// Returns a call that is never negative or NULL, and at least as high as `call` is for any subset of
-/// its rows. Returns `None` if `call` can be NULL and `has_nulls_first`.
-fn build_score(call: &SimpleCall, input: &LogicalPlan, has_nulls_first: bool) -> Option<Expr> {
-    let (argument, schema) = (call.argument, input.schema());
-    let data_type = argument.get_type(schema).ok()?;
-    let can_be_null = |part: &Expr| match part {
-        Expr::Column(_) | Expr::Literal(..) => part.nullable(schema),
-        _ => Ok(!matches!(part, Expr::Cast(_)) && match_arithmetic(part).is_none()),
-    };
-    let has_filter = call.call.params.filter.is_some();
-    match call.get_name() {
-        "count" => {
-            let mut count = call.call.clone();
-            count.params.distinct = false;
-            Some(Expr::AggregateFunction(count))
-        }
-        "sum" if has_nulls_first && (has_filter || argument.exists(can_be_null).ok()?) => None,
-        "sum" if has_filter && can_fail(argument, schema) => None,
-        "sum" if data_type.is_integer() || data_type.is_decimal() => {
-            Some(build_sum(greatest(vec![
-                argument.clone(),
-                lit(ScalarValue::new_zero(&data_type).ok()?),
-            ])))
         }
         _ => None,
     }

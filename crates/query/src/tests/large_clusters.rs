@@ -177,7 +177,7 @@ fn star_joins_are_one_fused_scan_however_few_sales_they_select() {
 
 #[test]
 fn only_large_shuffles_stay_within_regions_that_hold_every_partition() {
-    let one_shuffle = "SELECT item_id, rank() OVER (PARTITION BY item_id ORDER BY sale_id) AS n, sale_id / 2 AS pair FROM sales";
+    let one_shuffle = "SELECT item_id, rank() OVER (PARTITION BY sold_at ORDER BY sale_id) AS n, sale_id / 2 AS pair FROM sales";
     let two_shuffles = format!(
         "SELECT sum(n) OVER (PARTITION BY pair ORDER BY item_id) AS n FROM ({one_shuffle}) s"
     );

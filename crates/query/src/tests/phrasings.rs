@@ -47,7 +47,7 @@ const QUERIES: &[(&str, bool)] = &[
     ),
     (
         "SELECT DISTINCT s.tag, sum(s.amount) OVER (PARTITION BY i.tag) FROM sales s JOIN items i ON i.id = s.k",
-        false,
+        true,
     ),
     (
         "SELECT DISTINCT i.tag, sum(s.amount) OVER (PARTITION BY i.tag ROWS BETWEEN UNBOUNDED PRECEDING AND UNBOUNDED FOLLOWING EXCLUDE CURRENT ROW) FROM sales s JOIN items i ON i.id = s.k",

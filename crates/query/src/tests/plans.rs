@@ -89,7 +89,7 @@ async fn strategies_follow_statistics_and_settings() {
             "LeftAnti join",
         ),
         (
-            "SELECT k, sum(amount) FROM sales GROUP BY k ORDER BY 2 DESC LIMIT 2",
+            "SELECT k, count(DISTINCT id / 2), count(DISTINCT tag) FROM sales GROUP BY k ORDER BY 2 DESC LIMIT 2",
             AUTO,
             "DataSourceExec",
         ),
