@@ -88,6 +88,12 @@ impl BatchBuffer {
         Ok(())
     }
 
+    /// Returns the mean size of a row.
+    pub fn compute_row_size(&self) -> usize {
+        let row_count = self.batches.iter().map(RecordBatch::num_rows).sum::<usize>();
+        self.batches.iter().map(compute_batch_size).sum::<usize>() / row_count.max(1)
+    }
+
     pub fn count_batches(&self) -> usize {
         self.batches.len()
     }

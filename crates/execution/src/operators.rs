@@ -16,13 +16,13 @@ use datafusion::physical_plan::{
 };
 use futures::TryStreamExt;
 use parking_lot::Mutex;
-use rumordb_sql::wrap_error;
+use rumordb_sql::{convert_error, wrap_error};
 use rumordb_types::{SqlError, SqlResult};
 
 use crate::batch::{BatchStream, convert_stream};
 use crate::batch_size::SliceExec;
 use crate::join::JoinExec;
-use crate::{KeyFilterExec, aggregate, sort, window, yield_periodically};
+use crate::{KeyFilterExec, TaskEnvironment, aggregate, sort, window, yield_periodically};
 
 type Plan = Arc<dyn ExecutionPlan>;
 
@@ -65,6 +65,14 @@ pub struct OperatorInput {
 impl OperatorInput {
     pub fn read_batches(&self) -> SqlResult<BatchStream> {
         convert_stream(self.plan.execute(self.partition, self.context.clone()))
+    }
+
+    /// Makes the operator of [`Self::run_fallback`] build batches of `row_count` rows.
+    pub fn with_batch_size(self, row_count: usize) -> SqlResult<Self> {
+        let environment = TaskEnvironment::from_context(&self.context).map_err(convert_error)?;
+        let context = Arc::into_inner(environment.build_context()).expect("the context is new");
+        let config = self.context.session_config().clone().with_batch_size(row_count);
+        Ok(Self { context: context.with_session_config(config).into(), ..self })
     }
 
     /// Runs DataFusion's unary `operator` on `batches`, which are rows of this input in their order.

@@ -13,7 +13,7 @@ use datafusion::physical_plan::{ExecutionPlan, ExecutionPlanProperties};
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use rumordb_kernels::{IntegerVector, SortedRows, ValueInterner, gather_values, get_type_bounds};
-use rumordb_sql::convert_error;
+use rumordb_sql::{MAX_UNRESERVED_SIZE, convert_error};
 use rumordb_types::SqlResult;
 
 use crate::batch::*;
@@ -47,7 +47,7 @@ pub fn convert_plan(plan: &Arc<dyn ExecutionPlan>) -> Option<Operator> {
             batches = filter.filter_stream(batches, &input.context);
         }
         let sorted_batches = async_try_stream(move |mut emitter| async move {
-            emit_sorted_rows(sort, &input, batches, &mut emitter).await
+            emit_sorted_rows(sort, input, batches, &mut emitter).await
         });
         Ok(truncate_stream(sorted_batches.boxed(), limit.unwrap_or(usize::MAX)))
     }))
@@ -55,7 +55,7 @@ pub fn convert_plan(plan: &Arc<dyn ExecutionPlan>) -> Option<Operator> {
 
 async fn emit_sorted_rows(
     sort: Arc<SortExec>,
-    input: &OperatorInput,
+    input: OperatorInput,
     mut batches: BatchStream,
     emitter: &mut BatchEmitter,
 ) -> SqlResult<()> {
@@ -63,6 +63,9 @@ async fn emit_sorted_rows(
     let mut buffer = BatchBuffer::new(consumer.register(input.context.memory_pool()));
     while let Some(batch) = batches.try_next().await? {
         if !buffer_for_sort(&mut buffer, batch) {
+            // DataFusion holds a batch of each sorted run, and would size those by their rows alone.
+            let row_count = MAX_UNRESERVED_SIZE / buffer.compute_row_size().max(1);
+            let input = input.with_batch_size(row_count.clamp(1, BATCH_ROW_COUNT))?;
             let batches = buffer.into_stream().chain(batches).boxed();
             return emit_stream(input.run_fallback(sort, batches)?, emitter).await;
         }

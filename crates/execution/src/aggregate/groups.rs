@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use arrow::array::RecordBatch;
+use arrow::array::{ArrayRef, RecordBatch};
 use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
 use itertools::Itertools;
 use rumordb_kernels::{
@@ -57,13 +57,22 @@ impl GroupState {
         Ok(Self { program, aggregator, interners, byte_limit, reservation })
     }
 
-    /// Adds the rows of `batch`, at least one, and emits the groups that a partial phase passes on.
-    pub async fn add_batch(
+    /// Adds the rows of `keys` and `arguments`, at least one, and emits the groups that a partial phase
+    /// passes on. That is every row once the phase has found that hashing does not reduce them.
+    pub async fn add_rows(
         &mut self,
-        batch: &RecordBatch,
+        keys: Vec<ArrayRef>,
+        arguments: &[IntegerVector],
         emitter: &mut BatchEmitter,
     ) -> SqlResult<()> {
-        let ((keys, arguments), row_count) = (self.program.evaluate_rows(batch)?, batch.num_rows());
+        let row_count = keys[0].len();
+        if matches!(&self.aggregator, Aggregator::Partial(partial) if !partial.is_hashing_enabled())
+        {
+            let groups =
+                Groups::from_rows(row_count, Vec::new(), &self.program.functions, arguments);
+            emitter.emit(self.program.build_output(keys, &groups)?).await;
+            return Ok(());
+        }
         let keys = keys.iter().zip(&mut self.interners).map(|(key, interner)| match interner {
             Some(interner) => interner.intern_values(key),
             None => IntegerVector::from_array(key),
@@ -72,13 +81,13 @@ impl GroupState {
         let finished_groups = match &mut self.aggregator {
             Aggregator::Partial(aggregator) => {
                 aggregator.announce_rows(row_count);
-                aggregator.add_rows(row_count, &keys, &arguments)?;
+                aggregator.add_rows(row_count, &keys, arguments)?;
                 aggregator.take_finished_groups()
             }
             Aggregator::Final(aggregator) => {
                 let functions = &self.program.functions;
                 return aggregator
-                    .add_groups(Groups::from_rows(row_count, keys, functions, &arguments));
+                    .add_groups(Groups::from_rows(row_count, keys, functions, arguments));
             }
         };
         for groups in self.split_into_batches(finished_groups) {
@@ -91,11 +100,6 @@ impl GroupState {
     pub fn reserve_memory(&self) -> bool {
         let byte_count = self.count_bytes();
         byte_count <= self.byte_limit && self.reservation.try_resize(byte_count).is_ok()
-    }
-
-    /// Returns whether a partial phase has found that hashing leaves most of its rows.
-    pub fn has_stopped_hashing(&self) -> bool {
-        matches!(&self.aggregator, Aggregator::Partial(aggregator) if !aggregator.is_hashing_enabled())
     }
 
     /// Iterates over the output for all groups, and frees their memory as it goes.

@@ -7,11 +7,12 @@
 mod groups;
 mod program;
 
+use std::future::ready;
 use std::sync::Arc;
 
 use datafusion::execution::async_try_stream;
 use datafusion::physical_plan::ExecutionPlan;
-use futures::{StreamExt, TryStreamExt};
+use futures::{StreamExt, TryStreamExt, stream};
 use rumordb_kernels::map_values;
 use rumordb_sql::convert_error;
 use rumordb_types::SqlResult;
@@ -20,17 +21,18 @@ use self::groups::GroupState;
 use self::program::{AggregateProgram, Phase};
 use crate::batch::{BatchEmitter, BatchStream, emit_stream};
 use crate::exchange::SpilledRows;
-use crate::operators::Operator;
+use crate::operators::{Operator, OperatorInput};
 use crate::runtime::TimeSlice;
 use crate::{TaskEnvironment, hash_keys};
 
 /// Returns the equivalent of `plan`, if it is an aggregate that the kernels can compute.
 pub fn convert_plan(plan: &Arc<dyn ExecutionPlan>) -> Option<Operator> {
     let program = Arc::new(AggregateProgram::from_plan(plan.downcast_ref()?)?);
+    let plan = plan.clone();
     Some(Arc::new(move |input| {
         let environment = TaskEnvironment::from_context(&input.context).map_err(convert_error)?;
         let aggregation = Aggregation { program: program.clone(), environment, spill_depth: 0 };
-        Ok(aggregation.aggregate_stream(input.read_batches()?))
+        Ok(stream::once(aggregation.read_input(plan.clone(), input)).try_flatten().boxed())
     }))
 }
 
@@ -42,6 +44,22 @@ struct Aggregation {
 }
 
 impl Aggregation {
+    /// Returns the output for `input`. Without any row, DataFusion's `plan` computes that, which is one
+    /// group for each empty grouping set.
+    async fn read_input(
+        self,
+        plan: Arc<dyn ExecutionPlan>,
+        input: OperatorInput,
+    ) -> SqlResult<BatchStream> {
+        let mut batches = input.read_batches()?.try_filter(|batch| ready(batch.num_rows() > 0));
+        match batches.try_next().await? {
+            Some(batch) => {
+                Ok(self.aggregate_stream(stream::iter([Ok(batch)]).chain(batches).boxed()))
+            }
+            None => input.run_fallback(plan, stream::empty().boxed()),
+        }
+    }
+
     fn aggregate_stream(self, input: BatchStream) -> BatchStream {
         async_try_stream(
             move |mut emitter| async move { self.emit_output(input, &mut emitter).await },
@@ -58,13 +76,10 @@ impl Aggregation {
         let create_state = || GroupState::new(program.clone(), environment);
         let (mut state, mut spilled_rows) = (create_state()?, None);
         while let Some(batch) = input.try_next().await? {
-            if batch.num_rows() == 0 {
-                continue;
-            } else if state.has_stopped_hashing() {
-                emitter.emit(program.convert_rows(&batch)?).await;
-                continue;
+            let (key_sets, arguments) = program.evaluate_rows(&batch)?;
+            for keys in key_sets {
+                state.add_rows(keys, &arguments, emitter).await?;
             }
-            state.add_batch(&batch, emitter).await?;
             if state.reserve_memory() || *spill_depth == SpilledRows::MAX_DEPTH {
                 continue;
             }

@@ -6,7 +6,8 @@ use arrow::array::{ArrayRef, RecordBatch};
 use arrow::datatypes::{DataType, SchemaRef};
 use datafusion::physical_expr::expressions::{Column, Literal};
 use datafusion::physical_plan::aggregates::{
-    AggregateExec, AggregateInputMode, AggregateMode, AggregateOutputMode,
+    AggregateExec, AggregateInputMode, AggregateMode, AggregateOutputMode, PhysicalGroupBy,
+    evaluate_group_by,
 };
 use datafusion::physical_plan::{ExecutionPlan, PhysicalExpr};
 use itertools::Itertools;
@@ -16,7 +17,6 @@ use rumordb_kernels::{
 use rumordb_sql::convert_error;
 use rumordb_types::SqlResult;
 
-use crate::key_filter::evaluate_keys;
 use crate::scan::evaluate_predicate;
 use crate::{build_batch, evaluate_expression};
 
@@ -38,7 +38,7 @@ pub struct AggregateProgram {
     /// The keys, and then one column for each of `functions`.
     pub schema: SchemaRef,
     pub functions: Vec<AggregateFunction>,
-    keys: Vec<Arc<dyn PhysicalExpr>>,
+    keys: PhysicalGroupBy,
     arguments: Vec<Argument>,
 }
 
@@ -50,13 +50,12 @@ struct Argument {
 impl AggregateProgram {
     /// Returns `None` unless the kernels can compute `aggregate`.
     pub fn from_plan(aggregate: &AggregateExec) -> Option<Self> {
-        let (schema, keys) = (aggregate.schema(), aggregate.group_expr().input_exprs());
-        let (key_fields, result_fields) = schema.fields().split_at(keys.len());
+        let (schema, keys) = (aggregate.schema(), aggregate.group_expr().clone());
+        let (key_fields, result_fields) = schema.fields().split_at(keys.num_group_exprs());
         let key_types = key_fields.iter().map(|field| field.data_type());
         let interned_types = key_types.filter(|data_type| !fits_64_bits(data_type)).collect_vec();
-        let is_supported = aggregate.group_expr().is_single()
-            && aggregate.properties().output_ordering().is_none()
-            && (1..=PartialAggregator::MAX_KEY_COUNT).contains(&keys.len())
+        let is_supported = aggregate.properties().output_ordering().is_none()
+            && (1..=PartialAggregator::MAX_KEY_COUNT).contains(&keys.num_group_exprs())
             && interned_types.len() <= MAX_INTERNED_KEY_COUNT
             && interned_types.into_iter().all(can_intern_type)
             && result_fields.len() == aggregate.aggr_expr().len()
@@ -83,9 +82,8 @@ impl AggregateProgram {
 
     /// Returns the program that merges partial outputs of this one.
     pub fn build_merge_program(&self) -> Self {
-        let fields = self.schema.fields().iter().enumerate();
-        let mut columns =
-            fields.map(|(index, field)| Arc::new(Column::new(field.name(), index)) as _);
+        let fields = self.schema.fields().iter().enumerate().skip(self.keys.num_group_exprs());
+        let columns = fields.map(|(index, field)| Arc::new(Column::new(field.name(), index)) as _);
         Self {
             phase: self.phase,
             schema: self.schema.clone(),
@@ -94,31 +92,24 @@ impl AggregateProgram {
                 .iter()
                 .map(|function| function.get_merge_function())
                 .collect(),
-            keys: columns.by_ref().take(self.keys.len()).collect(),
+            keys: self.keys.as_final(),
             arguments: columns.map(|expression| Argument { expression, filter: None }).collect(),
         }
     }
 
     pub fn list_key_types(&self) -> impl ExactSizeIterator<Item = &DataType> {
-        self.schema.fields()[..self.keys.len()].iter().map(|field| field.data_type())
+        self.schema.fields()[..self.keys.num_group_exprs()].iter().map(|field| field.data_type())
     }
 
-    /// Returns the keys of `batch`, and the argument of each function.
+    /// Returns the keys of `batch` in each grouping set, and the argument of each function.
     pub fn evaluate_rows(
         &self,
         batch: &RecordBatch,
-    ) -> SqlResult<(Vec<ArrayRef>, Vec<IntegerVector>)> {
+    ) -> SqlResult<(Vec<Vec<ArrayRef>>, Vec<IntegerVector>)> {
         let arguments = self.arguments.iter().zip(&self.functions);
         let arguments =
             arguments.map(|(argument, &function)| argument.evaluate_rows(function, batch));
-        Ok((evaluate_keys(&self.keys, batch)?, arguments.try_collect()?))
-    }
-
-    /// Returns an output in which each row of `batch` is a group of its own.
-    pub fn convert_rows(&self, batch: &RecordBatch) -> SqlResult<RecordBatch> {
-        let (keys, arguments) = self.evaluate_rows(batch)?;
-        let groups = Groups::from_rows(batch.num_rows(), Vec::new(), &self.functions, &arguments);
-        self.build_output(keys, &groups)
+        Ok((evaluate_group_by(&self.keys, batch).map_err(convert_error)?, arguments.try_collect()?))
     }
 
     /// Returns the batch of the key `columns` and the results of `groups`.

@@ -55,7 +55,10 @@ async fn aggregates_that_spill_equal_the_reference() {
     let calls = "count(*), count(tag), sum(amount), min(quantity), max(k), \
         sum(100 / (quantity - 2)) FILTER (WHERE quantity > 2), count(*) FILTER (WHERE k > 9)";
     let queries = keys.map(|key| format!("SELECT {key}, {calls} FROM sales GROUP BY {key}"));
-    compare_queries(TINY_THRESHOLDS, 1 << 20, 50, queries).await;
+    let rollups = ["sales", "empty"].map(|table| {
+        format!("SELECT tag, id, grouping(tag, id), {calls} FROM {table} GROUP BY ROLLUP (tag, id)")
+    });
+    compare_queries(TINY_THRESHOLDS, 1 << 20, 50, queries.iter().chain(&rollups)).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

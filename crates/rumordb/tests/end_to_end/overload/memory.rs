@@ -84,6 +84,31 @@ async fn operators_spill_or_fail_within_the_memory_limit() {
 }
 
 #[tokio::test]
+async fn text_keys_window_partitions_and_offsets_stay_within_the_memory_limit() {
+    let cluster = Cluster::start_with_options(1, 1, MEMORY_LIMIT_MIB, &[]).await;
+    let client = cluster.connect_client(0).await;
+    query_rows(&client, "CREATE TABLE ids (id BIGINT PRIMARY KEY)").await;
+    query_rows(&client, "INSERT INTO ids SELECT * FROM generate_series(0, 149999)").await;
+    // The notes take 300 MB.
+    let notes =
+        "(SELECT id, lpad(id::text, 6, '0') || repeat('x', 2000) AS note FROM ids) AS notes";
+    for (query, expected) in [
+        (
+            "SELECT count(*), max(n) FROM (SELECT count(*) AS n FROM $ GROUP BY note) AS g",
+            "150000|1",
+        ),
+        (
+            "SELECT sum(octet_length(note) * n) FROM (SELECT note, count(*) OVER (PARTITION BY id / 10) AS n FROM $) AS w",
+            "3009000000",
+        ),
+        ("SELECT id FROM $ ORDER BY note OFFSET 140000 LIMIT 1", "140000"),
+    ] {
+        assert_eq!(query_outcome(&client, &query.replace('$', notes)).await, expected, "{query}");
+        assert_peak_memory_within_limit(&cluster, MEMORY_LIMIT_MIB);
+    }
+}
+
+#[tokio::test]
 async fn join_on_one_key_with_ten_times_the_memory_fails_while_writes_continue() {
     let (cluster, client) = start_small_cluster().await;
     let join = "SELECT count(*) FROM wide x JOIN wide y ON right(x.note, 1) = right(y.note, 1) AND x.note < y.note";
