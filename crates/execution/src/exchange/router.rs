@@ -30,8 +30,10 @@ use crate::{HeavyHitterRouting, HeavyHitters, SelfJoinInput};
 
 /// The rows per destination that are collected before encoding.
 const TARGET_CHUNK_ROW_COUNT: usize = 2048;
-/// The most bytes that are collected before encoding.
+/// The most bytes that are collected before encoding, and their largest share of the memory limit, as
+/// a divisor. A node runs a router for each thread of each of its tasks.
 const MAX_PENDING_SIZE: usize = 8 << 20;
+const MEMORY_SHARE_DIVISOR: usize = 128;
 
 /// From this many shares on, the bytes that the order of hashes saves cost more than sorting does.
 const MIN_SORTED_SHARE_COUNT: usize = 24;
@@ -182,6 +184,7 @@ pub struct Router {
     /// The upper half of the hash of each pending row. Empty unless rows are sorted by it.
     pending_hashes: Vec<u32>,
     reservation: MemoryReservation,
+    max_pending_size: usize,
 }
 
 impl Router {
@@ -190,6 +193,7 @@ impl Router {
         keys: Vec<Arc<dyn PhysicalExpr>>,
         task_index: usize,
         reservation: MemoryReservation,
+        memory_limit: usize,
     ) -> Self {
         let heavy_hashes = routing.heavy_hitters.iter().flat_map(|heavy| &heavy.hashes);
         let own_share = task_index % routing.get_share_count();
@@ -209,6 +213,7 @@ impl Router {
             pending_destinations: Vec::new(),
             pending_hashes: Vec::new(),
             reservation,
+            max_pending_size: MAX_PENDING_SIZE.min(memory_limit / MEMORY_SHARE_DIVISOR),
         }
     }
 
@@ -216,7 +221,7 @@ impl Router {
     pub fn route_batch(&mut self, batch: RecordBatch) -> SqlResult<Vec<(usize, Chunk)>> {
         let batch = self.append_destinations(batch)?;
         let is_full = self.reservation.try_grow(compute_batch_size(&batch)).is_err()
-            || self.reservation.size() >= MAX_PENDING_SIZE
+            || self.reservation.size() >= self.max_pending_size
             || self.pending_destinations.len()
                 >= self.count_destinations() * TARGET_CHUNK_ROW_COUNT;
         for (index, values) in batch.columns().iter().enumerate() {

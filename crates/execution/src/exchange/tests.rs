@@ -161,8 +161,13 @@ fn route_rows(
 ) -> Vec<(usize, Chunk, RecordBatch)> {
     let pool: Arc<dyn MemoryPool> = Arc::new(UnboundedMemoryPool::default());
     let reservation = MemoryConsumer::new("").register(&pool);
-    let mut router =
-        Router::new(routing, vec![Arc::new(Column::new("0", 0))], task_index, reservation);
+    let mut router = Router::new(
+        routing,
+        vec![Arc::new(Column::new("0", 0))],
+        task_index,
+        reservation,
+        usize::MAX,
+    );
     let mut chunks = Vec::new();
     for start in (0..batch.num_rows()).step_by(100) {
         chunks.extend(router.route_batch(batch.slice(start, 100)).unwrap());

@@ -27,6 +27,8 @@ use crate::task::Fragment;
 const STREAMING_THRESHOLD: usize = 2 << 20;
 /// The batches that a task's threads may encode ahead of their reader.
 const CHANNEL_CAPACITY: usize = 8;
+/// The same for a hash exchange, whose routers encode megabytes at once.
+const ROUTED_CHANNEL_CAPACITY: usize = 1;
 
 /// Chunks, each with its share.
 type RoutedChunks = Vec<(usize, Chunk)>;
@@ -87,7 +89,9 @@ impl ChunkProducer {
         {
             environment.split_filter.get_or_init(|| filter.into());
         }
-        let (sender, receiver) = mpsc::channel(CHANNEL_CAPACITY);
+        let is_routed = fragment.output.hash_routing.is_some();
+        let (sender, receiver) =
+            mpsc::channel(if is_routed { ROUTED_CHANNEL_CAPACITY } else { CHANNEL_CAPACITY });
         let (context, mut partitions) = (environment.build_context(), JoinSet::new());
         for partition in 0..fragment.plan.output_partitioning().partition_count() {
             partitions.spawn(run_partition(
@@ -129,7 +133,14 @@ async fn run_partition(
     let environment = TaskEnvironment::from_context(&context).map_err(convert_error)?;
     let mut router = fragment.output.hash_routing.clone().map(|routing| {
         let reservation = MemoryConsumer::new("exchange router").register(context.memory_pool());
-        Router::new(routing, fragment.keys, environment.assignment.task_index, reservation)
+        let memory_limit = environment.get_executor().options.memory_limit;
+        Router::new(
+            routing,
+            fragment.keys,
+            environment.assignment.task_index,
+            reservation,
+            memory_limit,
+        )
     });
     let send_chunks = async |row_count, chunks: RoutedChunks| {
         environment.add_output(row_count, chunks.iter().map(|(_, chunk)| chunk.bytes.len()).sum());

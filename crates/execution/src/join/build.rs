@@ -35,7 +35,7 @@ pub struct BuildSide {
 }
 
 pub enum BuildRows {
-    Indexed(IndexedRows),
+    Indexed(Box<IndexedRows>),
     Spilled { build_rows: Arc<SpilledRows>, probe_rows: Mutex<Vec<Arc<SpilledRows>>> },
 }
 
@@ -67,7 +67,9 @@ impl JoinContext {
             growth?;
         }
         let rows = buffer.concatenate_batches(&self.program.input_schemas[BUILD])?;
-        IndexedRows::build(&self.program, rows, buffer.reservation).map(BuildRows::Indexed)
+        IndexedRows::build(&self.program, rows, buffer.reservation)
+            .map(Box::new)
+            .map(BuildRows::Indexed)
     }
 
     async fn spill_rows(

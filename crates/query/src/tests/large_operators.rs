@@ -1,6 +1,6 @@
 //! Compares aggregates, sorts and windows over many batches with single-process DataFusion.
 
-use itertools::{Itertools, iproduct};
+use itertools::iproduct;
 use rumordb_execution::ExecutorOptions;
 
 use super::fixture::{Fixture, TINY_THRESHOLDS};
@@ -33,11 +33,12 @@ async fn compare_queries(
             actual.sort();
             expected.sort();
         }
-        let difference = actual
-            .iter()
-            .zip_longest(&expected)
-            .find(|rows| rows.clone().left() != rows.clone().right());
-        assert!(difference.is_none() && !expected.is_empty(), "{sql}: {difference:?}");
+        assert!(
+            !expected.is_empty() && actual.len() == expected.len(),
+            "{sql}: {} rows",
+            actual.len()
+        );
+        assert_eq!(actual.iter().zip(&expected).find(|rows| rows.0 != rows.1), None, "{sql}");
     }
     fixture.shutdown().await;
 }
