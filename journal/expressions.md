@@ -69,7 +69,7 @@ Alternating runs with the recycling allocator and with mimalloc alone, each the 
 | `revenue / 1.24` | 12.3, 11.1, 9.0 | 14.8, 11.0, 10.2 |
 | top items | 11.5, 14.4, 12.2 | 13.3, 14.2, 13.0 |
 
-It won 7 of 9 pairs, by 9% on average, and stays. The calls of mimalloc were not inlined in this build, which favors the recycling.
+It won 7 of 9 pairs, by 9% on average, but was [later removed](large-operators.md#memory). The calls of mimalloc were not inlined in this build, which favors the recycling.
 
 ## What remains
 
