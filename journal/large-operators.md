@@ -98,8 +98,9 @@ at a random time. Every answer was compared with DuckDB's, and none was wrong.
 | 8 nodes of 256 MiB in 6 regions | 3d36cce | 64 | 47 | 12 |
 | the same | these operators | 48 | 25 | 7 |
 
-The failures needed no fault. With `each_region` forced, a node ran six tasks at once, and each of their threads buffered 8 MiB in a
-router. That buffer is now at most 1/128 of the query memory.
+The failures need no fault, and remain. They are two queries on a text key with `each_region` forced, where a node runs about six scans at
+once; the other scopes and `auto` succeed. I blamed the routers and limited their buffers to 1/128 of the query memory, which did not help.
+In a profile of page faults, most new memory holds the text dictionaries that the scans decode without a reservation.
 
 ## What remains
 
