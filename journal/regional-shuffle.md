@@ -40,7 +40,31 @@ The median consumer task fell from 3.3, 3.0 and 5.1 s to 1.0, 0.9 and 1.6 s, as 
 1.8 and 2.4 s. The rest of each time is the slowest machine, on which a task took 2 to 3 times the median. In the fact join one task took
 7.4 s with 2.9 times the mean CPU, so some skew remains there.
 
+## Why most large groupings still crossed the regions
+
+12 of 13 queries of `large_groupings_2.sql` exceeded 10 s on 300 machines. Their plans were printed with that cluster's statistics
+(`cargo test -p rumordb-query large_groupings -- --nocapture`). The same planner also ran once on 90 machines with 9e8 sales, links of
+300 Mbit/s and no writes. The table has those times, all from before the changes. No change was timed by itself on separate machines.
+
+| cause | measured before | change |
+| --- | --- | --- |
+| The regional combiner was chosen first, and then sent three copies of each group between the regions | 2.3 GB in `cohort_retention` (30 s), 1.4 GB in `units_per_customer_percentiles` (14 s) | It is used only where the stage cannot be split |
+| A key computed from a window or an aggregate counted as unique, so raw rows were shuffled | 1.2 GB for 86 groups, 8.4 s | Such a key is assumed to have `rows^0.4` values. `min` and `max` inherit their argument's statistics |
+| An alias hid a distinct count from its kernel | `monthly_active_customers_and_items` over 32 s | The alias is removed |
+| Broadcasts and semi-join keys were costed by the bytes of one node | `unusually_large_quantities` over 32 s; its printed plan sent 2.3e6 keys to every node | Both are charged for link time: 13 times a node's on 300 nodes (computed) |
+| The rule that separates distinct counts repeated a subquery's join | `categories_also_bought` over 32 s | It skips inputs with a subquery |
+| Pairs of a skewed key were hashed by both columns, and shuffled again by one | `items_with_most_distinct_buyers` 32 s | Only heavy hitters are hashed by the second key, and row counts select the candidates for the first groups |
+| A fused scan kept the NULL fraction of a column that it filters, and the false heavy hitter cost the join its split | a second shuffle in `lapsed_customers_by_region` | The estimate applies the filters. A skew below a tenth of a task's load is ignored |
+| A split had to beat the links' nominal time | 674 MB crossed them in that query, 3.8 s | Link time counts twice |
+| By reading: one avoided node made its region incomplete, which disabled every split | | A region needs 90% of the partitions |
+| One pair of a customer and an item has 3e7 candidate matches in `fact_join.sql` (computed for 3e9 sales), but the customer has only 1 in 12,000 rows | busiest node 3.1 times the mean CPU | New segments record sampled values down to 1 in 16,384. A key's load is the product of its rows in both inputs |
+
+Fused scans now drop the keys of other regions as their last step. On 3 local nodes, a forced `each_region` still took 2.6 times the CPU of `auto`
+for the spend of each customer. The profile is decoding and gathers; the filter's hash is 2%, and about 30% with two keys.
+
 ## Not done
 
-- The rows are dropped after the partial aggregation. Dropping them in the scan would save most of the extra CPU.
-- The cost model assumes 1 Gbit/s between regions and 50 MB/s for a node. It does not measure them.
+- The link speed is a setting and a node's 50 MB/s a constant. Neither is measured.
+- No stage is planned from the observed sizes of its inputs.
+- A shuffle of rows that were already shuffled, and a window's shuffle by ranges of groups, still cross the regions.
+- The distinct count of a skewed column is extrapolated as if it were uniform: 5.2e6 for 1.2e7 items on 90 machines.

@@ -64,10 +64,32 @@ when it lacks memory. It still costs about 400 ns for each row with 500,000 part
 The added CPU time is probably each task's heap of 10,000 rows, which grows little with the data. Because of it the rewrite applies only above 64
 partitions. It has not been timed on separate machines. If the sums are too even, both passes are wasted.
 
+On 90 machines the top 100 customers then took 5.5 s, and the first pass alone 288 CPU s. `customer_spend_deciles`, which shuffles the same
+groups, took 3.7 s and 105 CPU s. So the thresholds for sums were removed (3d36cce has them). They remain for distinct counts, whose rows no
+combiner reduces.
+
+## Plans that used one node
+
+24 further model-written queries were planned with the statistics of 300 nodes. These shapes put most rows on one node or in one thread.
+The figures are CPU seconds of single runs on 3 local nodes of a busy machine, at scale 0.005 and TPC-DS scale factor 2. The rows marked † also
+include faster window and aggregation operators.
+
+| query | change | before | after |
+| --- | --- | --: | --: |
+| `items_with_most_distinct_buyers` | candidates from row counts | 8.58 | 1.00 |
+| `monthly_active_customers_and_items` | lists of distinct values | 1.03 | 0.33 |
+| `NOT IN` over two months of customers | a first pass counts NULLs, then an anti join † | 0.89 | 0.15 |
+| distinct customers by `ROLLUP (region, format)` | one aggregate for each set † | 6.95 | 0.49 |
+| TPC-DS Q67 | each set merges a finer set † | 6.84 | 3.00 |
+| `avg(quantity) OVER (PARTITION BY store_id)` | a join with the groups † | 7.60 | 0.50 |
+
+Over all 99 TPC-DS queries the CPU time did not fall: the geometric mean of the ratios was 1.04. Estimates of scans were 15% of the samples
+of a node that planned those queries, in a build with an unoptimized planner, and are now cached within a query.
+
 ## Failures and what remains
 
 - Treating the division in `avg` as able to fail sent correlated averages through a domain, and doubled Q6. It is now exempt.
 - Distinct counts of pairs such as (item, customer) still ship nearly every sale, and a skewed key sends them through DataFusion's combiner.
 - A fact-to-fact join reduces only one input by the keys of the other.
-- `ROLLUP` over many groups (Q67) expands each row for every set before the shuffle.
-- Q37, Q54, Q72 and Q85 took 1.6 to 2.4 times their earlier CPU time in the last run. The cause was not established.
+- Q37, Q54, Q72 and Q85 took 1.6 to 2.4 times their earlier CPU time in the last run. Q54 runs one subquery three times, because the fused scan
+  evaluates it twice during planning and then uses neither result. The other causes were not established.
