@@ -90,6 +90,9 @@ Pushes and their replies were 200 of a node's 293 messages a second at 300 nodes
 
 The grid alone made gossip slow. All nodes now publish at once and so gossip in step, and a change cannot pass both fingers of one round.
 
+With the grid, 300 nodes in three regions caught up 4.7 s after a cut of 30 minutes, and sent 1.10 times the rows as Parquet. The last earlier
+measurement, many changes ago, had 3.7 s and 1.23.
+
 The random runs have too few nodes for a grid. A build in which two nodes suffice passed 900 seeds.
 
 48 real processes on one busy machine, at 200 rows a second each, ran once with each build. Delta messages fell from 209 to 102 a second. The
