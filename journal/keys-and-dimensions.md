@@ -42,6 +42,17 @@ have needed a new segment format and a guess of the join columns at load time.
 One fault: a wave could have a union of its stored dictionaries and another of its derived ones, and the lookup assumed one. Live inserts
 produce that mix, and the main query then panicked. No test with a single bulk load showed it.
 
+### Constructed collisions
+
+The first fingerprints were two XXH3 hashes. Their probability of 1e-21 held only for keys that nobody chose: XXH3 ignores the second word
+of a 32-byte key whose first word equals its public secret. The check word now has 128 bits, and the checksums of replies are BLAKE3.
+
+| option | outcome |
+| --- | --- |
+| 64 bits of BLAKE3 | Among keys with one XXH3 hash, a collision takes 2^32 trials (computed). Rejected. |
+| A keyed hash | It needs one secret on all nodes, and caches that follow its rotation. Not built. |
+| The key's own bytes if they fit 128 bits, else 127 bits of BLAKE3 | Chosen. Exact for UUIDs, pairs of integers and short texts; otherwise a collision takes about 2^63 trials (computed). A cached key has 24 bytes instead of 16. Its cost in time was not measured alone. |
+
 ## Dimensions
 
 Making a dimension the output of an earlier stage would cover every subquery, but ties each lookup to the scheduler's attempts (I7). Instead,
