@@ -247,7 +247,7 @@ impl Scheduler {
                 }
             }
             AttemptFailure::Unreachable => {
-                self.get_task_mut(id).failed_nodes.push(node);
+                self.get_task_mut(id).record_lost_call(now, node);
                 // The fault may be that of the relay, or of its link.
                 if relay.is_none() {
                     self.liveness.suspect_node(now, node, &mut self.actions);

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use rumordb_types::{NodeId, SqlError};
+use rumordb_types::{NodeId, SqlError, SqlState};
 
 use super::{AttemptId, OutputLocation, StageDescriptor};
 
@@ -11,6 +11,9 @@ use super::{AttemptId, OutputLocation, StageDescriptor};
 pub(super) const MAX_REFUSAL_COUNT: usize = 3;
 /// The number of lost connections and outputs after which a task is given up.
 const MAX_FAILURE_COUNT: usize = 12;
+/// A query of this age gives up a node whose link keeps failing, after that many attempts of one task.
+const FLAPPING_TIMEOUT: Duration = Duration::from_secs(8);
+const MAX_FAILURE_COUNT_PER_NODE: usize = 3;
 /// A straggler has run this many times its expected duration...
 const STRAGGLER_RATIO: f64 = 1.5;
 /// ...and at least this much longer.
@@ -172,6 +175,16 @@ impl StageState {
 }
 
 impl TaskState {
+    /// Records that the call of an attempt on `node` has failed at time `now` of the query.
+    pub fn record_lost_call(&mut self, now: Duration, node: NodeId) {
+        self.failed_nodes.push(node);
+        let failure_count = self.failed_nodes.iter().filter(|&&failed| failed == node).count();
+        if failure_count >= MAX_FAILURE_COUNT_PER_NODE && now >= FLAPPING_TIMEOUT {
+            let message = format!("the connection to a replica has failed {failure_count} times");
+            self.refusals.push((node, SqlError::new(SqlState::DATA_UNAVAILABLE, message)));
+        }
+    }
+
     /// Returns the node that the accepted output would be lost with.
     pub fn get_holder(&self) -> Option<NodeId> {
         let output = self.output.as_ref()?;
