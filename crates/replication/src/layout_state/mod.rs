@@ -140,7 +140,7 @@ impl LayoutState {
 
     /// Iterates over the removed nodes whose last commits may not be visible here: the dead ones until
     /// the next layout, and those that the layout of an old disk still has.
-    pub(crate) fn list_recently_removed_nodes(&self) -> impl Iterator<Item = NodeId> {
+    pub fn list_recently_removed_nodes(&self) -> impl Iterator<Item = NodeId> {
         self.members.keys().copied().filter(|&node| self.is_removed(node)).filter(|node| {
             (self.get_role(*node) == Some(MemberRole::Dead) && self.previous_nodes.contains(node))
                 || self.list_layouts().any(|layout| layout.get_node(*node).is_some())

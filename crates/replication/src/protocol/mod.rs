@@ -404,6 +404,7 @@ impl Protocol {
             if !context.peers.states.removed.contains(context.node) {
                 view.get_seals().remove_void_commits(&mut own_commits);
             }
+            view.report_forgotten_commits(self.recovery.get_forgotten_commits());
             view.unverified_disk =
                 self.disk_check.describe_disk(context, self.recovery.is_new_cluster);
             view.unreplicated_commit_count =

@@ -103,6 +103,14 @@ impl View {
         }
     }
 
+    /// Names this node in the notices while its queries lack any of `forgotten`: its own commits that
+    /// peers have reported and its disk has lost. They may be of any age.
+    pub(super) fn report_forgotten_commits(&mut self, forgotten: &VersionVector) {
+        if !self.readable.1.frontier.covers(&self.seals.select_valid_commits(forgotten)) {
+            self.regressed_nodes.insert(self.node);
+        }
+    }
+
     /// Returns whether the node has compared its disk with its peers and may choose cuts.
     pub fn is_ready(&self) -> bool {
         self.is_recovered && self.is_serving

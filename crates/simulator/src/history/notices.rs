@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use rumordb_replication::MemberRole;
 use rumordb_replication::protocol::Lane;
 use rumordb_types::{CommitId, Cut, NodeId};
 
@@ -18,11 +19,18 @@ impl History {
         let Some(view) = cluster.get_view(node).filter(|view| view.is_ready()) else {
             return false;
         };
+        // A node that was removed as dead counts as destroyed, also if it still runs in isolation.
+        let is_removal_complete = |writer| {
+            let state = view.get_layout_state();
+            state.members.get(&writer).is_some_and(|member| member.role == MemberRole::Dead)
+                && state.list_recently_removed_nodes().all(|other| other != writer)
+        };
         let select_old_commit = |write: &Write| {
             let id = write.get_receipt()?.id;
             let limit = MAX_SILENT_STALENESS[Lane::of_origin(id.origin) as usize];
             // No node may know of a commit whose only copy is destroyed.
-            let is_destroyed = cluster.replaced_nodes.get(&write.node) >= Some(&write.start_time)
+            let is_destroyed = (cluster.replaced_nodes.get(&write.node) >= Some(&write.start_time)
+                || is_removal_complete(write.node))
                 && !cluster.mirrored_commits.contains_commit(id);
             (write.start_time + write.latency + limit < cluster.now && !is_destroyed).then_some(id)
         };

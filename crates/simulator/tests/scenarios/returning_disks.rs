@@ -1,6 +1,8 @@
 //! Nodes return with a disk that the cluster has given up, or with an old copy of their disk.
 
 use rumordb_replication::CommitReceipt;
+use rumordb_replication::protocol::Lane;
+use rumordb_replication::worker::Role;
 use rumordb_simulator::cluster::Cluster;
 use rumordb_simulator::history::{BASKET, History, LOAD, Shape};
 use rumordb_types::{Cut, NodeId};
@@ -134,4 +136,27 @@ fn a_node_doubts_its_disk_until_every_member_has_answered() {
     history.check_convergence(&mut cluster);
     cluster.run_for(2 * SECOND);
     assert_eq!(choose_cut(&mut cluster, FIRST).notices, [""; 0]);
+}
+
+#[test]
+fn a_node_names_its_region_until_it_shows_the_commits_that_its_disk_has_lost() {
+    let (mut cluster, mut history) = start_with_failure_detector(3, 1);
+    history.execute_write(&mut cluster, FIRST, &Cut::default()).unwrap();
+    cluster.run_for(SECOND / 2);
+    // The next commit follows within 2 s and this node lags for it, so the disk does not count as old.
+    let old_disk = cluster.get_node(FIRST).disk.copy_durable_state();
+    cluster.worker_delays.insert((Lane::Live, Role::Read), SECOND);
+    let commit = history.execute_write(&mut cluster, FIRST, &Cut::default()).unwrap().id;
+    cluster.replace_disk(FIRST, old_disk);
+    cluster.worker_delays.clear();
+    cluster.run_for(12 * SECOND);
+    cluster.partition_nodes(&[FIRST]);
+    cluster.start_node(FIRST);
+    cluster.run_for(2 * SECOND);
+    cluster.remove_faults();
+    for _ in 0..3000 {
+        history.check_notices(&cluster, FIRST);
+        cluster.run_for(MILLISECOND);
+    }
+    assert!(choose_cut(&mut cluster, FIRST).cut.vector.contains_commit(commit));
 }
