@@ -167,9 +167,10 @@ A SQL session waits for that end before it commits, but the simulated session ha
 requests the announcement too, and a commit counts from the later of the two responses. That request changes the random schedule, so
 the trace is the evidence, and not that the seed now passes.
 
-## Two missing notices
+## Three missing notices
 
 | seed | cause | change |
 | --- | --- | --- |
 | 1023100632 | A damaged log had lost 16 of a node's own commits, 13 s old. Once its peers reported them, the notice about its disk ended, and the omission counted as ordinary staleness for 2 s. | The node names itself until its cut has all its forgotten commits. |
+| 23123177 | A node lost its disk, and the mirror of its last commit could not publish it. The notice named only the mirror's region. | A node also reports a stall while its forgotten commits are unpublished. |
 | 2023110630 | A node acknowledged a write in isolation, a second after its removal as dead. The members' notice ended with the removal. | The check was relaxed. It had excused only such a node's unmirrored writes from before the request. A notice for later ones could never end, and the guarantees now say so. |

@@ -284,6 +284,8 @@ impl Protocol {
             stall_starts
                 .extend(holder.detect_stall(&mut self.context, self.gossiper.get_frontier()));
         }
+        stall_starts
+            .extend(self.recovery.detect_stall(&mut self.context, self.gossiper.get_frontier()));
         self.gossiper.set_stall_start(&mut self.context, stall_starts.into_iter().min());
         for lane in Lane::ALL {
             self.writers[lane as usize].replace_abandoned_origins(&mut self.context);

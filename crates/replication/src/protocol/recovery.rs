@@ -23,6 +23,7 @@ use super::frontier::{Entry, Frontier};
 use super::held_ranges::HeldRanges;
 
 use super::retained::Choice;
+use super::view::DETECTION_DELAY_MICROSECONDS;
 use super::{Checkpoint, ClientTable, Lane, Message};
 use crate::log::LogEntry;
 
@@ -114,6 +115,8 @@ pub(super) struct Recovery {
     own_timestamp: HybridTimestamp,
     /// The commits of this node that peers know and it does not, until they are stable.
     forgotten: VersionVector,
+    /// While some of those are unpublished: when that is overdue, and a wall-clock time before them.
+    awaited_publication: Option<(Duration, u64)>,
     /// What must be visible here before the node is ready. A recovering node must also hold it.
     target: VersionVector,
     has_new_recovery: bool,
@@ -168,6 +171,7 @@ impl Recovery {
             own_commits,
             own_timestamp,
             forgotten: VersionVector::default(),
+            awaited_publication: None,
             target: target.collect(),
             has_new_recovery: false,
             is_new_cluster: false,
@@ -293,6 +297,19 @@ impl Recovery {
             self.own_commits.join(&std::mem::take(&mut self.forgotten));
             visible.stable.frontier.build_cut()
         })
+    }
+
+    /// Returns the wall-clock time since which forgotten commits have waited for `frontier`, if they are
+    /// overdue. Their mirror reports a stall too, but it may be in another region.
+    pub fn detect_stall(&mut self, context: &mut Context, frontier: &Frontier) -> Option<u64> {
+        if frontier.covers(&self.forgotten) {
+            self.awaited_publication = None;
+            return None;
+        }
+        let start_time = context.unix_microseconds.saturating_sub(DETECTION_DELAY_MICROSECONDS);
+        let &mut (deadline, start_time) =
+            self.awaited_publication.get_or_insert((context.now + PUBLICATION_TIMEOUT, start_time));
+        context.is_due(deadline).then_some(start_time)
     }
 
     fn record_own_commit(&mut self, origin: OriginId, sequence: u64) {

@@ -13,6 +13,7 @@ use crate::support::{
 };
 
 const DEAD_NODE: NodeId = NodeId(3);
+const LANES: [Lane; 2] = [Lane::Live, Lane::Bulk];
 
 fn start_with_isolated_nodes(isolated_nodes: &[NodeId], seed: u64) -> (Cluster, History) {
     let (mut cluster, mut history) = start_with_failure_detector(6, seed);
@@ -140,7 +141,7 @@ fn a_node_doubts_its_disk_until_every_member_has_answered() {
 
 #[test]
 fn a_node_names_its_region_until_it_shows_the_commits_that_its_disk_has_lost() {
-    let (mut cluster, mut history) = start_with_failure_detector(3, 1);
+    let (mut cluster, mut history) = start_with_failure_detector(2, 1);
     history.execute_write(&mut cluster, FIRST, &Cut::default()).unwrap();
     cluster.run_for(SECOND / 2);
     // The next commit follows within 2 s and this node lags for it, so the disk does not count as old.
@@ -154,9 +155,26 @@ fn a_node_names_its_region_until_it_shows_the_commits_that_its_disk_has_lost() {
     cluster.start_node(FIRST);
     cluster.run_for(2 * SECOND);
     cluster.remove_faults();
-    for _ in 0..3000 {
+    cluster.worker_delays.extend(LANES.map(|lane| ((lane, Role::Apply), 2 * SECOND)));
+    for _ in 0..8000 {
         history.check_notices(&cluster, FIRST);
         cluster.run_for(MILLISECOND);
     }
     assert!(choose_cut(&mut cluster, FIRST).cut.vector.contains_commit(commit));
+}
+
+#[test]
+fn a_notice_names_the_region_of_a_lost_disk_while_its_mirror_cannot_publish() {
+    // Each node has its own region, so a notice about the mirror does not suffice.
+    let (mut cluster, mut history) = start_cluster(4, 4);
+    let isolated_node = NodeId(3);
+    cluster.partition_nodes(&[isolated_node]);
+    let token = history.execute_write(&mut cluster, isolated_node, &Cut::default()).unwrap().token;
+    history.execute_write(&mut cluster, FIRST, &token).unwrap();
+    cluster.replace_disk(FIRST, Default::default());
+    cluster.start_node(FIRST);
+    cluster.run_for(11 * SECOND);
+    assert!(history.check_notices(&cluster, NodeId(2)));
+    cluster.remove_faults();
+    check_all_commits_are_visible(&mut cluster, &mut history);
 }
