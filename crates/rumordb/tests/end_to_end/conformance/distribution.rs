@@ -52,6 +52,10 @@ async fn large_inputs_are_partitioned_and_large_results_stream() {
             "SELECT count(*), sum(id::numeric * value) FROM (SELECT {list} FROM facts WINDOW w AS (ORDER BY amount DESC, id)) t"
         );
         assert_eq!(query_lines(&client, &sql).await, query_lines(&reference, &sql).await, "{list}");
+        if list.contains("EXCLUDE") {
+            // One node computes such a frame (docs/sql.md). The cases check that no rewrite splits it wrongly.
+            continue;
+        }
         let share_sql = "SELECT max(bytes_received) / sum(bytes_received) FROM system.last_query";
         let share: f64 = query_lines(&client, share_sql).await[0].parse().unwrap();
         assert!(share < 0.6, "one node receives the fraction {share} of the bytes of {list}");
