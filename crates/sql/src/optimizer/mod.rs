@@ -4,6 +4,7 @@ mod column_selection;
 mod fences;
 mod filter_pushdown;
 mod join_conditions;
+mod required_order;
 mod volatile_calls;
 
 use std::sync::Arc;
@@ -19,6 +20,7 @@ use datafusion::physical_optimizer::optimizer::PhysicalOptimizer;
 pub use self::column_selection::PushDownColumnSelection;
 use self::fences::RemoveUnusedFences;
 pub use self::fences::is_fence;
+use self::required_order::RestoreRequiredOrder;
 use self::volatile_calls::ProjectVolatileCalls;
 pub use self::volatile_calls::has_volatile_expression;
 use crate::dependencies::{DEPENDENT_RULES, RepairDependencies};
@@ -59,6 +61,7 @@ pub(crate) fn list_physical_rules() -> Vec<Arc<dyn PhysicalOptimizerRule + Send 
         *rule = Arc::new(PushDownColumnSelection);
     }
     rules.push(Arc::new(RestoreWindowOrder));
+    rules.push(Arc::new(RestoreRequiredOrder));
     rules
 }
 
