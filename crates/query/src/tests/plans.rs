@@ -180,7 +180,7 @@ async fn skew_handling_balances_bytes_and_the_combiner_reduces_them() {
     let (_, handled_ratio) = measure_bytes(join, RAW_SHUFFLE).await;
     let analysis = fixture.explain_query(&format!("ANALYZE {join}"), RAW_SHUFFLE).await;
     assert!(
-        plain_ratio > 1.3 && handled_ratio < 1.2,
+        plain_ratio > 1.3 && handled_ratio < 1.1,
         "ratios {plain_ratio} and {handled_ratio}:\n{analysis}"
     );
     let grouping = "SELECT tag, sum(amount), max(id) FROM sales GROUP BY 1";

@@ -1,6 +1,8 @@
 //! Memory that a node keeps after the work that needed it has ended.
 
-use crate::harness::{Cluster, query_rows, wait_until};
+use futures::future::join_all;
+
+use crate::harness::{Cluster, query_lines, query_rows, wait_until};
 
 fn read_resident_mib(cluster: &Cluster) -> usize {
     let status =
@@ -24,4 +26,33 @@ async fn idle_connections_release_the_buffers_of_their_results() {
         read_resident_mib(&cluster) < initial_mib + 40
     })
     .await;
+}
+
+#[tokio::test]
+async fn hundreds_of_created_and_dropped_tables_retain_little_memory() {
+    let cluster = Cluster::start_with_options(3, 1, 256, &[]).await;
+    let columns: String = (0..60).map(|index| format!(", field_{index} text")).collect();
+    let create_table = |name: &str| format!("CREATE TABLE {name} (id bigint PRIMARY KEY{columns})");
+    let reader = cluster.connect_client(0).await;
+    query_lines(&reader, &create_table("events")).await;
+    query_lines(&reader, "INSERT INTO events (id) VALUES (10), (20)").await;
+    let sorted_query = "SELECT id FROM events ORDER BY id DESC";
+    query_lines(&reader, sorted_query).await;
+    let initial_mib = read_resident_mib(&cluster);
+
+    let create_and_drop_tables = async |client_index| {
+        let client = cluster.connect_client(0).await;
+        for table_index in 0..20 {
+            let name = format!("staging_{client_index}_{table_index}");
+            query_lines(&client, &create_table(&name)).await;
+            query_lines(&client, &format!("DROP TABLE {name}")).await;
+        }
+    };
+    join_all((0..10).map(create_and_drop_tables)).await;
+
+    wait_until("200 dropped tables retain under 30 MiB", async || {
+        read_resident_mib(&cluster) < initial_mib + 30
+    })
+    .await;
+    assert_eq!(query_lines(&reader, sorted_query).await, ["20", "10"]);
 }
