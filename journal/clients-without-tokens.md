@@ -114,3 +114,10 @@ miss them before the read times out.
   no commit waits for a follower.
 - **An acknowledgement after 0.25 s without a mirror.** That needs a search of the last 2 s which no node has answered for at least 0.7 s, and a
   second probe of all nodes without an answer. The ordinary search ends after the same 0.7 s of silence, so this case is no weaker.
+
+## A new client behind a partial partition
+
+A history at 60,000 rows a second had 8 reads that missed a write, with a notice, although its mirror reached both sides. The writes were at
+a node that had just joined, so presumably the clients were new there. An announcement was relayed only after the first commit, and to two
+nodes in each retry. It now goes through the two nearest nodes that answer: at once to all silent nodes, and after 250 ms to all that
+have not replied. The commit does not wait for the second hop, so a read that overtakes that message still gets only the notice.

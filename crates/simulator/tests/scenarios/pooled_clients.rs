@@ -230,3 +230,25 @@ fn replicas_fetch_the_writes_of_both_sides_through_a_node_that_reaches_both() {
         }
     }
 }
+
+#[test]
+fn all_nodes_that_reach_only_its_mirror_find_the_first_write_of_a_client() {
+    let readers = [1, 2, 4, 5].map(NodeId);
+    for (reader, is_detected) in readers.into_iter().flat_map(|node| [(node, false), (node, true)])
+    {
+        let (mut cluster, mut history) = start_with_failure_detector(6, 1);
+        fetch_token(&mut cluster, reader);
+        cluster
+            .faults
+            .broken_links
+            .extend(readers.iter().flat_map(|&node| [(FIRST, node), (node, FIRST)]));
+        if is_detected {
+            cluster.execute_request(FIRST, Request::AnnounceWriter(get_client(MIRROR))).unwrap();
+        }
+        let commit = write_as_session(&mut cluster, &mut history);
+        // The client's next statement needs this long to reach another region.
+        cluster.run_for(15 * MILLISECOND);
+        let (answer, _) = fetch_token(&mut cluster, reader);
+        assert!(answer.token.vector.contains_commit(commit), "{reader} {is_detected}");
+    }
+}

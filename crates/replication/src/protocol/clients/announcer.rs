@@ -20,7 +20,7 @@ use super::{
     scale_timeout, send_message,
 };
 use crate::protocol::context::Context;
-use crate::protocol::{RequestId, Response};
+use crate::protocol::{Lane, RequestId, Response};
 
 /// Limits the messages for nodes that no relay reaches either, such as a region that is cut off.
 const RELAYS_PER_RETRY: usize = 2;
@@ -58,6 +58,8 @@ pub(super) struct Announcer {
     round_id: u64,
     /// The nodes that have not replied to the latest round.
     uninformed_nodes: BTreeSet<NodeId>,
+    /// When the running round is relayed to the nodes that have not replied.
+    relay_time: Option<Duration>,
     /// The end of the running round, or else the time of the next retry.
     deadline: Duration,
 }
@@ -126,7 +128,14 @@ impl Announcer {
     pub fn advance_rounds(&mut self, context: &mut Context, overdue_nodes: &mut OverdueNodes) {
         while !self.current_round.is_empty() || !self.next_round.is_empty() {
             if self.current_round.is_empty() {
+                let nodes = context.peers.neighbors.iter().copied();
+                let silent_nodes =
+                    nodes.filter(|&node| overdue_nodes.is_silent(context, node)).collect();
+                self.relay_through_mirrors(context, &silent_nodes);
                 self.start_round(context);
+            }
+            if self.relay_time.take_if(|time| context.is_due(*time)).is_some() {
+                self.relay_through_mirrors(context, &self.uninformed_nodes);
             }
             if self.uninformed_nodes.iter().any(|&node| !overdue_nodes.is_silent(context, node)) {
                 if !context.is_due(self.deadline) {
@@ -149,22 +158,33 @@ impl Announcer {
                 self.send_announcement(context, node, self.list_clients());
             }
             let targets =
-                self.uninformed_nodes.iter().sample(&mut context.random, RELAYS_PER_RETRY);
-            targets.into_iter().for_each(|&target| self.relay_announcement(context, target));
+                self.uninformed_nodes.iter().copied().sample(&mut context.random, RELAYS_PER_RETRY);
+            let informed_nodes = context
+                .peers
+                .list_live_neighbors()
+                .filter(|node| !self.uninformed_nodes.contains(node));
+            if let Some(relay) = informed_nodes.choose(&mut context.random) {
+                self.relay_announcement(context, relay, targets);
+            }
         }
     }
 
-    fn relay_announcement(&self, context: &mut Context, target: NodeId) {
-        let informed_nodes = context
-            .peers
-            .list_live_neighbors()
-            .filter(|node| !self.uninformed_nodes.contains(node));
-        if let Some(relay) = informed_nodes.choose(&mut context.random) {
+    /// Announces the clients to `targets` through the nearest other nodes, which are the likely mirrors.
+    /// A node that reaches a mirror must know the client before its first commit is acknowledged.
+    fn relay_through_mirrors(&self, context: &mut Context, targets: &BTreeSet<NodeId>) {
+        let others = context.peers.list_live_neighbors().filter(|node| !targets.contains(node));
+        for relay in others.take(Lane::Live.get_mirror_count()).collect::<Vec<_>>() {
+            self.relay_announcement(context, relay, targets.iter().copied().collect());
+        }
+    }
+
+    fn relay_announcement(&self, context: &mut Context, relay: NodeId, targets: Vec<NodeId>) {
+        if !targets.is_empty() {
             let (writer, clients) = (context.node, self.list_clients().collect());
             send_message(
                 context,
                 relay,
-                ClientMessage::RelayedAnnouncement { writer, target, clients },
+                ClientMessage::RelayedAnnouncement { writer, targets, clients },
             );
         }
     }
@@ -174,6 +194,7 @@ impl Announcer {
         self.current_round = std::mem::take(&mut self.next_round);
         self.round_id = context.generate_id();
         self.deadline = context.now + scale_timeout(context, ANNOUNCEMENT_TIMEOUT);
+        self.relay_time = Some(context.now + scale_timeout(context, REQUEST_TIMEOUT));
         self.awaited_leases = self.leases.list_end_times(context);
         let nodes = context.peers.neighbors.iter().chain(self.awaited_leases.keys());
         for node in nodes.copied().collect::<BTreeSet<_>>() {

@@ -66,9 +66,9 @@ pub enum ClientMessage {
     Announcement { id: u64, clients: Vec<ClientId> },
     /// The sender has recorded the announcement.
     AnnouncementReply { id: u64 },
-    /// `clients` are active at `writer`, whose announcement `target` has not confirmed. Any other
-    /// receiver passes the message on to `target`.
-    RelayedAnnouncement { writer: NodeId, target: NodeId, clients: Vec<ClientId> },
+    /// `clients` are active at `writer`. The receiver passes that on to `targets`, which have not
+    /// confirmed the announcement.
+    RelayedAnnouncement { writer: NodeId, targets: Vec<NodeId>, clients: Vec<ClientId> },
     /// Asks for all clients whose writes the receiver has taken or mirrored, and for a read lease.
     /// With `is_first` the receiver has not answered this boot of the sender.
     DirectoryRequest { id: u64, send_time: Duration, is_first: bool },
@@ -182,10 +182,16 @@ impl Clients {
                 self.directory.add_writers(context, writers);
                 send_message(context, sender, ClientMessage::AnnouncementReply { id });
             }
-            ClientMessage::RelayedAnnouncement { target, .. } if target != context.node => {
-                send_message(context, target, message)
-            }
-            ClientMessage::RelayedAnnouncement { writer, clients, .. } => {
+            ClientMessage::RelayedAnnouncement { writer, mut targets, clients } => {
+                targets.retain(|&target| !context.peers.is_down(target));
+                for target in targets {
+                    let (targets, clients) = (Vec::new(), clients.clone());
+                    send_message(
+                        context,
+                        target,
+                        ClientMessage::RelayedAnnouncement { writer, targets, clients },
+                    );
+                }
                 self.directory
                     .add_writers(context, clients.into_iter().map(|client| (client, writer)));
             }
