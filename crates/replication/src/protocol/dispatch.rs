@@ -299,9 +299,9 @@ impl Protocol {
             Message::Demand { set, origin, after, is_repair }
                 if context.topology.is_member(set, sender) =>
             {
-                self.holders.entry(origin).and_modify(|holder| {
-                    holder.add_demand(context.now, set, sender, after, is_repair)
-                });
+                self.holders
+                    .entry(origin)
+                    .and_modify(|holder| holder.add_demand(context, set, sender, after, is_repair));
                 if is_repair
                     && let Some(mirror) = self.takeovers.choose_mirror(context, origin, after)
                 {
@@ -313,9 +313,9 @@ impl Protocol {
             Message::ForwardedDemand { requester, set, origin, after }
                 if context.topology.is_member(set, requester) =>
             {
-                self.holders.entry(origin).and_modify(|holder| {
-                    holder.add_demand(context.now, set, requester, after, true)
-                });
+                self.holders
+                    .entry(origin)
+                    .and_modify(|holder| holder.add_demand(context, set, requester, after, true));
             }
             Message::DemandReply { set, origin, lane, payload } if is_local(set) => {
                 if lane == Lane::Bulk {

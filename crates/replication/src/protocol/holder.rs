@@ -85,7 +85,7 @@ impl Holder {
     /// so that a backlog crosses a healed link once.
     pub fn add_demand(
         &mut self,
-        now: Duration,
+        context: &Context,
         set: SetId,
         requester: NodeId,
         after: u64,
@@ -93,7 +93,7 @@ impl Holder {
     ) {
         let is_pushing = self.pusher.as_mut().is_some_and(|pusher| match is_repair {
             true => pusher.get_position(set) <= after,
-            false => pusher.expedite_backlog(now, set, after),
+            false => pusher.expedite_backlog(context, set, after),
         });
         if self.held.find_contiguous_end(after) > after && !is_pushing {
             let lane = if is_repair { Lane::Bulk } else { Lane::Live };

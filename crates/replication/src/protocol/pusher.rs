@@ -160,13 +160,14 @@ impl Pusher {
 
     /// Returns whether a working stream is bringing `set` a backlog from sequence `after` on. It then
     /// sends the rest without delay, so that a query's demand need not send it a second time.
-    pub fn expedite_backlog(&mut self, now: Duration, set: SetId, after: u64) -> bool {
+    pub fn expedite_backlog(&mut self, context: &Context, set: SetId, after: u64) -> bool {
         self.last_scan = None;
         let Some(stream) = self.streams.get_mut(&set) else { return false };
-        let is_stuck = matches!(&stream.state, StreamState::Pushing(push) if push.start_time + DEMANDED_PUSH_TIMEOUT <= now);
+        let is_stuck = matches!(&stream.state, StreamState::Pushing(push) if push.start_time + DEMANDED_PUSH_TIMEOUT <= context.now);
         let is_working = stream.is_reconciling
             && stream.failure_count == 0
             && !is_stuck
+            && !stream.is_unreachable(context)
             && stream.position <= Some(after);
         stream.is_demanded |= is_working;
         is_working
@@ -359,7 +360,7 @@ impl Stream {
             }
             self.position = None;
         }
-        if self.replicas.iter().all(|&(node, _)| context.peers.is_down(node)) {
+        if self.is_unreachable(context) {
             (self.unpushed_weight, self.is_reconciling) = (0, true);
             return false;
         }
@@ -367,6 +368,11 @@ impl Stream {
             && (!self.is_reconciling
                 || self.is_demanded
                 || context.is_due(context.get_transfer_time(self.choose_head(context))))
+    }
+
+    /// Returns whether all replicas are down, so that no push starts. They may still have a proxy.
+    fn is_unreachable(&self, context: &Context) -> bool {
+        self.replicas.iter().all(|&(node, _)| context.peers.is_down(node))
     }
 
     /// Returns whether the last push has reached all replicas that are not down.
