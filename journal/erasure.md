@@ -44,3 +44,12 @@ The storage model passed 250 seeds with erasures, and 250 with both erasures and
 with plain faults, layout changes and returning nodes. Its check was wrong in three ways, and storage in none: it did not accept the refusal of a cut
 before an erasure, it did not know that a commit with DDL has seen all earlier ones of its origin, and it ordered writes by their batch's timestamp.
 All failing seeds pass with the corrected check. The history checker runs no `VACUUM`.
+
+## A scrub at a cut that lacks a dependency
+
+In simulator seed 2023203873 a scrub set an intact replica aside. The cut of a scrub is limited to what the requesting
+replica holds. That replica was catching up, and held an erasure but not all commits of its frontier. Both peers held
+them, excluded one more operation, and so agreed on another digest.
+
+Ignoring the deletions outside the cut would not help once a peer has rewritten its files. So no replica computes a digest
+at a cut that lacks the frontier of one of its erasures, or a commit that one of its expiries has seen.

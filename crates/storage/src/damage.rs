@@ -13,7 +13,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use rumordb_types::error::build_corruption_error;
-use rumordb_types::{PartitionId, SqlResult, VersionVector};
+use rumordb_types::{PartitionId, SqlError, SqlResult, SqlState, VersionVector};
 
 use crate::digest::compute_cut_digest;
 use crate::manifest::Manifest;
@@ -127,7 +127,18 @@ impl Storage {
         partition: PartitionId,
         cut: &VersionVector,
     ) -> SqlResult<u128> {
-        compute_cut_digest(&*self.get_replica(partition)?, cut)
+        let replica = self.get_replica(partition)?;
+        // What an erasure or an expiry erases depends on which of its dependencies a replica holds.
+        let mut dependencies = replica.erasures.join_frontiers(cut);
+        replica.list_seen_vectors(cut).for_each(|seen| dependencies.join(seen));
+        if !cut.covers(&self.state.load().seals.select_valid_commits(&dependencies)) {
+            let message = format!(
+                "partition {partition} has no digest at a cut that lacks a dependency of one of \
+                 its erasures or expiries"
+            );
+            return Err(SqlError::new(SqlState::DATA_UNAVAILABLE, message));
+        }
+        compute_cut_digest(&replica, cut)
     }
 
     /// Moves the replica of `partition` to the directory `damaged`, and replaces it by an empty one.

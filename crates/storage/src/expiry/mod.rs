@@ -79,6 +79,14 @@ impl Replica {
         expiries.filter(|expiry| cut.contains_commit(expiry.commit)).cloned().collect_vec()
     }
 
+    /// Iterates over the vectors of the commits that the expiries in `cut` have seen.
+    pub fn list_seen_vectors(&self, cut: &VersionVector) -> impl Iterator<Item = &VersionVector> {
+        let expiries = self.expiries.values().flatten();
+        expiries
+            .filter(|expiry| cut.contains_commit(expiry.commit))
+            .map(|expiry| &expiry.entry.seen)
+    }
+
     /// Returns `table` with what determines its rows at `cut`: the expiries, and if it has any, the
     /// erasures. An operation that one of those erases may have been what kept its key from expiring.
     pub fn add_expiries<'a>(&self, table: &'a Table, cut: &VersionVector) -> Cow<'a, Table> {
