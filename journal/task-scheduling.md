@@ -121,3 +121,22 @@ The last stage holds back 16 MiB and can run again until then. Later, a lost pro
 - A result over 16 MiB fails with 58R01 after a loss if the next attempt does not reproduce the rows that were sent, or
   if their hashes exceeded an eighth of the query memory.
 - The metrics omit attempts that were cancelled or whose node died.
+
+## Failures that took longer than 10 s
+
+History checks of 10 minutes at 60,000 rows/s on saturated 8-core machines had 8 requests that failed with 58R01 after
+10.3 to 16.2 s (measured). Seven were transactions of three queries, which the checker times as a whole. Each failed 4.2
+to 5.7 s after the start of a fault that began while it ran. One was a single query of 10.36 s. Reading the code found
+three waits that can pass the deadline; the logs were not used to tell which of them that query met.
+
+- A node that became unresponsive less than 1.5 s before the deadline got the full timeout of 4 or 8 s. It now gets 1.5 s,
+  if that ends by 9.7 s.
+- The deadline ran on the scheduler's clock, which drops the part of a step above 200 ms. That part now counts towards
+  the deadline, unless the step is a pause of 1 s or more.
+- The dimension cache waited 8 s for another build and 2 s for each call, whatever the deadline.
+
+The probe interval stays: it delays detection by at most 1 s. The history checks were not repeated for this entry.
+
+Simulator seed 1023133371 had a query that did not end. Its replica reached the holder of a log only through a proxy. The
+holder dropped each demand because it expected its own push of the backlog to bring the commits, but it starts no push
+while all replicas of the set are down. It now answers such a demand.

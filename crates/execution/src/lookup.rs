@@ -27,7 +27,7 @@ use crate::suspicion::probe_node;
 const FAILOVER_DELAY: Duration = Duration::from_millis(100);
 
 /// A timer that is later than this shows that the process was paused.
-const PAUSE_THRESHOLD: Duration = Duration::from_secs(1);
+pub(crate) const PAUSE_THRESHOLD: Duration = Duration::from_secs(1);
 
 /// A replica decodes each page once for each request, so large requests cost less for each key. Their
 /// size doubles while they return within [`MAX_GROWING_REQUEST_TIME`].

@@ -27,6 +27,7 @@ pub use self::result::ResultStream;
 use self::result::{HeldResult, ResultPart, SharedSentRows};
 use self::sent_rows::SentRows;
 use crate::exchange::{ExchangeKind, OutputSummary, StageInput};
+use crate::lookup::PAUSE_THRESHOLD;
 use crate::metrics::TaskReport;
 use crate::relay::BatchReply;
 use crate::scheduler::*;
@@ -161,8 +162,11 @@ impl Coordinator {
                 Some(event) = self.events.next() => Some(event),
                 () = tokio::time::sleep(TICK_INTERVAL) => None,
             };
-            now +=
-                std::mem::replace(&mut last_instant, Instant::now()).elapsed().min(MAX_CLOCK_STEP);
+            let step = std::mem::replace(&mut last_instant, Instant::now()).elapsed();
+            now += step.min(MAX_CLOCK_STEP);
+            if step < PAUSE_THRESHOLD {
+                self.scheduler.record_skipped_time(step.saturating_sub(MAX_CLOCK_STEP));
+            }
             while let Some(event) = next_event {
                 if let Some(last_part) = event.and_then(|event| self.handle_event(now, event)) {
                     return last_part;

@@ -31,6 +31,9 @@ const UNAVAILABLE_TIMEOUT: Duration = Duration::from_secs(4);
 const OVERLOAD_TIMEOUT: Duration = Duration::from_secs(8);
 /// The query's deadline does not end a wait that would then be shorter than this.
 const MIN_UNAVAILABLE_TIMEOUT: Duration = Duration::from_millis(1500);
+/// Such a wait ends after that minimum instead, if that is at most this long after the deadline. The
+/// error then still arrives within 10 s.
+const DEADLINE_MARGIN: Duration = Duration::from_millis(1200);
 
 #[derive(Debug)]
 pub(super) struct Liveness {
@@ -77,8 +80,9 @@ impl Liveness {
             let timeout =
                 if state.has_failed_probe { UNAVAILABLE_TIMEOUT } else { OVERLOAD_TIMEOUT };
             state.failed_at.is_some_and(|time| {
+                let end_time = self.deadline.max(time + MIN_UNAVAILABLE_TIMEOUT);
                 now >= time + timeout
-                    || (time + MIN_UNAVAILABLE_TIMEOUT..=now).contains(&self.deadline)
+                    || (now >= end_time && end_time - self.deadline <= DEADLINE_MARGIN)
             })
         })
     }

@@ -180,6 +180,12 @@ impl Scheduler {
         self.liveness.deadline = deadline;
     }
 
+    /// Reports that `duration` has passed without being added to the times of the events. It counts
+    /// towards the deadline, but towards no timeout of a node.
+    pub fn record_skipped_time(&mut self, duration: Duration) {
+        self.liveness.deadline = self.liveness.deadline.saturating_sub(duration);
+    }
+
     /// Gives `nodes` only the tasks that no other node can run.
     pub fn avoid_nodes(&mut self, nodes: impl IntoIterator<Item = NodeId>) {
         self.slow_nodes.extend(nodes);

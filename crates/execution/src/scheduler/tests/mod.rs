@@ -208,6 +208,22 @@ fn lost_replica_set_is_named_within_ten_seconds() {
 }
 
 #[test]
+fn replica_set_that_is_lost_shortly_before_the_deadline_is_named_within_ten_seconds() {
+    let nodes = &Layout::build_uniform(12, 3).partitions[3].replicas;
+    let conditions = [Condition::Killed, Condition::Paused];
+    for (condition, skipped_time) in itertools::iproduct!(conditions, [6000, 7000, 7500]) {
+        let faults = nodes.iter().map(|&node| (0, node, condition)).collect_vec();
+        let skipped_time = Duration::from_millis(skipped_time);
+        let mut simulation = Simulation::new(build_join_stages(12));
+        simulation.scheduler.set_deadline(Duration::from_millis(8500));
+        simulation.scheduler.record_skipped_time(skipped_time);
+        assert!(matches!(simulation.run_query(&faults), Err(QueryFailure::Unavailable { .. })));
+        let age = skipped_time + simulation.now;
+        assert!(age < Duration::from_secs(10), "{condition:?} after {skipped_time:?}: {age:?}");
+    }
+}
+
+#[test]
 fn only_reachable_replica_may_catch_up_after_its_first_refusal() {
     let mut faults = vec![(0, NodeId(3), Condition::Lagging), (3000, NodeId(3), HEALTHY)];
     faults.extend([4, 5].map(|index| (0, NodeId(index), Condition::Killed)));

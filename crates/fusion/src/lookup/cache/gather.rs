@@ -189,7 +189,9 @@ impl RequestSender<'_> {
                 }
             }
         };
-        timeout(CALL_TIMEOUT, race_calls).await.map_err(build_unavailable_error)?
+        let deadline = self.environment.map(|environment| environment.get_read_plan().deadline);
+        let call_timeout = deadline.unwrap_or_default().limit_timeout(CALL_TIMEOUT);
+        timeout(call_timeout, race_calls).await.map_err(build_unavailable_error)?
     }
 
     async fn call_node(self, node: NodeId, role: &Role) -> SqlResult<RowResponse> {

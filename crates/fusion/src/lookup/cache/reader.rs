@@ -159,9 +159,9 @@ impl CacheReader {
         drop(plans);
         let arrival_time = Instant::now();
         let lock = Arc::clone(&self.cache.build_failure_time).lock_owned();
-        let mut failure_time = tokio::time::timeout(BUILD_WAIT_TIMEOUT, lock)
-            .await
-            .map_err(build_unavailable_error)?;
+        let wait_timeout = self.caller.read_plan.deadline.limit_timeout(BUILD_WAIT_TIMEOUT);
+        let mut failure_time =
+            tokio::time::timeout(wait_timeout, lock).await.map_err(build_unavailable_error)?;
         if *failure_time > Some(arrival_time) {
             return Err(build_unavailable_error("the fetch of another query has failed"));
         } else if !self.needs_large_build(wave)? {
