@@ -50,3 +50,18 @@ the tests use them only in unordered statements.
 
 The tests are `volatile.slt`, `guards.slt`, `grouping_sets.slt` and `generator/evaluation_order.rs`. A random query has one right
 answer, so it uses identities, such as: a sample of a query, `EXCEPT ALL` that query, is empty.
+
+## The rewrites for large groupings
+
+The general generator rarely builds the shapes that these rewrites match, and some needed more than 64 partitions. A quarter of the random
+queries now come from a grammar of those shapes, `generator/rewrite_shapes.txt`, and a low `task_row_count` also lowers the merge fan-in.
+
+| fault | found by |
+| --- | --- |
+| A window aggregate with `EXCLUDE` was split into ranges as if it had no frame | reading |
+| `SELECT DISTINCT count(*) OVER ()` of no rows became an aggregate without keys, which has one row | reading |
+| `RANGE '2 days' PRECEDING` over a `TIME` used the days, which PostgreSQL ignores | the grammar |
+| The first groups of a left join were refused with `0A000` | both |
+
+Two possible faults were closed without a reproduction: a rank limit could reach a second reader of its window, and the removal of a nested
+aggregate could separate 0 from -0. Afterwards 5,799 queries of the grammar agreed with PostgreSQL, on 1 and 7 nodes.
