@@ -19,6 +19,9 @@ use super::frontier::Frontier;
 
 const RESEND_INTERVAL: Duration = Duration::from_millis(500);
 const SAMPLE_SIZE: usize = 32;
+/// The most questions in one [`RESEND_INTERVAL`]. Each reply carries a whole frontier, and in an
+/// overloaded cluster the stalls of all nodes keep ending, so that every node would ask every other.
+const MAX_QUESTION_COUNT: u32 = 32;
 const PAUSE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 /// A node whose last check for a pause is older than this was paused. A shorter pause adds to the time
@@ -39,6 +42,8 @@ struct ReturnedNode {
     /// event, so it must not pass over a whole vector.
     awaited_commit: Option<CommitId>,
     question_time: Duration,
+    /// When it was last asked, or else added. The node that has waited longest is asked first.
+    queue_time: Duration,
 }
 
 impl ReturnedNode {
@@ -60,6 +65,8 @@ pub(super) struct Returns {
     /// The nodes whose publication was overdue at the last check.
     stalled_nodes: BTreeSet<NodeId>,
     send_time: Duration,
+    /// No question is sent before this time, even if it is expedited.
+    rate_limit_time: Duration,
     last_pause_check_time: Duration,
 }
 
@@ -102,7 +109,7 @@ impl Returns {
 
     pub fn add_node(&mut self, context: &mut Context, node: NodeId) {
         context.peers.set_returning(node, true);
-        self.nodes.insert(node, ReturnedNode::default());
+        self.nodes.insert(node, ReturnedNode { queue_time: context.now, ..Default::default() });
         self.expedite_questions();
     }
 
@@ -126,6 +133,7 @@ impl Returns {
         *known = ReturnedNode {
             commits: Some(commits),
             awaited_commit: None,
+            queue_time: context.now,
             question_time: context.now + REFRESH_INTERVAL,
         };
     }
@@ -144,11 +152,17 @@ impl Returns {
             context.peers.set_returning(node, !is_finished);
             !is_finished
         });
-        let due_nodes = self.nodes.iter().filter(|(_, known)| context.is_due(known.question_time));
-        let due_nodes: Vec<_> = due_nodes.map(|(&node, _)| node).collect();
-        if !due_nodes.is_empty() && context.is_due(self.send_time) {
+        let due_nodes =
+            self.nodes.iter_mut().filter(|(_, known)| context.is_due(known.question_time));
+        let mut due_nodes: Vec<_> = due_nodes.collect();
+        if !due_nodes.is_empty() && context.is_due(self.send_time.max(self.rate_limit_time)) {
+            due_nodes.sort_by_key(|(_, known)| known.queue_time);
+            due_nodes.truncate(MAX_QUESTION_COUNT as usize);
             self.send_time = context.start_timer(RESEND_INTERVAL);
-            for node in due_nodes {
+            self.rate_limit_time =
+                context.now + RESEND_INTERVAL * due_nodes.len() as u32 / MAX_QUESTION_COUNT;
+            for (&node, known) in due_nodes {
+                known.queue_time = context.now;
                 context.send_control_message(node, Message::LastCommitsQuestion);
             }
         }
