@@ -43,15 +43,25 @@ pub(super) fn check_sessions(
 /// Returns each operation, with its cut if it is a query or a write that has certainly read rows.
 ///
 /// A write whose read has failed has a notice, and reports the cut of its session's previous read.
+/// That read may itself have failed, and then the history lacks its cut.
 pub(super) fn list_read_cuts(
     history: &History,
 ) -> impl Iterator<Item = (&Operation, Option<&Cut>)> {
     let mut last_cuts = HashMap::new();
     history.operations.iter().map(move |operation| {
+        if matches!(operation.outcome, Outcome::Failed { .. }) {
+            last_cuts.insert(operation.get_session(), None);
+        }
         let cut = operation.get_cut().filter(|&cut| {
-            let last_cut = last_cuts.insert(operation.get_session(), cut);
+            let last_cut = last_cuts.insert(operation.get_session(), Some(cut));
             operation.get_write().is_none_or(|write| {
-                let is_new = last_cut.is_none_or(|last| last.find_missing_commit(cut).is_some());
+                let is_new = match last_cut {
+                    Some(Some(last)) => last.find_missing_commit(cut).is_some(),
+                    Some(None) => {
+                        !operation.notices.iter().any(|notice| notice.contains("without reading"))
+                    }
+                    None => true,
+                };
                 write.reads_rows() && (operation.notices.is_empty() || is_new)
             })
         });

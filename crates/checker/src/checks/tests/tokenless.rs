@@ -85,3 +85,22 @@ fn finds_omitted_write_after_a_short_stall_an_earlier_pause_or_an_unrelated_faul
         });
     }
 }
+
+#[test]
+fn write_without_a_read_does_not_use_the_cut_of_a_failed_query() {
+    assert_planted(&[ReadYourWrites], |history, is_bad| {
+        add_fault(history, FaultKind::Kill, &[0, 1, 2]);
+        let message =
+            "no reachable replica can read partition 0 (nodes n0, n1, n2) of table \"lines\"";
+        add_scan(history, SECOND_CONNECTION, [0, 0], &[]).outcome =
+            Outcome::Failed { code: "58R01".into(), message: message.into() };
+        add_basket(history, FIRST_CONNECTION, 0, 1);
+        add_register_write(history, SECOND_CONNECTION, 0, 1, RegisterAction::Delete, [0, 0]);
+        let notice = if is_bad {
+            OMISSION_NOTICE
+        } else {
+            "the write is accepted without reading the current row"
+        };
+        history.operations.last_mut().unwrap().notices = vec![notice.into()];
+    });
+}
