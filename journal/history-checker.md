@@ -481,3 +481,9 @@ Compilers and the test suite ran on the same machine.
   client's token ([the fix](clients-without-tokens.md#a-node-that-has-lost-its-disk)).
 - **AQ, fixed (`QueryAvailability`, once).** 0.3 s into a partial partition, a pool's join at n1, which reached both sides, failed after 6 s
   because n3 lacked a commit of n4. n4 held the partition too. The record was not kept; [a scenario](clients-without-tokens.md#a-partial-partition) shows the probable cause.
+
+## A write after a failed query
+
+Two runs on separate machines each reported one `UPDATE` or upsert whose cut lacked its pool's write. Both writes had been accepted without a
+read, with that notice, and followed a query that had failed with `58R01`. Their reported cut was thus presumably that query's, which the record
+lacks, so the checker took it for a new read. It now ignores the cut of a write that has this notice and follows a failed request.

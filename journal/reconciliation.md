@@ -126,3 +126,16 @@ last row is the like-for-like comparison. I did not find out why that row reconc
 
 For the second cause, queries avoid a region while more than a twentieth of its nodes, rounded up, have a backlog. That needs more than six
 nodes, and its gain was not measured. Thread priorities and compaction are unchanged.
+
+## Questions to returned nodes under overload
+
+On 300 machines, a node died just before a region cut with 660,000 rows a second. The cluster did not finish reconciling. Two minutes after the
+writes had stopped, a node still sent 4,400 control messages and 16 MB a second, and its profile was mostly the encoding and merging of frontiers.
+
+By reading, these were the questions for a returned node's last commits. A node is asked after each outage or stall, and each reply carries a whole
+frontier. All open questions were repeated every 500 ms, and again whenever one more node returned. Overload delays the replies and causes more
+stalls, so it sustains itself. A node now sends at most 64 such questions a second, and first to the nodes that have waited longest. After the
+return of 200 nodes, the notices last up to 3 s longer (computed). The simulator cannot reproduce the overload, since processors cost no virtual time.
+
+A second cost of that run remains. A replica whose peers lack a commit demands it from the log, and the log's node decodes up to 8 MiB of whole
+commits to serve one replica set, which has a hundredth of their rows.

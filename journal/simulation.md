@@ -174,3 +174,13 @@ the trace is the evidence, and not that the seed now passes.
 | 1023100632 | A damaged log had lost 16 of a node's own commits, 13 s old. Once its peers reported them, the notice about its disk ended, and the omission counted as ordinary staleness for 2 s. | The node names itself until its cut has all its forgotten commits. |
 | 23123177 | A node lost its disk, and the mirror of its last commit could not publish it. The notice named only the mirror's region. | A node also reports a stall while its forgotten commits are unpublished. |
 | 2023110630 | A node acknowledged a write in isolation, a second after its removal as dead. The members' notice ended with the removal. | The check was relaxed. It had excused only such a node's unmirrored writes from before the request. A notice for later ones could never end, and the guarantees now say so. |
+
+## Further seeds of that sweep
+
+A change of the protocol changes the course of a seed, so a seed that passes afterwards is weak evidence.
+
+| seed | cause | change |
+| --- | --- | --- |
+| 23125733, 23183850, 2023142493 | A missing notice for a commit of a lost or damaged disk, probably as in 23123177 | They pass with that fix. For the 2 s until the node reports its stall, a notice can still name only the mirror's region. |
+| 1023191978 | In an idle cluster, a second drain took 11 s to reach the node that the simulated operator asks. So the operator added no node, and the drain rightly waited for a third copy. | The operator asks all nodes. |
+| 2023116075 | A commit whose fsync had failed was only at a mirror, which was removed as dead. Its origin was sealed, and the mirror's return then imported the void commit into a member's log, as documented. | None. The check does not know that a log can gain a commit after its seal, and can report this again. |
