@@ -45,6 +45,9 @@ Measured, on a shared machine with 32 cores; runs 6 and 9 and half of run 8 on m
 | 10 | 100,000 | 1 | 0 |
 | 11 | 102,500 | 1 | 0 |
 | 12 | 105,000 | 0 | 0 |
+| 13 | 108,000 | 7 | 1 missing error, which is documented |
+
+Run 13, of 7e36f50 on machines with 8 cores, found two errors in planning, which are fixed, and four documented refusals.
 
 Run 4 added NaN, infinities and subqueries in `HAVING`. 33% of its results were empty. Of 15,974 sampled plans, 19% had a
 fused scan, 5% a fused lookup, 41% a hash shuffle, 34% a broadcast, 20% a semi-join, 31% a combiner and 8% heavy

@@ -487,3 +487,21 @@ Compilers and the test suite ran on the same machine.
 Two runs on separate machines each reported one `UPDATE` or upsert whose cut lacked its pool's write. Both writes had been accepted without a
 read, with that notice, and followed a query that had failed with `58R01`. Their reported cut was thus presumably that query's, which the record
 lacks, so the checker took it for a new read. It now ignores the cut of a write that has this notice and follows a failed request.
+
+## Twelve runs on machines with 8 cores
+
+Commit 7e36f50 ran seeds 4321 to 4332 for 10 minutes each. The machines were saturated, at 43,000 to 62,000 rows a second. No run lost a write
+or had an inexact answer. Six runs held every promise.
+
+| violation | what followed |
+| --- | --- |
+| `58R01` after 10.3 to 16 s instead of within 10 s, in four runs | Most were transactions of three queries, which the checker times as a whole. By reading, one statement could also exceed the deadline (053d3b6). The runs were not repeated. |
+| `ReadYourWrites`, with a notice, in four runs | Two are the fault of the check above. One was an announcement that was relayed too late behind a partial partition (inferred, and fixed). The fourth looks like the first two, which is not confirmed. |
+
+Commit 6551fee then ran seeds 5336 to 5347 for 6 minutes each, at 44,000 to 65,000 rows a second. Ten runs held every promise. The records were not kept.
+
+- **AR, open (seed 5336; `ReadYourWrites` once, and `WriteOrder` 71 times).** A partial partition separated n5 from n0, n1, n2, n4 and n6, while n3
+  reached both sides. 77 ms into it, a pool began a basket at n5, which was acknowledged after 314 ms. 1.4 s later, the same client's `UPDATE` at n6 took
+  186 ms, and its cut lacked the basket. It had the notices that name n5. The cause is unknown.
+- **AS, open (seed 5337; `NamedFailures` twice).** Two transactions of three queries failed with `58R01` after 12.2 and 14.5 s. The record has no time for each statement,
+  so it does not show whether one of them exceeded 10 s.

@@ -137,5 +137,9 @@ frontier. All open questions were repeated every 500 ms, and again whenever one 
 stalls, so it sustains itself. A node now sends at most 64 such questions a second, and first to the nodes that have waited longest. After the
 return of 200 nodes, the notices last up to 3 s longer (computed). The simulator cannot reproduce the overload, since processors cost no virtual time.
 
-A second cost of that run remains. A replica whose peers lack a commit demands it from the log, and the log's node decodes up to 8 MiB of whole
+The cut was repeated with that limit, and with two dead machines. No query failed, every replica covered all commits 68 s after the heal, and the digests
+then converged. Two sampled nodes sent 52 and 148 control messages a second while they reconciled. Three queries in the region that had been cut off took 10 to 15 s,
+which was not profiled. The limit has no directed test.
+
+A second cost of the first run remains. A replica whose peers lack a commit demands it from the log, and the log's node decodes up to 8 MiB of whole
 commits to serve one replica set, which has a hundredth of their rows.

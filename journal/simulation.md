@@ -42,8 +42,13 @@ awaited, or that a query fails only with a reason while faults last. Scenarios a
 | 5107eef | 23,000 | 2 |
 | c802da4 | 100,800, of which 16,800 with layout changes | 3 |
 | b21720a | 18,000, of which 6,000 with layout changes | 0 |
+| 7e36f50 | 100,500 | 13 |
+| 6551fee | 7,200, of which 4,800 with layout changes | 1 |
 
-The three failures on c802da4 concerned notices, and are fixed. No sweep of that size has followed.
+The three failures on c802da4 concerned notices, and are fixed.
+
+The failure on 6551fee is open. In seed 1031001255, node 4 lacks a commit of node 1 that is 12 s old and only in node 2's log. Its notices name
+the regions r0 and r2 as reconciling, but not the writer's region.
 
 The sweep of cb3a70d had 2,165,084 faults, 18,219,450 acknowledged commits, 6,234,429 checked scans with 5,541,771 retried tasks,
 131,084 power losses inside a job and 5,432 sealed origins.

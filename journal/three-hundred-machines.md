@@ -130,3 +130,25 @@ What failed:
   phrasings directly, whose new columns the caches may still have been fetching. Not profiled.
 
 Not measured: one query in 18 s, a change of 10% of the prices, and the replacement of a machine.
+
+## Shared scans and fewer messages
+
+One cluster ran 7e36f50, fdb6bb5 and 91900df. [The performance page](../docs/performance.md#300-machines) has the tables, and
+[shared-scans.md](shared-scans.md) the changes. The median fell from 0.74 to 0.34 s, but on other machines, and no change was measured alone at this
+size. On the same machines, fdb6bb5 had medians of 1.28 to 1.59 s.
+
+A main query used 27 s of CPU and shipped 5 to 9 MB. The roofline is those 27 s over 600 cores plus one round trip of 30 ms: 0.075 s.
+A backlog of queries now drains: five a second had a maximum of 4.5 s, and cold caches recovered within 12 s.
+
+What failed:
+
+- **The first region cut did not converge.** A machine had died 10 s before it. Queries of the majority took up to 53 s and then failed, and only a
+  restart of all nodes ended the overload. [reconciliation.md](reconciliation.md#questions-to-returned-nodes-under-overload) has the cause and the second run.
+  The dead machine's record of its commits was lost, so no later answer could be recomputed.
+- **Restarts.** The first queries took 4 to 5 s in one run. In the other, which began about 15 s after the nodes, with two machines dead, they took 20 to
+  31 s, with up to 213 retried tasks for a query. One failed, at a node to which 26 peers had not answered yet. That run was also the first with the limit on
+  questions to returned nodes, so a regression is not excluded.
+- **A change of 10% of the prices** slowed the main query from about 8 s after the commit until the run ended, 24 s later. Not profiled.
+- **Large groupings.** Six of 20 new ones timed out at 15 s. Neither they nor the phrasings were compared with a second strategy.
+
+Not measured: the forced shuffle's skew, the idle cost, the growth from 12 machines, and the history checker on 30 machines.
