@@ -6,7 +6,8 @@ use std::sync::Arc;
 use arrow::array::RecordBatch;
 use arrow::util::display::array_value_to_string;
 use datafusion::catalog::{
-    CatalogProvider, MemoryCatalogProvider, MemorySchemaProvider, SchemaProvider, TableProvider,
+    CatalogProvider, MemoryCatalogProvider, MemoryCatalogProviderList, MemorySchemaProvider,
+    SchemaProvider, TableProvider,
 };
 use datafusion::common::TableReference;
 use datafusion::datasource::MemTable;
@@ -150,6 +151,8 @@ impl Fixture {
 async fn build_plan(sql: &str, tables: &Providers) -> SqlResult<LogicalPlan> {
     if sql.contains(DATAFUSION_MARKER) {
         let context = SessionContext::new_with_state(build_session_state());
+        // The states of all tests share one list of catalogs, in which they would replace the tables.
+        context.register_catalog_list(Arc::new(MemoryCatalogProviderList::new()));
         context.register_catalog("datafusion", Arc::new(build_catalog(tables)));
         return context.state().create_logical_plan(sql).await.map_err(convert_error);
     }
