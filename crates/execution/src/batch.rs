@@ -7,11 +7,12 @@ use arrow::compute::concat;
 use arrow::datatypes::SchemaRef;
 use datafusion::execution::memory_pool::MemoryReservation;
 use datafusion::execution::{SendableRecordBatchStream, TryEmitter};
+use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use futures::stream::{self, BoxStream};
-use futures::{StreamExt, TryStreamExt};
+use futures::{Stream, StreamExt, TryStreamExt};
 use itertools::Itertools;
 use rumordb_kernels::take_array;
-use rumordb_sql::convert_error;
+use rumordb_sql::{convert_error, wrap_error};
 use rumordb_types::{SqlError, SqlResult, SqlState};
 
 /// The rows that an operator emits at once.
@@ -51,6 +52,14 @@ pub fn convert_stream(
     batches: datafusion::common::Result<SendableRecordBatchStream>,
 ) -> SqlResult<BatchStream> {
     Ok(batches.map_err(convert_error)?.map_err(convert_error).boxed())
+}
+
+/// Converts `batches` to DataFusion's stream: the inverse of `convert_stream`.
+pub fn wrap_stream(
+    schema: SchemaRef,
+    batches: impl Stream<Item = SqlResult<RecordBatch>> + Send + 'static,
+) -> SendableRecordBatchStream {
+    Box::pin(RecordBatchStreamAdapter::new(schema, batches.map_err(wrap_error)))
 }
 
 pub async fn emit_stream(mut batches: BatchStream, emitter: &mut BatchEmitter) -> SqlResult<()> {

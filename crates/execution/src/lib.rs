@@ -39,7 +39,7 @@ mod task;
 mod window;
 
 pub use admission::ProcessMemory;
-pub use batch::build_batch;
+pub use batch::{build_batch, wrap_stream};
 pub use batch_size::evaluate_expression;
 pub use coordinator::ResultStream;
 pub use environment::TaskEnvironment;

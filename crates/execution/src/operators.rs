@@ -10,16 +10,14 @@ use datafusion::common::Result;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
 use datafusion::physical_plan::execution_plan::replace_children_if_necessary;
-use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion::physical_plan::{
     DisplayAs, DisplayFormatType, ExecutionPlan, PhysicalExpr, PlanProperties,
 };
-use futures::TryStreamExt;
 use parking_lot::Mutex;
 use rumordb_sql::{convert_error, wrap_error};
 use rumordb_types::{SqlError, SqlResult};
 
-use crate::batch::{BatchStream, convert_stream};
+use crate::batch::{BatchStream, convert_stream, wrap_stream};
 use crate::batch_size::SliceExec;
 use crate::join::JoinExec;
 use crate::{KeyFilterExec, TaskEnvironment, aggregate, sort, window, yield_periodically};
@@ -138,6 +136,6 @@ impl ExecutionPlan for OperatorExec {
     ) -> Result<SendableRecordBatchStream> {
         let input = OperatorInput { plan: self.input.clone(), partition, context };
         let batches = yield_periodically((self.operator)(input).map_err(wrap_error)?);
-        Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), batches.map_err(wrap_error))))
+        Ok(wrap_stream(self.schema(), batches))
     }
 }

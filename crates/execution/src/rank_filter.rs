@@ -12,7 +12,6 @@ use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
 use datafusion::execution::{SendableRecordBatchStream, TaskContext, async_try_stream};
 use datafusion::physical_expr::{LexOrdering, PhysicalSortExpr};
-use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion::physical_plan::{
     DisplayAs, DisplayFormatType, ExecutionPlan, PhysicalExpr, PlanProperties,
 };
@@ -101,8 +100,7 @@ impl ExecutionPlan for RankFilterExec {
         }
         let batches =
             filter.filter_stream(convert_stream(Ok(input)).map_err(wrap_error)?, &context);
-        let batches = yield_periodically(batches).map_err(wrap_error);
-        Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), batches)))
+        Ok(wrap_stream(self.schema(), yield_periodically(batches)))
     }
 }
 

@@ -11,7 +11,6 @@ use datafusion::common::{Result, not_impl_err};
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
 use datafusion::physical_expr::EquivalenceProperties;
 use datafusion::physical_plan::execution_plan::{Boundedness, EmissionType};
-use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion::physical_plan::{
     DisplayAs, DisplayFormatType, ExecutionPlan, Partitioning, PhysicalExpr, PlanProperties,
 };
@@ -19,7 +18,7 @@ use datafusion_proto::physical_plan::{PhysicalExtensionCodec, PhysicalProtoConve
 use futures::channel::mpsc;
 use futures::{FutureExt, SinkExt, StreamExt, stream};
 use parking_lot::Mutex;
-use rumordb_execution::TaskEnvironment;
+use rumordb_execution::{TaskEnvironment, wrap_stream};
 use rumordb_segment::VECTOR_SIZE;
 use rumordb_sql::wrap_error;
 use rumordb_types::{SqlError, SqlResult};
@@ -133,8 +132,7 @@ impl ExecutionPlan for FusedScanExec {
         };
         // Polling the stream runs the worker, which pauses while its last batch is not consumed.
         let failure = worker.into_stream().filter_map(async |result| result.err().map(Err));
-        let results = stream::select(batches, failure).map(|result| result.map_err(wrap_error));
-        Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), results)))
+        Ok(wrap_stream(self.schema(), stream::select(batches, failure)))
     }
 }
 

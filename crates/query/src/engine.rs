@@ -6,14 +6,13 @@ use std::sync::Arc;
 use chrono::{DateTime, Utc};
 use datafusion::execution::SendableRecordBatchStream;
 use datafusion::logical_expr::LogicalPlan;
-use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use futures::TryStreamExt;
-use rumordb_execution::{Executor, ExecutorOptions, TableOverlay};
+use rumordb_execution::{Executor, ExecutorOptions, TableOverlay, wrap_stream};
 use rumordb_fusion::{
     FusionCodec, SharingPolicy, start_dimension_cache, start_lookup_service, start_scan_sharing,
 };
 use rumordb_replication::{ReadDeadline, ReadPlan, Replication};
-use rumordb_sql::{convert_error, wrap_error};
+use rumordb_sql::convert_error;
 use rumordb_types::{Cut, SqlError, SqlResult, TableId};
 use tokio_util::sync::CancellationToken;
 
@@ -118,7 +117,7 @@ impl QueryEngine {
                 while rows.try_next().await?.is_some() {}
                 build_explanation(&stages, metrics.last(), &layout)?
             } else {
-                Box::pin(RecordBatchStreamAdapter::new(rows.get_schema(), rows.map_err(wrap_error)))
+                wrap_stream(rows.get_schema(), rows)
             }
         };
         Ok(QueryOutput { stream, cut, notices, usage: QueryUsage::new(&layout, metrics) })

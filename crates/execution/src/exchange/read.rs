@@ -13,7 +13,6 @@ use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
 use datafusion::physical_expr::{EquivalenceProperties, LexOrdering};
 use datafusion::physical_plan::execution_plan::{Boundedness, EmissionType, SchedulingType};
-use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion::physical_plan::{
     DisplayAs, DisplayFormatType, ExecutionPlan, Partitioning, PhysicalExpr, PlanProperties,
 };
@@ -27,6 +26,7 @@ use rumordb_types::{NodeId, SqlError, SqlResult, SqlState};
 use super::encoding::{MAX_CHUNK_ROW_COUNT, decode_batch};
 use super::fetch::{FetchError, FetchRequest, Page, fetch_page};
 use super::{Chunk, ExchangeKind, PAGE_SIZE, Source, StageInput};
+use crate::batch::wrap_stream;
 use crate::runtime::yield_periodically;
 use crate::{SelfJoinInput, StageIndex, TaskEnvironment};
 
@@ -133,8 +133,7 @@ impl ExecutionPlan for ExchangeReadExec {
         let partition_count = self.properties.partitioning.partition_count();
         let pages =
             read_pages(&environment, input, partition, partition_count, self.self_join_input);
-        let batches = yield_periodically(decode_pages(pages, self.schema())).map_err(wrap_error);
-        Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), batches)))
+        Ok(wrap_stream(self.schema(), yield_periodically(decode_pages(pages, self.schema()))))
     }
 }
 

@@ -19,19 +19,18 @@ use datafusion::physical_plan::joins::utils::{ColumnIndex, JoinFilter, build_joi
 use datafusion::physical_plan::joins::{
     CrossJoinExec, HashJoinExec, NestedLoopJoinExec, PartitionMode,
 };
-use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion::physical_plan::{
     DisplayAs, DisplayFormatType, ExecutionPlan, ExecutionPlanProperties, PhysicalExpr,
     PlanProperties, execute_stream,
 };
 use futures::future::{BoxFuture, Shared};
-use futures::{FutureExt, TryFutureExt, TryStreamExt};
-use rumordb_sql::{convert_error, wrap_error};
+use futures::{FutureExt, TryFutureExt};
+use rumordb_sql::convert_error;
 use rumordb_types::SqlResult;
 
 use self::build::{BuildRows, BuildSide, JoinContext};
 use crate::TaskEnvironment;
-use crate::batch::convert_stream;
+use crate::batch::{convert_stream, wrap_stream};
 use crate::key_filter::{SharedKeySet, attach_to_scans, find_key_column};
 
 /// The indices of DataFusion's left and right input.
@@ -252,7 +251,6 @@ impl ExecutionPlan for JoinExec {
             let build_side = build_side.await?;
             Ok(build_side.join_stream(convert_stream(probe_input.execute(partition, context))?))
         };
-        let batches = output.try_flatten_stream().map_err(wrap_error);
-        Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), batches)))
+        Ok(wrap_stream(self.schema(), output.try_flatten_stream()))
     }
 }

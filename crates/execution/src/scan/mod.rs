@@ -19,14 +19,12 @@ use datafusion::physical_expr::EquivalenceProperties;
 use datafusion::physical_plan::execution_plan::{
     Boundedness, EmissionType, SchedulingType, apply_expression_roots,
 };
-use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion::physical_plan::{
     DisplayAs, DisplayFormatType, ExecutionPlan, Partitioning, PhysicalExpr, PlanProperties,
 };
+use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
-use futures::{FutureExt, TryStreamExt};
 use itertools::Itertools;
-use rumordb_sql::wrap_error;
 use rumordb_types::{SqlResult, TableSchema};
 
 use self::filter::Filter;
@@ -36,6 +34,7 @@ pub use self::pruning::ScanPruner;
 use self::reader::ScanProgram;
 use self::work::ScanWork;
 use crate::TaskEnvironment;
+use crate::batch::wrap_stream;
 use crate::key_filter::SharedKeySet;
 
 /// Reads a stored table at the query's cut: the task's partition, or all of a replicated table.
@@ -207,6 +206,6 @@ impl ExecutionPlan for TableScanExec {
         let batches = async_try_stream(move |emitter| async move {
             work.await?.run_thread(partition, &program, environment, emitter).await
         });
-        Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), batches.map_err(wrap_error))))
+        Ok(wrap_stream(self.schema(), batches))
     }
 }

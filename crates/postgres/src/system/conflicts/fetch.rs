@@ -11,11 +11,10 @@ use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
 use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
-use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion::physical_plan::streaming::PartitionStream;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, stream};
+use rumordb_execution::wrap_stream;
 use rumordb_replication::{ReadPlan, Replication};
-use rumordb_sql::wrap_error;
 use rumordb_types::{NodeId, PartitionId, SqlResult};
 
 use super::{Page, PageRequest, Selection};
@@ -86,7 +85,7 @@ impl PartitionStream for ConflictScan {
             .flat_map_unordered(search_count, move |reader| {
                 stream::try_unfold(Some(reader), read_batch).boxed()
             });
-        Box::pin(RecordBatchStreamAdapter::new(self.schema.clone(), batches.map_err(wrap_error)))
+        wrap_stream(self.schema.clone(), batches)
     }
 }
 
