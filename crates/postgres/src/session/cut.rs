@@ -22,6 +22,8 @@ use crate::plan::build_undefined_table_error;
 #[derive(Default)]
 pub(super) struct Freshness {
     has_fetched_in_statement: bool,
+    /// The notices with which the transaction's cut was chosen. They apply to all its reads.
+    cut_notices: Vec<String>,
     /// Announces the client in the background when the session starts, and then holds its lease.
     announcement: Option<AbortOnDropHandle<Option<WriterLease>>>,
     /// It exists from the first commit of the session on.
@@ -100,7 +102,7 @@ impl Session {
         let replication = &self.node.replication;
         let plan = match &self.transaction.cut {
             Some(cut) => self.build_fixed_read_plan(cut),
-            None if kind == ReadKind::BeforeWrite => replication.choose_stable_cut(&self.token),
+            None if kind == ReadKind::BeforeWrite => replication.choose_lookup_cut(&self.token),
             None => replication.choose_cut(&self.token).await?,
         };
         Ok(ReadPlan { deadline: self.freshness.deadline, ..plan })
@@ -108,13 +110,21 @@ impl Session {
 
     /// Returns the plan that reads exactly `cut`.
     pub(super) fn build_fixed_read_plan(&self, cut: &Cut) -> ReadPlan {
-        let plan = self.node.replication.choose_stable_cut(cut);
+        let plan = self.node.replication.choose_lookup_cut(cut);
         ReadPlan { cut: cut.clone(), deadline: self.freshness.deadline, ..plan }
     }
 
     /// Records that the transaction has read `cut`.
-    pub(super) fn record_read(&mut self, cut: Cut, notices: Vec<String>) {
-        notices.into_iter().for_each(|message| self.add_notice(message));
+    pub(super) fn record_read(&mut self, cut: Cut, mut notices: Vec<String>) {
+        match self.transaction.cut {
+            Some(_) => notices.extend_from_slice(&self.freshness.cut_notices),
+            None => self.freshness.cut_notices.clone_from(&notices),
+        }
+        for message in notices {
+            if self.notices.iter().all(|notice| notice.message != message) {
+                self.add_notice(message);
+            }
+        }
         self.join_token(&cut);
         self.last_cut = Some(cut.vector.clone());
         self.transaction.cut = Some(cut);

@@ -236,7 +236,10 @@ impl Session {
     ) -> SqlResult<SqlResult<Vec<Option<Row>>>> {
         self.refresh_token(ReadKind::BeforeWrite, std::slice::from_ref(table)).await?;
         let start_time = Instant::now();
-        let rows = self.read_keys(table, keys, ReadKind::BeforeWrite).await;
+        let rows = match self.read_keys(table, keys, ReadKind::BeforeWrite).await {
+            Err(error) if error.state != SqlState::DATA_UNAVAILABLE => return Err(error),
+            rows => rows,
+        };
         let error = rows.as_ref().err().filter(|_| start_time.elapsed() > LATE_READ_TIME);
         self.transaction.read_failure = error.map(|error| (error.clone(), Instant::now()));
         Ok(rows)

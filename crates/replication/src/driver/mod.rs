@@ -180,9 +180,19 @@ impl Replication {
             .with_hint("Connect to another node."))
     }
 
-    /// Chooses the cut of the read that precedes a write by key: `token` joined with the stable
-    /// frontier, and the nearest replicas first. It never waits. While this node is starting or
-    /// recovering, its stable frontier may be outdated, so the plan has no replicas.
+    /// Chooses the same cut and notices without waiting, for the read that precedes a write by key.
+    /// While this node is starting or recovering, its frontier may be outdated, so the plan has no
+    /// replicas. A leaving node keeps them for the statements that it has begun.
+    pub fn choose_lookup_cut(&self, token: &Cut) -> ReadPlan {
+        let view = self.view.load();
+        let mut plan = view.choose_cut(token, self.clock.get_unix_microseconds());
+        let is_recovering = !view.is_ready() && view.check_serving().is_ok();
+        plan.replicas.iter_mut().filter(|_| is_recovering).for_each(Vec::clear);
+        plan
+    }
+
+    /// Returns `token` joined with the stable frontier, and the nearest replicas first. That frontier
+    /// does not advance while any node lags, so no statement may read it in place of a query's cut.
     pub fn choose_stable_cut(&self, token: &Cut) -> ReadPlan {
         self.view.load().choose_stable_cut(token)
     }
