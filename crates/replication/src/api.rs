@@ -122,6 +122,9 @@ pub struct ClientToken {
     pub token: Cut,
     /// The nodes that are down, did not answer before the deadline, or may have an old disk.
     pub unanswered_nodes: Vec<NodeId>,
+    /// Those of them at which the client is known to write, and whose mirror may not have answered
+    /// either. `token` may then lack a write with two copies, so no read may use it.
+    pub silent_writers: Vec<NodeId>,
 }
 
 /// The state of a node, as this node knows it.

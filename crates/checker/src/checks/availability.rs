@@ -15,6 +15,8 @@ use crate::history::{
 
 const ADMIN_SHUTDOWN: &str = "57P01";
 const CANNOT_CONNECT_NOW: &str = "57P03";
+/// The advice in the error of a client without a token whose writes are unreachable.
+const TOKEN_ADVICE: &str = "SET rumordb.session_token = ''";
 
 /// The faults during an operation and shortly before it.
 struct FaultContext<'a> {
@@ -165,12 +167,28 @@ impl FaultContext<'_> {
         if !runs_query {
             return Some(Promise::WriteAvailability);
         }
+        if code == DATA_UNAVAILABLE && message.contains(TOKEN_ADVICE) {
+            return match self.names_silent_writer(message) {
+                true => is_late.then_some(Promise::NamedFailures),
+                false => Some(Promise::QueryAvailability),
+            };
+        }
         if code == DATA_UNAVAILABLE && !self.may_lack_data() {
             Some(Promise::QueryAvailability)
         } else {
             (code != DATA_UNAVAILABLE || is_late || !self.names_missing_data(message))
                 .then_some(Promise::NamedFailures)
         }
+    }
+
+    /// Returns whether `message` names an unreachable node at which the client, which has no token, has
+    /// written, and a second node, which may be its mirror, is unreachable too.
+    fn names_silent_writer(&self, message: &str) -> bool {
+        let unreachable = self.list_unreachable_nodes();
+        let is_silent = |node: &usize| {
+            unreachable.contains(node) && contains_word(message, &self.history.nodes[*node].name)
+        };
+        unreachable.len() > 1 && self.requirements.writer_nodes.iter().any(is_silent)
     }
 
     /// Returns whether a partition had no reachable replica that could obtain the client's cut.

@@ -1,6 +1,6 @@
 //! What the cut of a failed request had to include. Only those commits can justify the failure.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 
 use itertools::Itertools;
 
@@ -13,6 +13,8 @@ pub(super) struct Requirements {
     /// For a client without a token, the end time of its last write at each node whose commit id
     /// is unknown. Later requests depend on such a write if it has committed.
     pub unknown_write_times: HashMap<usize, u64>,
+    /// For a client without a token, the nodes to which it has sent writes.
+    pub writer_nodes: BTreeSet<usize>,
 }
 
 /// Returns the requirements of each operation with an error, by its index in `history`.
@@ -44,6 +46,9 @@ pub(super) fn collect_requirements(history: &History) -> HashMap<usize, Requirem
 impl Requirements {
     fn add_operation(&mut self, operation: &Operation) {
         operation.get_cut().inspect(|cut| self.cut.join(cut));
+        if operation.get_write().is_some() && operation.client.get_tokenless_id().is_some() {
+            self.writer_nodes.insert(operation.node);
+        }
         if let Some(commit) = operation.get_commit() {
             self.cut.add_commit(commit);
         } else if operation.may_commit()

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, HashMap};
 
 use itertools::Itertools;
 
-use super::tokenless::may_miss_write;
+use super::tokenless::{is_known_write, may_miss_write};
 use super::{Limits, Promise, Report, describe_operation};
 use crate::history::{ClientKind, Cut, History, OMISSION_PHRASE, Operation, Outcome};
 
@@ -117,6 +117,7 @@ pub(super) fn must_reflect_write(
         ClientKind::AddressAtOneNode | ClientKind::AddressAtAnyNode | ClientKind::Pooled { .. } => {
             !(has_omission_notice(history, read, write)
                 && may_miss_write(history, limits, read, write))
+                || is_known_write(history, limits, read, write)
         }
     }
 }

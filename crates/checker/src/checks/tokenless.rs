@@ -2,7 +2,8 @@
 //! visible in the order of their acknowledgements.
 //!
 //! Across nodes, both promises require that the node which took a write, or its mirror, answers. So
-//! the failure of one node justifies no omission.
+//! the failure of one node justifies no omission. If neither answers, a read fails, unless its node
+//! cannot know of the write: it was the client's first at that node, or had no mirror.
 
 use std::collections::{BTreeSet, HashMap};
 use std::ops::Range;
@@ -60,6 +61,32 @@ pub(super) fn visit_earlier_writes(
             visit(write, &commits);
         }
     }
+}
+
+/// Returns whether `read` must fail if it cannot reflect `write`: its node knew that the client writes
+/// at that of `write`, which had a mirror. One fault may have separated them since.
+pub(super) fn is_known_write(
+    history: &History,
+    limits: Limits,
+    read: &Operation,
+    write: &Operation,
+) -> bool {
+    let index = history.operations.partition_point(|other| other.end_time < write.start_time);
+    let mut earlier_writes = history.operations[..index].iter().rev().filter(|other| {
+        other.client.get_tokenless_id() == write.client.get_tokenless_id()
+            && other.node == write.node
+            && other.get_commit().is_some()
+    });
+    let is_announced = |other: &&Operation| {
+        list_recent_faults(history, other.start_time..other.end_time, limits).is_empty()
+    };
+    let Some(announced_write) = earlier_writes.find(is_announced) else { return false };
+    let faults = list_recent_faults(history, announced_write.end_time..read.end_time, limits);
+    let unreachable = list_unreachable_nodes(history, &faults, write.node);
+    history.layout_changes.is_empty()
+        && faults.len() <= 1
+        && faults.iter().all(|fault| fault.kind.affects_network() || fault.kind == FaultKind::Pause)
+        && (0..history.nodes.len()).any(|node| node != write.node && !unreachable.contains(&node))
 }
 
 /// Returns whether the node of `operation` may have had no answer from the node that took `write`,

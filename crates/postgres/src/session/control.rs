@@ -205,8 +205,7 @@ impl Session {
         // The token carries all DDL that a node with a current disk may lack.
         self.freshness.is_catalog_due |= self.join_token(&cut) && !self.node.replication.is_ready();
         self.token_catalog.add_changes(&changes);
-        self.client = None;
-        self.update_announcement();
+        self.leave_shared_client();
         // The client may have selected its rows again on the connection that issued the token.
         self.selections = Default::default();
         Ok(())

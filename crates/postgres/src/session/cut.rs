@@ -2,21 +2,29 @@
 //!
 //! A session without a token shares its identity with all connections of the same role and source
 //! address. Before it chooses a cut and before it commits, it joins that client's writes at all
-//! nodes into its token. That needs a message only if the client uses another node.
+//! nodes into its token. That needs a message only if the client writes at another node. If that
+//! node and its mirror are silent, a read waits for them and then fails.
 
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use itertools::Itertools;
 use rumordb_replication::protocol::{Access, WriterLease};
 use rumordb_replication::{ReadDeadline, ReadPlan};
 use rumordb_storage::{Catalog, CatalogTable};
-use rumordb_types::{ClientId, Cut, NodeId, SqlResult};
-use tokio_util::task::AbortOnDropHandle;
+use rumordb_types::{ClientId, Cut, NodeId, SqlError, SqlResult, SqlState};
 
 use super::Session;
 use super::catalog::CatalogSource;
 use crate::plan::build_undefined_table_error;
+
+/// How long a read waits for the nodes at which its client writes, or for their mirrors.
+const SILENT_WRITER_TIMEOUT: Duration = Duration::from_secs(5);
+const SILENT_WRITER_RETRY_INTERVAL: Duration = Duration::from_millis(50);
+/// A longer attempt to reach them shows that this process was paused, which does not count.
+const MAX_ATTEMPT_TIME: Duration = Duration::from_secs(1);
+/// A wait before a commit that takes longer may be for an unreachable node.
+pub(super) const LATE_REPLY_TIME: Duration = Duration::from_millis(150);
 
 /// What the session has done to learn of its client's writes elsewhere.
 #[derive(Default)]
@@ -24,8 +32,9 @@ pub(super) struct Freshness {
     has_fetched_in_statement: bool,
     /// The notices with which the transaction's cut was chosen. They apply to all its reads.
     cut_notices: Vec<String>,
-    /// Announces the client in the background when the session starts, and then holds its lease.
-    announcement: Option<AbortOnDropHandle<Option<WriterLease>>>,
+    /// The silent writers in the latest answer about the client's writes. In a transaction with a
+    /// cut, that answer has preceded the cut.
+    silent_writers: Vec<NodeId>,
     /// It exists from the first commit of the session on.
     writer_lease: Option<WriterLease>,
     /// Whether the token has gained commits of other sessions, which may include DDL that the local
@@ -73,6 +82,7 @@ impl Session {
         tables: &[Arc<CatalogTable>],
     ) -> SqlResult<()> {
         if kind != ReadKind::BeforeWrite {
+            self.wait_for_client_writes().await?;
             self.check_definitions_are_readable(tables).await?;
         }
         if self.transaction.cut.is_some() {
@@ -156,26 +166,27 @@ impl Session {
         }
     }
 
-    /// Tells the other nodes that the client may write here, or stops that if the session has a token.
-    /// They can then name this node in a notice, also if a partition precedes the first write.
-    pub(super) fn update_announcement(&mut self) {
-        let replication = self.node.replication.clone();
-        self.freshness.writer_lease = None;
-        self.freshness.announcement = self.client.map(|client| {
-            let announcement = async move { replication.announce_writer(client).await };
-            AbortOnDropHandle::new(tokio::spawn(announcement))
-        });
+    /// Makes the session a client of its own, whose writes other nodes need not find.
+    pub(super) fn leave_shared_client(&mut self) {
+        (self.client, self.freshness.writer_lease) = (None, None);
     }
 
     /// Orders the next commit after the client's other writes, and lets other nodes find it.
     pub(super) async fn prepare_client_commit(&mut self) {
-        let Some(client) = self.client.filter(|_| self.freshness.writer_lease.is_none()) else {
-            return self.join_client_writes().await;
+        let Some(client) = self.client else { return };
+        let (replication, lease) =
+            (self.node.replication.clone(), self.freshness.writer_lease.take());
+        let announcement = async {
+            if lease.is_some() { lease } else { replication.announce_writer(client).await }
         };
-        let replication = self.node.replication.clone();
-        let announcement = replication.announce_writer(client);
-        self.freshness.writer_lease =
-            Box::pin(futures::future::join(announcement, self.join_client_writes())).await.0;
+        let mut preparation =
+            Box::pin(futures::future::join(announcement, self.join_client_writes()));
+        let (lease, ()) = match tokio::time::timeout(LATE_REPLY_TIME, &mut preparation).await {
+            Ok(result) => result,
+            Err(_) => futures::join!(&mut preparation, replication.anticipate_commit(None)).0,
+        };
+        drop(preparation);
+        self.freshness.writer_lease = lease;
     }
 
     /// Joins the client's writes at all nodes into the token, so that whatever depends on the token
@@ -203,12 +214,13 @@ impl Session {
     pub(super) async fn fetch_client_token(&mut self) -> bool {
         self.join_local_client_token();
         let replication = &self.node.replication;
-        let Some(client) = self.get_joinable_client().filter(|&client| {
-            !self.freshness.has_fetched_in_statement
-                && replication.may_have_remote_writes(client, Access::Read)
-        }) else {
+        let client =
+            self.get_joinable_client().filter(|_| !self.freshness.has_fetched_in_statement);
+        let Some(client) = client else { return false };
+        self.freshness.silent_writers.clear();
+        if !replication.may_have_remote_writes(client, Access::Read) {
             return false;
-        };
+        }
         let answer = Box::pin(replication.fetch_client_token(client)).await;
         self.freshness.has_fetched_in_statement = true;
         if !answer.unanswered_nodes.is_empty() {
@@ -217,7 +229,39 @@ impl Session {
                 self.format_node_names(&answer.unanswered_nodes)
             ));
         }
+        self.freshness.silent_writers = answer.silent_writers;
         self.join_token(&answer.token)
+    }
+
+    /// Does the same until each node at which the client writes, or its mirror, has answered.
+    async fn wait_for_client_writes(&mut self) -> SqlResult<()> {
+        let mut remaining_time = self.freshness.deadline.limit_timeout(SILENT_WRITER_TIMEOUT);
+        loop {
+            let (start_time, notice_count) = (Instant::now(), self.notices.len());
+            self.freshness.is_catalog_due |= self.fetch_client_token().await;
+            let Err(error) = self.check_client_writes_are_known() else { return Ok(()) };
+            self.notices.truncate(notice_count);
+            if remaining_time.is_zero() {
+                return Err(error);
+            }
+            tokio::time::sleep(SILENT_WRITER_RETRY_INTERVAL).await;
+            self.freshness.has_fetched_in_statement = false;
+            remaining_time =
+                remaining_time.saturating_sub(start_time.elapsed().min(MAX_ATTEMPT_TIME));
+        }
+    }
+
+    /// Fails with SQLSTATE 58R01 if a read may lack writes of its client that have two copies.
+    pub(super) fn check_client_writes_are_known(&self) -> SqlResult<()> {
+        if self.freshness.silent_writers.is_empty() || self.client.is_none() {
+            return Ok(());
+        }
+        let message = format!(
+            "cannot read this client's latest writes: no answer from the nodes that took them ({}) \
+             or from their mirrors; SET rumordb.session_token = '' to read without those writes",
+            self.format_node_names(&self.freshness.silent_writers)
+        );
+        Err(SqlError::new(SqlState::DATA_UNAVAILABLE, message))
     }
 
     fn format_node_names(&self, nodes: &[NodeId]) -> String {

@@ -134,7 +134,6 @@ impl Session {
             backup_layout: None,
         };
         session.apply_startup_parameters(parameters)?;
-        session.update_announcement();
         Ok(session)
     }
 

@@ -18,7 +18,7 @@ use rumordb_types::{
     Cut, Distribution, PartitionId, SqlResult, SqlState, TableId, TableSchema, Value,
 };
 
-use super::cut::ReadKind;
+use super::cut::{LATE_REPLY_TIME, ReadKind};
 use super::write_buffer::TableIndex;
 use super::{Arguments, Outcome, RowSource, Rows, Session};
 use crate::plan::KeyLookup;
@@ -28,10 +28,8 @@ use crate::values::{Row, build_batch, read_rows};
 
 /// The time after which a key lookup fails with SQLSTATE 58R01.
 const LOOKUP_TIMEOUT: Duration = Duration::from_secs(8);
-/// A read before a write that takes longer may be waiting for an unreachable node.
-const LATE_READ_TIME: Duration = Duration::from_millis(150);
-/// How long a transaction then writes without such reads. Membership reports the node as down
-/// within this time, and from then on a read does not wait for it.
+/// How long a transaction writes without reading, once such a read has waited for an unreachable node.
+/// Membership reports the node as down within this time, and from then on a read does not wait for it.
 const READ_BACKOFF_TIME: Duration = Duration::from_secs(5);
 
 impl Session {
@@ -213,7 +211,7 @@ impl Session {
             _ => {
                 let (replication, client) = (self.node.replication.clone(), self.client);
                 let mut read = std::pin::pin!(self.read_keys_if_reachable(table, keys));
-                match tokio::time::timeout(LATE_READ_TIME, &mut read).await {
+                match tokio::time::timeout(LATE_REPLY_TIME, &mut read).await {
                     Ok(rows) => rows?,
                     Err(_) => futures::join!(read, replication.anticipate_commit(client)).0?,
                 }
@@ -240,7 +238,7 @@ impl Session {
             Err(error) if error.state != SqlState::DATA_UNAVAILABLE => return Err(error),
             rows => rows,
         };
-        let error = rows.as_ref().err().filter(|_| start_time.elapsed() > LATE_READ_TIME);
+        let error = rows.as_ref().err().filter(|_| start_time.elapsed() > LATE_REPLY_TIME);
         self.transaction.read_failure = error.map(|error| (error.clone(), Instant::now()));
         Ok(rows)
     }
@@ -257,6 +255,7 @@ impl Session {
         if kind != ReadKind::BeforeWrite {
             self.refresh_token(kind, std::slice::from_ref(table)).await?;
         }
+        self.check_client_writes_are_known()?;
         let read_plan = self.choose_read_plan(kind).await?;
         let executor = self.node.engine.get_executor();
         let rows = if kind == ReadKind::BeforeWrite {

@@ -298,7 +298,12 @@ impl Replication {
                 let mut unanswered_nodes: Vec<_> =
                     self.network.get_layout().nodes.iter().map(|node| node.id).collect();
                 unanswered_nodes.retain(|&node| node != self.network.get_node_id());
-                ClientToken { token: self.get_client_token(client), unanswered_nodes }
+                let silent_writers = unanswered_nodes.clone();
+                ClientToken {
+                    token: self.get_client_token(client),
+                    unanswered_nodes,
+                    silent_writers,
+                }
             }
         }
     }

@@ -70,7 +70,7 @@ fn a_mirror_answers_for_a_paused_node_after_one_timeout_and_after_its_own_restar
     for limit in [300 * MILLISECOND, 100 * MILLISECOND] {
         let (answer, duration) = fetch_token(&mut cluster, READER);
         assert!(answer.token.vector.contains_commit(commit));
-        assert_eq!(answer.unanswered_nodes, [FIRST]);
+        assert_eq!((answer.unanswered_nodes, answer.silent_writers), (vec![FIRST], vec![]));
         assert!(duration < limit + 100 * MILLISECOND, "{duration:?}");
     }
     cluster.crash_node(MIRROR);
@@ -118,7 +118,7 @@ fn a_write_beyond_a_partition_is_found_or_its_node_is_reported() {
 }
 
 #[test]
-fn a_client_that_writes_in_two_regions_can_read_on_its_side_of_a_partition() {
+fn the_writes_of_a_client_in_two_regions_become_visible_on_its_side_of_a_partition() {
     for round_count in 20..30 {
         let (mut cluster, mut history) = start_with_failure_detector(6, 1);
         let mut token = Cut::default();
@@ -251,4 +251,46 @@ fn all_nodes_that_reach_only_its_mirror_find_the_first_write_of_a_client() {
         let (answer, _) = fetch_token(&mut cluster, reader);
         assert!(answer.token.vector.contains_commit(commit), "{reader} {is_detected}");
     }
+}
+
+#[test]
+fn a_writer_that_is_cut_off_with_any_other_node_is_silent_until_the_heal() {
+    for (other, idle_time, is_restarted) in
+        [(MIRROR, 0, false), (NodeId(5), 0, false), (MIRROR, 100, false), (MIRROR, 0, true)]
+    {
+        let (mut cluster, mut history) = start_with_failure_detector(6, 1);
+        write_as_session(&mut cluster, &mut history);
+        cluster.run_for(idle_time * SECOND);
+        fetch_token(&mut cluster, READER);
+        cluster.partition_nodes(&[FIRST, other]);
+        let commit = write_as_session(&mut cluster, &mut history);
+        let reader = if is_restarted { NodeId(4) } else { READER };
+        if is_restarted {
+            cluster.crash_node(reader);
+            cluster.start_node(reader);
+        }
+        for _ in 0..8 {
+            assert_eq!(
+                fetch_token(&mut cluster, reader).0.silent_writers,
+                [FIRST],
+                "{other} {idle_time} {is_restarted}"
+            );
+            cluster.run_for(5 * SECOND);
+        }
+        cluster.remove_faults();
+        cluster.run_for(5 * SECOND);
+        let (answer, _) = fetch_token(&mut cluster, reader);
+        assert!(answer.silent_writers.is_empty() && answer.token.vector.contains_commit(commit));
+    }
+}
+
+#[test]
+fn a_mirror_answers_for_a_crashed_node_during_an_earlier_outage_of_a_third() {
+    let (mut cluster, mut history) = start_with_failure_detector(6, 1);
+    cluster.crash_node(NodeId(5));
+    cluster.run_for(20 * SECOND);
+    let commit = write_as_session(&mut cluster, &mut history);
+    cluster.crash_node(FIRST);
+    let (answer, _) = fetch_token(&mut cluster, READER);
+    assert!(answer.silent_writers.is_empty() && answer.token.vector.contains_commit(commit));
 }

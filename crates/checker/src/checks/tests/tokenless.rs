@@ -104,3 +104,31 @@ fn write_without_a_read_does_not_use_the_cut_of_a_failed_query() {
         history.operations.last_mut().unwrap().notices = vec![notice.into()];
     });
 }
+
+#[test]
+fn finds_answer_without_a_write_at_a_known_writer_beyond_a_partition() {
+    assert_planted(&[ReadYourWrites], |history, is_bad| {
+        add_basket(history, FIRST_CONNECTION, 0, 1);
+        add_fault(history, FaultKind::Partition, if is_bad { &[0, 3] } else { &[0] });
+        history.faults[0].start_time = 8;
+        add_basket(history, FIRST_CONNECTION, 0, 2);
+        let read = add_scan(history, SECOND_CONNECTION, [1, 0], &[1]);
+        (read.node, read.notices) = (1, vec![OMISSION_NOTICE.into()]);
+    });
+}
+
+#[test]
+fn finds_failure_of_a_client_whose_writes_are_reachable() {
+    // The client that has written at n0, and the killed nodes.
+    for wrong in [(OTHER_POOL, &[0, 3][..]), (FIRST_CONNECTION, &[0])] {
+        assert_planted(&[QueryAvailability], |history, is_bad| {
+            let (writer, nodes) = if is_bad { wrong } else { (FIRST_CONNECTION, &[0, 3][..]) };
+            add_basket(history, writer, 0, 1);
+            add_fault(history, FaultKind::Kill, nodes);
+            let read = add_scan(history, SECOND_CONNECTION, [0, 0], &[]);
+            read.node = 1;
+            read.outcome =
+                build_failure("58R01", "no answer from n0; SET rumordb.session_token = ''");
+        });
+    }
+}

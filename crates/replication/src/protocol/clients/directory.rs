@@ -6,6 +6,9 @@
 //!   clients of all nodes, and waits for the replies.
 //! - The network is partitioned. So a node that is down, or whose read lease has ended, counts as
 //!   *unknown* until it has sent its clients. No lookup waits for that, but each reports the unknown nodes.
+//!
+//! An entry is *dormant* once its client is no longer active at its node. The next write there is
+//! announced, so lookups skip the entry, except while that node is unknown.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -22,9 +25,14 @@ use super::{
 use crate::protocol::View;
 use crate::protocol::context::Context;
 
-/// Only a lookup removes an entry, so those of clients that never connect here accumulate. The
-/// directory is loaded anew after this many additions.
+/// Entries accumulate, so the directory is loaded anew after this many additions.
 const MAX_ADDITION_COUNT: usize = 50_000;
+
+/// A client counts as a writer at a node for this long after its entry has become dormant.
+const DORMANT_RETENTION_TIME: Duration = Duration::from_secs(3600);
+
+/// A node that was down this long before another fell silent holds none of its unpublished commits.
+const EARLIER_OUTAGE_MARGIN: Duration = Duration::from_secs(10);
 
 /// The read leases are renewed for this long after a read.
 const LEASE_RETENTION_TIME: Duration = Duration::from_secs(60);
@@ -61,8 +69,8 @@ impl RemoteWriters {
 pub(super) struct Entry {
     /// When this node last learned that.
     pub update_time: Duration,
-    /// The nodes to ask while the node is silent, once a lookup has asked all nodes.
-    pub mirrors: Option<Vec<NodeId>>,
+    /// When the entry stops counting, if it is dormant.
+    expiry_time: Option<Duration>,
 }
 
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -87,6 +95,8 @@ pub(super) struct Directory {
     state: State,
     /// The id of the request to each unknown node.
     unknown_nodes: BTreeMap<NodeId, u64>,
+    /// When membership reported each node that is down.
+    down_times: BTreeMap<NodeId, Duration>,
     next_request_time: Duration,
     /// The commits whose clients each node has forgotten, until they are stable here.
     unattributed_commits: BTreeMap<NodeId, VersionVector>,
@@ -110,13 +120,61 @@ impl Directory {
         self.unknown_nodes.keys().all(|node| self.answered_nodes.contains(node))
     }
 
-    pub fn list_entries(&self, client: ClientId) -> impl Iterator<Item = (NodeId, &Entry)> {
+    fn list_entries(&self, client: ClientId) -> impl Iterator<Item = (NodeId, &Entry)> {
         let entries = self.entries.range((client, NodeId(0))..=(client, NodeId(u16::MAX)));
         entries.map(|(&(_, node), entry)| (node, entry))
     }
 
-    pub fn get_entry(&mut self, client: ClientId, node: NodeId) -> Option<&mut Entry> {
-        self.entries.get_mut(&(client, node))
+    /// Returns the nodes that a lookup for `access` asks about `client`.
+    pub fn list_writers(&self, context: &Context, client: ClientId, access: Access) -> Vec<NodeId> {
+        let may_have_missed_announcement = |node| {
+            self.unknown_nodes.contains_key(&node)
+                && (access == Access::Read || !context.peers.is_down(node))
+        };
+        let entries = self.list_entries(client).filter(|&(node, entry)| {
+            entry
+                .expiry_time
+                .is_none_or(|time| context.now < time && may_have_missed_announcement(node))
+        });
+        entries.map(|(node, _)| node).collect()
+    }
+
+    pub fn get_entry(&self, client: ClientId, node: NodeId) -> Option<&Entry> {
+        self.entries.get(&(client, node))
+    }
+
+    /// Returns the nodes that may have the second copy of a write at `writer`, which is silent.
+    ///
+    /// Behind a partition, `writer` takes any node that it reaches as its mirror. So only the nodes
+    /// with an earlier outage are excluded, unless `writer` would prefer them to all running ones.
+    pub fn list_possible_mirrors(&self, context: &Context, writer: NodeId) -> Vec<NodeId> {
+        let silence_time = self.down_times.get(&writer).copied().unwrap_or(context.now);
+        let mut is_preferred = true;
+        let mut nodes = context.topology.list_neighbors(writer);
+        nodes.retain(|node| {
+            is_preferred &= context.peers.is_down(*node);
+            let down_time = self.down_times.get(node).filter(|_| !is_preferred);
+            down_time.is_none_or(|&time| silence_time < time + EARLIER_OUTAGE_MARGIN)
+                && !context.peers.states.removed.contains(*node)
+        });
+        nodes
+    }
+
+    /// Returns the entries for the directory of `receiver`. It gets all from its nearest nodes, which
+    /// may not have noticed an outage yet, and from the others those of unknown nodes.
+    pub fn list_known_writers(
+        &self,
+        context: &Context,
+        receiver: NodeId,
+    ) -> Vec<(ClientId, NodeId)> {
+        let is_nearest = context.list_usual_mirrors(receiver).contains(&context.node);
+        let entries = self.entries.iter().filter(|&(&(_, node), entry)| {
+            entry.expiry_time.is_none_or(|time| context.now < time)
+                && (is_nearest
+                    || context.peers.is_down(node)
+                    || self.unknown_nodes.contains_key(&node))
+        });
+        entries.map(|(&writer, _)| writer).take(MAX_ADDITION_COUNT).collect()
     }
 
     /// Iterates over the nodes at which any client may have writes without an entry.
@@ -134,17 +192,26 @@ impl Directory {
         writers: impl IntoIterator<Item = (ClientId, NodeId)>,
     ) {
         for (client, node) in writers.into_iter().filter(|&(_, node)| node != context.node) {
-            let entry = Entry { update_time: context.now, mirrors: None };
-            if self.entries.insert((client, node), entry).is_none() {
-                self.addition_count += 1;
-                self.summary.0.lock().clients.insert(client);
-            }
+            let entry = Entry { update_time: context.now, expiry_time: None };
+            self.addition_count +=
+                usize::from(self.entries.insert((client, node), entry).is_none());
+            self.summary.0.lock().clients.insert(client);
         }
     }
 
-    pub fn remove_entry(&mut self, client: ClientId, node: NodeId) {
-        self.entries.remove(&(client, node));
-        if self.list_entries(client).next().is_none() {
+    /// Adds the entries of another node's directory. Their own nodes report the active ones.
+    pub fn add_dormant_writers(&mut self, context: &Context, writers: Vec<(ClientId, NodeId)>) {
+        let expiry_time = Some(context.now + DORMANT_RETENTION_TIME);
+        for writer in writers.into_iter().filter(|&(_, node)| node != context.node) {
+            self.entries.entry(writer).or_insert(Entry { update_time: context.now, expiry_time });
+        }
+    }
+
+    pub fn make_entry_dormant(&mut self, client: ClientId, node: NodeId, now: Duration) {
+        if let Some(entry) = self.entries.get_mut(&(client, node)) {
+            entry.expiry_time.get_or_insert(now + DORMANT_RETENTION_TIME);
+        }
+        if self.list_entries(client).all(|(_, entry)| entry.expiry_time.is_some()) {
             self.summary.0.lock().clients.remove(&client);
         }
     }
@@ -165,6 +232,10 @@ impl Directory {
     }
 
     pub fn invalidate_down_nodes(&mut self, context: &mut Context) {
+        self.down_times.retain(|&node, _| context.peers.is_down(node));
+        for &node in context.peers.neighbors.iter().filter(|&&node| context.peers.is_down(node)) {
+            self.down_times.entry(node).or_insert(context.now);
+        }
         if self.state != State::Unloaded {
             let (id, peers) = (context.generate_id(), &context.peers);
             let down_nodes = peers.neighbors.iter().filter(|&&node| peers.is_down(node));
@@ -244,7 +315,8 @@ impl Directory {
         let has_lookups = access.is_some();
         if self.addition_count > MAX_ADDITION_COUNT && !has_lookups {
             *self.summary.0.lock() = Summary::default();
-            *self = Self { summary: self.summary.clone(), ..Self::default() };
+            let down_times = std::mem::take(&mut self.down_times);
+            *self = Self { summary: self.summary.clone(), down_times, ..Self::default() };
         }
         let lacks_leases = access == Some(Access::Read) && self.leases.is_none();
         if context.now >= self.pause_deadline || lacks_leases {

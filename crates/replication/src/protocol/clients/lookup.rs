@@ -1,8 +1,7 @@
 //! Collects the last writes of one client from its *writers*: the nodes in its directory entries.
 //!
-//! Any node can be the mirror of a silent writer, so the first lookup asks all nodes in its place.
-//! Later ones ask the writer's usual mirrors, and the nodes that had some of the client's writes.
-//! The mirrors are also asked if the writer replies that its disk has lost commits.
+//! A silent writer may still be running, and choose any node as its mirror at any time. So each lookup
+//! asks all nodes in its place. It also does that if the writer replies that its disk has lost commits.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -32,11 +31,10 @@ struct WriterRequests {
     /// The join of the replies so far.
     token: Cut,
     awaited_nodes: BTreeSet<NodeId>,
-    /// The nodes that later lookups ask. It is `None` if the request went to the writer itself.
-    mirrors: Option<BTreeSet<NodeId>>,
-    has_reply: bool,
+    /// The possible mirrors that have not replied. It is `None` if the request went to the writer itself.
+    unanswered_mirrors: Option<BTreeSet<NodeId>>,
     has_writes: bool,
-    /// Whether a reply may lack writes, or could not be used.
+    /// Whether a reply could not be used, or omits writes that a query at this node lacks.
     is_incomplete: bool,
     /// Whether the writer has replied that its disk lacks some of its commits.
     has_lost_writes: bool,
@@ -68,11 +66,11 @@ impl Lookup {
         overdue_nodes: &OverdueNodes,
     ) -> bool {
         let (client, mut is_finished) = (self.client, true);
-        for (writer, entry) in directory.list_entries(client) {
+        for writer in directory.list_writers(context, client, self.access) {
             let is_silent = overdue_nodes.is_silent(context, writer);
             // The reply of a writer that has fallen silent since may name unreachable commits.
             let has_failed = |requests: &WriterRequests| {
-                (is_silent || requests.has_lost_writes) && requests.mirrors.is_none()
+                (is_silent || requests.has_lost_writes) && requests.unanswered_mirrors.is_none()
             };
             if self.writers.get(&writer).is_none_or(has_failed) {
                 let mut requests = WriterRequests { send_time: context.now, ..Default::default() };
@@ -81,15 +79,14 @@ impl Lookup {
                 if is_silent || partial_reply.is_some() {
                     match partial_reply {
                         Some(reply) => {
-                            (requests.token, requests.is_incomplete) = (reply.token, true)
+                            (requests.token, requests.has_lost_writes) = (reply.token, true)
                         }
                         // The read that follows must not wait for the writer's replicas.
                         None => context.suspect_node(writer),
                     }
-                    requests.mirrors =
-                        Some(context.list_usual_mirrors(writer).into_iter().collect());
-                    let list_all_nodes = || context.topology.list_nodes().collect();
-                    nodes = entry.mirrors.clone().unwrap_or_else(list_all_nodes);
+                    let mirrors = directory.list_possible_mirrors(context, writer);
+                    requests.unanswered_mirrors = Some(mirrors.into_iter().collect());
+                    nodes.extend(context.topology.list_neighbors(writer));
                 }
                 nodes.retain(|&node| !overdue_nodes.is_silent(context, node));
                 for node in nodes {
@@ -99,8 +96,7 @@ impl Lookup {
                 self.writers.insert(writer, requests);
             }
             let Some(requests) = self.writers.get_mut(&writer) else { continue };
-            let is_silent = |&node: &NodeId| overdue_nodes.is_silent(context, node);
-            requests.is_incomplete |= requests.awaited_nodes.extract_if(.., is_silent).count() > 0;
+            requests.awaited_nodes.retain(|&node| !overdue_nodes.is_silent(context, node));
             if !requests.awaited_nodes.is_empty() {
                 context.is_due(requests.send_time + scale_timeout(context, REQUEST_TIMEOUT));
                 is_finished = false;
@@ -120,7 +116,7 @@ impl Lookup {
         if !requests.awaited_nodes.remove(&sender) {
             return;
         }
-        requests.has_reply = true;
+        requests.unanswered_mirrors.iter_mut().for_each(|mirrors| _ = mirrors.remove(&sender));
         requests.has_lost_writes |= writes.is_partial;
         let Ok(token) = view.get_bases().expand_cut(&writes.token) else {
             requests.is_incomplete = true;
@@ -128,12 +124,10 @@ impl Lookup {
         };
         let omitted = writes.unattributed.iter();
         let omitted = omitted.filter(|&(origin, end)| token.vector.get_sequence(origin) < end);
-        requests.is_incomplete |= writes.is_partial || !is_stable(view, &omitted.collect());
+        let omitted = view.get_seals().select_valid_commits(&omitted.collect());
+        requests.is_incomplete |= !view.get_readable_cut().vector.covers(&omitted);
         requests.has_writes |= !token.vector.is_empty();
         requests.has_recent_writes |= writes.is_active || !is_stable(view, &token.vector);
-        if let Some(mirrors) = requests.mirrors.as_mut().filter(|_| !token.vector.is_empty()) {
-            mirrors.insert(sender);
-        }
         requests.token.join(&token);
     }
 
@@ -150,21 +144,26 @@ impl Lookup {
         let mut token = table.get_token(client);
         let mut unanswered_nodes: BTreeSet<_> = directory.list_incomplete_nodes(context).collect();
         unanswered_nodes.extend(is_table_partial.then_some(context.node));
+        let mut silent_writers = Vec::new();
         for (writer, requests) in writers {
             token.join(&requests.token);
-            if requests.is_incomplete || requests.mirrors.is_some() {
+            let is_complete = !requests.is_incomplete
+                && requests.unanswered_mirrors.as_ref().is_none_or(BTreeSet::is_empty);
+            if !is_complete || requests.unanswered_mirrors.is_some() {
                 unanswered_nodes.insert(writer);
+            }
+            if !is_complete && !context.peers.states.removed.contains(writer) {
+                silent_writers.push(writer);
             }
             // The replies say nothing about an announcement that has arrived after the requests.
             let entry = directory.get_entry(client, writer);
             let Some(entry) = entry.filter(|entry| entry.update_time < requests.send_time) else {
                 continue;
             };
-            let is_complete = requests.has_reply && !requests.is_incomplete;
-            entry.mirrors = requests.mirrors.filter(|_| is_complete).map(Vec::from_iter);
             let is_old = entry.update_time + ACTIVITY_DURATION <= requests.send_time;
-            if is_complete && (is_old || !requests.has_writes) && !requests.has_recent_writes {
-                directory.remove_entry(client, writer);
+            let is_inactive = (is_old || !requests.has_writes) && !requests.has_recent_writes;
+            if is_complete && is_inactive && !requests.has_lost_writes {
+                directory.make_entry_dormant(client, writer, context.now);
             }
         }
         unanswered_nodes.retain(|node| {
@@ -172,7 +171,11 @@ impl Lookup {
                 || context.topology.recently_removed_nodes.contains(node)
         });
         view.get_seals().remove_void_commits(&mut token.vector);
-        let answer = ClientToken { token, unanswered_nodes: Vec::from_iter(unanswered_nodes) };
+        let answer = ClientToken {
+            token,
+            unanswered_nodes: Vec::from_iter(unanswered_nodes),
+            silent_writers,
+        };
         context.send_response(request, Ok(Response::ClientToken(answer)));
     }
 }

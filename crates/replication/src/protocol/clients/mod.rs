@@ -4,14 +4,15 @@
 //! nodes a client writes, so a statement asks only those. For example, a pool has connections to
 //! the nodes A and B:
 //!
-//! 1. When the pool connects, A announces the client to all nodes (`announcer`), which record that in
-//!    their `directory`. The connection's first commit waits until they have.
+//! 1. Before the pool's first commit at A, A announces the client to all nodes (`announcer`), and
+//!    waits until they have recorded that in their `directory`.
 //! 2. A records the token of the client's last write (`table`). So does its mirror (`mirrored`).
 //! 3. Before a statement of the pool, B finds A in its directory and requests that token (`lookup`).
-//!    If A is silent, B requests it from A's mirrors, and reports A as unanswered.
+//!    If A is silent, B requests it from all other nodes, and reports A as unanswered. If one that
+//!    may be A's mirror is silent too, A is a *silent writer*, and the pool cannot read at B.
 //!
-//! A client that uses one node is in no directory entry of that node, and its
-//! statements send no message. A node is *silent* if it is down, or has missed a deadline and sent
+//! A client that writes at one node is in no directory entry of that node, and its
+//! statements there send no message. A node is *silent* if it is down, or has missed a deadline and sent
 //! no message since. No lookup waits for a silent node, and a first commit only until that node's
 //! lease has ended (`read_leases`).
 
@@ -74,10 +75,12 @@ pub enum ClientMessage {
     DirectoryRequest { id: u64, send_time: Duration, is_first: bool },
     /// Those clients, each with the node that took its writes. `unattributed` has the commits of the
     /// sender whose clients it has forgotten. The first reply has the `mirrored_tokens` of the writes at
-    /// the receiver, whose disk may have lost them.
+    /// the receiver, whose disk may have lost them. `known_writers` are entries of the sender's
+    /// directory, whose nodes the receiver may not reach.
     DirectoryReply {
         id: u64,
         writers: Vec<(ClientId, NodeId)>,
+        known_writers: Vec<(ClientId, NodeId)>,
         unattributed: VersionVector,
         mirrored_tokens: Vec<(ClientId, Cut)>,
         lease_end_time: Duration,
@@ -199,6 +202,7 @@ impl Clients {
             ClientMessage::DirectoryReply {
                 id,
                 writers,
+                known_writers,
                 unattributed,
                 mirrored_tokens,
                 lease_end_time,
@@ -207,6 +211,7 @@ impl Clients {
                     self.table.add_token(client, &token, context.now);
                 }
                 self.directory.add_writers(context, writers);
+                self.directory.add_dormant_writers(context, known_writers);
                 self.directory.handle_reply(sender, id, unattributed, lease_end_time);
             }
             ClientMessage::LeaseRequest { id, send_time } => {
@@ -257,6 +262,7 @@ impl Clients {
                     ClientMessage::DirectoryReply {
                         id,
                         writers,
+                        known_writers: self.directory.list_known_writers(context, sender),
                         unattributed,
                         mirrored_tokens,
                         lease_end_time,
