@@ -1,5 +1,6 @@
 //! Inspection and composition of syntax trees.
 
+use std::collections::HashSet;
 use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{self, Expr, Ident, SelectItem, TableWithJoins};
@@ -122,12 +123,13 @@ pub fn is_subquery(expression: &Expr) -> bool {
     }
 }
 
-/// Returns the qualifier and the name of the column that `expression` consists of.
+/// Returns the table and the name of the column that `expression` consists of. As in the binder, a
+/// schema or a database before the table does not change which column that is.
 pub fn match_column_reference(expression: &Expr) -> Option<(Option<String>, String)> {
     match strip_parentheses(expression) {
         Expr::Identifier(column) => Some((None, normalize_identifier(column))),
-        Expr::CompoundIdentifier(parts) if parts.len() == 2 => {
-            Some((Some(normalize_identifier(&parts[0])), normalize_identifier(&parts[1])))
+        Expr::CompoundIdentifier(parts) if let [.., table, column] = &parts[..] => {
+            Some((Some(normalize_identifier(table)), normalize_identifier(column)))
         }
         _ => None,
     }
@@ -150,10 +152,26 @@ pub fn is_volatile_call(expression: &Expr) -> bool {
         if matches!(get_function_name(call).as_str(), "gen_random_uuid" | "random"))
 }
 
-/// Returns whether `predicate` holds for `node` or for any expression inside it.
-pub fn contains_expression(node: &impl ast::Visit, predicate: impl Fn(&Expr) -> bool) -> bool {
+/// Returns whether `predicate` holds for `node` or for any expression inside it. The name of an
+/// argument, as in `make_interval(days => 2)`, is not an expression, although the parser stores it as one.
+pub fn contains_expression(
+    node: &impl ast::Visit,
+    mut predicate: impl FnMut(&Expr) -> bool,
+) -> bool {
+    let mut argument_names = HashSet::new();
     let visit = |inner: &Expr| {
-        if predicate(inner) { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+        if let Expr::Function(ast::Function { args: ast::FunctionArguments::List(list), .. }) =
+            inner
+        {
+            argument_names.extend(list.args.iter().filter_map(|argument| match argument {
+                ast::FunctionArg::ExprNamed { name, .. } => Some(std::ptr::from_ref(name)),
+                _ => None,
+            }));
+        }
+        match !argument_names.contains(&std::ptr::from_ref(inner)) && predicate(inner) {
+            true => ControlFlow::Break(()),
+            false => ControlFlow::Continue(()),
+        }
     };
     ast::visit_expressions(node, visit).is_break()
 }

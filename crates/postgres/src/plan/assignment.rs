@@ -97,7 +97,9 @@ impl AssignmentPlan {
     pub(super) fn may_read_row(&self, scope: &TableScope) -> bool {
         match &self.value {
             AssignedValue::Constant(_) => false,
-            AssignedValue::Increment(increment) => increment.independence_query.is_some(),
+            AssignedValue::Increment(increment) => {
+                increment.independence_query.is_some() || increment.replaces_null
+            }
             AssignedValue::Computed(expression) => scope.may_read_row(expression),
         }
     }
@@ -147,7 +149,9 @@ impl AssignmentPlan {
                 return Ok(assignment);
             }
             let (column, old_value) = (&schema.columns[plan.column], &old_row[plan.column]);
-            let action = match plan.get_increment() {
+            let is_replaced =
+                |increment: &&Increment| increment.replaces_null && *old_value == Value::Null;
+            let action = match plan.get_increment().filter(|increment| !is_replaced(increment)) {
                 Some(increment)
                     if !dependent_columns.contains(&plan.column)
                         && let Some(action) =

@@ -116,9 +116,9 @@ pub fn plan_checks(table: &TableDefinition, checks: &[String]) -> SqlResult<Vec<
 /// Returns the distinct names of the columns in `expression`.
 pub(super) fn list_column_names(expression: &Expr) -> Vec<String> {
     let mut names = Vec::new();
-    let _ = ast::visit_expressions(expression, |inner| {
+    syntax::contains_expression(expression, |inner| {
         names.extend(syntax::match_column_reference(inner).map(|(_, name)| name));
-        ControlFlow::<()>::Continue(())
+        false
     });
     names.into_iter().unique().collect()
 }

@@ -22,10 +22,10 @@ pub struct Constants {
 impl Constants {
     /// Returns the operand for `expression` as a value of type `target`, unless it depends on a row.
     pub fn add_operand(&mut self, expression: &Expr, target: ColumnType) -> Option<Operand> {
+        if syntax::contains_expression(expression, |part| self.depends_on_row(part)) {
+            return None;
+        }
         Operand::match_expression(expression).or_else(|| {
-            if syntax::contains_expression(expression, |part| self.depends_on_row(part)) {
-                return None;
-            }
             self.expressions.push(syntax::build_assigned_value(expression.clone(), target));
             Some(Operand::Computed(self.expressions.len() - 1))
         })

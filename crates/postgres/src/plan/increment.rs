@@ -2,11 +2,16 @@
 //!
 //! `SET c = c - x - y` is an increment if neither `x` nor `y` reads the row, apart from its primary
 //! key. It is written as the amount, not as the result, so concurrent increments all count.
+//!
+//! Drivers and ORMs spell such a sum in many ways. So the term that holds the column, its *base*, may
+//! be inside a cast that loses nothing, be the first argument of `coalesce`, or be in each result of a
+//! `CASE`. For a column that is not NULL, each of those grows by as much as the column does.
 
 use std::sync::Arc;
 
-use datafusion::sql::sqlparser::ast::{self, BinaryOperator, Expr};
+use datafusion::sql::sqlparser::ast::{self, BinaryOperator, Expr, UnaryOperator};
 use itertools::Itertools;
+use rumordb_sql::convert_sql_type;
 use rumordb_types::{AssignmentAction, ColumnType, SqlResult, Value};
 
 use super::check::Bounds;
@@ -25,6 +30,9 @@ pub struct Increment {
     /// read. Without an exact operand, the amount is this value minus the old one. So the result
     /// has PostgreSQL's rounding, as in `quantity + 0.5`.
     pub sum: Expr,
+    /// Whether the column can be NULL and the result then is not, as in `coalesce(c, 0) + 1`. The row
+    /// must be read, because the result for a NULL is assigned.
+    pub replaces_null: bool,
     /// A query that binds only if the other terms do not read the row. It exists if a subquery has
     /// a name that only the binder can resolve, as in `quantity - (SELECT sum(quantity) FROM lines)`.
     pub independence_query: Option<Arc<ast::Statement>>,
@@ -50,17 +58,25 @@ impl Increment {
             return Ok(None);
         }
         let mut sum = expression.clone();
-        let mut terms = split_sum(&mut sum);
-        let position = terms
-            .iter()
-            .position(|(term, is_negated)| !is_negated && scope.match_column(term) == Some(column));
-        let Some(position) = position.filter(|_| terms.len() > 1) else { return Ok(None) };
-        let (base, _) = terms.remove(position);
-        let zero = Expr::value(ast::Value::SingleQuotedString("0".into()));
-        *base = syntax::build_call("coalesce", [base.clone(), zero])?;
+        let mut terms = Terms {
+            scope,
+            column,
+            bases: Vec::new(),
+            others: Vec::new(),
+            has_amount: false,
+            has_coalesce: false,
+        };
+        if !terms.add_sum(&mut sum) || terms.bases.is_empty() || !terms.has_amount {
+            return Ok(None);
+        }
+        let replaces_null = terms.has_coalesce && scope.table.schema.columns[column].is_nullable;
+        for base in terms.bases.into_iter().filter(|_| !replaces_null) {
+            let zero = Expr::value(ast::Value::SingleQuotedString("0".into()));
+            *base = syntax::build_call("coalesce", [base.clone(), zero])?;
+        }
 
-        let uncertain_terms = terms.iter().filter(|(term, _)| scope.may_read_row(term));
-        let uncertain_terms = uncertain_terms.map(|(term, _)| Expr::clone(term)).collect_vec();
+        let uncertain_terms = terms.others.into_iter().filter(|term| scope.may_read_row(term));
+        let uncertain_terms = uncertain_terms.cloned().collect_vec();
         if !uncertain_terms
             .iter()
             .all(|term| syntax::contains_expression(term, syntax::is_subquery))
@@ -75,13 +91,15 @@ impl Increment {
             Expr::BinaryOp { left, op, right } if is_number && is_base(left) => {
                 match_operand(right).zip(Some(*op == BinaryOperator::Minus))
             }
-            Expr::BinaryOp { left, right, .. } if is_number && is_base(right) => {
+            Expr::BinaryOp { left, op: BinaryOperator::Plus, right }
+                if is_number && is_base(right) =>
+            {
                 match_operand(left).zip(Some(false))
             }
             _ => None,
         };
         let expression = expression.clone();
-        Ok(Some(Self { operand, expression, sum, independence_query, bounds: None }))
+        Ok(Some(Self { operand, expression, sum, replaces_null, independence_query, bounds: None }))
     }
 
     /// Returns the action if the operand is exactly a value of `column_type`.
@@ -114,13 +132,102 @@ impl Increment {
     }
 }
 
+/// The parts of the new value of `column`.
+struct Terms<'a> {
+    scope: &'a TableScope,
+    column: usize,
+    /// The references to `column` to which the amount is added.
+    bases: Vec<&'a mut Expr>,
+    /// The expressions that decide the amount.
+    others: Vec<&'a Expr>,
+    /// Whether any of them is added or subtracted. `SET c = c` is an assignment.
+    has_amount: bool,
+    has_coalesce: bool,
+}
+
+impl<'a> Terms<'a> {
+    /// Adds the parts of `expression`, and returns whether it is a base plus other terms.
+    fn add_sum(&mut self, expression: &'a mut Expr) -> bool {
+        let mut terms = split_sum(expression);
+        let is_column = |part: &Expr| self.scope.match_column(part) == Some(self.column);
+        let may_hold_base = |term: &Expr| {
+            syntax::contains_expression(term, is_column)
+                && !syntax::contains_expression(term, syntax::is_subquery)
+        };
+        let is_only_term = terms.len() == 1;
+        let index = terms
+            .iter()
+            .position(|(term, is_negated)| !is_negated && (is_only_term || may_hold_base(term)));
+        let Some(index) = index else { return false };
+        let (base, _) = terms.remove(index);
+        self.has_amount |= !is_only_term;
+        self.others.extend(terms.into_iter().map(|(term, _)| &*term));
+        self.add_base(base)
+    }
+
+    fn add_base(&mut self, term: &'a mut Expr) -> bool {
+        if self.scope.match_column(term) == Some(self.column) {
+            self.bases.push(term);
+            return true;
+        }
+        match term {
+            Expr::Cast { expr, data_type, .. } => {
+                let source = self.scope.table.schema.columns[self.column].column_type;
+                convert_sql_type(data_type).is_ok_and(|target| is_lossless_cast(source, target))
+                    && self.add_sum(expr)
+            }
+            Expr::Function(call) => {
+                let is_coalesce = syntax::get_function_name(call) == "coalesce";
+                let ast::FunctionArguments::List(list) = &mut call.args else { return false };
+                let mut arguments = list.args.iter_mut().filter_map(|argument| match argument {
+                    ast::FunctionArg::Unnamed(ast::FunctionArgExpr::Expr(value)) => Some(value),
+                    _ => None,
+                });
+                let first = arguments.next().filter(|_| is_coalesce);
+                self.others.extend(arguments.map(|argument| &*argument));
+                self.has_coalesce = true;
+                // In `coalesce(c + x, 0)`, a NULL amount makes the result independent of the column.
+                first.is_some_and(|first| {
+                    self.scope.match_column(first) == Some(self.column) && self.add_base(first)
+                })
+            }
+            Expr::Case { operand, conditions, else_result, .. } => {
+                self.others.extend(operand.as_deref_mut().map(|operand| &*operand));
+                let mut results = Vec::from_iter(else_result.as_deref_mut());
+                for ast::CaseWhen { condition, result } in conditions {
+                    self.others.push(condition);
+                    results.push(result);
+                }
+                let null = Expr::value(ast::Value::Null);
+                results.into_iter().all(|result| *result == null || self.add_sum(result))
+            }
+            _ => false,
+        }
+    }
+}
+
+/// Returns whether a cast from `source` to `target` changes no value that it accepts.
+fn is_lossless_cast(source: ColumnType, target: ColumnType) -> bool {
+    use ColumnType::{DoublePrecision, Numeric, Real, UnconstrainedNumeric};
+    let is_integer = |column_type| get_type_family(column_type) == TypeFamily::Integer;
+    match (source, target) {
+        (Numeric { scale, .. }, Numeric { scale: target_scale, .. }) => scale <= target_scale,
+        (Numeric { .. }, UnconstrainedNumeric) | (Real, DoublePrecision) => true,
+        (_, Numeric { scale: 0.., .. } | UnconstrainedNumeric) if is_integer(source) => true,
+        _ => source == target || is_integer(source) && is_integer(target),
+    }
+}
+
 /// Returns the operands of a tree of `+` and `-`, each with whether it is subtracted.
 fn split_sum(expression: &mut Expr) -> Vec<(&mut Expr, bool)> {
     use BinaryOperator::{Minus, Plus};
     let (mut terms, mut pending) = (Vec::new(), vec![(expression, false)]);
     while let Some((expression, is_negated)) = pending.pop() {
         match expression {
-            Expr::Nested(inner) => pending.push((inner, is_negated)),
+            Expr::Nested(inner) | Expr::UnaryOp { op: UnaryOperator::Plus, expr: inner } => {
+                pending.push((inner, is_negated));
+            }
+            Expr::UnaryOp { op: UnaryOperator::Minus, expr } => pending.push((expr, !is_negated)),
             Expr::BinaryOp { left, op: operator @ (Plus | Minus), right } => {
                 pending.push((right, is_negated != (*operator == Minus)));
                 pending.push((left, is_negated));

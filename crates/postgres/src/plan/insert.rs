@@ -79,16 +79,16 @@ pub enum ConflictAction {
 pub struct ConflictUpdate {
     pub assignments: Vec<AssignmentPlan>,
     pub has_condition: bool,
-    pub has_subquery: bool,
-    /// Whether there is an increment, and no condition or other assignment reads the existing row.
-    /// The assignments are then also computed for a key that has no row: a concurrent statement may
-    /// insert one.
-    pub is_unconditional_increment: bool,
+    /// Whether the condition or an assigned value may depend on the existing row.
+    pub reads_existing_row: bool,
     /// Computes the [`super::constants`] of `assignments`.
     pub constant_query: Option<Arc<ast::Statement>>,
     /// Joins the existing rows, input 0, with the excluded rows, input 1. Returns the row index and
     /// the expressions of `assignments` for each pair that satisfies the condition.
     pub query: Arc<ast::Statement>,
+    /// The same for the keys without a known row, for which a concurrent statement may insert one.
+    /// It omits the conditions that read the row, and assigns the excluded value instead of one that does.
+    pub absent_row_query: Arc<ast::Statement>,
 }
 
 impl InsertPlan {
@@ -133,6 +133,13 @@ impl InsertPlan {
 }
 
 impl ConflictUpdate {
+    /// Returns whether `column` has its excluded value after the statement, whatever the row held.
+    pub fn determines_column(&self, schema: &TableSchema, column: usize) -> bool {
+        let copies_column =
+            |plan: &AssignmentPlan| plan.column == column && copies_excluded_value(plan);
+        schema.primary_key.contains(&column) || self.assignments.iter().any(copies_column)
+    }
+
     pub(super) fn is_direct(&self) -> bool {
         !self.has_condition
             && self.constant_query.is_none()
@@ -332,14 +339,10 @@ fn plan_conflict_action(
         matches!(source, InsertSource::Values { rows, .. } if rows.len() == 1);
     let excluded = format!("{} AS excluded", syntax::quote_relation_name(&scope.table.sql_name));
     let excluded = syntax::parse_from_clause(&excluded)?;
-    let has_subquery = syntax::contains_expression(&update.assignments, syntax::is_subquery);
     let mut assignments =
         AssignmentPlan::build_list(scope, update.assignments, &excluded, true, &mut constants)?;
     let is_key_column = |plan: &AssignmentPlan| schema.primary_key.contains(&plan.column);
-    assignments.retain(|plan| {
-        !is_key_column(plan)
-            || !matches!(plan.value, AssignedValue::Constant(Operand::Excluded(source, _)) if source == plan.column)
-    });
+    assignments.retain(|plan| !is_key_column(plan) || !copies_excluded_value(plan));
     if assignments.iter().any(is_key_column) {
         return Err(SqlError::unsupported("a change of the primary key in ON CONFLICT DO UPDATE"));
     }
@@ -350,23 +353,45 @@ fn plan_conflict_action(
         format_input_reference(1, &columns, &[ROW_INDEX_COLUMN.into()], "excluded"),
         syntax::quote_name(ROW_INDEX_COLUMN),
     ))?;
+    let build_query = |expressions: Vec<Expr>, selection| {
+        let row_index = syntax::build_column_reference("excluded", ROW_INDEX_COLUMN);
+        let projection = syntax::build_projection([row_index].into_iter().chain(expressions));
+        syntax::build_select(projection, from.clone(), selection).map(Arc::new)
+    };
+    let build_absent_row_value = |plan: &AssignmentPlan| match plan.value {
+        AssignedValue::Computed(_) if plan.may_read_row(scope) => {
+            Some(syntax::build_column_reference("excluded", &schema.columns[plan.column].name))
+        }
+        _ => plan.get_expression().cloned(),
+    };
+    let conditions = update.selection.iter().flat_map(syntax::split_conjunction);
+    let (row_conditions, other_conditions): (Vec<_>, Vec<_>) =
+        conditions.partition(|condition| scope.may_read_row(condition));
+    let absent_row_condition = (other_conditions.into_iter())
+        .map(|condition| Expr::Nested(condition.clone().into()))
+        .tree_reduce(|left, right| Expr::BinaryOp {
+            left: left.into(),
+            op: ast::BinaryOperator::And,
+            right: right.into(),
+        });
     let expressions = assignments.iter().filter_map(AssignmentPlan::get_expression).cloned();
-    let row_index = syntax::build_column_reference("excluded", ROW_INDEX_COLUMN);
-    let projection = syntax::build_projection([row_index].into_iter().chain(expressions));
-    let has_condition = update.selection.is_some();
-    let is_increment = |plan: &AssignmentPlan| plan.get_increment().is_some();
-    let is_unconditional_increment = !has_condition
-        && assignments.iter().any(is_increment)
-        && assignments.iter().all(|plan| is_increment(plan) || !plan.may_read_row(scope));
-    let query = syntax::build_select(projection, from, update.selection)?.into();
     Ok(ConflictAction::DoUpdate(ConflictUpdate {
-        assignments,
-        has_condition,
-        has_subquery,
-        is_unconditional_increment,
+        has_condition: update.selection.is_some(),
+        reads_existing_row: !row_conditions.is_empty()
+            || assignments.iter().any(|plan| plan.may_read_row(scope)),
         constant_query: constants.build_query()?,
-        query,
+        absent_row_query: build_query(
+            assignments.iter().filter_map(build_absent_row_value).collect(),
+            absent_row_condition,
+        )?,
+        query: build_query(expressions.collect(), update.selection)?,
+        assignments,
     }))
+}
+
+/// Returns whether `plan` is `c = EXCLUDED.c`.
+fn copies_excluded_value(plan: &AssignmentPlan) -> bool {
+    matches!(plan.value, AssignedValue::Constant(Operand::Excluded(source, _)) if source == plan.column)
 }
 
 /// Checks that `target` names the primary key, which is the only unique constraint.

@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use datafusion::sql::sqlparser::ast::{self, Expr, TableFactor};
-use itertools::Itertools;
 use rumordb_storage::CatalogTable;
 use rumordb_types::{SqlError, SqlResult};
 
@@ -58,21 +57,9 @@ impl TableScope {
     /// Returns whether `expression` has a name that may refer to a column outside the primary key.
     /// Inside a subquery such a name may also belong to another table.
     pub fn may_read_row(&self, expression: &Expr) -> bool {
-        let schema = &self.table.schema;
-        let is_value_column = |name: &String| {
-            schema.find_column_by_name(name).is_some_and(|at| !schema.primary_key.contains(&at))
-        };
+        let is_value_column = |column| !self.table.schema.primary_key.contains(&column);
         syntax::contains_expression(expression, |part| {
-            let identifiers = match part {
-                Expr::Identifier(name) => std::slice::from_ref(name),
-                Expr::CompoundIdentifier(names) => names,
-                _ => return false,
-            };
-            match &identifiers.iter().map(syntax::normalize_identifier).collect_vec()[..] {
-                [name] => is_value_column(name),
-                [.., qualifier, name] => *qualifier == self.alias && is_value_column(name),
-                [] => false,
-            }
+            self.match_column(part).is_some_and(is_value_column)
         })
     }
 }

@@ -16,7 +16,7 @@ use super::key::TableScope;
 use super::{Bindings, Operand};
 use crate::limits::MAX_LISTED_KEY_COUNT;
 use crate::parser::syntax;
-use crate::values::{Argument, Row, get_type_family};
+use crate::values::{Argument, Row};
 
 /// The keys that a `WHERE` clause names.
 pub struct KeyPredicate {
@@ -93,7 +93,7 @@ impl KeyPredicate {
 
     /// Returns the distinct keys, given the values of each of the `queries`, row after row.
     ///
-    /// Returns `None` if there are too many, or if a value is not exactly one of its column's type.
+    /// Returns `None` if there are too many, or if a value may equal several of its column's type.
     /// A query of the table then decides what the comparison means.
     pub fn evaluate_keys(
         &self,
@@ -142,17 +142,14 @@ impl Term {
         let types = self.columns.iter().map(|&column| schema.columns[column].column_type).cycle();
         let convert_arguments = |arguments: &[Argument]| -> Option<Vec<Value>> {
             let convert_argument = |(argument, target): (&Argument, _)| {
-                let value = argument.convert_exactly(target, bindings.time_zone);
-                value.or_else(|| match_null(argument, target))
+                argument.convert_to_key(target, bindings.time_zone)
             };
             arguments.iter().zip(types.clone()).map(convert_argument).collect()
         };
         let mut values: Vec<Value> = match &self.source {
             Source::Operands(operands) => {
-                let evaluate_operand = |(operand, target): (&Operand, _)| {
-                    let value = operand.evaluate_exactly(bindings, target);
-                    value.or_else(|| match_null(&*operand.evaluate(bindings).ok()?, target))
-                };
+                let evaluate_operand =
+                    |(operand, target): (&Operand, _)| operand.evaluate_key(bindings, target);
                 operands.iter().zip(types.clone()).map(evaluate_operand).collect::<Option<_>>()?
             }
             Source::Array(operand) => match &*operand.evaluate(bindings).ok()? {
@@ -188,16 +185,6 @@ impl Term {
         // NULL equals no key.
         let rows = values.chunks_mut(self.columns.len());
         Some(rows.filter(|values| !values.contains(&Value::Null)).map(build_key).collect())
-    }
-}
-
-fn match_null(argument: &Argument, target: ColumnType) -> Option<Value> {
-    match argument {
-        Argument::Null => Some(Value::Null),
-        Argument::Typed(source, Value::Null) => {
-            (get_type_family(*source) == get_type_family(target)).then_some(Value::Null)
-        }
-        _ => None,
     }
 }
 

@@ -25,7 +25,7 @@ pub struct ModifyPlan {
     pub conditions: Vec<Condition>,
     /// `None` for a `DELETE`.
     pub assignments: Option<Vec<AssignmentPlan>>,
-    /// Present if the statement lists its keys, keeps them, and needs no stored value.
+    /// Present if the statement lists its keys, may keep them, and needs no stored value.
     pub by_key: Option<KeyedModification>,
     /// Computes the [`super::constants`] of `by_key` and `assignments`.
     pub constant_query: Option<Arc<ast::Statement>>,
@@ -148,7 +148,11 @@ impl ModifyPlan {
             plan.may_read_row(&scope)
                 || plan.get_expression().is_some_and(|value| reads_table(value, name_scope))
         };
-        let key = key.filter(|_| !assigns_key && !plans.iter().any(reads_stored_rows));
+        let computes_key = |plan: &AssignmentPlan| {
+            schema.primary_key.contains(&plan.column) && plan.get_expression().is_some()
+        };
+        let key =
+            key.filter(|_| !plans.iter().any(|plan| computes_key(plan) || reads_stored_rows(plan)));
         let read_columns: Vec<_> = if assigns_key || returning.is_some() {
             (0..schema.columns.len()).collect()
         } else {

@@ -115,8 +115,8 @@ impl Operand {
         check_column_value(schema, column, value)
     }
 
-    /// Returns the value of type `target` that equals the operand, if that is certain.
-    pub fn evaluate_exactly(&self, bindings: &Bindings, target: ColumnType) -> Option<Value> {
+    /// Returns the operand as [`Argument::convert_to_key`] converts it.
+    pub fn evaluate_key(&self, bindings: &Bindings, target: ColumnType) -> Option<Value> {
         // A computed string is a TEXT here, but a CHAR parameter can make its expression a CHAR.
         let is_char =
             |argument: &Argument| matches!(argument, Argument::Typed(ColumnType::Char { .. }, _));
@@ -125,21 +125,17 @@ impl Operand {
         {
             return None;
         }
-        self.evaluate(bindings).ok()?.convert_exactly(target, bindings.time_zone)
+        self.evaluate(bindings).ok()?.convert_to_key(target, bindings.time_zone)
     }
 
     /// Returns the operand as the amount of an increment of a column of type `target`. PostgreSQL
     /// adds a REAL and a number of another type in double precision.
     pub fn evaluate_amount(&self, bindings: &Bindings, target: ColumnType) -> Option<Value> {
+        let amount = self.evaluate(bindings).ok()?;
         let is_widened = target == ColumnType::Real
-            && !matches!(
-                *self.evaluate(bindings).ok()?,
-                Argument::Untyped(_) | Argument::Typed(ColumnType::Real, _)
-            );
-        self.evaluate_exactly(
-            bindings,
-            if is_widened { ColumnType::DoublePrecision } else { target },
-        )
+            && !matches!(*amount, Argument::Untyped(_) | Argument::Typed(ColumnType::Real, _));
+        let target = if is_widened { ColumnType::DoublePrecision } else { target };
+        amount.convert_exactly(target, bindings.time_zone)
     }
 
     /// Returns the index of the parameter in the operand, and its type if the operand as a whole is

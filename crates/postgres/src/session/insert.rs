@@ -2,7 +2,8 @@
 //!
 //! A plain insert reads nothing. With `ON CONFLICT` the statement first reads its keys, to report
 //! what PostgreSQL would. The operations that it writes do not rely on that read, unless an
-//! assignment or a condition needs a query.
+//! assignment or a condition reads the row. `DO UPDATE` writes its assignments also for a key that
+//! has no row, because a concurrent statement may insert one, and its increments must then count.
 
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
@@ -12,10 +13,11 @@ use arrow::datatypes::Int64Type;
 use datafusion::sql::sqlparser::ast;
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
-use rumordb_sql::{assign_array_in_zone, check_assignment, find_column_type};
+use rumordb_sql::{assign_array_in_zone, check_assignment, find_column_type, parse_text};
 use rumordb_types::array::read_value;
 use rumordb_types::{
-    Assignment, MutationBody, Operation, SqlError, SqlResult, SqlState, TableSchema,
+    Assignment, AssignmentAction, MutationBody, Operation, SqlError, SqlResult, SqlState,
+    TableSchema,
 };
 
 use super::modify::expand_row;
@@ -199,20 +201,26 @@ impl Session {
         };
         let direct: Option<Vec<_>> = rows.iter().map(bind_row).collect();
         let direct = direct.filter(|_| !update.has_condition);
-        let needs_stored_rows = !update.is_unconditional_increment || update.has_subquery;
-        let is_read_required = direct.is_none() && needs_stored_rows
-            || !Returning::lists_only(plan.returning.as_ref(), |column| {
-                schema.primary_key.contains(&column)
-            });
+        let is_determined = |column| update.determines_column(schema, column);
+        let is_read_required = update.reads_existing_row
+            || !Returning::lists_only(plan.returning.as_ref(), is_determined);
         let old_rows = self.read_keys_before_write(&plan.table, &keys, is_read_required).await?;
+        let has_read = old_rows.is_some();
+        let old_rows = old_rows.unwrap_or_else(|| vec![None; rows.len()]);
         let mut assignments = match direct {
             Some(direct) => direct.into_iter().enumerate().collect(),
             None => {
-                let old_rows = old_rows.as_deref();
-                self.compute_conflict_updates(schema, update, old_rows, &rows, arguments).await?
+                self.compute_conflict_updates(
+                    schema,
+                    update,
+                    (&old_rows, has_read),
+                    &rows,
+                    arguments,
+                )
+                .await?
             }
         };
-        let old_rows = old_rows.unwrap_or_else(|| vec![None; rows.len()]);
+        let mut absent_row_operations = Vec::new();
         let mut writes = Writes::default();
         // A key can repeat until a row writes it, because the condition can skip the earlier ones.
         let mut written_keys = HashSet::new();
@@ -223,54 +231,102 @@ impl Session {
             }
             let operation = match assignments.remove(&index) {
                 Some(assignments) => Operation::Upsert { row, assignments },
-                None if old_row.is_none() => Operation::Insert { row },
+                None if old_row.is_none() => Operation::InsertIfAbsent { row },
                 None => continue,
             };
             written_keys.insert(&keys[index]);
+            let is_absent = has_read && old_row.is_none();
             let new_row = apply_operation(schema, old_row, &operation)?;
             writes.returned_rows.extend(new_row.filter(|_| plan.returning.is_some()));
-            writes.operations.push(operation);
+            if is_absent { &mut absent_row_operations } else { &mut writes.operations }
+                .push(operation);
             yield_periodically(index).await;
         }
         self.check_operations(schema, &plan.conditions, &writes.operations).await?;
+        match self.check_operations(schema, &plan.conditions, &absent_row_operations).await {
+            Err(error) if is_caused_by_values(&error) => {
+                for operation in &mut absent_row_operations {
+                    if let Operation::Upsert { row, assignments } = operation {
+                        assign_inserted_values(schema, row, assignments);
+                    }
+                }
+            }
+            result => result?,
+        }
+        writes.operations.append(&mut absent_row_operations);
         Ok(writes)
     }
 
     /// Returns, by row index, the assignments of the `rows` that update their key if it has a row.
-    /// `old_rows` is `None` if the keys could not be read.
+    /// Without `has_read` the keys could not be read, and `old_rows` has no row.
     async fn compute_conflict_updates(
         &mut self,
         schema: &TableSchema,
         update: &ConflictUpdate,
-        old_rows: Option<&[Option<Row>]>,
+        (old_rows, has_read): (&[Option<Row>], bool),
         rows: &[Row],
         arguments: &Arguments,
     ) -> SqlResult<HashMap<usize, Vec<Assignment>>> {
-        let dependent = self.list_dependent_columns(&update.assignments, arguments).await;
-        if update.is_unconditional_increment && dependent.is_empty() {
-            let assume_row = |(index, row): (usize, &Row)| {
-                let old_row = old_rows.and_then(|old_rows| old_rows[index].clone());
-                let key = extract_key(schema, row).into_iter();
-                old_row.or_else(|| Some(expand_row(schema, &schema.primary_key, key)))
-            };
-            let assumed = rows.iter().enumerate().map(assume_row).collect_vec();
-            let result = self
-                .run_conflict_query(schema, update, &assumed, rows, arguments, &dependent)
-                .await;
+        let plans = &update.assignments[..];
+        let dependent = self.list_dependent_columns(plans, arguments).await?;
+        // Also without an existing row, the query reports the errors in names and types.
+        let mut assignments = self
+            .run_conflict_query(
+                schema,
+                (plans, &update.query),
+                old_rows,
+                rows,
+                arguments,
+                &dependent,
+            )
+            .await?;
+        let absent_indices = old_rows.iter().positions(Option::is_none).collect_vec();
+        if absent_indices.is_empty() {
+            return Ok(assignments);
+        }
+        let mut assumed_rows = vec![None; rows.len()];
+        for &index in &absent_indices {
+            assumed_rows[index] = Some(build_assumed_row(schema, plans, &rows[index])?);
+        }
+        let query = (plans, &update.absent_row_query);
+        match self
+            .run_conflict_query(schema, query, &assumed_rows, rows, arguments, &dependent)
+            .await
+        {
             // An assignment that is invalid for a row is an error only if that row conflicts.
-            if result.is_ok() || old_rows.is_none() {
-                return result;
+            Err(error) if has_read && is_caused_by_values(&error) => {
+                for index in absent_indices {
+                    let bindings =
+                        Bindings { excluded_row: &rows[index], ..self.build_bindings(arguments) };
+                    let bind_plan = |plan: &AssignmentPlan| {
+                        plan.bind_directly(schema, &bindings).ok().flatten().unwrap_or_else(|| {
+                            Assignment {
+                                column: schema.columns[plan.column].id,
+                                action: AssignmentAction::Set(rows[index][plan.column].clone()),
+                            }
+                        })
+                    };
+                    assignments.insert(index, plans.iter().map(bind_plan).collect());
+                }
+            }
+            result => {
+                for (index, mut row_assignments) in result? {
+                    // These sums have read the assumed row.
+                    let pairs = row_assignments.iter_mut().zip(plans);
+                    let sums = pairs.filter(|(_, plan)| dependent.contains(&plan.column));
+                    assign_inserted_values(schema, &rows[index], sums.map(|(sum, _)| sum));
+                    assignments.insert(index, row_assignments);
+                }
             }
         }
-        let old_rows = old_rows.unwrap_or_default();
-        self.run_conflict_query(schema, update, old_rows, rows, arguments, &dependent).await
+        Ok(assignments)
     }
 
     /// Returns, by row index, the assignments of the conflicting rows that satisfy the condition.
     async fn run_conflict_query(
         &mut self,
         schema: &TableSchema,
-        update: &ConflictUpdate,
+        (plans, query): (&[AssignmentPlan], &Arc<ast::Statement>),
         old_rows: &[Option<Row>],
         rows: &[Row],
         arguments: &Arguments,
@@ -283,10 +339,10 @@ impl Session {
             build_indexed_input(schema, &existing_rows, &indices)?,
             build_indexed_input(schema, &excluded_rows, &indices)?,
         ];
-        let columns = AssignmentPlan::list_computed_columns(&update.assignments);
+        let columns = AssignmentPlan::list_computed_columns(plans);
         let mut assignments = HashMap::new();
         let zone = self.get_settings().get_time_zone();
-        let result = self.run_query(&update.query, arguments, inputs).await?;
+        let result = self.run_query(query, arguments, inputs).await?;
         check_assigned_columns(schema, &columns, &result.columns[1..])?;
         let batches: Vec<_> =
             self.node.run_stream(result.source.into_stream()).try_collect().await?;
@@ -307,7 +363,7 @@ impl Session {
                 assignments.insert(
                     index as usize,
                     AssignmentPlan::bind_list(
-                        &update.assignments,
+                        plans,
                         schema,
                         &bindings,
                         old_row,
@@ -319,6 +375,36 @@ impl Session {
         }
         Ok(assignments)
     }
+}
+
+/// Returns the row with the key of `row` in which the columns that `plans` increment are zero.
+fn build_assumed_row(schema: &TableSchema, plans: &[AssignmentPlan], row: &Row) -> SqlResult<Row> {
+    let mut assumed_row =
+        expand_row(schema, &schema.primary_key, extract_key(schema, row).into_iter());
+    for plan in plans.iter().filter(|plan| plan.get_increment().is_some()) {
+        assumed_row[plan.column] = parse_text(schema.columns[plan.column].column_type, "0")?;
+    }
+    Ok(assumed_row)
+}
+
+/// Replaces each value that `assignments` set with the value of its column in `row`.
+fn assign_inserted_values<'a>(
+    schema: &TableSchema,
+    row: &Row,
+    assignments: impl IntoIterator<Item = &'a mut Assignment>,
+) {
+    for Assignment { column, action } in assignments {
+        if let (AssignmentAction::Set(value), Some(index)) =
+            (action, schema.find_column_by_id(*column))
+        {
+            value.clone_from(&row[index]);
+        }
+    }
+}
+
+/// Returns whether `error` is a cardinality violation, a data exception or a constraint violation.
+fn is_caused_by_values(error: &SqlError) -> bool {
+    matches!(error.state.0, [b'2', b'1'..=b'3', ..])
 }
 
 pub(super) async fn yield_periodically(row_index: usize) {

@@ -61,6 +61,7 @@ use self::token_catalog::TokenCatalog;
 use self::transaction::{ScopedSettings, Transaction};
 use crate::access::Principal;
 use crate::node::Node;
+use crate::parser::syntax::build_undefined_parameter_error;
 use crate::parser::{BackupCall, ControlStatement};
 use crate::plan::{Bindings, Plan, PlanKind};
 use crate::system::cancel_abandoned_queries;
@@ -196,6 +197,12 @@ impl Session {
 
     async fn execute_plan(&mut self, plan: &Plan, arguments: &Arguments) -> SqlResult<Outcome> {
         self.authorize_plan(&plan.kind)?;
+        // The constants of a write follow its arguments, so a missing one must not be looked up.
+        if matches!(plan.kind, PlanKind::Insert(_) | PlanKind::Modify(_))
+            && plan.parameter_count > arguments.len()
+        {
+            return Err(build_undefined_parameter_error(&format!("${}", plan.parameter_count)));
+        }
         self.transaction.has_query |=
             !matches!(plan.kind, PlanKind::Empty | PlanKind::Transaction(_) | PlanKind::Control(_));
         self.selections.is_statement_writing =

@@ -123,6 +123,9 @@ impl Session {
             return Ok(None);
         };
         let bindings = self.build_bindings(arguments);
+        if !keeps_keys(plan, &keys, &bindings) {
+            return Ok(None);
+        }
         let assignments = match by_key.predicate.is_exact {
             true => AssignmentPlan::bind_list_directly(plan.get_assignments(), schema, &bindings),
             false => Ok(None),
@@ -166,16 +169,20 @@ impl Session {
         &mut self,
         plans: &[AssignmentPlan],
         arguments: &Arguments,
-    ) -> Vec<usize> {
+    ) -> SqlResult<Vec<usize>> {
         let mut columns = Vec::new();
         for plan in plans {
             if let Some(query) = plan.get_increment().and_then(|sum| sum.independence_query.clone())
-                && Box::pin(self.bind_query(query, arguments.clone(), Vec::new())).await.is_err()
             {
-                columns.push(plan.column);
+                match Box::pin(self.bind_query(query, arguments.clone(), Vec::new())).await {
+                    Err(error) if error.state == SqlState::UNDEFINED_COLUMN => {
+                        columns.push(plan.column)
+                    }
+                    result => drop(result?),
+                }
             }
         }
-        columns
+        Ok(columns)
     }
 
     /// Returns the writes to the rows of `query`, and the columns of their returned rows.
@@ -187,7 +194,7 @@ impl Session {
         inputs: Vec<RecordBatch>,
     ) -> SqlResult<(Modification, Arc<TableSchema>)> {
         let dependent_columns =
-            self.list_dependent_columns(plan.get_assignments(), arguments).await;
+            self.list_dependent_columns(plan.get_assignments(), arguments).await?;
         let rows = self.run_query(query, arguments, inputs).await?;
         check_assigned_columns(
             &plan.table.schema,
@@ -309,6 +316,19 @@ impl Modification {
         });
         Ok(())
     }
+}
+
+/// Returns whether `plan` assigns to each of `keys` only the values that it has, as an ORM does that
+/// writes all columns.
+fn keeps_keys(plan: &ModifyPlan, keys: &[Row], bindings: &Bindings) -> bool {
+    let schema = &plan.table.schema;
+    plan.get_assignments().iter().all(|assignment| {
+        let index = schema.primary_key.iter().position(|&column| column == assignment.column);
+        index.zip(assignment.get_operand()).is_none_or(|(index, operand)| {
+            let value = operand.evaluate_for_column(bindings, schema, assignment.column);
+            value.is_ok_and(|value| keys.iter().all(|key| key[index] == value))
+        })
+    })
 }
 
 /// A primary key. Most fit inline, so a set of millions grows without following pointers.

@@ -12,6 +12,8 @@ use rumordb_types::{ColumnType, SqlError, SqlResult, SqlState, Value};
 
 use super::{TypeFamily, check_range, get_type_family};
 
+const MICROSECONDS_PER_DAY: i64 = 86_400_000_000;
+
 /// A value that has not been assigned to a column yet.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Argument {
@@ -143,6 +145,72 @@ impl Argument {
         value.filter(|value| *value != Value::Null)
     }
 
+    /// Returns the only value of a key column of type `target` that compares as equal to this one, or
+    /// NULL if none does. Returns `None` if only a query can tell.
+    pub fn convert_to_key(&self, target: ColumnType, zone: TimeZone) -> Option<Value> {
+        use ColumnType::{Date, Timestamp, TimestampTz};
+        if let Some(value) = self.convert_exactly(target, zone) {
+            return Some(value);
+        }
+        let family = get_type_family(target);
+        let is_exact_number =
+            matches!(family, TypeFamily::Integer | TypeFamily::Numeric) && get_scale(target) >= 0;
+        let (source, value) = match self {
+            Self::Null => return Some(Value::Null),
+            Self::Numeric(text) if is_exact_number => {
+                let value =
+                    Self::Numeric(normalize_numeric(text).ok()?).convert_exactly(target, zone);
+                return Some(value.unwrap_or(Value::Null));
+            }
+            Self::Untyped(_) | Self::Typed(_, Value::Text(_))
+                if family == TypeFamily::Character =>
+            {
+                let error = self.assign_to_type(target, zone).err()?;
+                return (error.state == SqlState::STRING_DATA_RIGHT_TRUNCATION)
+                    .then_some(Value::Null);
+            }
+            Self::Typed(source, value) => (*source, value),
+            _ => return None,
+        };
+        // The comparison converts the key to the type of the argument.
+        let narrow_value = || {
+            let key = self.assign_to_type(target, zone).ok()?;
+            let compared = Self::Typed(target, key.clone()).assign_to_type(source, zone).ok()?;
+            Some(if compared == *value { key } else { Value::Null })
+        };
+        match (source, value, target) {
+            (_, Value::Null, _) => (get_type_family(source) == family).then_some(Value::Null),
+            (Date, _, Timestamp | TimestampTz) | (Timestamp, _, TimestampTz) => {
+                self.assign_to_type(target, zone).ok()
+            }
+            (Timestamp | TimestampTz, _, Date) => narrow_value(),
+            (TimestampTz, &Value::Integer(time), Timestamp) => {
+                // After a clock change, a skipped local time means the same instant as a later one.
+                let find_offset = |time: i64| match Self::Typed(source, Value::Integer(time))
+                    .assign_to_type(target, zone)
+                {
+                    Ok(Value::Integer(local_time)) => local_time.checked_sub(time),
+                    _ => None,
+                };
+                let earlier_offset = find_offset(time.checked_sub(MICROSECONDS_PER_DAY)?)?;
+                narrow_value().filter(|_| find_offset(time) <= Some(earlier_offset))
+            }
+            (_, &Value::Float(bits), _) if is_exact_number => {
+                // Numbers of up to 15 digits are distinct as doubles, whose shortest text they are.
+                let number = f64::from_bits(bits) + 0.0;
+                let is_distinct = number.abs() < 10_f64.powi(15 - i32::from(get_scale(target)));
+                is_distinct
+                    .then(|| Self::Numeric(number.to_string()).convert_to_key(target, zone))?
+            }
+            _ if is_exact_number
+                && matches!(get_type_family(source), TypeFamily::Integer | TypeFamily::Numeric) =>
+            {
+                Self::Numeric(format_value(source, value)).convert_to_key(target, zone)
+            }
+            _ => None,
+        }
+    }
+
     /// Applies an explicit cast to `target`, which must not have a maximum length.
     pub fn cast_to_type(&self, target: ColumnType, zone: TimeZone) -> SqlResult<Self> {
         let value = match (self, target) {
@@ -180,10 +248,13 @@ fn get_scale(column_type: ColumnType) -> i8 {
     }
 }
 
-/// Returns whether the number `text` is in plain notation and needs no rounding at `scale`.
+/// Returns whether the number `text` needs no rounding at `scale`.
 fn fits_scale(text: &str, scale: i8) -> bool {
+    if text.contains(['e', 'E']) {
+        return normalize_numeric(text).is_ok_and(|plain_text| fits_scale(&plain_text, scale));
+    }
     let fraction = text.split_once('.').map_or("", |(_, fraction)| fraction);
-    !text.contains(['e', 'E']) && fraction.trim_end_matches('0').len() as i64 <= scale.into()
+    fraction.trim_end_matches('0').len() as i64 <= scale.into()
 }
 
 fn build_mismatch_error(source_name: &str, target: ColumnType) -> SqlError {
