@@ -36,6 +36,8 @@ pub struct ModifyPlan {
     pub read_columns: Vec<usize>,
     /// Whether the statement joins other tables, so that its query can return a row several times.
     pub has_join: bool,
+    /// Whether it is an `UPDATE` that computes each value from the row that it reads itself.
+    pub recomputes_values: bool,
     pub returning: Option<Returning>,
 }
 
@@ -186,7 +188,10 @@ impl ModifyPlan {
         let query = build_query(&format!("{name} AS {alias}"), selection)?;
         let returning = Returning::build(&scope, returning)?;
         let conditions = plan_conditions(&scope.table)?;
+        let is_recomputed =
+            |plan: &AssignmentPlan| plan.get_increment().is_some() || plan.may_read_row(&scope);
         Ok(Self {
+            recomputes_values: assignments.is_some() && plans.iter().all(is_recomputed),
             has_join: !joined_tables.is_empty(),
             table: scope.table,
             conditions,

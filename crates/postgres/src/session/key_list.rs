@@ -14,7 +14,7 @@ use crate::plan::{AssignmentPlan, KeyPredicate, KeyQuery, ModifyPlan, Returning}
 use crate::values::{Argument, Row};
 
 /// The rows that are in memory with all their columns at one time.
-const KEYS_PER_READ: usize = 16_384;
+pub(super) const KEYS_PER_READ: usize = 16_384;
 
 impl Session {
     /// Returns the keys of `predicate`, or `None` if a query of the table must find the rows. That

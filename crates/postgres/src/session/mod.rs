@@ -205,8 +205,8 @@ impl Session {
         }
         self.transaction.has_query |=
             !matches!(plan.kind, PlanKind::Empty | PlanKind::Transaction(_) | PlanKind::Control(_));
-        self.selections.is_statement_writing =
-            matches!(plan.kind, PlanKind::Insert(_) | PlanKind::Modify(_));
+        self.selections
+            .start_statement(&plan.kind, self.transaction.writes.get_mutation_count() > 0);
         match &plan.kind {
             PlanKind::Empty | PlanKind::Transaction(_) => Ok(Outcome::Completed(String::new())),
             PlanKind::Control(statement) => Box::pin(self.execute_control(statement)).await,

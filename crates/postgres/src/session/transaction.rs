@@ -233,7 +233,7 @@ impl Session {
         let mutations = writes.take_mutations();
         if !mutations.is_empty() {
             self.prepare_client_commit().await;
-            let read_cut = self.choose_conflict_cut(cut, &mutations);
+            let read_cut = self.choose_conflict_cut(cut, &mutations).await;
             let request = CommitRequest {
                 client: self.client,
                 token: self.token.clone(),

@@ -1,0 +1,30 @@
+# A lost update of a selected row was not listed
+
+## Found by
+
+An independent, model-run test of clients.
+
+## Symptom
+
+Two connections select the quantity 10, and write 8 and 9. The 8 was in no conflict if the second `UPDATE` had a further condition, or its transaction had an
+`ON CONFLICT DO NOTHING`. The same held after the connection's own write of another column, or of over 1,024 rows of any table.
+
+## Cause
+
+A commit has one cut. Wherever the cut of the `SELECT` could have caused a false conflict, the session gave it up for the whole commit.
+
+## Fix
+
+The session keeps its selections, and tracks its own writes by column. In the doubtful cases the commit reads the overwritten values at both cuts, and takes the earlier
+cut if any differs or cannot be read. An `UPDATE` that computes all its values from its own read is still judged at that read.
+
+A cut for each operation would be exact, but changes the log, the deltas, the segments and the summaries. It was not built.
+
+## Cost
+
+Such a commit reads its selected rows twice more. If one has changed, its other operations can be listed against writes that they had seen. In these cases a concurrent
+write that leaves the selected value unchanged is not listed.
+
+## Tests
+
+`test_write_of_a_selected_row_lists_the_value_that_it_has_not_seen`, `test_write_of_a_selected_row_is_a_conflict_only_if_another_connection_has_changed_it`.
