@@ -25,13 +25,17 @@ pub(crate) fn build_explanation(
     metrics: Option<&MetricsHandle>,
     layout: &Layout,
 ) -> SqlResult<SendableRecordBatchStream> {
+    let describe = |graph, metrics| match stages.has_barrier {
+        true => outline_graph(graph, metrics, layout),
+        false => describe_graph(graph, metrics, layout),
+    };
     let mut lines = Vec::new();
     for (index, (graph, subquery_metrics)) in stages.subqueries.iter().enumerate() {
         lines.push(format!("Subquery {index}, evaluated during planning"));
-        let subquery_lines = describe_graph(graph, metrics.and(Some(subquery_metrics)), layout);
+        let subquery_lines = describe(graph, metrics.and(Some(subquery_metrics)));
         lines.extend(subquery_lines.into_iter().map(|line| format!("  {line}")));
     }
-    lines.extend(describe_graph(&stages.graph, metrics, layout));
+    lines.extend(describe(&stages.graph, metrics));
     if let Some(metrics) = metrics.map(MetricsHandle::get_metrics) {
         let mut nodes = metrics.sum_by_node();
         layout.nodes.iter().for_each(|node| _ = nodes.entry(node.id).or_default());
@@ -65,7 +69,28 @@ pub(crate) fn describe_graph(
         if let Some(metrics) = metrics.stages.get(index) {
             lines.extend(describe_metrics(metrics, layout));
         }
-        describe_operator(stage.plan.as_ref(), 2, &mut lines);
+        describe_operator(stage.plan.as_ref(), 2, true, &mut lines);
+    }
+    lines
+}
+
+/// Describes `graph` without expressions. The planner puts the results of subqueries and samples into
+/// them, and behind a security barrier those are values that the reader may not see.
+fn outline_graph(
+    graph: &StageGraph,
+    metrics: Option<&MetricsHandle>,
+    layout: &Layout,
+) -> Vec<String> {
+    let metrics = metrics.map(MetricsHandle::get_metrics).unwrap_or_default();
+    let mut lines = Vec::new();
+    for (index, stage) in graph.stages.iter().enumerate() {
+        lines.push(format!("Stage {index} on {}", describe_placement(stage, layout)));
+        let estimate = stage.description.lines().last();
+        lines.extend(estimate.map(|line| format!("  {line}")));
+        lines.extend(
+            metrics.stages.get(index).into_iter().flat_map(|stage| describe_metrics(stage, layout)),
+        );
+        describe_operator(stage.plan.as_ref(), 2, false, &mut lines);
     }
     lines
 }
@@ -111,14 +136,22 @@ fn describe_routing(routing: &Routing) -> String {
     format!("{text}{readers} (heavy hitters {action}: {})", heavy_hitters.hashes.len())
 }
 
-fn describe_operator(plan: &dyn ExecutionPlan, depth: usize, lines: &mut Vec<String>) {
+fn describe_operator(
+    plan: &dyn ExecutionPlan,
+    depth: usize,
+    has_details: bool,
+    lines: &mut Vec<String>,
+) {
     let is_shown = !HIDDEN_OPERATORS.contains(&plan.name());
     if is_shown {
-        let text = displayable(plan).one_line().to_string();
+        let text = match has_details {
+            true => displayable(plan).one_line().to_string(),
+            false => plan.name().to_owned(),
+        };
         lines.push(format!("{}{}", "  ".repeat(depth), text.trim_end()));
     }
     for child in plan.children() {
-        describe_operator(child.as_ref(), depth + usize::from(is_shown), lines);
+        describe_operator(child.as_ref(), depth + usize::from(is_shown), has_details, lines);
     }
 }
 

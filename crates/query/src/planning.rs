@@ -18,7 +18,7 @@ use datafusion::physical_plan::ExecutionPlan;
 use futures::TryStreamExt;
 use rumordb_execution::{Executor, MetricsHandle, Placement, Routing, Stage, StageGraph};
 use rumordb_replication::ReadPlan;
-use rumordb_sql::{build_session_state, stabilize_shared_plans, wrap_error};
+use rumordb_sql::{build_session_state, is_barrier, stabilize_shared_plans, wrap_error};
 use rumordb_types::{SqlError, SqlState, TableId, TableSchema};
 use tokio_util::sync::CancellationToken;
 
@@ -29,7 +29,7 @@ use crate::rewrite::{
     evaluate_scalar_subqueries, materialize_plan, materialize_recursion_inputs,
     materialize_shared_groups, remove_needless_distincts, rewrite_plan, separate_distinct_counts,
 };
-use crate::stored_table::reads_stored_table;
+use crate::stored_table::{contains_node, reads_stored_table};
 
 /// The result of planning.
 pub(crate) struct PlannedStages {
@@ -38,6 +38,8 @@ pub(crate) struct PlannedStages {
     pub subqueries: Vec<(StageGraph, MetricsHandle)>,
     /// The duration of planning, including `subqueries`.
     pub planning_time: Duration,
+    /// Whether the query reads a view that hides rows from its reader.
+    pub has_barrier: bool,
 }
 
 /// Plans one query.
@@ -91,6 +93,7 @@ impl QueryPlanner {
     /// Returns the stages of `plan`, which is not yet analyzed.
     pub fn plan_query(self, plan: LogicalPlan) -> Result<PlannedStages> {
         let start_time = Instant::now();
+        let has_barrier = contains_node(&plan, is_barrier);
         let options = self.session.config_options();
         let plan = self.session.analyzer().execute_and_check(plan, options, |_, _| {})?;
         let run_plan = |plan| self.run_graph(self.build_graph(self.remove_subqueries(plan)?)?);
@@ -100,7 +103,7 @@ impl QueryPlanner {
         let plan = materialize_shared_groups(plan, &self, &run_plan)?;
         let graph = self.build_graph(self.remove_subqueries(plan)?)?;
         let subqueries = self.subqueries.into_inner();
-        Ok(PlannedStages { graph, subqueries, planning_time: start_time.elapsed() })
+        Ok(PlannedStages { graph, subqueries, planning_time: start_time.elapsed(), has_barrier })
     }
 
     fn remove_subqueries(&self, plan: LogicalPlan) -> Result<LogicalPlan> {

@@ -3,10 +3,10 @@
 //! A rewrite must not evaluate such an expression for a row that the query excludes from it, as
 //! `CASE WHEN size <> 0 THEN 10 / size END` excludes the rows in which `size` is 0.
 
-use arrow::datatypes::DataType;
+use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType};
 use datafusion::common::tree_node::TreeNode;
 use datafusion::common::{DFSchema, ScalarValue};
-use datafusion::logical_expr::{Expr, ExprSchemable, Operator};
+use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, Operator};
 
 use crate::functions::decimal::find_decimal_size;
 use crate::functions::extraction::is_cyclic_field;
@@ -24,6 +24,9 @@ const TOTAL_FUNCTIONS: [&str; 9] = [
     "order_key",
     "row_in_list",
 ];
+
+/// A longer pattern of `LIKE` may exceed the size limit of a regular expression.
+const MAX_INFALLIBLE_PATTERN_BYTES: usize = 200;
 
 /// Returns whether `expression` may raise an error for some row of `schema`. A sum or product of
 /// NUMERIC values that exceeds 38 digits does not count.
@@ -52,6 +55,110 @@ pub(crate) fn can_operation_fail(expression: &Expr, schema: &DFSchema) -> bool {
         }
         _ => false,
     }
+}
+
+/// The stricter form of [`can_fail`] for security barriers. It accepts only listed operations, and
+/// counts errors that need a crafted operand too: whether one is raised tells what a hidden row holds.
+pub(crate) fn can_reveal_row(expression: &Expr, schema: &DFSchema) -> bool {
+    let is_listed = |part: &Expr| match part {
+        // Below the highest precision, the type of a NUMERIC result holds every possible value.
+        _ if let Some((_, operator, _)) = match_arithmetic(part) => {
+            part.get_type(schema).is_ok_and(|data_type| match data_type {
+                DataType::Decimal128(precision, _) => {
+                    precision < DECIMAL128_MAX_PRECISION
+                        && !matches!(operator, Operator::Divide | Operator::Modulo)
+                }
+                _ => data_type.is_integer(),
+            })
+        }
+        Expr::BinaryExpr(binary) => {
+            use Operator::*;
+            matches!(
+                binary.op,
+                And | Or | Eq | NotEq | Lt | LtEq | Gt | GtEq | IsDistinctFrom | IsNotDistinctFrom
+            )
+        }
+        Expr::Like(like) => (like.pattern.as_literal().and_then(|pattern| pattern.try_as_str()?))
+            .is_some_and(|pattern| pattern.len() <= MAX_INFALLIBLE_PATTERN_BYTES),
+        // Rounding to a lower scale can add an integer digit.
+        Expr::Cast(cast) => match (cast.expr.get_type(schema), cast.field.data_type()) {
+            (Ok(DataType::Decimal128(_, source)), DataType::Decimal128(_, target)) => {
+                source <= *target
+            }
+            _ => true,
+        },
+        Expr::ScalarFunction(call) => !call.name().starts_with("date_"),
+        Expr::Alias(_)
+        | Expr::Between(_)
+        | Expr::Case(_)
+        | Expr::Column(_)
+        | Expr::InList(_)
+        | Expr::IsFalse(_)
+        | Expr::IsNotFalse(_)
+        | Expr::IsNotNull(_)
+        | Expr::IsNotTrue(_)
+        | Expr::IsNull(_)
+        | Expr::IsTrue(_)
+        | Expr::Literal(..)
+        | Expr::Negative(_)
+        | Expr::Not(_) => true,
+        _ => false,
+    };
+    let is_fallible = |part: &Expr| Ok(!is_listed(part) || can_operation_fail(part, schema));
+    expression.exists(is_fallible).unwrap_or(true)
+}
+
+/// Returns for each column of `plan` whether a condition on it can come to contain an expression that
+/// `is_fallible`, when it moves down and the definitions of columns are substituted into it.
+#[recursive::recursive]
+pub(crate) fn list_fallible_columns(
+    plan: &LogicalPlan,
+    is_fallible: fn(&Expr, &DFSchema) -> bool,
+) -> Vec<bool> {
+    let inputs: Vec<_> = (plan.inputs().into_iter())
+        .map(|input| (input.schema(), list_fallible_columns(input, is_fallible)))
+        .collect();
+    let reads_fallible_input = |expression: &Expr| {
+        inputs.iter().any(|(schema, columns)| reads_fallible_column(expression, schema, columns))
+    };
+    let is_fallible_output =
+        |output: &Expr| is_fallible(output, inputs[0].0) || reads_fallible_input(output);
+    let column_count = plan.schema().fields().len();
+    match plan {
+        LogicalPlan::Projection(projection) => {
+            projection.expr.iter().map(is_fallible_output).collect()
+        }
+        LogicalPlan::Aggregate(aggregate) => (0..column_count)
+            .map(|index| aggregate.group_expr.get(index).is_some_and(is_fallible_output))
+            .collect(),
+        LogicalPlan::Limit(_)
+        | LogicalPlan::Sort(_)
+        | LogicalPlan::SubqueryAlias(_)
+        | LogicalPlan::Union(_)
+        | LogicalPlan::Window(_) => (0..column_count)
+            .map(|index| inputs.iter().any(|(_, columns)| columns.get(index) == Some(&true)))
+            .collect(),
+        // A condition on a column is copied to the columns that a join equates with it.
+        LogicalPlan::Filter(_) | LogicalPlan::Join(_)
+            if !plan.expressions().iter().any(reads_fallible_input) =>
+        {
+            let columns = plan.schema().columns().into_iter();
+            columns.map(|column| reads_fallible_input(&Expr::Column(column))).collect()
+        }
+        _ => vec![inputs.iter().any(|(_, columns)| columns.contains(&true)); column_count],
+    }
+}
+
+/// Returns whether `expression` reads a column of `schema` that is true in `fallible_columns`.
+pub(crate) fn reads_fallible_column(
+    expression: &Expr,
+    schema: &DFSchema,
+    fallible_columns: &[bool],
+) -> bool {
+    let columns = expression.column_refs().into_iter();
+    columns
+        .filter_map(|column| schema.maybe_index_of_column(column))
+        .any(|index| fallible_columns[index])
 }
 
 fn is_positive(value: &ScalarValue) -> bool {

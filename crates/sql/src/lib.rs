@@ -48,7 +48,10 @@ pub use identifier::{list_keywords, quote_identifier};
 pub use infinity::{INFINITE_DATE, INFINITE_TIMESTAMP};
 pub use instant_literals::add_offsets_to_literals;
 pub use monotonicity::list_determinants;
-pub use optimizer::{PushDownColumnSelection, has_volatile_expression, is_fence};
+pub use optimizer::{
+    BARRIER_MARKER, FENCE_MARKER, PushDownColumnSelection, has_volatile_expression, is_barrier,
+    is_fence,
+};
 pub use parameters::{Parameter, build_array_cast};
 pub use pg_type::{OID_TYPE_OID, PG_TYPES, PgType, resolve_type_oid};
 pub use planning::{

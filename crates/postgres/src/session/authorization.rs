@@ -62,9 +62,15 @@ impl Session {
 
     /// Checks every table and view that `query` reads.
     pub(super) fn authorize_query(&self, query: &BoundQuery) -> SqlResult<()> {
-        for (table, _) in &query.system_tables {
-            if !table.is_public() {
-                self.require_superuser("read this system table")?;
+        for (table, _) in query.system_tables.iter().filter(|(table, _)| !table.is_public()) {
+            let reads = query.relations.system_reads.iter().filter(|read| read.0 == *table);
+            let mut readers = reads.map(|(_, reader)| reader);
+            for reader in [readers.next().unwrap_or(&self.principal)].into_iter().chain(readers) {
+                self.require_permission(
+                    reader,
+                    |access| reader.is_superuser(access),
+                    |_| "permission denied: only a superuser can read this system table".into(),
+                )?;
             }
         }
         query.relations.named.values().try_for_each(|table| self.require_schema_usage(table))?;

@@ -148,6 +148,7 @@ impl Session {
         QueryContext {
             state: self.node.session_state.clone(),
             name_scope: self.get_name_scope(),
+            newest_catalog: self.node.replication.get_storage().get_catalog(),
             settings: self.get_settings().clone(),
             administrator: self.node.administrator.clone(),
             principal: self.principal.clone(),

@@ -44,17 +44,26 @@ pub(super) fn limit_rows(
     skip_count: usize,
     fetch_count: Option<usize>,
 ) -> Result<LogicalPlan> {
+    insert_limit(plan, |input| {
+        LogicalPlanBuilder::new(input).limit(skip_count, fetch_count)?.build()
+    })
+}
+
+/// Like [`limit_rows`], with the operator that `build_limit` returns.
+pub(super) fn insert_limit(
+    plan: LogicalPlan,
+    build_limit: impl FnOnce(LogicalPlan) -> Result<LogicalPlan>,
+) -> Result<LogicalPlan> {
     match plan {
         LogicalPlan::Projection(projection)
             if matches!(*projection.input, LogicalPlan::Sort(_))
                 && projection.expr.iter().all(|output| output.try_as_col().is_some()) =>
         {
-            LogicalPlanBuilder::new(Arc::unwrap_or_clone(projection.input))
-                .limit(skip_count, fetch_count)?
+            LogicalPlanBuilder::new(build_limit(Arc::unwrap_or_clone(projection.input))?)
                 .project(projection.expr)?
                 .build()
         }
-        _ => LogicalPlanBuilder::new(plan).limit(skip_count, fetch_count)?.build(),
+        _ => build_limit(plan),
     }
 }
 

@@ -1,5 +1,6 @@
 //! `LIMIT`, `OFFSET` and `FETCH`.
 
+use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::common::{Result, ScalarValue};
 use datafusion::functions::core::expr_fn::coalesce;
 use datafusion::functions_window::rank::rank;
@@ -10,12 +11,26 @@ use datafusion::sql::sqlparser::ast::{self, LimitClause};
 use rumordb_types::{ColumnType, SqlState};
 
 use super::grouping::reject_aggregates;
-use super::inherited_order::limit_rows;
+use super::inherited_order::{insert_limit, limit_rows};
 use super::literal::evaluate_constant;
 use super::scope::Scope;
 use super::subquery::split_sort;
 use super::typed::{BIGINT, Typed};
 use super::{Binder, fail, refuse};
+use crate::optimizer::{BARRIER_MARKER, FENCE_MARKER, build_barrier};
+use crate::tokens::is_marker;
+
+/// Returns whether `plan` does more than compute columns from all rows of one table.
+fn can_hide_rows(plan: &LogicalPlan) -> Result<bool> {
+    use LogicalPlan::{Projection, Sort, SubqueryAlias, TableScan};
+    let search = plan.apply_with_subqueries(|node| match node {
+        Projection(_) | Sort(_) | SubqueryAlias(_) | TableScan(_) => {
+            Ok(TreeNodeRecursion::Continue)
+        }
+        _ => Ok(TreeNodeRecursion::Stop),
+    })?;
+    Ok(search == TreeNodeRecursion::Stop)
+}
 
 impl Binder<'_> {
     pub(super) fn apply_limit(
@@ -32,6 +47,17 @@ impl Binder<'_> {
             Some(other) => return refuse(other),
             None => (None, None),
         };
+        let has_marker = |marker| offset.is_some_and(|offset| is_marker(offset, marker));
+        if limit.is_none()
+            && query.fetch.is_none()
+            && (has_marker(BARRIER_MARKER) || has_marker(FENCE_MARKER))
+        {
+            return match (can_hide_rows(&plan)?, has_marker(BARRIER_MARKER)) {
+                (false, _) => Ok(plan),
+                (true, false) => limit_rows(plan, 0, None),
+                (true, true) => insert_limit(plan, |input| Ok(build_barrier(input))),
+            };
+        }
         match &query.fetch {
             Some(fetch) if fetch.percent => return refuse(fetch),
             Some(fetch) => limit = fetch.quantity.as_ref().or(Some(&one)),

@@ -1,17 +1,27 @@
-//! Optimization fences: `OFFSET 0` and `WITH ... AS MATERIALIZED`.
+//! Optimization fences: `OFFSET 0`, `WITH ... AS MATERIALIZED` and the security barriers of views.
 //!
 //! Users of PostgreSQL write them so that an outer condition, such as `value::int > 5`, sees only
 //! the rows of the subquery. A fence is a `Limit` that keeps every row. It stops only the conditions
-//! that can fail, and is removed if it has stopped none.
+//! that can fail, and is removed once no such condition can reach it.
+//!
+//! A *barrier* is the fence around a view whose tables the reader may not read. No rule removes it,
+//! so no later rewrite moves a join, an aggregate or an expression of the reader into the view.
 
 use std::sync::Arc;
 
-use datafusion::common::Result;
 use datafusion::common::tree_node::{Transformed, TreeNode};
-use datafusion::logical_expr::{FetchType, LogicalPlan, SkipType};
-use datafusion::optimizer::{ApplyOrder, OptimizerConfig, OptimizerRule};
+use datafusion::common::{Result, ScalarValue};
+use datafusion::logical_expr::{FetchType, Limit, LogicalPlan, SkipType, lit};
+use datafusion::optimizer::{OptimizerConfig, OptimizerRule};
 
 use super::Rewrite;
+use crate::can_fail;
+use crate::fallibility::list_fallible_columns;
+
+/// As a quoted name after `OFFSET`, it makes the query a barrier.
+pub const BARRIER_MARKER: &str = "SECURITY BARRIER";
+/// Likewise for an ordinary fence. Neither has an effect on a query that hides no row.
+pub const FENCE_MARKER: &str = "VIEW FENCE";
 
 /// Returns whether the root of `plan` is a `Limit` that keeps every row.
 pub fn is_fence(plan: &LogicalPlan) -> bool {
@@ -22,14 +32,26 @@ pub fn is_fence(plan: &LogicalPlan) -> bool {
     )
 }
 
-pub(super) fn eliminate_limit(
+/// Returns a barrier above `input`. Only this fence has a `fetch`, which is NULL.
+pub(crate) fn build_barrier(input: LogicalPlan) -> LogicalPlan {
+    let fetch = Some(Box::new(lit(ScalarValue::Int64(None))));
+    LogicalPlan::Limit(Limit { skip: None, fetch, input: Arc::new(input) })
+}
+
+/// Returns whether the root of `plan` is a barrier.
+pub fn is_barrier(plan: &LogicalPlan) -> bool {
+    matches!(plan, LogicalPlan::Limit(Limit { fetch: Some(_), .. })) && is_fence(plan)
+}
+
+/// Calls `apply_rule` unless `plan` is a fence, which it would remove or merge with a barrier.
+pub(super) fn preserve_fence(
     plan: LogicalPlan,
     apply_rule: &Rewrite,
 ) -> Result<Transformed<LogicalPlan>> {
     if is_fence(&plan) { Ok(Transformed::no(plan)) } else { apply_rule(plan) }
 }
 
-/// Runs after `push_down_filter`, and removes each fence that is not the input of a filter.
+/// Runs after `push_down_filter`, and removes each fence that has no condition left to stop.
 #[derive(Debug)]
 pub(super) struct RemoveUnusedFences;
 
@@ -38,23 +60,52 @@ impl OptimizerRule for RemoveUnusedFences {
         "remove_unused_fences"
     }
 
-    fn apply_order(&self) -> Option<ApplyOrder> {
-        Some(ApplyOrder::BottomUp)
-    }
-
     fn rewrite(
         &self,
         plan: LogicalPlan,
         _config: &dyn OptimizerConfig,
     ) -> Result<Transformed<LogicalPlan>> {
-        if matches!(plan, LogicalPlan::Filter(_)) || !plan.inputs().into_iter().any(is_fence) {
-            return Ok(Transformed::no(plan));
+        match plan.exists(|node| Ok(is_fence(node)))? {
+            true => remove_unused_fences(plan, OuterConditions::default()),
+            false => Ok(Transformed::no(plan)),
         }
-        plan.map_children(|input| match input {
-            LogicalPlan::Limit(limit) if is_fence(&input) => {
-                Ok(Transformed::yes(Arc::unwrap_or_clone(limit.input)))
-            }
-            _ => Ok(Transformed::no(input)),
-        })
     }
+}
+
+/// The conditions above an operator. A later pass can move them down, after it has removed an unused
+/// window or simplified a join.
+#[derive(Clone, Copy, Default)]
+struct OuterConditions {
+    has_condition: bool,
+    has_fallible_condition: bool,
+}
+
+#[recursive::recursive]
+fn remove_unused_fences(
+    plan: LogicalPlan,
+    mut outer: OuterConditions,
+) -> Result<Transformed<LogicalPlan>> {
+    let is_unused = is_fence(&plan)
+        && !(is_barrier(&plan)
+            || outer.has_fallible_condition
+            || outer.has_condition && list_fallible_columns(&plan, can_fail).contains(&true));
+    match &plan {
+        LogicalPlan::Limit(limit) if is_unused => {
+            let input = remove_unused_fences(LogicalPlan::clone(&limit.input), outer)?;
+            return Ok(Transformed::yes(input.data));
+        }
+        // What is left above an aggregate reads its results, and stays there.
+        LogicalPlan::Filter(filter) if !matches!(*filter.input, LogicalPlan::Aggregate(_)) => {
+            outer.has_condition = true;
+            outer.has_fallible_condition |= can_fail(&filter.predicate, filter.input.schema());
+        }
+        LogicalPlan::Join(join) if let Some(condition) = &join.filter => {
+            let schema = join.left.schema().join(join.right.schema());
+            outer.has_condition = true;
+            outer.has_fallible_condition |=
+                schema.ok().is_none_or(|schema| can_fail(condition, &schema));
+        }
+        _ => {}
+    }
+    plan.map_children(|input| remove_unused_fences(input, outer))
 }

@@ -6,11 +6,11 @@ use datafusion::common::Result;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::functions::expr_fn::coalesce;
 use datafusion::logical_expr::utils::{conjunction, split_conjunction};
-use datafusion::logical_expr::{Aggregate, Expr, Filter, LogicalPlan, Operator, Projection};
+use datafusion::logical_expr::{Expr, Filter, LogicalPlan, Operator};
 
 use super::join_conditions::{hide_fallible_keys, hide_volatile_conditions};
-use super::{Rewrite, add_filter, is_fence, partition_conditions};
-use crate::can_fail;
+use super::{Rewrite, add_filter, is_barrier, is_fence, partition_conditions};
+use crate::fallibility::{can_fail, can_reveal_row, list_fallible_columns, reads_fallible_column};
 
 pub(super) fn push_down_filter(
     mut plan: LogicalPlan,
@@ -40,18 +40,12 @@ fn has_grand_total(plan: &LogicalPlan) -> bool {
 
 /// Moves the conditions of `filter` that cannot fail below its input, which is a fence.
 fn push_through_fence(filter: &Filter) -> Result<LogicalPlan> {
-    // Below a projection, a condition on its output column would contain that column's expression.
-    let has_fallible_column = filter.input.exists(|node| {
-        let (LogicalPlan::Projection(Projection { expr: outputs, input, .. })
-        | LogicalPlan::Aggregate(Aggregate { group_expr: outputs, input, .. })) = node
-        else {
-            return Ok(false);
-        };
-        Ok(outputs.iter().any(|output| can_fail(output, input.schema())))
-    })?;
+    let is_fallible = if is_barrier(&filter.input) { can_reveal_row } else { can_fail };
+    let (schema, columns) =
+        (filter.input.schema(), list_fallible_columns(&filter.input, is_fallible));
     let (fallible, mut others) =
         partition_conditions(Some(filter.predicate.clone()), |condition| {
-            has_fallible_column || can_fail(condition, filter.input.schema())
+            is_fallible(condition, schema) || reads_fallible_column(condition, schema, &columns)
         });
     let fence = Arc::unwrap_or_clone(filter.input.clone())
         .map_children(|input| add_filter(input, others.take()).map(Transformed::yes))?;

@@ -19,7 +19,8 @@ use datafusion::physical_optimizer::optimizer::PhysicalOptimizer;
 
 pub use self::column_selection::PushDownColumnSelection;
 use self::fences::RemoveUnusedFences;
-pub use self::fences::is_fence;
+pub(crate) use self::fences::build_barrier;
+pub use self::fences::{BARRIER_MARKER, FENCE_MARKER, is_barrier, is_fence};
 use self::required_order::RestoreRequiredOrder;
 use self::volatile_calls::ProjectVolatileCalls;
 pub use self::volatile_calls::has_volatile_expression;
@@ -32,7 +33,7 @@ type Rewrite<'a> = dyn Fn(LogicalPlan) -> Result<Transformed<LogicalPlan>> + 'a;
 pub(crate) fn list_optimizer_rules() -> Vec<Rule> {
     let guard_rule = |rule: Rule| -> Rule {
         let apply_guarded = match rule.name() {
-            "eliminate_limit" => fences::eliminate_limit,
+            "eliminate_limit" | "push_down_limit" => fences::preserve_fence,
             "extract_equijoin_predicate" => join_conditions::extract_join_keys,
             "push_down_filter" => filter_pushdown::push_down_filter,
             _ => return rule,

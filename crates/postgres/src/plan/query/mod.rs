@@ -26,7 +26,7 @@ use datafusion::sql::sqlparser::ast;
 use itertools::Itertools;
 use rumordb_query::StoredTable;
 use rumordb_sql::{Parameter, ResultColumn, TableResolver, TimeZone, convert_error};
-use rumordb_storage::CatalogTable;
+use rumordb_storage::{Catalog, CatalogTable};
 use rumordb_types::{ColumnType, SqlError, SqlResult, TableSchema, Value};
 
 pub use self::set_config::SettingChange;
@@ -52,6 +52,8 @@ const INPUT_SCHEMA: &str = "statement input";
 pub struct QueryContext {
     pub state: Arc<SessionState>,
     pub name_scope: NameScope,
+    /// The node's newest catalog, which has the privileges in effect.
+    pub newest_catalog: Arc<Catalog>,
     pub settings: Arc<Settings>,
     /// The name of the role in the configuration.
     pub administrator: Arc<str>,

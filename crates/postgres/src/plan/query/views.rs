@@ -9,7 +9,10 @@ use std::sync::Arc;
 
 use datafusion::sql::sqlparser::ast::{self, Ident, TableFactor};
 use itertools::Itertools;
-use rumordb_storage::{CatalogTable, CatalogView, PUBLIC_SCHEMA, Privilege, RelationName};
+use rumordb_sql::{BARRIER_MARKER, FENCE_MARKER};
+use rumordb_storage::{
+    CatalogTable, CatalogView, PUBLIC_SCHEMA, Privilege, RelationName, SchemaPrivilege,
+};
 use rumordb_types::{SqlError, SqlResult, SqlState};
 
 use super::QueryContext;
@@ -36,6 +39,8 @@ pub struct Relations {
     pub views: Vec<Arc<CatalogTable>>,
     /// The tables and views at any depth, each with the role that needs `SELECT` on it.
     pub reads: Vec<(Arc<CatalogTable>, Principal)>,
+    /// Likewise the tables of the schema `system`.
+    pub system_reads: Vec<(SystemTable, Principal)>,
     /// Each reference to a stored table.
     pub(super) tables: Vec<(Arc<CatalogTable>, Option<ViewColumns>)>,
 }
@@ -65,6 +70,7 @@ pub(super) fn expand_views(
     let qualifiers = list_qualifiers_with_schema(query);
     visit_table_references(query, |factor, name| {
         let Some(relation) = context.name_scope.find_relation(&name) else {
+            expander.record_system_read(&name, &context.principal);
             return resolve_builtin_table(factor, &name, &context.name_scope.search_path.schemas);
         };
         if !matches!(factor, TableFactor::Table { alias: Some(alias), .. } if syntax::normalize_identifier(&alias.name) != name.name)
@@ -163,10 +169,11 @@ impl ViewExpander<'_> {
         let access = self.context.name_scope.catalog.get_access_control();
         let owner =
             view.has_owner_privileges.then(|| Principal::from_owner(access, relation.owner));
-        let read_count = self.relations.reads.len();
+        let read_counts = (self.relations.reads.len(), self.relations.system_reads.len());
         let subquery = self.expand_definition(relation, view, owner.as_ref().unwrap_or(reader))?;
-        let is_barrier = self.relations.reads[read_count..].iter().any(|(table, _)| {
-            !self.context.principal.has_privilege(access, table, Privilege::Select)
+        let marker = owner.map(|_| match self.can_read_directly(read_counts) {
+            true => FENCE_MARKER,
+            false => BARRIER_MARKER,
         });
         let all_names =
             relation.schema.columns.iter().map(|column| column.name.clone()).collect_vec();
@@ -174,16 +181,45 @@ impl ViewExpander<'_> {
             || all_names.clone(),
             |columns| columns.into_iter().map(|column| column.0).collect(),
         );
-        let subquery = match is_barrier || names != all_names {
-            true => {
-                select_columns(subquery, build_alias(&name.name, &all_names), &names, is_barrier)?
-            }
+        let subquery = match marker.is_some() || names != all_names {
+            true => select_columns(subquery, build_alias(&name.name, &all_names), &names, marker)?,
             false => subquery,
         };
         let mut alias = alias.take().unwrap_or_else(|| build_alias(&name.name, &[]));
         alias.columns.extend(build_alias("", &names).columns.into_iter().skip(alias.columns.len()));
         *factor = build_derived_table(subquery, alias);
         Ok(())
+    }
+
+    fn record_system_read(&mut self, name: &TableName, reader: &Principal) {
+        if name.schema.as_deref().is_none_or(|schema| schema == "system")
+            && let Some(table) = SystemTable::find_by_name(&name.name)
+        {
+            self.relations.system_reads.push((table, reader.clone()));
+        }
+    }
+
+    /// Returns whether the session's own role may read all tables after the first `read_count` of
+    /// [`Relations::reads`] and the first `system_read_count` of [`Relations::system_reads`].
+    fn can_read_directly(&self, (read_count, system_read_count): (usize, usize)) -> bool {
+        let QueryContext { principal, newest_catalog, .. } = self.context;
+        let access = newest_catalog.get_access_control();
+        let can_read_table = |(table, _): &(Arc<CatalogTable>, _)| {
+            newest_catalog.find_relation(&table.name).is_some_and(|newest| {
+                newest.privilege_id == table.privilege_id
+                    && principal.has_privilege(access, newest, Privilege::Select)
+                    && (newest.is_temporary()
+                        || principal.has_schema_privilege(
+                            access,
+                            newest.schema_id,
+                            SchemaPrivilege::Usage,
+                        ))
+            })
+        };
+        let Relations { reads, system_reads, .. } = &self.relations;
+        principal.is_superuser(access)
+            || reads[read_count..].iter().all(can_read_table)
+                && system_reads[system_read_count..].iter().all(|(table, _)| table.is_public())
     }
 
     fn expand_definition(
@@ -206,6 +242,7 @@ impl ViewExpander<'_> {
         visit_table_references(&mut query, |factor, name| {
             let full_name = format_dependency_name(&name);
             let Some(known_names) = view.query.dependencies.get(&full_name) else {
+                self.record_system_read(&name, reader);
                 return resolve_builtin_table(factor, &name, &[]);
             };
             let source = view.find_source(&full_name);
@@ -227,13 +264,13 @@ impl ViewExpander<'_> {
 
 /// Returns `SELECT names FROM (subquery) AS alias`.
 ///
-/// A barrier adds `OFFSET 0`. An outer condition that can fail then sees only the rows of the view,
-/// so its error message cannot show a value of any other row.
+/// With a `marker`, an outer condition that can fail sees only the rows of the view, so its error
+/// cannot tell anything about another row.
 fn select_columns(
     subquery: Box<ast::Query>,
     alias: ast::TableAlias,
     names: &[String],
-    is_barrier: bool,
+    marker: Option<&str>,
 ) -> SqlResult<Box<ast::Query>> {
     let columns = names.iter().map(|name| syntax::build_column_reference(&alias.name.value, name));
     let projection = syntax::build_projection(columns);
@@ -242,8 +279,9 @@ fn select_columns(
         joins: Vec::new(),
     }];
     let mut query = syntax::build_query(projection, from, None)?;
-    if is_barrier {
-        query.limit_clause = parser::parse_query("SELECT 1 OFFSET 0")?.limit_clause;
+    if let Some(marker) = marker {
+        query.limit_clause =
+            parser::parse_query(&format!("SELECT 1 OFFSET \"{marker}\""))?.limit_clause;
     }
     Ok(query)
 }
