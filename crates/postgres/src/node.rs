@@ -7,15 +7,17 @@
 use std::any::Any;
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use datafusion::execution::SessionState;
 use futures::stream::{self, BoxStream};
 use futures::{SinkExt, StreamExt};
 use rumordb_query::QueryEngine;
 use rumordb_replication::Replication;
-use rumordb_types::{NodeId, SqlError, SqlResult};
+use rumordb_types::{NodeId, SqlError, SqlResult, SqlState};
 use tokio::sync::Semaphore;
 use tokio::task::JoinError;
+use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::PostgresConfig;
@@ -28,8 +30,12 @@ use crate::system::{
     ConflictCursors, ConnectionRegistry, QueryHistory, RunningQueries, register_service,
 };
 
-/// The statements that may be planned at the same time.
+/// The statements that may be planned at the same time, besides the slow ones.
 const PLANNING_THREAD_COUNT: usize = 16;
+/// After this time a statement counts as slow, and no other statement waits for it.
+const SLOW_PLANNING_TIME: Duration = Duration::from_millis(50);
+/// Half of the runtime's blocking threads. Any further slow statement fails.
+const SLOW_PLANNING_THREAD_COUNT: usize = 256;
 /// Holds the recursion over any statement within the limits, also in a debug build. Only the pages
 /// that are used take memory.
 const PLANNING_STACK_BYTES: usize = 64 << 20;
@@ -56,7 +62,8 @@ pub struct Node {
     /// The name of the role in the configuration.
     pub administrator: Arc<str>,
     client_addresses: BTreeMap<NodeId, (String, u16)>,
-    planning_permits: Arc<Semaphore>,
+    planning_permits: Semaphore,
+    slow_planning_permits: Semaphore,
 }
 
 impl Node {
@@ -83,7 +90,8 @@ impl Node {
             token_key: config.token_key,
             administrator: config.user.into(),
             client_addresses: config.client_addresses,
-            planning_permits: Arc::new(Semaphore::new(PLANNING_THREAD_COUNT)),
+            planning_permits: Semaphore::new(PLANNING_THREAD_COUNT),
+            slow_planning_permits: Semaphore::new(SLOW_PLANNING_THREAD_COUNT),
         });
         register_service(&node);
         node
@@ -98,16 +106,28 @@ impl Node {
         })
     }
 
-    /// Runs `task`, which parses or plans, on a blocking thread with a large stack.
+    /// Runs `task`, which parses or plans, on a blocking thread with a large stack. Dropping the
+    /// future cancels it.
     pub async fn run_planning<T: Send + 'static>(
         &self,
         task: impl FnOnce() -> SqlResult<T> + Send + 'static,
     ) -> SqlResult<T> {
-        let permit = self.planning_permits.clone().acquire_owned().await;
-        let handle = tokio::task::spawn_blocking(move || {
-            let _permit = permit;
-            stacker::grow(PLANNING_STACK_BYTES, task)
+        let permit = self.planning_permits.acquire().await;
+        let cancellation = CancellationToken::new();
+        let _cancel_on_drop = cancellation.clone().drop_guard();
+        let mut handle = tokio::task::spawn_blocking(move || {
+            rumordb_sql::run_cancellable(cancellation, || stacker::grow(PLANNING_STACK_BYTES, task))
         });
+        if let Ok(result) = tokio::time::timeout(SLOW_PLANNING_TIME, &mut handle).await {
+            return result.map_err(convert_join_error)?;
+        }
+        let _slow_permit = self.slow_planning_permits.try_acquire().map_err(|_| {
+            let message = format!(
+                "this node is already planning {SLOW_PLANNING_THREAD_COUNT} complex statements"
+            );
+            SqlError::new(SqlState(*b"53000"), message)
+        })?;
+        drop(permit);
         handle.await.map_err(convert_join_error)?
     }
 

@@ -12,7 +12,7 @@ use rumordb_fusion::{
     FusionCodec, SharingPolicy, start_dimension_cache, start_lookup_service, start_scan_sharing,
 };
 use rumordb_replication::{ReadDeadline, ReadPlan, Replication};
-use rumordb_sql::convert_error;
+use rumordb_sql::{convert_error, run_cancellable};
 use rumordb_types::{Cut, SqlError, SqlResult, TableId};
 use tokio_util::sync::CancellationToken;
 
@@ -149,8 +149,17 @@ impl QueryEngine {
         let (executor, statistics) = (self.executor.clone(), self.statistics.clone());
         let thresholds = self.thresholds;
         let planning = self.executor.get_runtime().spawn_blocking(move || {
-            QueryPlanner::new(executor, statistics, thresholds, request, read_plan, cancellation)
+            run_cancellable(cancellation.clone(), || {
+                QueryPlanner::new(
+                    executor,
+                    statistics,
+                    thresholds,
+                    request,
+                    read_plan,
+                    cancellation,
+                )
                 .plan_query(plan)
+            })
         });
         let result = planning
             .await

@@ -2,6 +2,7 @@
 //! rules, exact and checked arithmetic, casts, text forms of values and SQLSTATEs.
 
 mod binder;
+mod cancellation;
 mod cast;
 mod dependencies;
 mod error;
@@ -28,6 +29,7 @@ pub use binder::aggregate_call::is_aggregate_name;
 pub use binder::long_array::MAX_EXPANDED_ARRAY_LENGTH;
 pub use binder::naming::{derive_column_name, normalize_identifier};
 pub use binder::set_function::is_set_function_name;
+pub use cancellation::{check_cancellation, check_planning_limits, run_cancellable};
 pub use cast::{assign_array, assign_array_in_zone, cast_array, check_assignment, match_utc_cast};
 pub use dependencies::remove_unused_columns;
 pub use error::{convert_error, defer_data_error, wrap_error};

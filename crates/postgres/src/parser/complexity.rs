@@ -1,7 +1,8 @@
 //! Bounds the depth of a statement's syntax tree and plan from its tokens alone.
 //!
 //! The parser builds a left-deep tree for `a + b + ...` or `a UNION b UNION ...` without recursion,
-//! but cloning, planning and dropping that tree recurse. So the check precedes parsing.
+//! but cloning, planning and dropping that tree recurse. So the check precedes parsing. Tokens do not
+//! tell a keyword from a name, so [`super::dialect`] also measures the trees that the parser builds.
 
 use rumordb_types::SqlResult;
 
@@ -28,6 +29,8 @@ pub(super) struct ComplexityCheck {
     relation_count: usize,
     is_after_distinct: bool,
     is_in_operator: bool,
+    is_after_period: bool,
+    is_after_pivot: bool,
 }
 
 /// A statement, a CASE expression, or the tokens between a pair of parentheses or brackets.
@@ -54,6 +57,11 @@ impl Group {
 impl ComplexityCheck {
     pub(super) fn add_token(&mut self, kind: TokenKind, text: &str) -> SqlResult<()> {
         let was_in_operator = std::mem::take(&mut self.is_in_operator);
+        let is_after_period = std::mem::take(&mut self.is_after_period);
+        // Each `PIVOT` or `UNPIVOT` clause wraps the table before it.
+        if std::mem::replace(&mut self.is_after_pivot, is_one_of(text, &["pivot", "unpivot"])) {
+            self.relation_count += usize::from(is_one_of(text, &["(", "include", "exclude"]));
+        }
         match kind {
             TokenKind::Symbol(b'(') => self.open_group(false)?,
             TokenKind::Symbol(b'[') => {
@@ -65,14 +73,14 @@ impl ComplexityCheck {
                 self.relation_count += usize::from(self.group.is_in_from_clause);
                 self.group.finish_item();
             }
-            TokenKind::Symbol(b'.') => {}
+            TokenKind::Symbol(b'.') => self.is_after_period = true,
             TokenKind::Symbol(symbol) => {
                 // These characters only continue an operator, as in `<=` and `::`.
                 let is_continuation = was_in_operator && matches!(symbol, b'=' | b'>' | b':');
                 self.group.operator_count += usize::from(!is_continuation);
                 self.is_in_operator = !is_continuation;
             }
-            TokenKind::Word => self.add_word(text)?,
+            TokenKind::Word if !is_after_period => self.add_word(text)?,
             _ => {}
         }
         Ok(())

@@ -10,6 +10,7 @@ mod control;
 mod copy;
 mod create_table;
 mod cursor;
+mod dialect;
 mod lexer;
 mod maintenance;
 mod procedure;
@@ -158,13 +159,16 @@ fn parse_tokens<T>(
     tokens: Vec<Token>,
     parse: impl FnOnce(&mut Parser) -> ParserResult<T>,
 ) -> SqlResult<T> {
-    // One level of nesting is up to three levels of the parser's recursion.
-    let parser = Parser::new(&PostgreSqlDialect {}).with_recursion_limit(4 * MAX_NESTING_DEPTH);
-    let mut parser = parser.with_tokens(tokens);
-    let parsed =
-        parse(&mut parser).and_then(|parsed| parser.expect_token(&Token::EOF).map(|_| parsed));
-    parsed.map_err(|error| {
-        rumordb_sql::find_unsupported_syntax(&parser).unwrap_or_else(|| convert_parser_error(error))
+    dialect::run_bounded_parser(tokens.len(), |dialect| {
+        // One level of nesting is up to three levels of the parser's recursion.
+        let parser = Parser::new(dialect).with_recursion_limit(4 * MAX_NESTING_DEPTH);
+        let mut parser = parser.with_tokens(tokens);
+        let parsed =
+            parse(&mut parser).and_then(|parsed| parser.expect_token(&Token::EOF).map(|_| parsed));
+        parsed.map_err(|error| {
+            rumordb_sql::find_unsupported_syntax(&parser)
+                .unwrap_or_else(|| convert_parser_error(error))
+        })
     })
 }
 

@@ -151,6 +151,14 @@ impl Binder<'_> {
         chain: &[AccessExpr],
         scope: &Scope,
     ) -> Result<Typed> {
+        /// The recursion below has a level for each.
+        const MAX_ACCESS_COUNT: usize = 50;
+        if chain.len() > MAX_ACCESS_COUNT {
+            let message = format!(
+                "statement exceeds the limit of {MAX_ACCESS_COUNT} consecutive subscripts and fields"
+            );
+            return fail(SqlState::STATEMENT_TOO_COMPLEX, message);
+        }
         match (root, chain) {
             (_, []) => self.bind_expression(root, scope),
             (ast::Expr::Identifier(table), [AccessExpr::Dot(ast::Expr::Identifier(column))]) => {

@@ -219,6 +219,13 @@ impl Binder<'_> {
     }
 
     fn build_json_object(&self, arguments: &[Typed]) -> Result<Typed> {
+        /// As in PostgreSQL. The result is a tree with levels for each argument.
+        const MAX_ARGUMENT_COUNT: usize = 100;
+        if arguments.len() > MAX_ARGUMENT_COUNT {
+            let message =
+                format!("cannot pass more than {MAX_ARGUMENT_COUNT} arguments to a function");
+            return super::fail(rumordb_types::SqlState(*b"54023"), message);
+        }
         let quote_text = |value: &Typed| {
             self.call_function("quote_json", vec![self.convert_value(value.clone(), TEXT)?])
         };

@@ -25,6 +25,8 @@ use crate::pg_type::REGPROC_OID;
 
 /// A comparison with a longer list becomes one function call instead of a tree of `OR` or `AND`.
 const MAX_EXPANDED_LIST_LENGTH: usize = 32;
+/// As in PostgreSQL. The comparison of two rows is a tree with a level for each field.
+const MAX_ROW_FIELD_COUNT: usize = 1664;
 
 pub(super) fn convert_comparison_operator(operator: &BinaryOperator) -> Option<Operator> {
     Some(match operator {
@@ -101,6 +103,10 @@ impl Binder<'_> {
     /// Returns the fields of a row constructor, or else the one value of `expression`.
     pub(super) fn bind_row(&self, expression: &ast::Expr, scope: &Scope) -> Result<Vec<Typed>> {
         match expression {
+            ast::Expr::Tuple(fields) if fields.len() > MAX_ROW_FIELD_COUNT => fail(
+                SqlState::TOO_MANY_COLUMNS,
+                format!("ROW expressions can have at most {MAX_ROW_FIELD_COUNT} entries"),
+            ),
             ast::Expr::Tuple(fields) => self.bind_expressions(fields, scope),
             _ => self.bind_expressions([expression], scope),
         }

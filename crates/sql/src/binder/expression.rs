@@ -18,6 +18,7 @@ use super::scope::Scope;
 use super::set_function::reject_set_calls;
 use super::typed::{BOOLEAN, SqlType, Typed};
 use super::{Binder, fail, refuse};
+use crate::{check_planning_limits, wrap_error};
 
 /// The operations that an expression can have however small its syntax is.
 const MAX_UNCHECKED_SIZE: usize = 100_000;
@@ -48,6 +49,7 @@ impl Binder<'_> {
 
     #[recursive::recursive]
     pub(super) fn bind_expression(&self, expression: &ast::Expr, scope: &Scope) -> Result<Typed> {
+        check_planning_limits().map_err(wrap_error)?;
         let value = self.bind_syntax(expression, scope)?;
         check_expansion(expression, &value.expression).map(|()| value)
     }

@@ -21,7 +21,7 @@ use datafusion::logical_expr::{
 use itertools::Itertools;
 use rumordb_types::{SqlError, SqlResult, SqlState};
 
-use crate::wrap_error;
+use crate::{check_cancellation, wrap_error};
 
 /// The bytes of variable-length values that a batch may have without a reservation or a check.
 pub const MAX_UNRESERVED_SIZE: usize = 1 << 20;
@@ -47,16 +47,20 @@ pub fn set_free_size_source(measure_free_size: impl Fn() -> usize + Send + Sync 
     MEASURE_FREE_SIZE.get_or_init(|| Box::new(measure_free_size));
 }
 
+/// Returns the bytes by which the process may grow.
+pub(crate) fn measure_free_size() -> usize {
+    MEASURE_FREE_SIZE.get().map_or(usize::MAX, |measure| measure())
+}
+
 /// Memory that a thread is about to allocate. Other threads count it as used until it is dropped.
 #[derive(Debug)]
 pub struct PendingAllocation(usize);
 
 /// Fails with SQLSTATE 53200 unless the process has room for computed values of `size` bytes.
 pub fn check_allocation(size: usize) -> SqlResult<PendingAllocation> {
-    let Some(measure_free_size) = MEASURE_FREE_SIZE.get().filter(|_| size > MAX_UNRESERVED_SIZE)
-    else {
+    if size <= MAX_UNRESERVED_SIZE {
         return Ok(PendingAllocation(0));
-    };
+    }
     let (required_size, free_size) = (size.saturating_mul(COPY_COUNT), measure_free_size());
     let add_size = |pending_size: usize| {
         pending_size.checked_add(required_size).filter(|&total_size| total_size <= free_size)
@@ -127,6 +131,7 @@ pub fn compute_in_slices(
     compute_slice: impl Fn(RowSlice) -> Result<ColumnarValue>,
 ) -> Result<ColumnarValue> {
     let compute_checked = |slice: RowSlice, total_size: usize| {
+        check_cancellation().map_err(wrap_error)?;
         let _allocation = check_allocation(slice.size.max(total_size)).map_err(wrap_error)?;
         compute_slice(slice)
     };

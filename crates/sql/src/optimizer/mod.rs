@@ -26,6 +26,7 @@ use self::volatile_calls::ProjectVolatileCalls;
 pub use self::volatile_calls::has_volatile_expression;
 use crate::dependencies::{DEPENDENT_RULES, RepairDependencies};
 use crate::window_order::RestoreWindowOrder;
+use crate::{check_planning_limits, wrap_error};
 
 type Rule = Arc<dyn OptimizerRule + Send + Sync>;
 type Rewrite<'a> = dyn Fn(LogicalPlan) -> Result<Transformed<LogicalPlan>> + 'a;
@@ -36,7 +37,7 @@ pub(crate) fn list_optimizer_rules() -> Vec<Rule> {
             "eliminate_limit" | "push_down_limit" => fences::preserve_fence,
             "extract_equijoin_predicate" => join_conditions::extract_join_keys,
             "push_down_filter" => filter_pushdown::push_down_filter,
-            _ => return rule,
+            _ => |plan, apply_rule: &Rewrite| apply_rule(plan),
         };
         Arc::new(GuardedRule { rule, apply_guarded })
     };
@@ -103,6 +104,7 @@ impl OptimizerRule for GuardedRule {
         plan: LogicalPlan,
         config: &dyn OptimizerConfig,
     ) -> Result<Transformed<LogicalPlan>> {
+        check_planning_limits().map_err(wrap_error)?;
         (self.apply_guarded)(plan, &|plan| self.rule.rewrite(plan, config))
     }
 }

@@ -1,0 +1,69 @@
+//! Ends computations that cannot yield: parsing, planning, and expressions over one batch.
+//!
+//! The libraries that call them pass no context along, so the token belongs to the thread.
+
+use std::cell::RefCell;
+
+use rumordb_types::{SqlError, SqlResult, SqlState};
+use tokio_util::sync::CancellationToken;
+
+use crate::functions::result_size::measure_free_size;
+
+/// Planning that ends within this many checks needs little memory, and works on a full node.
+const UNMEASURED_CHECK_COUNT: usize = 4096;
+const CHECKS_PER_MEASUREMENT: usize = 128;
+
+thread_local! {
+    static CURRENT_TASK: RefCell<Option<TaskState>> = const { RefCell::new(None) };
+}
+
+struct TaskState {
+    cancellation: CancellationToken,
+    check_count: usize,
+}
+
+/// Restores the state of the enclosing task when it is dropped, also in a panic.
+struct EnclosingTask(Option<TaskState>);
+
+impl Drop for EnclosingTask {
+    fn drop(&mut self) {
+        CURRENT_TASK.set(self.0.take());
+    }
+}
+
+/// Runs `task`, in which [`check_cancellation`] fails once `cancellation` is cancelled.
+pub fn run_cancellable<T>(cancellation: CancellationToken, task: impl FnOnce() -> T) -> T {
+    let _enclosing =
+        EnclosingTask(CURRENT_TASK.replace(Some(TaskState { cancellation, check_count: 0 })));
+    task()
+}
+
+/// Fails with SQLSTATE 57014 if the task of this thread is cancelled.
+pub fn check_cancellation() -> SqlResult<()> {
+    match CURRENT_TASK
+        .with_borrow(|task| task.as_ref().is_some_and(|task| task.cancellation.is_cancelled()))
+    {
+        true => Err(SqlError::new(SqlState::QUERY_CANCELED, "the query was cancelled")),
+        false => Ok(()),
+    }
+}
+
+/// Like [`check_cancellation`], and fails a long task with SQLSTATE 53200 if the process has no memory left.
+pub fn check_planning_limits() -> SqlResult<()> {
+    check_cancellation()?;
+    let check_count = CURRENT_TASK.with_borrow_mut(|task| {
+        task.as_mut().map_or(0, |task| {
+            task.check_count += 1;
+            task.check_count
+        })
+    });
+    if check_count > UNMEASURED_CHECK_COUNT
+        && check_count.is_multiple_of(CHECKS_PER_MEASUREMENT)
+        && measure_free_size() == 0
+    {
+        let message =
+            "out of memory: the node has reached memory_limit_mib while it plans the statement";
+        return Err(SqlError::new(SqlState::OUT_OF_MEMORY, message));
+    }
+    Ok(())
+}
