@@ -19,6 +19,7 @@ use rumordb_types::{SqlError, SqlResult, SqlState};
 use rustix::time::{ClockId, clock_gettime};
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::task::JoinError;
+use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::admission::{TaskPriority, Ticket};
@@ -79,8 +80,11 @@ impl QueryRuntime {
         meter: CpuMeter,
         future: impl Future<Output = SqlResult<T>> + Send + 'static,
     ) -> SqlResult<T> {
-        let task = AbortOnDropHandle::new(self.handle.spawn(meter.measure_future(future)));
-        task.await.map_err(convert_join_error)?
+        let meter = CpuMeter(meter.0, CancellationToken::new());
+        let cancel_on_drop = meter.1.clone().drop_guard();
+        let result = AbortOnDropHandle::new(self.handle.spawn(meter.measure_future(future))).await;
+        cancel_on_drop.disarm();
+        result.map_err(convert_join_error)?
     }
 }
 
@@ -144,9 +148,9 @@ fn lower_thread_priority(nice_value: i32) {
     }
 }
 
-/// A sum of CPU time. Clones share it.
+/// A sum of CPU time, which clones share, and the token that ends a long poll of a measured future.
 #[derive(Clone, Debug, Default)]
-pub struct CpuMeter(Arc<MeterState>);
+pub struct CpuMeter(Arc<MeterState>, CancellationToken);
 
 #[derive(Debug, Default)]
 struct MeterState {
@@ -157,7 +161,8 @@ struct MeterState {
 impl CpuMeter {
     /// Returns a meter whose futures run only while the query of `ticket` is not paused.
     pub fn for_query(ticket: Arc<Ticket>) -> Self {
-        Self(Arc::new(MeterState { ticket: Some(ticket), ..MeterState::default() }))
+        let state = MeterState { ticket: Some(ticket), ..MeterState::default() };
+        Self(Arc::new(state), CancellationToken::new())
     }
 
     /// Returns the sum and resets it.
@@ -188,7 +193,7 @@ impl CpuMeter {
         };
         CURRENT_METER.set(Some(self.clone()));
         let start = read_nanoseconds();
-        let output = call();
+        let output = rumordb_sql::run_cancellable(self.1.clone(), call);
         let nanoseconds = read_nanoseconds() - start;
         self.0.nanoseconds.fetch_add(nanoseconds, Ordering::Relaxed);
         CURRENT_METER.set(None);

@@ -17,6 +17,8 @@ pub const MAX_RELATION_COUNT: usize = 250;
 pub const MAX_PLAN_DEPTH: usize = 150;
 /// The operators of a logical plan.
 pub const MAX_PLAN_NODE_COUNT: usize = 5000;
+/// The operations of deeply nested subquery expressions, doubled for each level around them.
+pub const MAX_SUBQUERY_STEP_COUNT: usize = 4_000_000;
 /// The views on one path from a query to a table.
 pub const MAX_VIEW_DEPTH: usize = 16;
 /// The size of the definitions of the views in one query, counted for each use.

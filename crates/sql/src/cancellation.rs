@@ -3,15 +3,21 @@
 //! The libraries that call them pass no context along, so the token belongs to the thread.
 
 use std::cell::RefCell;
+use std::time::{Duration, Instant};
 
+use datafusion::common::Result;
 use rumordb_types::{SqlError, SqlResult, SqlState};
+use tokio::runtime::{Handle, RuntimeFlavor};
 use tokio_util::sync::CancellationToken;
 
 use crate::functions::result_size::measure_free_size;
+use crate::wrap_error;
 
 /// Planning that ends within this many checks needs little memory, and works on a full node.
 const UNMEASURED_CHECK_COUNT: usize = 4096;
 const CHECKS_PER_MEASUREMENT: usize = 128;
+/// How long a loop may keep the other tasks of its thread waiting.
+const MAX_BLOCKING_TIME: Duration = Duration::from_millis(100);
 
 thread_local! {
     static CURRENT_TASK: RefCell<Option<TaskState>> = const { RefCell::new(None) };
@@ -45,6 +51,28 @@ pub fn check_cancellation() -> SqlResult<()> {
     {
         true => Err(SqlError::new(SqlState::QUERY_CANCELED, "the query was cancelled")),
         false => Ok(()),
+    }
+}
+
+/// Calls `run_step` for each of `items` until the task is cancelled. A long loop hands the other tasks
+/// of its thread to a new one, because one of them must run for the cancellation to arrive.
+pub(crate) fn run_cancellable_loop<T>(
+    mut items: impl Iterator<Item = T>,
+    mut run_step: impl FnMut(T) -> Result<()>,
+) -> Result<()> {
+    let start_time = Instant::now();
+    while start_time.elapsed() < MAX_BLOCKING_TIME {
+        let Some(item) = items.next() else { return Ok(()) };
+        run_step(item)?;
+    }
+    let mut run_rest = || {
+        items.try_for_each(|item| {
+            check_cancellation().map_err(wrap_error).and_then(|()| run_step(item))
+        })
+    };
+    match Handle::try_current().map(|runtime| runtime.runtime_flavor()) {
+        Ok(RuntimeFlavor::MultiThread) => tokio::task::block_in_place(run_rest),
+        _ => run_rest(),
     }
 }
 

@@ -19,21 +19,32 @@ use datafusion::logical_expr::{
     lit,
 };
 use itertools::Itertools;
+use rumordb_types::SqlState;
 
 use super::domain::{Domain, list_outer_columns};
 use super::grouping::{refer_to_output, replace_subexpressions};
 use super::subquery_guards::guard_subqueries;
-use super::{Binder, refuse};
+use super::{Binder, fail, refuse};
 use crate::fallibility::can_operation_fail;
 use crate::functions::internal::InternalFunction;
-use crate::{has_volatile_expression, match_arithmetic};
+use crate::{check_planning_limits, has_volatile_expression, match_arithmetic, wrap_error};
+
+const MAX_DECORRELATED_NODE_COUNT: usize = 5000;
 
 impl Binder<'_> {
     /// Rewrites outer subqueries first, which turns the references of inner ones into simple ones.
     pub(super) fn decorrelate_plan(&self, plan: LogicalPlan) -> Result<LogicalPlan> {
         // A rewrite creates new names. The copies of a subplan share one, so that they stay equal.
         let mut replacements = HashMap::<LogicalPlan, LogicalPlan>::new();
+        // A rewrite copies its outer input, so nested ones grow the plan exponentially.
+        let mut node_count = 0;
         let rewritten = plan.transform_down_with_subqueries(|node| {
+            check_planning_limits().map_err(wrap_error)?;
+            node_count += 1;
+            if node_count > MAX_DECORRELATED_NODE_COUNT {
+                let message = format!("the subqueries expand to more than {MAX_DECORRELATED_NODE_COUNT} plan operators");
+                return fail(SqlState::STATEMENT_TOO_COMPLEX, message);
+            }
             let is_lateral_join = matches!(&node, LogicalPlan::Join(join) if matches!(*join.right, LogicalPlan::Subquery(_)));
             let has_subquery = node.expressions().iter().any(has_subquery);
             if !is_lateral_join && !has_subquery && !node.contains_outer_reference() {

@@ -21,7 +21,8 @@ use datafusion::logical_expr::{
 use itertools::Itertools;
 use rumordb_types::{SqlError, SqlResult, SqlState};
 
-use crate::{check_cancellation, wrap_error};
+use crate::cancellation::run_cancellable_loop;
+use crate::wrap_error;
 
 /// The bytes of variable-length values that a batch may have without a reservation or a check.
 pub const MAX_UNRESERVED_SIZE: usize = 1 << 20;
@@ -131,7 +132,6 @@ pub fn compute_in_slices(
     compute_slice: impl Fn(RowSlice) -> Result<ColumnarValue>,
 ) -> Result<ColumnarValue> {
     let compute_checked = |slice: RowSlice, total_size: usize| {
-        check_cancellation().map_err(wrap_error)?;
         let _allocation = check_allocation(slice.size.max(total_size)).map_err(wrap_error)?;
         compute_slice(slice)
     };
@@ -139,11 +139,12 @@ pub fn compute_in_slices(
         return compute_checked(*slice, 0);
     }
     let (mut parts, mut total_size) = (Vec::<ArrayRef>::new(), 0);
-    for &slice in slices {
+    run_cancellable_loop(slices.iter(), |&slice| {
         let part = compute_checked(slice, total_size)?.into_array(slice.row_count)?;
         total_size += part.to_data().get_slice_memory_size()?;
         parts.push(part);
-    }
+        Ok(())
+    })?;
     let _allocation = check_allocation(total_size).map_err(wrap_error)?;
     Ok(concat(&parts.iter().map(Arc::as_ref).collect_vec())?.into())
 }
