@@ -46,6 +46,11 @@ impl From<io::Error> for Failure {
     }
 }
 
+fn build_idle_timeout() -> Failure {
+    let message = "terminating connection due to idle-in-transaction timeout";
+    Failure::Fatal(SqlError::new(SqlState::IDLE_IN_TRANSACTION_SESSION_TIMEOUT, message))
+}
+
 /// One client's socket and session.
 pub struct Connection {
     pub(super) transport: Transport,
@@ -123,7 +128,7 @@ impl Connection {
                     self.write_notices()?;
                     let view = self.session.get_node().replication.get_view();
                     self.transport.write_error("ERROR", view.qualify_error(error))?;
-                    self.transport.flush().await?;
+                    self.flush_output().await?;
                     self.is_skipping_to_sync = !ends_cycle;
                 }
             }
@@ -133,7 +138,9 @@ impl Connection {
                 request_start = None;
                 self.send_ready_for_query().await?;
             }
-            self.transport.flush_if_full().await?;
+            if self.transport.is_output_full() {
+                self.flush_output().await?;
+            }
         }
     }
 
@@ -150,11 +157,19 @@ impl Connection {
             biased;
             () = end_request.cancelled() => Err(build_termination()),
             received = self.transport.read_message() => Ok(received?),
-            Some(()) = OptionFuture::from(timeout) => {
-                let message = "terminating connection due to idle-in-transaction timeout";
-                let state = SqlState::IDLE_IN_TRANSACTION_SESSION_TIMEOUT;
-                Err(Failure::Fatal(SqlError::new(state, message)))
-            }
+            Some(()) = OptionFuture::from(timeout) => Err(build_idle_timeout()),
+        }
+    }
+
+    /// Sends the output. A client that does not read it is idle, and can be terminated.
+    pub(super) async fn flush_output(&mut self) -> ProtocolResult<()> {
+        let timeout = self.session.get_settings().get_idle_transaction_timeout();
+        let timeout = timeout.filter(|_| self.session.is_in_transaction_block());
+        tokio::select! {
+            biased;
+            result = self.transport.flush() => Ok(result?),
+            () = self.session.get_connection().termination.cancelled() => Err(build_termination()),
+            Some(()) = OptionFuture::from(timeout.map(tokio::time::sleep)) => Err(build_idle_timeout()),
         }
     }
 
@@ -220,7 +235,7 @@ impl Connection {
             PgWireFrontendMessage::Describe(describe) => self.handle_describe(describe),
             PgWireFrontendMessage::Execute(execute) => self.handle_execute(execute).await,
             PgWireFrontendMessage::Close(close) => self.handle_close(close),
-            PgWireFrontendMessage::Flush(_) => Ok(self.transport.flush().await?),
+            PgWireFrontendMessage::Flush(_) => self.flush_output().await,
             // The client keeps sending these after its COPY has failed.
             PgWireFrontendMessage::CopyData(_)
             | PgWireFrontendMessage::CopyDone(_)
@@ -251,7 +266,7 @@ impl Connection {
         Ok(self.write_completion(last_tag.unwrap_or_default())?)
     }
 
-    async fn send_ready_for_query(&mut self) -> io::Result<()> {
+    async fn send_ready_for_query(&mut self) -> ProtocolResult<()> {
         self.session.report_idle_state();
         if !self.session.is_in_transaction_block() {
             self.namespace.portals.clear();
@@ -266,6 +281,6 @@ impl Connection {
             self.reported_settings = Some(settings.clone());
         }
         self.transport.write_message(ReadyForQuery::new(self.session.get_transaction_status()))?;
-        self.transport.flush().await
+        self.flush_output().await
     }
 }

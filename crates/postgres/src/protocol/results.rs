@@ -176,7 +176,7 @@ impl Connection {
             column_count as i16,
             column_codes,
         ))?;
-        self.transport.flush().await?;
+        self.flush_output().await?;
         let (sender, receiver) = futures::channel::mpsc::channel(2);
         let insertion = self.session.execute_copy_in(plan, receiver.boxed());
         let reception = async {

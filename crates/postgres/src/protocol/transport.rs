@@ -121,9 +121,14 @@ impl Transport {
         self.write_message(NoticeResponse::new(fields))
     }
 
+    /// Returns whether the output should be sent before more is appended.
+    pub fn is_output_full(&self) -> bool {
+        self.output.len() >= BUFFER_BYTES
+    }
+
     /// Sends the output if the buffer is full.
     pub async fn flush_if_full(&mut self) -> io::Result<()> {
-        if self.output.len() >= BUFFER_BYTES { self.flush().await } else { Ok(()) }
+        if self.is_output_full() { self.flush().await } else { Ok(()) }
     }
 
     /// Sends the output.
