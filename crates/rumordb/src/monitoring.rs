@@ -1,14 +1,19 @@
 //! The HTTP endpoints `/ready` and `/metrics` of a node. They reveal no table name or row.
 
+use std::collections::VecDeque;
 use std::fmt;
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use axum::Router;
 use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
 use axum::routing::get;
+use hyper::server::conn::http1;
+use hyper_util::rt::{TokioIo, TokioTimer};
+use hyper_util::service::TowerToHyperService;
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric, text};
 use prometheus_client::metrics::counter::ConstCounter;
@@ -20,10 +25,17 @@ use rumordb_network::{TrafficClass, TrafficCounts};
 use rumordb_postgres::PostgresServer;
 use rumordb_replication::NodeState;
 use tokio::net::TcpListener;
+use tokio::task::JoinHandle;
 
 use crate::config::describe_bind_failure;
 
 const METRICS_CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+/// The port needs no login, and each connection takes a file descriptor of the node.
+const MAX_CONNECTION_COUNT: usize = 64;
+const MAX_REQUEST_BYTES: usize = 64 << 10;
+/// How long a connection may take to send its next request.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(75);
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// Serves both endpoints on `address` until the runtime stops.
 pub async fn start_monitoring(
@@ -50,8 +62,38 @@ pub async fn start_monitoring(
         Router::new().route("/ready", get(report_readiness)).route("/metrics", get(report_metrics));
     let listener = (TcpListener::bind(address).await)
         .with_context(|| describe_bind_failure(address, "http_port"))?;
-    tokio::spawn(axum::serve(listener, router).into_future());
+    tokio::spawn(accept_connections(listener, router));
     Ok(())
+}
+
+/// At the limit a new connection replaces the oldest, so idle ones cannot lock out a readiness probe.
+async fn accept_connections(listener: TcpListener, router: Router) {
+    let mut builder = http1::Builder::new();
+    builder
+        .timer(TokioTimer::new())
+        .header_read_timeout(REQUEST_TIMEOUT)
+        .max_buf_size(MAX_REQUEST_BYTES);
+    let mut connections = VecDeque::<JoinHandle<_>>::new();
+    loop {
+        let socket = match listener.accept().await {
+            Ok((socket, _)) => socket,
+            Err(error) => {
+                tracing::warn!(%error, "cannot accept an HTTP connection");
+                tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
+                continue;
+            }
+        };
+        connections.retain(|connection| !connection.is_finished());
+        if connections.len() >= MAX_CONNECTION_COUNT
+            && let Some(oldest) = connections.pop_front()
+        {
+            oldest.abort();
+            let _ = oldest.await;
+        }
+        let service = TowerToHyperService::new(router.clone());
+        connections
+            .push_back(tokio::spawn(builder.serve_connection(TokioIo::new(socket), service)));
+    }
 }
 
 /// Reads the state of the node at each scrape.
