@@ -8,6 +8,8 @@ use datafusion::common::{Result, ScalarValue};
 use itertools::Itertools;
 use rumordb_types::SqlResult;
 
+use super::result_size::{ResultSize, measure_scalar};
+use crate::cancellation::run_cancellable_loop;
 use crate::cast::format_array;
 use crate::{TimeZone, check_allocation, convert_error, wrap_error};
 
@@ -20,13 +22,25 @@ pub(super) fn apply_function(
         return Ok(new_empty_array(result_type));
     }
     let name = arguments[0].as_string::<i32>().value(0);
+    let (mut results, total_size) = (Vec::new(), ResultSize::default());
     let compute_row = |row| {
         let values = arguments[1..].iter().map(|array| ScalarValue::try_from_array(array, row));
-        let result = compute_value(name, &values.collect::<Result<Vec<_>>>()?)?;
-        result.map_or_else(|| result_type.try_into(), Ok)
+        let values = values.collect::<Result<Vec<_>>>()?;
+        // Each element becomes up to two `ScalarValue`s, and the check allows for four copies.
+        let measure_elements = |value: &ScalarValue| match value {
+            ScalarValue::List(list) => list.value_length(0) as usize * size_of::<ScalarValue>() / 2,
+            _ => 0,
+        };
+        let _allocation =
+            check_allocation(values.iter().map(measure_elements).sum()).map_err(wrap_error)?;
+        let result = compute_value(name, &values)?.map_or_else(|| result_type.try_into(), Ok)?;
+        total_size.add_bytes(measure_scalar(&result)).map_err(wrap_error)?;
+        results.push(result);
+        Ok(())
     };
-    let results = (0..arguments[0].len()).map(compute_row).collect::<Result<Vec<_>>>();
-    results.and_then(ScalarValue::iter_to_array).map_err(convert_error)
+    run_cancellable_loop(0..arguments[0].len(), compute_row)
+        .and_then(|()| ScalarValue::iter_to_array(results))
+        .map_err(convert_error)
 }
 
 /// Returns `None` for NULL.
@@ -36,7 +50,10 @@ fn compute_value(name: &str, arguments: &[ScalarValue]) -> Result<Option<ScalarV
         ("array_cat", [left, right]) if left.is_null() => Some(right.clone()),
         (_, [first, ..]) if first.is_null() => None,
         ("array_cat", [left @ ScalarValue::List(list), right]) => {
-            let elements = [list_elements(left)?, list_elements(right)?].concat();
+            let _allocation = check_allocation(measure_scalar(left) + measure_scalar(right))
+                .map_err(wrap_error)?;
+            let mut elements = list_elements(left)?;
+            elements.append(&mut list_elements(right)?);
             Some(ScalarValue::List(ScalarValue::new_list_nullable(&elements, &list.value_type())))
         }
         ("array_remove", [array @ ScalarValue::List(list), value]) => {

@@ -15,6 +15,7 @@ use rumordb_types::array::{build_array, read_value};
 use rumordb_types::schema::UNCONSTRAINED_NUMERIC_SCALE;
 use rumordb_types::{ColumnType, SqlResult, Value};
 
+use super::result_size::{ResultSize, check_allocation};
 use super::{
     apply_to_arrays, calendar, formatting, interval, local_time, math, number_format, pattern,
     string, template_input,
@@ -180,6 +181,13 @@ impl RowFunction {
             Implementation::DataFusion(name) => unreachable!("DataFusion computes {name}"),
         };
         let mut arguments = Arguments(vec![Value::Null; arrays.len()]);
+        let measure_value = |value: &Value| match value {
+            Value::Text(text) => text.len(),
+            Value::Bytes(bytes) => bytes.len(),
+            _ => 0,
+        };
+        let result_factor = if self.result == ColumnType::Text { 2 } else { 0 };
+        let total_size = ResultSize::default();
         let compute_row = |row| {
             for (value, array) in
                 arguments.0.iter_mut().zip(arrays).filter(|(_, array)| row < array.len())
@@ -187,7 +195,14 @@ impl RowFunction {
                 *value = read_value(array, row)?;
             }
             let has_null = arguments.0.iter().any(|value| matches!(value, Value::Null));
-            if has_null { Ok(Value::Null) } else { compute(&arguments) }
+            if has_null {
+                return Ok(Value::Null);
+            }
+            // A result can be twice as large as its argument, as that of `encode` is.
+            let _allocation =
+                check_allocation(result_factor * arguments.0.first().map_or(0, measure_value))?;
+            let result = compute(&arguments)?;
+            total_size.add_bytes(measure_value(&result)).map(|()| result)
         };
         build_array(self.result, &(0..row_count).map(compute_row).collect::<SqlResult<Vec<_>>>()?)
     }

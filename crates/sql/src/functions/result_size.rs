@@ -13,7 +13,7 @@ use arrow::array::{Array, ArrayRef, AsArray};
 use arrow::compute::kernels::length::length;
 use arrow::compute::{cast, concat};
 use arrow::datatypes::{DataType, Int64Type};
-use datafusion::common::Result;
+use datafusion::common::{Result, ScalarValue};
 use datafusion::execution::{FunctionRegistry, SessionState};
 use datafusion::logical_expr::{
     ColumnarValue, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature,
@@ -97,6 +97,14 @@ impl ResultSize {
             check_allocation(self.0.get())?;
         }
         Ok(())
+    }
+}
+
+/// Returns the variable-length bytes of `value`, without those that it shares with other rows.
+pub(crate) fn measure_scalar(value: &ScalarValue) -> usize {
+    match value {
+        ScalarValue::List(list) => list.value(0).to_data().get_slice_memory_size().unwrap_or(0),
+        _ => value.size() - size_of::<ScalarValue>(),
     }
 }
 
@@ -190,7 +198,13 @@ impl ScalarUDFImpl for CheckedFunction {
         self.inner.coerce_types(argument_types)
     }
 
-    fn invoke_with_args(&self, arguments: ScalarFunctionArgs) -> Result<ColumnarValue> {
+    fn invoke_with_args(&self, mut arguments: ScalarFunctionArgs) -> Result<ColumnarValue> {
+        // DataFusion reserves the sum of the lengths of `lpad` and `rpad` as an unsigned number.
+        if let Some(ColumnarValue::Array(array)) = arguments.args.get_mut(1)
+            && let Some(lengths) = array.as_primitive_opt::<Int64Type>()
+        {
+            *array = Arc::new(lengths.unary::<_, Int64Type>(|length| length.max(0)));
+        }
         let columns: Vec<_> = arguments.args.iter().map(measure_argument).try_collect()?;
         let compute_size = |row: usize| {
             let get_value = |index: usize| columns.get(index)?.get(row).or(columns[index].first());

@@ -41,6 +41,7 @@ pub(super) fn apply_function(
         cast(&arguments[index], &DataType::Utf8).map(|array| array.as_string::<i32>().clone())
     };
     let (texts, patterns) = (&read_texts(1)?, &read_texts(2)?);
+    let total_size = ResultSize::default();
     Ok(match name {
         "regexp_count" => {
             Arc::new(Int32Array::from(map_rows(texts, patterns, |_, text, matcher| {
@@ -60,7 +61,6 @@ pub(super) fn apply_function(
         "regexp_replace" => {
             let (replacements, is_global) = (read_texts(3)?, arguments[4].as_boolean());
             let replacements: Vec<_> = replacements.iter().collect();
-            let total_size = ResultSize::default();
             let results = map_rows(texts, patterns, |row, text, matcher| {
                 let limit = if is_global.value(row) { usize::MAX } else { 1 };
                 Some(replace_matches(text, matcher, replacements[row]?, limit, &total_size))
@@ -74,24 +74,28 @@ pub(super) fn apply_function(
                 ListBuilder::new(ListBuilder::new(StringBuilder::new())),
                 arguments[3].as_boolean(),
             );
-            lists.extend(map_rows(texts, patterns, |row, text, matcher| {
+            let rows = map_rows(texts, patterns, |row, text, matcher| {
                 let matches = matcher.find_matches(text).take(if is_global.value(row) {
                     usize::MAX
                 } else {
                     1
                 });
-                Some(Vec::from_iter(matches.map(|span| Some(list_groups(text, matcher, span)))))
-            })?);
+                let groups =
+                    matches.map(|span| list_groups(text, matcher, span, &total_size).map(Some));
+                Some(groups.collect::<SqlResult<Vec<_>>>())
+            })?;
+            lists.extend(rows.into_iter().map(Option::transpose).collect::<SqlResult<Vec<_>>>()?);
             Arc::new(lists.finish())
         }
         _ => {
             let mut lists = ListBuilder::new(StringBuilder::new());
-            lists.extend(map_rows(texts, patterns, |_, text, matcher| {
+            let rows = map_rows(texts, patterns, |_, text, matcher| {
                 if name == "regexp_split_to_array" {
-                    return Some(split_text(text, matcher));
+                    return Some(split_text(text, matcher, &total_size));
                 }
-                Some(list_groups(text, matcher, matcher.find_matches(text).next()?))
-            })?);
+                Some(list_groups(text, matcher, matcher.find_matches(text).next()?, &total_size))
+            })?;
+            lists.extend(rows.into_iter().map(Option::transpose).collect::<SqlResult<Vec<_>>>()?);
             Arc::new(lists.finish())
         }
     })
@@ -113,21 +117,33 @@ fn map_rows<'a, T>(
 }
 
 /// Returns the groups of the match at `span`, or that match if the pattern has none.
-fn list_groups<'a>(text: &'a str, matcher: &Matcher, span: Range<usize>) -> Vec<Option<&'a str>> {
+fn list_groups<'a>(
+    text: &'a str,
+    matcher: &Matcher,
+    span: Range<usize>,
+    total_size: &ResultSize,
+) -> SqlResult<Vec<Option<&'a str>>> {
     let mut groups = matcher.find_groups(text, span);
-    groups.split_off(usize::from(groups.len() > 1))
+    let groups = groups.split_off(usize::from(groups.len() > 1));
+    let sizes = groups.iter().map(|group| size_of_val(group) + group.map_or(0, str::len));
+    total_size.add_bytes(sizes.sum()).map(|()| groups)
 }
 
 /// An empty match does not split at an end of `text` or directly after another match.
-fn split_text<'a>(text: &'a str, matcher: &Matcher) -> Vec<Option<&'a str>> {
+fn split_text<'a>(
+    text: &'a str,
+    matcher: &Matcher,
+    total_size: &ResultSize,
+) -> SqlResult<Vec<Option<&'a str>>> {
     let (mut parts, mut offset) = (Vec::new(), 0);
     for Range { start, end } in matcher.find_matches(text) {
         if end > offset && start < text.len() {
+            total_size.add_bytes(size_of::<&str>())?;
             parts.push(Some(&text[std::mem::replace(&mut offset, end)..start]));
         }
     }
     parts.push(Some(&text[offset..]));
-    parts
+    Ok(parts)
 }
 
 fn replace_matches(
