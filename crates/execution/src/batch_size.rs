@@ -205,7 +205,9 @@ enum Growth {
 
 impl Growth {
     fn split_batch(&mut self, batch: &RecordBatch) -> Vec<RowSlice> {
-        let texts = batch.columns().iter().filter(|column| !column.data_type().is_list());
+        let is_unnested =
+            |column: &ArrayRef| matches!(self, Self::Unnest) && column.data_type().is_list();
+        let texts = batch.columns().iter().filter(|column| !is_unnested(column));
         let texts = Vec::from_iter(texts.filter_map(|column| list_byte_offsets(column)));
         let get_length = |offsets: &[i32], row: usize| (offsets[row + 1] - offsets[row]) as usize;
         let sum_texts = |row| texts.iter().map(|offsets| get_length(offsets, row)).sum::<usize>();
@@ -255,9 +257,12 @@ impl SliceExec {
         let growth = if plan.is::<UnnestExec>() {
             Some(Growth::Unnest)
         } else if adds_text && (plan.is::<WindowAggExec>() || plan.is::<BoundedWindowAggExec>()) {
+            // `lead` can return its default for all rows at the end of its input.
+            let copies_into_all_rows =
+                plan.is::<WindowAggExec>() || size.constant_size > SMALL_WINDOW_VALUE_SIZE;
             Some(Growth::Window {
-                largest_size: 0,
-                row_count: plan.is::<WindowAggExec>().then_some(0),
+                largest_size: size.constant_size,
+                row_count: copies_into_all_rows.then_some(0),
             })
         } else {
             size.is_growing().then_some(Growth::Expressions(size))

@@ -10,7 +10,7 @@ use rumordb_types::{SqlError, SqlResult, SqlState};
 use tokio::runtime::{Handle, RuntimeFlavor};
 use tokio_util::sync::CancellationToken;
 
-use crate::functions::result_size::measure_free_size;
+use crate::functions::result_size::{ResultSize, measure_free_size};
 use crate::wrap_error;
 
 /// Planning that ends within this many checks needs little memory, and works on a full node.
@@ -26,6 +26,7 @@ thread_local! {
 struct TaskState {
     cancellation: CancellationToken,
     check_count: usize,
+    result_size: ResultSize,
 }
 
 /// Restores the state of the enclosing task when it is dropped, also in a panic.
@@ -39,8 +40,11 @@ impl Drop for EnclosingTask {
 
 /// Runs `task`, in which [`check_cancellation`] fails once `cancellation` is cancelled.
 pub fn run_cancellable<T>(cancellation: CancellationToken, task: impl FnOnce() -> T) -> T {
-    let _enclosing =
-        EnclosingTask(CURRENT_TASK.replace(Some(TaskState { cancellation, check_count: 0 })));
+    let _enclosing = EnclosingTask(CURRENT_TASK.replace(Some(TaskState {
+        cancellation,
+        check_count: 0,
+        result_size: ResultSize::default(),
+    })));
     task()
 }
 
@@ -52,6 +56,14 @@ pub fn check_cancellation() -> SqlResult<()> {
         true => Err(SqlError::new(SqlState::QUERY_CANCELED, "the query was cancelled")),
         false => Ok(()),
     }
+}
+
+/// Counts `size` bytes of results that the task of this thread may hold until it ends, which for a
+/// query is one poll. Fails with SQLSTATE 53200 if the process has no room for them all.
+pub(crate) fn add_task_result_bytes(size: usize) -> SqlResult<()> {
+    check_cancellation()?;
+    CURRENT_TASK
+        .with_borrow(|task| task.as_ref().map_or(Ok(()), |task| task.result_size.add_bytes(size)))
 }
 
 /// Calls `run_step` for each of `items` until the task is cancelled. A long loop hands the other tasks

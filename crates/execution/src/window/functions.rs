@@ -3,10 +3,10 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, RecordBatch, UInt32Array, UInt64Array};
+use arrow::array::{ArrayRef, AsArray, RecordBatch, UInt32Array, UInt64Array};
 use arrow::compute::kernels::zip::zip;
-use arrow::compute::{concat, is_null, take};
-use datafusion::common::ScalarValue;
+use arrow::compute::{concat, filter_record_batch, is_null, take};
+use datafusion::common::{Result, ScalarValue};
 use datafusion::physical_expr::aggregate::AggregateFunctionExpr;
 use datafusion::physical_expr::expressions::Literal;
 use datafusion::physical_expr::window::{
@@ -16,10 +16,11 @@ use datafusion::physical_plan::WindowExpr;
 use datafusion::physical_plan::windows::WindowUDFExpr;
 use itertools::Itertools;
 use rumordb_kernels::{AggregateFunction, IntegerVector, get_type_bounds, pack_bits, zip_values};
-use rumordb_sql::convert_error;
+use rumordb_sql::{check_allocation, convert_error, wrap_error};
 use rumordb_types::SqlResult;
 
 use super::frames::{Frames, list_peers, map_rows};
+use crate::batch_size::{has_variable_size, list_byte_offsets};
 use crate::evaluate_expression;
 
 const NO_ROW: u32 = u32::MAX;
@@ -33,10 +34,35 @@ pub fn evaluate_function(
     if let Some(results) = (Evaluation { function, rows, partitions }).run_kernel()? {
         return Ok(results);
     }
-    let results =
-        partitions.iter().map(|range| function.evaluate(&rows.slice(range.start, range.len())));
-    let results: Vec<_> = results.try_collect().map_err(convert_error)?;
+    let mut total_size = 0;
+    let evaluate_partition = |range: &Range<usize>| {
+        let rows = rows.slice(range.start, range.len());
+        total_size += measure_filtered_results(function, &rows)?;
+        let _allocation = check_allocation(total_size).map_err(wrap_error)?;
+        function.evaluate(&rows)
+    };
+    let results: Vec<_> =
+        partitions.iter().map(evaluate_partition).try_collect().map_err(convert_error)?;
     Ok(concat(&results.iter().map(Arc::as_ref).collect_vec())?)
+}
+
+/// Returns the bytes of the results for the partition `rows`, if `function` is an aggregate
+/// with a `FILTER`. Other aggregates check the memory themselves, but this one does not see all rows.
+fn measure_filtered_results(function: &dyn WindowExpr, rows: &RecordBatch) -> Result<usize> {
+    let window = function.as_any().downcast_ref::<PlainAggregateWindowExpr>();
+    let Some((window, condition)) = window.and_then(|window| Some((window, window.filter_expr()?)))
+    else {
+        return Ok(0);
+    };
+    if !has_variable_size(function.field()?.data_type()) {
+        return Ok(0);
+    }
+    let selected = filter_record_batch(rows, evaluate_expression(condition, rows)?.as_boolean())?;
+    let mut accumulator = window.get_accumulator()?;
+    accumulator.update_batch(&function.evaluate_args(&selected)?)?;
+    let result = accumulator.evaluate()?.to_array()?;
+    let size = list_byte_offsets(&result).map_or(0, |offsets| offsets[1] - offsets[0]);
+    Ok(size as usize * rows.num_rows())
 }
 
 /// The arguments of [`evaluate_function`]. Each method returns `None` for a call without a kernel.

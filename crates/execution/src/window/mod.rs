@@ -70,7 +70,9 @@ impl WindowProgram {
         input: &OperatorInput,
         emitter: &mut BatchEmitter,
     ) -> SqlResult<()> {
-        let consumer = MemoryConsumer::new("window partition").with_can_spill(true);
+        // DataFusion's other operator holds whole partitions too, and reserves no memory for them.
+        let can_stream = self.plan.is::<BoundedWindowAggExec>();
+        let consumer = MemoryConsumer::new("window partition").with_can_spill(can_stream);
         let reservation = consumer.register(input.context.memory_pool());
         let create_buffer = || BatchBuffer::new(reservation.new_empty());
         let row_size = FRAME_BYTES_PER_ROW + RESULT_BYTES_PER_ROW * self.functions.len();
@@ -84,7 +86,9 @@ impl WindowProgram {
                     .await?;
                 batch = batch.slice(start, batch.num_rows() - start);
             }
-            if buffer.push_batch(batch, row_size).is_err()
+            if !can_stream {
+                buffer.push_batch(batch, row_size)?;
+            } else if buffer.push_batch(batch, row_size).is_err()
                 || buffer.count_batches() > self.max_batch_count
             {
                 let batches = buffer.into_stream().chain(batches).boxed();

@@ -19,6 +19,10 @@ use datafusion::logical_expr::{Accumulator, AggregateUDF, AggregateUDFImpl, Sign
 use datafusion::physical_expr::PhysicalExpr;
 use datafusion::physical_expr::expressions::{Column, Literal};
 
+use super::result_size::measure_scalar;
+use crate::cancellation::add_task_result_bytes;
+use crate::wrap_error;
+
 /// Returns the window aggregate that computes `function`, with its inverse if `uses_inverse`.
 pub(crate) fn build_window_aggregate(
     function: Arc<AggregateUDF>,
@@ -58,15 +62,20 @@ impl AggregateUDFImpl for WindowAggregate {
     }
 
     fn accumulator(&self, arguments: AccumulatorArgs) -> Result<Box<dyn Accumulator>> {
-        self.function.accumulator(arguments)
+        let result_type = arguments.return_type().clone();
+        Ok(check_results(self.function.accumulator(arguments)?, &result_type))
     }
 
     fn create_sliding_accumulator(
         &self,
         arguments: AccumulatorArgs,
     ) -> Result<Box<dyn Accumulator>> {
+        let result_type = arguments.return_type().clone();
         if self.uses_inverse {
-            return self.function.create_sliding_accumulator(arguments);
+            return Ok(check_results(
+                self.function.create_sliding_accumulator(arguments)?,
+                &result_type,
+            ));
         }
         let factory = AccumulatorFactory::new(
             self.function.clone(),
@@ -74,7 +83,61 @@ impl AggregateUDFImpl for WindowAggregate {
             arguments.expr_fields,
             arguments.return_type(),
         );
-        Ok(Box::new(FrameAccumulator { factory, frame: Vec::new() }))
+        Ok(check_results(Box::new(FrameAccumulator { factory, frame: Vec::new() }), &result_type))
+    }
+}
+
+/// Makes `inner` check the free memory, if values of `result_type` can have any size.
+fn check_results(inner: Box<dyn Accumulator>, result_type: &DataType) -> Box<dyn Accumulator> {
+    match result_type.is_primitive() {
+        true => inner,
+        false => Box::new(CheckedAccumulator { inner, added_row_count: 0 }),
+    }
+}
+
+/// A result such as that of `string_agg` grows with its frame, and DataFusion holds those of all rows.
+#[derive(Debug)]
+struct CheckedAccumulator {
+    inner: Box<dyn Accumulator>,
+    /// The rows since the last result. DataFusion can copy the next result into all of them.
+    added_row_count: usize,
+}
+
+impl Accumulator for CheckedAccumulator {
+    fn update_batch(&mut self, values: &[ArrayRef]) -> Result<()> {
+        self.added_row_count += values.first().map_or(0, |column| column.len());
+        self.inner.update_batch(values)
+    }
+
+    fn retract_batch(&mut self, values: &[ArrayRef]) -> Result<()> {
+        self.inner.retract_batch(values)
+    }
+
+    fn supports_retract_batch(&self) -> bool {
+        self.inner.supports_retract_batch()
+    }
+
+    fn evaluate(&mut self) -> Result<ScalarValue> {
+        /// Results of this size take about as much memory as their rows, which is reserved.
+        const SMALL_RESULT_SIZE: usize = 128;
+        let result = self.inner.evaluate()?;
+        let copy_count = std::mem::take(&mut self.added_row_count).max(1);
+        if let size @ SMALL_RESULT_SIZE.. = measure_scalar(&result) {
+            add_task_result_bytes(size.saturating_mul(copy_count)).map_err(wrap_error)?;
+        }
+        Ok(result)
+    }
+
+    fn state(&mut self) -> Result<Vec<ScalarValue>> {
+        self.inner.state()
+    }
+
+    fn merge_batch(&mut self, states: &[ArrayRef]) -> Result<()> {
+        self.inner.merge_batch(states)
+    }
+
+    fn size(&self) -> usize {
+        self.inner.size()
     }
 }
 
