@@ -13,10 +13,11 @@ use datafusion::common::{Result, ScalarValue};
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
 use datafusion::logical_expr::Operator;
 use datafusion::physical_expr::expressions::{BinaryExpr, Column, Literal};
+use datafusion::physical_expr::window::StandardWindowExpr;
 use datafusion::physical_expr::{PhysicalExpr, ScalarFunctionExpr};
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion::physical_plan::unnest::UnnestExec;
-use datafusion::physical_plan::windows::{BoundedWindowAggExec, WindowAggExec};
+use datafusion::physical_plan::windows::{BoundedWindowAggExec, WindowAggExec, WindowUDFExpr};
 use datafusion::physical_plan::{DisplayAs, DisplayFormatType, ExecutionPlan, PlanProperties};
 use futures::{TryStreamExt, stream};
 use rumordb_sql::{
@@ -258,17 +259,30 @@ impl SliceExec {
             Some(Growth::Unnest)
         } else if adds_text && (plan.is::<WindowAggExec>() || plan.is::<BoundedWindowAggExec>()) {
             // `lead` can return its default for all rows at the end of its input.
+            let largest_size = size.constant_size.max(measure_window_arguments(plan, &schema));
             let copies_into_all_rows =
-                plan.is::<WindowAggExec>() || size.constant_size > SMALL_WINDOW_VALUE_SIZE;
-            Some(Growth::Window {
-                largest_size: size.constant_size,
-                row_count: copies_into_all_rows.then_some(0),
-            })
+                plan.is::<WindowAggExec>() || largest_size > SMALL_WINDOW_VALUE_SIZE;
+            Some(Growth::Window { largest_size, row_count: copies_into_all_rows.then_some(0) })
         } else {
             size.is_growing().then_some(Growth::Expressions(size))
         };
         Ok(growth.map(|growth| Self { input: input.clone(), growth }))
     }
+}
+
+/// Returns the largest constant among the arguments of the window functions of `plan`. Its own list of
+/// expressions lacks the default of `lag` and `lead`.
+fn measure_window_arguments(plan: &Arc<dyn ExecutionPlan>, schema: &Schema) -> usize {
+    let functions = (plan.downcast_ref().map(BoundedWindowAggExec::window_expr))
+        .or(plan.downcast_ref().map(WindowAggExec::window_expr));
+    let calls = functions.into_iter().flatten().filter_map(|function| {
+        let window = function.as_any().downcast_ref::<StandardWindowExpr>()?;
+        window.get_standard_func_expr().as_any().downcast_ref::<WindowUDFExpr>()
+    });
+    let sizes = calls
+        .flat_map(WindowUDFExpr::args)
+        .map(|argument| ValueSize::estimate_expression(argument, schema));
+    sizes.map(|size| size.constant_size).max().unwrap_or(0)
 }
 
 impl DisplayAs for SliceExec {

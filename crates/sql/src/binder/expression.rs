@@ -18,6 +18,7 @@ use super::scope::Scope;
 use super::set_function::reject_set_calls;
 use super::typed::{BOOLEAN, SqlType, Typed};
 use super::{Binder, fail, refuse};
+use crate::optimizer::measure_expansion;
 use crate::{check_planning_limits, wrap_error};
 
 /// The operations that an expression can have however small its syntax is.
@@ -324,11 +325,7 @@ fn check_expansion(syntax: &ast::Expr, bound: &Expr) -> Result<()> {
         return Ok(());
     }
     // The elements of an array literal are one node of the syntax tree.
-    let (mut bound_size, mut syntax_size) = (0, 0);
-    bound.apply(|part| {
-        bound_size += usize::from(part.as_literal().is_none());
-        Ok(TreeNodeRecursion::Continue)
-    })?;
+    let (bound_size, mut syntax_size) = (measure_expansion(bound, &|_| 1), 0);
     if bound_size <= MAX_UNCHECKED_SIZE {
         return Ok(());
     }

@@ -192,8 +192,13 @@ impl Binder<'_> {
     fn select_argument(&self, name: &str, arguments: &[Typed]) -> Result<Typed> {
         let (values, sql_type) = self.unify_values(arguments.to_vec(), &name.to_uppercase())?;
         let select = |values| self.call_datafusion(name, values);
+        // The optimizer repeats the operands of each call, so nested calls would grow exponentially.
+        let list_operands = |value: &Expr| match value {
+            Expr::ScalarFunction(call) if call.name() == "coalesce" => call.args.clone(),
+            _ => vec![value.clone()],
+        };
         let selected = match name {
-            "coalesce" => select(values.clone()),
+            "coalesce" => select(values.iter().flat_map(list_operands).collect()),
             _ if sql_type.to_arrow().is_list() => refuse(format_args!("{name} of arrays")),
             _ => select_by_order(values.clone(), sql_type, select),
         }?;

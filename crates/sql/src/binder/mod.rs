@@ -58,6 +58,7 @@ use rumordb_types::{ColumnType, SqlError, SqlState};
 pub(crate) use self::decorrelation::is_uncorrelated;
 use self::scope::{Relation, Scope, ScopeColumn};
 use self::typed::{SqlType, Typed};
+use crate::optimizer::divide_expanding_chains;
 use crate::sql_type::QUOTIENT_COLUMN_TYPE;
 use crate::{PlannedQuery, ResultColumn, TableResolver, TimeZone, wrap_error};
 
@@ -141,7 +142,7 @@ impl<'a> Binder<'a> {
                 },
             };
         Ok(PlannedQuery {
-            plan: self.decorrelate_plan(plan)?,
+            plan: divide_expanding_chains(self.decorrelate_plan(plan)?)?,
             columns: columns.into_iter().map(describe_column).collect(),
             instant_literals: self.instant_literals.take(),
         })

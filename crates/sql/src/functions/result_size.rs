@@ -28,6 +28,12 @@ use crate::wrap_error;
 pub const MAX_UNRESERVED_SIZE: usize = 1 << 20;
 /// The copies of a computed value that can exist before an operator reserves memory for it.
 const COPY_COUNT: usize = 4;
+/// The same for a constant of a plan, which each rule, name and stage can copy.
+const FOLDED_COPY_COUNT: usize = 64;
+
+thread_local! {
+    static CURRENT_COPY_COUNT: Cell<usize> = const { Cell::new(COPY_COUNT) };
+}
 
 static MEASURE_FREE_SIZE: OnceLock<Box<dyn Fn() -> usize + Send + Sync>> = OnceLock::new();
 static PENDING_SIZE: AtomicUsize = AtomicUsize::new(0);
@@ -53,6 +59,18 @@ pub(crate) fn measure_free_size() -> usize {
     MEASURE_FREE_SIZE.get().map_or(usize::MAX, |measure| measure())
 }
 
+/// Runs `simplify` so that a call with a large result fails in it, and is left to the execution.
+pub(crate) fn limit_folded_constants<T>(simplify: impl FnOnce() -> T) -> T {
+    struct PreviousCount(usize);
+    impl Drop for PreviousCount {
+        fn drop(&mut self) {
+            CURRENT_COPY_COUNT.set(self.0);
+        }
+    }
+    let _previous = PreviousCount(CURRENT_COPY_COUNT.replace(FOLDED_COPY_COUNT));
+    simplify()
+}
+
 /// Memory that a thread is about to allocate. Other threads count it as used until it is dropped.
 #[derive(Debug)]
 pub struct PendingAllocation(usize);
@@ -62,7 +80,8 @@ pub fn check_allocation(size: usize) -> SqlResult<PendingAllocation> {
     if size <= MAX_UNRESERVED_SIZE {
         return Ok(PendingAllocation(0));
     }
-    let (required_size, free_size) = (size.saturating_mul(COPY_COUNT), measure_free_size());
+    let (required_size, free_size) =
+        (size.saturating_mul(CURRENT_COPY_COUNT.get()), measure_free_size());
     let add_size = |pending_size: usize| {
         pending_size.checked_add(required_size).filter(|&total_size| total_size <= free_size)
     };

@@ -15,6 +15,7 @@ use datafusion::logical_expr::{FetchType, Limit, LogicalPlan, SkipType, lit};
 use datafusion::optimizer::{OptimizerConfig, OptimizerRule};
 
 use super::Rewrite;
+use super::expansion::is_expansion_fence;
 use crate::can_fail;
 use crate::fallibility::list_fallible_columns;
 
@@ -43,12 +44,16 @@ pub fn is_barrier(plan: &LogicalPlan) -> bool {
     matches!(plan, LogicalPlan::Limit(Limit { fetch: Some(_), .. })) && is_fence(plan)
 }
 
-/// Calls `apply_rule` unless `plan` is a fence, which it would remove or merge with a barrier.
+/// Calls `apply_rule` unless it would remove a fence, or merge one that must stay with another limit.
 pub(super) fn preserve_fence(
     plan: LogicalPlan,
     apply_rule: &Rewrite,
 ) -> Result<Transformed<LogicalPlan>> {
-    if is_fence(&plan) { Ok(Transformed::no(plan)) } else { apply_rule(plan) }
+    if is_fence(&plan) || plan.inputs().into_iter().any(is_expansion_fence) {
+        Ok(Transformed::no(plan))
+    } else {
+        apply_rule(plan)
+    }
 }
 
 /// Runs after `push_down_filter`, and removes each fence that has no condition left to stop.
@@ -87,6 +92,7 @@ fn remove_unused_fences(
 ) -> Result<Transformed<LogicalPlan>> {
     let is_unused = is_fence(&plan)
         && !(is_barrier(&plan)
+            || is_expansion_fence(&plan)
             || outer.has_fallible_condition
             || outer.has_condition && list_fallible_columns(&plan, can_fail).contains(&true));
     match &plan {

@@ -8,6 +8,7 @@ use datafusion::functions::expr_fn::coalesce;
 use datafusion::logical_expr::utils::{conjunction, split_conjunction};
 use datafusion::logical_expr::{Expr, Filter, LogicalPlan, Operator};
 
+use super::expansion::{is_expansion_fence, list_column_sizes};
 use super::join_conditions::{hide_fallible_keys, hide_volatile_conditions};
 use super::{Rewrite, add_filter, is_barrier, is_fence, partition_conditions};
 use crate::fallibility::{can_fail, can_reveal_row, list_fallible_columns, reads_fallible_column};
@@ -41,8 +42,12 @@ fn has_grand_total(plan: &LogicalPlan) -> bool {
 /// Moves the conditions of `filter` that cannot fail below its input, which is a fence.
 fn push_through_fence(filter: &Filter) -> Result<LogicalPlan> {
     let is_fallible = if is_barrier(&filter.input) { can_reveal_row } else { can_fail };
-    let (schema, columns) =
+    let (schema, mut columns) =
         (filter.input.schema(), list_fallible_columns(&filter.input, is_fallible));
+    if is_expansion_fence(&filter.input) {
+        let sizes = list_column_sizes(&filter.input);
+        columns.iter_mut().zip(sizes).for_each(|(is_stopped, size)| *is_stopped |= size > 1);
+    }
     let (fallible, mut others) =
         partition_conditions(Some(filter.predicate.clone()), |condition| {
             is_fallible(condition, schema) || reads_fallible_column(condition, schema, &columns)

@@ -1,6 +1,7 @@
 //! DataFusion's optimizers, with guards against the rewrites that change results.
 
 mod column_selection;
+mod expansion;
 mod fences;
 mod filter_pushdown;
 mod join_conditions;
@@ -18,6 +19,7 @@ use datafusion::physical_optimizer::PhysicalOptimizerRule;
 use datafusion::physical_optimizer::optimizer::PhysicalOptimizer;
 
 pub use self::column_selection::PushDownColumnSelection;
+pub(crate) use self::expansion::{divide_expanding_chains, measure_expansion};
 use self::fences::RemoveUnusedFences;
 pub(crate) use self::fences::build_barrier;
 pub use self::fences::{BARRIER_MARKER, FENCE_MARKER, is_barrier, is_fence};
@@ -25,6 +27,7 @@ use self::required_order::RestoreRequiredOrder;
 use self::volatile_calls::ProjectVolatileCalls;
 pub use self::volatile_calls::has_volatile_expression;
 use crate::dependencies::{DEPENDENT_RULES, RepairDependencies};
+use crate::functions::result_size::limit_folded_constants;
 use crate::window_order::RestoreWindowOrder;
 use crate::{check_planning_limits, wrap_error};
 
@@ -105,6 +108,8 @@ impl OptimizerRule for GuardedRule {
         config: &dyn OptimizerConfig,
     ) -> Result<Transformed<LogicalPlan>> {
         check_planning_limits().map_err(wrap_error)?;
-        (self.apply_guarded)(plan, &|plan| self.rule.rewrite(plan, config))
+        limit_folded_constants(|| {
+            (self.apply_guarded)(plan, &|plan| self.rule.rewrite(plan, config))
+        })
     }
 }
