@@ -116,15 +116,34 @@ impl Plan {
 /// is reduced to its first two words.
 fn build_public_text(text: &str, kind: &PlanKind) -> Arc<str> {
     const MAX_BYTE_COUNT: usize = 4096;
-    if let PlanKind::Control(ControlStatement::Set { .. })
-    | PlanKind::Ddl(DdlPlan::Access(_) | DdlPlan::RestoreCatalog(_)) = kind
-    {
+    let can_hold_secret = match kind {
+        PlanKind::Control(ControlStatement::Set { .. })
+        | PlanKind::Ddl(DdlPlan::Access(_) | DdlPlan::RestoreCatalog(_)) => true,
+        PlanKind::Query(query, _) if let ast::Statement::Explain { statement, .. } = &**query => {
+            !matches!(**statement, ast::Statement::Query(_))
+        }
+        _ => false,
+    };
+    if can_hold_secret {
         let is_delimiter = |symbol: char| !symbol.is_alphabetic() && !" \n\t._".contains(symbol);
         let prefix = text.split(is_delimiter).next().unwrap_or_default();
         let words = prefix.split_whitespace().take(2).collect::<Vec<_>>().join(" ");
         return format!("{words:.100} ...").into();
     }
-    text[..text.floor_char_boundary(MAX_BYTE_COUNT)].into()
+    redact_tokens(&text[..text.floor_char_boundary(MAX_BYTE_COUNT)]).into()
+}
+
+/// Replaces each word of `text` that has the form of a session token, wherever a statement passes it.
+pub fn redact_tokens(text: &str) -> String {
+    /// The Base64 form of a version byte, which starts with `A`, and a MAC.
+    const MIN_TOKEN_LENGTH: usize = 44;
+    let is_delimiter = |symbol: char| !symbol.is_ascii_alphanumeric() && !"-_".contains(symbol);
+    let parts = text.split_inclusive(is_delimiter).flat_map(|part| {
+        let (word, delimiter) = part.split_at(part.find(is_delimiter).unwrap_or(part.len()));
+        let is_token = word.len() >= MIN_TOKEN_LENGTH && word.starts_with('A');
+        [if is_token { "..." } else { word }, delimiter]
+    });
+    parts.collect()
 }
 
 fn plan_statement(statement: Statement, name_scope: &NameScope) -> SqlResult<PlanKind> {

@@ -17,12 +17,15 @@ use super::memory::Reservation;
 use super::outcome::BatchStream;
 use super::{Arguments, Outcome, RowSource, Rows, Session};
 use crate::parser::FetchStatement;
+use crate::plan::query::BoundQuery;
 
 /// The open cursors of a transaction, by name.
 #[derive(Default)]
 pub(super) struct Cursors(HashMap<String, Cursor>);
 
 struct Cursor {
+    /// The query without its plan. Each `FETCH` needs its privileges.
+    query: BoundQuery,
     columns: Arc<[ResultColumn]>,
     /// The rest of the last batch that was taken from `batches`.
     pending: Option<RecordBatch>,
@@ -74,8 +77,10 @@ impl Session {
         }
         let Rows { columns, source, .. } = self.run_query(query, arguments, Vec::new()).await?;
         let batches = self.node.run_stream(source.into_stream());
+        let query = self.bind_query(query.clone(), arguments.clone(), Vec::new()).await?;
+        let query = BoundQuery { plan: Default::default(), ..query };
         let savepoint_count = self.transaction.get_savepoint_count();
-        let cursor = Cursor { columns, pending: None, batches, savepoint_count };
+        let cursor = Cursor { query, columns, pending: None, batches, savepoint_count };
         self.transaction.cursors.0.insert(name.to_owned(), cursor);
         Ok(Outcome::Completed("DECLARE CURSOR".to_owned()))
     }
@@ -87,6 +92,7 @@ impl Session {
             let message = format!("cursor \"{name}\" does not exist");
             SqlError::new(SqlState::INVALID_CURSOR_NAME, message)
         })?;
+        self.authorize_query(&cursor.query)?;
         let columns = cursor.columns.clone();
         let build_rows = |batches| {
             Outcome::Rows(Rows { columns, source: RowSource::Stream(batches), command: "FETCH" })

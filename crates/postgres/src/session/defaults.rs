@@ -51,8 +51,14 @@ impl Session {
         };
         let (operand, query) = self.node.run_planning(plan_default).await?;
         let query = Arc::new(query);
-        let BoundQuery { plan, columns, .. } =
+        let BoundQuery { plan, columns, signal_call, setting_changes, setting_query, .. } =
             self.bind_query(query.clone(), Arc::default(), Vec::new()).await?;
+        // They would act with the privileges, and in the session, of whoever inserts a row.
+        if signal_call.is_some() || !setting_changes.is_empty() || setting_query.is_some() {
+            return Err(SqlError::unsupported(
+                "set_config, pg_cancel_backend or pg_terminate_backend in a default",
+            ));
+        }
         if !columns[0].is_untyped {
             check_assignment(columns[0].column_type, column_type)?;
         }

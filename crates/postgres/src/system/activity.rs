@@ -15,6 +15,7 @@ use rumordb_types::{SqlError, SqlResult, SqlState, Value};
 use tokio_util::sync::CancellationToken;
 
 use super::ConnectionState;
+use crate::plan::redact_tokens;
 use crate::session::BatchStream;
 use crate::values::Row;
 
@@ -102,7 +103,12 @@ impl RunningQueries {
                 Value::Text(id),
                 Value::Text(query.connection.activity.lock().settings.get_user().to_owned()),
                 Value::Integer(query.start_timestamp),
-                Value::Text(query.statement.to_string().chars().take(MAX_TEXT_LENGTH).collect()),
+                Value::Text(
+                    redact_tokens(&query.statement.to_string())
+                        .chars()
+                        .take(MAX_TEXT_LENGTH)
+                        .collect(),
+                ),
             ]
         };
         queries.into_iter().map(build_row).collect()
