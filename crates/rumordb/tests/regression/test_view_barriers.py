@@ -9,8 +9,8 @@ VIEW_DEFINITIONS = [
     "SELECT id, note, salary FROM employees WHERE department IN (SELECT department FROM departments WHERE is_public)",
     "SELECT id, note, salary FROM employees GROUP BY id, note, salary HAVING max(department) = 1",
     "SELECT id, note, salary FROM employees WHERE lower(department::text) = '1'",
-    "SELECT id, note, salary FROM (VALUES (1, 1, '1', 10.00), (2, 2, 'hidden', 987654321.12)) e (id, department, note, salary)"
-    " JOIN (VALUES (1)) d (department) USING (department)",
+    "SELECT id, note, salary FROM (VALUES (1, 1, '1', 10::numeric(12, 2)), (2, 2, 'hidden', 987654321::numeric(12, 2)))"
+    " e (id, department, note, salary) JOIN (VALUES (1)) d (department) USING (department)",
 ]
 QUERIES = [
     "SELECT count(*) FROM (SELECT note, rank() OVER (ORDER BY id) FROM {view}) e WHERE note::int > 0",
@@ -37,14 +37,19 @@ def start_cluster_with_views(start_cluster):
         "INSERT INTO departments VALUES (1, true), (2, false)",
         "INSERT INTO employees SELECT g, 2, 'hidden', 987654321.12 FROM generate_series(2, 20000) g UNION ALL SELECT 1, 1, '1', 10",
         "GRANT SELECT ON departments TO reader",
-        *(f"CREATE VIEW v{index} AS {query}; GRANT SELECT ON v{index} TO reader" for index, query in enumerate(VIEW_DEFINITIONS)),
+        *(
+            f"CREATE VIEW v{index} AS {query}; GRANT SELECT ON v{index} TO reader"
+            for index, query in enumerate(VIEW_DEFINITIONS)
+        ),
     )
     return cluster
 
 
 def test_hidden_rows_raise_no_error_in_any_form_of_query(start_cluster):
     reader = start_cluster_with_views(start_cluster).connect(role="reader")
-    for strategy, index, query in product(["auto", "shuffle", "semi_join"], range(len(VIEW_DEFINITIONS)), QUERIES):
+    for strategy, index, query in product(
+        ["auto", "shuffle", "semi_join"], range(len(VIEW_DEFINITIONS)), QUERIES
+    ):
         reader.execute(f"SET rumordb.join_strategy = {strategy}")
         assert fetch_value(reader, query.format(view=f"v{index}")) == 1, (strategy, index, query)
 
@@ -55,7 +60,9 @@ def test_condition_on_computed_column_is_not_evaluated_for_hidden_rows(start_clu
         "CREATE VIEW grades AS SELECT id, note::int AS grade FROM employees JOIN departments USING (department) WHERE is_public",
         "GRANT SELECT ON grades TO reader",
     )
-    assert fetch_rows(cluster.connect(role="reader"), "SELECT * FROM grades WHERE grade > 0 AND id < 5") == [(1, 1)]
+    assert fetch_rows(
+        cluster.connect(role="reader"), "SELECT * FROM grades WHERE grade > 0 AND id < 5"
+    ) == [(1, 1)]
 
 
 def test_fence_holds_below_unused_window_function_for_superuser(start_cluster):

@@ -28,11 +28,11 @@ use crate::wrap_error;
 pub const MAX_UNRESERVED_SIZE: usize = 1 << 20;
 /// The copies of a computed value that can exist before an operator reserves memory for it.
 const COPY_COUNT: usize = 4;
-/// The same for a constant of a plan, which each rule, name and stage can copy.
-const FOLDED_COPY_COUNT: usize = 64;
+/// The largest result that becomes a constant of a plan, which each rule, name and stage can copy.
+const MAX_FOLDED_SIZE: usize = 4 << 20;
 
 thread_local! {
-    static CURRENT_COPY_COUNT: Cell<usize> = const { Cell::new(COPY_COUNT) };
+    static MAX_VALUE_SIZE: Cell<usize> = const { Cell::new(usize::MAX) };
 }
 
 static MEASURE_FREE_SIZE: OnceLock<Box<dyn Fn() -> usize + Send + Sync>> = OnceLock::new();
@@ -61,13 +61,13 @@ pub(crate) fn measure_free_size() -> usize {
 
 /// Runs `simplify` so that a call with a large result fails in it, and is left to the execution.
 pub(crate) fn limit_folded_constants<T>(simplify: impl FnOnce() -> T) -> T {
-    struct PreviousCount(usize);
-    impl Drop for PreviousCount {
+    struct PreviousLimit(usize);
+    impl Drop for PreviousLimit {
         fn drop(&mut self) {
-            CURRENT_COPY_COUNT.set(self.0);
+            MAX_VALUE_SIZE.set(self.0);
         }
     }
-    let _previous = PreviousCount(CURRENT_COPY_COUNT.replace(FOLDED_COPY_COUNT));
+    let _previous = PreviousLimit(MAX_VALUE_SIZE.replace(MAX_FOLDED_SIZE));
     simplify()
 }
 
@@ -80,12 +80,12 @@ pub fn check_allocation(size: usize) -> SqlResult<PendingAllocation> {
     if size <= MAX_UNRESERVED_SIZE {
         return Ok(PendingAllocation(0));
     }
-    let (required_size, free_size) =
-        (size.saturating_mul(CURRENT_COPY_COUNT.get()), measure_free_size());
+    let (required_size, free_size) = (size.saturating_mul(COPY_COUNT), measure_free_size());
     let add_size = |pending_size: usize| {
         pending_size.checked_add(required_size).filter(|&total_size| total_size <= free_size)
     };
-    if PENDING_SIZE.fetch_update(Relaxed, Relaxed, add_size).is_err() {
+    if size > MAX_VALUE_SIZE.get() || PENDING_SIZE.fetch_update(Relaxed, Relaxed, add_size).is_err()
+    {
         let message = format!(
             "out of memory: an expression needs {} KiB on a node that has {} KiB free",
             required_size >> 10,

@@ -1,0 +1,138 @@
+"""Statements that expand while they are planned or computed return their answer, or fail before they end a node."""
+
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from conftest import ROLE_PASSWORD, fetch_rows, fetch_value, wait_until
+from test_guards import (
+    assert_memory_is_within_limit,
+    capture_error,
+    create_numbers,
+    measure_busy_core_count,
+)
+
+
+def test_long_chains_of_common_tables_return_their_answers(start_cluster):
+    cluster = start_cluster(node_count=1, memory_mib=256)
+    create_numbers(cluster, 10)
+    connection = cluster.connect()
+    for expression, clause, expected in [
+        ("x + x", "", 45 << 25),
+        ("coalesce(x, 1)", "", 45),
+        ("CASE WHEN x < 20 THEN x + 1 ELSE x END", "WHERE x > 0", 180),
+        ("CASE WHEN x < 20 THEN x + 1 ELSE x END", "GROUP BY 1", 20),
+        ("CASE WHEN x < 20 THEN x + 1 ELSE x END", "LIMIT 7", 140),
+    ]:
+        steps = "".join(
+            f", s{index + 1} AS (SELECT {expression} AS x FROM s{index} {clause})"
+            for index in range(25)
+        )
+        assert (
+            fetch_value(
+                connection,
+                f"WITH s0 AS (SELECT category AS x FROM numbers){steps} SELECT sum(x) FROM s25 WHERE x > 0",
+            )
+            == expected
+        )
+    assert (
+        fetch_value(
+            connection,
+            "SELECT sum("
+            + "coalesce(" * 40
+            + "nullif(category, 0)"
+            + ", id)" * 40
+            + ") FROM numbers",
+        )
+        == 55
+    )
+    assert (
+        capture_error(
+            connection,
+            "SELECT " + "coalesce(" * 40 + "category" + " + 1, id)" * 40 + " FROM numbers",
+        ).sqlstate
+        == "54001"
+    )
+    assert_memory_is_within_limit(cluster)
+
+
+def test_keyword_used_as_name_does_not_hide_deep_expression(start_cluster):
+    connection = start_cluster(node_count=1, memory_mib=1024).connect()
+    for operand in ["when", "1::when", "1 COLLATE when"]:
+        assert (
+            capture_error(
+                connection, f"SELECT CASE WHEN true THEN {' + '.join([operand] * 100_000)} END"
+            ).sqlstate
+            == "54001"
+        )
+
+
+def test_cancellation_frees_query_threads_when_all_are_busy(start_cluster):
+    cluster = start_cluster(node_count=1)
+    create_numbers(cluster, 50_000)
+    connections = [cluster.connect(options="-c statement_timeout=1s") for _ in range(3)]
+    with ThreadPoolExecutor(3) as executor:
+        list(
+            executor.map(
+                capture_error,
+                connections,
+                ["SELECT count(*) FROM numbers WHERE id = ANY (ARRAY(SELECT id FROM numbers))"] * 3,
+            )
+        )
+    wait_until(
+        lambda: measure_busy_core_count(cluster) < 0.2,
+        timeout_seconds=10,
+        description="the node is idle",
+    )
+
+
+@pytest.mark.parametrize(
+    "call",
+    [
+        "string_agg(label, ',') FILTER (WHERE id < 500) OVER ()",
+        "first_value(CASE WHEN id = 1 THEN ARRAY[repeat(label, 1000)] END) OVER (ORDER BY id)",
+    ],
+)
+def test_window_function_that_copies_one_large_value_stays_within_memory_limit(start_cluster, call):
+    cluster = start_cluster(node_count=1, memory_mib=256)
+    create_numbers(cluster, 50_000)
+    error = capture_error(
+        cluster.connect(), f"SELECT count(x) FROM (SELECT {call} AS x FROM numbers) t"
+    )
+    assert_memory_is_within_limit(cluster)
+    assert error is None or error.sqlstate == "53200"
+
+
+@pytest.mark.parametrize("statement", ["REVOKE SELECT ON numbers FROM reader", "DROP ROLE reader"])
+def test_fetch_needs_privileges_of_its_query(start_cluster, statement):
+    cluster = start_cluster(node_count=1)
+    create_numbers(cluster, 10)
+    cluster.run_statements(
+        f"CREATE USER reader PASSWORD '{ROLE_PASSWORD}'", "GRANT SELECT ON numbers TO reader"
+    )
+    reader = cluster.connect(role="reader")
+    reader.execute("BEGIN; DECLARE ids CURSOR FOR SELECT id FROM numbers ORDER BY id")
+    assert fetch_value(reader, "FETCH ids") == 1
+    cluster.run_statements(statement)
+    assert capture_error(reader, "FETCH ids").sqlstate == "42501"
+
+
+def test_default_cannot_signal_connections(start_cluster):
+    connection = start_cluster(node_count=1).connect()
+    assert (
+        capture_error(
+            connection, "CREATE TABLE t (id int, is_sent boolean DEFAULT pg_terminate_backend(1))"
+        ).sqlstate
+        == "0A000"
+    )
+
+
+def test_query_history_has_no_password_or_token_of_any_statement(start_cluster):
+    connection = start_cluster(node_count=1).connect()
+    token = fetch_value(connection, "SHOW rumordb.session_token")
+    capture_error(connection, "EXPLAIN CREATE ROLE r PASSWORD 'secret'")
+    texts = fetch_rows(
+        connection,
+        f"SELECT query FROM system.query_history UNION ALL SELECT query FROM system.queries WHERE query <> '{token}'",
+    )
+    assert len(texts) >= 2
+    assert [text for (text,) in texts if token in text or "secret" in text] == []
