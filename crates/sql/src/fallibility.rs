@@ -57,20 +57,24 @@ pub(crate) fn can_operation_fail(expression: &Expr, schema: &DFSchema) -> bool {
     }
 }
 
-/// The stricter form of [`can_fail`] for security barriers. It accepts only listed operations, and
+/// Like [`can_fail`], but also counts NUMERIC results that may exceed 38 digits.
+pub(crate) fn can_fail_or_overflow(expression: &Expr, schema: &DFSchema) -> bool {
+    // Below the highest precision, the type of a result holds every possible value.
+    let can_overflow = |part: &Expr| {
+        Ok(match_arithmetic(part).is_some()
+            && matches!(
+                part.get_type(schema)?,
+                DataType::Decimal128(DECIMAL128_MAX_PRECISION, _) | DataType::Decimal256(..)
+            ))
+    };
+    can_fail(expression, schema) || expression.exists(can_overflow).unwrap_or(true)
+}
+
+/// The strictest form of [`can_fail`] for security barriers. It accepts only listed operations, and
 /// counts errors that need a crafted operand too: whether one is raised tells what a hidden row holds.
 pub(crate) fn can_reveal_row(expression: &Expr, schema: &DFSchema) -> bool {
     let is_listed = |part: &Expr| match part {
-        // Below the highest precision, the type of a NUMERIC result holds every possible value.
-        _ if let Some((_, operator, _)) = match_arithmetic(part) => {
-            part.get_type(schema).is_ok_and(|data_type| match data_type {
-                DataType::Decimal128(precision, _) => {
-                    precision < DECIMAL128_MAX_PRECISION
-                        && !matches!(operator, Operator::Divide | Operator::Modulo)
-                }
-                _ => data_type.is_integer(),
-            })
-        }
+        _ if match_arithmetic(part).is_some() => true,
         Expr::BinaryExpr(binary) => {
             use Operator::*;
             matches!(
@@ -104,8 +108,8 @@ pub(crate) fn can_reveal_row(expression: &Expr, schema: &DFSchema) -> bool {
         | Expr::Not(_) => true,
         _ => false,
     };
-    let is_fallible = |part: &Expr| Ok(!is_listed(part) || can_operation_fail(part, schema));
-    expression.exists(is_fallible).unwrap_or(true)
+    can_fail_or_overflow(expression, schema)
+        || expression.exists(|part| Ok(!is_listed(part))).unwrap_or(true)
 }
 
 /// Returns for each column of `plan` whether a condition on it can come to contain an expression that

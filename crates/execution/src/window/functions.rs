@@ -20,7 +20,6 @@ use rumordb_sql::{check_allocation, convert_error, wrap_error};
 use rumordb_types::SqlResult;
 
 use super::frames::{Frames, list_peers, map_rows};
-use crate::batch_size::{has_variable_size, list_byte_offsets};
 use crate::evaluate_expression;
 
 const NO_ROW: u32 = u32::MAX;
@@ -54,15 +53,14 @@ fn measure_filtered_results(function: &dyn WindowExpr, rows: &RecordBatch) -> Re
     else {
         return Ok(0);
     };
-    if !has_variable_size(function.field()?.data_type()) {
+    if function.field()?.data_type().is_primitive() {
         return Ok(0);
     }
     let selected = filter_record_batch(rows, evaluate_expression(condition, rows)?.as_boolean())?;
     let mut accumulator = window.get_accumulator()?;
     accumulator.update_batch(&function.evaluate_args(&selected)?)?;
     let result = accumulator.evaluate()?.to_array()?;
-    let size = list_byte_offsets(&result).map_or(0, |offsets| offsets[1] - offsets[0]);
-    Ok(size as usize * rows.num_rows())
+    Ok(result.to_data().get_slice_memory_size()? * rows.num_rows())
 }
 
 /// The arguments of [`evaluate_function`]. Each method returns `None` for a call without a kernel.

@@ -9,8 +9,10 @@ VIEW_DEFINITIONS = [
     "SELECT id, note, salary FROM employees WHERE department IN (SELECT department FROM departments WHERE is_public)",
     "SELECT id, note, salary FROM employees GROUP BY id, note, salary HAVING max(department) = 1",
     "SELECT id, note, salary FROM employees WHERE lower(department::text) = '1'",
-    "SELECT id, note, salary FROM (VALUES (1, 1, '1', 10::numeric(12, 2)), (2, 2, 'hidden', 987654321::numeric(12, 2)))"
-    " e (id, department, note, salary) JOIN (VALUES (1)) d (department) USING (department)",
+    (
+        "SELECT id, note, salary FROM (VALUES (1, 1, '1', 10::numeric(12, 2)), (2, 2, 'hidden', 987654321::numeric(12, 2)))"
+        " e (id, department, note, salary) JOIN (VALUES (1)) d (department) USING (department)"
+    ),
 ]
 QUERIES = [
     "SELECT count(*) FROM (SELECT note, rank() OVER (ORDER BY id) FROM {view}) e WHERE note::int > 0",

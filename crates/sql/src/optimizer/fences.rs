@@ -16,8 +16,7 @@ use datafusion::optimizer::{OptimizerConfig, OptimizerRule};
 
 use super::Rewrite;
 use super::expansion::is_expansion_fence;
-use crate::can_fail;
-use crate::fallibility::list_fallible_columns;
+use crate::fallibility::{can_fail_or_overflow, list_fallible_columns};
 
 /// As a quoted name after `OFFSET`, it makes the query a barrier.
 pub const BARRIER_MARKER: &str = "SECURITY BARRIER";
@@ -94,7 +93,8 @@ fn remove_unused_fences(
         && !(is_barrier(&plan)
             || is_expansion_fence(&plan)
             || outer.has_fallible_condition
-            || outer.has_condition && list_fallible_columns(&plan, can_fail).contains(&true));
+            || outer.has_condition
+                && list_fallible_columns(&plan, can_fail_or_overflow).contains(&true));
     match &plan {
         LogicalPlan::Limit(limit) if is_unused => {
             let input = remove_unused_fences(LogicalPlan::clone(&limit.input), outer)?;
@@ -103,13 +103,14 @@ fn remove_unused_fences(
         // What is left above an aggregate reads its results, and stays there.
         LogicalPlan::Filter(filter) if !matches!(*filter.input, LogicalPlan::Aggregate(_)) => {
             outer.has_condition = true;
-            outer.has_fallible_condition |= can_fail(&filter.predicate, filter.input.schema());
+            outer.has_fallible_condition |=
+                can_fail_or_overflow(&filter.predicate, filter.input.schema());
         }
         LogicalPlan::Join(join) if let Some(condition) = &join.filter => {
             let schema = join.left.schema().join(join.right.schema());
             outer.has_condition = true;
             outer.has_fallible_condition |=
-                schema.ok().is_none_or(|schema| can_fail(condition, &schema));
+                schema.ok().is_none_or(|schema| can_fail_or_overflow(condition, &schema));
         }
         _ => {}
     }

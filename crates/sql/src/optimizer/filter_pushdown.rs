@@ -11,7 +11,9 @@ use datafusion::logical_expr::{Expr, Filter, LogicalPlan, Operator};
 use super::expansion::{is_expansion_fence, list_column_sizes};
 use super::join_conditions::{hide_fallible_keys, hide_volatile_conditions};
 use super::{Rewrite, add_filter, is_barrier, is_fence, partition_conditions};
-use crate::fallibility::{can_fail, can_reveal_row, list_fallible_columns, reads_fallible_column};
+use crate::fallibility::{
+    can_fail, can_fail_or_overflow, can_reveal_row, list_fallible_columns, reads_fallible_column,
+};
 
 pub(super) fn push_down_filter(
     mut plan: LogicalPlan,
@@ -41,7 +43,7 @@ fn has_grand_total(plan: &LogicalPlan) -> bool {
 
 /// Moves the conditions of `filter` that cannot fail below its input, which is a fence.
 fn push_through_fence(filter: &Filter) -> Result<LogicalPlan> {
-    let is_fallible = if is_barrier(&filter.input) { can_reveal_row } else { can_fail };
+    let is_fallible = if is_barrier(&filter.input) { can_reveal_row } else { can_fail_or_overflow };
     let (schema, mut columns) =
         (filter.input.schema(), list_fallible_columns(&filter.input, is_fallible));
     if is_expansion_fence(&filter.input) {
