@@ -13,6 +13,7 @@ use futures::{Stream, StreamExt, TryStreamExt};
 use itertools::Itertools;
 use rumordb_kernels::take_array;
 use rumordb_sql::{convert_error, wrap_error};
+pub use rumordb_types::array::compute_batch_size;
 use rumordb_types::{SqlError, SqlResult, SqlState};
 
 /// The rows that an operator emits at once.
@@ -37,14 +38,6 @@ pub fn build_batch(
 pub fn take_rows(batch: &RecordBatch, indices: &[u32]) -> SqlResult<RecordBatch> {
     let columns = batch.columns().iter().map(|column| take_array(column, indices));
     build_batch(batch.schema_ref(), columns.try_collect()?, indices.len())
-}
-
-/// Returns the bytes that the rows of `batch` take, without the rest of the buffers that it slices.
-pub fn compute_batch_size(batch: &RecordBatch) -> usize {
-    let compute_size = |column: &ArrayRef| {
-        column.to_data().get_slice_memory_size().unwrap_or_else(|_| column.get_buffer_memory_size())
-    };
-    batch.columns().iter().map(compute_size).sum()
 }
 
 /// Converts the result of DataFusion's `execute`.

@@ -1,14 +1,18 @@
 //! Connections to the nodes of a cluster, and what the loader reads from its system tables.
 
+use std::collections::BTreeSet;
 use std::net::IpAddr;
+use std::sync::Mutex;
 use std::time::Duration;
 
 use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
 use datafusion::sql::sqlparser::parser::Parser;
+use futures::StreamExt;
+use itertools::Itertools;
 use rumordb_storage::{PUBLIC_SCHEMA, RelationName};
 use rumordb_types::{BACKUP_APPLICATION_NAME, ColumnType, SqlError, SqlResult, SqlState};
 use tokio_postgres::config::{ChannelBinding, Host, SslMode};
-use tokio_postgres::{Client, Config, SimpleQueryMessage};
+use tokio_postgres::{AsyncMessage, Client, Config, SimpleQueryMessage};
 
 use crate::table::{Table, TableColumn};
 use crate::tls::create_tls_connector;
@@ -20,6 +24,8 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(120);
 /// A node holds several chunks, and copies of them for its mirror and the replicas.
 const MIN_MEMORY_PER_CHUNK_WEIGHT: u64 = 10;
+/// The time after which a wait for visibility prints a warning and starts again.
+const VISIBILITY_TIMEOUT: Duration = Duration::from_secs(20);
 
 pub struct Cluster {
     /// The user's connection string, which may be the only one that reaches the cluster.
@@ -48,9 +54,10 @@ impl Cluster {
         let entry_index =
             node_configs.iter().position(|node| node.get_hosts() == entry_config.get_hosts());
         node_configs.rotate_left(entry_index.unwrap_or(0));
-        let rows: Vec<[String; 1]> = query_rows(&client, "SHOW rumordb.reservable_bytes").await?;
-        let reservable_byte_count = (rows.concat().concat().parse())
-            .map_err(|error| SqlError::internal(format!("rumordb.reservable_bytes: {error}")))?;
+        let reservable_byte_count = (query_value(&client, "SHOW rumordb.reservable_bytes")
+            .await?
+            .parse())
+        .map_err(|error| SqlError::internal(format!("rumordb.reservable_bytes: {error}")))?;
         Ok((Self { entry_config, node_configs, reservable_byte_count }, client))
     }
 
@@ -87,10 +94,80 @@ impl Cluster {
         }
         result
     }
+
+    /// Connects as [`Self::connect_client`] does, with the join of the session tokens `tokens`.
+    /// A token makes the connection a client of its own, whose commits wait for no other's.
+    pub async fn connect_session(&self, index: usize, tokens: &[String]) -> SqlResult<Client> {
+        let client = self.connect_client(index).await?;
+        for token in tokens.iter().unique() {
+            let statement = format!("SET rumordb.session_token = {}", quote_literal(token));
+            await_response(client.batch_execute(&statement)).await?;
+        }
+        Ok(client)
+    }
+
+    /// Returns the value of the read-only `query` in a session with `tokens`. It runs at the node
+    /// that the user named, or after a failure at the next one.
+    pub async fn query_with_failover(&self, tokens: &[String], query: &str) -> SqlResult<String> {
+        let mut index = 0;
+        loop {
+            let result =
+                async { query_value(&self.connect_session(index, tokens).await?, query).await };
+            match result.await {
+                Err(error) if is_node_failure(&error) && index < self.get_node_count() => {
+                    index += 1
+                }
+                result => return result,
+            }
+        }
+    }
+
+    /// Waits until the commits of `tokens` are visible at the node that the user named and at each
+    /// that it reaches, and returns one token for them. Commits behind a partition need its heal.
+    pub async fn wait_until_visible(&self, tokens: &[String]) -> SqlResult<String> {
+        let query = format!(
+            "SET statement_timeout = {}; CALL rumordb.wait_until_visible(); SHOW rumordb.session_token",
+            VISIBILITY_TIMEOUT.as_millis()
+        );
+        loop {
+            match self.query_with_failover(tokens, &query).await {
+                Err(error) if error.state == SqlState::QUERY_CANCELED => print_warning(
+                    "the rows are committed, but not yet visible at every node; still waiting",
+                ),
+                result => return result,
+            }
+        }
+    }
+
+    /// Returns whether the user's connection string sets `search_path`.
+    pub fn has_search_path(&self) -> bool {
+        self.entry_config
+            .get_options()
+            .is_some_and(|text| text.to_lowercase().contains("search_path"))
+    }
+}
+
+/// Returns whether `error` concerns only its node, so that another can take the request.
+pub fn is_node_failure(error: &SqlError) -> bool {
+    [
+        CONNECTION_FAILURE,
+        SqlState::ADMIN_SHUTDOWN,
+        SqlState::CANNOT_CONNECT_NOW,
+        SqlState::STATEMENT_COMPLETION_UNKNOWN,
+    ]
+    .contains(&error.state)
+}
+
+/// Prints `message` to standard error, once for all connections.
+pub fn print_warning(message: &str) {
+    static PRINTED_MESSAGES: Mutex<BTreeSet<String>> = Mutex::new(BTreeSet::new());
+    if PRINTED_MESSAGES.lock().expect("no holder panics").insert(message.to_owned()) {
+        eprintln!("warning: {message}");
+    }
 }
 
 /// Connects to one node. Unless its address is a loopback address, the node must use TLS, and prove
-/// through channel binding that it knows the password.
+/// through channel binding that it knows the password. Its notices are printed as warnings.
 pub async fn connect_node(config: &Config) -> SqlResult<Client> {
     let mut config = config.clone();
     // Loopback traffic needs no encryption, which costs processor time at both ends.
@@ -108,15 +185,23 @@ pub async fn connect_node(config: &Config) -> SqlResult<Client> {
     }
     let timeout = config.get_connect_timeout().copied().unwrap_or(CONNECT_TIMEOUT);
     config.connect_timeout(timeout);
+    config.keepalives_idle(config.get_keepalives_idle().min(RESPONSE_TIMEOUT));
     let total_timeout = timeout * config.get_hosts().len().max(1) as u32;
-    let (client, connection) =
+    let (client, mut connection) =
         tokio::time::timeout(total_timeout, config.connect(create_tls_connector()))
             .await
             .map_err(|_| {
                 SqlError::new(CONNECTION_FAILURE, format!("no connection within {total_timeout:?}"))
             })?
             .map_err(convert_error)?;
-    tokio::spawn(connection);
+    let mut messages = futures::stream::poll_fn(move |context| connection.poll_message(context));
+    tokio::spawn(async move {
+        while let Some(Ok(message)) = messages.next().await {
+            if let AsyncMessage::Notice(notice) = message {
+                print_warning(notice.message());
+            }
+        }
+    });
     Ok(client)
 }
 
@@ -135,18 +220,32 @@ fn derive_config(template: &Config, host: &str, port: u16) -> Config {
     template.get_user().map(|user| config.user(user));
     template.get_password().map(|password| config.password(password));
     template.get_dbname().map(|name| config.dbname(name));
+    template.get_options().map(|options| config.options(options));
     template.get_connect_timeout().map(|&timeout| config.connect_timeout(timeout));
     config
 }
 
-/// Finds the table called `name` as written, or else as SQL reads that name.
-pub async fn fetch_table(client: &Client, name: &str) -> SqlResult<Table> {
+/// Finds the table called `name` as written, or else as SQL reads that name. A name without a
+/// schema means the table in `public`, unless the connection string's `search_path` finds another.
+pub async fn fetch_table(cluster: &Cluster, client: &Client, name: &str) -> SqlResult<Table> {
     let query = "SELECT table_name, column_name, data_type, is_nullable, has_default, is_primary_key, \
                  schema_name FROM system.columns ORDER BY ordinal";
     let rows: Vec<[String; 7]> = query_rows(client, query).await?;
     let sql_name = parse_full_name(name).unwrap_or_default();
+    let mut full_names = Vec::new();
+    if cluster.has_search_path() {
+        let query = "SELECT nspname, relname FROM pg_catalog.pg_class JOIN pg_catalog.pg_namespace \
+                     ON pg_namespace.oid = relnamespace WHERE pg_table_is_visible(pg_class.oid)";
+        let visible_tables: Vec<[String; 2]> = query_rows(client, query).await?;
+        for parts in [Some(vec![name.to_owned()]), parse_name_parts(name)].into_iter().flatten() {
+            let table = visible_tables.iter().find(|table| table[1..] == parts).cloned();
+            full_names
+                .extend(table.map(|[schema, name]| RelationName { schema, name }.to_string()));
+        }
+    }
+    full_names.extend([name.to_owned(), sql_name]);
     let Some([table_name, .., schema_name]) =
-        [name, &sql_name].into_iter().find_map(|name| rows.iter().find(|row| row[0] == name))
+        full_names.iter().find_map(|name| rows.iter().find(|row| row[0] == *name))
     else {
         return Err(SqlError::new(
             SqlState::UNDEFINED_TABLE,
@@ -175,20 +274,15 @@ pub async fn fetch_table(client: &Client, name: &str) -> SqlResult<Table> {
 
 /// Returns the full name of the table that SQL calls `[schema.]table`.
 fn parse_full_name(text: &str) -> Option<String> {
-    let parts = Parser::new(&PostgreSqlDialect {})
-        .try_with_sql(text)
-        .ok()?
-        .parse_multipart_identifier()
-        .ok()?;
-    let mut parts: Vec<_> = parts.iter().map(rumordb_sql::normalize_identifier).collect();
+    let mut parts = parse_name_parts(text)?;
     let (name, schema) = (parts.pop()?, parts.pop().unwrap_or_else(|| PUBLIC_SCHEMA.into()));
     parts.is_empty().then(|| RelationName { schema, name }.to_string())
 }
 
-/// Returns true if `table` has no rows, and false if it has some or cannot be read.
-pub async fn is_table_known_empty(client: &Client, table: &Table) -> bool {
-    let query = format!("SELECT 1 FROM {} LIMIT 1", table.quote_name());
-    query_rows::<1>(client, &query).await.is_ok_and(|rows| rows.is_empty())
+fn parse_name_parts(text: &str) -> Option<Vec<String>> {
+    let mut parser = Parser::new(&PostgreSqlDialect {}).try_with_sql(text).ok()?;
+    let parts = parser.parse_multipart_identifier().ok()?;
+    Some(parts.iter().map(rumordb_sql::normalize_identifier).collect())
 }
 
 pub fn parse_column_type(name: &str) -> SqlResult<ColumnType> {
@@ -215,6 +309,11 @@ pub async fn query_rows<const COLUMN_COUNT: usize>(
     Ok(rows.collect())
 }
 
+/// Returns the text of the only value that the statements of `query` return.
+pub async fn query_value(client: &Client, query: &str) -> SqlResult<String> {
+    Ok(query_rows::<1>(client, query).await?.concat().concat())
+}
+
 /// Returns the result of `request`. No response in time is a connection failure.
 pub async fn await_response<T>(
     request: impl Future<Output = Result<T, tokio_postgres::Error>>,
@@ -229,7 +328,7 @@ pub async fn await_response<T>(
 }
 
 /// Returns the server's error, or a connection failure.
-fn convert_error(error: tokio_postgres::Error) -> SqlError {
+pub fn convert_error(error: tokio_postgres::Error) -> SqlError {
     let Some(server_error) = error.as_db_error() else {
         return SqlError::new(CONNECTION_FAILURE, describe_error(&error));
     };

@@ -7,6 +7,7 @@
 pub mod backup;
 mod cluster;
 mod convert;
+mod copy_data;
 mod csv;
 mod options;
 mod parquet_file;
@@ -24,9 +25,10 @@ use std::sync::Arc;
 use futures::{StreamExt, TryStreamExt};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use itertools::Itertools;
+use rumordb_sql::TimeZone;
 use rumordb_types::{SqlError, SqlResult};
 
-use crate::cluster::{Cluster, fetch_table, is_table_known_empty};
+use crate::cluster::{Cluster, fetch_table, query_value};
 pub use crate::cluster::{connect_node, quote_literal};
 pub use crate::options::{
     DateOrder, DecimalSeparator, EmptyRows, Escape, FormatOptions, LoadOptions, QuotedEmpty,
@@ -52,19 +54,17 @@ pub async fn load_files(options: LoadOptions) -> anyhow::Result<u64> {
     Ok(run_load(options).await.map_err(LoadError)?)
 }
 
-async fn run_load(options: LoadOptions) -> SqlResult<u64> {
+async fn run_load(mut options: LoadOptions) -> SqlResult<u64> {
     let (cluster, client) = Cluster::connect(&options.dsn).await?;
-    let table = fetch_table(&client, &options.table).await?;
+    let table = fetch_table(&cluster, &client, &options.table).await?;
+    options.format.time_zone =
+        Some(TimeZone::parse_name(&query_value(&client, "SHOW TimeZone").await?)?);
     let mut sources = (options.files.iter())
         .map(|path| Source::open(path, &table, &options.format, cluster.compute_max_chunk_weight()))
         .collect::<SqlResult<Vec<_>>>()?;
-    // Inserts are much faster than updates, and equivalent if there are no other values to keep.
-    let is_partial = |source: &Source| table.is_partial_row(&source.get_mapping().schema);
-    let updates_rows = sources.iter().any(is_partial)
-        && !(sources.iter().map(|source| source.get_mapping().list_sorted_names()).all_equal()
-            && is_table_known_empty(&client, &table).await);
     for source in &mut sources {
-        if updates_rows && is_partial(source) {
+        // A table that looks empty may have rows that this node has not seen.
+        if table.is_partial_row(&source.get_mapping().schema) {
             source.enable_updates();
         } else {
             source.check_required_columns(&table)?;
@@ -74,9 +74,10 @@ async fn run_load(options: LoadOptions) -> SqlResult<u64> {
     let total_weight = validate_sources(&sources).await?;
     let connection_count = options.connections.map_or_else(get_core_count, usize::from);
     let (pieces, byte_count) = (stream_pieces(&sources).boxed(), count_bytes(&sources));
+    let token = query_value(&client, "SHOW rumordb.session_token").await?;
     upload::upload_pieces(
         &cluster,
-        &client,
+        &token,
         &table,
         pieces,
         byte_count,
@@ -84,6 +85,7 @@ async fn run_load(options: LoadOptions) -> SqlResult<u64> {
         connection_count,
     )
     .await
+    .map(|(row_count, _)| row_count)
 }
 
 /// Checks all values, and returns the total weight of the pieces or the first error in file order.

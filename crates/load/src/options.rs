@@ -5,6 +5,7 @@ use std::path::PathBuf;
 
 use clap::{Args, ValueEnum};
 use encoding_rs::Encoding;
+use rumordb_sql::TimeZone;
 
 /// What to load, and where.
 #[derive(Args, Clone, Debug)]
@@ -70,12 +71,21 @@ pub struct FormatOptions {
     /// Character that precedes a double quote inside a CSV value [default: quote]
     #[arg(long, value_name = "CHARACTER")]
     pub escape: Option<Escape>,
-    /// True for the files of a backup, whose dates and timestamps are restored without a range check.
+    /// True for the files of a backup, whose values are restored without a range check.
     #[arg(skip)]
     pub is_backup: bool,
+    /// The zone of a `TIMESTAMPTZ` value without an offset, which is the session's. The default is UTC.
+    #[arg(skip)]
+    pub time_zone: Option<TimeZone>,
     /// CSV encoding, such as windows-1252 [default: UTF-8, or that of the byte-order mark]
     #[arg(long, value_name = "NAME", value_parser = parse_encoding)]
     pub encoding: Option<&'static Encoding>,
+}
+
+impl FormatOptions {
+    pub(crate) fn get_time_zone(&self) -> TimeZone {
+        self.time_zone.unwrap_or(TimeZone::UTC)
+    }
 }
 
 /// The order of the fields of a date that ends with its year.

@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use arrow::datatypes::{Field, Schema, SchemaRef};
-use itertools::Itertools;
 use rumordb_storage::RelationName;
 use rumordb_types::{ColumnType, SqlError, SqlResult, SqlState};
 
@@ -35,12 +34,6 @@ pub struct FieldMapping {
     pub fields: Vec<(usize, TableColumn)>,
     /// The schema of the converted rows.
     pub schema: SchemaRef,
-}
-
-impl FieldMapping {
-    pub fn list_sorted_names(&self) -> Vec<&str> {
-        self.fields.iter().map(|(_, column)| column.name.as_str()).sorted().collect()
-    }
 }
 
 impl Table {

@@ -90,6 +90,34 @@ fn ambiguous_file_names_the_option_that_decides_it() {
 }
 
 #[test]
+fn file_without_header_is_split_into_a_row_of_the_table() {
+    let read_row = |columns, text: &str| read_rows(columns, text.as_bytes(), "--no-header");
+    for (text, expected) in [
+        ("1,Tea; green", "1|Tea; green"),
+        ("1;Tea, green", "1|Tea, green"),
+        ("1, \"Rye, dark\"", "1|Rye, dark"),
+        ("1,\" Rye\"", "1| Rye"),
+    ] {
+        assert_eq!(read_row("id: int; name: text", text).unwrap(), [expected], "{text}");
+    }
+    assert_eq!(read_row("sku: text; name: text", "A,\"b;c\"").unwrap(), ["A|b;c"]);
+    let error = read_row("sku: text; price: numeric(10,2)", "A-1;2,49").unwrap_err();
+    assert!(error.hint.unwrap().contains("--delimiter"));
+}
+
+#[test]
+fn interval_with_a_fraction_is_stored_exactly_or_refused() {
+    let read_interval =
+        |text| read_rows("value: interval", format!("value\n{text}").as_bytes(), "");
+    for text in ["1.5 years", "P0.25Y", "0.1 months", "1.3 weeks", "0.001 ms", "1.0 microseconds"] {
+        assert!(read_interval(text).is_ok(), "{text}");
+    }
+    for text in ["1.01 years", "P0.01Y", "0.001 centuries", "1 day 0.0015 ms"] {
+        assert!(read_interval(text).unwrap_err().hint.unwrap().contains("--allow-lossy"), "{text}");
+    }
+}
+
+#[test]
 fn bad_line_is_reported_with_its_position_and_value() {
     let cases = [
         (

@@ -1,4 +1,5 @@
-//! Sending the rows. Each connection takes the next chunk in file order and commits it with one `COPY`.
+//! Sending the rows. Each connection takes the next chunk in file order and commits it with one `COPY`,
+//! or with several if its rows are much larger than their weight.
 //!
 //! Large chunks become large blocks on each partition, whose rows are close in the file's order.
 //! After a node fails, its chunk goes to another node unless that could store the rows twice.
@@ -9,21 +10,18 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use arrow::datatypes::Schema;
-use arrow::ipc::writer::StreamWriter;
-use bytes::Bytes;
 use futures::stream::{BoxStream, Peekable};
 use futures::{SinkExt, StreamExt, TryFutureExt};
 use indicatif::ProgressBar;
 use rumordb_types::{SqlError, SqlResult, SqlState};
-use tokio::sync::{Mutex, mpsc};
-use tokio_postgres::{Client, CopyInSink};
+use tokio::sync::Mutex;
+use tokio_postgres::Client;
 
-use crate::cluster::{
-    CONNECTION_FAILURE, Cluster, await_response, query_rows, quote_identifier, quote_literal,
-};
+use crate::cluster::{Cluster, await_response, is_node_failure, query_value, quote_identifier};
+use crate::copy_data::{CopyData, CopyPart};
+use crate::create_progress_bar;
 use crate::source::Piece;
 use crate::table::Table;
-use crate::{create_progress_bar, run_blocking};
 
 /// About six million narrow rows, and three quarters of the size limit of a transaction.
 const MAX_CHUNK_WEIGHT: u64 = 384 << 20;
@@ -33,6 +31,8 @@ const MIN_CHUNK_WEIGHT: u64 = 16 << 20;
 const CHUNK_WEIGHT_PER_NODE: u64 = 4 << 20;
 /// The chunks that a node is receiving take at most this part of its reservable memory.
 const CHUNK_MEMORY_DIVISOR: u64 = 4;
+/// A weight is an estimate. The data of one `COPY` exceeds it by at most this factor.
+const MAX_SIZE_PER_WEIGHT: u64 = 2;
 const COPY_MESSAGE_LENGTH: usize = 256 << 10;
 const MAX_ATTEMPT_COUNT: usize = 5;
 /// Doubles with each attempt.
@@ -44,7 +44,7 @@ struct Upload<'a> {
     table: &'a Table,
     pieces: Mutex<Peekable<BoxStream<'static, SqlResult<Piece>>>>,
     chunk_weight: u64,
-    initial_token: String,
+    initial_token: &'a str,
     progress: ProgressBar,
     committed_row_count: AtomicU64,
     has_failed: AtomicBool,
@@ -56,25 +56,25 @@ struct Session {
     client: Option<Client>,
     /// Covers the session's commits, and the client's writes before the load.
     token: String,
-    /// True from the end of a `COPY`'s data until its result.
+    /// True from a `COMMIT` until its result.
     may_have_committed: bool,
 }
 
-/// Sends the rows of `pieces`, waits until they are visible, and returns their number. The rows
-/// follow the writes that `client` has seen.
+/// Sends the rows of `pieces`, waits until they are visible, and returns their number and a session
+/// token that covers them. The rows follow the commits of `initial_token`.
 pub async fn upload_pieces(
     cluster: &Cluster,
-    client: &Client,
+    initial_token: &str,
     table: &Table,
     pieces: BoxStream<'static, SqlResult<Piece>>,
     file_byte_count: u64,
     total_weight: u64,
     connection_count: usize,
-) -> SqlResult<u64> {
+) -> SqlResult<(u64, String)> {
     let upload = Upload {
         cluster,
         table,
-        initial_token: fetch_token(client).await?,
+        initial_token,
         pieces: Mutex::new(pieces.peekable()),
         chunk_weight: (total_weight / connection_count as u64)
             .min(CHUNK_WEIGHT_PER_NODE * cluster.get_node_count() as u64)
@@ -91,9 +91,10 @@ pub async fn upload_pieces(
             .run_session(node_index)
             .inspect_err(|_| upload.has_failed.store(true, Ordering::Relaxed))
     });
-    let result: SqlResult<()> = futures::future::join_all(sessions).await.into_iter().collect();
+    let tokens: SqlResult<Vec<_>> = futures::future::join_all(sessions).await.into_iter().collect();
     let row_count = upload.committed_row_count.load(Ordering::Relaxed);
-    result.map(|()| row_count).map_err(|error| match row_count {
+    let result = async { cluster.wait_until_visible(&tokens?).await }.await;
+    result.map(|token| (row_count, token)).map_err(|error| match row_count {
         0 => error,
         _ => SqlError {
             message: format!(
@@ -106,43 +107,23 @@ pub async fn upload_pieces(
 }
 
 impl Upload<'_> {
-    async fn run_session(&self, node_index: usize) -> SqlResult<()> {
+    /// Commits chunks until none is left, and returns the session's token.
+    async fn run_session(&self, node_index: usize) -> SqlResult<String> {
         let mut session = Session {
             node_index,
             client: None,
-            token: self.initial_token.clone(),
+            token: self.initial_token.to_owned(),
             may_have_committed: false,
         };
         while let Some(chunk) = self.take_chunk().await? {
-            let mut attempt_count = 1;
-            let row_count = loop {
-                match self.copy_chunk(&mut session, &chunk).await {
-                    Ok(row_count) => break row_count,
-                    Err(error) => {
-                        self.prepare_retry(
-                            &mut session,
-                            chunk[0].get_schema(),
-                            error,
-                            &mut attempt_count,
-                        )
-                        .await?
-                    }
-                }
-            };
-            self.committed_row_count.fetch_add(row_count, Ordering::Relaxed);
+            let (mut attempt_count, mut row_count) = (1, 0);
+            while let Err(error) = self.copy_chunk(&mut session, &chunk, &mut row_count).await {
+                self.prepare_retry(&mut session, chunk[0].get_schema(), error, &mut attempt_count)
+                    .await?;
+            }
             self.progress.inc(chunk.iter().map(|piece| piece.file_byte_count).sum());
         }
-        let mut attempt_count = 1;
-        while session.token != self.initial_token {
-            match self.wait_until_visible(&mut session).await {
-                Ok(()) => break,
-                Err(error) => {
-                    self.prepare_retry(&mut session, &Schema::empty(), error, &mut attempt_count)
-                        .await?
-                }
-            }
-        }
-        Ok(())
+        Ok(session.token)
     }
 
     /// Returns the next pieces, which have the same columns. None at the end, or after a failure.
@@ -166,7 +147,13 @@ impl Upload<'_> {
         }
     }
 
-    async fn copy_chunk(&self, session: &mut Session, chunk: &Arc<[Piece]>) -> SqlResult<u64> {
+    /// Commits the rows of `chunk` after the first `committed_row_count`, and advances that count.
+    async fn copy_chunk(
+        &self,
+        session: &mut Session,
+        chunk: &Arc<[Piece]>,
+        committed_row_count: &mut u64,
+    ) -> SqlResult<()> {
         let client = self.take_client(session).await?;
         let fields = chunk[0].get_schema().fields().iter();
         let columns =
@@ -182,18 +169,41 @@ impl Upload<'_> {
             "COPY {} ({columns}) FROM STDIN (FORMAT arrow{option})",
             self.table.quote_name()
         );
-        let mut sink = pin!(await_response(client.copy_in(&statement)).await?);
-        send_chunk(sink.as_mut(), Arc::clone(chunk)).await?;
-        session.may_have_committed = true;
-        let row_count = await_response(sink.finish()).await?;
-        session.token = fetch_token(&client).await?;
-        (session.client, session.may_have_committed) = (Some(client), false);
-        Ok(row_count)
-    }
-
-    async fn wait_until_visible(&self, session: &mut Session) -> SqlResult<()> {
-        let client = self.take_client(session).await?;
-        await_response(client.batch_execute("CALL rumordb.wait_until_visible()")).await
+        let weight = (chunk.iter().map(|piece| piece.weight).sum::<u64>())
+            .max(self.chunk_weight.min(chunk[0].get_max_chunk_weight()));
+        let max_size = (MAX_SIZE_PER_WEIGHT * weight)
+            .min(MAX_CHUNK_WEIGHT)
+            .min(self.cluster.compute_max_chunk_weight());
+        let mut data = CopyData::start_encoding(
+            Arc::clone(chunk),
+            *committed_row_count as usize,
+            max_size as usize,
+        );
+        loop {
+            // `finish` returns before an implicit commit, and would discard that commit's error.
+            await_response(client.batch_execute("BEGIN")).await?;
+            let mut sink = pin!(await_response(client.copy_in(&statement)).await?);
+            let is_last = loop {
+                let mut buffer = match data.receive_part().await? {
+                    CopyPart::Data(buffer) => buffer,
+                    CopyPart::End { is_last } => break is_last,
+                };
+                while !buffer.is_empty() {
+                    let message = buffer.split_to(buffer.len().min(COPY_MESSAGE_LENGTH));
+                    await_response(sink.send(message)).await?;
+                }
+            };
+            let row_count = await_response(sink.finish()).await?;
+            session.may_have_committed = true;
+            session.token = query_value(&client, "COMMIT; SHOW rumordb.session_token").await?;
+            session.may_have_committed = false;
+            *committed_row_count += row_count;
+            self.committed_row_count.fetch_add(row_count, Ordering::Relaxed);
+            if is_last {
+                session.client = Some(client);
+                return Ok(());
+            }
+        }
     }
 
     /// Returns the session's connection, or a new one that continues from the session's token.
@@ -201,11 +211,7 @@ impl Upload<'_> {
         if let Some(client) = session.client.take() {
             return Ok(client);
         }
-        let client = self.cluster.connect_client(session.node_index).await?;
-        // A token makes the connection a client of its own, whose commits wait for no other's.
-        let statement = format!("SET rumordb.session_token = {}", quote_literal(&session.token));
-        await_response(client.batch_execute(&statement)).await?;
-        Ok(client)
+        self.cluster.connect_session(session.node_index, std::slice::from_ref(&session.token)).await
     }
 
     /// Moves the session to the next node, or returns `error` if another attempt is useless or unsafe.
@@ -216,16 +222,12 @@ impl Upload<'_> {
         error: SqlError,
         attempt_count: &mut usize,
     ) -> SqlResult<()> {
-        let node_failures =
-            [CONNECTION_FAILURE, SqlState::ADMIN_SHUTDOWN, SqlState::STATEMENT_COMPLETION_UNKNOWN];
         let is_out_of_memory = error.state == SqlState::OUT_OF_MEMORY;
         // Any number of nodes can leave the cluster together. None of them has taken the chunk.
         let has_left = error.state == SqlState::CANNOT_CONNECT_NOW;
         let attempt_limit =
             MAX_ATTEMPT_COUNT + usize::from(has_left) * self.cluster.get_node_count();
-        if !(is_out_of_memory || has_left || node_failures.contains(&error.state))
-            || *attempt_count >= attempt_limit
-        {
+        if !(is_out_of_memory || is_node_failure(&error)) || *attempt_count >= attempt_limit {
             return Err(error);
         }
         session.may_have_committed &= !has_left;
@@ -236,47 +238,12 @@ impl Upload<'_> {
         }
         if std::mem::take(&mut session.may_have_committed) && !self.table.is_key_supplied(schema) {
             return Err(SqlError { state: SqlState::STATEMENT_COMPLETION_UNKNOWN, ..error }.with_hint(
-                "One more chunk may have been committed. It is not sent again, because the files \
-                 have no primary key that would make its rows count once.",
+                "One more chunk for each connection may have been committed. It is not sent again, \
+                 because the files have no primary key that would make its rows count once.",
             ));
         }
         *attempt_count += 1;
         session.node_index += 1;
         Ok(())
     }
-}
-
-async fn fetch_token(client: &Client) -> SqlResult<String> {
-    let tokens = query_rows(client, "SHOW rumordb.session_token").await?;
-    Ok(tokens.into_iter().next().map(|[token]| token).unwrap_or_default())
-}
-
-/// Converts `chunk` on another thread and sends it as an Arrow stream.
-async fn send_chunk(mut sink: Pin<&mut CopyInSink<Bytes>>, chunk: Arc<[Piece]>) -> SqlResult<()> {
-    let (sender, mut receiver) = mpsc::channel(1);
-    let encoder = run_blocking(move || {
-        let send_buffer = |writer: &mut StreamWriter<Vec<u8>>| {
-            let capacity = writer.get_ref().len();
-            let buffer = std::mem::replace(writer.get_mut(), Vec::with_capacity(capacity));
-            sender
-                .blocking_send(Bytes::from(buffer))
-                .map_err(|_| SqlError::internal("the COPY has ended"))
-        };
-        let mut writer = StreamWriter::try_new(Vec::new(), chunk[0].get_schema())?;
-        for piece in chunk.iter() {
-            piece.read_batches(|batch| {
-                writer.write(&batch)?;
-                send_buffer(&mut writer)
-            })?;
-        }
-        writer.finish()?;
-        send_buffer(&mut writer)
-    });
-    while let Some(mut buffer) = receiver.recv().await {
-        while !buffer.is_empty() {
-            await_response(sink.send(buffer.split_to(buffer.len().min(COPY_MESSAGE_LENGTH))))
-                .await?;
-        }
-    }
-    encoder.await
 }

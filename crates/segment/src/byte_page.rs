@@ -145,6 +145,12 @@ impl BytePageReader {
         concatenate_parts(&parts)
     }
 
+    /// Returns the length of the value at `row_index`, which must be a row of `pages`.
+    pub fn read_value_length(&mut self, pages: &[BytePage], row_index: usize) -> SqlResult<usize> {
+        let (page_rows, values) = self.decode_page_of_row(pages, row_index)?;
+        Ok(values.value_length(row_index - page_rows.start) as usize)
+    }
+
     fn decode_page_of_row(
         &mut self,
         pages: &[BytePage],

@@ -221,6 +221,28 @@ impl ColumnCursor {
         Ok(build_integer_array(column_type, values, nulls.finish()))
     }
 
+    /// Returns a number of leading `row_indices` whose byte strings have at most `max_size` bytes.
+    pub fn count_rows_within_size(
+        &mut self,
+        row_indices: &[u32],
+        max_size: usize,
+    ) -> SqlResult<usize> {
+        if let Encoding::Bytes { pages } = self.column.get_encoding() {
+            let mut size = 0;
+            for (count, &row) in row_indices.iter().enumerate() {
+                self.check_row_index(row as usize)?;
+                size += self.reader.bytes.read_value_length(pages, row as usize)?;
+                if size > max_size {
+                    return Ok(count);
+                }
+            }
+        } else if !self.column.has_integer_values() && self.column.get_dictionary().is_some() {
+            let max_length = self.load_dictionary_entries()?.get_max_length();
+            return Ok(row_indices.len().min(max_size / max_length.max(1)));
+        }
+        Ok(row_indices.len())
+    }
+
     /// Returns the codes of a dictionary column at the strictly ascending `row_indices`.
     pub fn take_codes(&mut self, row_indices: &[u32]) -> SqlResult<Vec<u32>> {
         let mut codes = Vec::with_capacity(row_indices.len());

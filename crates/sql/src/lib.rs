@@ -1,6 +1,7 @@
 //! PostgreSQL's semantics on DataFusion: a binder with PostgreSQL's name resolution and typing
 //! rules, exact and checked arithmetic, casts, text forms of values and SQLSTATEs.
 
+mod array_validation;
 mod binder;
 mod cancellation;
 mod cast;
@@ -25,6 +26,7 @@ mod tokens;
 mod volatility;
 mod window_order;
 
+pub use array_validation::find_invalid_value;
 pub use binder::aggregate_call::is_aggregate_name;
 pub use binder::long_array::MAX_EXPANDED_ARRAY_LENGTH;
 pub use binder::naming::{derive_column_name, normalize_identifier};
@@ -65,6 +67,7 @@ pub use shared_plans::{find_root_aggregate, stabilize_shared_plans};
 pub use sql_type::{convert_sql_type, find_column_type};
 pub use text::array::{parse_elements, quote_element};
 pub use text::column::TextColumn;
+pub use text::interval::is_interval_exact;
 pub use text::{format_value, normalize_numeric, parse_text, parse_text_in_zone};
 pub use time_zone::TimeZone;
 pub use tokens::{disambiguate_tokens, find_unsupported_syntax};

@@ -121,6 +121,14 @@ pub fn read_value(array: &dyn Array, index: usize) -> SqlResult<Value> {
     })
 }
 
+/// Returns the bytes that the rows of `batch` take, without the rest of the buffers that it slices.
+pub fn compute_batch_size(batch: &RecordBatch) -> usize {
+    let compute_size = |column: &ArrayRef| {
+        column.to_data().get_slice_memory_size().unwrap_or_else(|_| column.get_buffer_memory_size())
+    };
+    batch.columns().iter().map(compute_size).sum()
+}
+
 pub(crate) fn build_unsupported_type_error(data_type: &DataType) -> SqlError {
     let message = format!("Arrow type {data_type} is not the type of a column");
     SqlError::new(SqlState::FEATURE_NOT_SUPPORTED, message)

@@ -15,8 +15,9 @@ use super::{BackupSummary, sync_parent};
 
 pub const CATALOG_FILE: &str = "catalog.json";
 const MANIFEST_FILE: &str = "manifest.json";
-/// Covers the manifest, the catalog and the Parquet types.
-const FORMAT_VERSION: u32 = 1;
+/// Covers the manifest, the catalog and the Parquet types. Each backup of version 1 is also valid
+/// in version 2, whose catalog has fields that the first readers of version 1 ignore.
+const FORMAT_VERSION: u32 = 2;
 
 #[derive(Serialize, Deserialize)]
 pub struct Manifest {
@@ -75,8 +76,8 @@ impl Manifest {
         let Envelope { version, blake3, backup } =
             serde_json::from_slice(&json).with_context(context)?;
         ensure!(
-            version == FORMAT_VERSION,
-            "{} has version {version}, but this build of rumordb reads version {FORMAT_VERSION}",
+            (1..=FORMAT_VERSION).contains(&version),
+            "{} has version {version}, but this build of rumordb reads versions 1 to {FORMAT_VERSION}",
             path.display()
         );
         let manifest: Self = serde_json::from_value(backup).with_context(context)?;

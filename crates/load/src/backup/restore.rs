@@ -2,6 +2,7 @@
 //! and retention policies. So only a superuser can read a table that is partly restored, and no row
 //! arrives after its expiry.
 
+use std::collections::HashSet;
 use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -15,7 +16,7 @@ use tokio_postgres::Client;
 
 use super::BackupSummary;
 use super::manifest::{Manifest, read_catalog};
-use crate::cluster::{Cluster, await_response, quote_literal};
+use crate::cluster::{Cluster, convert_error, print_warning, query_value, quote_literal};
 use crate::source::{Source, interleave_pieces};
 use crate::table::{Table, TableColumn};
 use crate::upload::upload_pieces;
@@ -41,6 +42,7 @@ pub async fn restore_backup(options: RestoreOptions) -> Result<BackupSummary> {
     verify_files(&manifest, &options.directory).await?;
     let mut catalog = read_catalog(&options.directory)?;
     let summary = manifest.build_summary(&catalog);
+    rename_duplicate_indexes(&mut catalog);
     check_names(&client, &catalog).await.context("nothing was restored")?;
 
     let tables = CatalogDump {
@@ -49,17 +51,20 @@ pub async fn restore_backup(options: RestoreOptions) -> Result<BackupSummary> {
         relation_schemas: catalog.relation_schemas.clone(),
         ..Default::default()
     };
-    create_objects(&client, &tables).await?;
+    let mut token = create_objects(&cluster, &client, &tables).await?;
     let definitions =
         tables.tables.iter().map(|table| describe_table(&table.definition, &catalog)).collect_vec();
     let load_tables = async {
         for definition in &definitions {
-            let result = load_table(&cluster, definition, &manifest, &options).await;
-            result.with_context(|| format!("cannot restore table \"{}\"", definition.name))?;
+            let result = load_table(&cluster, &token, definition, &manifest, &options).await;
+            token =
+                result.with_context(|| format!("cannot restore table \"{}\"", definition.name))?;
         }
-        create_objects(&cluster.connect_client(0).await.map_err(LoadError)?, &catalog).await
+        // With the token, no cut has the privileges without all rows.
+        let client = cluster.connect_session(0, &[token]).await.map_err(LoadError)?;
+        create_objects(&cluster, &client, &catalog).await
     };
-    load_tables.await.map(|()| summary).map_err(|error| {
+    load_tables.await.map(|_| summary).map_err(|error| {
         let names = definitions.iter().map(Table::quote_name).join(", ");
         anyhow!("{error:#}\nThe restore is incomplete. To repeat it, first run: DROP TABLE {names}")
     })
@@ -79,10 +84,27 @@ async fn verify_files(manifest: &Manifest, directory: &Path) -> Result<()> {
     Ok(())
 }
 
+/// Renames each index that concurrent DDL has left with the name of another object.
+fn rename_duplicate_indexes(catalog: &mut CatalogDump) {
+    let tables = catalog.tables.iter().map(|table| &table.definition);
+    let relations = tables.chain(catalog.views.iter().map(|(definition, _)| definition));
+    let mut names: HashSet<_> = relations.map(|relation| relation.name.clone()).collect();
+    let indexes = catalog.tables.iter_mut().flat_map(|table| &mut table.indexes);
+    for (name, _) in indexes.filter(|(name, _)| !names.insert(name.clone())).collect_vec() {
+        let mut candidates = (1..).map(|number| format!("{name}_conflict_{number}"));
+        let new_name =
+            candidates.find(|name| names.insert(name.clone())).expect("a number is free");
+        print_warning(&format!(
+            "index \"{name}\" is restored as \"{new_name}\": its name is in use"
+        ));
+        *name = new_name;
+    }
+}
+
 /// Fails unless the role of `client` can create all objects of `catalog`.
 async fn check_names(client: &Client, catalog: &CatalogDump) -> Result<()> {
     let statements = format!("BEGIN; {}; ROLLBACK", format_restore_call(catalog)?);
-    let result = await_response(client.batch_execute(&statements)).await;
+    let result = execute_without_timeout(client, &statements).await;
     Ok(result.map_err(|error| match error.state {
         SqlState::DUPLICATE_TABLE | SqlState::DUPLICATE_OBJECT => {
             LoadError(error.with_hint("Restore into a new cluster, or drop that object first."))
@@ -91,11 +113,20 @@ async fn check_names(client: &Client, catalog: &CatalogDump) -> Result<()> {
     })?)
 }
 
-async fn create_objects(client: &Client, catalog: &CatalogDump) -> Result<()> {
-    for statement in [&format_restore_call(catalog)?, "CALL rumordb.wait_until_visible()"] {
-        await_response(client.batch_execute(statement)).await.map_err(LoadError)?;
-    }
-    Ok(())
+/// Creates the objects of `catalog`, and returns a token for them once they are visible.
+async fn create_objects(
+    cluster: &Cluster,
+    client: &Client,
+    catalog: &CatalogDump,
+) -> Result<String> {
+    execute_without_timeout(client, &format_restore_call(catalog)?).await.map_err(LoadError)?;
+    let token = query_value(client, "SHOW rumordb.session_token").await.map_err(LoadError)?;
+    Ok(cluster.wait_until_visible(&[token]).await.map_err(LoadError)?)
+}
+
+/// The duration of `restore_catalog` grows with the catalog. TCP keepalives detect a dead node.
+async fn execute_without_timeout(client: &Client, statements: &str) -> SqlResult<()> {
+    client.batch_execute(statements).await.map_err(convert_error)
 }
 
 fn format_restore_call(catalog: &CatalogDump) -> Result<String> {
@@ -120,12 +151,14 @@ fn describe_table(definition: &TableDefinition, catalog: &CatalogDump) -> Table 
     }
 }
 
+/// Loads the rows of `table` after the commits of `token`, and returns a token that covers both.
 async fn load_table(
     cluster: &Cluster,
+    token: &str,
     table: &Table,
     manifest: &Manifest,
     options: &RestoreOptions,
-) -> Result<()> {
+) -> Result<String> {
     let upload = async {
         let sources = manifest.list_files(Some(&table.name)).map(|file| {
             let path = options.directory.join(&file.path);
@@ -142,12 +175,44 @@ async fn load_table(
         let byte_count = pieces.iter().map(|piece| piece.file_byte_count).sum();
         let connection_count = options.connections.map_or_else(get_core_count, usize::from);
         let pieces = stream::iter(pieces).map(Ok).boxed();
-        let client = cluster.connect_client(0).await?;
-        upload_pieces(cluster, &client, table, pieces, byte_count, total_weight, connection_count)
+        upload_pieces(cluster, token, table, pieces, byte_count, total_weight, connection_count)
             .await
     };
-    let (actual, expected) =
+    let ((actual, token), expected) =
         (upload.await.map_err(LoadError)?, manifest.count_rows(Some(&table.name)));
     ensure!(actual == expected, "{actual} rows were loaded, but the manifest lists {expected}");
+    check_stored_rows(cluster, &token, table, expected).await.map(|()| token)
+}
+
+/// Fails if a query with `token` counts fewer than `expected` rows of `table`.
+async fn check_stored_rows(
+    cluster: &Cluster,
+    token: &str,
+    table: &Table,
+    expected: u64,
+) -> Result<()> {
+    let count_rows = async |source: String| {
+        let query = format!("SELECT count(*) FROM {source}");
+        let count = cluster.query_with_failover(&[token.to_owned()], &query).await;
+        anyhow::Ok(count.map_err(LoadError)?.parse::<u64>()?)
+    };
+    let actual = count_rows(table.quote_name()).await?;
+    if actual >= expected {
+        return Ok(());
+    }
+    // The backup of a damaged table can hold a key twice.
+    let duplicate_count = count_rows(format!(
+        "system.conflicts WHERE kind = 'duplicate_key' AND table_name = {}",
+        quote_literal(&table.name)
+    ))
+    .await?;
+    ensure!(
+        actual + duplicate_count == expected,
+        "{actual} rows are stored, but the manifest lists {expected}"
+    );
+    print_warning(&format!(
+        "{duplicate_count} rows of table \"{}\" repeat a primary key, and are in system.conflicts",
+        table.name
+    ));
     Ok(())
 }

@@ -6,21 +6,18 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, make_array};
+use arrow::array::{Array, ArrayRef, AsArray};
 use arrow::compute::cast;
-use arrow::datatypes::{
-    DataType, Decimal128Type, IntervalMonthDayNanoType, Time64MicrosecondType,
-    TimestampMicrosecondType,
-};
+use arrow::datatypes::{DataType, Decimal128Type, TimestampMicrosecondType};
 use arrow::util::display::{ArrayFormatter, FormatOptions as DisplayOptions};
-use rumordb_sql::{assign_array_in_zone, cast_array, find_column_type, format_value};
+use rumordb_sql::{
+    TimeZone, assign_array_in_zone, cast_array, find_column_type, find_invalid_value, format_value,
+};
 use rumordb_types::array::read_value;
 use rumordb_types::{ColumnType, SqlError, SqlResult, SqlState};
 
-use super::temporal::{find_infinite_rows, parse_time_zone};
-use super::{
-    ColumnBuilder, MICROSECONDS_PER_DAY, build_loss_error, build_null_error, is_unlimited_text,
-};
+use super::temporal::{find_infinite_rows, parse_time_zone, set_time_zone};
+use super::{ColumnBuilder, build_loss_error, build_null_error, is_unlimited_text};
 use crate::FormatOptions;
 use crate::table::TableColumn;
 
@@ -81,16 +78,29 @@ pub fn convert_array(
     if let Some(row) = nulls.and_then(|nulls| nulls.iter().position(|is_valid| !is_valid)) {
         return Err((row, build_null_error()));
     }
+    if options.is_backup && *array.data_type() == column.column_type.to_arrow() {
+        return Ok(Arc::clone(array));
+    }
+    if let DataType::Dictionary(_, values) = array.data_type() {
+        let array = cast(array, values).map_err(|error| (0, error.into()))?;
+        return convert_array(&array, column, options);
+    }
+    let is_local_time = column.column_type == ColumnType::TimestampTz
+        && !matches!(array.data_type(), DataType::Timestamp(_, Some(_)));
+    let zone = if is_local_time { options.get_time_zone() } else { TimeZone::UTC };
     let array = simplify_array(array, column, options)?;
-    let infinite_rows =
-        if options.is_backup { HashMap::new() } else { find_infinite_rows(&array)? };
-    match infinite_rows.is_empty().then(|| cast_losslessly(&array, column.column_type)).flatten() {
+    let infinite_rows = find_infinite_rows(&array)?;
+    let can_cast = infinite_rows.is_empty() && zone == TimeZone::UTC;
+    match can_cast.then(|| cast_losslessly(&array, column.column_type)).flatten() {
         Some(converted) => Ok(converted),
-        None => convert_through_text(&array, &infinite_rows, column, options),
+        None => {
+            let options = FormatOptions { time_zone: Some(zone), ..options.clone() };
+            convert_through_text(&array, &infinite_rows, column, &options)
+        }
     }
 }
 
-/// Unpacks a dictionary, decodes binary text, and applies or removes the time zone of timestamps.
+/// Decodes binary text, and applies or removes the time zone of timestamps.
 fn simplify_array(
     array: &ArrayRef,
     column: &TableColumn,
@@ -100,12 +110,8 @@ fn simplify_array(
     let convert_to =
         |column_type| convert_array(array, &TableColumn { column_type, ..column.clone() }, options);
     match array.data_type() {
-        DataType::Dictionary(_, values) => {
-            simplify_array(&cast(array, values).map_err(describe_error)?, column, options)
-        }
-        &DataType::Timestamp(unit, Some(_)) if column_type == ColumnType::TimestampTz => {
-            let data = array.to_data().into_builder().data_type(DataType::Timestamp(unit, None));
-            data.build().map(make_array).map_err(describe_error)
+        DataType::Timestamp(_, Some(_)) if column_type == ColumnType::TimestampTz => {
+            set_time_zone(array, None)
         }
         source @ (DataType::Timestamp(_, Some(_)) | DataType::Interval(_))
             if column_type.to_arrow().is_string() =>
@@ -167,19 +173,10 @@ fn cast_losslessly(array: &ArrayRef, column_type: ColumnType) -> Option<ArrayRef
         || source.is_null()
         || cast(&converted, source).is_ok_and(|restored| restored == Arc::clone(array));
     let is_in_range = match *target {
-        DataType::Utf8 => !converted.as_string::<i32>().value_data().contains(&0),
         DataType::Decimal128(precision, _) => {
             converted.as_primitive::<Decimal128Type>().validate_decimal_precision(precision).is_ok()
         }
-        DataType::Time64(_) => {
-            let times = converted.as_primitive::<Time64MicrosecondType>();
-            times.iter().flatten().all(|time| (0..=MICROSECONDS_PER_DAY).contains(&time))
-        }
-        DataType::Interval(_) => {
-            let intervals = converted.as_primitive::<IntervalMonthDayNanoType>();
-            intervals.iter().flatten().all(|interval| interval.nanoseconds % 1000 == 0)
-        }
-        _ => true,
+        _ => find_invalid_value(&converted).is_none(),
     };
     (is_exact && is_in_range).then_some(converted)
 }
@@ -192,8 +189,11 @@ fn convert_through_text(
 ) -> Result<ArrayRef, RowError> {
     let is_text = array.data_type().is_string();
     // The text of a typed value is in the standard notation, whatever the options say.
-    let standard_options =
-        FormatOptions { allow_lossy: options.allow_lossy, ..FormatOptions::default() };
+    let standard_options = FormatOptions {
+        allow_lossy: options.allow_lossy,
+        time_zone: options.time_zone,
+        ..FormatOptions::default()
+    };
     let mut builder = ColumnBuilder::new(column, if is_text { options } else { &standard_options });
     let display_options = DisplayOptions::new().with_timestamp_format(Some("%Y-%m-%d %H:%M:%S%.f"));
     let formatter =

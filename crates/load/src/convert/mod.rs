@@ -9,11 +9,12 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, StringBuilder};
 use bigdecimal::BigDecimal;
-use rumordb_sql::{format_value, parse_text};
+use rumordb_sql::{format_value, is_interval_exact, parse_text, parse_text_in_zone};
 use rumordb_types::array::build_array;
 use rumordb_types::{ColumnType, SqlError, SqlResult, SqlState, Value};
 
 pub use self::array::{RowError, check_convertible, convert_array, is_conversion_infallible};
+pub use self::temporal::set_time_zone;
 use crate::FormatOptions;
 use crate::table::TableColumn;
 
@@ -82,7 +83,7 @@ fn build_null_error() -> SqlError {
 /// Parses `text` as `COPY` does, after rewriting the notations that `options` select.
 fn parse_value(column_type: ColumnType, text: &str, options: &FormatOptions) -> SqlResult<Value> {
     let standard: Cow<str> = notation::standardize_text(column_type, text, options)?;
-    let value = parse_text(column_type, &standard)
+    let value = parse_text_in_zone(column_type, &standard, options.get_time_zone())
         .map_err(|error| notation::add_hint(error, column_type, text, options))?;
     if options.allow_lossy || is_lossless(column_type, standard.trim_ascii(), &value) {
         return Ok(value);
@@ -118,9 +119,8 @@ fn is_lossless(column_type: ColumnType, text: &str, value: &Value) -> bool {
             fits_microseconds()
                 && parse_as(ColumnType::Timestamp) == parse_as(ColumnType::TimestampTz)
         }
-        (ColumnType::TimestampTz | ColumnType::Time | ColumnType::Interval, _) => {
-            fits_microseconds()
-        }
+        (ColumnType::TimestampTz | ColumnType::Time, _) => fits_microseconds(),
+        (ColumnType::Interval, _) => fits_microseconds() && is_interval_exact(text),
         (_, &Value::Float(bits)) => is_float_lossless(column_type, text, f64::from_bits(bits)),
         _ => true,
     }

@@ -1,8 +1,9 @@
 //! The range and the time zone of a Parquet file's dates and timestamps.
 
 use std::collections::HashMap;
+use std::sync::Arc;
 
-use arrow::array::{ArrayRef, AsArray};
+use arrow::array::{ArrayRef, AsArray, make_array};
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, Int64Type, TimeUnit};
 use chrono::NaiveDate;
@@ -39,6 +40,21 @@ pub fn find_infinite_rows(array: &ArrayRef) -> Result<HashMap<usize, &'static st
         }
     };
     outliers.map(describe_outlier).collect()
+}
+
+/// Returns the timestamps `array` with the same integers, and with `zone` in their type.
+pub fn set_time_zone(array: &ArrayRef, zone: Option<Arc<str>>) -> Result<ArrayRef, RowError> {
+    let describe_error = |error| (0, SqlError::from(error));
+    match array.data_type() {
+        DataType::Dictionary(_, values) => {
+            set_time_zone(&cast(array, values).map_err(describe_error)?, zone)
+        }
+        &DataType::Timestamp(unit, _) => {
+            let data = array.to_data().into_builder().data_type(DataType::Timestamp(unit, zone));
+            data.build().map(make_array).map_err(describe_error)
+        }
+        _ => Ok(Arc::clone(array)),
+    }
 }
 
 /// Parses the time zone of an Arrow type: a name, or an offset east of UTC such as `+02:00`.

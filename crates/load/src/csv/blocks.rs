@@ -4,7 +4,7 @@ use std::fs::File;
 use std::io::{BufRead, BufReader, Read, Seek};
 use std::path::Path;
 
-use encoding_rs::UTF_8;
+use encoding_rs::{Encoding, UTF_8};
 use encoding_rs_io::DecodeReaderBytesBuilder;
 use flate2::bufread::MultiGzDecoder;
 use rumordb_types::{SqlError, SqlResult, SqlState};
@@ -34,6 +34,8 @@ impl TextBlock {
 
 pub struct BlockReader {
     decoded: Box<dyn Read>,
+    /// The encoding of the file, unless that is UTF-8.
+    pub encoding: Option<&'static Encoding>,
     /// Shares its position with the handle that `decoded` reads.
     file: File,
     file_position: u64,
@@ -48,14 +50,19 @@ impl BlockReader {
         let is_gzip = raw.fill_buf()?.starts_with(&GZIP_MAGIC_NUMBER);
         let bytes: Box<dyn Read> =
             if is_gzip { Box::new(MultiGzDecoder::new(raw)) } else { Box::new(raw) };
+        let mut bytes = BufReader::new(bytes);
+        let marked_encoding =
+            Encoding::for_bom(bytes.fill_buf().map_err(build_read_error)?).map(|mark| mark.0);
+        let encoding = marked_encoding.or(options.encoding).filter(|&encoding| encoding != UTF_8);
         // UTF-8 passes through unchanged, so that the parser can report an invalid byte.
         let decoded = DecodeReaderBytesBuilder::new()
-            .encoding(options.encoding.filter(|&encoding| encoding != UTF_8))
+            .encoding(encoding)
             .utf8_passthru(true)
             .strip_bom(true)
             .build(bytes);
         Ok(Self {
             decoded: Box::new(decoded),
+            encoding,
             file,
             file_position: 0,
             buffer: Vec::new(),
@@ -108,15 +115,7 @@ impl BlockReader {
     fn fill_buffer(&mut self, length: usize) -> SqlResult<bool> {
         self.buffer.reserve_exact(length);
         let read_count = self.decoded.by_ref().take(length as u64).read_to_end(&mut self.buffer);
-        let read_count = read_count.map_err(|error| {
-            let state = if error.raw_os_error().is_some() {
-                SqlState::IO_ERROR
-            } else {
-                SqlState::BAD_COPY_FILE_FORMAT
-            };
-            SqlError::new(state, format!("cannot read or decompress the file: {error}"))
-        })?;
-        Ok(read_count == length)
+        Ok(read_count.map_err(build_read_error)? == length)
     }
 
     fn build_long_record_error(&self) -> SqlError {
@@ -125,6 +124,12 @@ impl BlockReader {
         SqlError::new(SqlState::BAD_COPY_FILE_FORMAT, message)
             .with_hint("A quoted field may lack its closing quote.")
     }
+}
+
+fn build_read_error(error: std::io::Error) -> SqlError {
+    let is_system_error = error.raw_os_error().is_some();
+    let state = if is_system_error { SqlState::IO_ERROR } else { SqlState::BAD_COPY_FILE_FORMAT };
+    SqlError::new(state, format!("cannot read or decompress the file: {error}"))
 }
 
 /// Returns the position of the last record of `text`, which may be incomplete.

@@ -1,11 +1,16 @@
 //! Finding the delimiter and the field names of a CSV file.
 //!
 //! The delimiter is the one that splits the first line into the most column names of the table.
+//! Without a header, it is the one that splits that line into a row of the table.
 
+use std::cmp::Reverse;
+
+use itertools::Itertools;
 use rumordb_types::{SqlError, SqlResult, SqlState};
 
 use super::blocks::count_line_breaks;
 use super::records::{Dialect, Record, RecordReader};
+use crate::convert::ColumnBuilder;
 use crate::table::Table;
 use crate::{FormatOptions, add_location};
 
@@ -45,11 +50,9 @@ pub fn read_header(text: &[u8], table: &Table, options: &FormatOptions) -> SqlRe
             .expect("there is a delimiter")
     };
     if options.no_header {
-        let has_all_columns =
-            |header: &Header| usize::from(header.field_names.len() == table.columns.len());
-        let delimiter =
-            read_best_record(start, &has_all_columns).map_err(locate_error)?.dialect.delimiter;
-        let dialect = Dialect::new(delimiter, options);
+        let records = (delimiters.iter())
+            .map(|&delimiter| read_first_record(text, start, Dialect::new(delimiter, options)));
+        let dialect = choose_row_dialect(records, table, options).map_err(locate_error)?;
         return Ok(Header { dialect, length: start, field_names: table.list_column_names() });
     }
     let header = read_best_record(start, &count_columns).map_err(locate_error)?;
@@ -73,8 +76,38 @@ pub fn read_header(text: &[u8], table: &Table, options: &FormatOptions) -> SqlRe
     Err(locate_error(build_missing_header_error(&header, table, title_line_count)))
 }
 
+/// Returns the dialect of the one of `records`, the first line under each delimiter, that is most
+/// like a row of `table`. Fails if another with different values is as good.
+fn choose_row_dialect(
+    records: impl Iterator<Item = SqlResult<Header>>,
+    table: &Table,
+    options: &FormatOptions,
+) -> SqlResult<Dialect> {
+    let compute_score = |Header { field_names: values, .. }: &Header| {
+        // A value that only an option makes valid, such as 2,49, may be of the right split too.
+        let has_plausible_values = table.columns.iter().zip(values).all(|(column, value)| {
+            let result = ColumnBuilder::new(column, options).append_text(Some(value));
+            value.is_empty() || result.err().is_none_or(|error| error.hint.is_some())
+        });
+        let quote_count = values.iter().map(|value| value.matches('"').count()).sum::<usize>();
+        (values.len() == table.columns.len())
+            .then_some((has_plausible_values, Reverse(quote_count)))
+    };
+    let mut records = records.max_set_by_key(|record| record.as_ref().ok().map(compute_score));
+    let record = records.pop().expect("there is a delimiter")?;
+    let is_different = |other: &Header| other.field_names != record.field_names;
+    let other = records.into_iter().flatten().find(is_different);
+    let Some(other) = other.filter(|other| compute_score(other).is_some()) else {
+        return Ok(record.dialect);
+    };
+    let [first, second] = [record, other].map(|record| record.dialect.delimiter.escape_ascii());
+    let message = format!("the delimiter can be '{first}' or '{second}'");
+    Err(SqlError::new(SqlState::BAD_COPY_FILE_FORMAT, message)
+        .with_hint(format!("Pass --delimiter '{first}' or --delimiter '{second}'.")))
+}
+
 /// Reads the first record from `start` on that has a value. Without one, there are no field names.
-fn read_first_record(text: &[u8], start: usize, mut dialect: Dialect) -> SqlResult<Header> {
+fn read_first_record(text: &[u8], start: usize, dialect: Dialect) -> SqlResult<Header> {
     let (mut reader, mut record) = (RecordReader::new(&text[start..], dialect), Record::default());
     while reader.read_record(&mut record) {
         let fields = record.get_fields()?;
@@ -83,8 +116,14 @@ fn read_first_record(text: &[u8], start: usize, mut dialect: Dialect) -> SqlResu
         }
         let names: Vec<&str> =
             (0..fields.get_count()).map(|index| fields.get_field(index).0).collect();
-        dialect.skips_initial_spaces =
-            names.len() > 1 && names[1..].iter().all(|name| name.starts_with(' '));
+        let has_initial_space =
+            |index| matches!(fields.get_field(index), (text, false) if text.starts_with(' '));
+        if !dialect.skips_initial_spaces
+            && names.len() > 1
+            && (1..names.len()).all(has_initial_space)
+        {
+            return read_first_record(text, start, dialect.skip_initial_spaces());
+        }
         let end = start + reader.get_position();
         let length =
             end + usize::from(text[..end].ends_with(b"\r") && text[end..].starts_with(b"\n"));

@@ -11,7 +11,7 @@ mod records;
 use std::path::Path;
 
 use arrow::array::RecordBatch;
-use encoding_rs::UTF_8;
+use encoding_rs::Encoding;
 use rumordb_types::{ColumnType, SqlError, SqlResult, SqlState};
 
 use self::blocks::count_line_breaks;
@@ -24,6 +24,8 @@ use crate::{EmptyRows, FormatOptions, QuotedEmpty, add_location};
 #[derive(Debug)]
 pub struct CsvFile {
     dialect: Dialect,
+    /// None for UTF-8.
+    encoding: Option<&'static Encoding>,
     /// The length of the decoded text before the first record.
     header_length: usize,
     /// Empty for a field that must have no value.
@@ -33,11 +35,12 @@ pub struct CsvFile {
 
 impl CsvFile {
     pub fn open(path: &Path, table: &Table, options: &FormatOptions) -> SqlResult<Self> {
-        let header =
-            header::read_header(BlockReader::open(path, options)?.peek_text()?, table, options)?;
+        let mut reader = BlockReader::open(path, options)?;
+        let header = header::read_header(reader.peek_text()?, table, options)?;
         let mapping = table.map_fields(&header.field_names, &options.ignored_columns)?;
         Ok(Self {
             dialect: header.dialect,
+            encoding: reader.encoding,
             header_length: header.length,
             field_names: header.field_names,
             mapping,
@@ -69,12 +72,13 @@ impl CsvFile {
             )
         })?;
         // The decoder of another encoding replaces the bytes that it cannot decode.
-        if let Some(encoding) = options.encoding.filter(|&encoding| encoding != UTF_8)
+        if let Some(encoding) = self.encoding.filter(|_| !options.allow_lossy)
             && let Some(offset) = text.find(char::REPLACEMENT_CHARACTER)
         {
             let message = format!("invalid byte sequence for encoding \"{}\"", encoding.name());
             return Err(locate_error(
-                SqlError::new(SqlState::CHARACTER_NOT_IN_REPERTOIRE, message),
+                SqlError::new(SqlState::CHARACTER_NOT_IN_REPERTOIRE, message)
+                    .with_hint("To store the replacement character U+FFFD, pass --allow-lossy."),
                 offset,
             ));
         }

@@ -18,6 +18,10 @@ impl Dialect {
     pub fn new(delimiter: u8, options: &FormatOptions) -> Self {
         Self { delimiter, skips_initial_spaces: false, escape: options.escape }
     }
+
+    pub fn skip_initial_spaces(self) -> Self {
+        Self { skips_initial_spaces: true, ..self }
+    }
 }
 
 #[derive(Clone, Copy)]

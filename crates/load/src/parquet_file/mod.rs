@@ -2,6 +2,7 @@
 
 mod integrity;
 mod raw_types;
+mod time_zones;
 
 use std::fmt::Display;
 use std::fs::File;
@@ -18,7 +19,7 @@ use parquet::file::metadata::{ColumnChunkMetaData, RowGroupMetaData};
 use rumordb_types::{SqlError, SqlResult, SqlState};
 
 use self::raw_types::{RawType, build_raw_schema};
-use crate::convert::{check_convertible, convert_array, is_conversion_infallible};
+use crate::convert::{check_convertible, convert_array, is_conversion_infallible, set_time_zone};
 use crate::table::{FieldMapping, Table, TableColumn};
 use crate::{FormatOptions, add_location};
 
@@ -33,6 +34,7 @@ pub struct ParquetFile {
     metadata: ArrowReaderMetadata,
     /// One entry for each field of the file.
     raw_types: Vec<Option<RawType>>,
+    time_zones: Vec<Option<Arc<str>>>,
     pub mapping: FieldMapping,
 }
 
@@ -66,7 +68,9 @@ impl ParquetFile {
                 .and_then(|options| ArrowReaderMetadata::load(file, options))
                 .map_err(build_format_error)?;
         }
-        let parquet_file = Self { metadata, raw_types, mapping };
+        let time_zones = time_zones::list_time_zones(metadata.metadata().file_metadata())
+            .map_err(build_format_error)?;
+        let parquet_file = Self { metadata, raw_types, time_zones, mapping };
         // No range of rows leads to the check of a row group that is said to be empty.
         for row_group in parquet_file.metadata.metadata().row_groups() {
             if row_group.num_rows() <= 0 {
@@ -208,6 +212,12 @@ impl ParquetFile {
                 let array = match &self.raw_types[*index] {
                     Some(raw_type) => raw_type.decode_array(array, options),
                     None => Ok(Arc::clone(array)),
+                };
+                let array = match self.time_zones.get(*index) {
+                    Some(zone @ Some(_)) => {
+                        array.and_then(|array| set_time_zone(&array, zone.clone()))
+                    }
+                    _ => array,
                 };
                 array.and_then(|array| convert_array(&array, column, options)).map_err(
                     |(row, error)| {

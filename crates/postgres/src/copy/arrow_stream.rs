@@ -10,7 +10,8 @@ use arrow::array::RecordBatch;
 use arrow::buffer::Buffer;
 use arrow::ipc::reader::StreamDecoder;
 use bytes::Bytes;
-use rumordb_types::{SqlError, SqlResult};
+use rumordb_sql::{assign_array, find_invalid_value};
+use rumordb_types::{SqlError, SqlResult, SqlState};
 
 use super::{CopyDecoder, build_format_error, check_pending_size};
 use crate::limits::{MAX_MESSAGE_BYTES, MAX_TRANSACTION_BYTES};
@@ -23,6 +24,8 @@ const PREFIX_BYTES: usize = 8;
 /// The state between two chunks.
 pub(super) struct ArrowDecoder {
     mapping: Arc<ColumnMapping>,
+    /// A restore keeps each value that its source had stored.
+    is_restore: bool,
     decoder: StreamDecoder,
     /// The part of the next message's prefix and metadata that has arrived.
     header: Vec<u8>,
@@ -45,6 +48,9 @@ impl CopyDecoder for ArrowDecoder {
                     "{field_count} fields, expected {expected_count}"
                 )));
             }
+            if !self.is_restore {
+                self.check_values(&batch)?;
+            }
             batches.push(batch);
         }
         Ok(batches)
@@ -56,14 +62,35 @@ impl CopyDecoder for ArrowDecoder {
 }
 
 impl ArrowDecoder {
-    pub(super) fn new(mapping: Arc<ColumnMapping>) -> Self {
+    pub(super) fn new(mapping: Arc<ColumnMapping>, is_restore: bool) -> Self {
         Self {
             mapping,
+            is_restore,
             decoder: StreamDecoder::new(),
             header: Vec::new(),
             remaining_body_bytes: 0,
             max_body_bytes: 0,
         }
+    }
+
+    /// Fails at a value that the text and binary formats refuse too.
+    fn check_values(&self, batch: &RecordBatch) -> SqlResult<()> {
+        for (&index, array) in self.mapping.targets.iter().zip(batch.columns()) {
+            let column = &self.mapping.table.schema.columns[index];
+            // The insert reports an error of the conversion, with its row.
+            let Ok(array) = assign_array(array, column.column_type) else { continue };
+            if find_invalid_value(&array).is_some() {
+                let state = match array.data_type().is_string() {
+                    true => SqlState::CHARACTER_NOT_IN_REPERTOIRE,
+                    false => SqlState::DATETIME_FIELD_OVERFLOW,
+                };
+                let (name, column_type) = (&column.name, column.column_type);
+                let message =
+                    format!("a value for column \"{name}\" is invalid for type {column_type}");
+                return Err(SqlError::new(state, message));
+            }
+        }
+        Ok(())
     }
 
     /// Checks the metadata of each message that `data` completes.

@@ -69,7 +69,9 @@ impl CopyInPlan {
                 Box::new(lines::LineDecoder::new(mapping, self.format.clone(), zone))
             }
             Encoding::Binary => Box::new(binary::BinaryDecoder::new(mapping)),
-            Encoding::Arrow => Box::new(arrow_stream::ArrowDecoder::new(mapping)),
+            Encoding::Arrow => {
+                Box::new(arrow_stream::ArrowDecoder::new(mapping, self.is_restore()))
+            }
         }
     }
 }
@@ -129,12 +131,13 @@ fn resolve_input_columns(
 ) -> SqlResult<Vec<usize>> {
     let hidden_key =
         schema.primary_key.iter().copied().find(|&index| schema.columns[index].is_hidden);
-    if let Some(column) =
-        hidden_key.filter(|_| format.encoding == Encoding::Arrow && names.len() > 1)
+    if let Some(column) = hidden_key.filter(|_| format.encoding == Encoding::Arrow)
         && let Some(position) = names.iter().position(|name| *name == schema.columns[column].name)
     {
         names.remove(position);
         let mut targets = ColumnMapping::resolve_columns(schema, &names)?;
+        // An empty list resolves to all columns.
+        targets.truncate(names.len());
         targets.insert(position, column);
         return Ok(targets);
     }

@@ -59,6 +59,8 @@ impl Session {
     async fn plan_backup(&mut self) -> SqlResult<serde_json::Value> {
         self.refresh_token(ReadKind::Scan, &[]).await?;
         let read_plan = self.choose_read_plan(ReadKind::Scan).await?;
+        let notices = self.take_notices().into_iter().map(|notice| notice.message);
+        let notices = notices.chain(read_plan.notices).collect_vec();
         let replication = &self.node.replication;
         let (layout, states) =
             (self.backup_layout.insert(read_plan.layout), replication.list_node_states());
@@ -72,7 +74,7 @@ impl Session {
         Ok(json!({
             "token": encode_token(&self.node.token_key, &replication.compact_cut(&read_plan.cut), &Default::default())?,
             "cut": cut.collect::<serde_json::Value>(),
-            "notices": read_plan.notices,
+            "notices": notices,
             "first_partition": layout.partitions[0].id,
             "replicas": replicas.collect_vec(),
         }))

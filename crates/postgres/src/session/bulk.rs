@@ -11,7 +11,7 @@ use bytes::Bytes;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use itertools::Itertools;
-use rumordb_storage::{BlockBuilder, Privilege};
+use rumordb_storage::BlockBuilder;
 use rumordb_types::array::build_array;
 use rumordb_types::{Block, ColumnType, MutationBody, Operation, SqlResult, Value};
 
@@ -77,10 +77,8 @@ impl Session {
                     Ok(Some((stream::iter(batches).map(Ok), (decoder, inputs, reservation))))
                 }
             });
-        let (batches, table) = (batches.try_flatten().boxed(), &plan.mapping.table);
-        // The inserts of a role that may not update leave existing rows unchanged.
-        if plan.updates_existing_rows() && self.has_privilege(table, Privilege::Update) {
-            self.require_privileges(table, &[Privilege::Select])?;
+        let batches = batches.try_flatten().boxed();
+        if plan.updates_existing_rows() {
             return self.update_from_batches(&plan.mapping, batches).await;
         }
         self.insert_batches(plan.mapping.clone(), batches).await

@@ -11,6 +11,7 @@ use arrow::array::{BooleanArray, RecordBatch};
 use arrow::compute::filter_record_batch;
 use futures::TryStreamExt;
 use itertools::Itertools;
+use rumordb_storage::Privilege;
 use rumordb_types::{
     Assignment, AssignmentAction, MutationBody, Operation, SqlError, SqlResult, SqlState,
     TableSchema, Value,
@@ -56,11 +57,37 @@ impl Session {
                     keys.push(key);
                 }
                 row_count += rows.len();
-                let operations = self.build_updates(mapping, &batch, keys, rows).await?;
+                let operations = if self.has_privilege(&mapping.table, Privilege::Update) {
+                    self.require_privileges(&mapping.table, &[Privilege::Select])?;
+                    self.build_updates(mapping, &batch, keys, rows).await?
+                } else {
+                    self.build_inserts(mapping, batch, keys, rows).await?
+                };
                 self.buffer_writes(&mapping.table, MutationBody::Operations(operations))?;
             }
         }
         Ok(row_count)
+    }
+
+    /// Returns the operations of `batch` for a role without `UPDATE`. Fails if a key has a row,
+    /// unless the role may read it and it already has the values of `rows`.
+    async fn build_inserts(
+        &mut self,
+        mapping: &Arc<ColumnMapping>,
+        batch: RecordBatch,
+        keys: Vec<Row>,
+        rows: Vec<Row>,
+    ) -> SqlResult<Vec<Operation>> {
+        let old_rows = self.read_keys_before_write(&mapping.table, &keys, false).await?;
+        let may_compare = self.has_privilege(&mapping.table, Privilege::Select);
+        for (old_row, values) in old_rows.iter().flatten().zip(&rows) {
+            let Some(old_row) = old_row else { continue };
+            if !(may_compare && mapping.targets.iter().map(|&column| &old_row[column]).eq(values)) {
+                self.require_privileges(&mapping.table, &[Privilege::Update])?;
+            }
+        }
+        let rows = read_rows(self.complete_batch(mapping, batch, 0).await?.columns())?;
+        Ok(rows.into_iter().map(|row| Operation::Insert { row }).collect())
     }
 
     /// Returns the operations of `batch`, whose converted values are `rows`.

@@ -24,6 +24,8 @@ use super::bulk::measure_batch;
 /// The uncompressed size at which a row group ends.
 pub(super) const ROW_GROUP_BYTES: usize = 16 << 20;
 const ROW_GROUP_ROW_COUNT: usize = 1 << 18;
+/// The limit of the texts and byte strings of a batch with several rows.
+const BATCH_BYTES: usize = 4 << 20;
 const CHUNK_BYTES: usize = 1 << 20;
 
 /// The consecutive parts of a file.
@@ -38,19 +40,28 @@ pub(super) fn read_snapshot_batches(
         let columns = schema.columns.iter().map(|column| segment.get_column(column.id));
         let mut cursors = columns.map(|column| Some(column?.open_cursor())).collect_vec();
         let schema = schema.to_arrow();
-        let rows = (0..segment.get_row_count() as u32)
+        let mut rows = (0..segment.get_row_count() as u32)
             .filter(move |&row| excluded_rows.as_ref().is_none_or(|rows| !rows.contains(row)));
-        let batches = rows.batching(|rows| {
-            Some(rows.take(VECTOR_SIZE).collect_vec()).filter(|rows| !rows.is_empty())
-        });
-        batches.map(move |rows| {
+        let mut pending_rows = Vec::new();
+        let mut read_batch = move || {
+            pending_rows.extend(rows.by_ref().take(VECTOR_SIZE - pending_rows.len()));
+            let (mut row_count, max_size) = (pending_rows.len(), BATCH_BYTES / cursors.len());
+            if row_count == 0 {
+                return Ok(None);
+            }
+            for cursor in cursors.iter_mut().flatten() {
+                row_count =
+                    cursor.count_rows_within_size(&pending_rows[..row_count], max_size)?.max(1);
+            }
+            let rows = pending_rows.drain(..row_count).collect_vec();
             let arrays =
                 cursors.iter_mut().zip(schema.fields()).map(|(cursor, field)| match cursor {
                     Some(cursor) => cursor.take_distinct_rows(&rows),
                     None => Ok(new_null_array(field.data_type(), rows.len())),
                 });
-            Ok(RecordBatch::try_new(schema.clone(), arrays.try_collect()?)?)
-        })
+            Ok(Some(RecordBatch::try_new(schema.clone(), arrays.try_collect()?)?))
+        };
+        std::iter::from_fn(move || read_batch().transpose())
     })
 }
 

@@ -4,11 +4,11 @@ use std::collections::HashSet;
 
 use itertools::Itertools;
 use rumordb_storage::{
-    Alteration, CatalogDump, CatalogView, DatabasePrivilege, GrantDump, IndexDefinition,
-    NewRelation, Permission, RelationDump, RetentionDump, RetentionPolicy, RoleDump, RoleId,
-    SchemaDump, SchemaPrivilege, TableDefinition, TableDump,
+    Alteration, CatalogChange, CatalogDump, CatalogView, DatabasePrivilege, GrantDump,
+    IndexDefinition, NewRelation, Permission, RelationDump, RetentionDump, RetentionPolicy,
+    RoleDump, RoleId, SchemaDump, SchemaPrivilege, TableDefinition, TableDump,
 };
-use rumordb_types::{SqlError, SqlResult, SqlState};
+use rumordb_types::{MutationBody, SqlError, SqlResult, SqlState};
 
 use super::Session;
 use crate::parser::{AccessStatement, RoleOptions};
@@ -53,6 +53,7 @@ impl Session {
                 view: Some(view),
                 ..NewRelation::for_table(definition, schema_name, None)
             })?;
+            tokio::task::yield_now().await;
         }
         for RoleDump { name, can_log_in, is_superuser, password_verifier } in dump.roles {
             let options = RoleOptions {
@@ -61,10 +62,9 @@ impl Session {
                 password: password_verifier.map(|verifier| verifier.0),
             };
             self.change_access(&AccessStatement::CreateRole(name, options)).await?;
+            tokio::task::yield_now().await;
         }
-        dump.relations
-            .into_iter()
-            .try_for_each(|relation| self.restore_owner_and_comments(relation))?;
+        self.restore_owners_and_comments(dump.relations)?;
         let mut states: Vec<_> =
             dump.grants.into_iter().map(|grant| self.build_grant(grant)).try_collect()?;
         for SchemaDump { name, grants } in dump.schema_grants {
@@ -85,16 +85,24 @@ impl Session {
         self.set_permissions(states)
     }
 
-    fn restore_owner_and_comments(&mut self, relation: RelationDump) -> SqlResult<()> {
-        let table = self.get_relation(&relation.name)?;
-        if let Some(name) = relation.owner_name {
-            self.apply_alteration(&table, Alteration::SetOwner(self.resolve_new_owner(&name)?))?;
+    /// Makes one change for all `relations`, because each change resolves the whole catalog.
+    fn restore_owners_and_comments(&mut self, relations: Vec<RelationDump>) -> SqlResult<()> {
+        let mut changes = Vec::new();
+        for relation in relations {
+            let table = self.get_relation(&relation.name)?;
+            let build_change =
+                |alteration| self.statement_catalog.build_alteration_mutation(&table, alteration);
+            if let Some(name) = relation.owner_name {
+                changes.push(build_change(Alteration::SetOwner(self.resolve_new_owner(&name)?))?);
+            }
+            for (column_name, text) in relation.comments {
+                let column =
+                    column_name.map(|name| find_column_id(&table.schema, &name)).transpose()?;
+                changes.push(build_change(Alteration::SetComment(column, Some(text)))?);
+            }
         }
-        relation.comments.into_iter().try_for_each(|(column_name, text)| {
-            let column =
-                column_name.map(|name| find_column_id(&table.schema, &name)).transpose()?;
-            self.apply_alteration(&table, Alteration::SetComment(column, Some(text)))
-        })
+        let change = changes.into_iter().reduce(concatenate_changes);
+        change.map_or(Ok(()), |change| self.change_catalog(|_| Ok(change)))
     }
 
     fn restore_table(
@@ -146,6 +154,15 @@ impl Session {
             .map(|name| self.get_role(self.statement_catalog.get_access_control(), &name))
             .transpose()
     }
+}
+
+fn concatenate_changes(mut first: CatalogChange, second: CatalogChange) -> CatalogChange {
+    match (&mut first.0.body, second.0.body) {
+        (MutationBody::Operations(first), MutationBody::Operations(second)) => first.extend(second),
+        _ => unreachable!("a catalog change consists of operations"),
+    }
+    first.1.join(&second.1);
+    first
 }
 
 /// Orders `views` so that each follows the views that it reads, unless they form a cycle.

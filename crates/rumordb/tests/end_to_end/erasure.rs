@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use rand::distr::{Alphanumeric, SampleString};
 use zstd::zstd_safe::{MAGICNUMBER, find_frame_compressed_size};
 
-use crate::harness::{Cluster, copy_lines, query_lines, query_rows, wait_until};
+use crate::harness::{Cluster, commit_lines, query_lines, query_rows, wait_until};
 
 /// Returns the files below `path` that hold `text`, as it is or in a zstd frame.
 fn find_files(path: &Path, text: &str) -> Vec<PathBuf> {
@@ -36,7 +36,7 @@ async fn vacuum_erases_a_deleted_customer_from_all_files_and_conflicts() {
         7 => format!("7\t{loaded}\t0\n"),
         _ => format!("{id}\tx{id:0>90}\t0\n"),
     };
-    copy_lines(&client, "customers", (0..20_000).map(format_line)).await;
+    commit_lines(&client, "customers", (0..20_000).map(format_line)).await;
     for sql in [
         format!("INSERT INTO customers VALUES (7, '{replaced}', 1), (8, 'kept', 1)"),
         format!("UPDATE customers SET email = '{updated}' WHERE id = 7"),

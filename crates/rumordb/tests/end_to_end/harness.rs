@@ -323,7 +323,15 @@ pub async fn get_error_code(client: &Client, sql: &str) -> String {
     try_query_rows(client, sql).await.expect_err(sql).code().unwrap().code().to_owned()
 }
 
-/// Sends `lines`, in the text format of `COPY`, to `table`.
+/// Runs [`copy_lines`] in a transaction of its own.
+pub async fn commit_lines(client: &Client, table: &str, lines: impl Iterator<Item = String>) {
+    query_rows(client, "BEGIN").await;
+    copy_lines(client, table, lines).await;
+    query_rows(client, "COMMIT").await;
+}
+
+/// Sends `lines`, in the text format of `COPY`, to `table`. It needs an open transaction, because
+/// the driver discards the error of an implicit commit.
 pub async fn copy_lines(client: &Client, table: &str, lines: impl Iterator<Item = String>) {
     let mut sink = Box::pin(client.copy_in(&format!("COPY {table} FROM STDIN")).await.unwrap());
     sink.send(Bytes::from(lines.collect::<String>())).await.unwrap();

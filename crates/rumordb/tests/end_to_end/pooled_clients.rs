@@ -5,7 +5,7 @@ use itertools::Itertools;
 use rustix::process::Signal;
 use tokio_postgres::Client;
 
-use crate::harness::{Cluster, copy_lines, query_lines, query_rows, wait_for_lines, wait_until};
+use crate::harness::{Cluster, commit_lines, query_lines, query_rows, wait_for_lines, wait_until};
 
 /// Returns a cluster with the table `stock`, and one client's connections to its first two nodes.
 async fn start_with_pool() -> (Cluster, [Client; 2]) {
@@ -91,8 +91,8 @@ async fn updates_and_deletions_right_after_a_heal_find_the_rows_of_the_other_sid
         cluster.partition_network(&[0, 3]).await;
         // With a backlog on both sides, no replica can serve both until it has been reconciled.
         let format_line = |id| format!("{id}\t{}\n", rand::random::<i32>());
-        copy_lines(&far, "stock", (key + 5..2 * key).map(format_line)).await;
-        copy_lines(&analyst, "stock", (-2 * key..-key).map(format_line)).await;
+        commit_lines(&far, "stock", (key + 5..2 * key).map(format_line)).await;
+        commit_lines(&analyst, "stock", (-2 * key..-key).map(format_line)).await;
         let rows = (1..=4).map(|offset| format!("({}, 10)", key + offset)).join(", ");
         query_rows(&far, &format!("INSERT INTO stock VALUES {rows}")).await;
         let sql =

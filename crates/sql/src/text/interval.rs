@@ -2,6 +2,7 @@
 
 use std::fmt::{self, Write};
 
+use bigdecimal::BigDecimal;
 use rumordb_types::Value;
 
 use super::ParseError;
@@ -12,14 +13,37 @@ use crate::functions::interval::{Fields, build_interval};
 /// Parses amounts with units, `years-months`, `hours:minutes[:seconds]` and an optional `ago`, or
 /// the ISO 8601 format with designators.
 pub(super) fn parse_interval(text: &str) -> Result<Value, ParseError> {
+    parse_terms(text, &mut |_, _| {})
+}
+
+/// Returns whether `text` is an interval whose amounts need no rounding to months or microseconds.
+pub fn is_interval_exact(text: &str) -> bool {
+    let mut is_exact = true;
+    let mut check_fraction = |fraction: &str, unit: &str| {
+        let step_count = match convert_amount(1, 0.0, unit).unwrap_or_default() {
+            [months, ..] if months >= 12 => months,
+            [months, days, rest] => (months * 30 + days) * i128::from(MICROSECONDS_PER_DAY) + rest,
+        };
+        if let Ok(fraction) = fraction.parse::<BigDecimal>() {
+            is_exact &= (fraction * BigDecimal::from(step_count)).is_integer();
+        }
+    };
+    parse_terms(text, &mut check_fraction).is_ok() && is_exact
+}
+
+/// Parses `text`, and passes the fraction and the unit of each amount to `visit_fraction`.
+fn parse_terms(
+    text: &str,
+    visit_fraction: &mut dyn FnMut(&str, &str),
+) -> Result<Value, ParseError> {
     if let Some(fields) = text.strip_prefix('P') {
-        return parse_interval(spell_iso_fields(fields)?.trim_ascii());
+        return parse_terms(spell_iso_fields(fields)?.trim_ascii(), visit_fraction);
     }
     let text = text.strip_prefix('@').unwrap_or(text);
     let (text, sign) = text.strip_suffix(" ago").map_or((text, 1), |text| (text, -1));
     let (mut scanner, mut total) = (Scanner(text), Fields::default());
     loop {
-        let term = read_term(&mut scanner)?;
+        let term = read_term(&mut scanner, visit_fraction)?;
         total = std::array::from_fn(|index| total[index] + sign * term[index]);
         if scanner.0.is_empty() {
             return build_interval(total).map_err(|_| ParseError::Range);
@@ -27,7 +51,10 @@ pub(super) fn parse_interval(text: &str) -> Result<Value, ParseError> {
     }
 }
 
-fn read_term(scanner: &mut Scanner) -> Result<Fields, ParseError> {
+fn read_term(
+    scanner: &mut Scanner,
+    visit_fraction: &mut dyn FnMut(&str, &str),
+) -> Result<Fields, ParseError> {
     scanner.read_while(|byte| byte.is_ascii_whitespace() || *byte == b',');
     let sign = if scanner.0.starts_with('-') { -1 } else { 1 };
     scanner.consume_character(&['+', '-']);
@@ -55,8 +82,9 @@ fn read_term(scanner: &mut Scanner) -> Result<Fields, ParseError> {
             "" if scanner.0.contains(':') => "day",
             unit => unit,
         };
-        convert_amount(whole, fraction.parse().unwrap_or(0.0), &normalize_unit(unit))
-            .ok_or(ParseError::Syntax)?
+        let unit = normalize_unit(unit);
+        visit_fraction(fraction, &unit);
+        convert_amount(whole, fraction.parse().unwrap_or(0.0), &unit).ok_or(ParseError::Syntax)?
     };
     Ok(fields.map(|field| sign * field))
 }

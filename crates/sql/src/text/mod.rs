@@ -3,7 +3,7 @@
 pub(crate) mod array;
 pub(crate) mod column;
 pub(crate) mod datetime;
-mod interval;
+pub(crate) mod interval;
 pub(crate) mod number;
 
 use std::fmt::Write;

@@ -6,7 +6,7 @@ use std::time::Duration;
 use tokio_postgres::Client;
 
 use super::{ARCHIVE_PATH, create_cluster, run_tar};
-use crate::harness::{copy_lines, query_rows, wait_for_lines};
+use crate::harness::{commit_lines, query_rows, wait_for_lines};
 
 /// Exceeds the minute after which replicas discard expired rows and dropped tables, plus the
 /// interval of storage's checkpoints.
@@ -54,5 +54,5 @@ pub async fn write_archive() {
 }
 
 async fn copy_sales(client: &Client, ids: impl Iterator<Item = u32>, location: &str) {
-    copy_lines(client, "sales", ids.map(|id| format!("{id}\t{location}\n"))).await;
+    commit_lines(client, "sales", ids.map(|id| format!("{id}\t{location}\n"))).await;
 }
