@@ -49,14 +49,26 @@ impl Plan {
         let declared_types = declared_oids.iter().map(|&oid| ParameterType::from_oid(oid, true));
         let mut parameters = declared_types.collect::<SqlResult<Vec<_>>>()?;
         parameters.resize(parameters.len().max(self.parameter_count), None);
+        if !self.is_template {
+            self.infer_repeated_parameters(&mut parameters, context)?;
+        }
         let mut inference = Inference { context, parameters, relations: Vec::new() };
         let columns = inference.describe_plan(&self.kind)?;
         let parameters = if self.is_template { Vec::new() } else { inference.list_parameters() };
-        self.check_repeated_parameters(&parameters, declared_oids, context)?;
         let description =
             Arc::new(Description { parameters, columns, relations: inference.relations });
         *self.description.lock() = Some((declared_oids.to_vec(), description.clone()));
         Ok(description)
+    }
+
+    /// Returns `parameters` with the types that the statement implies for those that have none.
+    pub(super) fn infer_parameters(
+        &self,
+        parameters: Vec<Option<ParameterType>>,
+        context: &QueryContext,
+    ) -> SqlResult<Vec<Option<ParameterType>>> {
+        let mut inference = Inference { context, parameters, relations: Vec::new() };
+        inference.describe_plan(&self.kind).map(|_| inference.parameters)
     }
 
     /// Returns the description for `declared_oids` if it is the latest one.

@@ -1,59 +1,144 @@
-//! Refuses an undeclared parameter that is a `CHAR` in one clause and another string in another.
+//! The type of an undeclared parameter whose uses imply different types.
 //!
-//! Its first use decides its type, and so whether its trailing spaces count. PostgreSQL analyzes the
-//! clauses in another order than the binder. To get the type that each clause implies, the statement
-//! is described again with a separate parameter in each.
+//! Its first use decides, as in `VALUES ($1::timestamp, $1::date)`. PostgreSQL analyzes the clauses in
+//! another order than the planner. To get the type that each use implies, the statement is described
+//! with a separate parameter for each.
 
 use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
-use datafusion::sql::sqlparser::keywords::Keyword::{
-    self, BY, FROM, HAVING, ON, RETURNING, SELECT, SET, VALUES, WHERE, WINDOW,
-};
+use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::tokenizer::{Token, Tokenizer};
 use itertools::Itertools;
-use rumordb_types::{ColumnType, SqlError, SqlResult};
+use rumordb_types::{ColumnType, SqlError, SqlResult, SqlState};
 
 use super::Plan;
 use super::query::QueryContext;
-use crate::values::ParameterType;
+use crate::parser::syntax::parse_parameter_index;
+use crate::values::{ParameterType, TypeFamily, get_type_family};
 
-const CLAUSE_KEYWORDS: [Keyword; 10] =
-    [SELECT, FROM, ON, WHERE, BY, HAVING, WINDOW, VALUES, SET, RETURNING];
+const AMBIGUOUS_PARAMETER: SqlState = SqlState(*b"42P08");
+
+/// The clauses of a statement or a subquery, in the order in which PostgreSQL analyzes them.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+enum Clause {
+    #[default]
+    Start,
+    From,
+    /// The select list, `VALUES`, or the `SET` of `DO UPDATE`.
+    Values,
+    Where,
+    Having,
+    OrderBy,
+    GroupBy,
+    Limit,
+    Returning,
+    UpdateSet,
+}
+
+/// A position within one pair of parentheses. Positions are ordered as PostgreSQL analyzes them.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+struct Position {
+    /// Counts the operands of a set operation. `ON CONFLICT` follows the last one.
+    part_index: usize,
+    clause: Clause,
+    token_index: usize,
+}
+
+/// One occurrence of a parameter.
+struct ParameterUse {
+    parameter_index: usize,
+    token_index: usize,
+    /// Its position in each enclosing pair of parentheses, from the outermost on.
+    path: Vec<Position>,
+    /// The number of clauses that start before it.
+    clause_index: usize,
+    /// Whether it is a whole item of `VALUES` or `SET`, which gets its type after the other items.
+    is_assigned_value: bool,
+}
 
 impl Plan {
-    /// Fails if the type of one of `parameters` depends on the order of the clauses.
-    pub(super) fn check_repeated_parameters(
+    /// Gives each of `parameters` that has no type, and whose uses imply different ones, the first of those.
+    pub(super) fn infer_repeated_parameters(
         &self,
-        parameters: &[ParameterType],
-        declared_oids: &[u32],
+        parameters: &mut [Option<ParameterType>],
         context: &QueryContext,
     ) -> SqlResult<()> {
-        let is_inferred_string = |index: usize| {
-            let oid = declared_oids.get(index).copied().unwrap_or(0);
-            parameters.get(index).and_then(is_blank_padded).is_some()
-                && matches!(ParameterType::from_oid(oid, true), Ok(None))
-        };
-        if !(0..parameters.len()).any(is_inferred_string) {
+        if parameters.iter().all(Option::is_some) {
             return Ok(());
         }
-        let (text, sources) = separate_clauses(&self.text, parameters.len(), is_inferred_string)?;
-        if sources.len() == parameters.len() {
+        let mut tokenizer = Tokenizer::new(&PostgreSqlDialect {}, &self.text).with_unescape(false);
+        let mut tokens = tokenizer.tokenize().map_err(|error| SqlError::internal(error.message))?;
+        let mut uses = list_parameter_uses(&tokens);
+        let use_counts = uses.iter().counts_by(|found| found.parameter_index);
+        uses.retain(|found| {
+            use_counts[&found.parameter_index] > 1
+                && matches!(parameters.get(found.parameter_index), Some(None))
+        });
+        if uses.is_empty() {
             return Ok(());
+        }
+        uses.sort_by(|left, right| {
+            (left.parameter_index, &left.path).cmp(&(right.parameter_index, &right.path))
+        });
+        let mut separate_types = parameters.to_vec();
+        for found in &uses {
+            separate_types.push(None);
+            tokens[found.token_index] = Token::Placeholder(format!("${}", separate_types.len()));
         }
         // An expression may have to equal another with the same parameter, as in `GROUP BY`.
-        let Ok(description) = Self::build(text, false, self.name_scope.clone())
-            .and_then(|plan| plan.describe_statement(declared_oids, context))
+        let Ok(separate_types) =
+            Self::build(tokens.iter().join(""), false, self.name_scope.clone())
+                .and_then(|plan| plan.infer_parameters(separate_types, context))
         else {
             return Ok(());
         };
-        let uses = sources.into_iter().zip(&description.parameters);
-        let uses = uses.filter_map(|(source, copy)| Some((source, is_blank_padded(copy)?)));
-        match uses.unique().map(|(source, _)| source + 1).duplicates().next() {
-            Some(number) => Err(SqlError::unsupported(format_args!(
-                "the use of the undeclared parameter ${number} as CHAR and as another string type"
-            ))
-            .with_hint("Declare its type, or use two parameters.")),
-            None => Ok(()),
+        let typed_uses = uses.iter().zip(&separate_types[parameters.len()..]);
+        let typed_uses = typed_uses
+            .filter_map(|(found, implied)| Some((found, implied.as_ref()?)))
+            .collect_vec();
+        for uses in
+            typed_uses.chunk_by(|left, right| left.0.parameter_index == right.0.parameter_index)
+        {
+            check_implied_types(uses)?;
+            let (first_use, first_type) = uses[0];
+            if uses.iter().any(|(_, implied)| implied.oid != first_type.oid)
+                && uses.iter().any(|(_, implied)| is_blank_padded(implied).is_none())
+            {
+                parameters[first_use.parameter_index] = Some(first_type.clone());
+            }
         }
+        Ok(())
+    }
+}
+
+/// Fails unless the first of `uses`, which are of one parameter, decides its type.
+fn check_implied_types(uses: &[(&ParameterUse, &ParameterType)]) -> SqlResult<()> {
+    let (first_use, first_type) = uses[0];
+    let number = first_use.parameter_index + 1;
+    let first_uses = uses.iter().unique_by(|(found, _)| found.clause_index);
+    if !first_uses.filter_map(|(_, implied)| is_blank_padded(implied)).all_equal() {
+        return Err(SqlError::unsupported(format_args!(
+            "the use of the undeclared parameter ${number} as CHAR and as another string type"
+        ))
+        .with_hint("Declare its type, or use two parameters."));
+    }
+    let is_inconsistent = |(found, implied): &&(&ParameterUse, &ParameterType)| {
+        found.clause_index == first_use.clause_index && implied.oid != first_type.oid
+    };
+    // A string or an integer keeps all of its input, so it cannot truncate the other uses.
+    let is_lossless = matches!(
+        get_type_family(first_type.column_type),
+        TypeFamily::Character | TypeFamily::Integer
+    );
+    match uses.iter().find(is_inconsistent).filter(|_| first_use.is_assigned_value && !is_lossless)
+    {
+        Some((_, implied)) => {
+            let message = format!(
+                "inconsistent types deduced for parameter ${number}: {} versus {}",
+                first_type.column_type, implied.column_type
+            );
+            Err(SqlError::new(AMBIGUOUS_PARAMETER, message))
+        }
+        None => Ok(()),
     }
 }
 
@@ -66,32 +151,66 @@ fn is_blank_padded(parameter: &ParameterType) -> Option<bool> {
     }
 }
 
-/// Gives each selected parameter a new number in each further clause that uses it. Returns the new
-/// text, and for each of its parameters the index of the original one.
-fn separate_clauses(
-    text: &str,
-    parameter_count: usize,
-    is_selected: impl Fn(usize) -> bool,
-) -> SqlResult<(String, Vec<usize>)> {
-    let mut tokenizer = Tokenizer::new(&PostgreSqlDialect {}, text).with_unescape(false);
-    let mut tokens = tokenizer.tokenize().map_err(|error| SqlError::internal(error.message))?;
-    let mut sources = Vec::from_iter(0..parameter_count);
-    let mut last_uses = vec![None; parameter_count];
-    let mut clause_index = 0;
-    for token in &mut tokens {
-        if matches!(token, Token::Word(word) if CLAUSE_KEYWORDS.contains(&word.keyword)) {
+fn list_parameter_uses(tokens: &[Token]) -> Vec<ParameterUse> {
+    let get_keyword = |token: &Token| match token {
+        Token::Word(word) => word.keyword,
+        _ => Keyword::NoKeyword,
+    };
+    let words =
+        tokens.iter().enumerate().filter(|(_, token)| !matches!(token, Token::Whitespace(_)));
+    let words = [(0, &Token::EOF)].into_iter().chain(words).chain([(0, &Token::EOF)]);
+    let (mut uses, mut outer_positions, mut position) =
+        (Vec::new(), Vec::new(), Position::default());
+    let (mut clause_index, mut assignment_depth) = (0, None);
+    for ((_, previous), (token_index, token), (_, next)) in words.tuple_windows() {
+        position.token_index = token_index;
+        let keyword = get_keyword(token);
+        if let Some(clause) = match_clause(get_keyword(previous), keyword) {
+            position.clause = clause;
+            position.part_index +=
+                usize::from(matches!(keyword, Keyword::SELECT | Keyword::CONFLICT));
             clause_index += 1;
-        } else if let Token::Placeholder(name) = token
-            && let Ok(number @ 1..) = name.trim_start_matches('$').parse::<usize>()
-            && is_selected(number - 1)
-        {
-            let last_use = last_uses[number - 1].get_or_insert((clause_index, number));
-            if last_use.0 != clause_index {
-                sources.push(number - 1);
-                *last_use = (clause_index, sources.len());
+            if outer_positions.is_empty() {
+                assignment_depth =
+                    [Keyword::SET, Keyword::VALUES].iter().position(|&other| other == keyword);
             }
-            *name = format!("${}", last_use.1);
+        }
+        match token {
+            Token::LParen => outer_positions.push(std::mem::take(&mut position)),
+            Token::RParen => position = outer_positions.pop().unwrap_or_default(),
+            Token::Placeholder(name) if let Ok(parameter_index) = parse_parameter_index(name) => {
+                let is_assigned_value = assignment_depth == Some(outer_positions.len())
+                    && matches!(previous, Token::Eq | Token::LParen | Token::Comma)
+                    && *next == Token::Comma;
+                let path = outer_positions.iter().copied().chain([position]).collect();
+                uses.push(ParameterUse {
+                    parameter_index,
+                    token_index,
+                    path,
+                    clause_index,
+                    is_assigned_value,
+                });
+            }
+            _ => {}
         }
     }
-    Ok((tokens.iter().join(""), sources))
+    uses
+}
+
+/// Returns the clause that starts with `keyword`, if that follows `previous`.
+fn match_clause(previous: Keyword, keyword: Keyword) -> Option<Clause> {
+    Some(match (previous, keyword) {
+        (Keyword::DISTINCT, Keyword::FROM) => return None,
+        (_, Keyword::FROM) => Clause::From,
+        (_, Keyword::SELECT | Keyword::VALUES) | (Keyword::UPDATE, Keyword::SET) => Clause::Values,
+        (Keyword::ON, Keyword::CONFLICT) => Clause::Start,
+        (_, Keyword::WHERE) => Clause::Where,
+        (_, Keyword::HAVING) => Clause::Having,
+        (Keyword::ORDER, Keyword::BY) => Clause::OrderBy,
+        (Keyword::GROUP, Keyword::BY) => Clause::GroupBy,
+        (_, Keyword::LIMIT | Keyword::OFFSET | Keyword::FETCH) => Clause::Limit,
+        (_, Keyword::RETURNING) => Clause::Returning,
+        (_, Keyword::SET) => Clause::UpdateSet,
+        _ => return None,
+    })
 }
