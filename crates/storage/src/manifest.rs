@@ -17,7 +17,7 @@ use crate::replica::{Replica, Table};
 use crate::stored_segment::{SegmentDescriptor, SegmentKind, StoredSegment};
 
 /// The first bytes of the file. The format covers the commit indexes and the catalog entries.
-const FORMAT_HEADER: &[u8] = b"rumordb storage 3\n";
+const FORMAT_HEADER: &[u8] = b"rumordb storage 4\n";
 const FORMAT_NAME: &[u8] = b"rumordb storage ";
 const DESCRIPTION: &str = "the storage manifest";
 
@@ -48,6 +48,10 @@ struct TableDescriptor {
     reclamation: Reclamation,
     #[serde(skip)]
     has_unsummarized_keys: bool,
+    /// Up to version 3, the reuse of a key whose expired operations were removed could leave wrong
+    /// flags, resolved rows and summaries, also for other keys.
+    #[serde(skip)]
+    needs_repair: bool,
 }
 
 /// What version 2 adds to a table. The list of these follows the [`Manifest`].
@@ -71,6 +75,7 @@ impl Manifest {
             applied_expiries: table.expiries.commits.clone(),
             reclamation: table.reclamation.clone(),
             has_unsummarized_keys: table.has_unsummarized_keys,
+            needs_repair: false,
         };
         let describe_replica = |replica: &Replica| ReplicaDescriptor {
             partition: replica.partition.clone(),
@@ -95,7 +100,7 @@ impl Manifest {
                 let (manifest, extensions) = decompress_extended_value(encoded, DESCRIPTION)?;
                 (manifest, extensions.unwrap_or_default(), Vec::new())
             }
-            b'3' => decompress_value(encoded, DESCRIPTION)?,
+            b'3' | b'4' => decompress_value(encoded, DESCRIPTION)?,
             _ => {
                 let feature = format!("format version {} of {DESCRIPTION}", char::from(version));
                 return Err(SqlError::unsupported(feature));
@@ -107,6 +112,10 @@ impl Manifest {
         let mut extensions = extensions.into_iter();
         for table in manifest.replicas.iter_mut().flat_map(|replica| &mut replica.tables) {
             table.restore_extension(extensions.next());
+            table.needs_repair = version < b'4'
+                && table.discarded.is_none()
+                && !table.applied_expiries.is_empty()
+                && !table.reclamation.erased_commits.is_empty();
         }
         Ok(Some(manifest))
     }
@@ -188,6 +197,7 @@ impl ReplicaDescriptor {
             applied_expiries,
             reclamation,
             has_unsummarized_keys,
+            needs_repair,
         } in self.tables
         {
             let mut table = Table::new(schema.clone());
@@ -201,16 +211,12 @@ impl ReplicaDescriptor {
             let segments: Vec<_> = segments.map_ok(Arc::new).try_collect()?;
             replica.parse_entries(schema.id, &segments)?;
             table.expiries = ExpirySet::new(replica.list_expiries(schema.id, &applied_expiries));
-            tables.insert(
-                schema.id,
-                Arc::new(Table {
-                    segments,
-                    discarded,
-                    reclamation,
-                    has_unsummarized_keys,
-                    ..table
-                }),
-            );
+            let mut table =
+                Table { segments, discarded, reclamation, has_unsummarized_keys, ..table };
+            if needs_repair {
+                table.reset_resolution();
+            }
+            tables.insert(schema.id, Arc::new(table));
         }
         Ok(Replica { tables, ..replica })
     }

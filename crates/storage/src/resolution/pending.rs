@@ -26,6 +26,18 @@ pub(crate) fn flag_pending_rows(table: &mut Table, first_new_segment: usize) -> 
     Ok(row_count)
 }
 
+impl Table {
+    /// Discards the resolved rows and summaries of a table with expiries, and makes all resolved
+    /// operations pending again. At most the first insert of a key is then not pending.
+    pub fn reset_resolution(&mut self) {
+        self.segments.retain(|segment| segment.has_operations());
+        for segment in &mut self.segments {
+            let flags = &mut Arc::make_mut(segment).flags;
+            *Arc::make_mut(&mut flags.pending) |= &*flags.replayed;
+        }
+    }
+}
+
 /// Returns rows of the segment with `index` that include all whose key occurs twice in it, or has a
 /// row or a resolved operation in an earlier segment.
 fn find_repeated_keys(table: &Table, index: usize) -> SqlResult<RoaringBitmap> {
@@ -46,7 +58,9 @@ fn find_repeated_keys(table: &Table, index: usize) -> SqlResult<RoaringBitmap> {
         &mut rows,
     )?;
     if !table.has_all_summaries() {
-        add_matching_rows(segment, older_segments, &[SegmentKind::History], &mut rows)?;
+        // The resolved row of an expired key stays unmasked, and can outlast all its operations.
+        let kinds = [SegmentKind::Resolved, SegmentKind::History];
+        add_matching_rows(segment, older_segments, &kinds, &mut rows)?;
     }
     Ok(rows)
 }

@@ -126,8 +126,10 @@ pub(crate) fn find_current_rows(
         for found in batch.find_rows(segment)?.iter_range(0..segment.get_row_count()) {
             let (flags, row_index) = (&segment.flags, found.row_index);
             if !flags.masked.contains(row_index) && !flags.pending.contains(row_index) {
-                addresses[found.key_index as usize] = Some(RowAddress { segment_index, row_index });
-                row_count += 1;
+                let address = RowAddress { segment_index, row_index };
+                let previous = addresses[found.key_index as usize].replace(address);
+                debug_assert_eq!(previous, None, "the key of {address:?} has two current rows");
+                row_count += usize::from(previous.is_none());
             }
         }
     }

@@ -72,6 +72,12 @@ impl Pair {
         Operation::Update { key: vec![Value::Integer(id)], assignments: vec![assignment] }
     }
 
+    fn look_up_row(&self, id: i64, cut: &VersionVector) -> Option<Row> {
+        let key = vec![Value::Integer(id)];
+        let partition = self.left.layout.find_partition(hash::hash_key(&key));
+        self.left.storage.read_rows(partition, &self.schema, &[key], cut).unwrap().remove(0)
+    }
+
     /// Lets only `left` discard rows, exchanges all commits, and checks the ids and the conflicts at
     /// both nodes. Does that again after both have discarded rows.
     fn check_state(&self, expected_ids: &[i64], expected_conflicts: &[(i64, ConflictKind)]) {
@@ -245,6 +251,33 @@ fn key_of_an_expired_row_can_be_inserted_again() {
         [1, 2].map(|id| Operation::InsertIfAbsent { row: build_row(id, 40 * DAY as i64, "") });
     pair.write_left(4, inserts.into());
     pair.check_state(&[1, 2], &[]);
+}
+
+#[test]
+fn reused_key_has_one_row_although_its_expired_row_outlasts_its_operations() {
+    let pair = Pair::start();
+    let build_upsert = |id, day: u64, note: &str| {
+        let (column, value) = (pair.schema.columns[NOTE].id, Value::Text(note.into()));
+        let assignments = vec![Assignment { column, action: AssignmentAction::Set(value) }];
+        Operation::Upsert { row: build_row(id, (day * DAY) as i64, ""), assignments }
+    };
+    let expiring = (0..1000).map(|_| build_upsert(0, 0, "expired"));
+    let live = (2..82).map(|index| build_upsert(index / 2, 90, "live"));
+    pair.write_left(1, expiring.chain(live).collect());
+    pair.expire_rows(2, 35);
+    reclaim_space(&pair.left);
+    for (timestamp, operation, expected_note) in [
+        (3, build_upsert(0, 90, "unused"), Some("")),
+        (4, build_upsert(0, 90, "updated"), Some("updated")),
+        (5, build_delete(0), None),
+    ] {
+        pair.write_left(timestamp, vec![operation, build_upsert(1, 90, "live")]);
+        let expected = expected_note.map(|note| build_row(0, 90 * DAY as i64, note));
+        let mut rows = pair.left.read_table(&pair.schema);
+        rows.retain(|row| row[0] == Value::Integer(0));
+        assert_eq!(rows, expected.as_slice());
+        assert_eq!(pair.look_up_row(0, &pair.left.get_vector()), expected);
+    }
 }
 
 #[test]
