@@ -11,9 +11,9 @@ use rumordb_replication::{CommitReceipt, CommitRequest, Replication};
 use rumordb_storage::build_erasure;
 use rumordb_types::{Clock, CommitId, Cut, SqlResult, SystemClock, VersionVector};
 use tokio::sync::Mutex;
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
-use crate::expiry::{compute_round_interval, is_first_node};
+use crate::expiry::{compute_round_interval, find_node_rank, poll_condition};
 use crate::node::{Node, convert_join_error};
 use crate::system::{confirm_expiries, expedite_erasure, fetch_erasure_needs};
 
@@ -21,7 +21,6 @@ use crate::system::{confirm_expiries, expedite_erasure, fetch_erasure_needs};
 const CHECKS_PER_INTERVAL: u32 = 24;
 /// How long `VACUUM` waits for a commit to become stable, and then for earlier transactions to end.
 const VACUUM_TIMEOUT: Duration = Duration::from_secs(10);
-const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// The erasures after which this process has retired its log files.
 #[derive(Default)]
@@ -30,14 +29,18 @@ pub struct LogRetirement(Mutex<VersionVector>);
 /// Commits an erasure once in each interval in which rows were deleted. Runs until it is cancelled.
 pub async fn run_erasure_rounds(replication: Arc<Replication>) {
     let interval = replication.get_storage().get_erasure_interval();
-    let mut postponement_count = 0;
+    let (mut postponement_count, mut due_check_count) = (0, 0);
     loop {
         sleep(interval / CHECKS_PER_INTERVAL).await;
         let cut = replication.get_stable_cut();
         let is_due = replication.get_storage().find_last_erasure(&cut.vector).is_none_or(|last| {
             Duration::from_micros(SystemClock.get_unix_microseconds().abs_diff(last.0)) >= interval
         });
-        if !is_due || !is_first_node(&replication) {
+        due_check_count = if is_due { due_check_count + 1 } else { 0 };
+        // The nodes before this one may be unable to commit, so it checks too, but less often.
+        if !is_due
+            || find_node_rank(&replication).is_none_or(|rank| due_check_count % (rank + 1) != 0)
+        {
             continue;
         }
         let needs = fetch_erasure_needs(&replication, &cut).await;
@@ -123,19 +126,4 @@ pub async fn retire_log_files(node: &Node) -> SqlResult<bool> {
 async fn commit_erasure(replication: &Replication, cut: Cut) -> SqlResult<CommitReceipt> {
     let mutations = vec![build_erasure(&cut.vector)];
     replication.commit(CommitRequest { client: None, token: cut, read_cut: None, mutations }).await
-}
-
-/// Returns whether `condition` has become true within `timeout`.
-async fn poll_condition<F: Future<Output = bool>>(
-    timeout: Duration,
-    condition: impl Fn() -> F,
-) -> bool {
-    let deadline = Instant::now() + timeout;
-    while !condition().await {
-        if Instant::now() >= deadline {
-            return false;
-        }
-        sleep(POLL_INTERVAL).await;
-    }
-    true
 }

@@ -1,19 +1,23 @@
 //! The task that commits expiries, and lets storage discard expired rows.
 //!
-//! The first node that is up commits the expiries of all tables. Each node discards rows once no node
+//! One node commits the expiries of all tables (`scheduler`). Each node discards rows once no node
 //! that answers has a transaction whose cut may lack the expiry.
+
+mod scheduler;
 
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use rumordb_replication::{CommitRequest, NodeState, Replication};
+use rumordb_replication::{NodeState, Replication};
 use rumordb_storage::CatalogTable;
-use rumordb_types::{ColumnType, CommitId, Cut, Value, VersionVector};
+use rumordb_types::{ColumnType, Value, VersionVector};
+use tokio::time::Instant;
 
+use self::scheduler::ExpiryScheduler;
 use crate::erasure::retire_log_files;
 use crate::node::Node;
-use crate::system::{confirm_expiries, fetch_time_reports};
+use crate::system::confirm_expiries;
 use crate::values::format_value;
 
 pub const COLUMN_PARAMETER: &str = "retention_column";
@@ -22,6 +26,7 @@ pub const PERIOD_PARAMETER: &str = "retention_period";
 const MIN_ROUND_INTERVAL: Duration = Duration::from_secs(1);
 /// A round sends a message to each node.
 const ROUND_INTERVAL_PER_NODE: Duration = Duration::from_millis(30);
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Lower bounds of the cuts that this node's transactions read: earlier stable frontiers.
 #[derive(Default)]
@@ -51,7 +56,7 @@ impl CutPins {
 
 /// Runs until it is cancelled.
 pub async fn run_expiry_rounds(node: Arc<Node>) {
-    let (replication, mut last_commit) = (&node.replication, None);
+    let (replication, mut scheduler) = (&node.replication, ExpiryScheduler::default());
     loop {
         let node_count = replication.list_node_states().len();
         tokio::time::sleep(compute_round_interval(node_count)).await;
@@ -65,10 +70,7 @@ pub async fn run_expiry_rounds(node: Arc<Node>) {
         if let Err(error) = retire_log_files(&node).await {
             tracing::warn!(%error, "cannot remove the log files from before an erasure");
         }
-        if is_first_node(replication) && last_commit.is_none_or(|id| cut.vector.contains_commit(id))
-        {
-            last_commit = commit_due_expiries(replication, cut, node_count).await;
-        }
+        scheduler.run_round(replication, node_count).await;
     }
 }
 
@@ -93,28 +95,29 @@ pub fn format_parameters(table: &CatalogTable) -> Option<[String; 2]> {
 
 /// Returns whether this is the first node that is up and stores a partition.
 pub fn is_first_node(replication: &Replication) -> bool {
-    let (network, mut states) =
-        (replication.get_network(), replication.list_node_states().into_iter());
-    let first = states.find(|&(node, state)| {
-        state == NodeState::Up && network.get_layout().list_node_partitions(node).next().is_some()
-    });
-    first.is_some_and(|(node, _)| node == network.get_node_id())
+    find_node_rank(replication) == Some(0)
 }
 
-async fn commit_due_expiries(
-    replication: &Replication,
-    cut: Cut,
-    node_count: usize,
-) -> Option<CommitId> {
-    let storage = replication.get_storage();
-    let round = storage.start_expiry_round(&cut.vector)?;
-    let reports = fetch_time_reports(replication, round.probes.clone()).await;
-    let mutations = vec![storage.finish_expiry_round(&round, &reports, node_count)?];
-    let receipt = replication
-        .commit(CommitRequest { client: None, token: cut, read_cut: None, mutations })
-        .await;
-    receipt
-        .inspect_err(|error| tracing::warn!(%error, "cannot commit an expiry"))
-        .ok()
-        .map(|receipt| receipt.id)
+/// Returns the index of this node among those that are up and store a partition.
+pub fn find_node_rank(replication: &Replication) -> Option<usize> {
+    let (network, states) = (replication.get_network(), replication.list_node_states().into_iter());
+    let mut candidates = states.filter(|&(node, state)| {
+        state == NodeState::Up && network.get_layout().list_node_partitions(node).next().is_some()
+    });
+    candidates.position(|(node, _)| node == network.get_node_id())
+}
+
+/// Returns whether `condition` has become true within `timeout`.
+pub async fn poll_condition<F: Future<Output = bool>>(
+    timeout: Duration,
+    condition: impl Fn() -> F,
+) -> bool {
+    let deadline = Instant::now() + timeout;
+    while !condition().await {
+        if Instant::now() >= deadline {
+            return false;
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+    true
 }

@@ -59,6 +59,7 @@ enum Request {
     CancelAbandonedQueries,
     NeedsErasure(CompactCut),
     ExpediteErasure(VersionVector),
+    ListAcknowledgedCommits,
 }
 
 /// Answers the requests of this module at `node`.
@@ -189,6 +190,42 @@ pub async fn fetch_time_reports(
 ) -> Vec<TimeReport> {
     let responses = call_all_nodes(replication, Request::ReportTimes(probes)).await;
     responses.into_iter().map(|(_, report)| report).collect()
+}
+
+/// The joined answers of the nodes to [`fetch_acknowledged_commits`].
+#[derive(Default)]
+pub struct AcknowledgedCommits {
+    pub commits: VersionVector,
+    pub answer_count: usize,
+    /// The number of answers of nodes that have no sign of an old or empty disk.
+    pub current_disk_count: usize,
+}
+
+/// Returns the commits that the nodes which answer have acknowledged, mirrored or seen published.
+pub async fn fetch_acknowledged_commits(replication: &Replication) -> AcknowledgedCommits {
+    let responses = call_all_nodes::<(_, bool)>(replication, Request::ListAcknowledgedCommits);
+    let mut acknowledged = AcknowledgedCommits::default();
+    for (_, (cut, is_disk_current)) in responses.await {
+        let Ok(cut) = replication.expand_cut(&cut) else { continue };
+        acknowledged.commits.join(&cut.vector);
+        acknowledged.answer_count += 1;
+        acknowledged.current_disk_count += usize::from(is_disk_current);
+    }
+    acknowledged
+}
+
+async fn list_acknowledged_commits(replication: &Replication) -> SqlResult<(CompactCut, bool)> {
+    // A commit leaves the log only after it has entered the frontier, so the log is read first.
+    let ranges = replication.list_log_ranges().await?;
+    let view = replication.get_view();
+    let mut cut = view.build_newest_cut();
+    for (origin, from, to) in ranges {
+        // A mirror confirms no batch after a gap.
+        if from <= cut.vector.get_sequence(origin) {
+            cut.vector.advance_origin(origin, to);
+        }
+    }
+    Ok((replication.compact_cut(&cut), view.describe_outdated_catalog().is_none()))
 }
 
 /// Returns, for each node that answers, the part of `commits` that all its cuts in use hold.
@@ -406,6 +443,9 @@ async fn answer_request(node: Weak<Node>, request: Bytes) -> SqlResult<Bytes> {
         }
         Request::ReportTimes(probes) => {
             read_storage(&replication, move |storage| storage.report_times(&probes)).await
+        }
+        Request::ListAcknowledgedCommits => {
+            Ok(encode_message(&list_acknowledged_commits(&replication).await))
         }
         Request::ConfirmExpiries(mut commits) => {
             commits.meet(&node.cut_pins.get_lower_bound());

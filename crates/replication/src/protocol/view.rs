@@ -334,7 +334,7 @@ impl View {
     }
 
     /// Returns all commits that this node knows to be published.
-    pub(crate) fn build_newest_cut(&self) -> Cut {
+    pub fn build_newest_cut(&self) -> Cut {
         self.newest.frontier.build_cut()
     }
 

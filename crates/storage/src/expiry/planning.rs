@@ -35,7 +35,7 @@ pub struct ExpiryRound {
 }
 
 /// Asks for the lowest time of a column that is not below a bound.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct TimeProbe {
     table: TableId,
     column: ColumnDefinition,
@@ -64,7 +64,7 @@ pub struct ExpirySummary {
 }
 
 impl Storage {
-    /// Starts a round at `cut`, a stable frontier, if a table has a policy and a replica covers it.
+    /// Starts a round at `cut`, a frontier, if a table has a policy and a replica covers it.
     pub fn start_expiry_round(&self, cut: &VersionVector) -> Option<ExpiryRound> {
         let state = self.state.load();
         let replica = state.replicas.values().find(|replica| replica.vector.covers(cut))?;
@@ -99,7 +99,8 @@ impl Storage {
     }
 
     /// Returns the write of the expiries that are due, if `reports` are from a majority of
-    /// `node_count`. Its commit must depend on the cut of `round`.
+    /// `node_count`. Its commit must depend on the cut of `round`, which must hold the writes that
+    /// were acknowledged before the reports: any other write is late.
     pub fn finish_expiry_round(
         &self,
         round: &ExpiryRound,
