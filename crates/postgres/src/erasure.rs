@@ -4,23 +4,41 @@
 //! values once no transaction reads an earlier cut, as for an expiry (`expiry`). It also retires the
 //! files of its commit log, which hold the same values.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use rumordb_replication::{CommitReceipt, CommitRequest, Replication};
 use rumordb_storage::build_erasure;
 use rumordb_types::{Clock, CommitId, Cut, SqlResult, SystemClock, VersionVector};
+use serde::{Deserialize, Serialize};
 use tokio::sync::Mutex;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::expiry::{compute_round_interval, find_node_rank, poll_condition};
 use crate::node::{Node, convert_join_error};
-use crate::system::{confirm_expiries, expedite_erasure, fetch_erasure_needs};
+use crate::system::{
+    confirm_expiries, expedite_erasure, fetch_acknowledged_commits, fetch_erasure_needs,
+};
 
 /// The number of times in each interval at which the first node checks whether an erasure is due.
 const CHECKS_PER_INTERVAL: u32 = 24;
-/// How long `VACUUM` waits for a commit to become stable, and then for earlier transactions to end.
+/// How long `VACUUM` waits for a commit to become stable, for earlier transactions, and for the log.
 const VACUUM_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long it waits for the rewrite of one segment.
+const REWRITE_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// How far one node is in removing erased values from its files.
+#[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum RemovalState {
+    /// `step_count` grows while the replicas make progress.
+    Rewriting {
+        step_count: u64,
+    },
+    /// Only the commit log may still hold values.
+    AwaitingLog,
+    Finished,
+}
 
 /// The erasures after which this process has retired its log files.
 #[derive(Default)]
@@ -59,25 +77,37 @@ pub async fn run_erasure_rounds(replication: Arc<Replication>) {
     }
 }
 
-/// Erases what the deletions in `token` and in the stable frontier have seen, and waits until that
+/// Erases what the deletions in `token` and all other acknowledged ones have seen, and waits until that
 /// has left the files of all nodes. If it has not, the result is the text of a warning.
 pub async fn erase_deleted_values(node: &Node, token: &Cut) -> SqlResult<Option<String>> {
     let replication = &node.replication;
     let node_count = replication.list_node_states().len();
     let timeout = VACUUM_TIMEOUT + 3 * compute_round_interval(node_count);
-    let is_stable = || async { replication.get_stable_cut().vector.covers(&token.vector) };
-    if !poll_condition(timeout, is_stable).await {
+    let mut acknowledged = fetch_acknowledged_commits(replication).await;
+    acknowledged.commits.join(&token.vector);
+    let is_stable = |commits: &VersionVector| {
+        let view = replication.get_view();
+        let valid_commits = view.get_seals().select_valid_commits(commits);
+        view.is_ready() && view.get_stable_cut().vector.covers(&valid_commits)
+    };
+    let has_all_deletions =
+        poll_condition(timeout, || async { is_stable(&acknowledged.commits) }).await;
+    if !is_stable(&token.vector) {
         let message =
             "nothing was erased, because this session's writes have not reached all replicas";
         return Ok(Some(message.into()));
     }
+    let omission_warning = (!has_all_deletions || acknowledged.current_disk_count < node_count)
+        .then(|| "deletions that have not reached all replicas were not erased".to_owned());
     let cut = replication.get_stable_cut();
     let mut commits = replication.get_storage().list_erasures(&cut.vector);
-    if fetch_erasure_needs(replication, &cut).await.contains(&true) {
+    let needs = fetch_erasure_needs(replication, &cut).await;
+    // A node that does not answer may hold a deletion, and a needless erasure is harmless.
+    if needs.contains(&true) || needs.len() < node_count {
         let CommitId { origin, sequence } = commit_erasure(replication, cut).await?.id;
         commits.advance_origin(origin, sequence);
     } else if commits.is_empty() {
-        return Ok(None);
+        return Ok(omission_warning);
     }
     let is_released = || async {
         let confirmations = confirm_expiries(replication, commits.clone()).await;
@@ -88,26 +118,61 @@ pub async fn erase_deleted_values(node: &Node, token: &Cut) -> SqlResult<Option<
                        ended, and more than half of the nodes are reachable";
         return Ok(Some(message.into()));
     }
+    Ok(wait_for_removal(replication, commits, timeout).await?.or(omission_warning))
+}
+
+/// Waits until the values of the erasures in `commits` have left the files of all nodes, or returns
+/// the text of a warning once no node has made progress for `timeout`.
+async fn wait_for_removal(
+    replication: &Replication,
+    commits: VersionVector,
+    timeout: Duration,
+) -> SqlResult<Option<String>> {
+    let node_count = replication.list_node_states().len();
+    let (mut known_states, mut progress_time) = (HashSet::new(), Instant::now());
     loop {
         let answers = expedite_erasure(replication, commits.clone()).await;
-        if !answers.iter().cloned().collect::<SqlResult<Vec<_>>>()?.contains(&false) {
-            let absent_count = node_count.saturating_sub(answers.len());
+        let (absent_count, mut unfinished_count) = (node_count.saturating_sub(answers.len()), 0);
+        let mut progress_timeout = timeout;
+        for (node, state) in answers {
+            let state = state?;
+            if known_states.insert((node, state)) {
+                progress_time = Instant::now();
+            }
+            if matches!(state, RemovalState::Rewriting { .. }) {
+                progress_timeout = timeout.max(REWRITE_TIMEOUT);
+            }
+            unfinished_count += usize::from(state != RemovalState::Finished);
+        }
+        if unfinished_count == 0 {
             return Ok((absent_count > 0).then(|| {
                 format!("{absent_count} of {node_count} nodes keep the deleted values until they are reachable")
             }));
+        } else if progress_time.elapsed() >= progress_timeout {
+            return Ok(Some(format!(
+                "{} of {node_count} nodes keep the deleted values until they have rewritten their \
+                 files, and each partition has two reachable replicas",
+                absent_count + unfinished_count
+            )));
         }
         sleep(compute_round_interval(node_count) / 4).await;
     }
 }
 
-/// Starts to remove the values of the erasures in `commits` from this node's files, and returns
-/// whether they are gone. All cuts in use must hold `commits`.
-pub async fn remove_erased_values(node: &Node, commits: VersionVector) -> SqlResult<bool> {
+/// Starts to remove the values of the erasures in `commits` from this node's files, and returns how
+/// far that is. All cuts in use must hold `commits`.
+pub async fn remove_erased_values(node: &Node, commits: VersionVector) -> SqlResult<RemovalState> {
     let is_stable = node.replication.get_stable_cut().vector.covers(&commits);
     let has_log_files = retire_log_files(node).await?;
     let storage = node.replication.get_storage().clone();
-    let is_removed = tokio::task::spawn_blocking(move || storage.expedite_erasures(&commits));
-    Ok(is_removed.await.map_err(convert_join_error)?? && is_stable && !has_log_files)
+    let state = tokio::task::spawn_blocking(move || {
+        Ok(match storage.expedite_erasures(&commits)? {
+            false => RemovalState::Rewriting { step_count: storage.count_erasure_steps() },
+            true if !is_stable || has_log_files => RemovalState::AwaitingLog,
+            true => RemovalState::Finished,
+        })
+    });
+    state.await.map_err(convert_join_error)?
 }
 
 /// Retires the files of the commit log if a further erasure has become stable. Returns whether a

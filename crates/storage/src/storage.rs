@@ -96,6 +96,8 @@ pub(crate) struct Writer {
     pub manifest_file_number: u64,
     /// The manifests and logs below this file number may hold the operations of a finished erasure.
     pub erasure_file_number: u64,
+    /// The number of replays and rewrites that this process has performed for erasures.
+    pub erasure_step_count: u64,
     /// In microseconds since the Unix epoch.
     pub checkpoint_time: u64,
 }

@@ -24,7 +24,7 @@ use super::activity::build_resource_row;
 use super::conflicts::{Page, PageRequest};
 use super::connections::{RoleFilter, Signal, get_connection_node};
 use super::layout::list_local_replicas;
-use crate::erasure::remove_erased_values;
+use crate::erasure::{RemovalState, remove_erased_values};
 use crate::node::{Node, convert_join_error};
 use crate::values::Row;
 
@@ -244,13 +244,12 @@ pub async fn fetch_erasure_needs(replication: &Replication, cut: &Cut) -> Vec<bo
     responses.await.into_iter().map(|(_, needs_erasure)| needs_erasure).collect()
 }
 
-/// Returns, for each node that answers, whether the erasures in `commits` are finished there.
+/// Returns each node that answers, with its progress in the erasures in `commits`.
 pub async fn expedite_erasure(
     replication: &Replication,
     commits: VersionVector,
-) -> Vec<SqlResult<bool>> {
-    let responses = call_all_nodes(replication, Request::ExpediteErasure(commits)).await;
-    responses.into_iter().map(|(_, is_finished)| is_finished).collect()
+) -> Vec<(NodeId, SqlResult<RemovalState>)> {
+    call_all_nodes(replication, Request::ExpediteErasure(commits)).await
 }
 
 /// Returns the rows with which each node answers `request`, with its name as their first value.

@@ -213,7 +213,10 @@ impl CommitLog {
     /// Drops the full files that hold only commits in `checkpoint.released` (I8). It first writes
     /// `checkpoint`, which replaces the checkpoints and the client records in those files.
     pub fn truncate_files(&self, checkpoint: Arc<Checkpoint>) -> io::Result<()> {
-        let names = self.list_droppable_files(checkpoint.get_released());
+        let mut names = self.list_droppable_files(checkpoint.get_released());
+        if let Err(error) = self.copy_void_batches(&checkpoint, &mut names) {
+            tracing::warn!(%error, "cannot copy the void commits of a retired log file");
+        }
         if names.is_empty() {
             return Ok(());
         }
@@ -230,6 +233,36 @@ impl CommitLog {
             } else {
                 _ = self.dropped_files.0.send(name);
             }
+        }
+        Ok(())
+    }
+
+    /// Appends the batches of each retired file whose unreleased commits are all void, and adds that
+    /// file to `droppable_names`. A void commit is never released, and this may be its only copy.
+    fn copy_void_batches(
+        &self,
+        checkpoint: &Checkpoint,
+        droppable_names: &mut Vec<FileName>,
+    ) -> SqlResult<()> {
+        let (seals, mut released_or_void) =
+            (checkpoint.build_seals(), checkpoint.get_released().clone());
+        for (origin, end) in seals.iter() {
+            if released_or_void.get_sequence(origin) >= end {
+                released_or_void.advance_origin(origin, u64::MAX);
+            }
+        }
+        let first_number = self.writer.lock().first_reusable_number;
+        let mut names = self.list_droppable_files(&released_or_void);
+        names.retain(|name| name.number < first_number && !droppable_names.contains(name));
+        for name in names {
+            for (origin, end) in seals.iter() {
+                let extents = self.index.lock().find_extents(origin, end, u64::MAX);
+                for (_, extent) in extents.iter().filter(|(file, _)| *file == name) {
+                    let batches = self.read_extent(name, extent, origin, end)?;
+                    self.append_entries(&Vec::from_iter(batches.into_iter().map(LogEntry::Batch)))?;
+                }
+            }
+            droppable_names.push(name);
         }
         Ok(())
     }

@@ -7,7 +7,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use rumordb_types::{ClientId, Cut, VersionVector};
+use rumordb_types::{ClientId, Cut, Seals, VersionVector};
 use serde::{Deserialize, Serialize};
 
 use super::bases::{BaseId, Bases, Layers};
@@ -45,6 +45,10 @@ pub struct Checkpoint {
 impl Checkpoint {
     pub(crate) fn get_released(&self) -> &VersionVector {
         &self.released
+    }
+
+    pub(crate) fn build_seals(&self) -> Seals {
+        self.frontiers.last().map(|frontier| frontier.build_seals()).unwrap_or_default()
     }
 
     #[cfg(test)]

@@ -53,6 +53,11 @@ impl Storage {
             && !self.files.list_files()?.iter().any(is_old_log))
     }
 
+    /// Returns a number that grows while erasures make progress.
+    pub fn count_erasure_steps(&self) -> u64 {
+        self.writer.lock().erasure_step_count
+    }
+
     /// Takes the first step for the erasures in `released`.
     pub(crate) fn start_erasures(&self, released: &VersionVector) -> SqlResult<()> {
         let state = self.state.load_full();
@@ -95,6 +100,7 @@ impl Storage {
             if let Some(segment) = segments.find(|segment| segment.id == segment_id).cloned() {
                 drop(state);
                 self.rewrite_segment(partition, table, segment, &rows)?;
+                self.writer.lock().erasure_step_count += 1;
             }
             return Ok(true);
         }
@@ -164,6 +170,7 @@ impl Storage {
                 Arc::make_mut(&mut flags.pending).insert(address.row_index);
             }
         });
+        writer.erasure_step_count += 1;
         drop(writer);
         self.resolve_pending_rows().map(drop)
     }
