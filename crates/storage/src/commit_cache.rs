@@ -1,10 +1,12 @@
-//! The bounded cache of the decoded directories and pages of a node's commit indexes.
+//! The bounded cache of the decoded directories and pages of a node's commit indexes, and of what
+//! readers derive from long histories.
 
 use std::hash::Hash;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
 use itertools::Itertools;
+use parking_lot::Mutex;
 use quick_cache::sync::Cache;
 use quick_cache::{OptionsBuilder, Weighter};
 use roaring::RoaringBitmap;
@@ -12,6 +14,10 @@ use rumordb_types::CommitId;
 
 use crate::commit_index::{Page, Run};
 use crate::operation::{Key, measure_values};
+use crate::summary::{PrefixId, SharedPrefix};
+
+/// Only tables with expiries use this part, which is in addition to the capacity of the cache.
+const PREFIX_CACHE_BYTE_COUNT: u64 = 8 << 20;
 
 #[derive(Debug)]
 pub(crate) struct CommitCache {
@@ -21,6 +27,10 @@ pub(crate) struct CommitCache {
     pub pages: Cache<(u64, u32), Arc<[Run]>, MemoryWeighter>,
     /// The rows of a key that has many in one segment, by segment id and key.
     pub key_rows: Cache<(u64, Key), Arc<RoaringBitmap>, MemoryWeighter>,
+    /// The prefix summaries that readers have computed.
+    pub prefixes: Cache<PrefixId, SharedPrefix, MemoryWeighter>,
+    /// Held by the reader that replays long histories which have no entry in `prefixes`.
+    pub replay_lock: Mutex<()>,
     /// Whether a read of an index has failed since this was last cleared.
     pub has_read_failure: AtomicBool,
 }
@@ -34,6 +44,8 @@ impl CommitCache {
             directories: build_cache(capacity_bytes / 8 * 3),
             key_rows: build_cache(capacity_bytes / 8),
             pages: build_cache(capacity_bytes / 2),
+            prefixes: build_cache(PREFIX_CACHE_BYTE_COUNT),
+            replay_lock: Mutex::default(),
             has_read_failure: AtomicBool::new(false),
         }
     }
@@ -77,6 +89,13 @@ impl Weighter<(u64, u32), Arc<[Run]>> for MemoryWeighter {
 impl Weighter<(u64, Key), Arc<RoaringBitmap>> for MemoryWeighter {
     fn weight(&self, (_, key): &(u64, Key), rows: &Arc<RoaringBitmap>) -> u64 {
         (measure_values(key) + 2 * rows.serialized_size()) as u64
+    }
+}
+
+impl Weighter<PrefixId, SharedPrefix> for MemoryWeighter {
+    fn weight(&self, (_, key): &PrefixId, SharedPrefix { prefix, cut }: &SharedPrefix) -> u64 {
+        let cut_size = cut.iter().len() * size_of::<CommitId>();
+        (measure_values(key) + prefix.estimate_size() + cut_size) as u64
     }
 }
 

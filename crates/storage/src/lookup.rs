@@ -16,7 +16,7 @@ use crate::resolution::build_pending_filter;
 use crate::stored_segment::SegmentKind;
 use crate::summary::{
     KeyRebuild, KeySummary, Transition, discard_prefixes, find_current_rows, load_stored_keys,
-    read_rows, rebuild_summaries,
+    read_rows, rebuild_summaries, replay_long_histories,
 };
 
 /// A replay of this many operations is cheaper than the search for a version that avoids it.
@@ -107,6 +107,14 @@ pub(crate) fn compute_summaries(
             }
             search.start_from_version(version_index)?;
         }
+    }
+    if !table.expiries.is_empty() {
+        if has_summaries {
+            search.fill_summaries(|batch| {
+                replay_keys(table, batch, cut, Some(SHORT_REPLAY_LENGTH))
+            })?;
+        }
+        search.fill_summaries(|batch| replay_long_histories(table, batch, cut))?;
     }
     search.fill_summaries(|batch| replay_keys(table, batch, cut, None))?;
     let summaries = search.summaries.into_iter().flatten();

@@ -13,8 +13,7 @@ use rumordb_types::{
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::expiry::Expiry;
-use crate::keys::StoredOperation;
+use crate::expiry::{Expiry, KeyExpiries};
 use crate::operation::{Action, CommitHeader, Key, Provenance, Row};
 use crate::replica::Table;
 
@@ -153,16 +152,17 @@ impl KeyState {
     }
 
     /// Removes the row if an expiry of `table` hides it from `reader`, or from a query without one.
-    /// The reader is an operation, with those that follow it.
+    /// The reader is an operation, with what the expiries have seen of its key.
     pub fn remove_expired_row(
         &mut self,
         Table { schema, expiries, .. }: &Table,
-        reader: Option<(&Provenance, &[StoredOperation])>,
+        reader: Option<(&Provenance, &KeyExpiries)>,
     ) -> Option<ReplayConflict> {
-        let is_applicable = |expiry: &Expiry| {
-            reader.is_none_or(|(reader, later_operations)| {
+        let is_applicable = |(index, expiry): (usize, &Expiry)| {
+            reader.is_none_or(|(reader, key_expiries)| {
                 let is_own_row = self.list_writers().any(|&writer| writer == reader.commit.id);
-                expiry.precedes_operation(reader, later_operations, is_own_row)
+                let is_refreshed = key_expiries.is_refreshed_after(index, reader.get_position());
+                expiry.precedes_operation(reader, is_refreshed, is_own_row)
             })
         };
         self.row.as_ref().filter(|row| expiries.hides_row(schema, row, is_applicable))?;

@@ -9,7 +9,7 @@ use rumordb_types::{CommitId, Seals, SqlResult, TableSchema, VersionVector};
 use super::{Conflict, ConflictFilter, format_id, hash_distribution_key, name_values};
 use crate::catalog::{Catalog, TableAlterations};
 use crate::encoding::hash_to_integer;
-use crate::expiry::ExpiryState;
+use crate::expiry::{ExpiryState, KeyExpiries};
 use crate::keys::{BatchSizer, KeyBatch, MAX_KEY_BATCH_SIZE, StoredOperation, visit_histories};
 use crate::lookup::compute_summaries;
 use crate::operation::{Key, measure_heap_size};
@@ -172,11 +172,11 @@ impl<'a> ConflictSearch<'a> {
     fn replay_keys(&self, batch: &KeyBatch, visit_batch: &mut ConflictVisitor) -> SqlResult<()> {
         let (mut replays, mut conflicts) =
             (vec![KeyReplay::default(); batch.keys.len()], Vec::new());
-        visit_histories(self.table, batch, |operation, later_operations| {
+        visit_histories(self.table, batch, |operation, key_expiries| {
             let (key, replay) =
                 (&batch.keys[operation.key_index], &mut replays[operation.key_index]);
             batch.charge_bytes(operation.row.iter().map(measure_heap_size).sum())?;
-            for (id, conflict) in self.replay_operation(replay, operation, later_operations) {
+            for (id, conflict) in self.replay_operation(replay, operation, key_expiries) {
                 let values = conflict.lost_values.iter().chain(&conflict.winning_values);
                 let heap_size: usize = values.map(|(_, value)| measure_heap_size(value)).sum();
                 batch.charge_bytes(CONFLICT_BYTE_COUNT + heap_size)?;
@@ -205,7 +205,7 @@ impl<'a> ConflictSearch<'a> {
         &self,
         replay: &mut KeyReplay,
         operation @ StoredOperation { provenance, row, expiry_state, .. }: &StoredOperation,
-        later_operations: &[StoredOperation],
+        key_expiries: &KeyExpiries,
     ) -> Vec<(OperationId, ReplayConflict)> {
         let (table, commit, mut conflicts) = (self.table, provenance.commit.id, Vec::new());
         let is_erased = match self.seen_by_drop {
@@ -219,8 +219,7 @@ impl<'a> ConflictSearch<'a> {
             replay.last_visited.filter(|(previous_commit, _)| *previous_commit == commit);
         let id = *replay.last_visited.insert((commit, previous.map_or(0, |(_, index)| index + 1)));
         if self.seen_by_drop.is_none() && self.cut.contains_commit(commit) {
-            let expired =
-                replay.state.remove_expired_row(table, Some((provenance, later_operations)));
+            let expired = replay.state.remove_expired_row(table, Some((provenance, key_expiries)));
             conflicts.extend(replay.last_applied.replace(id).zip(expired));
             let dropped =
                 self.alterations.and_then(|all| all.find_dropped_values(&table.schema, operation));

@@ -93,7 +93,8 @@ impl Erasures {
     fn build_scope(&self, cut: &VersionVector) -> Option<Arc<ErasureScope>> {
         self.list_unfinished_commits(cut).next()?;
         let [within, outside] = [cut, &self.finished_commits].map(|cut| self.join_frontiers(cut));
-        Some(Arc::new(ErasureScope { within, outside }))
+        let timestamp = self.list_erasures(cut).map(|erasure| erasure.timestamp).max()?;
+        Some(Arc::new(ErasureScope { within, outside, timestamp }))
     }
 }
 
@@ -146,7 +147,7 @@ impl Storage {
     pub fn needs_erasure(&self, cut: &VersionVector) -> SqlResult<bool> {
         for replica in self.state.load_full().replicas.values() {
             let outside = replica.erasures.join_frontiers(cut);
-            let scope = ErasureScope { within: cut.clone(), outside };
+            let scope = ErasureScope { within: cut.clone(), outside, ..Default::default() };
             for table in replica.tables.values() {
                 if scope.has_deletions(table)? {
                     return Ok(true);

@@ -6,7 +6,8 @@
 
 use itertools::Itertools;
 use roaring::RoaringBitmap;
-use rumordb_types::{SqlResult, VersionVector};
+use rumordb_types::{HybridTimestamp, SqlResult, VersionVector};
+use serde::Serialize;
 
 use crate::keys::{
     BatchSizer, FoundOperation, KeyBatch, MAX_KEY_BATCH_SIZE, OperationFilter, visit_operations,
@@ -16,12 +17,14 @@ use crate::replica::Table;
 use crate::stored_segment::{SegmentKind, StoredSegment};
 
 /// Selects the deletions whose erased operations may still be stored.
-#[derive(Debug)]
+#[derive(Debug, Default, Serialize)]
 pub(crate) struct ErasureScope {
     /// The frontiers of all erasures.
     pub(super) within: VersionVector,
     /// The frontiers of the finished ones.
     pub(super) outside: VersionVector,
+    /// The timestamp of the last erasure, which follows all the deletions.
+    pub timestamp: HybridTimestamp,
 }
 
 /// The deletions in the scope of a table, for each key of a batch and in replay order.

@@ -4,11 +4,12 @@
 //! it has seen. At a cut that holds it, no row with a time below the bound is visible.
 //!
 //! It *erases* the operations of a key if none that it has seen writes a time from the bound on
-//! (`rule`). Erased operations are in no replay, digest or export. Whether one is erased depends on
-//! no other erased one, so replicas can remove them in any order and at any time (`reclamation`),
-//! and still exchange ranges. `planning` decides when to commit an expiry, and `rows` finds the
-//! affected rows of a segment.
+//! (`rule`, `classification`). Erased operations are in no replay, digest or export. Whether one is
+//! erased depends on no other erased one, so replicas can remove them in any order and at any time
+//! (`reclamation`), and still exchange ranges. `planning` decides when to commit an expiry, and `rows`
+//! finds the affected rows of a segment.
 
+mod classification;
 mod planning;
 mod reclamation;
 mod rows;
@@ -18,12 +19,14 @@ use std::borrow::Cow;
 use std::ops::Range;
 use std::sync::{Arc, LazyLock};
 
+pub(crate) use classification::KeyExpiries;
 use itertools::Itertools;
 pub use planning::{ExpiryRound, ExpirySummary, TimeProbe, TimeReport};
 pub(crate) use reclamation::{Reclamation, ReleaseTimes};
 pub(crate) use rule::{ExpirySet, ExpiryState};
 use rumordb_types::{
-    ColumnDefinition, CommitId, SqlError, SqlResult, SqlState, TableId, TableSchema, VersionVector,
+    ColumnDefinition, CommitId, HybridTimestamp, SqlError, SqlResult, SqlState, TableId,
+    TableSchema, VersionVector,
 };
 use serde::{Deserialize, Deserializer, Serialize};
 
@@ -59,6 +62,7 @@ struct ExpiryEntry {
 #[derive(Debug)]
 pub(crate) struct Expiry {
     commit: CommitId,
+    timestamp: HybridTimestamp,
     entry: ExpiryEntry,
 }
 
@@ -67,7 +71,8 @@ impl Replica {
     pub fn extend_expiries(&mut self, segments: &[Arc<StoredSegment>]) -> SqlResult<()> {
         let expiries = Arc::make_mut(&mut self.expiries);
         visit_operations(segments, |provenance, row| {
-            let expiry = Expiry { commit: provenance.commit.id, entry: parse_entry_row(&row)? };
+            let (commit, timestamp) = (provenance.commit.id, provenance.commit.timestamp);
+            let expiry = Expiry { commit, timestamp, entry: parse_entry_row(&row)? };
             expiries.entry(expiry.entry.table).or_default().push(Arc::new(expiry));
             Ok(())
         })

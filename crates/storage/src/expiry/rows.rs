@@ -113,17 +113,19 @@ impl Table {
         let segment = &self.segments[segment_index];
         let mut rows = self.expiries.find_erasable_rows(segment)?;
         // A pending operation may belong to any key, whose other operations are not yet flagged.
-        let replayed =
+        let mut unclassified =
             if self.has_pending_rows() { rows.clone() } else { &rows & &*segment.flags.replayed };
         let mut sizer = BatchSizer::default();
-        for row_indices in &replayed.iter().chunks(MAX_KEY_BATCH_SIZE) {
-            let keys = segment.read_keys(&row_indices.collect_vec())?;
-            sizer.process_keys(&self.schema, keys, |batch| {
+        while !unclassified.is_empty() {
+            let row_indices = unclassified.iter().take(MAX_KEY_BATCH_SIZE).collect_vec();
+            unclassified.remove_smallest(row_indices.len() as u64);
+            sizer.process_keys(&self.schema, segment.read_keys(&row_indices)?, |batch| {
                 visit_histories(self, batch, |StoredOperation { address, expiry_state, .. }, _| {
-                    if address.segment_index == segment_index
-                        && *expiry_state != ExpiryState::Erased
-                    {
-                        rows.remove(address.row_index);
+                    if address.segment_index == segment_index {
+                        unclassified.remove(address.row_index);
+                        if *expiry_state != ExpiryState::Erased {
+                            rows.remove(address.row_index);
+                        }
                     }
                     Ok(())
                 })

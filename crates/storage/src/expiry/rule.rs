@@ -8,7 +8,9 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use itertools::Itertools;
-use rumordb_types::{AssignmentAction, ColumnId, CommitId, TableSchema, Value, VersionVector};
+use rumordb_types::{
+    AssignmentAction, ColumnId, CommitId, HybridTimestamp, TableSchema, Value, VersionVector,
+};
 
 use super::{Expiry, ExpiryEntry};
 use crate::keys::StoredOperation;
@@ -52,6 +54,11 @@ impl ExpirySet {
         self.expiries.is_empty()
     }
 
+    /// Returns the timestamp of the last expiry, which follows all commits that any has seen.
+    pub fn find_last_timestamp(&self) -> Option<HybridTimestamp> {
+        self.expiries.iter().map(|expiry| expiry.timestamp).max()
+    }
+
     /// Iterates over the time columns.
     pub fn list_columns(&self) -> impl Iterator<Item = ColumnId> {
         self.latest.iter().map(|expiry| expiry.entry.column.id)
@@ -66,30 +73,6 @@ impl ExpirySet {
         Some(Self { seen_by_pending: Some(seen), ..Self::new(expiries) })
     }
 
-    /// Sets the state of each of the `operations` of one key.
-    pub fn classify_operations(&self, schema: &TableSchema, operations: &mut [StoredOperation]) {
-        // An operation that one expiry erases may be what kept the key alive for a concurrent one.
-        let mut has_erased = true;
-        while std::mem::take(&mut has_erased) {
-            for Expiry { entry, .. } in self.expiries.iter().map(Arc::as_ref) {
-                let is_seen = |operation: &StoredOperation| {
-                    operation.expiry_state != ExpiryState::Erased
-                        && entry.seen.contains_commit(operation.provenance.commit.id)
-                };
-                let keeps_key = |operation| is_seen(operation) && entry.is_live(schema, operation);
-                if operations.iter().any(keeps_key) {
-                    continue;
-                }
-                for operation in operations.iter_mut().filter(|operation| is_seen(operation)) {
-                    let is_erased = entry.can_erase(schema, operation);
-                    has_erased |= is_erased;
-                    operation.expiry_state =
-                        if is_erased { ExpiryState::Erased } else { ExpiryState::Retained };
-                }
-            }
-        }
-    }
-
     /// Returns whether `operation` would be erased if it were the only one of its key.
     pub fn can_erase(&self, schema: &TableSchema, operation: &StoredOperation) -> bool {
         self.expiries.iter().any(|expiry| expiry.entry.can_erase(schema, operation))
@@ -102,17 +85,19 @@ impl ExpirySet {
         entries.any(|entry| !entry.keeps_deletions && entry.aged.contains_commit(commit))
     }
 
-    /// Returns whether `row` is below the bound of an expiry for which `is_applicable` holds.
+    /// Returns whether `row` is below the bound of an expiry for which, with its index,
+    /// `is_applicable` holds.
     pub fn hides_row(
         &self,
         schema: &TableSchema,
         row: &Row,
-        is_applicable: impl Fn(&Expiry) -> bool,
+        is_applicable: impl Fn((usize, &Expiry)) -> bool,
     ) -> bool {
         let is_below =
             |expiry: &Arc<Expiry>| expiry.entry.get_time(schema, row) < expiry.entry.times.end;
         self.latest.iter().any(is_below)
-            && self.expiries.iter().any(|expiry| is_below(expiry) && is_applicable(expiry))
+            && (self.expiries.iter().enumerate())
+                .any(|(index, expiry)| is_below(expiry) && is_applicable((index, expiry)))
     }
 
     /// Returns whether any expiry has seen `commit`.
@@ -129,25 +114,20 @@ impl ExpirySet {
 }
 
 impl Expiry {
-    /// Returns whether the expiry takes effect before `operation`, which `later_operations` follow.
-    /// `is_own_row` says that the operation's commit has written the row, so that no query has seen
-    /// it expire.
+    /// Returns whether the expiry takes effect before `operation`. `is_refreshed` says that it has seen
+    /// a later assignment of a live time. `is_own_row` says that the operation's commit has written
+    /// the row, so that no query has seen it expire.
     pub fn precedes_operation(
         &self,
         operation: &Provenance,
-        later_operations: &[StoredOperation],
+        is_refreshed: bool,
         is_own_row: bool,
     ) -> bool {
-        let keeps_row = |later: &StoredOperation| {
-            later.expiry_state != ExpiryState::Erased
-                && self.entry.seen.contains_commit(later.provenance.commit.id)
-                && self.entry.get_assigned_time(&later.provenance) >= self.entry.times.end
-        };
         // A concurrent update of the time would return a row that queries have seen expire.
         let is_late_update = matches!(operation.action, Action::Update(_) | Action::Upsert(_))
             && !is_own_row
             && !self.entry.seen.contains_commit(operation.commit.id)
-            && !later_operations.iter().any(keeps_row);
+            && !is_refreshed;
         is_late_update || operation.commit.has_seen(self.commit)
     }
 }
@@ -167,19 +147,19 @@ impl ExpiryEntry {
             .then(|| self.times.clone())
     }
 
-    fn can_erase(&self, schema: &TableSchema, operation: &StoredOperation) -> bool {
+    pub(super) fn can_erase(&self, schema: &TableSchema, operation: &StoredOperation) -> bool {
         let times = self.find_erasable_times(&operation.provenance);
         times.is_some_and(|times| times.contains(&self.get_operation_time(schema, operation)))
     }
 
     /// Returns whether `operation` may write a time that is not below the bound.
-    fn is_live(&self, schema: &TableSchema, operation: &StoredOperation) -> bool {
+    pub(super) fn is_live(&self, schema: &TableSchema, operation: &StoredOperation) -> bool {
         let assigned_time = self.get_assigned_time(&operation.provenance);
         assigned_time.max(self.get_operation_time(schema, operation)) >= self.times.end
     }
 
     /// Returns the highest time that `operation` may assign to an existing row, or `i64::MIN`.
-    fn get_assigned_time(&self, operation: &Provenance) -> i64 {
+    pub(super) fn get_assigned_time(&self, operation: &Provenance) -> i64 {
         let assignments = match &operation.action {
             Action::Upsert(assignments) | Action::Update(assignments) => &assignments[..],
             _ => &[],

@@ -132,6 +132,18 @@ impl KeyBatch {
 }
 
 impl KeyRows {
+    /// Iterates over key indices, each with a number of its rows. An index may repeat.
+    pub fn count_by_key(&self) -> impl Iterator<Item = (usize, u64)> {
+        match self {
+            Self::OfOnlyKey(rows) => {
+                Either::Left((!rows.is_empty()).then(|| (0, rows.len())).into_iter())
+            }
+            Self::Matches(matches) => {
+                Either::Right(matches.iter().map(|found| (found.key_index as usize, 1)))
+            }
+        }
+    }
+
     /// Iterates over the matches among `rows`, in row order.
     pub fn iter_range(&self, rows: Range<u32>) -> impl Iterator<Item = KeyMatch> {
         match self {

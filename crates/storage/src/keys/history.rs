@@ -8,7 +8,7 @@ use rumordb_types::{HybridTimestamp, SqlResult};
 
 use super::{KeyBatch, OperationFilter, RowAddress, visit_operations};
 use crate::erasure::Deletions;
-use crate::expiry::ExpiryState;
+use crate::expiry::{ExpiryState, KeyExpiries};
 use crate::operation::{Position, Provenance, Row, measure_values};
 use crate::replica::Table;
 
@@ -52,44 +52,65 @@ pub(crate) fn visit_in_replay_order(
     }
 }
 
-/// Passes all operations of the keys of `batch` to `visit_operation`, with their expiry states.
-///
-/// The effect of an expiry on an operation depends on the later ones of its key. If the table has
-/// expiries, those are the second argument, and the whole history of a key is in memory.
+/// Passes all operations of the keys of `batch` to `visit_operation`, with their expiry states and with
+/// what the expiries have seen of their keys.
 pub(crate) fn visit_histories(
     table: &Table,
     batch: &KeyBatch,
-    mut visit_operation: impl FnMut(&StoredOperation, &[StoredOperation]) -> SqlResult<()>,
+    mut visit_operation: impl FnMut(&StoredOperation, &KeyExpiries) -> SqlResult<()>,
 ) -> SqlResult<()> {
-    let filter = &OperationFilter::default();
+    let (Table { schema, expiries, .. }, filter) = (table, &OperationFilter::default());
     let deletions = Deletions::load(table, batch)?;
     let mark_if_deleted = |operation: StoredOperation| {
         let StoredOperation { key_index, provenance, .. } = &operation;
-        match deletions.is_erased(*key_index, provenance, provenance.get_position()) {
-            true => {
-                StoredOperation { expiry_state: ExpiryState::Erased, is_deleted: true, ..operation }
-            }
-            false => operation,
-        }
+        let is_deleted = deletions.is_erased(*key_index, provenance, provenance.get_position());
+        StoredOperation { is_deleted, ..operation }
     };
-    if table.expiries.is_empty() {
-        return visit_in_replay_order(table, batch, filter, |operation| {
-            visit_operation(&mark_if_deleted(operation), &[])
-        });
-    }
-    let mut histories: Vec<_> = batch.keys.iter().map(|_| Vec::new()).collect();
-    visit_in_replay_order(table, batch, filter, |operation| {
-        batch.charge_bytes(operation.get_byte_count())?;
-        histories[operation.key_index].push(mark_if_deleted(operation));
-        Ok(())
-    })?;
-    for mut operations in histories {
-        table.expiries.classify_operations(&table.schema, &mut operations);
-        for (index, operation) in operations.iter().enumerate() {
-            visit_operation(operation, &operations[index + 1..])?;
+    let mut visit_classified = |operation: StoredOperation, key_expiries: &KeyExpiries| {
+        let expiry_state = key_expiries.classify_operation(schema, &operation);
+        visit_operation(&StoredOperation { expiry_state, ..operation }, key_expiries)
+    };
+    let mut key_expiries = KeyExpiries::default();
+    if !expiries.is_empty() {
+        if let Some(histories) = collect_histories(table, batch)? {
+            return histories.into_iter().try_for_each(|operations| {
+                let operations: Vec<_> = operations.into_iter().map(mark_if_deleted).collect();
+                let key_expiries = expiries.classify_key(schema, |visit| {
+                    operations.iter().for_each(visit);
+                    Ok(())
+                })?;
+                operations.into_iter().try_for_each(|found| visit_classified(found, &key_expiries))
+            });
         }
+        // This fails unless the batch has only one key.
+        batch.charge_bytes(usize::MAX)?;
+        key_expiries = expiries.classify_key(schema, |visit| {
+            visit_in_replay_order(table, batch, filter, |operation| {
+                visit(&mark_if_deleted(operation));
+                Ok(())
+            })
+        })?;
     }
-    Ok(())
+    visit_in_replay_order(table, batch, filter, |operation| {
+        visit_classified(mark_if_deleted(operation), &key_expiries)
+    })
+}
+
+/// Returns the operations of each key of `batch` in replay order, if they all fit in one pass.
+fn collect_histories(
+    table: &Table,
+    batch: &KeyBatch,
+) -> SqlResult<Option<Vec<Vec<StoredOperation>>>> {
+    let (operations, None) = collect_earliest(table, batch, OperationFilter::default(), None)?
+    else {
+        return Ok(None);
+    };
+    let mut histories: Vec<_> = batch.keys.iter().map(|_| Vec::new()).collect();
+    for operation in operations {
+        batch.charge_bytes(operation.get_byte_count())?;
+        histories[operation.key_index].push(operation);
+    }
+    Ok(Some(histories))
 }
 
 /// Returns the earliest operations from `start` on, and the position of the next if there is one.

@@ -232,6 +232,6 @@ fn plan_rebuilds(
 }
 
 /// Returns the end of the prefix summary that a replay for an operation at `timestamp` leaves.
-fn choose_prefix_end(timestamp: HybridTimestamp) -> HybridTimestamp {
+pub(crate) fn choose_prefix_end(timestamp: HybridTimestamp) -> HybridTimestamp {
     HybridTimestamp(timestamp.0.saturating_sub(PREFIX_LAG_MICROSECONDS))
 }

@@ -7,9 +7,11 @@
 //!
 //! Each key with more than a single insert has a stored summary (`stored`). `transition` moves
 //! summaries from one set of commits to another, and `rebuild` replays the keys for which that fails.
+//! After an expiry, readers share those replays (`shared`).
 
 mod commutation;
 mod rebuild;
+mod shared;
 mod stored;
 mod transition;
 
@@ -18,10 +20,12 @@ use serde::{Deserialize, Serialize};
 
 use self::commutation::UpdateOrder;
 pub(crate) use self::rebuild::{KeyRebuild, PrefixSummary, discard_prefixes, rebuild_summaries};
+pub(crate) use self::shared::{PrefixId, SharedPrefix, replay_long_histories};
 pub(crate) use self::stored::{
     StoredKey, build_summary_schema, find_current_rows, load_stored_keys, read_rows,
 };
 pub(crate) use self::transition::Transition;
+use crate::expiry::KeyExpiries;
 use crate::keys::{KeyBatch, RowAddress, StoredOperation};
 use crate::operation::{Action, Position, Provenance, Row, measure_values};
 use crate::replay::{ConflictKind, KeyState, RowChange};
@@ -89,7 +93,7 @@ impl KeySummary {
             return false;
         }
         if self.order.is_followed_by(operation.position) {
-            self.append_operation(table, operation, &[]);
+            self.append_operation(table, operation, &KeyExpiries::default());
             return true;
         }
         self.operation_count += 1;
@@ -101,10 +105,10 @@ impl KeySummary {
         &mut self,
         table: &Table,
         OperationReference { provenance, position, address, row }: OperationReference,
-        later_operations: &[StoredOperation],
+        key_expiries: &KeyExpiries,
     ) -> bool {
         let (schema, state) = (&*table.schema, &mut self.state);
-        let expiry_conflict = state.remove_expired_row(table, Some((provenance, later_operations)));
+        let expiry_conflict = state.remove_expired_row(table, Some((provenance, key_expiries)));
         let kind = state.apply_operation(schema, provenance, row).map(|conflict| conflict.kind);
         match (provenance.action.get_assignments(), &state.row) {
             (Some(assignments), Some(row))

@@ -9,12 +9,12 @@ use rumordb_types::{HybridTimestamp, SqlResult, VersionVector};
 use serde::{Deserialize, Serialize};
 
 use super::KeySummary;
-use crate::expiry::ExpiryState;
+use crate::expiry::{ExpiryState, KeyExpiries};
 use crate::keys::{
     KeyBatch, OperationFilter, RowAddress, StoredOperation, visit_histories, visit_in_replay_order,
     visit_operations,
 };
-use crate::operation::Row;
+use crate::operation::{Row, measure_values};
 use crate::replica::Table;
 
 /// The summary of all operations of a key whose timestamps are below `end`.
@@ -41,6 +41,13 @@ pub(crate) struct KeyRebuild {
 impl PrefixSummary {
     pub fn get_operation_count(&self) -> u64 {
         self.summary.operation_count
+    }
+
+    /// Returns an estimate of the size in memory: the row, and the writers and order of each column.
+    pub fn estimate_size(&self) -> usize {
+        const COLUMN_STATE_BYTE_COUNT: usize = 256;
+        let row = self.row.as_deref().unwrap_or_default();
+        size_of::<Self>() + measure_values(row) + row.len() * COLUMN_STATE_BYTE_COUNT
     }
 }
 
@@ -85,20 +92,25 @@ impl KeyRebuild {
         });
     }
 
+    /// Makes the summary so far the prefix. It must hold exactly the operations below `end`.
+    pub(super) fn end_prefix(&mut self, table: &Table, end: HybridTimestamp) {
+        if let Some(row) = &self.summary.state.row {
+            self.summary.order.start_windows(&table.schema, end, row);
+        }
+        let mut summary = KeySummary { stored_row: None, ..self.summary.clone() };
+        let row = summary.state.row.take();
+        self.prefix = Some(Box::new(PrefixSummary { end, summary, row }));
+    }
+
     fn append_operation(
         &mut self,
         table: &Table,
         operation: &StoredOperation,
-        later_operations: &[StoredOperation],
+        key_expiries: &KeyExpiries,
     ) {
         let commit = &operation.provenance.commit;
         if let Some(end) = self.next_prefix_end.take_if(|end| commit.timestamp >= *end) {
-            if let Some(row) = &self.summary.state.row {
-                self.summary.order.start_windows(&table.schema, end, row);
-            }
-            let mut summary = KeySummary { stored_row: None, ..self.summary.clone() };
-            let row = summary.state.row.take();
-            self.prefix = Some(Box::new(PrefixSummary { end, summary, row }));
+            self.end_prefix(table, end);
         }
         // The operations that an expiry has seen are classified together, so none may follow.
         self.prefix.take_if(|_| table.expiries.has_seen(commit.id));
@@ -107,7 +119,7 @@ impl KeyRebuild {
             self.prefix.take_if(|_| scope.contains_deletion(&operation.provenance));
         }
         if operation.expiry_state != ExpiryState::Erased
-            && self.summary.append_operation(table, operation.into(), later_operations)
+            && self.summary.append_operation(table, operation.into(), key_expiries)
             // One flag marks the key, unless an expiry may erase its operation.
             && (self.conflicting_rows.is_empty() || !table.expiries.is_empty())
         {
@@ -133,8 +145,11 @@ pub(crate) fn rebuild_summaries(
         let filter = OperationFilter { within: cut, min_timestamp, ..Default::default() };
         visit_in_replay_order(table, &batch.select_keys(&indices)?, &filter, |operation| {
             let rebuild = &mut rebuilds[indices[operation.key_index]];
-            if operation.provenance.commit.timestamp >= starts[operation.key_index] {
-                rebuild.append_operation(table, &operation, &[]);
+            // A key that has lost its prefix must not get a new one from this replay.
+            if rebuild.prefix.is_some()
+                && operation.provenance.commit.timestamp >= starts[operation.key_index]
+            {
+                rebuild.append_operation(table, &operation, &KeyExpiries::default());
             }
             rebuild.summary.charge_row(batch)
         })?;
@@ -144,10 +159,10 @@ pub(crate) fn rebuild_summaries(
         return Ok(());
     }
     other_indices.iter().for_each(|&index| rebuilds[index].restore_prefix(table));
-    visit_histories(table, &batch.select_keys(&other_indices)?, |operation, later_operations| {
+    visit_histories(table, &batch.select_keys(&other_indices)?, |operation, key_expiries| {
         let rebuild = &mut rebuilds[other_indices[operation.key_index]];
         if cut.is_none_or(|cut| cut.contains_commit(operation.provenance.commit.id)) {
-            rebuild.append_operation(table, operation, later_operations);
+            rebuild.append_operation(table, operation, key_expiries);
         }
         rebuild.summary.charge_row(batch)
     })
