@@ -281,6 +281,23 @@ fn reused_key_has_one_row_although_its_expired_row_outlasts_its_operations() {
 }
 
 #[test]
+fn history_larger_than_one_pass_is_classified_like_a_short_one() {
+    let pair = Pair::start();
+    let build_note = |id| pair.build_update(id, NOTE, Value::Text("x".repeat(1 << 20)));
+    pair.write_left(1, vec![build_insert(0, 0), build_insert(1, 0)]);
+    exchange_commits(&pair.left, &pair.right);
+    pair.write_right(2, vec![pair.build_update(1, TIME, Value::Integer(1))]);
+    pair.write_left(3, [0, 1].repeat(18).into_iter().map(build_note).collect());
+    pair.write_left(4, vec![pair.build_update(1, TIME, Value::Integer(20 * DAY as i64))]);
+    pair.expire_rows(5, 35);
+    pair.left.pull_all(&pair.right, 1 << 20);
+    let cut = pair.left.get_vector();
+    assert_eq!([0, 1].map(|id| pair.look_up_row(id, &cut).is_some()), [false, true]);
+    let kinds = pair.left.read_conflicts().into_iter().map(|conflict| conflict.kind);
+    assert_eq!(kinds.collect_vec(), [ConflictKind::ConcurrentUpdate]);
+}
+
+#[test]
 fn cut_before_an_expiry_is_exact_until_its_release_and_then_is_refused() {
     let mut pair = Pair::start();
     pair.write_left(1, (0..100).map(|id| build_insert(id, 0)).collect());
