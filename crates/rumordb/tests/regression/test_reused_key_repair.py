@@ -12,7 +12,6 @@ from pathlib import Path
 
 import psycopg
 import pytest
-
 from conftest import fetch_rows, wait_until
 
 UPSERT = (
