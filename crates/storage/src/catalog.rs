@@ -24,6 +24,7 @@ mod schemas;
 mod table;
 mod table_changes;
 mod view;
+mod void_ddl;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -96,6 +97,8 @@ pub struct Catalog {
     access: Arc<AccessControl>,
     /// The commits that changed `access` or a schema, and their dependencies.
     access_cut: Cut,
+    /// The number of sealed origins.
+    seal_count: u64,
 }
 
 /// The commit of an entry. The default is that of an uncommitted one.
@@ -175,6 +178,7 @@ impl Catalog {
     /// Returns the alterations of the table with the generation `table`, if they rename or drop anything.
     pub(crate) fn find_alterations(&self, table: TableId) -> Option<&TableAlterations> {
         let original_id = self.original_ids.get(&table).unwrap_or(&table);
-        self.alterations.get(original_id).map(Arc::as_ref).filter(|all| !all.changes.is_empty())
+        let alterations = self.alterations.get(original_id).map(Arc::as_ref);
+        alterations.filter(|all| !all.changes.is_empty() || !all.dropped_columns.is_empty())
     }
 }

@@ -307,7 +307,10 @@ impl Storage {
         let state = self.state.load_full();
         for (replica, table) in state.list_tables() {
             let (partition, id) = (replica.partition.id, table.schema.id);
-            let Some(seen) = replica.catalog.find_drop(id) else { continue };
+            // The catalog of a replica also has the void commits.
+            let Some(seen) = replica.catalog.find_drop(id).and(state.catalog.find_drop(id)) else {
+                continue;
+            };
             if table.discarded.as_ref().is_some_and(|discarded| discarded.covers(seen))
                 || !state.is_stable(seen)
             {
@@ -316,6 +319,10 @@ impl Storage {
             let drop_time = *maintenance.drop_times.entry((partition, id)).or_insert(now);
             if now.abs_diff(drop_time) >= self.options.discard_delay_microseconds {
                 maintenance.drop_times.remove(&(partition, id));
+                // A `DROP` that is not yet published can still become void.
+                let catalog =
+                    replica.build_catalog(state.stable_cut.as_deref().unwrap_or(&replica.vector));
+                let Some(seen) = catalog.find_drop(id) else { continue };
                 self.change_table(&mut self.writer.lock(), partition, id, |table| {
                     table.start_discarding().join(seen);
                 });

@@ -63,9 +63,11 @@ impl Storage {
             let byte_count = table.segments.iter().map(|segment| segment.get_byte_count()).sum();
             Ok((id, TableSize { row_count: snapshot.count_rows(), byte_count }))
         };
-        let tables = replica.tables.iter().filter(|(id, table)| {
-            replica.catalog.find_drop(**id).is_none() && table.discarded.is_none()
-        });
+        let catalog = self.get_catalog();
+        let tables = replica
+            .tables
+            .iter()
+            .filter(|(id, table)| catalog.find_drop(**id).is_none() && table.discarded.is_none());
         tables.map(measure_table).collect()
     }
 }

@@ -198,6 +198,9 @@ impl Session {
             let message = format!("this node is still recovering its catalog, in which {cause}");
             return Err(SqlError::new(SqlState::DATA_UNAVAILABLE, message));
         }
+        if self.transaction.cut.is_none() {
+            replication.check_token(&mut self.token)?;
+        }
         let read_plan = self.choose_read_plan(ReadKind::Scan).await?;
         let partition = read_plan.choose_local_partition(replication.get_network().get_node_id());
         let version = fetch_catalog_version(&replication, &read_plan, partition, &[]).await;

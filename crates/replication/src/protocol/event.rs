@@ -107,7 +107,7 @@ pub enum JobResult {
         vectors: Vec<(PartitionId, VersionVector)>,
         has_failed: bool,
     },
-    /// A replica holds DDL of a void commit, which this commit repeats.
+    /// A replica has discarded the rows of a void `DROP` or `TRUNCATE`, which this commit repeats.
     VoidDdlFound(PreparedCommit),
     /// The answer to the scrub request `id` of `requester`.
     ReplicaScrubbed { requester: NodeId, id: u64, result: ScrubResult },

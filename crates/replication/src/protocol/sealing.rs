@@ -6,8 +6,8 @@
 //! a log has the next commit. The seal is an entry of the frontier, and spreads with it.
 //!
 //! The later commits are void. They stay in the logs and replicas that have them (I8), but are
-//! outside every cut, so no query sees a part of one. Storage lists their rows as conflicts. DDL
-//! cannot be undone, so a node that holds a void `CREATE` or `DROP` commits it again.
+//! outside every cut, so no query sees a part of one. Storage lists their rows as conflicts. Their
+//! DDL is void too, unless a replica has already discarded the rows that it drops.
 //!
 //! A commit that has been on two replicas of every partition is never declared void. If those are
 //! lost too, one partition is unavailable, which must not hide the data of the others.

@@ -335,7 +335,7 @@ impl Workers {
 
     fn apply_seals(&self, seals: Seals, emit_result: &mut impl FnMut(JobResult)) {
         self.storage.set_seals(seals);
-        for (mutation, token) in self.storage.list_void_ddl() {
+        for (mutation, token) in self.storage.list_irreversible_drops() {
             let request =
                 CommitRequest { client: None, token, read_cut: None, mutations: vec![mutation] };
             if let Some(commit) = report_failure("repeating DDL", PreparedCommit::new(request)) {

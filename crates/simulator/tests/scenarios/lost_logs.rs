@@ -8,7 +8,7 @@ use rumordb_simulator::history::{BASKET, History, Shape, check_exports};
 use rumordb_simulator::node::Damage;
 use rumordb_simulator::tables::build_definition;
 use rumordb_storage::ConflictKind;
-use rumordb_types::{Cut, Delta, NodeId, SqlState};
+use rumordb_types::{Cut, Delta, NodeId, SqlState, Value};
 
 use crate::support::*;
 
@@ -216,7 +216,7 @@ fn losing_all_replicas_of_a_partition_voids_nothing() {
 }
 
 #[test]
-fn void_ddl_that_a_replica_holds_is_completed() {
+fn void_ddl_that_a_replica_holds_does_not_apply() {
     let (mut cluster, mut history) = start_cluster(6, 3);
 
     let creation =
@@ -242,10 +242,36 @@ fn void_ddl_that_a_replica_holds_is_completed() {
         let cut = choose_cut(&mut cluster, node).cut.vector;
         let at_cut = cluster.get_process(node).unwrap().storage.read_catalog(&cut).unwrap();
         for catalog in [at_cut, get_catalog(&cluster, node)] {
-            assert!(catalog.find_table("old").is_none());
-            assert!(cut.covers(&catalog.find_table("new").unwrap().creation.vector));
+            assert!(catalog.find_table("new").is_none());
+            assert!(cut.covers(&catalog.find_table("old").unwrap().creation.vector));
         }
     }
+}
+
+#[test]
+fn replicas_keep_the_rows_of_a_void_truncation() {
+    let (mut cluster, mut history) = start_cluster(6, 3);
+    let table = create_table(&mut cluster, SECOND_SET_NODE, "t", "id");
+    let token = insert_keys(&mut cluster, NodeId(1), table.clone(), 0..20);
+    cluster.run_for(SECOND);
+    let catalog = get_catalog(&cluster, FIRST);
+    let (truncation, _) = catalog.build_truncate_mutation(catalog.find_table("t").unwrap());
+    push_partially(&mut cluster, |cluster| commit_mutation(cluster, FIRST, (truncation, token)));
+    erase_disk(&mut cluster, FIRST);
+    history.check_convergence(&mut cluster);
+    cluster.run_for(150 * SECOND);
+    assert_eq!(get_catalog(&cluster, FIRST).find_table("t").unwrap().schema.id, table.0.id);
+    let cut = choose_cut(&mut cluster, FIRST).cut.vector;
+    let keys: Vec<_> = (0..20).map(|key| vec![Value::Integer(key)]).collect();
+    let mut row_count = 0;
+    for partition in &cluster.layout.partitions {
+        for &node in &partition.replicas {
+            let storage = &cluster.get_process(node).unwrap().storage;
+            let rows = storage.read_rows(partition.id, &table.0, &keys, &cut).unwrap();
+            row_count += rows.into_iter().flatten().count();
+        }
+    }
+    assert_eq!(row_count, 3 * 20);
 }
 
 /// Void commits are in no frontier, so only the comparison of idle replicas spreads them.
@@ -297,7 +323,7 @@ fn a_lost_log_and_a_lost_partition_void_no_replicated_commit() {
 }
 
 #[test]
-fn a_void_drop_is_repeated_if_an_equal_valid_one_has_seen_fewer_rows() {
+fn replicas_converge_if_a_valid_drop_has_seen_fewer_rows_than_a_void_one() {
     let (mut cluster, mut history) = start_cluster(6, 3);
     let table = create_table(&mut cluster, SECOND_SET_NODE, "t", "id");
     let token = insert_keys(&mut cluster, NodeId(1), table, 0..20);

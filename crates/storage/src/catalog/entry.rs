@@ -2,10 +2,9 @@
 
 use std::sync::{Arc, LazyLock};
 
-use itertools::Itertools;
 use rumordb_types::{
     ColumnType, CommitId, Cut, Dependencies, Distribution, Mutation, MutationBody, Operation,
-    Seals, SqlError, SqlResult, TableId, TableSchema, Value, VersionVector,
+    SqlError, SqlResult, TableId, TableSchema, Value, VersionVector,
 };
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -235,29 +234,4 @@ impl CatalogRecord {
         vector.advance_origin(id.origin, dependencies.own_sequence);
         Cut { vector, timestamp: *timestamp }
     }
-}
-
-/// Returns the writes that repeat the entries which only void commits have inserted, oldest first,
-/// each with the cut that its commit must depend on.
-pub(crate) fn list_void_entries<'a>(
-    records: impl Iterator<Item = &'a CatalogRecord>,
-    seals: &Seals,
-) -> Vec<(Mutation, Cut)> {
-    let records = records.sorted_by_key(|record| record.provenance.get_position());
-    let (void, mut valid): (Vec<_>, Vec<_>) =
-        records.partition(|record| seals.is_void(record.provenance.commit.id));
-    let mut writes = Vec::new();
-    for record in void {
-        let mut cut = record.build_dependency_cut();
-        seals.remove_void_commits(&mut cut.vector);
-        // Replicas discard the rows that a void `DROP` has seen, so a valid one must see them too.
-        let is_repetition = |other: &&CatalogRecord| {
-            other.entry == record.entry && other.build_dependency_cut().vector.covers(&cut.vector)
-        };
-        if !valid.iter().any(is_repetition) {
-            writes.push((record.entry.build_mutation(), cut));
-            valid.push(record);
-        }
-    }
-    writes
 }

@@ -51,6 +51,7 @@ impl Catalog {
     pub fn build_relation_mutation(&self, relation: NewRelation) -> SqlResult<CatalogChange> {
         let NewRelation { definition, schema_name, owner, view, privilege_id } = relation;
         let (replaced_claim, mut dependencies) = self.claim_name(&definition.name)?;
+        let replaced_claim = self.qualify_claim(replaced_claim);
         match &view {
             Some(view) => (view.list_source_names().filter_map(|name| self.find_relation(&name)))
                 .for_each(|source| dependencies.join(&source.creation)),
@@ -86,8 +87,11 @@ impl Catalog {
     /// Returns the change that empties `table`. It treats unseen rows as a `DROP` does.
     pub fn build_truncate_mutation(&self, table: &CatalogTable) -> CatalogChange {
         let generation = self.get_generation(table);
-        let entry = Entry::TruncateTable { table: table.original_id, generation };
-        (entry.build_mutation(), table.creation.clone())
+        let generations = [generation, generation.max(self.compute_min_generation())];
+        let build_entry =
+            |generation| Entry::TruncateTable { table: table.original_id, generation };
+        let entries = generations.into_iter().dedup().map(build_entry).collect_vec();
+        (Entry::build_batch_mutation(&entries), table.creation.clone())
     }
 
     /// Returns the change that adds `column` to `table`.
@@ -96,7 +100,7 @@ impl Catalog {
         table: &CatalogTable,
         column: ColumnSpecification,
     ) -> SqlResult<CatalogChange> {
-        let replaced_claim = self.claim_column_name(table, &column.name)?;
+        let replaced_claim = self.qualify_claim(self.claim_column_name(table, &column.name)?);
         let entry = if replaced_claim.is_some() || table.declared_names.contains(&column.name) {
             Entry::AddColumnAgain { table: table.original_id, column, replaced_claim }
         } else {

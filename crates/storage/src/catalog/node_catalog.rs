@@ -5,7 +5,6 @@ use std::sync::Arc;
 use itertools::Itertools;
 use rumordb_types::{CommitId, Cut, Mutation, SqlError, SqlResult, SqlState, VersionVector};
 
-use super::entry::list_void_entries;
 use super::{Catalog, CatalogRecord, TableChanges};
 use crate::encoding::{decode_value, encode_value};
 use crate::state::State;
@@ -89,13 +88,5 @@ impl Storage {
         replica.map(|replica| replica.build_catalog(cut)).ok_or_else(|| {
             SqlError::new(SqlState::DATA_UNAVAILABLE, "no replica of this node covers the cut")
         })
-    }
-
-    /// Returns the writes that repeat the DDL which only void commits hold, each with the cut that
-    /// its commit must depend on. A replica may already have discarded the rows of a dropped table,
-    /// and valid commits may have written to a created one.
-    pub fn list_void_ddl(&self) -> Vec<(Mutation, Cut)> {
-        let state = self.state.load();
-        list_void_entries(state.list_catalog_records(), &state.seals)
     }
 }

@@ -48,6 +48,7 @@ impl Catalog {
         seals: &Seals,
     ) -> Option<Self> {
         let mut catalog = self.clone();
+        catalog.seal_count = seals.iter().count() as u64;
         for record in records
             .sorted_by_key(|record| (record.provenance.get_position(), record.is_provisional))
         {

@@ -77,7 +77,7 @@ impl TableAlterations {
         schema: &TableSchema,
         conflict: &mut ReplayConflict,
     ) -> bool {
-        if conflict.kind == ConflictKind::DroppedColumn {
+        if matches!(conflict.kind, ConflictKind::DroppedColumn | ConflictKind::LostCommit) {
             return true;
         }
         let had_equal_values = conflict.lost_values == conflict.winning_values;

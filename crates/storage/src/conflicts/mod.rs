@@ -130,7 +130,11 @@ pub(crate) fn visit_conflicts(
             pairs.filter(|(_, deletion)| deletion.is_none()).map(|(kept, _)| kept).collect(),
         )
     };
-    let catalog = replica.build_catalog(cut);
+    let mut catalog = replica.build_catalog(cut);
+    if !seals.is_empty() {
+        let schemas = replica.tables.values().map(|table| &*table.schema);
+        Arc::make_mut(&mut catalog).drop_undeclared_objects(schemas);
+    }
     visit_batch(catalog.list_conflicts(&replica.partition.hash_range))?;
     for table in replica.tables.values() {
         let new_name =

@@ -1,0 +1,85 @@
+//! The consequences of DDL whose commit is void.
+//!
+//! Such DDL does not apply. Valid commits may have written to a table, a generation or a column that
+//! only it has created. Those count as dropped, so the writes are conflicts. DDL after a seal derives
+//! other ids, so an equal statement does not adopt them.
+
+use std::sync::Arc;
+
+use itertools::Itertools;
+use rumordb_types::{ColumnId, Cut, Mutation, TableId, TableSchema};
+
+use super::entry::{CatalogRecord, Entry};
+use super::table::derive_generation_id;
+use super::{Catalog, is_placeholder};
+use crate::encoding::hash_to_integer;
+use crate::storage::Storage;
+
+/// The catalog derives ids by hashing. Lower ids belong to tables that it does not define.
+const MIN_DERIVED_TABLE_ID: TableId = TableId(1 << 16);
+
+impl Catalog {
+    /// Returns the value that distinguishes a new table or column from the earlier ones with its name.
+    pub(super) fn qualify_claim(&self, replaced_claim: Option<u64>) -> Option<u64> {
+        match self.seal_count {
+            0 => replaced_claim,
+            count => Some(hash_to_integer(&(replaced_claim, count))),
+        }
+    }
+
+    /// Returns a generation above all those that a void `TRUNCATE` can have started.
+    pub(super) fn compute_min_generation(&self) -> u64 {
+        self.seal_count << 32
+    }
+
+    /// Drops the generations and columns of `stored_schemas` that no entry has created.
+    pub(crate) fn drop_undeclared_objects<'a>(
+        &mut self,
+        stored_schemas: impl Iterator<Item = &'a TableSchema>,
+    ) {
+        let tables = self.tables.values().cloned().into_group_map_by(|table| table.schema.id);
+        for stored in stored_schemas.filter(|schema| schema.id >= MIN_DERIVED_TABLE_ID) {
+            let Some(table) = tables.get(&stored.id).and_then(|tables| tables.first()) else {
+                self.ended_generations.entry(stored.id).or_default();
+                continue;
+            };
+            let is_undeclared = |&(index, id): &(usize, ColumnId)| {
+                !is_placeholder(stored, index) && table.schema.find_column_by_id(id).is_none()
+            };
+            let columns = stored.columns.iter().map(|column| column.id).enumerate();
+            for (_, id) in columns.filter(is_undeclared) {
+                let alterations = self.alterations.entry(table.original_id).or_default();
+                Arc::make_mut(alterations).dropped_columns.entry(id).or_default();
+            }
+        }
+    }
+}
+
+impl Storage {
+    /// Returns the writes that repeat each void `DROP` or `TRUNCATE` whose rows a replica has already
+    /// discarded, with the cut that its commit must depend on. The table would else stay unreadable.
+    pub fn list_irreversible_drops(&self) -> Vec<(Mutation, Cut)> {
+        let state = self.state.load();
+        let lacks_valid_drop = |id| {
+            let tables = state.replicas.values().filter_map(|replica| replica.tables.get(&id));
+            tables.filter_map(|table| table.discarded.as_ref()).any(|discarded| {
+                let discarded = state.seals.select_valid_commits(discarded);
+                state.catalog.find_drop(id).is_none_or(|seen| !seen.covers(&discarded))
+            })
+        };
+        let is_irreversible = |record: &&CatalogRecord| match *record.entry {
+            Entry::DropTable { table, generation } | Entry::TruncateTable { table, generation } => {
+                state.seals.is_void(record.provenance.commit.id)
+                    && lacks_valid_drop(derive_generation_id(table, generation))
+            }
+            _ => false,
+        };
+        let build_write = |record: &CatalogRecord| {
+            let mut cut = record.build_dependency_cut();
+            state.seals.remove_void_commits(&mut cut.vector);
+            (record.entry.build_mutation(), cut)
+        };
+        let records = state.list_catalog_records().filter(is_irreversible);
+        records.unique_by(|record| record.provenance.get_position()).map(build_write).collect()
+    }
+}
