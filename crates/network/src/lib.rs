@@ -21,6 +21,7 @@ mod send_queue;
 mod service;
 mod socket;
 mod state;
+mod tcp_check;
 pub mod testing;
 mod traffic;
 
@@ -39,4 +40,4 @@ pub const MAX_CALL_SIZE: usize = 1 << 30;
 
 /// The version of all packets and messages between nodes. Nodes with different versions treat each
 /// other as down.
-const PROTOCOL_VERSION: u8 = 3;
+const PROTOCOL_VERSION: u8 = 4;

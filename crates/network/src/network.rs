@@ -14,7 +14,7 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::state::NetworkState;
 use crate::{
     MAX_CALL_SIZE, MAX_MESSAGE_SIZE, NetworkError, NetworkSockets, NodeKeys, ServiceId,
-    TrafficClass, TrafficCounts, gossip, incoming,
+    TrafficClass, TrafficCounts, gossip, incoming, tcp_check,
 };
 
 /// The number of messages from a node to itself that can wait for their handlers.
@@ -64,6 +64,7 @@ impl Network {
         let listener = tokio::net::TcpListener::from_std(sockets.listener)?;
         state.spawn_task(incoming::accept_connections(state.clone(), listener));
         state.spawn_task(deliver_local_messages(state.clone(), local_receiver));
+        state.spawn_task(tcp_check::check_links(state.clone()));
         gossip::start_thread(state, sockets.gossip_socket)?;
         Ok(Arc::new(network))
     }

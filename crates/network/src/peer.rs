@@ -29,6 +29,10 @@ pub struct Peer {
     pending_call_count: AtomicUsize,
     has_started_call: AtomicBool,
     has_received_chunk: AtomicBool,
+    /// Whether a frame was queued after the last received chunk.
+    has_sent_frame: AtomicBool,
+    /// Whether a chunk has arrived since the last call of [`Self::take_silence`].
+    has_recent_chunk: AtomicBool,
 }
 
 impl Peer {
@@ -43,6 +47,8 @@ impl Peer {
             pending_call_count: AtomicUsize::new(0),
             has_started_call: AtomicBool::new(false),
             has_received_chunk: AtomicBool::new(false),
+            has_sent_frame: AtomicBool::new(false),
+            has_recent_chunk: AtomicBool::new(false),
         }
     }
 
@@ -57,6 +63,7 @@ impl Peer {
         if self.is_down() {
             return Err(NetworkError::NodeDown(self.id));
         }
+        self.has_sent_frame.store(true, Relaxed);
         let slot = &mut connections[class as usize];
         slot.take_if(|connection| connection.is_closed());
         Ok(slot.get_or_insert_with(|| OutgoingConnection::open(state, self, class)).clone())
@@ -101,6 +108,18 @@ impl Peer {
 
     pub fn record_received_chunk(&self) {
         self.has_received_chunk.store(true, Relaxed);
+        self.has_recent_chunk.store(true, Relaxed);
+        self.forget_sent_frames();
+    }
+
+    pub fn forget_sent_frames(&self) {
+        self.has_sent_frame.store(false, Relaxed);
+    }
+
+    /// Returns whether this node uses the link, and nothing has arrived since the previous call.
+    pub fn take_silence(&self) -> bool {
+        !self.has_recent_chunk.swap(false, Relaxed)
+            && (self.has_sent_frame.load(Relaxed) || self.pending_call_count.load(Relaxed) > 0)
     }
 
     /// Returns the activity since the previous call.

@@ -60,6 +60,11 @@ pub(crate) async fn connect_from(source: IpAddr, destination: SocketAddr) -> io:
     Ok(stream)
 }
 
+/// Opens a connection and resets it, so that it leaves no socket in `TIME_WAIT`.
+pub(crate) async fn probe_listener(source: IpAddr, destination: SocketAddr) -> io::Result<()> {
+    SockRef::from(&connect_from(source, destination).await?).set_linger(Some(Duration::ZERO))
+}
+
 pub(crate) fn configure_stream(stream: &TcpStream) -> io::Result<()> {
     stream.set_nodelay(true)?;
     let socket = SockRef::from(stream);

@@ -8,7 +8,8 @@
 //!   answered no direct probe. All nodes of a disconnected region expire at the same time, and one
 //!   pull across the healed link brings all of them back.
 //! - **The link to it has failed:** it refused a connection, or neither responded nor answered
-//!   probes while a call was pending. This evidence is local and is not spread.
+//!   probes while a call was pending, or it answers probes and accepts no TCP connection
+//!   (`tcp_check`). This evidence is local and is not spread.
 //!
 //! Heartbeats travel only in replies, so a link that works in one direction carries none.
 //! Timeouts count the node's own ticks, so a paused or CPU-starved node does not expire its peers.
@@ -90,6 +91,8 @@ struct Member {
     /// The probes sent during those ticks.
     silence_probe_count: u32,
     link_failure_tick: Option<u64>,
+    /// Whether the last check of TCP has failed. No packet refutes that.
+    has_tcp_failure: bool,
     is_reported_down: bool,
 }
 
@@ -99,7 +102,7 @@ impl Member {
     }
 
     fn is_down(&self) -> bool {
-        self.is_expired() || self.link_failure_tick.is_some()
+        self.is_expired() || self.link_failure_tick.is_some() || self.has_tcp_failure
     }
 
     fn needs_probe(&self) -> bool {
@@ -119,6 +122,7 @@ impl Member {
         if self.is_expired() {
             // The expiry explains the local evidence, so a new heartbeat suffices for recovery.
             self.reset_link(None);
+            self.has_tcp_failure = false;
         }
     }
 
@@ -167,6 +171,7 @@ impl Membership {
                 silent_ticks: 0,
                 silence_probe_count: 0,
                 link_failure_tick: None,
+                has_tcp_failure: false,
                 is_reported_down: false,
             };
             self.members.insert(index, member);
@@ -237,6 +242,15 @@ impl Membership {
         if let Some(member) = self.find_member(node) {
             member.link_failure_tick = Some(tick);
         }
+    }
+
+    /// Records the result of a check of TCP, and returns whether `node` is now down because of it. A
+    /// failure does not count if other evidence explains it.
+    pub fn report_tcp_check(&mut self, node: NodeId, has_failed: bool) -> bool {
+        self.find_member(node).is_some_and(|member| {
+            member.has_tcp_failure = has_failed && (member.has_tcp_failure || !member.is_down());
+            member.has_tcp_failure
+        })
     }
 
     /// Records that data has just travelled to `node` and back.

@@ -5,17 +5,24 @@
 //! the only mirror. So the disk is *unverified* until every member has answered a greeting of this
 //! boot. `recovery` compares the answers with the disk. The node does not wait for all of them, so
 //! that it serves clients while it is cut off; its notices and errors then name the silent members.
+//!
+//! While the node was away, the others may have kept commits without a second copy, and a lost disk
+//! takes the copies that it mirrored with it. So the answers also name the commits in the members'
+//! logs. The next node may be stopped or replaced only once the replicas hold those.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use itertools::Itertools;
-use rumordb_types::{HybridTimestamp, NodeId};
+use rumordb_types::{CommitId, HybridTimestamp, NodeId, VersionVector};
 
+use super::checkpoint::Checkpointer;
 use super::context::Context;
 use super::{Message, Topology};
 
 const RESEND_INTERVAL: Duration = Duration::from_millis(500);
+/// How long a node with an intact disk waits for the commits in the logs of the others.
+const PEER_COMMIT_TIMEOUT: Duration = Duration::from_secs(60);
 /// The most nodes that a description names.
 const LISTED_NODE_COUNT: usize = 5;
 
@@ -32,6 +39,8 @@ pub(super) struct UnverifiedDisk {
 
 pub(super) struct DiskCheck {
     unanswered_nodes: BTreeSet<NodeId>,
+    /// The commits in the log of each node that has answered, until the replicas hold them.
+    peer_commits: BTreeMap<NodeId, VersionVector>,
     has_established_peer: bool,
     last_commit_time: HybridTimestamp,
     send_time: Duration,
@@ -42,6 +51,7 @@ impl DiskCheck {
         let unanswered_nodes = context.peers.neighbors.iter().copied().collect();
         Self {
             unanswered_nodes,
+            peer_commits: BTreeMap::new(),
             has_established_peer: false,
             last_commit_time,
             send_time: Duration::ZERO,
@@ -55,9 +65,48 @@ impl DiskCheck {
         }
     }
 
-    pub fn handle_reply(&mut self, context: &mut Context, node: NodeId, is_established: bool) {
+    pub fn handle_reply(
+        &mut self,
+        context: &mut Context,
+        node: NodeId,
+        is_established: bool,
+        held: VersionVector,
+    ) {
         self.has_established_peer |= is_established;
-        context.peers.is_changed |= self.unanswered_nodes.remove(&node);
+        if self.unanswered_nodes.remove(&node) {
+            self.peer_commits.insert(node, held);
+            context.peers.is_changed = true;
+        }
+    }
+
+    pub fn has_unanswered_nodes(&self) -> bool {
+        !self.unanswered_nodes.is_empty()
+    }
+
+    /// Returns whether the commits that the reachable members' logs held at this boot are on enough
+    /// replicas. The local replicas hold `stored`.
+    pub fn check_peer_commits(
+        &mut self,
+        context: &Context,
+        checkpointer: &Checkpointer,
+        stored: &VersionVector,
+        has_lost_disk: bool,
+    ) -> bool {
+        if !has_lost_disk && context.now > context.boot_time + PEER_COMMIT_TIMEOUT {
+            return true;
+        }
+        let is_replicated = |(origin, sequence)| {
+            let commit = CommitId { origin, sequence };
+            stored.contains_commit(commit)
+                && (checkpointer.visible.stable.frontier.covers_commit(commit)
+                    || checkpointer.release.get_replicated_sequence(origin) >= sequence)
+        };
+        self.peer_commits.retain(|_, commits| {
+            checkpointer.visible.newest.frontier.build_seals().remove_void_commits(commits);
+            !commits.iter().all(is_replicated)
+        });
+        let mut awaited_nodes = self.unanswered_nodes.iter().chain(self.peer_commits.keys());
+        awaited_nodes.all(|&node| context.peers.is_down(node))
     }
 
     /// Greets the reachable members that have not answered.

@@ -93,7 +93,7 @@ impl Protocol {
 
     fn handle_membership(&mut self, down_nodes: &BTreeSet<NodeId>) {
         let context = &mut self.context;
-        let returned_nodes = context.peers.update_membership(down_nodes, context.unix_microseconds);
+        let returned_nodes = context.peers.update_membership(down_nodes);
         returned_nodes.iter().for_each(|&node| self.returns.add_node(context, node));
         self.clients.update_membership(context, &returned_nodes);
         if !returned_nodes.is_empty() {
@@ -382,10 +382,10 @@ impl Protocol {
                     self.disk_check.handle_greeting(&mut self.context, sender);
                 }
             }
-            Message::HelloReply { gossip, is_established, mirrored } => {
+            Message::HelloReply { gossip, is_established, mirrored, held } => {
                 gossiper.merge_state(context, sender, &gossip);
                 self.recovery.handle_reply(context, sender, is_established, &mirrored);
-                self.disk_check.handle_reply(context, sender, is_established);
+                self.disk_check.handle_reply(context, sender, is_established, held);
             }
             Message::VisibilityQuestion { id, vector, gossip } => {
                 gossiper.merge_state(context, sender, &gossip);
@@ -407,18 +407,22 @@ impl Protocol {
             let own_entries = frontier.iter().filter(|(origin, _)| origin.get_node() == node);
             let published = own_entries.map(|(origin, entry)| (origin, entry.sequence));
             // A mirror may have the only copy of a commit whose node has lost its disk.
-            let held = self
-                .holders
-                .iter()
-                .map(|(&id, holder)| (id, holder.find_last_sequence(node, frontier)));
             let log_ends = self.holders.iter().map(|(&id, holder)| (id, holder.held.get_end()));
             let reply = Message::LastCommitsReply {
-                commits: published.chain(held).collect(),
+                commits: published.chain(self.list_last_held_commits()).collect(),
                 log_ends: log_ends.collect(),
             };
             self.gossiper.send_state(&mut self.context, receiver);
             self.context.send_control_message(receiver, reply);
         }
+    }
+
+    /// Iterates over the last commit of each origin in the log that may have been acknowledged.
+    fn list_last_held_commits(&self) -> impl Iterator<Item = (OriginId, u64)> {
+        let (frontier, node) = (self.gossiper.get_frontier(), self.context.node);
+        self.holders
+            .iter()
+            .map(move |(&id, holder)| (id, holder.find_last_sequence(node, frontier)))
     }
 
     fn answer_hello(&mut self, sender: NodeId) {
@@ -433,8 +437,9 @@ impl Protocol {
         }
         let (gossip, is_established) =
             (self.gossiper.get_state().clone(), self.recovery.is_established());
-        self.context
-            .send_control_message(sender, Message::HelloReply { gossip, is_established, mirrored });
+        let held = self.list_last_held_commits().collect();
+        let reply = Message::HelloReply { gossip, is_established, mirrored, held };
+        self.context.send_control_message(sender, reply);
     }
 
     fn handle_job_result(&mut self, lane: Lane, result: JobResult) {

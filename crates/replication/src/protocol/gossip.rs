@@ -17,6 +17,7 @@ use rand::seq::{IteratorRandom, SliceRandom};
 use rumordb_types::{CommitId, NodeId, OriginId, VersionVector};
 
 use super::Message;
+use super::completeness::{REPORT_INTERVAL, ReportRound};
 use super::context::Context;
 use super::frontier::{Entry, Frontier};
 use super::layout_change::LayoutProgress;
@@ -43,6 +44,12 @@ pub(super) struct Gossiper {
     /// The number of fingers that have received the current state, or `None` once all have.
     informed_count: Option<usize>,
     next_finger: usize,
+    /// When this node starts the next report round, unless another node has.
+    report_time: Duration,
+    /// The value of `frontier_version` at the last report.
+    reported_version: u64,
+    /// Whether the next idle exchange is with the next node in id order.
+    is_successor_due: bool,
     next_round_time: Duration,
     /// When the next round would start at the sustained rate.
     sustained_round_time: Duration,
@@ -65,6 +72,9 @@ impl Gossiper {
             frontier_version: 1,
             informed_count: Some(0),
             next_finger: 0,
+            report_time: Duration::ZERO,
+            reported_version: 0,
+            is_successor_due: false,
             next_round_time: Duration::ZERO,
             sustained_round_time: Duration::ZERO,
             last_exchange_time: context.now,
@@ -162,6 +172,9 @@ impl Gossiper {
                 self.store_stall(context, node, *stall);
             }
         }
+        if self.state.reports.merge(&other.reports) {
+            self.restart_rounds();
+        }
         // Different layout states have their own exchange.
         if self.state.layout.digest != other.layout.digest {
             return;
@@ -194,6 +207,28 @@ impl Gossiper {
         if previous != start_time {
             self.store_stall(context, context.node, (version.saturating_add(1), start_time));
         }
+    }
+
+    /// Joins the newest report round, or starts the next one. The stall of this node must be current.
+    pub fn advance_reports(&mut self, context: &mut Context) {
+        let round = &mut self.state.reports;
+        if round.nodes.contains(context.node) {
+            if !context.is_due(self.report_time) {
+                return;
+            }
+            let is_healthy = |node| round.nodes.contains(node) && context.peers.is_responsive(node);
+            if self.reported_version == self.frontier_version
+                && self.fast_exchange_count == 0
+                && context.topology.list_nodes().all(is_healthy)
+            {
+                return;
+            }
+            *round = ReportRound { number: round.number.saturating_add(1), ..Default::default() };
+        }
+        round.nodes.insert(context.node);
+        self.reported_version = self.frontier_version;
+        self.report_time = context.start_timer(REPORT_INTERVAL);
+        self.restart_rounds();
     }
 
     fn store_stall(&mut self, context: &mut Context, node: NodeId, stall: (u32, Option<u64>)) {
@@ -240,6 +275,8 @@ impl Gossiper {
         if !context.is_due(self.last_exchange_time + self.get_exchange_interval()) {
             return;
         }
+        let is_idle = self.get_exchange_interval() == IDLE_EXCHANGE_INTERVAL;
+        self.is_successor_due = is_idle && !self.is_successor_due;
         (self.last_exchange_time, self.exchanged_version) = (context.now, self.frontier_version);
         self.fast_exchange_count = self.fast_exchange_count.saturating_sub(1);
         context.start_timer(self.get_exchange_interval());
@@ -249,7 +286,10 @@ impl Gossiper {
             self.exchange_nodes = nodes.sample(&mut context.random, EXCHANGE_SAMPLE_SIZE);
             self.exchange_nodes.shuffle(&mut context.random);
         }
-        if let Some(node) = self.exchange_nodes.pop() {
+        // So in an idle cluster, some node notices a silent one within two intervals.
+        let nodes = context.peers.list_live_neighbors().filter(|_| self.is_successor_due);
+        let successor = nodes.min_by_key(|&node| (node < context.node, node));
+        if let Some(node) = successor.or_else(|| self.exchange_nodes.pop()) {
             self.reply_deadlines.entry(node).or_insert(context.start_timer(EXCHANGE_TIMEOUT));
             if self.fast_exchange_count > 0 {
                 self.send_state(context, node);

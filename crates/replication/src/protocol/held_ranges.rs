@@ -17,6 +17,8 @@ pub(super) struct HeldRanges {
     /// The closure of the batch with the highest end, and that end.
     last_closure: (VersionVector, u64),
     pub timestamp: HybridTimestamp,
+    /// The timestamp of the oldest batch that was added.
+    pub first_timestamp: Option<HybridTimestamp>,
 }
 
 impl HeldRanges {
@@ -41,6 +43,8 @@ impl HeldRanges {
         }
         *last_end = batch.get_end().max(*last_end);
         self.timestamp = self.timestamp.max(batch.get_timestamp());
+        let first_timestamp = self.first_timestamp.get_or_insert(self.timestamp);
+        *first_timestamp = batch.get_timestamp().min(*first_timestamp);
         self.add_range(batch.from, batch.get_end());
     }
 

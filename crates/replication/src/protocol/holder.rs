@@ -196,8 +196,11 @@ impl Holder {
         let deadline = context.now
             + Lane::of_origin(origin).get_publication_slack()
             + compute_stall_timeout(context);
+        // The commits of another boot or node have waited before this node began to push them.
+        let first_timestamp = self.held.first_timestamp.filter(|_| !context.is_open_origin(origin));
+        let start_time = first_timestamp.map_or(context.unix_microseconds, |timestamp| timestamp.0);
         let &mut (_, deadline, start_time) =
-            self.awaited_publication.get_or_insert((end, deadline, context.unix_microseconds));
+            self.awaited_publication.get_or_insert((end, deadline, start_time));
         context.is_due(deadline).then_some(start_time)
     }
 

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::bases::Layers;
 use super::clients::ClientMessage;
+use super::completeness::ReportRound;
 use super::frontier::Frontier;
 use super::layout_change::{Handover, LayoutProgress};
 use super::log_import::{ImportProgress, LogRange};
@@ -86,8 +87,14 @@ pub enum Message {
     /// greeting has caused this one, so it causes no further one.
     Hello { is_reaction: bool },
     /// `is_established` is false while the sender cannot vouch for its frontier. `mirrored` has the
-    /// ends of the sender's unpublished copies of the receiver's origins.
-    HelloReply { gossip: Gossip, is_established: bool, mirrored: VersionVector },
+    /// ends of the sender's unpublished copies of the receiver's origins, and `held` the last
+    /// commits of all origins in its log.
+    HelloReply {
+        gossip: Gossip,
+        is_established: bool,
+        mirrored: VersionVector,
+        held: VersionVector,
+    },
     /// Asks for a reply once the receiver's queries include `vector`.
     VisibilityQuestion { id: u64, vector: VersionVector, gossip: Gossip },
     /// The sender's queries include the vector.
@@ -251,4 +258,5 @@ pub struct Gossip {
     pub(crate) recovery_counters: BTreeMap<NodeId, u32>,
     /// For each node, a version and the wall-clock time since which its publication is overdue.
     pub(crate) stalls: BTreeMap<NodeId, (u32, Option<u64>)>,
+    pub(crate) reports: ReportRound,
 }

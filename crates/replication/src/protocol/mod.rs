@@ -10,6 +10,7 @@
 //! 1. `writer`, `origins` and `mirrors` make it durable twice and acknowledge it.
 //! 2. `holder`, `push_rounds`, `pusher`, `push_routes`, `relay` and `replicas` bring it to its replicas.
 //! 3. `frontier` and `gossip` publish it; `checkpoint`, `retained` and `view` make it visible.
+//!    Until then, `completeness` and `returns` name its node in the notices if it is overdue.
 //! 4. `anti_entropy` and `cut_waiters` fetch it for the replicas that it has not reached.
 //! 5. `release` lets the log drop it. If the log is lost before that, `sealing` ends its origin.
 //! 6. `scrub` replaces a replica whose files are damaged.
@@ -22,6 +23,7 @@ mod anti_entropy;
 mod bases;
 mod checkpoint;
 mod clients;
+mod completeness;
 mod context;
 mod cut_waiters;
 mod disk_check;
@@ -74,6 +76,7 @@ pub use self::checkpoint::Checkpoint;
 use self::checkpoint::{Checkpointer, CurrentState};
 pub use self::clients::{Access, ClientTable, RemoteWriters, WriterLease};
 use self::clients::{Clients, EVERY_CLIENT};
+use self::completeness::Completeness;
 use self::context::Context;
 use self::cut_waiters::CutWaiters;
 use self::disk_check::{DiskCheck, UnverifiedDisk};
@@ -134,6 +137,7 @@ pub struct Protocol {
     log_offers: LogOffers,
     retirement: Retirement,
     returns: Returns,
+    completeness: Completeness,
     lag_reports: LagReports,
     sealer: Sealer,
     scrubber: Scrubber,
@@ -203,6 +207,7 @@ impl Protocol {
             log_offers: LogOffers::default(),
             retirement: Retirement::new(recovered.layers),
             returns,
+            completeness: Completeness::default(),
             lag_reports: LagReports::default(),
             sealer: Sealer::default(),
             scrubber,
@@ -284,9 +289,13 @@ impl Protocol {
             stall_starts
                 .extend(holder.detect_stall(&mut self.context, self.gossiper.get_frontier()));
         }
-        stall_starts
-            .extend(self.recovery.detect_stall(&mut self.context, self.gossiper.get_frontier()));
+        stall_starts.extend(self.recovery.detect_stall(
+            &mut self.context,
+            self.gossiper.get_frontier(),
+            self.disk_check.has_unanswered_nodes(),
+        ));
         self.gossiper.set_stall_start(&mut self.context, stall_starts.into_iter().min());
+        self.gossiper.advance_reports(&mut self.context);
         for lane in Lane::ALL {
             self.writers[lane as usize].replace_abandoned_origins(&mut self.context);
             if self.writers[lane as usize].can_start_batch()
@@ -381,14 +390,14 @@ impl Protocol {
         }
         self.lag_reports.advance_reports(context);
         self.is_view_stale |= self.returns.detect_own_pause(context);
+        for node in self.completeness.record_reports(context, &gossiper.get_state().reports) {
+            self.returns.add_node(context, node);
+        }
         self.returns.advance_returns(
             context,
             &checkpointer.visible.readable.frontier,
             self.view.get_seals(),
         );
-        if checkpointer.visible.is_settled() {
-            context.peers.forget_ended_stalls();
-        }
         if std::mem::take(&mut context.peers.is_changed) {
             checkpointer.invalidate_choice();
             self.is_view_stale = true;
@@ -411,6 +420,20 @@ impl Protocol {
                 self.disk_check.describe_disk(context, self.recovery.is_new_cluster);
             view.unreplicated_commit_count =
                 checkpointer.release.count_unreplicated_commits(&own_commits);
+            if !self.recovery.is_new_cluster {
+                view.regressed_nodes.unite(&self.completeness.collect_unreported_nodes(context));
+            }
+            let late_nodes = view.collect_incomplete_nodes(context.unix_microseconds);
+            view.completeness_times =
+                self.completeness.advance_times(context, &late_nodes, self.recovery.is_new_cluster);
+            view.has_peer_commits = self.recovery.is_ready()
+                && (self.view.has_peer_commits
+                    || self.disk_check.check_peer_commits(
+                        context,
+                        checkpointer,
+                        &self.replicas.get_held_vector(gossiper.get_frontier()),
+                        self.recovery.has_lost_disk,
+                    ));
             self.view = Arc::new(view);
             context.actions.push(Action::PublishView(self.view.clone()));
         }

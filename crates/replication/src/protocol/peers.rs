@@ -29,12 +29,12 @@ pub(super) struct NodeStates {
     pub unconfirmed: NodeSet,
     /// The nodes that have lagged for seconds, or since an outage.
     pub backlogged: NodeSet,
-    /// The wall-clock time at which each node was last reported as down.
-    pub outage_starts: BTreeMap<NodeId, u64>,
+    /// The nodes whose reports have stopped (`completeness`).
+    pub silent: NodeSet,
+    /// The nodes that have been down since the boot.
+    pub once_down: NodeSet,
     /// The nodes whose publication is overdue, each with the wall-clock time since which it waits.
     pub stall_starts: BTreeMap<NodeId, u64>,
-    /// The earliest such time of each node, until the commits that have waited are stable.
-    pub first_stall_starts: BTreeMap<NodeId, u64>,
 }
 
 impl NodeStates {
@@ -101,17 +101,13 @@ impl Peers {
     }
 
     /// Applies a report of membership, and returns the nodes that came back.
-    pub fn update_membership(
-        &mut self,
-        down: &BTreeSet<NodeId>,
-        unix_microseconds: u64,
-    ) -> Vec<NodeId> {
+    pub fn update_membership(&mut self, down: &BTreeSet<NodeId>) -> Vec<NodeId> {
         let mut returned_nodes = Vec::new();
         for node in self.neighbors.clone() {
             match (self.is_down(node), down.contains(&node)) {
                 (false, true) => {
                     self.states.down.insert(node);
-                    self.states.outage_starts.insert(node, unix_microseconds);
+                    self.states.once_down.insert(node);
                     self.remove_suspicion(node);
                 }
                 (true, false) => {
@@ -140,17 +136,7 @@ impl Peers {
     pub fn set_stall_start(&mut self, node: NodeId, start_time: Option<u64>) {
         self.states.stall_starts.remove(&node);
         self.states.stall_starts.extend(start_time.map(|time| (node, time)));
-        if let Some(time) = start_time {
-            self.states.first_stall_starts.entry(node).or_insert(time);
-        }
         self.is_changed = true;
-    }
-
-    /// Forgets the stalls whose commits are readable. The readable frontier must be stable.
-    pub fn forget_ended_stalls(&mut self) {
-        let NodeStates { first_stall_starts, stall_starts, returning, .. } = &mut self.states;
-        first_stall_starts
-            .retain(|&node, _| stall_starts.contains_key(&node) || returning.contains(node));
     }
 
     pub fn suspect_node(&mut self, node: NodeId, probe_time: Duration) {

@@ -23,7 +23,6 @@ use super::frontier::{Entry, Frontier};
 use super::held_ranges::HeldRanges;
 
 use super::retained::Choice;
-use super::view::DETECTION_DELAY_MICROSECONDS;
 use super::{Checkpoint, ClientTable, Lane, Message};
 use crate::log::LogEntry;
 
@@ -120,6 +119,8 @@ pub(super) struct Recovery {
     /// What must be visible here before the node is ready. A recovering node must also hold it.
     target: VersionVector,
     has_new_recovery: bool,
+    /// Whether this boot has found its disk to be old or empty, in a cluster that had data.
+    pub has_lost_disk: bool,
     /// Whether neither this disk nor any peer had data at the start.
     pub is_new_cluster: bool,
 }
@@ -174,6 +175,7 @@ impl Recovery {
             awaited_publication: None,
             target: target.collect(),
             has_new_recovery: false,
+            has_lost_disk: false,
             is_new_cluster: false,
         }
     }
@@ -240,6 +242,7 @@ impl Recovery {
             tracing::warn!(
                 "the data directory lacks commits that this node has stored; recovering"
             );
+            self.has_lost_disk = true;
             self.start_recovery(frontier);
         }
         for (origin, entry) in frontier.iter().filter(|(origin, _)| is_of_earlier_boot(*origin)) {
@@ -300,15 +303,26 @@ impl Recovery {
     }
 
     /// Returns the wall-clock time since which forgotten commits have waited for `frontier`, if they are
-    /// overdue. Their mirror reports a stall too, but it may be in another region.
-    pub fn detect_stall(&mut self, context: &mut Context, frontier: &Frontier) -> Option<u64> {
-        if frontier.covers(&self.forgotten) {
+    /// overdue. Their mirror reports a stall too, but it may be in another region. After the loss of a
+    /// disk, each member that has not answered this boot may be the only mirror of further commits.
+    pub fn detect_stall(
+        &mut self,
+        context: &mut Context,
+        frontier: &Frontier,
+        has_unanswered_nodes: bool,
+    ) -> Option<u64> {
+        if frontier.covers(&self.forgotten) && !(self.has_lost_disk && has_unanswered_nodes) {
             self.awaited_publication = None;
             return None;
         }
-        let start_time = context.unix_microseconds.saturating_sub(DETECTION_DELAY_MICROSECONDS);
-        let &mut (deadline, start_time) =
-            self.awaited_publication.get_or_insert((context.now + PUBLICATION_TIMEOUT, start_time));
+        let is_of_earlier_boot = |&(origin, _): &(OriginId, &Entry)| {
+            origin.get_node() == context.node && !context.is_open_origin(origin)
+        };
+        let timestamps =
+            frontier.iter().filter(is_of_earlier_boot).map(|(_, entry)| entry.timestamp.0);
+        let &mut (deadline, start_time) = self.awaited_publication.get_or_insert_with(|| {
+            (context.now + PUBLICATION_TIMEOUT, timestamps.max().unwrap_or(0))
+        });
         context.is_due(deadline).then_some(start_time)
     }
 
@@ -325,6 +339,7 @@ impl Recovery {
             let has_data = !self.target.is_empty() || progress.frontier.iter().next().is_some();
             self.is_new_cluster = !self.is_established && !has_data;
             let is_intact = self.is_established || !has_data;
+            self.has_lost_disk |= !is_intact;
             self.start_catching_up(
                 progress.frontier,
                 is_intact.then_some(context.now + PUBLICATION_TIMEOUT),

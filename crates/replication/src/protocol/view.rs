@@ -23,7 +23,7 @@ use crate::{LayoutState, NodeState, ReadPlan};
 /// A cut may omit known commits for this long without a notice: that is ordinary staleness.
 const NOTICE_DELAY_MICROSECONDS: u64 = 2_000_000;
 
-/// Membership reports an outage at most this long after it began.
+/// A notice names a node at most this long after the first of its writes that the cut lacks.
 pub(super) const DETECTION_DELAY_MICROSECONDS: u64 = 15_000_000;
 
 /// Queries avoid a whole region while more than one in this many of its nodes have a backlog. A scan
@@ -57,8 +57,13 @@ pub struct View {
     readable: (Cut, Snapshot),
     pub(super) newest: Snapshot,
     universal_vector: VersionVector,
-    /// The nodes with commits that have been readable and are not now. Those may be of any age.
-    regressed_nodes: NodeSet,
+    /// The nodes with commits that have been readable and are not now, and those that have not
+    /// reported to this boot. Their missing commits may be of any age.
+    pub(super) regressed_nodes: NodeSet,
+    /// The wall-clock time before which the readable frontier has had the writes of each node.
+    pub(super) completeness_times: BTreeMap<NodeId, u64>,
+    /// Whether the replicas hold the commits that the logs of the other nodes had at this boot.
+    pub(super) has_peer_commits: bool,
     seals: Seals,
     bases: Arc<Bases>,
     /// This node's commits that some partition holds on fewer than two replicas.
@@ -87,6 +92,8 @@ impl View {
             node: context.node,
             topology: context.topology.clone(),
             is_recovered,
+            completeness_times: BTreeMap::new(),
+            has_peer_commits: false,
             unreplicated_commit_count: 0,
             unverified_disk: None,
             is_serving: context.topology.query_layout.get_node(context.node).is_some(),
@@ -114,6 +121,11 @@ impl View {
     /// Returns whether the node has compared its disk with its peers and may choose cuts.
     pub fn is_ready(&self) -> bool {
         self.is_recovered && self.is_serving
+    }
+
+    /// Returns whether the node is ready, and another node may now be stopped or lose its disk.
+    pub fn has_restored_redundancy(&self) -> bool {
+        self.is_ready() && self.has_peer_commits
     }
 
     pub(super) fn is_recovered(&self) -> bool {
@@ -162,8 +174,7 @@ impl View {
     /// Returns whether `node` is up, and has finished reconciling after its last outage.
     pub fn is_reconciled(&self, node: NodeId) -> bool {
         self.states.is_up(node)
-            && !(self.states.returning.contains(node)
-                && self.states.outage_starts.contains_key(&node))
+            && !(self.states.returning.contains(node) && self.states.once_down.contains(node))
     }
 
     /// Returns the bases with which cuts travel.
@@ -345,8 +356,7 @@ impl View {
 
     /// Maps each node whose writes a query may lack to the time before which it has them.
     pub(crate) fn list_completeness_times(&self, unix_microseconds: u64) -> BTreeMap<NodeId, u64> {
-        let mut nodes = self.list_late_nodes(unix_microseconds);
-        nodes.unite(&self.states.down);
+        let nodes = self.collect_incomplete_nodes(unix_microseconds);
         self.topology
             .list_nodes()
             .filter(|&node| nodes.contains(node))
@@ -354,7 +364,17 @@ impl View {
             .collect()
     }
 
-    /// Returns the nodes that are stalled or returning, or whose commits the readable cut omits.
+    /// Returns the nodes whose overdue writes a query may lack.
+    pub(super) fn collect_incomplete_nodes(&self, unix_microseconds: u64) -> NodeSet {
+        if !self.is_recovered || self.freeze_time.is_some() {
+            return self.topology.list_nodes().collect();
+        }
+        let mut nodes = self.list_late_nodes(unix_microseconds);
+        nodes.unite(&self.states.down);
+        nodes
+    }
+
+    /// Returns the nodes that are stalled, silent or returning, or whose commits the readable cut omits.
     fn list_late_nodes(&self, unix_microseconds: u64) -> NodeSet {
         let (cut, snapshot) = &self.readable;
         let is_overdue = |time: u64| unix_microseconds.abs_diff(time) > NOTICE_DELAY_MICROSECONDS;
@@ -364,6 +384,7 @@ impl View {
             stalled_nodes.filter(|&node| !self.states.removed.contains(node)).collect();
         self.topology.recently_removed_nodes.iter().for_each(|&node| late_nodes.insert(node));
         late_nodes.unite(&self.states.returning);
+        late_nodes.unite(&self.states.silent);
         late_nodes.unite(&self.regressed_nodes);
         // After a pause, a query may run before the state machine does.
         if unix_microseconds.saturating_sub(self.build_time) > PAUSE_THRESHOLD.as_micros() as u64 {
@@ -390,6 +411,7 @@ impl View {
         let mut regions = BTreeMap::<_, Vec<&NodeDescriptor>>::new();
         for node in self.topology.state.members.values().map(|member| &member.descriptor) {
             if self.states.down.contains(node.id)
+                || self.states.silent.contains(node.id)
                 || self.topology.recently_removed_nodes.contains(&node.id)
             {
                 regions.entry((&node.region, "unreachable")).or_default().push(node);
@@ -413,17 +435,14 @@ impl View {
 
     /// Returns a time before which the readable frontier has the writes of `node`.
     fn find_completeness_time(&self, node: NodeId) -> u64 {
-        let snapshot = &self.readable.1;
-        let last_commit_time = snapshot.frontier.find_last_timestamp(node).0;
-        let outage_start = self.states.outage_starts.get(&node).copied();
-        let last_contact_time = outage_start.into_iter().chain(snapshot.superseded_time).min();
-        let time = last_commit_time
-            .max(last_contact_time.unwrap_or(0).saturating_sub(DETECTION_DELAY_MICROSECONDS));
-        match (self.states.first_stall_starts.get(&node), last_contact_time) {
-            (Some(&stall_start), Some(_)) => stall_start.min(time),
-            (Some(&stall_start), None) => stall_start,
-            (None, _) => time,
-        }
+        let known_time = self.completeness_times.get(&node).copied();
+        known_time.filter(|_| !self.regressed_nodes.contains(node)).unwrap_or_else(|| {
+            // A commit of another origin of the node can precede the last one and be published later.
+            let last_commit_time = self.readable.1.frontier.find_last_timestamp(node).0;
+            let stall_start = self.states.stall_starts.get(&node).copied().unwrap_or(u64::MAX);
+            let time = last_commit_time.min(stall_start).min(self.build_time);
+            time.saturating_sub(DETECTION_DELAY_MICROSECONDS).min(known_time.unwrap_or(u64::MAX))
+        })
     }
 }
 

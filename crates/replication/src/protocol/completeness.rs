@@ -1,0 +1,117 @@
+//! The time up to which the readable frontier is known to hold the commits of each node.
+//!
+//! Gossip carries *report rounds*, which each node joins. A node's report travels with its frontier
+//! and its stall, so it shows that the node has no other overdue commits. A node that misses the rounds
+//! is *silent*, whatever its heartbeats say. Rounds pause while the cluster is idle and has no fault.
+//!
+//! The *completeness time* of a node follows the clock for as long as no notice names it. It then
+//! stands still, so it precedes each missing write, whichever faults follow one another.
+
+use std::cmp::Ordering;
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use rumordb_types::NodeId;
+use serde::{Deserialize, Serialize};
+
+use super::context::Context;
+use super::node_set::NodeSet;
+use super::view::DETECTION_DELAY_MICROSECONDS;
+use crate::MemberRole;
+
+pub(super) const REPORT_INTERVAL: Duration = Duration::from_millis(2500);
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// The newest round, and the nodes that are known to have joined it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct ReportRound {
+    pub number: u64,
+    pub nodes: NodeSet,
+}
+
+impl ReportRound {
+    /// Returns whether anything has changed.
+    pub fn merge(&mut self, other: &Self) -> bool {
+        let previous = self.clone();
+        match other.number.cmp(&self.number) {
+            Ordering::Less => {}
+            Ordering::Equal => self.nodes.unite(&other.nodes),
+            Ordering::Greater => self.clone_from(other),
+        }
+        *self != previous
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Completeness {
+    /// The round whose reports have been recorded.
+    round: ReportRound,
+    /// The nodes that have reported to this boot.
+    reported_nodes: NodeSet,
+    /// When each node that `round` lacks becomes silent.
+    expiry_times: BTreeMap<NodeId, Duration>,
+    /// The earliest time at which a node can become silent.
+    check_time: Duration,
+    /// By the wall clock. A node has none until it has reported to this boot.
+    times: BTreeMap<NodeId, u64>,
+}
+
+impl Completeness {
+    /// Records the reports of `round`, and returns the nodes that are no longer silent.
+    pub fn record_reports(&mut self, context: &mut Context, round: &ReportRound) -> Vec<NodeId> {
+        if self.round == *round && !context.is_due(self.check_time) {
+            return Vec::new();
+        }
+        self.round.clone_from(round);
+        let (mut silent, mut resumed_nodes) = (NodeSet::default(), Vec::new());
+        self.check_time = context.now + SILENCE_TIMEOUT;
+        for node in context.topology.list_nodes() {
+            if round.nodes.contains(node) {
+                context.peers.is_changed |= !self.reported_nodes.contains(node);
+                self.reported_nodes.insert(node);
+                self.expiry_times.remove(&node);
+                resumed_nodes.extend(context.peers.states.silent.contains(node).then_some(node));
+                continue;
+            }
+            match *self.expiry_times.entry(node).or_insert(context.now + SILENCE_TIMEOUT) {
+                time if time <= context.now => silent.insert(node),
+                time => self.check_time = self.check_time.min(time),
+            }
+        }
+        context.is_due(self.check_time);
+        context.peers.is_changed |= context.peers.states.silent != silent;
+        context.peers.states.silent = silent;
+        resumed_nodes
+    }
+
+    /// Returns the nodes that have not reported to this boot.
+    pub fn collect_unreported_nodes(&self, context: &Context) -> NodeSet {
+        let is_unreported =
+            |node: &NodeId| !self.reported_nodes.contains(*node) && !is_joining(context, *node);
+        context.topology.list_nodes().filter(is_unreported).collect()
+    }
+
+    /// Advances the completeness times of all nodes but `late_nodes`, and returns all times.
+    pub fn advance_times(
+        &mut self,
+        context: &Context,
+        late_nodes: &NodeSet,
+        is_new_cluster: bool,
+    ) -> BTreeMap<NodeId, u64> {
+        let time = context.unix_microseconds.saturating_sub(DETECTION_DELAY_MICROSECONDS);
+        for node in context.topology.list_nodes() {
+            if self.reported_nodes.contains(node) && !late_nodes.contains(node) {
+                self.times.insert(node, time);
+            } else if is_new_cluster || is_joining(context, node) {
+                self.times.entry(node).or_insert(time);
+            }
+        }
+        self.times.clone()
+    }
+}
+
+/// Returns whether `node` has yet to take its first write.
+fn is_joining(context: &Context, node: NodeId) -> bool {
+    context.topology.query_layout.get_node(node).is_none()
+        && context.topology.state.get_role(node) == Some(MemberRole::Active)
+}
