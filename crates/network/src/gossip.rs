@@ -79,7 +79,12 @@ fn handle_datagram(state: &NetworkState, bytes: &[u8], source: SocketAddr) -> Ou
         return Vec::new();
     };
     let peer = state.open_peer(sender);
-    peer.address.lock().get_or_insert(source);
+    if state.get_member(sender).is_ok() {
+        peer.address.lock().get_or_insert(source);
+    } else {
+        // The disk of a removed node may have moved to another machine.
+        *peer.address.lock() = Some(source);
+    }
     *peer.protocol_version.lock() = Some(PROTOCOL_VERSION);
     state.update_membership(|membership| membership.handle_packet(sender, packet))
 }

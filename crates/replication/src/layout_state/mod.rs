@@ -130,6 +130,11 @@ impl LayoutState {
         self.get_role(node) >= Some(MemberRole::Drained)
     }
 
+    /// Returns whether `node` was removed as dead.
+    pub(crate) fn is_dead(&self, node: NodeId) -> bool {
+        self.get_role(node) == Some(MemberRole::Dead)
+    }
+
     /// Returns whether every request has been carried out.
     pub fn is_settled(&self) -> bool {
         self.phase == LayoutPhase::Stable
@@ -142,7 +147,7 @@ impl LayoutState {
     /// the next layout, and those that the layout of an old disk still has.
     pub fn list_recently_removed_nodes(&self) -> impl Iterator<Item = NodeId> {
         self.members.keys().copied().filter(|&node| self.is_removed(node)).filter(|node| {
-            (self.get_role(*node) == Some(MemberRole::Dead) && self.previous_nodes.contains(node))
+            (self.is_dead(*node) && self.previous_nodes.contains(node))
                 || self.list_layouts().any(|layout| layout.get_node(*node).is_some())
         })
     }

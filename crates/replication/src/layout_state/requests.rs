@@ -18,10 +18,12 @@ pub enum LayoutRequest {
 
 impl LayoutState {
     /// Returns the state after `request`, at a node to which those with `is_down` are unreachable.
+    /// The replicas of those with `is_incomplete` lack published commits.
     pub fn apply_request(
         mut self,
         request: LayoutRequest,
         is_down: impl Fn(NodeId) -> bool,
+        is_incomplete: impl Fn(NodeId) -> bool,
     ) -> SqlResult<Self> {
         match request {
             LayoutRequest::AddNodes(nodes) => {
@@ -30,7 +32,9 @@ impl LayoutState {
             LayoutRequest::DrainNodes(names) => {
                 names.iter().try_for_each(|name| self.drain_node(name))?
             }
-            LayoutRequest::RemoveDeadNodes(names) => self.remove_dead_nodes(&names, is_down)?,
+            LayoutRequest::RemoveDeadNodes(names) => {
+                self.remove_dead_nodes(&names, is_down, is_incomplete)?
+            }
         }
         Ok(self)
     }
@@ -74,6 +78,7 @@ impl LayoutState {
         &mut self,
         names: &[String],
         is_down: impl Fn(NodeId) -> bool,
+        is_incomplete: impl Fn(NodeId) -> bool,
     ) -> SqlResult<()> {
         let live_nodes = || self.current.nodes.iter().filter(|node| !self.is_removed(node.id));
         let up_count = live_nodes().filter(|node| !is_down(node.id)).count();
@@ -86,12 +91,16 @@ impl LayoutState {
                 return Err(build_refusal(name, "it is up").with_hint("Drain it instead."));
             }
             self.raise_role(node, MemberRole::Dead);
-            let is_lost = |replicas: &[NodeId]| replicas.iter().all(|&node| self.is_removed(node));
+            let is_unusable = |&other: &NodeId| self.is_removed(other) || is_incomplete(other);
+            let is_lost = |replicas: &[NodeId]| replicas.iter().all(is_unusable);
             let mut partitions = self.get_read_layout().list_node_partitions(node);
             let cause = if 2 * up_count <= node_count {
                 format!("only {up_count} of {node_count} nodes are reachable, which is no majority")
             } else if let Some(lost) = partitions.find(|partition| is_lost(&partition.replicas)) {
-                format!("it has the last replica of partition {}", lost.id)
+                format!(
+                    "it has the last replica of partition {} that may have all its rows",
+                    lost.id
+                )
             } else {
                 continue;
             };

@@ -256,7 +256,10 @@ impl Puller {
         if let Some(Pull { id, source, start_time, ref mut question_time, deadline, .. }) =
             self.in_flight
         {
-            if context.can_fetch_from(source, self.lane) && !context.is_due(deadline) {
+            // No failure detector watches a dead node that hands over its replicas.
+            let is_reachable =
+                context.can_fetch_from(source, self.lane) || context.topology.state.is_dead(source);
+            if is_reachable && !context.is_due(deadline) {
                 return context.watch_transfer(source, id, start_time, question_time);
             }
             context.suspect_node(source);
@@ -379,7 +382,11 @@ impl Puller {
             up_to.iter().flat_map(VersionVector::iter).any(|(origin, sequence)| {
                 Lane::of_origin(origin) == Lane::Bulk && after.get_sequence(origin) < sequence
             });
-        let link_share = context.compute_link_share(source).filter(|_| self.lane == Lane::Bulk);
+        // The bulk lane and a paced reply use calls, which a member cannot make to a dead node.
+        let transport_lane =
+            if context.topology.state.is_dead(source) { Lane::Live } else { self.lane };
+        let link_share =
+            context.compute_link_share(source).filter(|_| transport_lane == Lane::Bulk);
         let request = PullRequest {
             id,
             partition: self.partition,
@@ -402,7 +409,7 @@ impl Puller {
             has_bulk_commits,
             reservation,
         });
-        context.send_message(source, self.lane.get_pull_class(), Message::Pull(request));
+        context.send_message(source, transport_lane.get_pull_class(), Message::Pull(request));
     }
 
     fn release_link(&mut self, context: &mut Context) {

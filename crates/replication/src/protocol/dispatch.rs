@@ -115,6 +115,7 @@ impl Protocol {
 
     pub(super) fn handle_message(&mut self, sender: NodeId, message: Message) {
         (self.handle_import_message(sender, message))
+            .and_then(|message| self.handle_replica_import_message(sender, message))
             .and_then(|message| self.handle_layout_message(sender, message))
             .and_then(|message| self.handle_proxied_message(sender, message))
             .and_then(|message| self.handle_seal_message(sender, message))
@@ -257,7 +258,11 @@ impl Protocol {
     }
 
     /// Handles a message about deltas, or returns it.
-    fn handle_delta_message(&mut self, sender: NodeId, message: Message) -> Option<Message> {
+    pub(super) fn handle_delta_message(
+        &mut self,
+        sender: NodeId,
+        message: Message,
+    ) -> Option<Message> {
         let Self { context, replicas, .. } = self;
         let is_local = |set| context.topology.is_member(set, context.node);
         match message {

@@ -5,7 +5,7 @@
 //! whole frontiers are merged, so each stays causally closed.
 //!
 //! A sealed entry ends its origin (`sealing`). It replaces every entry without a seal, also a higher
-//! one, and satisfies all dependencies on the origin.
+//! one, and satisfies all dependencies on the origin. Only a seal with a higher revision raises it.
 
 use std::cmp::Ordering;
 use std::collections::BTreeMap;
@@ -25,12 +25,37 @@ pub(crate) struct Entry {
     pub lagging: Arc<NodeSet>,
     /// Whether the commits after `sequence` are void.
     pub is_sealed: bool,
+    /// It is 0 unless the seal was raised, because a dead node has returned with void commits.
+    pub seal_revision: u32,
 }
 
 impl Entry {
     /// Returns the key by which the greater entry wins a merge. Of two seals the lower one wins.
-    fn get_rank(&self) -> (bool, u64) {
-        (self.is_sealed, if self.is_sealed { u64::MAX - self.sequence } else { self.sequence })
+    fn get_rank(&self) -> (bool, u32, u64) {
+        let sequence_rank = if self.is_sealed { u64::MAX - self.sequence } else { self.sequence };
+        (self.is_sealed, self.seal_revision, sequence_rank)
+    }
+
+    /// Returns the entry that replaces this one and publishes the commits up to the higher `sequence`.
+    /// The revision of a seal grows by their number, so that of concurrent raises the highest wins.
+    pub(crate) fn build_successor(
+        &self,
+        sequence: u64,
+        timestamp: HybridTimestamp,
+        lagging: NodeSet,
+    ) -> Self {
+        let increase = u32::try_from(sequence - self.sequence).unwrap_or(u32::MAX);
+        Self {
+            sequence,
+            timestamp: timestamp.max(self.timestamp),
+            lagging: Arc::new(lagging),
+            is_sealed: self.is_sealed,
+            seal_revision: if self.is_sealed {
+                self.seal_revision.saturating_add(increase)
+            } else {
+                0
+            },
+        }
     }
 
     /// The higher rank wins. On a tie, a node lags only if both entries say so.
@@ -227,10 +252,11 @@ fn intersect_lagging(entry: &mut Entry, other: &Entry) -> bool {
 }
 
 /// The distinct lagging sets, and the entries with an index into them. The index of a sealed entry
-/// is raised by [`SEALED_FLAG`]. A timestamp is the difference from that of the previous entry.
-type EncodedFrontier = (Vec<Arc<NodeSet>>, Vec<(OriginId, u64, i64, usize)>);
+/// is raised by [`SEALED_FLAG`], and has the seal's revision in its upper 32 bits. A timestamp is the
+/// difference from that of the previous entry.
+type EncodedFrontier = (Vec<Arc<NodeSet>>, Vec<(OriginId, u64, i64, u64)>);
 
-const SEALED_FLAG: usize = 1 << 31;
+const SEALED_FLAG: u64 = 1 << 31;
 
 impl Serialize for Frontier {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
@@ -244,9 +270,10 @@ impl Serialize for Frontier {
                 });
             }
             let flag = if entry.is_sealed { SEALED_FLAG } else { 0 };
+            let revision = u64::from(entry.seal_revision) << 32;
             let difference = entry.timestamp.0.wrapping_sub(timestamp) as i64;
             timestamp = entry.timestamp.0;
-            entries.push((origin, entry.sequence, difference, index | flag));
+            entries.push((origin, entry.sequence, difference, index as u64 | flag | revision));
         }
         (sets, entries).serialize(serializer)
     }
@@ -256,10 +283,11 @@ impl<'de> Deserialize<'de> for Frontier {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         let (sets, entries) = EncodedFrontier::deserialize(deserializer)?;
         let mut timestamp = HybridTimestamp::default();
-        let decode_entry = |(origin, sequence, difference, index): (_, _, _, usize)| {
+        let decode_entry = |(origin, sequence, difference, index): (_, _, _, u64)| {
             timestamp.0 = timestamp.0.wrapping_add_signed(difference);
-            let lagging = sets.get(index & !SEALED_FLAG)?.clone();
-            Some((origin, Entry { sequence, timestamp, lagging, is_sealed: index >= SEALED_FLAG }))
+            let lagging = sets.get((index % SEALED_FLAG) as usize)?.clone();
+            let (is_sealed, seal_revision) = (index & SEALED_FLAG != 0, (index >> 32) as u32);
+            Some((origin, Entry { sequence, timestamp, lagging, is_sealed, seal_revision }))
         };
         let entries = entries.into_iter().map(decode_entry).collect::<Option<_>>();
         entries.ok_or_else(|| serde::de::Error::custom("a set index is out of range"))
@@ -275,9 +303,10 @@ pub(super) mod tests {
 
     pub fn generate_frontier() -> impl Strategy<Value = Frontier> {
         let lagging = prop::collection::vec(prop::sample::select(&[0, 1, 63, 64, 200]), 0..4);
-        let fields = (1..4u64, 0..3u64, lagging, any::<bool>());
-        let entry = fields.prop_map(|(sequence, timestamp, lagging, is_sealed)| Entry {
-            is_sealed,
+        let fields = (1..4u64, 0..3u64, lagging, prop::option::of(0..2u32));
+        let entry = fields.prop_map(|(sequence, timestamp, lagging, seal_revision)| Entry {
+            is_sealed: seal_revision.is_some(),
+            seal_revision: seal_revision.unwrap_or(0),
             sequence,
             timestamp: HybridTimestamp(timestamp),
             lagging: Arc::new(lagging.into_iter().map(NodeId).collect()),

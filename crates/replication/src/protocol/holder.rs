@@ -5,7 +5,6 @@
 //! answers that it pushes. Pushing and publishing are idempotent, so several holders may do both.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::time::Duration;
 
 use rumordb_types::{CommitId, NodeId, OriginId};
@@ -210,7 +209,8 @@ impl Holder {
         let missing_dependency = self.held.find_missing_dependency(frontier);
         let published = frontier.get_sequence(self.origin);
         let end = self.held.find_contiguous_end(published);
-        let is_new = !frontier.covers_commit(CommitId { origin: self.origin, sequence: end });
+        let is_new = !frontier.covers_commit(CommitId { origin: self.origin, sequence: end })
+            || context.topology.state.is_dead(self.origin.get_node());
         let pusher = self.pusher.as_ref().filter(|_| is_new && end > published)?;
         let mut sequence = end.min(pusher.find_pushed_sequence(context, published)?);
         if let Some((last_sequence, dependency)) = missing_dependency
@@ -219,11 +219,13 @@ impl Holder {
             sequence = last_sequence;
             ask_for_dependency(context, &mut self.awaited_dependency, dependency);
         }
-        (sequence > published).then(|| Entry {
-            sequence,
-            timestamp: self.held.timestamp,
-            lagging: Arc::new(pusher.collect_lagging_nodes(sequence)),
-            is_sealed: false,
+        (sequence > published).then(|| {
+            let entry = frontier.get_entry(self.origin).cloned().unwrap_or_default();
+            entry.build_successor(
+                sequence,
+                self.held.timestamp,
+                pusher.collect_lagging_nodes(sequence),
+            )
         })
     }
 }

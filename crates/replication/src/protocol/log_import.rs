@@ -5,8 +5,8 @@
 //! stores them as a mirror does, and then pushes and publishes them (`holder`).
 //!
 //! The commits keep their ids, so each applies exactly once, however often either node restarts. An
-//! origin is not sealed while its next commit is offered. If it was sealed before, the seal stays:
-//! the void commits still reach all replicas, which list their rows as conflicts.
+//! origin is not sealed while its next commit is offered. If the origin of a dead node was sealed
+//! before, their publication raises the seal. The released commits come from `replica_import`.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -19,7 +19,6 @@ use serde::{Deserialize, Serialize};
 use super::context::Context;
 use super::holder::Holder;
 use super::{Lane, Message, Protocol};
-use crate::MemberRole;
 use crate::batch::Batch;
 use crate::worker::Job;
 
@@ -67,7 +66,10 @@ pub(super) struct LogExporter {
     /// The range whose first batches are being read or sent.
     transfer: Option<LogRange>,
     offer_time: Duration,
-    has_reported_completion: bool,
+    /// When this node last started to send batches.
+    pub transfer_time: Option<Duration>,
+    /// Whether the replicas of the members have all commits of the log.
+    pub is_complete: bool,
 }
 
 impl LogOffers {
@@ -95,13 +97,11 @@ impl LogExporter {
             let held = holder.held.list_ranges().into_iter().filter(|&(_, to)| to > start);
             ranges.extend(held.map(|(from, to)| LogRange { origin, from, to }));
         }
-        if ranges.is_empty() {
-            if self.unreadable.is_empty()
-                && !std::mem::replace(&mut self.has_reported_completion, true)
-            {
-                tracing::info!("this node is removed, and the cluster has all commits of its log");
-            }
-        } else if let Some(importer) = self.choose_importer(context) {
+        self.transfer_time.get_or_insert(context.now);
+        self.is_complete = ranges.is_empty() && self.unreadable.is_empty();
+        if !ranges.is_empty()
+            && let Some(importer) = self.choose_importer(context)
+        {
             context.send_control_message(importer, Message::LogOffer(ranges));
         }
     }
@@ -138,6 +138,7 @@ impl LogExporter {
         *deadline = context.now + IMPORTER_TIMEOUT * (1 + self.timeout_count as u32);
         self.transfer = next;
         if let Some(range) = next {
+            self.transfer_time = Some(context.now);
             context.run_job(Lane::Bulk, Job::ReadBatches { range, weight_limit: TRANSFER_WEIGHT });
         }
     }
@@ -165,10 +166,7 @@ impl Protocol {
         sender: NodeId,
         message: Message,
     ) -> Option<Message> {
-        let can_import = || {
-            self.context.topology.state.get_role(sender) == Some(MemberRole::Dead)
-                && self.view.is_ready()
-        };
+        let can_import = || self.context.topology.state.is_dead(sender) && self.view.is_ready();
         match message {
             Message::LogOffer(ref ranges) if can_import() => {
                 self.answer_offer(sender, ranges);
@@ -206,10 +204,11 @@ impl Protocol {
             true => to,
             false => holder.map_or(start, |holder| holder.held.find_contiguous_end(start)),
         };
-        // Void commits are never published, so only the replies to the pushes confirm them.
+        // The void commits of a member are never published, so only the replies to pushes confirm them.
         let pusher = holder.and_then(|holder| holder.pusher.as_ref());
         let is_listed_as_conflicts =
             self.view.get_seals().is_void(CommitId { origin, sequence: to })
+                && !self.context.topology.state.is_dead(origin.get_node())
                 && pusher.is_some_and(|pusher| pusher.collect_lagging_nodes(to).is_empty());
         ImportProgress {
             missing: LogRange { from: held_end.min(to), ..range },

@@ -14,6 +14,7 @@ use super::completeness::ReportRound;
 use super::frontier::Frontier;
 use super::layout_change::{Handover, LayoutProgress};
 use super::log_import::{ImportProgress, LogRange};
+use super::replica_import::{OfferedReplica, StoredCut};
 use super::retirement::CompactGossip;
 use super::sealing::Inventory;
 use super::{Lane, ScrubRequest, ScrubResult, SetId};
@@ -144,6 +145,12 @@ pub enum Message {
     LogOfferReply(Vec<ImportProgress>),
     /// The first offered batches that the receiver lacks.
     OfferedBatches(Vec<Arc<Batch>>),
+    /// The sender was removed as dead, and the receiver may pull from these replicas.
+    ReplicaOffer(Vec<OfferedReplica>),
+    /// The vectors of the sender's replicas, and that of its frontier.
+    ReplicaOfferReply { vectors: BTreeMap<PartitionId, VersionVector>, published: VersionVector },
+    /// Asks a member to publish the commits that the replicas of dead nodes have supplied.
+    StoredCut(StoredCut),
 
     /// An encoded message from `source` to `target`. Any other receiver passes it on.
     Proxied { source: NodeId, target: NodeId, encoding: Bytes },
@@ -174,6 +181,11 @@ impl Message {
                 | Self::LogOffer(_)
                 | Self::LogOfferReply(_)
                 | Self::OfferedBatches(_)
+                | Self::ReplicaOffer(_)
+                | Self::ReplicaOfferReply { .. }
+                | Self::StoredCut(_)
+                | Self::Pull(_)
+                | Self::PullReply { .. }
         )
     }
 

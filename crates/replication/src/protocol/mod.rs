@@ -16,8 +16,8 @@
 //! 6. `scrub` replaces a replica whose files are damaged.
 //! 7. `retirement` and `bases` remove its origin from messages, once that is closed.
 //!
-//! `layout_change` moves replicas when nodes are added or removed, and `log_import` recovers the
-//! commits of a node that returns after its removal.
+//! `layout_change` moves replicas when nodes are added or removed, and `log_import` and
+//! `replica_import` recover the commits of a node that returns after its removal.
 
 mod anti_entropy;
 mod bases;
@@ -51,6 +51,7 @@ mod rate_limiter;
 mod recovery;
 mod relay;
 mod release;
+mod replica_import;
 mod replicas;
 mod retained;
 mod retirement;
@@ -97,6 +98,7 @@ use self::push_routes::Router;
 pub use self::recovery::RecoveredState;
 use self::recovery::{Progress, Recovery};
 use self::relay::Relay;
+use self::replica_import::ReplicaExporter;
 use self::replicas::Replicas;
 use self::retirement::Retirement;
 use self::returns::Returns;
@@ -135,6 +137,7 @@ pub struct Protocol {
     disk_check: DiskCheck,
     log_exporter: LogExporter,
     log_offers: LogOffers,
+    replica_exporter: ReplicaExporter,
     retirement: Retirement,
     returns: Returns,
     completeness: Completeness,
@@ -205,6 +208,7 @@ impl Protocol {
             disk_check: DiskCheck::new(&context, last_timestamp),
             log_exporter: LogExporter::default(),
             log_offers: LogOffers::default(),
+            replica_exporter: ReplicaExporter::default(),
             retirement: Retirement::new(recovered.layers),
             returns,
             completeness: Completeness::default(),
@@ -380,6 +384,7 @@ impl Protocol {
         self.disk_check.advance_check(&mut self.context);
         self.advance_layout();
         self.log_exporter.advance_export(&mut self.context, &self.holders);
+        self.advance_replica_export();
         if self.checkpointer.release.advance_delays(&mut self.context) {
             self.release_held_commits();
         }

@@ -14,7 +14,7 @@ use super::context::Context;
 use super::frontier::Frontier;
 use super::node_set::NodeSet;
 
-const DURABLE_REPLICA_COUNT: usize = 2;
+pub(super) const DURABLE_REPLICA_COUNT: usize = 2;
 
 /// A delayed release waits between one and two of these intervals.
 const DELAY_INTERVAL: Duration = Duration::from_secs(15);

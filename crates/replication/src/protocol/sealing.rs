@@ -9,6 +9,8 @@
 //! outside every cut, so no query sees a part of one. Storage lists their rows as conflicts. Their
 //! DDL is void too, unless a replica has already discarded the rows that it drops.
 //!
+//! A node that was removed as dead may return with such commits. They then raise the seal (`log_import`).
+//!
 //! A commit that has been on two replicas of every partition is never declared void. If those are
 //! lost too, one partition is unavailable, which must not hide the data of the others.
 
@@ -192,6 +194,6 @@ impl InventoryRound {
             .iter()
             .filter(|(_, held)| held.replica_sequences.iter().any(|&(_, sequence)| sequence < end));
         let lagging = Arc::new(lagging.map(|(&node, _)| node).collect());
-        Some(Entry { sequence: end, timestamp: published.timestamp, lagging, is_sealed: true })
+        Some(Entry { sequence: end, lagging, is_sealed: true, ..published })
     }
 }

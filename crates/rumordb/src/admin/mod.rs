@@ -74,7 +74,7 @@ pub struct Location {
 
 #[derive(Args)]
 pub struct RemovalOptions {
-    /// The nodes are down for good. Writes that only their disks hold are lost
+    /// The nodes are down for good. Writes that only their disks hold are missing unless those return
     #[arg(long = "dead")]
     is_dead: bool,
     /// Return once the removal has started. Repeat the command without it to update the files

@@ -130,8 +130,10 @@ impl LocalCluster {
 
     /// Stops the nodes with `names`, which the cluster has removed, and takes them out of the files.
     pub async fn remove_nodes(&mut self, names: &[String]) -> Result<()> {
-        for node in self.nodes.extract_if(.., |node| names.contains(&node.name)) {
+        for node in Vec::from_iter(self.nodes.extract_if(.., |node| names.contains(&node.name))) {
             node.stop_process().await?;
+            // `heal` no longer reaches the node, which may return to hand over its writes.
+            write_private_file(&self.get_blocked_nodes_path(&node), "")?;
         }
         update_node_lists(&self.get_config_directory(), |config| config.mark_as_removed(names))?;
         self.write_manifest()

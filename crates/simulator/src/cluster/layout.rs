@@ -24,8 +24,11 @@ impl Cluster {
         let address = MemberAddress { host: String::new(), peer_port: 0, sql_port: 0 };
         let nodes = descriptors.into_iter().map(|descriptor| (descriptor, address.clone()));
         let request = LayoutRequest::AddNodes(nodes.collect());
-        self.configured_state =
-            self.configured_state.clone().apply_request(request.clone(), |_| false).unwrap();
+        self.configured_state = self
+            .configured_state
+            .clone()
+            .apply_request(request.clone(), |_| false, |_| false)
+            .unwrap();
         (ids, request)
     }
 

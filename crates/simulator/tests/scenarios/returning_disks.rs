@@ -86,7 +86,7 @@ fn a_dead_mirror_returns_the_commits_and_the_ddl_of_a_destroyed_node() {
 }
 
 #[test]
-fn void_commits_of_a_dead_node_become_conflicts_whole() {
+fn void_commits_of_a_dead_node_apply_when_it_returns() {
     let (mut cluster, mut history) = start_with_isolated_nodes(&[DEAD_NODE], 1);
     let void = history.execute_write(&mut cluster, DEAD_NODE, &Cut::default()).unwrap();
     history.execute_write(&mut cluster, DEAD_NODE, &void.token).unwrap();
@@ -94,7 +94,6 @@ fn void_commits_of_a_dead_node_become_conflicts_whole() {
     remove_as_dead(&mut cluster, &[DEAD_NODE]);
     cluster
         .run_until("the origin is sealed", 30 * SECOND, |cluster| cluster.seals.is_void(void.id));
-    let seals = cluster.seals.clone();
 
     cluster.remove_faults();
     cluster.run_for(10 * SECOND);
@@ -104,8 +103,8 @@ fn void_commits_of_a_dead_node_become_conflicts_whole() {
         let storage = &cluster.get_process(partition.replicas[0]).unwrap().storage;
         storage.read_conflicts(partition.id, &cut).unwrap().len() as i64
     });
-    assert_eq!(conflict_counts.sum::<i64>(), 2 * BASKET.0);
-    assert_eq!(*cluster.get_first_view().get_seals(), seals);
+    assert_eq!(conflict_counts.sum::<i64>(), 0);
+    assert!(cut.covers(&history.build_acknowledged_vector()));
 }
 
 #[test]

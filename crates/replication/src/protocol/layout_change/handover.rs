@@ -50,6 +50,11 @@ impl Handovers {
         self.handovers.is_empty()
     }
 
+    /// Iterates over the replicas and their vectors.
+    pub fn list_replicas(&self) -> impl Iterator<Item = (&Partition, &VersionVector)> {
+        self.handovers.iter().map(|(handover, _)| (&handover.partition, &handover.vector))
+    }
+
     /// Returns whether no handover can end in this layout. One to a dead node waits for the next.
     pub fn is_finished(&self, context: &Context) -> bool {
         let is_removed = |&node: &NodeId| context.peers.states.removed.contains(node);

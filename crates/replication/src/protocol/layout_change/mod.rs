@@ -122,7 +122,10 @@ impl Protocol {
 
     pub(super) fn handle_layout_request(&mut self, id: RequestId, request: LayoutRequest) {
         let state = LayoutState::clone(self.get_newest_state());
-        match state.apply_request(request, |node| self.context.peers.is_down(node)) {
+        let peers = &self.context.peers;
+        let is_incomplete =
+            |node| peers.states.recovering.contains(node) || peers.states.backlogged.contains(node);
+        match state.apply_request(request, |node| peers.is_down(node), is_incomplete) {
             Ok(changed) => {
                 self.update_state(|state| *state = changed);
                 self.layout_change.requests.push(id);
