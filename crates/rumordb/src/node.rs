@@ -29,7 +29,7 @@ use crate::data_directory::DataDirectory;
 use crate::growth_marker::GrowthMarker;
 use crate::monitoring::start_monitoring;
 use crate::peer_addresses::{
-    choose_listen_address, resolve_startup_addresses, update_peer_addresses,
+    choose_listen_address, resolve_startup_addresses, update_peer_addresses, wait_for_free_ports,
 };
 use crate::resident_memory::ResidentMemory;
 use crate::resources;
@@ -199,6 +199,9 @@ async fn start_services(
     let listen_address = choose_listen_address(config, &addresses)?;
     let sql_address = SocketAddr::new(listen_address, member.sql_port);
     let postgres_config = build_postgres_config(config, &keys, sql_address)?;
+
+    let ports = [member.peer_port, member.sql_port, member.http_port];
+    wait_for_free_ports(listen_address, ports).await;
 
     // Storage opens before the network, so that peers see a recovering log as a node that is down.
     let (file_system, clock) = (directory.get_file_system(), Arc::new(SystemClock));

@@ -1,7 +1,7 @@
 //! Resolves the hosts of the cluster's members, also of those that are added while a node runs.
 
 use std::collections::BTreeMap;
-use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
+use std::net::{IpAddr, SocketAddr, ToSocketAddrs, UdpSocket};
 use std::sync::Arc;
 use std::time::Duration;
 use std::{fs, io};
@@ -12,6 +12,7 @@ use futures::stream::{self, BoxStream};
 use rumordb_network::Network;
 use rumordb_replication::{LayoutState, MemberAddress};
 use rumordb_types::NodeId;
+use tokio::net::TcpSocket;
 use tokio::sync::watch;
 
 use crate::config::NodeConfig;
@@ -19,6 +20,9 @@ use crate::config::NodeConfig;
 const RETRY_INTERVAL: Duration = Duration::from_secs(5);
 /// A node whose DNS server is unreachable starts after this time, with the addresses that it has.
 const STARTUP_TIMEOUT: Duration = Duration::from_secs(2);
+/// Linux releases the lock of a killed process up to seconds before it closes the sockets.
+const PORT_RELEASE_TIMEOUT: Duration = Duration::from_secs(5);
+const PORT_POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// Each lookup blocks a thread.
 const MAX_CONCURRENT_LOOKUP_COUNT: usize = 16;
 /// The file in the data directory with the address to which the node's own host last resolved.
@@ -66,6 +70,25 @@ pub fn choose_listen_address(
         tracing::warn!(%error, "cannot write {}", path.display());
     }
     Ok(address)
+}
+
+/// Waits for at most [`PORT_RELEASE_TIMEOUT`] while a process, such as this node's previous one, has
+/// one of the TCP `ports`, or the first of them for UDP.
+pub async fn wait_for_free_ports(address: IpAddr, ports: [u16; 3]) {
+    let bind_tcp_port = |port| {
+        let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+        socket.set_reuseaddr(true)?;
+        socket.bind(SocketAddr::new(address, port))
+    };
+    let is_in_use = || {
+        let result = ports.into_iter().try_for_each(bind_tcp_port);
+        let result = result.and_then(|()| UdpSocket::bind((address, ports[0])));
+        result.is_err_and(|error| error.kind() == io::ErrorKind::AddrInUse)
+    };
+    let deadline = tokio::time::Instant::now() + PORT_RELEASE_TIMEOUT;
+    while is_in_use() && tokio::time::Instant::now() < deadline {
+        tokio::time::sleep(PORT_POLL_INTERVAL).await;
+    }
 }
 
 /// Gives `network` the address of each member of `states`, until replication stops. The `configured`

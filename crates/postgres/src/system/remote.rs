@@ -392,7 +392,10 @@ async fn call_node<T: DeserializeOwned>(
     let network = replication.get_network();
     let response =
         network.call_service(node, TrafficClass::Query, SERVICE, encode_message(request)).await?;
-    Ok(decode_message::<SqlResult<T>>(&response).flatten())
+    match decode_message::<SqlResult<T>>(&response).flatten() {
+        Err(error) if error.state == SqlState::ADMIN_SHUTDOWN => Err(NetworkError::NodeDown(node)),
+        result => Ok(result),
+    }
 }
 
 async fn answer_request(node: Weak<Node>, request: Bytes) -> SqlResult<Bytes> {

@@ -19,7 +19,9 @@ use rumordb_network::{Network, ServiceId, TrafficClass};
 use rumordb_types::NodeId;
 use tokio::time::Instant;
 
+use super::event_loop::{Input, InputSender};
 use crate::codec::{decode_value, encode_value};
+use crate::protocol::Event;
 
 /// The request has the id, the size and the rate of a transfer. The response follows its end.
 const TRANSFER_SERVICE: ServiceId = ServiceId(16);
@@ -30,12 +32,15 @@ const CLASS: TrafficClass = TrafficClass::Reconciliation;
 const QUEUE_DELAY: Duration = Duration::from_millis(25);
 const CHUNKS_PER_WINDOW: usize = 3;
 const MIN_CHUNK_SIZE: usize = 4 << 10;
-/// From this age on, the window of a transfer doubles every second, so that it ends before its pull
-/// times out even if queries saturate the link.
+/// Each chunk postpones the timeout of the pull, so a slow link must carry one in a few seconds.
+const MAX_CHUNK_SIZE: usize = 256 << 10;
+/// From this age on, the window of a transfer doubles every second, so that it ends
+/// even if queries saturate the link.
 const MAX_YIELD_TIME: Duration = Duration::from_secs(3);
 
 pub(super) struct PacedTransfers {
     network: Arc<Network>,
+    inputs: InputSender,
     /// The messages that this node is sending, by the id of their transfer.
     payloads: Mutex<HashMap<u64, Bytes>>,
     /// The shortest time in which each node has returned a chunk.
@@ -43,8 +48,13 @@ pub(super) struct PacedTransfers {
 }
 
 impl PacedTransfers {
-    pub fn new(network: Arc<Network>) -> Arc<Self> {
-        Arc::new(Self { network, payloads: Mutex::default(), round_trip_times: Mutex::default() })
+    pub fn new(network: Arc<Network>, inputs: InputSender) -> Arc<Self> {
+        Arc::new(Self {
+            network,
+            inputs,
+            payloads: Mutex::default(),
+            round_trip_times: Mutex::default(),
+        })
     }
 
     /// Makes the network pass each complete message to `receive_payload`.
@@ -69,8 +79,8 @@ impl PacedTransfers {
     }
 
     /// Returns once `node` has fetched `payload` at about `bytes_per_second`, or has failed to.
-    pub async fn send_payload(&self, node: NodeId, payload: Bytes, bytes_per_second: u64) {
-        let id: u64 = rand::random();
+    /// It is the reply to the pull `id`.
+    pub async fn send_payload(&self, node: NodeId, id: u64, payload: Bytes, bytes_per_second: u64) {
         let request = encode_value(&(id, payload.len(), bytes_per_second));
         self.payloads.lock().insert(id, payload);
         _ = self.network.call_service(node, CLASS, TRANSFER_SERVICE, request).await;
@@ -90,6 +100,7 @@ impl PacedTransfers {
             let (start_time, request) = (Instant::now(), encode_value(&(id, range)));
             let chunk =
                 self.network.call_service(sender, CLASS, CHUNK_SERVICE, request).await.ok()?;
+            _ = self.inputs.send(Input::Event(Event::PullProgress(id)));
             let mut round_trip_times = self.round_trip_times.lock();
             let shortest = round_trip_times.entry(sender).or_insert(Duration::MAX);
             *shortest = start_time.elapsed().min(*shortest);
@@ -116,7 +127,8 @@ async fn fetch_chunks<F: Future<Output = Option<Bytes>>>(
         while chunks.len() < CHUNKS_PER_WINDOW && requested_size < size {
             let growth = start_time.elapsed().saturating_sub(MAX_YIELD_TIME).as_secs_f64().exp2();
             let chunk_size = (compute_window_size() * growth) as usize / CHUNKS_PER_WINDOW;
-            let end = requested_size + chunk_size.max(MIN_CHUNK_SIZE).min(size - requested_size);
+            let end = requested_size
+                + chunk_size.clamp(MIN_CHUNK_SIZE, MAX_CHUNK_SIZE).min(size - requested_size);
             chunks.push_back(fetch_chunk(requested_size..end));
             requested_size = end;
         }

@@ -77,12 +77,12 @@ impl Transport {
     pub fn start(network: &Arc<Network>, inputs: InputSender, buffer_size: u64) -> Arc<Self> {
         let transport = Arc::new(Self {
             network: network.clone(),
-            inputs,
+            inputs: inputs.clone(),
             input_budget: Budget::new(4 * buffer_size),
             receive_budgets: std::array::from_fn(|_| Budget::new(buffer_size)),
             send_budgets: std::array::from_fn(|_| Budget::new(buffer_size)),
             offers: Mutex::default(),
-            paced_transfers: PacedTransfers::new(network.clone()),
+            paced_transfers: PacedTransfers::new(network.clone(), inputs),
         });
         let this = transport.clone();
         transport.paced_transfers.register_handlers(move |sender, payload| {
@@ -139,9 +139,9 @@ impl Transport {
         let size = measure_encoding(&message);
         let stage = match message {
             _ if size < MIN_OFFERED_SIZE => None,
-            Message::PullReply { bytes_per_second: Some(bytes_per_second), .. } => {
+            Message::PullReply { id, bytes_per_second: Some(bytes_per_second), .. } => {
                 let payload = spawn_blocking(move || message.encode()).await.ok()?;
-                self.paced_transfers.send_payload(node, payload, bytes_per_second).await;
+                self.paced_transfers.send_payload(node, id, payload, bytes_per_second).await;
                 return None;
             }
             // The receiver has asked for it, and has one pull in flight for each partition.

@@ -27,6 +27,10 @@ const URGENT_PULL_TIMEOUT: Duration = Duration::from_secs(1);
 const BACKLOG_IDLE_TIME: Duration = Duration::from_secs(1);
 const PULL_TIMEOUT: Duration = Duration::from_secs(10);
 
+/// After a heal, a frontier can arrive while membership still reports the peers as down.
+const PROXY_DELAY: Duration = Duration::from_secs(4);
+const PROXY_SEARCH_INTERVAL: Duration = Duration::from_secs(2);
+
 /// After this many rounds in which no peer had data, a replica also asks the holders of the logs.
 const PEER_ROUND_COUNT: u32 = 3;
 
@@ -46,6 +50,9 @@ struct PartitionPulls {
     /// No background pull starts before this time.
     resumption_time: Duration,
     handover: Option<(NodeId, VersionVector)>,
+    /// Since when the replica has had a backlog and no reachable peer.
+    isolation_time: Option<Duration>,
+    proxy_search_time: Duration,
 }
 
 struct Puller {
@@ -91,6 +98,8 @@ impl AntiEntropy {
                 resumption_time: Duration::ZERO,
                 comparison_time: context.now + IDLE_COMPARISON_INTERVAL,
                 handover: None,
+                isolation_time: None,
+                proxy_search_time: Duration::ZERO,
             });
         }
     }
@@ -144,13 +153,15 @@ impl AntiEntropy {
     ) {
         for (&partition, pulls) in &mut self.0 {
             let Some(replica) = replicas.get_replica(partition) else { continue };
+            let needs_proxy = pulls.find_proxied_source(context, partition, replica);
             let [urgent, background] = &mut pulls.pullers;
             if let Some((source, vector)) = pulls.handover.take_if(|(source, _)| {
                 background.in_flight.is_none() && context.is_due(context.get_transfer_time(*source))
             }) {
                 background.send_pull(context, source, replica, Some(vector));
             }
-            let urgent_vector = urgent_vectors.get(&partition);
+            let urgent_vector =
+                urgent_vectors.get(&partition).or(needs_proxy.then_some(&replica.expected));
             urgent.advance_pull(context, replicas, replica, urgent_vector);
             if urgent_vector.is_none() && context.is_due(pulls.resumption_time) {
                 background.advance_pull(
@@ -169,9 +180,17 @@ impl AntiEntropy {
 
     /// Makes the pull `id` overdue.
     pub fn expire_pull(&mut self, id: u64) {
+        self.find_pull(id).into_iter().for_each(|pull| pull.deadline = Duration::ZERO);
+    }
+
+    /// Postpones the deadline of the pull `id`, whose reply is arriving.
+    pub fn extend_pull(&mut self, context: &Context, id: u64) {
+        self.find_pull(id).into_iter().for_each(|pull| pull.deadline = context.now + PULL_TIMEOUT);
+    }
+
+    fn find_pull(&mut self, id: u64) -> Option<&mut Pull> {
         let pullers = self.0.values_mut().flat_map(|pulls| &mut pulls.pullers);
-        let pulls = pullers.filter_map(|puller| puller.in_flight.as_mut());
-        pulls.filter(|pull| pull.id == id).for_each(|pull| pull.deadline = Duration::ZERO);
+        pullers.filter_map(|puller| puller.in_flight.as_mut()).find(|pull| pull.id == id)
     }
 
     /// Returns whether a responsive node of another region is supplying `partition`.
@@ -228,6 +247,35 @@ impl AntiEntropy {
     fn find_puller(&mut self, partition: PartitionId, id: u64) -> Option<&mut Puller> {
         let mut pullers = self.0.get_mut(&partition)?.pullers.iter_mut();
         pullers.find(|puller| puller.in_flight.as_ref().is_some_and(|pull| pull.id == id))
+    }
+}
+
+impl PartitionPulls {
+    /// Returns whether only a proxy reaches another replica of `partition`, and searches for one.
+    fn find_proxied_source(
+        &mut self,
+        context: &mut Context,
+        partition: PartitionId,
+        replica: &Replica,
+    ) -> bool {
+        let isolation_time = self.isolation_time.take().unwrap_or(context.now);
+        if !replica.is_behind || !context.peers.states.backlogged.contains(context.node) {
+            return false;
+        }
+        let sources = context.topology.list_sources(context.node, partition);
+        if !sources.iter().all(|&source| context.peers.is_down(source))
+            || !context.is_due(*self.isolation_time.insert(isolation_time) + PROXY_DELAY)
+        {
+            return false;
+        }
+        if context.is_due(self.proxy_search_time) {
+            self.proxy_search_time = context.start_timer(PROXY_SEARCH_INTERVAL);
+            context.search_proxies(
+                &sources,
+                &Message::SourceRequest { partition, origins: Vec::new() },
+            );
+        }
+        sources.iter().any(|&source| context.find_proxy(source).is_some())
     }
 }
 

@@ -29,6 +29,7 @@ impl Protocol {
             Event::MembershipChanged(down_nodes) => self.handle_membership(&down_nodes),
             Event::JobFinished(lane, result) => self.handle_job_result(lane, result),
             Event::SendFailed(node, id) => self.expire_transfer(node, id),
+            Event::PullProgress(id) => self.anti_entropy.extend_pull(&self.context, id),
             Event::ReadFailed => self.scrubber.record_read_failure(),
         }
     }

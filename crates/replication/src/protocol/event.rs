@@ -40,6 +40,8 @@ pub enum Event {
     /// The network could not deliver the push, forward or pull with this id to this node. A loss need
     /// not be reported.
     SendFailed(NodeId, u64),
+    /// A further part of the reply to the pull with this id has arrived.
+    PullProgress(u64),
     /// A read of a stored page has failed.
     ReadFailed,
 }

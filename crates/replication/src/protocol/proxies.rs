@@ -4,6 +4,9 @@
 //! both. No replica of a partition may then reach all of them. So a request for sources (`sources`)
 //! that has no reply is also sent through a sample of nodes. One that delivers it or its reply becomes
 //! the *proxy* for that peer. For a while, the messages that a read waits for then take both paths.
+//!
+//! A replica with a backlog that reaches none of its peers does the same. It would else hold back the
+//! stable frontier for as long as the partition lasts.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

@@ -1,9 +1,16 @@
 //! `admin add-node`: registers new nodes, and writes their configuration and keys.
+//!
+//! Operators with different copies of the directory derive the same next id. So the side of a network
+//! partition without a majority skips some ids, and keys are written only once the reachable nodes
+//! have had time to report another node with that id.
 
 use std::path::Path;
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use clap::{Args, value_parser};
+use rumordb_types::Value;
+use rumordb_types::hash::hash_key;
 
 use super::Location;
 use super::connection::AdminConnection;
@@ -11,6 +18,14 @@ use crate::cluster::{LocalCluster, allocate_added_member};
 use crate::config::{CONFIG_FILE, Member, NodeConfig, validate_members};
 use crate::config_directory::{NodeFiles, describe_member, update_node_lists, write_manifest};
 use crate::init::{Ports, build_member, parse_host};
+
+/// The number of serving nodes, and of those that answer.
+const QUORUM_SQL: &str = "SELECT count(*), count(replication.node) FROM system.layout \
+    LEFT JOIN system.replication ON layout.node = replication.node WHERE role IN ('active', 'draining')";
+/// The number of ids that a side without a majority skips.
+const SKIPPED_ID_COUNTS: std::ops::Range<u16> = 100..1000;
+/// The time in which a layout state reaches all connected nodes.
+const PROPAGATION_TIME: Duration = Duration::from_secs(1);
 
 #[derive(Args)]
 pub struct AdditionOptions {
@@ -61,6 +76,14 @@ async fn add_local_nodes(
 
 async fn add_hosts(location: &Location, directory: &Path, options: AdditionOptions) -> Result<()> {
     let mut addition = Addition::start(location, directory)?;
+    let counts = AdminConnection::new(location)?.query_rows(QUORUM_SQL).await?;
+    if 2 * counts[0][1].parse::<usize>()? <= counts[0][0].parse()? {
+        // The number depends on the hosts, so that a repeated command derives the same ids.
+        let hosts = options.hosts.iter().map(|(host, _)| Value::Text(host.clone()));
+        let offset = hash_key(&Vec::from_iter(hosts)) % SKIPPED_ID_COUNTS.len() as u64;
+        let skipped_count = SKIPPED_ID_COUNTS.start + offset as u16;
+        addition.min_index = addition.get_next_index()?.saturating_add(skipped_count);
+    }
     for (host, region) in options.hosts {
         let member = build_member(addition.get_next_index()?, region, host, options.ports);
         let is_same =
@@ -88,6 +111,8 @@ struct Addition<'a> {
     files: NodeFiles,
     /// The existing nodes, followed by the new ones.
     members: Vec<Member>,
+    /// The lowest id of a new node.
+    min_index: u16,
 }
 
 impl<'a> Addition<'a> {
@@ -95,7 +120,7 @@ impl<'a> Addition<'a> {
         let nodes = location.read_manifest()?;
         let name = nodes[0]["name"].as_str().context("a node of cluster.json has no name")?;
         let files = NodeFiles::read(directory, name)?;
-        Ok(Self { location, directory, members: files.config.nodes.clone(), files })
+        Ok(Self { location, directory, members: files.config.nodes.clone(), files, min_index: 0 })
     }
 
     fn get_new_members(&self) -> &[Member] {
@@ -104,7 +129,8 @@ impl<'a> Addition<'a> {
 
     fn get_next_index(&self) -> Result<u16> {
         let last_index = self.members.iter().map(|member| member.id.0).max();
-        last_index.and_then(|index| index.checked_add(1)).context("all node ids have been used")
+        let next_index = last_index.and_then(|index| index.checked_add(1));
+        Ok(next_index.context("all node ids have been used")?.max(self.min_index))
     }
 
     /// Adds the new nodes to the running cluster, and writes their directories.
@@ -117,7 +143,13 @@ impl<'a> Addition<'a> {
             arguments.extend([id.to_string(), name, region, host]);
             arguments.extend([peer_port, sql_port].map(|port| port.to_string()));
         }
-        AdminConnection::new(self.location)?.call_procedure("add_node", &arguments).await?;
+        let mut connection = AdminConnection::new(self.location)?;
+        connection.call_procedure("add_node", &arguments).await?;
+        if self.location.local_directory.is_none() {
+            // The repetition fails if a concurrent command has taken one of the ids.
+            tokio::time::sleep(PROPAGATION_TIME).await;
+            connection.call_procedure("add_node", &arguments).await?;
+        }
         for member in self.get_new_members() {
             let (name, nodes) = (member.name.clone(), self.members.clone());
             let mut config =

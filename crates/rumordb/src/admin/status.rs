@@ -2,7 +2,8 @@
 
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
+use rumordb_types::layout::REPLICA_COUNT;
 
 use super::connection::AdminConnection;
 use crate::sql_client::{TextRows, print_table};
@@ -43,6 +44,22 @@ impl Status {
         })
     }
 
+    /// Returns the draining nodes, if they must stay because too few others remain.
+    fn list_blocked_drains(&self) -> Vec<&String> {
+        let list_names = |role: &str| {
+            let rows = self.0.iter().filter(|row| row[ROLE_INDEX] == role);
+            rows.map(|row| &row[NAME_INDEX]).collect::<Vec<_>>()
+        };
+        let is_layout_final = self.0.iter().all(|row| {
+            let is_member = !matches!(row[ROLE_INDEX].as_str(), "removed" | "dead");
+            row[PHASE_INDEX] == "stable" && is_member == (row[PARTITION_COUNT_INDEX] != "0")
+        });
+        let names = list_names("draining");
+        let is_blocked =
+            is_layout_final && list_names("active").len() + names.len() <= REPLICA_COUNT;
+        if is_blocked { names } else { Vec::new() }
+    }
+
     /// Returns the phase and the nodes that it waits for, those that are down first.
     fn describe_progress(&self) -> String {
         let mut awaited: Vec<_> = self.0.iter().filter(|row| row[AWAITED_INDEX] == "t").collect();
@@ -80,6 +97,17 @@ pub async fn wait_until_stable(
     let mut status = Status::fetch(connection).await?;
     let (mut printed_text, mut answer_time) = (String::new(), Instant::now());
     while !status.is_stable(removed_names) {
+        let blocked_names = status.list_blocked_drains();
+        if let Some(name) = blocked_names.first() {
+            let message = format!(
+                "node {name} cannot be drained, because fewer copies of each row would remain; its \
+                 drain continues once you add a node"
+            );
+            let is_awaited = blocked_names.iter().any(|name| removed_names.contains(name));
+            ensure!(!is_awaited && !removed_names.is_empty(), message);
+            eprintln!("warning: {message}");
+            return Ok(());
+        }
         let text = status.describe_progress();
         if text != printed_text {
             eprintln!("{text}");

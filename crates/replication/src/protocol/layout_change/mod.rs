@@ -14,7 +14,8 @@
 //! | switching | its queries of the old layout have ended, and the commits of leaving nodes are published |
 //! | dropping | its old replicas are dropped (`handover`), and its queries include those commits |
 //!
-//! A recovering node confirms only switching, and only once it has refilled its new replicas.
+//! A recovering node confirms switching once it has refilled its new replicas. It confirms the earlier
+//! phases only if no node can refill its old ones.
 //!
 //! A leaving node declares itself drained. It is reported as removed, and so may be erased, only once
 //! two serving nodes have stored that role (I8).
@@ -30,10 +31,11 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use rand::seq::IteratorRandom;
-use rumordb_types::{CommitId, Layout, NodeId, SqlError, SqlState, VersionVector};
+use rumordb_types::{CommitId, Layout, NodeId, PartitionId, SqlError, SqlState, VersionVector};
 use serde::{Deserialize, Serialize};
 
 pub(super) use self::handover::{Handover, Handovers};
+use super::context::Context;
 use super::node_set::NodeSet;
 use super::topology::LayoutVersions;
 use super::{Action, Message, Protocol, RequestId, Response, Topology};
@@ -236,8 +238,10 @@ impl Protocol {
         // After a split, only another old replica can refill an old replica. If there is none, the
         // recovery ends only once the old layout is dropped.
         let is_switching = self.context.topology.state.phase == LayoutPhase::Switching;
-        let can_advance =
-            self.recovery.is_ready() || (is_switching && self.recovery.is_recovering());
+        let has_orphaned_replica =
+            || self.replicas.list_partitions().any(|id| is_orphaned(&self.context, id));
+        let can_advance = self.recovery.is_ready()
+            || (self.recovery.is_recovering() && (is_switching || has_orphaned_replica()));
         if !change.is_settled && change.pending.is_none() && can_advance {
             self.advance_phase();
         }
@@ -268,8 +272,11 @@ impl Protocol {
         let (goal, goal_time) =
             change.goal.get_or_insert_with(|| (frontier.build_vector(), context.now));
         self.view.get_seals().remove_void_commits(goal);
-        let is_held =
-            |goal: &_| self.replicas.list_vectors().all(|(_, vector)| vector.covers(goal));
+        let is_held = |goal: &_| {
+            self.replicas
+                .list_vectors()
+                .all(|(id, vector)| vector.covers(goal) || is_orphaned(context, id))
+        };
         match context.topology.state.phase {
             LayoutPhase::Stable => false,
             LayoutPhase::Copying => {
@@ -327,4 +334,20 @@ impl Protocol {
         state.list_layouts().all(|layout| layout.get_node(node).is_none())
             && state.get_role(node) > Some(MemberRole::Active)
     }
+}
+
+/// Returns whether this node is recovering, and only the parts into which the target splits its
+/// replica of `partition` exist elsewhere. Those cannot refill it.
+fn is_orphaned(context: &Context, partition: PartitionId) -> bool {
+    let Context { node, topology, peers, .. } = context;
+    peers.states.recovering.contains(*node)
+        && topology
+            .state
+            .target
+            .as_ref()
+            .is_some_and(|target| target.get_partition(partition).is_none())
+        && topology
+            .list_sources(*node, partition)
+            .iter()
+            .all(|&other| topology.state.is_removed(other))
 }
