@@ -14,7 +14,7 @@ use tokio::time::{MissedTickBehavior, interval};
 
 use crate::PROTOCOL_VERSION;
 use crate::membership::{
-    LinkActivity, MAX_PACKET_SIZE, Outbox, TICK_INTERVAL, decode_packet, encode_packet,
+    LinkActivity, MAX_PACKET_SIZE, Outbox, Packet, TICK_INTERVAL, decode_packet, encode_packet,
     find_incompatible_version,
 };
 use crate::state::NetworkState;
@@ -48,7 +48,7 @@ async fn exchange_packets(state: &NetworkState, socket: UdpSocket) {
             result = socket.recv_from(&mut buffer) => match result {
                 Ok((size, source)) => {
                     report_incompatible_version(state, &buffer[..size], source, &mut next_warning_time);
-                    handle_datagram(state, &buffer[..size], source)
+                    handle_datagram(state, &socket, &buffer[..size], source)
                 }
                 Err(_) => continue,
             },
@@ -73,11 +73,33 @@ fn advance_tick(state: &NetworkState) -> Outbox {
     state.update_membership(|membership| membership.advance_tick(unix_time, get_activity))
 }
 
-fn handle_datagram(state: &NetworkState, bytes: &[u8], source: SocketAddr) -> Outbox {
+fn handle_datagram(
+    state: &NetworkState,
+    socket: &UdpSocket,
+    bytes: &[u8],
+    source: SocketAddr,
+) -> Outbox {
     let decoded = decode_packet(&state.gossip_key, state.node, bytes);
     let Some((sender, packet)) = decoded.filter(|&(sender, _)| !state.is_blocked(sender)) else {
         return Vec::new();
     };
+    let is_duplicate = state.duplicates.write().record_packet(sender, source, &packet);
+    match packet {
+        Packet::Probe { tick } | Packet::Pull { tick } if is_duplicate => {
+            let reply = Packet::Superseded { tick };
+            socket
+                .try_send_to(&encode_packet(&state.gossip_key, state.node, sender, &reply), source)
+                .ok();
+            return Vec::new();
+        }
+        Packet::Superseded { tick } if state.update_membership(|own| own.is_recent_tick(tick)) => {
+            if !std::mem::replace(&mut state.duplicates.write().is_superseded, true) {
+                tracing::error!("the cluster uses another process as this node; refusing clients");
+            }
+            return Vec::new();
+        }
+        _ => {}
+    }
     let peer = state.open_peer(sender);
     if state.get_member(sender).is_ok() {
         peer.address.lock().get_or_insert(source);

@@ -5,6 +5,7 @@
 //! from heartbeats that spread by gossip over UDP on the same port.
 
 mod connection;
+mod duplicates;
 mod error;
 mod frame;
 #[cfg(test)]

@@ -161,6 +161,16 @@ impl Network {
         *self.state.get_peer(node).ok()?.protocol_version.lock()
     }
 
+    /// Returns whether the peers communicate with another process that runs as this node.
+    pub fn is_superseded(&self) -> bool {
+        self.state.duplicates.read().is_superseded
+    }
+
+    /// Returns the peers that also run in a second process, whose writes reach no node.
+    pub fn list_duplicated_nodes(&self) -> Vec<NodeId> {
+        self.state.duplicates.read().list_duplicated_nodes()
+    }
+
     /// Returns the id of this node.
     pub fn get_node_id(&self) -> NodeId {
         self.state.node

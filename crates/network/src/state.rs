@@ -17,6 +17,7 @@ use tokio_rustls::{TlsAcceptor, TlsConnector};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
+use crate::duplicates::Duplicates;
 use crate::membership::Membership;
 use crate::peer::Peer;
 use crate::service::ServiceRegistry;
@@ -42,6 +43,7 @@ pub struct NetworkState {
     pub counters: [TrafficCounters; TrafficClass::ALL.len()],
     pub membership_view: watch::Sender<MembershipView>,
     pub blocked_nodes: watch::Sender<BTreeSet<NodeId>>,
+    pub duplicates: RwLock<Duplicates>,
     pub shutdown: CancellationToken,
     pub tasks: TaskTracker,
     /// The nodes of the layout, and the others that have an address.
@@ -70,6 +72,7 @@ impl NetworkState {
             counters: Default::default(),
             membership_view: watch::Sender::default(),
             blocked_nodes: watch::Sender::default(),
+            duplicates: RwLock::default(),
             shutdown: CancellationToken::new(),
             tasks: TaskTracker::new(),
             peers: RwLock::default(),

@@ -45,11 +45,13 @@ pub async fn start_monitoring(
 ) -> Result<()> {
     let replication = executor.get_replication().clone();
     let is_listening = server.build_listening_check();
-    let report_readiness =
-        async move || match replication.get_view().has_restored_redundancy() && is_listening() {
-            true => (StatusCode::OK, "ready\n"),
-            false => (StatusCode::SERVICE_UNAVAILABLE, "not ready\n"),
-        };
+    let report_readiness = async move || match replication.get_view().has_restored_redundancy()
+        && replication.check_serving().is_ok()
+        && is_listening()
+    {
+        true => (StatusCode::OK, "ready\n"),
+        false => (StatusCode::SERVICE_UNAVAILABLE, "not ready\n"),
+    };
     let mut registry = Registry::with_prefix("rumordb");
     server.register_metrics(&mut registry);
     registry.register_collector(Box::new(NodeCollector(executor)));

@@ -227,6 +227,7 @@ impl Membership {
                 self.handle_reply(sender, tick, recipient_heartbeat, table);
                 return Vec::new();
             }
+            Packet::Superseded { .. } => return Vec::new(),
         };
         if is_down && self.recovery_pull_count < MAX_RECOVERY_PULL_COUNT {
             self.recovery_pull_count += 1;
@@ -272,6 +273,11 @@ impl Membership {
         changes
     }
 
+    /// Returns whether `tick` is that of a recent request of this boot.
+    pub fn is_recent_tick(&self, tick: u64) -> bool {
+        self.tick.checked_sub(tick).is_some_and(|age| age <= u64::from(EXPIRY_TICKS))
+    }
+
     fn handle_reply(
         &mut self,
         sender: NodeId,
@@ -279,7 +285,7 @@ impl Membership {
         own_heartbeat: u64,
         table: Option<HeartbeatTable>,
     ) {
-        if tick > self.tick || self.tick - tick > u64::from(EXPIRY_TICKS) {
+        if !self.is_recent_tick(tick) {
             return;
         }
         // After a restart with an earlier clock, peers know a higher heartbeat of this node.

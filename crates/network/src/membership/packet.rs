@@ -29,6 +29,10 @@ pub enum Packet {
         recipient_heartbeat: u64,
         table: Option<HeartbeatTable>,
     },
+    /// Answers the request with `tick`: the sender communicates with another process of the recipient.
+    Superseded {
+        tick: u64,
+    },
 }
 
 /// The heartbeats of consecutive node ids, usually in one byte each.

@@ -169,7 +169,9 @@ impl Replication {
         let view = self.view.load();
         if view.is_ready() {
             view.check_token(&mut token.clone())?;
-            return Ok(view.choose_cut(token, self.clock.get_unix_microseconds()));
+            let mut plan = view.choose_cut(token, self.clock.get_unix_microseconds());
+            plan.notices.extend(self.build_duplicate_notices(view.get_layout()));
+            return Ok(plan);
         }
         let (layout, id) = (self.network.get_layout(), self.network.get_node_id());
         let name = layout.get_node(id).map_or("", |node| &node.name);
@@ -195,6 +197,16 @@ impl Replication {
     /// does not advance while any node lags, so no statement may read it in place of a query's cut.
     pub fn choose_stable_cut(&self, token: &Cut) -> ReadPlan {
         self.view.load().choose_stable_cut(token)
+    }
+
+    fn build_duplicate_notices(&self, layout: &Layout) -> impl Iterator<Item = String> {
+        let nodes = self.network.list_duplicated_nodes().into_iter();
+        nodes.filter_map(|node| layout.get_node(node)).map(|node| {
+            format!(
+                "the result may lack writes made in region {}: node {} runs in a second process",
+                node.region, node.name
+            )
+        })
     }
 
     /// Removes from `token` the commits that were lost with a disk, and fails with SQLSTATE 58R01 if
@@ -377,8 +389,14 @@ impl Replication {
         })
     }
 
-    /// Fails with SQLSTATE 57P03 if this node takes no statements, because it joins or leaves.
+    /// Fails with SQLSTATE 57P03 if this node takes no statements, because it joins or leaves, or
+    /// because the cluster uses another process as this node.
     pub fn check_serving(&self) -> SqlResult<()> {
+        if self.network.is_superseded() {
+            let message = "this node also runs at another address, at which the cluster uses it";
+            return Err(SqlError::new(SqlState::CANNOT_CONNECT_NOW, message)
+                .with_hint("Connect to another node, and stop this process."));
+        }
         self.view.load().check_serving()
     }
 
