@@ -168,3 +168,39 @@ impl Returns {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use rumordb_types::Layout;
+
+    use super::*;
+    use crate::LayoutState;
+    use crate::protocol::{Action, Event, Protocol, RecoveredState, Time, Topology};
+
+    /// The returned nodes are too overloaded to answer, and each reply would carry a whole frontier.
+    #[test]
+    fn questions_to_returned_nodes_are_rate_limited_and_reach_all() {
+        let state = LayoutState::new(Arc::new(Layout::build_uniform(300, 3)));
+        let (recovered, topology) =
+            (RecoveredState::new(NodeId(0)), Arc::new(Topology::new(state.into())));
+        let mut protocol =
+            Protocol::new(recovered, topology, &Default::default(), 1, Time::default());
+        let mut events = Vec::from(
+            [(1..300).map(NodeId).collect(), BTreeSet::new()].map(Event::MembershipChanged),
+        );
+        let mut receivers = Vec::new();
+        for milliseconds in (0..5000).step_by(100) {
+            let time =
+                Time { monotonic: Duration::from_millis(milliseconds), unix_microseconds: 0 };
+            for action in protocol.handle_events(time, events.drain(..)) {
+                if let Action::Send(node, _, Message::LastCommitsQuestion) = action {
+                    receivers.push(node);
+                }
+            }
+        }
+        assert!(receivers.len() <= 5 * 64, "{} questions in 5 s", receivers.len());
+        assert!(BTreeSet::from_iter(receivers).len() > 280);
+    }
+}

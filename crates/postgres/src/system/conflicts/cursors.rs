@@ -9,7 +9,7 @@ use arrow::datatypes::SchemaRef;
 use futures::stream::{self, BoxStream, StreamExt};
 use itertools::Itertools;
 use parking_lot::Mutex;
-use rumordb_replication::{CompactCut, Replication};
+use rumordb_replication::{CompactCut, ReadDeadline, Replication};
 use rumordb_storage::{Conflict, ConflictFilter, ConflictValue, Storage, parse_conflict_id};
 use rumordb_types::{PartitionId, SqlError, SqlResult, SqlState, Value, VersionVector};
 use serde::{Deserialize, Serialize};
@@ -35,7 +35,7 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 #[derive(Serialize, Deserialize)]
 pub(in crate::system) enum PageRequest {
     /// Starts a search with this id, and asks for its first page.
-    Open(u128, PartitionId, CompactCut, Arc<Selection>),
+    Open(u128, PartitionId, CompactCut, Arc<Selection>, ReadDeadline),
     /// Asks for the next page of a search.
     Continue(u128),
     /// Ends a search.
@@ -86,9 +86,11 @@ impl ConflictCursors {
         let expiry = tokio::spawn(remove_idle_search(Arc::downgrade(self), id));
         self.0.lock().insert(id, (search.clone(), AbortOnDropHandle::new(expiry)));
         let mut search = search.lock().await;
-        if let PageRequest::Open(_, partition, cut, selection) = request {
+        if let PageRequest::Open(_, partition, cut, selection, deadline) = request {
             let cut = replication.expand_cut(&cut)?.vector;
-            replication.catch_up_to_cut(partition, &cut, CUT_TIMEOUT).await?;
+            replication
+                .catch_up_to_cut(partition, &cut, deadline.limit_timeout(CUT_TIMEOUT))
+                .await?;
             *search =
                 Some(Search::start(replication.get_storage().clone(), partition, cut, selection));
         }

@@ -99,7 +99,8 @@ impl PartitionReader {
                 None => {
                     let (_, id) = *self.search.insert((node, rand::random()));
                     let cut = replication.compact_cut(&read_plan.cut);
-                    PageRequest::Open(id, self.partition, cut, self.scan.selection.clone())
+                    let selection = self.scan.selection.clone();
+                    PageRequest::Open(id, self.partition, cut, selection, read_plan.deadline)
                 }
             };
             match fetch_conflict_page(replication, node, request).await {
