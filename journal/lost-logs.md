@@ -1,5 +1,8 @@
 # Sealing a lost log
 
+Three of these decisions were later reversed: [void DDL](bug-half-of-a-void-transaction.md), [final seals](bug-sealed-commits-of-a-dead-node.md)
+and [importing only the log](bug-replicas-of-a-dead-node.md).
+
 ## Problem
 
 A node that is cut off acknowledges commits alone. If its disk is destroyed after they have reached only some partitions,

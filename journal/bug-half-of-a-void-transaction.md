@@ -1,0 +1,19 @@
+# Half of a void transaction applied
+
+**Found by.** An independent, model-run test of layout changes and lost disks.
+
+**Symptom.** A dead node returned with a void `BEGIN; TRUNCATE; INSERT; COMMIT`. Its rows were listed as lost, and 15 s later the healthy
+table was empty.
+
+**Cause.** Any node that held a void catalog entry committed it again, alone, because a replica might have discarded the rows of a dropped
+table.
+
+**Fix.** Void DDL stays void. A replica discards rows only for a `DROP` or `TRUNCATE` that is in the stable frontier. Only if that becomes
+void afterwards is it committed again, since the table is unreadable without it. That needs a partition of over a minute, and the loss of
+both logs.
+
+**Cost.** A replica's digest, export and `row_count` depend only on its commits, so they still omit the rows that a void `DROP` has seen.
+The scrub covers them.
+
+**Test.** `void_ddl_that_a_replica_holds_does_not_apply` and `replicas_keep_the_rows_of_a_void_truncation` in the simulator;
+`test_transaction_of_a_returned_dead_node_applies_whole_or_not_at_all`.

@@ -1,0 +1,14 @@
+# `/ready` preceded the second copy
+
+**Found by.** An independent, model-run test of layout changes and lost disks.
+
+**Symptom.** Replacing two disks in turn, each after `/ready`, lost acknowledged commits. A rolling restart of two nodes failed queries.
+
+**Cause.** A starting node waited for the published commits and its own, but not for those that only the logs of other nodes held.
+
+**Fix.** Each reply to a greeting names the last commits in the sender's log. `/ready` waits until the replicas hold those of all reachable
+nodes, or with an intact disk for at most 60 s. Statements do not wait for that.
+
+**Cost.** `/ready` follows a start later, by the time to publish those commits or to detect a silent node.
+
+**Test.** `test_replacing_each_disk_after_ready_keeps_an_acknowledged_update`, `test_rolling_restart_of_two_nodes_fails_no_query`.

@@ -1,0 +1,17 @@
+# A replica that reached none of its peers never caught up
+
+**Found by.** An independent, model-run test of histories under faults.
+
+**Symptom.** `wait_until_visible()` hung at a node that reached all others, and a node that had missed a `VACUUM` failed its queries.
+
+**Cause.** Only a waiting read fetched commits through a third node.
+
+**Fix.** A replica does so too, once it has had a backlog and no reachable peer for 4 s.
+
+**Other attempts.** Without the delay, a heal sent 2.6 times the missing bytes in the simulator: the frontier arrives before membership
+reports the peers as up.
+
+**Cost.** Like those of reads, these pulls have no rate limit. Each partition has one in flight.
+
+**Test.** `test_wait_until_visible_ends_at_a_node_that_reaches_all_others`,
+`test_node_that_missed_a_vacuum_answers_queries_behind_a_partial_partition`.

@@ -1,0 +1,20 @@
+# The sealed commits on an intact disk never applied
+
+**Found by.** An independent, model-run test of layout changes and lost disks.
+
+**Symptom.** Three dead nodes returned one at a time. The import of the first sealed the log of the second, whose writes all became
+`lost_commit`. The same happened to any log for which a session had waited.
+
+**Cause.** A seal was final.
+
+**Fix.** A seal has a revision, and the import of a dead node's origin raises the seal to the commits that the replicas now hold. They keep
+their ids, so each counts once. Storage needs no change, because only cuts exclude void commits.
+
+**Other attempts.** Not sealing until the operator gives the other node up was rejected by reasoning: it hides acknowledged writes for an
+unlimited time, and does not help a log that a session has waited for.
+
+**Cost.** A client that was told of the loss and has repeated an increment sees it count twice. Dependents are visible before the commits
+that return. Stored frontiers use previously unused bits.
+
+**Test.** `test_dead_nodes_that_return_one_at_a_time_keep_their_writes`; `void_commits_of_a_dead_node_apply_when_it_returns` in the
+simulator.

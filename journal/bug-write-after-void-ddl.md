@@ -1,0 +1,21 @@
+# A valid write vanished with the DDL that it depended on
+
+**Found by.** An independent, model-run test of histories under faults.
+
+**Symptom.** A session took a `CREATE TABLE`, `TRUNCATE` or `ADD COLUMN` to another node in its token and inserted there. The first node
+lost its disk. The values were in no table and no conflict, and the next equal statement brought them back. Each query of the session on the
+lost name failed again.
+
+**Cause.** The rows were stored under an id that no catalog entry named, and ids derive from the statement. The lookup of an unknown name
+did not remove void commits from the token.
+
+**Fix.** After a seal, a stored table or column that the catalog lacks counts as dropped, so its writes are conflicts. Later DDL includes
+the number of seals in its ids.
+
+**Other attempts.** Letting each dependent commit carry the DDL was rejected by reasoning: it applies the `TRUNCATE` of a void transaction
+without its rows.
+
+**Cost.** Equal concurrent statements count as different while only one of their nodes knows a seal. One case is open: after a void `DROP
+COLUMN` of a `NOT NULL` column, a valid insert has no value for it, and scans of that column fail until the row is updated or deleted.
+
+**Test.** `test_void_ddl.py`; `test_write_with_two_copies_survives_the_loss_of_the_ddl_that_it_depends_on`.
