@@ -2,7 +2,7 @@
 //!
 //! A client without a token did not choose to depend on its writes in another region (`clients`). The
 //! mirror of those writes is in their own region, so a partition would make the dependency unreachable,
-//! and fail the client's queries until the heal.
+//! and keep the client's later writes invisible until the heal.
 //!
 //! So a node that asks for the last writes of a client *follows* the writer for a while. It gets each
 //! batch when the mirror does, which is before any token can name it. No commit waits for a follower.

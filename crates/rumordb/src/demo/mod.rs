@@ -26,6 +26,8 @@ const ISOLATED_REGION: &str = "r2";
 const WAIT_TIMEOUT: Duration = Duration::from_secs(120);
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 const INDENT: &str = "   ";
+/// All connections have one role and address, and would otherwise have to read each other's writes.
+const OWN_CLIENT_SQL: &str = "SET rumordb.session_token = ''";
 
 #[derive(clap::Args)]
 pub struct DemoOptions {
@@ -138,6 +140,9 @@ async fn show_partition(
     writers: &Writers,
     clients: [&Client; 2],
 ) -> Result<()> {
+    for client in clients {
+        client.batch_execute(OWN_CLIENT_SQL).await?;
+    }
     cluster.partition_network(&[ISOLATED_REGION.to_owned()])?;
     let initial_counts = writers.get_row_counts();
     let sides =

@@ -10,6 +10,7 @@ use rumordb_workload::{Dataset, Sale, Table};
 use tokio::task::JoinSet;
 use tokio_postgres::Client;
 
+use super::OWN_CLIENT_SQL;
 use crate::cluster::LocalNode;
 use crate::sql_client::connect_client;
 
@@ -42,6 +43,7 @@ impl Writers {
         let mut tasks = JoinSet::new();
         for (node_index, node) in nodes.iter().enumerate() {
             let client = connect_client(&node.dsn).await?;
+            client.batch_execute(OWN_CLIENT_SQL).await?;
             tasks.spawn(insert_baskets(state.clone(), client, node_index));
         }
         Ok(Self { state, tasks })

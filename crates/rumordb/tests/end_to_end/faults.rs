@@ -154,6 +154,7 @@ async fn replicas_export_identical_bytes_after_a_heal() {
 
     cluster.partition_network(&[2, 5]).await;
     for (side, client) in (0..).zip(&clients) {
+        query_rows(client, "SET rumordb.session_token = ''").await;
         insert_baskets(client, 10 + 20 * side..30 + 20 * side).await;
         let sql = format!("UPDATE sales SET quantity = {} WHERE id = 1", 100 + side);
         query_rows(client, &sql).await;
@@ -287,6 +288,7 @@ async fn side_of_six_regions_that_lacks_partitions_names_them_and_takes_writes()
     assert_eq!(error.code().code(), "58R01");
     let expected = "partitions 3, 4, 5 (nodes n3, n4, n5) of table \"sales\"";
     assert!(error.message().contains(expected), "{error}");
+    query_rows(&clients[1], "SET rumordb.session_token = ''").await;
     wait_for_lines(&clients[1], SUMMARY_SQL, &compute_summary(10)).await;
 
     cluster.heal_network().await;
