@@ -6,8 +6,7 @@
 //! An entry refers to a table by id. [`names`] decides which table has a name that concurrent
 //! statements claim, [`alteration`] merges the changes of one table, and [`table`] applies them.
 //!
-//! `TRUNCATE` starts a new *generation* of a table, whose rows are stored under a new id. To storage
-//! the previous generation is a dropped table.
+//! `TRUNCATE` starts another of a table's [`generations`].
 
 mod access;
 mod alteration;
@@ -15,6 +14,7 @@ mod conflicts;
 mod definition;
 mod dump;
 mod entry;
+mod generations;
 mod mutations;
 mod names;
 mod node_catalog;
@@ -23,6 +23,7 @@ mod retention;
 mod schemas;
 mod table;
 mod table_changes;
+mod uncommitted;
 mod view;
 mod void_ddl;
 
@@ -50,6 +51,7 @@ pub use schemas::{SchemaId, TEMPORARY_SCHEMA_PREFIX};
 pub use table::CatalogTable;
 pub(crate) use table::is_placeholder;
 pub use table_changes::TableChanges;
+pub use uncommitted::bind_ddl_to_statement;
 pub use view::{CatalogView, ViewSource};
 
 use self::entry::Entry;
@@ -86,6 +88,8 @@ pub struct Catalog {
     original_ids: OrdMap<TableId, TableId>,
     name_versions: NameVersions,
     version: VersionVector,
+    /// The same with the commits of provisional records.
+    commits: VersionVector,
     /// The positions of the records in the order of replay.
     positions: OrdSet<Position>,
     /// For each index name: its version, and its table and definition unless it is dropped.
@@ -159,13 +163,29 @@ impl Catalog {
         &self.version
     }
 
+    /// Returns whether `cut` holds all committed entries.
+    pub fn is_within_cut(&self, cut: &VersionVector) -> bool {
+        cut.covers(&self.commits)
+    }
+
+    fn contains_record(&self, record: &CatalogRecord) -> bool {
+        self.positions.contains(&record.provenance.get_position())
+    }
+
     /// Returns the part of the version that determines what `names` refer to, and who may read them.
     pub fn get_name_version(&self, names: &[String]) -> VersionVector {
         self.name_versions.get_version(names)
     }
 
-    /// Returns this catalog with the roles and permissions of `newer`.
-    pub(crate) fn adopt_access_control(self, newer: &Self) -> Self {
+    /// Returns this catalog with the roles, permissions and owners of `newer`.
+    pub fn adopt_access_control(mut self, newer: &Self) -> Self {
+        let owners: BTreeMap<_, _> =
+            newer.list_tables().map(|table| (table.privilege_id, table.owner)).collect();
+        for table in self.tables.values_mut() {
+            if let Some(&owner) = owners.get(&table.privilege_id) {
+                Arc::make_mut(table).owner = owner;
+            }
+        }
         Self { access: newer.access.clone(), access_cut: newer.access_cut.clone(), ..self }
     }
 

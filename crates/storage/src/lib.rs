@@ -63,7 +63,7 @@ pub use catalog::{
     IndexDefinition, NewRelation, PUBLIC_SCHEMA, PasswordVerifier, Permission, Privilege,
     RelationDump, RelationName, RetentionDump, RetentionPeriod, RetentionPolicy, RoleDump, RoleId,
     SchemaDump, SchemaId, SchemaPrivilege, TEMPORARY_SCHEMA_PREFIX, TableChanges, TableDefinition,
-    TableDump, ViewQuery, ViewSource,
+    TableDump, ViewQuery, ViewSource, bind_ddl_to_statement,
 };
 pub use changed_rows::{ChangedRows, CutRange};
 pub use conflicts::{

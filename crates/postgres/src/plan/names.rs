@@ -17,8 +17,10 @@ pub const TEMPORARY_SCHEMA_ALIAS: &str = "pg_temp";
 /// The schemas in which a session looks for an unqualified name.
 #[derive(Clone, Default, PartialEq, Eq, Hash)]
 pub struct SearchPath {
-    /// The schema of its temporary tables, while it has any. It is searched first.
+    /// The schema of its temporary tables, while it has any.
     pub temporary_schema: Option<String>,
+    /// The number of `schemas` before `pg_temp`, if the setting has that. Otherwise it is searched first.
+    pub temporary_index: Option<usize>,
     /// The entries of the setting that exist and that the role may use.
     pub schemas: Vec<String>,
 }
@@ -42,15 +44,16 @@ impl NameScope {
         &'a self,
         name: &'a TableName,
     ) -> impl Iterator<Item = &'a str> {
-        let SearchPath { temporary_schema, schemas } = &*self.search_path;
-        let (first, others) = match name.schema.as_deref() {
-            None => (temporary_schema.as_deref(), &schemas[..]),
-            Some(TEMPORARY_SCHEMA_ALIAS) => (temporary_schema.as_deref(), &[][..]),
-            Some(schema) => {
-                (Some(schema).filter(|schema| self.is_schema_accessible(schema)), &[][..])
-            }
+        let SearchPath { temporary_schema, temporary_index, schemas } = &*self.search_path;
+        let (schema, (earlier, later)) = match name.schema.as_deref() {
+            None => (temporary_schema.as_deref(), schemas.split_at(temporary_index.unwrap_or(0))),
+            Some(TEMPORARY_SCHEMA_ALIAS) => (temporary_schema.as_deref(), Default::default()),
+            Some(schema) => (
+                Some(schema).filter(|schema| self.is_schema_accessible(schema)),
+                Default::default(),
+            ),
         };
-        first.into_iter().chain(others.iter().map(String::as_str))
+        earlier.iter().map(String::as_str).chain(schema).chain(later.iter().map(String::as_str))
     }
 
     /// Returns false if `schema` holds the temporary tables of another session.

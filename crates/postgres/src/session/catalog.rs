@@ -1,11 +1,8 @@
-//! Keeps the catalog of a statement from differing from the cut that it reads.
+//! Keeps the definitions of a statement from being older than the cut that it reads.
 //!
 //! A statement is planned on the node's newest catalog, which lags if the node's replicas do. So a
 //! read also asks a replica that covers its cut which DDL commits there concern its names. If the
 //! plan's catalog lacks one of them, the statement waits for it and starts again.
-//!
-//! The newest catalog may also have DDL that the cut lacks, and that no cut on this side of a
-//! partition can include. A statement that reads such a name starts again without that DDL.
 //!
 //! A node with an empty or old disk fetches the catalog of a peer when a name is unknown, so that it
 //! takes writes long before its replicas have caught up.
@@ -14,12 +11,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rumordb_replication::NodeState;
-use rumordb_storage::{CATALOG_TABLE_ID, Catalog, CatalogTable};
-use rumordb_types::{Cut, PartitionId, SqlError, SqlResult, SqlState, VersionVector};
+use rumordb_storage::Catalog;
+use rumordb_types::{PartitionId, SqlError, SqlResult, SqlState, VersionVector};
 
 use super::Session;
 use super::cut::ReadKind;
-use crate::plan::build_undefined_table_error;
 use crate::system::{fetch_catalog_version, fetch_peer_catalog};
 
 /// How long a statement waits for the local catalog to include the session token.
@@ -35,64 +31,22 @@ pub(super) enum CatalogSource {
     Local,
     Peer,
     Cut,
+    /// The catalog without the DDL after the cut of the transaction.
+    Restricted,
     Exhausted,
 }
 
 impl Session {
     /// Returns the catalog in which the current statement resolves names.
     pub(super) fn get_catalog(&self) -> Arc<Catalog> {
-        let catalog = self.transaction.catalog.as_ref();
-        let catalog = catalog.or(self.freshness.restricted_catalog.as_ref()).cloned();
-        catalog.unwrap_or_else(|| self.get_committed_catalog())
-    }
-
-    /// Restarts the statement without the DDL on `relations` that the cut of a read lacks, if any.
-    pub(super) async fn check_definitions_are_readable(
-        &mut self,
-        relations: &[Arc<CatalogTable>],
-    ) -> SqlResult<()> {
-        let find_unreadable = |cut: &VersionVector| {
-            relations.iter().find(|table| !cut.covers(&table.creation.vector))
-        };
-        if self.transaction.catalog.is_some()
-            || self.freshness.restricted_catalog.is_some()
-            || find_unreadable(&self.token.vector).is_none()
-            || find_unreadable(&self.predict_cut()).is_none()
-        {
-            return Ok(());
-        }
-        self.freshness.is_catalog_due |= Box::pin(self.fetch_client_token()).await;
-        if self.transaction.cut.is_none() {
-            // The readable frontier of a node that is not ready may be outdated.
-            Box::pin(self.node.replication.choose_cut(&Cut::default())).await?;
-        }
-        let cut = self.predict_cut();
-        let Some(table) = find_unreadable(&cut) else { return Ok(()) };
-        let storage = self.node.replication.get_storage().clone();
-        let restriction = self.node.run_planning(move || Ok(storage.restrict_catalog(&cut)));
-        let catalog = Box::pin(restriction).await?;
-        // As in PostgreSQL, a table that was created after the transaction's cut is empty.
-        if self.transaction.cut.is_some() && catalog.find_relation(&table.name).is_none() {
-            return Ok(());
-        }
-        self.freshness.restricted_catalog = Some(catalog);
-        self.restart_statement(build_undefined_table_error(&table.name))
+        let restricted = self.freshness.restricted_catalog.clone();
+        restricted.unwrap_or_else(|| self.get_transaction_catalog())
     }
 
     /// Returns `error`, after which the statement is planned again if the catalog has changed.
     pub(super) fn restart_statement(&mut self, error: SqlError) -> SqlResult<()> {
         self.freshness.is_plan_outdated = true;
         Err(error)
-    }
-
-    /// Returns the commits that a read would include now, and those that the transaction depends on.
-    fn predict_cut(&mut self) -> VersionVector {
-        self.join_local_client_token();
-        let mut cut = self.token.vector.clone();
-        if self.transaction.cut.is_none() {
-            cut.join(&self.node.replication.get_view().get_readable_cut().vector);
-        }
-        cut
     }
 
     /// Returns a partition of this node. Every partition stores the catalog.
@@ -148,6 +102,10 @@ impl Session {
                 }
                 CatalogSource::Cut => {
                     Box::pin(self.update_catalog_to_cut(error)).await?;
+                    CatalogSource::Restricted
+                }
+                CatalogSource::Restricted => {
+                    self.restrict_catalog_to_cut().await?;
                     CatalogSource::Exhausted
                 }
                 CatalogSource::Exhausted => return Ok(false),
@@ -155,13 +113,6 @@ impl Session {
             is_retry_allowed = true;
         }
         Ok(true)
-    }
-
-    /// Makes the local catalog include the client's DDL at all nodes that answer in time.
-    pub(super) async fn refresh_catalog(&mut self) -> SqlResult<()> {
-        self.fetch_client_token().await;
-        self.synchronize_catalog().await;
-        self.update_token_catalog().await
     }
 
     pub(super) async fn synchronize_catalog_if_due(&mut self) -> SqlResult<()> {
@@ -229,15 +180,7 @@ impl Session {
             arrival.map_err(|error| build_lag_error(cause, &error))?;
         }
         self.freshness.restricted_catalog = None;
-        self.update_token_catalog().await?;
-        if self.transaction.catalog.is_some() {
-            let mut changes = self.transaction.writes.list_mutations(CATALOG_TABLE_ID);
-            let catalog = changes.try_fold(self.get_committed_catalog(), |catalog, mutation| {
-                catalog.apply_uncommitted(mutation).map(Arc::new)
-            })?;
-            self.transaction.catalog = Some(catalog);
-        }
-        Ok(())
+        self.update_token_catalog().await
     }
 }
 

@@ -56,7 +56,7 @@ impl Session {
     }
 
     async fn commit_conflict_deletion(&mut self, ids: &[u128]) -> SqlResult<()> {
-        self.prepare_client_commit().await;
+        self.prepare_client_commit(false).await;
         let (token, mutations) = (self.token.clone(), vec![build_conflict_deletion(ids)]);
         let request = CommitRequest { client: self.client, token, read_cut: None, mutations };
         let receipt = self.node.replication.commit(request).await?;

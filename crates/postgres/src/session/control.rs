@@ -58,6 +58,7 @@ impl Session {
             ControlStatement::Show(name) => {
                 if name == SESSION_TOKEN {
                     self.fetch_client_token().await;
+                    self.fetch_ddl_of_token().await?;
                 }
                 return build_show_result(Some(name), &[vec![self.show_setting(name)?]]);
             }
@@ -205,6 +206,7 @@ impl Session {
         // The token carries all DDL that a node with a current disk may lack.
         self.freshness.is_catalog_due |= self.join_token(&cut) && !self.node.replication.is_ready();
         self.token_catalog.add_changes(&changes);
+        self.missing_ddl.known_commits.join(&cut.vector);
         self.leave_shared_client();
         // The client may have selected its rows again on the connection that issued the token.
         self.selections = Default::default();

@@ -171,16 +171,22 @@ impl Session {
         (self.client, self.freshness.writer_lease) = (None, None);
     }
 
-    /// Orders the next commit after the client's other writes, and lets other nodes find it.
-    pub(super) async fn prepare_client_commit(&mut self) {
+    /// Orders the next commit after the client's other writes, and lets other nodes find it. With
+    /// `has_remote_writes`, the token already has those at other nodes.
+    pub(super) async fn prepare_client_commit(&mut self, has_remote_writes: bool) {
         let Some(client) = self.client else { return };
         let (replication, lease) =
             (self.node.replication.clone(), self.freshness.writer_lease.take());
         let announcement = async {
             if lease.is_some() { lease } else { replication.announce_writer(client).await }
         };
-        let mut preparation =
-            Box::pin(futures::future::join(announcement, self.join_client_writes()));
+        let join_writes = async {
+            match has_remote_writes {
+                true => _ = self.join_token(&replication.get_client_token(client)),
+                false => self.join_client_writes().await,
+            }
+        };
+        let mut preparation = Box::pin(futures::future::join(announcement, join_writes));
         let (lease, ()) = match tokio::time::timeout(LATE_REPLY_TIME, &mut preparation).await {
             Ok(result) => result,
             Err(_) => futures::join!(&mut preparation, replication.anticipate_commit(None)).0,
@@ -200,6 +206,7 @@ impl Session {
         }
         let answer = Box::pin(replication.fetch_preceding_writes(client)).await;
         self.join_token(&answer.token);
+        self.missing_ddl.unanswered_nodes = Some(answer.unanswered_nodes.clone());
         if !answer.unanswered_nodes.is_empty() {
             self.add_notice(format!(
                 "the write may become visible before this client's writes at nodes that did not \
@@ -223,6 +230,7 @@ impl Session {
         }
         let answer = Box::pin(replication.fetch_client_token(client)).await;
         self.freshness.has_fetched_in_statement = true;
+        self.missing_ddl.unanswered_nodes = Some(answer.unanswered_nodes.clone());
         if !answer.unanswered_nodes.is_empty() {
             self.add_notice(format!(
                 "the result may lack this client's latest writes at nodes that did not answer: {}",
@@ -264,7 +272,7 @@ impl Session {
         Err(SqlError::new(SqlState::DATA_UNAVAILABLE, message))
     }
 
-    fn format_node_names(&self, nodes: &[NodeId]) -> String {
+    pub(super) fn format_node_names(&self, nodes: &[NodeId]) -> String {
         let view = self.node.replication.get_view();
         let members = &view.get_layout_state().members;
         nodes.iter().filter_map(|node| Some(&members.get(node)?.descriptor.name)).join(", ")

@@ -6,7 +6,7 @@ use itertools::Itertools;
 use rumordb_sql::ResultColumn;
 use rumordb_storage::{
     Catalog, CatalogChange, CatalogTable, ColumnSpecification, NewRelation, Privilege,
-    RelationName, SchemaPrivilege, TableDefinition,
+    RelationName, SchemaPrivilege, TableDefinition, bind_ddl_to_statement,
 };
 use rumordb_types::{SqlError, SqlResult, SqlState};
 
@@ -43,13 +43,35 @@ impl Session {
         };
         self.check_transaction_is_writable(command)?;
         self.refresh_catalog().await?;
-        self.statement_catalog = self.get_catalog();
+        // A session token does not carry the entries that these statements build on.
+        if matches!(
+            plan,
+            DdlPlan::Drop(DropPlan { is_view: true, .. })
+                | DdlPlan::Access(_)
+                | DdlPlan::CreateIndex(_)
+                | DdlPlan::DropIndexes { .. }
+        ) {
+            self.check_catalog_is_complete()?;
+        }
+        self.statement_catalog = match plan {
+            DdlPlan::CreateTableAs(_) => self.get_catalog(),
+            _ => self.get_transaction_catalog(),
+        };
         // Only an error before the first change can restart the statement on a newer catalog.
         match plan {
             DdlPlan::CreateTable { name, definition, if_not_exists, options } => {
                 let name = self.resolve_new_name(name, options.persistence)?;
                 if self.check_name_is_free(&name.to_string(), *if_not_exists)? {
-                    self.create_table(name, definition.clone(), options).await?;
+                    // The DDL that the catalog lacks may have dropped an equal table.
+                    let nonce = self.find_omitted_commit().map(|_| rand::random());
+                    let table = self.create_table(name, definition.clone(), options, nonce).await?;
+                    // Without a key, two runs of one load would store each row twice.
+                    if !if_not_exists
+                        && !table.is_temporary()
+                        && definition.columns.iter().any(|column| column.is_hidden)
+                    {
+                        self.transaction.unshared_tables.push(table.schema.id);
+                    }
                 }
             }
             DdlPlan::CreateTableAs(plan) => {
@@ -89,6 +111,7 @@ impl Session {
         name: RelationName,
         definition: TableDefinition,
         options: &TableOptions,
+        nonce: Option<u64>,
     ) -> SqlResult<Arc<CatalogTable>> {
         for column in &definition.columns {
             // An invalid default must fail now, and not at every insert.
@@ -99,11 +122,9 @@ impl Session {
         let definition =
             self.node.run_planning(move || context.add_offsets_to_table(definition)).await?;
         let definition = TableDefinition { name: name.to_string(), ..definition };
-        let table = self.create_relation(NewRelation::for_table(
-            definition,
-            &name.schema,
-            self.get_creating_role(),
-        ))?;
+        let relation = NewRelation::for_table(definition, &name.schema, self.get_creating_role());
+        self.change_catalog(|catalog| catalog.build_relation_mutation_with_nonce(relation, nonce))?;
+        let table = self.get_relation(&name.to_string())?;
         self.set_storage_parameters(&table, &options.parameters)?;
         if options.persistence == Persistence::Transaction {
             self.transaction.tables_to_drop.push(table.privilege_id);
@@ -150,7 +171,16 @@ impl Session {
         let columns = build_result_columns(&columns, &plan.column_names)?;
         let definition =
             build_result_table(name.name.clone(), columns, plan.options.distribution.clone())?;
-        let table = self.create_table(name, definition, &plan.options).await?;
+        // The query may have waited for its cut, or been planned on the catalog at that cut.
+        self.freshness.restricted_catalog = None;
+        self.update_token_catalog().await?;
+        self.statement_catalog = self.get_catalog();
+        if !self.check_name_is_free(&name.to_string(), plan.if_not_exists)? {
+            return Ok(None);
+        }
+        // Equal definitions do not imply equal rows, so each run with data creates its own table.
+        let nonce = (plan.has_data || self.find_omitted_commit().is_some()).then(rand::random);
+        let table = self.create_table(name, definition, &plan.options, nonce).await?;
         let Some(source) = source else { return Ok(None) };
         let mapping = ColumnMapping::build(&table, list_visible_columns(&table.schema))?;
         let batches = self.node.run_stream(source.into_stream());
@@ -232,9 +262,15 @@ impl Session {
         &mut self,
         build_change: impl FnOnce(&Catalog) -> SqlResult<CatalogChange>,
     ) -> SqlResult<()> {
-        let (mutation, dependencies) = build_change(&self.statement_catalog)?;
+        let (mut mutation, dependencies) = build_change(&self.statement_catalog)?;
+        let read_cut = self.transaction.cut.as_ref().unwrap_or(&self.token);
+        bind_ddl_to_statement(&mut mutation, &read_cut.vector, rand::random())?;
         let catalog = Arc::new(self.statement_catalog.apply_uncommitted(&mutation)?);
         self.transaction.writes.add_mutation(&self.node, mutation)?;
+        let previous = self.transaction.catalog.as_ref();
+        if !previous.is_some_and(|previous| Arc::ptr_eq(previous, &self.statement_catalog)) {
+            self.transaction.catalog_base = Arc::downgrade(&self.statement_catalog);
+        }
         (self.statement_catalog, self.transaction.catalog) = (catalog.clone(), Some(catalog));
         self.join_token(&dependencies);
         Ok(())

@@ -17,6 +17,7 @@ mod defaults;
 mod insert;
 mod key_list;
 mod memory;
+mod missing_ddl;
 mod modify;
 mod outcome;
 mod parquet_export;
@@ -33,6 +34,7 @@ mod temporary;
 mod token;
 mod token_catalog;
 mod transaction;
+mod transaction_catalog;
 mod vacuum;
 mod views;
 mod write_buffer;
@@ -47,7 +49,7 @@ pub use control::describe_show;
 pub use outcome::{BatchStream, Notice, Outcome, RowSource, Rows};
 pub use preparation::PreparedStatement;
 use rumordb_query::QueryUsage;
-use rumordb_storage::Catalog;
+use rumordb_storage::{Catalog, CatalogTable};
 use rumordb_types::hash::hash_bytes;
 use rumordb_types::{ClientId, CommitId, Cut, Layout, SqlResult, SqlState, VersionVector};
 pub use settings::Settings;
@@ -55,6 +57,7 @@ pub use temporary::{TemporarySchemas, run_temporary_table_cleanup};
 
 use self::activity::ActivityReporter;
 use self::cut::Freshness;
+use self::missing_ddl::MissingDdl;
 use self::search_path::CachedSearchPath;
 use self::selections::Selections;
 use self::token_catalog::TokenCatalog;
@@ -63,7 +66,7 @@ use crate::access::Principal;
 use crate::node::Node;
 use crate::parser::syntax::build_undefined_parameter_error;
 use crate::parser::{BackupCall, ControlStatement};
-use crate::plan::{Bindings, Plan, PlanKind};
+use crate::plan::{Bindings, InsertSource, Plan, PlanKind};
 use crate::system::cancel_abandoned_queries;
 use crate::values::Argument;
 
@@ -80,6 +83,7 @@ pub struct Session {
     /// What the session has written or read.
     token: Cut,
     token_catalog: TokenCatalog,
+    missing_ddl: MissingDdl,
     freshness: Freshness,
     /// The catalog that the current statement was planned on.
     statement_catalog: Arc<Catalog>,
@@ -119,6 +123,7 @@ impl Session {
             client: Some(ClientId(hash_bytes(identity.as_bytes()))),
             token: Cut::default(),
             token_catalog: TokenCatalog::default(),
+            missing_ddl: MissingDdl::default(),
             freshness: Freshness::default(),
             statement_catalog: Arc::default(),
             cached_search_path: CachedSearchPath::default(),
@@ -148,6 +153,11 @@ impl Session {
     ) -> SqlResult<Outcome> {
         self.check_transaction_is_usable()?;
         self.freshness.start_statement();
+        self.missing_ddl.unanswered_nodes = None;
+        if let Some((_, reads_rows)) = find_write_target(&statement.get_plan().kind) {
+            self.node.replication.check_serving()?;
+            self.fetch_ddl_before_write(reads_rows).await?;
+        }
         let arguments = Arc::new(arguments);
         loop {
             let plan = self.get_current_plan(statement).await?;
@@ -203,6 +213,9 @@ impl Session {
         {
             return Err(build_undefined_parameter_error(&format!("${}", plan.parameter_count)));
         }
+        if let Some((table, _)) = find_write_target(&plan.kind) {
+            self.check_write_target(table).await?;
+        }
         self.transaction.has_query |=
             !matches!(plan.kind, PlanKind::Empty | PlanKind::Transaction(_) | PlanKind::Control(_));
         self.selections
@@ -249,6 +262,19 @@ impl Session {
 
     fn add_warning(&mut self, state: SqlState, message: impl Into<String>) {
         self.notices.push(Notice { state, message: message.into() });
+    }
+}
+
+/// Returns the table that `plan` writes, and whether the statement reads stored rows first.
+fn find_write_target(plan: &PlanKind) -> Option<(&CatalogTable, bool)> {
+    match plan {
+        PlanKind::Insert(insert) => {
+            let has_query = matches!(insert.source, InsertSource::Query { .. });
+            Some((&insert.table, has_query || insert.on_conflict.is_some()))
+        }
+        PlanKind::Modify(modify) => Some((&modify.table, true)),
+        PlanKind::CopyIn(copy) => Some((&copy.mapping.table, copy.updates_existing_rows())),
+        _ => None,
     }
 }
 

@@ -83,7 +83,7 @@ impl Session {
                 }
             }
             if bound.describes_catalog {
-                self.refresh_catalog().await?;
+                self.select_described_catalog().await?;
                 if bound.uses_table_sizes
                     || !Arc::ptr_eq(&self.statement_catalog, &self.get_catalog())
                 {
@@ -233,6 +233,9 @@ impl Session {
         keys: &[Row],
     ) -> SqlResult<SqlResult<Vec<Option<Row>>>> {
         self.refresh_token(ReadKind::BeforeWrite, std::slice::from_ref(table)).await?;
+        if let Err(error) = self.check_keys_are_at_cut(table).await? {
+            return Ok(Err(error));
+        }
         let start_time = Instant::now();
         let rows = match self.read_keys(table, keys, ReadKind::BeforeWrite).await {
             Err(error) if error.state != SqlState::DATA_UNAVAILABLE => return Err(error),

@@ -41,7 +41,10 @@ impl Session {
         persistence: Persistence,
     ) -> SqlResult<RelationName> {
         let is_temporary = match name.schema.as_deref() {
-            None => persistence != Persistence::Permanent,
+            None => {
+                persistence != Persistence::Permanent
+                    || self.get_name_scope().search_path.temporary_index == Some(0)
+            }
             Some(schema) => {
                 schema == TEMPORARY_SCHEMA_ALIAS || name.schema == self.temporary_schema
             }
@@ -87,15 +90,25 @@ impl Session {
             return Err(SqlError::new(SqlState::RESERVED_NAME, message));
         }
         if BUILTIN_SCHEMAS.contains(&name) || self.statement_catalog.find_schema(name).is_some() {
-            return Err(SqlError::new(
-                SqlState::DUPLICATE_SCHEMA,
-                format!("schema \"{name}\" already exists"),
-            ));
+            return Err(build_duplicate_schema_error(name));
         }
         self.require_database_privilege(DatabasePrivilege::Create)?;
         self.change_catalog(|catalog| Ok(catalog.build_schema_mutation(name, true)))?;
         let schema = self.statement_catalog.find_schema(name);
-        self.set_schema_owner(schema.ok_or_else(|| build_undefined_schema_error(name))?, owner)
+        let schema = schema.ok_or_else(|| build_undefined_schema_error(name))?;
+        self.transaction.created_schemas.push(name.to_owned());
+        self.set_schema_owner(schema, owner)
+    }
+
+    /// Fails if another role has committed one of the schemas `names` since the transaction created
+    /// it. The commit would make this role one of its owners.
+    pub(super) fn check_schemas_are_new(&self, names: &[String]) -> SqlResult<()> {
+        names.iter().try_for_each(|name| match self.get_committed_catalog().find_schema(name) {
+            Some(schema) => self
+                .require_schema_privilege((name, schema), SchemaPrivilege::Ownership)
+                .map_err(|_| build_duplicate_schema_error(name)),
+            None => Ok(()),
+        })
     }
 
     fn set_schema_owner(&mut self, schema: SchemaId, owner: Option<RoleId>) -> SqlResult<()> {
@@ -143,4 +156,8 @@ impl Session {
             self.change_catalog(|catalog| Ok(catalog.build_schema_mutation(name, false)))
         })
     }
+}
+
+fn build_duplicate_schema_error(name: &str) -> SqlError {
+    SqlError::new(SqlState::DUPLICATE_SCHEMA, format!("schema \"{name}\" already exists"))
 }

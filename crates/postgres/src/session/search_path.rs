@@ -9,7 +9,7 @@ use rumordb_storage::{
 
 use super::Session;
 use crate::parser::parse_search_path;
-use crate::plan::{BUILTIN_SCHEMAS, NameScope, SearchPath};
+use crate::plan::{BUILTIN_SCHEMAS, NameScope, SearchPath, TEMPORARY_SCHEMA_ALIAS};
 
 /// The last search path, with the catalog and the setting that it was derived from.
 #[derive(Default)]
@@ -57,12 +57,18 @@ impl Session {
                 || !name.starts_with(TEMPORARY_SCHEMA_PREFIX)
                     && catalog.find_schema(name).is_some_and(has_usage)
         };
+        let is_alias = |name: &String| name == TEMPORARY_SCHEMA_ALIAS;
+        let mut schemas =
+            names.filter(|name| is_alias(name) || is_usable(name)).unique().collect_vec();
+        let temporary_index = schemas.iter().position(is_alias);
+        schemas.retain(|name| !is_alias(name));
         SearchPath {
             temporary_schema: self
                 .temporary_schema
                 .clone()
                 .filter(|name| catalog.find_schema(name).is_some()),
-            schemas: names.filter(is_usable).unique().collect(),
+            temporary_index,
+            schemas,
         }
     }
 }

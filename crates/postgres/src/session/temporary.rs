@@ -45,7 +45,7 @@ impl Session {
         is_dropped: impl Fn(&CatalogTable) -> bool,
     ) -> SqlResult<()> {
         let Some(schema) = &self.temporary_schema else { return Ok(()) };
-        self.statement_catalog = self.get_catalog();
+        self.statement_catalog = self.get_transaction_catalog();
         let relations = self
             .statement_catalog
             .list_tables()

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use rumordb_storage::{Catalog, TableChanges};
-use rumordb_types::SqlResult;
+use rumordb_types::{CommitId, SqlResult};
 
 use super::Session;
 
@@ -18,6 +18,10 @@ pub(super) struct TokenCatalog {
 }
 
 impl TokenCatalog {
+    pub fn get_changes(&self) -> &TableChanges {
+        &self.changes
+    }
+
     pub fn add_changes(&mut self, changes: &TableChanges) {
         if !changes.is_empty() {
             self.changes.join(changes);
@@ -33,8 +37,21 @@ impl Session {
         extended.unwrap_or_else(|| self.node.replication.get_storage().get_catalog())
     }
 
-    /// Makes [`Self::get_committed_catalog`] follow the node's catalog and the token.
+    /// Returns a commit of the token with DDL that [`Self::get_committed_catalog`] lacks.
+    pub(super) fn find_omitted_commit(&self) -> Option<CommitId> {
+        let replication = &self.node.replication;
+        let (catalog, view) = (replication.get_storage().get_catalog(), replication.get_view());
+        let mut commits = self.token_catalog.changes.list_omitted_commits(&catalog);
+        commits.find(|&commit| !view.get_seals().is_void(commit))
+    }
+
+    /// Makes the catalogs of the session follow the node's catalog and the token.
     pub(super) async fn update_token_catalog(&mut self) -> SqlResult<()> {
+        self.update_committed_catalog().await?;
+        self.rebase_transaction_catalog()
+    }
+
+    async fn update_committed_catalog(&mut self) -> SqlResult<()> {
         let TokenCatalog { changes, catalogs } = &mut self.token_catalog;
         if changes.is_empty() {
             return Ok(());

@@ -4,7 +4,7 @@
 //! Its first read fixes the cut of all its reads.
 
 use std::collections::HashMap;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use chrono::{DateTime, SubsecRound, Utc};
@@ -37,6 +37,18 @@ pub(super) struct Transaction {
     pub writes: WriteBuffer,
     /// The catalog with the transaction's own DDL, if it has any.
     pub catalog: Option<Arc<Catalog>>,
+    /// The committed catalog to which `catalog` adds that DDL.
+    pub catalog_base: Weak<Catalog>,
+    /// A newest catalog of the transaction, and its restriction to `cut`.
+    pub catalog_at_cut: Option<(Arc<Catalog>, Arc<Catalog>)>,
+    /// The commits whose DDL its writes have tried to fetch. `None` before the first write.
+    pub checked_commits: Option<VersionVector>,
+    /// Whether its first write has joined the writes of the client into the token.
+    pub has_joined_client_writes: bool,
+    /// Its new tables whose rows must not merge with those of an equal concurrent transaction.
+    pub unshared_tables: Vec<TableId>,
+    /// The schemas that it has created.
+    pub created_schemas: Vec<String>,
     /// The ids deleted from `system.conflicts`, each with the index of its mutation.
     pub deleted_conflicts: HashMap<u128, usize>,
     /// The error and the end time of the last read before a write, if that read has timed out.
@@ -59,6 +71,8 @@ struct Savepoint {
     name: String,
     mutation_count: usize,
     catalog: Option<Arc<Catalog>>,
+    tables_to_drop: Vec<TableId>,
+    created_schemas: Vec<String>,
     settings: ScopedSettings,
 }
 
@@ -227,12 +241,28 @@ impl Session {
 
     async fn commit_writes(&mut self) -> SqlResult<()> {
         // `writes` keeps its memory reserved until the commit has ended.
-        let Transaction { mut writes, catalog, cut, .. } = std::mem::take(&mut self.transaction);
-        let ddl =
-            catalog.as_ref().map(|_| writes.list_mutations(CATALOG_TABLE_ID).cloned().collect());
-        let mutations = writes.take_mutations();
+        let Transaction {
+            mut writes,
+            catalog,
+            cut,
+            has_joined_client_writes,
+            unshared_tables,
+            created_schemas,
+            block,
+            ..
+        } = std::mem::take(&mut self.transaction);
+        self.check_schemas_are_new(&created_schemas)?;
+        let (mut mutations, mut ddl) = (writes.take_mutations(), None);
+        if let Some(catalog) = catalog {
+            let time = self.token.timestamp.compute_successor(Utc::now().timestamp_micros() as u64);
+            catalog.finish_transaction(&mut mutations, &unshared_tables, rand::random(), time)?;
+            let entries =
+                mutations.iter().filter(|mutation| mutation.schema.id == CATALOG_TABLE_ID);
+            ddl = Some(entries.cloned().collect());
+        }
         if !mutations.is_empty() {
-            self.prepare_client_commit().await;
+            let has_client_writes = has_joined_client_writes && block == BlockState::Implicit;
+            self.prepare_client_commit(has_client_writes).await;
             let read_cut = self.choose_conflict_cut(cut, &mutations).await;
             let request = CommitRequest {
                 client: self.client,
@@ -282,12 +312,14 @@ impl Session {
     fn add_savepoint(&mut self, name: String) -> SqlResult<()> {
         self.check_transaction_is_usable()?;
         self.check_transaction_block_is_open("savepoints")?;
-        let Transaction { writes, catalog, savepoints, .. } = &mut self.transaction;
+        let Transaction { writes, catalog, .. } = &self.transaction;
         let (mutation_count, catalog) = (writes.get_mutation_count(), catalog.clone());
-        savepoints.push(Savepoint {
+        self.transaction.savepoints.push(Savepoint {
             name,
             mutation_count,
             catalog,
+            tables_to_drop: self.transaction.tables_to_drop.clone(),
+            created_schemas: self.transaction.created_schemas.clone(),
             settings: self.settings.clone(),
         });
         Ok(())
@@ -302,6 +334,9 @@ impl Session {
         transaction.writes.truncate_mutations(savepoint.mutation_count);
         transaction.deleted_conflicts.retain(|_, index| *index < savepoint.mutation_count);
         transaction.catalog = savepoint.catalog.clone();
+        transaction.catalog_base = Weak::new();
+        transaction.tables_to_drop.clone_from(&savepoint.tables_to_drop);
+        transaction.created_schemas.clone_from(&savepoint.created_schemas);
         transaction.block = BlockState::Open;
         self.settings = savepoint.settings.clone();
         Ok(())

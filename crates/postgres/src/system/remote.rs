@@ -60,6 +60,7 @@ enum Request {
     NeedsErasure(CompactCut),
     ExpediteErasure(VersionVector),
     ListAcknowledgedCommits,
+    ReadCatalogEntries { commits: VersionVector, version: VersionVector },
 }
 
 /// Answers the requests of this module at `node`.
@@ -325,6 +326,44 @@ pub async fn fetch_peer_catalog(replication: &Replication) -> SqlResult<()> {
     let catalog =
         call_any_node::<Vec<u8>>(replication, &peers, &Request::ReadCatalog, PEER_CATALOG_TIMEOUT);
     let Ok(catalog) = catalog.await else { return Ok(()) };
+    merge_catalog(replication, catalog).await
+}
+
+/// Adds the DDL of `commits` to the local catalog, as far as `nodes` report it within `timeout`.
+/// Adds the reported commits to `known_commits`, and returns the others.
+pub async fn fetch_catalog_entries(
+    replication: &Replication,
+    nodes: Vec<NodeId>,
+    mut commits: VersionVector,
+    known_commits: &mut VersionVector,
+    timeout: Duration,
+) -> SqlResult<VersionVector> {
+    /// Just after a heal, the connection to a node that is up may not be open yet.
+    const RETRY_INTERVAL: Duration = Duration::from_millis(25);
+    let version = replication.get_storage().get_catalog().get_version().clone();
+    let request = &Request::ReadCatalogEntries { commits: commits.clone(), version };
+    let calls = nodes.into_iter().map(|node| async move {
+        loop {
+            match call_node::<(Vec<u8>, VersionVector)>(replication, node, request).await {
+                Ok(response) => return response,
+                Err(_) => tokio::time::sleep(RETRY_INTERVAL).await,
+            }
+        }
+    });
+    let mut responses = stream::iter(calls.collect_vec()).buffer_unordered(CONCURRENT_CALL_COUNT);
+    let deadline = Instant::now() + timeout;
+    while !commits.is_empty()
+        && let Ok(Some(response)) = timeout_at(deadline, responses.next()).await
+    {
+        let Ok((entries, reported)) = response else { continue };
+        merge_catalog(replication, entries).await?;
+        reported.iter().for_each(|(origin, _)| _ = commits.remove_origin(origin));
+        known_commits.join(&reported);
+    }
+    Ok(commits)
+}
+
+async fn merge_catalog(replication: &Replication, catalog: Vec<u8>) -> SqlResult<()> {
     let storage = replication.get_storage().clone();
     let merge = tokio::task::spawn_blocking(move || storage.merge_catalog(&catalog));
     merge.await.map_err(convert_join_error)?
@@ -474,6 +513,19 @@ async fn answer_request(node: Weak<Node>, request: Bytes) -> SqlResult<Bytes> {
         Request::ReadCatalog => {
             replication.wait_until_ready().await;
             read_storage(&replication, |storage| Ok(storage.encode_catalog())).await
+        }
+        Request::ReadCatalogEntries { commits, version } => {
+            // A node has the DDL of its own commits before its replicas do.
+            let own_node = replication.is_ready().then(|| replication.get_network().get_node_id());
+            let read_entries = move |storage: &Storage| {
+                let missing = storage.list_missing_commits(&commits);
+                let known = commits.iter().filter(|&(origin, _)| {
+                    missing.get_sequence(origin) == 0 || Some(origin.get_node()) == own_node
+                });
+                let known: VersionVector = known.collect();
+                Ok((storage.encode_catalog_entries(&commits, &version), known))
+            };
+            read_storage(&replication, read_entries).await
         }
         Request::ReadConflicts(request) => {
             Ok(encode_message(&node.conflict_cursors.answer_request(&replication, request).await))

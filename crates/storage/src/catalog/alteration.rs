@@ -10,6 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use rumordb_types::{ColumnId, ColumnType, CommitId, Cut, VersionVector};
 use serde::{Deserialize, Serialize};
 
+use super::generations::Generation;
 use super::names::NameClaims;
 use super::{ColumnSpecification, EntryCommit, RelationName, RoleId};
 
@@ -59,7 +60,8 @@ pub(crate) struct TableAlterations {
     pub(super) column_names: NameClaims<ColumnId>,
     pub(super) changes: BTreeMap<Property, Vec<Change>>,
     pub dropped_columns: BTreeMap<ColumnId, ColumnDrop>,
-    pub generation: u64,
+    /// The current generation, unless that is the first.
+    pub(super) generation: Option<Generation>,
     /// The altering commits and their dependencies.
     pub cut: Cut,
 }
@@ -67,7 +69,7 @@ pub(crate) struct TableAlterations {
 /// The `DROP COLUMN` statements of one column.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct ColumnDrop {
-    /// Their dependencies.
+    /// The commits that they have read.
     pub seen: VersionVector,
     /// Their own commits.
     pub commits: Vec<CommitId>,
@@ -96,11 +98,16 @@ impl TableAlterations {
         }
     }
 
-    /// Records `change`. Returns false if it repeats a known one.
-    pub(super) fn add_change(&mut self, change: Change, commit: &EntryCommit) -> bool {
+    /// Records `change`, whose statement has read `seen`. Returns false if it repeats a known one.
+    pub(super) fn add_change(
+        &mut self,
+        change: Change,
+        commit: &EntryCommit,
+        seen: &VersionVector,
+    ) -> bool {
         if let Alteration::DropColumn(column) = change.alteration {
             let drop = self.dropped_columns.entry(column).or_default();
-            drop.seen.join(&commit.seen);
+            drop.seen.join(seen);
             drop.commits.extend(commit.id);
         }
         let changes = self.changes.entry(change.alteration.get_property()).or_default();

@@ -7,6 +7,7 @@ use super::alteration::{Alteration, Change, Property};
 use super::names::strip_conflict_suffix;
 use super::{Catalog, CatalogTable, ColumnSpecification, TableDefinition};
 use crate::conflicts::{Conflict, ConflictValue, format_id};
+use crate::encoding::hash_to_integer;
 use crate::replay::ConflictKind;
 
 impl Catalog {
@@ -50,6 +51,18 @@ impl Catalog {
                 let (lost, kind) =
                     (describe_column(name, &columns[index]), ConflictKind::DuplicateColumn);
                 add_conflict(id.0, &table.name, kind, lost, winning.unwrap_or_default());
+            }
+            for index in &table.indexes {
+                let name = table.find_lost_index_name(&index.name);
+                if let Some(winner) = name.and_then(|name| self.find_relation(name)) {
+                    add_conflict(
+                        hash_to_integer(&index.name),
+                        &winner.name,
+                        ConflictKind::DuplicateTable,
+                        build_values([("index", index.name.clone())]),
+                        describe_table(&winner.name, &winner.definition),
+                    );
+                }
             }
             for changes in self.list_lost_alterations(table) {
                 let [lost, winning] =

@@ -3,8 +3,8 @@
 use std::sync::{Arc, LazyLock};
 
 use rumordb_types::{
-    ColumnType, CommitId, Cut, Dependencies, Distribution, Mutation, MutationBody, Operation,
-    SqlError, SqlResult, TableId, TableSchema, Value, VersionVector,
+    ColumnId, ColumnType, CommitId, Cut, Dependencies, Distribution, HybridTimestamp, Mutation,
+    MutationBody, Operation, SqlError, SqlResult, TableId, TableSchema, Value, VersionVector,
 };
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -28,7 +28,7 @@ pub(super) enum Entry {
         definition: TableDefinition,
         replaced_table: Option<TableId>,
     },
-    /// Drops a table or a view, and discards the rows of `generation`.
+    /// An earlier form of [`Self::DropGeneration`], with the number of the generation.
     DropTable {
         table: TableId,
         generation: u64,
@@ -45,7 +45,7 @@ pub(super) enum Entry {
         table: TableId,
         column: ColumnSpecification,
     },
-    /// Discards the rows of `generation`, and starts the next one.
+    /// An earlier form of [`Self::ReplaceGeneration`]. It starts the generation with the next number.
     TruncateTable {
         table: TableId,
         generation: u64,
@@ -71,7 +71,7 @@ pub(super) enum Entry {
         schema_name: String,
         owner: Option<RoleId>,
         view: Option<BoundView>,
-        /// The last claim of the name. With it, a statement that is repeated after a `DROP` has another id.
+        /// The last claim of the name, or a nonce. With it, a repeated statement has another id.
         replaced_claim: Option<u64>,
         privilege_id: Option<TableId>,
     },
@@ -93,6 +93,30 @@ pub(super) enum Entry {
         generation: u64,
         is_dropped: bool,
     },
+    /// Drops a table or a view, and discards the rows of `generation` that are in `read_cut`. In this
+    /// variant and the next two, `None` stands for the dependencies of the commit.
+    DropGeneration {
+        table: TableId,
+        generation: TableId,
+        read_cut: Option<VersionVector>,
+    },
+    /// Discards the same rows, and starts a generation whose id derives from `nonce`. Of concurrent
+    /// entries, the one with the highest `timestamp` applies.
+    ReplaceGeneration {
+        table: TableId,
+        generation: TableId,
+        nonce: u64,
+        timestamp: HybridTimestamp,
+        read_cut: Option<VersionVector>,
+    },
+    /// Drops a column, and discards its values that are in `read_cut`.
+    DropColumn {
+        table: TableId,
+        column: ColumnId,
+        read_cut: Option<VersionVector>,
+    },
+    /// Stands for an entry that a session token does not carry. No commit has it.
+    Omitted,
 }
 
 /// An entry with a commit that inserted it.
@@ -120,8 +144,26 @@ impl Entry {
             | Self::AlterTable { table, .. }
             | Self::SetIndex { table, .. }
             | Self::SetRetention { table, .. }
+            | Self::DropGeneration { table, .. }
+            | Self::ReplaceGeneration { table, .. }
+            | Self::DropColumn { table, .. }
             | Self::TruncateTable { table, .. } => *table,
-            Self::ChangeAccess(_) | Self::SetSchema { .. } => CATALOG_TABLE_ID,
+            Self::ChangeAccess(_) | Self::SetSchema { .. } | Self::Omitted => CATALOG_TABLE_ID,
+        }
+    }
+
+    /// Returns whether the entry drops a table or a view.
+    pub fn is_drop(&self) -> bool {
+        matches!(self, Self::DropTable { .. } | Self::DropGeneration { .. })
+    }
+
+    /// Sets the cut whose rows or values the entry discards, if it discards any.
+    pub fn set_read_cut(&mut self, cut: Option<&VersionVector>) {
+        if let Self::DropGeneration { read_cut, .. }
+        | Self::ReplaceGeneration { read_cut, .. }
+        | Self::DropColumn { read_cut, .. } = self
+        {
+            *read_cut = cut.cloned();
         }
     }
 

@@ -49,9 +49,18 @@ impl Catalog {
 
     /// Returns the change that creates `relation`.
     pub fn build_relation_mutation(&self, relation: NewRelation) -> SqlResult<CatalogChange> {
+        self.build_relation_mutation_with_nonce(relation, None)
+    }
+
+    /// Does the same. Equal concurrent statements create one relation only if `nonce` is equal too.
+    pub fn build_relation_mutation_with_nonce(
+        &self,
+        relation: NewRelation,
+        nonce: Option<u64>,
+    ) -> SqlResult<CatalogChange> {
         let NewRelation { definition, schema_name, owner, view, privilege_id } = relation;
         let (replaced_claim, mut dependencies) = self.claim_name(&definition.name)?;
-        let replaced_claim = self.qualify_claim(replaced_claim);
+        let replaced_claim = nonce.or(self.qualify_claim(replaced_claim));
         match &view {
             Some(view) => (view.list_source_names().filter_map(|name| self.find_relation(&name)))
                 .for_each(|source| dependencies.join(&source.creation)),
@@ -74,24 +83,25 @@ impl Catalog {
         Ok((entry.build_mutation(), dependencies))
     }
 
-    /// Returns the change that drops `table`.
-    ///
-    /// Rows that the commit does not depend on become conflicts, so it should also depend on the
-    /// cut that a query would read.
+    /// Returns the change that drops `table`. Rows that it has not seen become conflicts: see
+    /// [`super::bind_ddl_to_statement`].
     pub fn build_drop_mutation(&self, table: &CatalogTable) -> CatalogChange {
-        let generation = self.get_generation(table);
-        let entry = Entry::DropTable { table: table.original_id, generation };
+        let generation = table.schema.id;
+        let entry = Entry::DropGeneration { table: table.original_id, generation, read_cut: None };
         (entry.build_mutation(), table.creation.clone())
     }
 
     /// Returns the change that empties `table`. It treats unseen rows as a `DROP` does.
     pub fn build_truncate_mutation(&self, table: &CatalogTable) -> CatalogChange {
-        let generation = self.get_generation(table);
-        let generations = [generation, generation.max(self.compute_min_generation())];
-        let build_entry =
-            |generation| Entry::TruncateTable { table: table.original_id, generation };
-        let entries = generations.into_iter().dedup().map(build_entry).collect_vec();
-        (Entry::build_batch_mutation(&entries), table.creation.clone())
+        let current = self.get_generation(table.original_id);
+        let entry = Entry::ReplaceGeneration {
+            table: table.original_id,
+            generation: current.id,
+            nonce: self.seal_count,
+            timestamp: current.timestamp.compute_successor(0),
+            read_cut: None,
+        };
+        (entry.build_mutation(), table.creation.clone())
     }
 
     /// Returns the change that adds `column` to `table`.
@@ -111,7 +121,7 @@ impl Catalog {
 
     /// Returns the change that applies `alteration` to `table`.
     ///
-    /// The values of a dropped column that the commit does not depend on become conflicts.
+    /// The values of a dropped column that the statement has not seen become conflicts.
     pub fn build_alteration_mutation(
         &self,
         table: &CatalogTable,
@@ -128,7 +138,11 @@ impl Catalog {
             &Alteration::WidenColumn(column, column_type) => {
                 check_widening(table, column, column_type)?
             }
-            &Alteration::DropColumn(column) => check_column_is_droppable(table, column)?,
+            &Alteration::DropColumn(column) => {
+                check_column_is_droppable(table, column)?;
+                let entry = Entry::DropColumn { table: table.original_id, column, read_cut: None };
+                return Ok((entry.build_mutation(), table.creation.clone()));
+            }
             Alteration::SetOwner(_) | Alteration::SetDefault(..) | Alteration::SetComment(..) => {}
         }
         dependencies.join(&table.creation);
@@ -148,9 +162,15 @@ impl Catalog {
     pub fn build_index_mutation(
         &self,
         table: &CatalogTable,
-        index: IndexDefinition,
+        mut index: IndexDefinition,
         exists: bool,
     ) -> CatalogChange {
+        if let Some(name) = table.find_lost_index_name(&index.name)
+            && !exists
+            && !self.indexes.contains_key(&index.name)
+        {
+            index.name = name.to_owned();
+        }
         let version = self.indexes.get(&index.name).map_or(0, |(version, _)| version + 1);
         let entry = Entry::SetIndex { table: table.original_id, index, exists, version };
         (entry.build_mutation(), table.creation.clone())
@@ -160,10 +180,6 @@ impl Catalog {
     pub fn build_access_mutation(&self, changes: Vec<AccessChange>) -> CatalogChange {
         let entries = changes.into_iter().map(Entry::ChangeAccess).collect_vec();
         (Entry::build_batch_mutation(&entries), self.access_cut.clone())
-    }
-
-    fn get_generation(&self, table: &CatalogTable) -> u64 {
-        self.alterations.get(&table.original_id).map_or(0, |alterations| alterations.generation)
     }
 
     /// Returns the last claim of the free name `full_name`, and the cut in which it is free.

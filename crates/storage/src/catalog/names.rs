@@ -79,6 +79,11 @@ impl<T: Copy> NameClaims<T> {
         self.0.get(name)?.last().copied()
     }
 
+    /// Iterates over the objects that have claimed `name`.
+    pub fn list_objects(&self, name: &str) -> impl Iterator<Item = T> {
+        self.0.get(name).into_iter().flatten().map(|claim| claim.object)
+    }
+
     /// Returns the object that claimed `name` next after the claim `id`. An `id` that was never
     /// added precedes all claims, as that of a column in `CREATE TABLE` does.
     pub fn find_successor(&self, name: &str, id: u64) -> Option<T> {

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use itertools::Itertools;
+use itertools::{Either, Itertools};
 use rumordb_types::{CommitId, Cut, Mutation, SqlError, SqlResult, SqlState, VersionVector};
 
 use super::{Catalog, CatalogRecord, TableChanges};
@@ -16,13 +16,12 @@ impl Storage {
         self.state.load().catalog.clone()
     }
 
-    /// Returns [`Self::get_catalog`] without the changes of tables and views that `cut` lacks.
-    pub fn restrict_catalog(&self, cut: &VersionVector) -> Arc<Catalog> {
+    /// Returns [`Self::extend_catalog`] without the changes that `cut` lacks.
+    pub fn restrict_catalog(&self, cut: &VersionVector, changes: &TableChanges) -> Catalog {
         let state = self.state.load();
-        let records = state.list_catalog_records();
+        let records = state.list_catalog_records().chain(changes.list_records());
         let records = records.filter(|record| cut.contains_commit(record.provenance.commit.id));
-        let catalog = Catalog::from_valid_records(records, &state.seals);
-        Arc::new(catalog.adopt_access_control(&state.catalog))
+        Catalog::from_valid_records(records, &state.seals)
     }
 
     /// Returns [`Self::get_catalog`] with `changes`, for a session whose token holds their commits.
@@ -52,6 +51,35 @@ impl Storage {
         encode_value(&records.unique_by(|record| record.provenance.get_position()).collect_vec())
     }
 
+    /// Returns the entries of `commits` that a catalog with `version` lacks, in the same encoding.
+    /// They include those of this node's own commits that no replica has yet.
+    pub fn encode_catalog_entries(
+        &self,
+        commits: &VersionVector,
+        version: &VersionVector,
+    ) -> Vec<u8> {
+        let state = self.state.load();
+        let is_missing = |record: &&CatalogRecord| {
+            let commit = record.provenance.commit.id;
+            commits.contains_commit(commit) && !version.contains_commit(commit)
+        };
+        let records = match version.covers(state.catalog.get_version()) {
+            true => Either::Left(state.fetched_records.iter()),
+            false => Either::Right(state.list_catalog_records()),
+        };
+        let records = records.filter(is_missing);
+        encode_value(&records.unique_by(|record| record.provenance.get_position()).collect_vec())
+    }
+
+    /// Returns the entries of `commits` that no replica holds, so that the catalog may lack their DDL.
+    pub fn list_missing_commits(&self, commits: &VersionVector) -> VersionVector {
+        let state = self.state.load();
+        let is_missing = |&(origin, sequence): &_| {
+            state.replicas.values().all(|replica| replica.vector.get_sequence(origin) < sequence)
+        };
+        commits.iter().filter(is_missing).collect()
+    }
+
     /// Adds the `encoded` entries of another node to the newest catalog, until the process ends.
     pub fn merge_catalog(&self, encoded: &[u8]) -> SqlResult<()> {
         self.merge_catalog_records(decode_value(encoded, "the catalog of a peer")?)
@@ -69,10 +97,14 @@ impl Storage {
     }
 
     fn merge_catalog_records(&self, mut records: Vec<CatalogRecord>) -> SqlResult<()> {
+        if records.is_empty() {
+            return Ok(());
+        }
         let _writer = self.writer.lock();
         let mut state = State::clone(&self.state.load());
         let version = state.catalog.get_version();
         records.retain(|record| !version.contains_commit(record.provenance.commit.id));
+        records.retain(|record| !record.is_provisional || !state.catalog.contains_record(record));
         if !records.is_empty() {
             Arc::make_mut(&mut state.fetched_records).extend_from_slice(&records);
             state.extend_catalog(records.iter());

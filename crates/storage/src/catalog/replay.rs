@@ -4,27 +4,16 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use itertools::Itertools;
-use rumordb_types::{ColumnId, CommitId, Cut, Mutation, Seals, SqlResult, TableId, VersionVector};
+use rumordb_types::{ColumnId, CommitId, Cut, Seals, TableId, VersionVector};
 
 use super::alteration::{Alteration, Change, TableAlterations};
 use super::entry::{CatalogRecord, Entry};
 use super::retention::rank_policy;
-use super::table::derive_generation_id;
 use super::{Catalog, CatalogTable, Creation, EntryCommit};
 use crate::encoding::hash_to_integer;
 use crate::operation::CommitHeader;
 
 impl Catalog {
-    /// Returns the catalog that a transaction sees after its own DDL, `mutation`.
-    pub fn apply_uncommitted(&self, mutation: &Mutation) -> SqlResult<Self> {
-        let mut catalog = self.clone();
-        for entry in Entry::parse_mutation(mutation) {
-            catalog.add_entry(&Arc::new(entry?), &EntryCommit::default());
-        }
-        catalog.resolve_tables();
-        Ok(catalog)
-    }
-
     /// Builds the catalog that `records` describe. They may repeat, and be in any order.
     pub(crate) fn from_records<'a>(records: impl Iterator<Item = &'a CatalogRecord>) -> Self {
         Self::from_valid_records(records, &Seals::default())
@@ -64,6 +53,7 @@ impl Catalog {
             if seals.is_void(*id) {
                 continue;
             }
+            catalog.commits.advance_origin(id.origin, id.sequence);
             let mut cut = record.build_dependency_cut();
             let seen = cut.vector.clone();
             cut.vector.advance_origin(id.origin, id.sequence);
@@ -79,9 +69,20 @@ impl Catalog {
     }
 
     /// Records `entry`, whose table may not be known yet, and returns the id that it names.
-    fn add_entry(&mut self, entry: &Arc<Entry>, commit: &EntryCommit) -> TableId {
-        let EntryCommit { seen, cut, .. } = commit;
-        let id = entry.get_table_id();
+    pub(super) fn add_entry(&mut self, entry: &Arc<Entry>, commit: &EntryCommit) -> TableId {
+        let (id, cut) = (entry.get_table_id(), &commit.cut);
+        let seen = match &**entry {
+            Entry::DropGeneration { read_cut: Some(read_cut), .. }
+            | Entry::ReplaceGeneration { read_cut: Some(read_cut), .. }
+            | Entry::DropColumn { read_cut: Some(read_cut), .. } => read_cut,
+            _ => &commit.seen,
+        };
+        if let Some(generation) = entry.find_ended_generation() {
+            self.end_generation(generation, seen);
+        }
+        if let Some(generation) = entry.find_started_generation() {
+            self.start_generation(id, generation, commit);
+        }
         match &**entry {
             Entry::CreateTable { definition, .. }
             | Entry::CreateView { definition, .. }
@@ -98,14 +99,18 @@ impl Catalog {
                     replaced_change: *replaced_change,
                     alteration: alteration.clone(),
                 };
-                if self.edit_alterations(id).add_change(change, commit)
+                if self.edit_alterations(id).add_change(change, commit, seen)
                     && let Alteration::Rename(name) = alteration
                 {
                     self.claim_for_table(name.to_string(), change_id, id);
                 }
             }
-            Entry::DropTable { generation, .. } => {
-                self.end_generation(id, *generation, seen);
+            Entry::DropColumn { column, .. } => {
+                let alteration = Alteration::DropColumn(*column);
+                let change = Change { id: column.0, replaced_change: None, alteration };
+                self.edit_alterations(id).add_change(change, commit, seen);
+            }
+            Entry::DropTable { .. } | Entry::DropGeneration { .. } => {
                 self.drops.entry(id).or_default().join(cut);
             }
             Entry::AddColumn { column, .. } => {
@@ -131,30 +136,16 @@ impl Catalog {
                 Arc::make_mut(&mut self.access).apply_change(change.clone());
                 self.access_cut.join(cut);
             }
-            Entry::TruncateTable { generation, .. } => {
-                self.end_generation(id, *generation, seen);
-                self.original_ids
-                    .insert(derive_generation_id(id, generation.saturating_add(1)), id);
-                let alterations = self.edit_alterations(id);
-                if *generation >= alterations.generation {
-                    alterations.generation = generation.saturating_add(1);
-                    alterations.cut.join(cut);
-                }
-            }
+            Entry::TruncateTable { .. } | Entry::ReplaceGeneration { .. } | Entry::Omitted => {}
         }
         if self.drops.contains_key(&id) {
             self.existing_ids.remove(&id);
             // A `DROP` also ends the generation that a concurrent `TRUNCATE` has started.
-            if let Some(generation) = self.alterations.get(&id).map(|all| all.generation) {
-                self.end_generation(id, generation, &VersionVector::default());
+            if let Some(generation) = self.alterations.get(&id).and_then(|all| all.generation) {
+                self.end_generation(generation.id, &VersionVector::default());
             }
         }
         id
-    }
-
-    fn end_generation(&mut self, original_id: TableId, generation: u64, seen: &VersionVector) {
-        let id = derive_generation_id(original_id, generation);
-        self.ended_generations.entry(id).or_default().join(seen);
     }
 
     fn add_relation(&mut self, id: TableId, name: &str, entry: &Arc<Entry>, cut: Cut) {
@@ -182,12 +173,12 @@ impl Catalog {
         self.names.add_claim(name, claim_id, table);
     }
 
-    fn edit_alterations(&mut self, table: TableId) -> &mut TableAlterations {
+    pub(super) fn edit_alterations(&mut self, table: TableId) -> &mut TableAlterations {
         Arc::make_mut(self.alterations.entry(table).or_default())
     }
 
     /// Derives the existing tables, views and schemas from the entries.
-    fn resolve_tables(&mut self) {
+    pub(super) fn resolve_tables(&mut self) {
         let tables =
             self.existing_ids.iter().filter_map(|id| self.resolve_table(*id, &self.creations[id]));
         // Concurrent replacements of a view share a privilege id. The one that has the name is last.
@@ -197,8 +188,11 @@ impl Catalog {
             self.resolve_view(&self.creations[&table.original_id], &tables_by_id)
         };
         let views = tables.iter().map(resolve_view).collect_vec();
-        let tables =
-            tables.into_iter().zip(views).map(|(table, view)| CatalogTable { view, ..table });
+        let names = tables.iter().map(|table| table.name.clone()).collect();
+        let tables = tables.into_iter().zip(views).map(|(mut table, view)| {
+            table.rename_losing_indexes(&names);
+            CatalogTable { view, ..table }
+        });
         self.tables = tables.map(|table| (table.name.clone(), Arc::new(table))).collect();
         self.resolve_schemas();
     }

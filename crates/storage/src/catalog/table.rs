@@ -6,7 +6,7 @@
 //! Storage needs the indices of key columns to stay the same, so a *placeholder* takes the index of
 //! a dropped column. It is hidden and has another id, so it is NULL in all rows.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use rumordb_types::{ColumnId, Cut, Distribution, TableId, TableSchema, Value};
@@ -87,10 +87,22 @@ impl CatalogTable {
         schema
     }
 
+    /// Renames the indexes whose names concurrent statements have given to relations.
+    pub(super) fn rename_losing_indexes(&mut self, relation_names: &BTreeSet<String>) {
+        for index in self.indexes.iter_mut().filter(|index| relation_names.contains(&index.name)) {
+            index.name = format_conflict_name(&index.name, self.original_id);
+        }
+    }
+
+    /// Returns the name that the index `name` has lost to a relation, if any.
+    pub(super) fn find_lost_index_name<'a>(&self, name: &'a str) -> Option<&'a str> {
+        name.strip_suffix(&format_conflict_name("", self.original_id))
+    }
+
     fn apply_alterations(&mut self, alterations: &TableAlterations) {
         self.creation.join(&alterations.cut);
         let schema = Arc::make_mut(&mut self.schema);
-        schema.id = derive_generation_id(self.original_id, alterations.generation);
+        schema.id = alterations.generation.map_or(self.original_id, |generation| generation.id);
         for (id, column) in &alterations.added_columns {
             schema.columns.push(column.build_definition(*id));
             self.definition.columns.push(column.clone());
@@ -216,11 +228,4 @@ impl Catalog {
 /// Returns whether the column of `schema` with `index` stands for a dropped one.
 pub(crate) fn is_placeholder(schema: &TableSchema, index: usize) -> bool {
     schema.columns[index].is_hidden && !schema.primary_key.contains(&index)
-}
-
-pub(super) fn derive_generation_id(original_id: TableId, generation: u64) -> TableId {
-    match generation {
-        0 => original_id,
-        _ => TableId(hash_to_integer(&("generation", original_id, generation))),
-    }
 }

@@ -3,51 +3,82 @@
 //! A write names one generation of one table. It must be the one that its session has seen, also at
 //! a node that is cut off from the session's `CREATE` or `TRUNCATE`.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use itertools::Itertools;
 use rumordb_types::{CommitId, Dependencies, TableId};
 use serde::{Deserialize, Serialize};
 
 use super::entry::{CatalogRecord, Entry};
+use super::{Alteration, Catalog, TEMPORARY_SCHEMA_PREFIX};
+
+/// The number of tables of which a token carries both the `CREATE` and the `DROP`.
+const MAX_DROPPED_TABLE_COUNT: usize = 16;
 
 /// The committed catalog entries that writes depend on, without their commits' dependencies.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct TableChanges(Vec<CatalogRecord>);
 
 impl TableChanges {
-    /// Omits the tables that `records` both create and drop, and all but the last `TRUNCATE` of each
-    /// table. So the size is bounded by that of the schema, and not by the number of statements.
+    /// Omits views, indexes, privileges, most tables that `records` both create and drop, and all but
+    /// the last `TRUNCATE` of each table. So the size is bounded by that of the schema, and not by the
+    /// number of statements. An [`Entry::Omitted`] marks the last omission of each origin.
     pub(crate) fn from_records<'a>(records: impl Iterator<Item = &'a CatalogRecord>) -> Self {
-        let mut records =
-            records.unique_by(|record| record.provenance.get_position()).collect_vec();
+        let get_position = |record: &&CatalogRecord| record.provenance.get_position();
+        let records = records.unique_by(get_position).sorted_by_key(get_position).collect_vec();
         let collect_tables = |is_selected: fn(&Entry) -> bool| -> BTreeSet<TableId> {
             let entries = records.iter().map(|record| &*record.entry);
             entries.filter(|entry| is_selected(entry)).map(Entry::get_table_id).collect()
         };
         let created = collect_tables(|entry| entry.get_definition().is_some());
-        let temporary =
-            &created & &collect_tables(|entry| matches!(entry, Entry::DropTable { .. }));
-        let truncations = records.iter().filter_map(|record| match *record.entry {
-            Entry::TruncateTable { table, generation } => Some((table, generation)),
-            _ => None,
+        let mut dropped = &created & &collect_tables(Entry::is_drop);
+        let temporary = collect_tables(|entry| {
+            entry
+                .get_definition()
+                .is_some_and(|(_, name)| name.starts_with(TEMPORARY_SCHEMA_PREFIX))
+        });
+        // The receiver may have the `CREATE` of a dropped table, or of an earlier one with its name.
+        let last_claims = records.iter().rev().filter_map(|record| {
+            Some((find_claimed_name(&record.entry)?, record.entry.get_table_id()))
+        });
+        let last_holders = last_claims.unique_by(|(name, _)| name.clone()).map(|(_, table)| table);
+        let kept =
+            last_holders.filter(|table| dropped.contains(table) && !temporary.contains(table));
+        dropped = &dropped - &kept.unique().take(MAX_DROPPED_TABLE_COUNT).collect();
+        let truncations = records.iter().filter_map(|record| {
+            Some((record.entry.get_table_id(), record.entry.find_started_generation()?))
         });
         let last_generations = truncations.into_grouping_map().max();
-        records.retain(|record| match *record.entry {
-            _ if temporary.contains(&record.entry.get_table_id()) => false,
-            Entry::CreateRelation { view: Some(_), .. }
-            | Entry::CreateView { .. }
-            | Entry::SetIndex { .. }
-            | Entry::ChangeAccess(_) => false,
-            Entry::TruncateTable { table, generation } => generation == last_generations[&table],
-            _ => true,
-        });
-        let remove_dependencies = |record: &CatalogRecord| {
+
+        let (mut changes, mut omissions) = (Vec::new(), BTreeMap::new());
+        for record in records {
+            let (table, generation) =
+                (record.entry.get_table_id(), record.entry.find_started_generation());
+            if temporary.contains(&table)
+                || generation.is_some_and(|generation| generation != last_generations[&table])
+            {
+                continue;
+            }
             let mut record = CatalogRecord { is_provisional: true, ..record.clone() };
             record.provenance.commit.dependencies = Dependencies::default();
-            record
-        };
-        Self(records.into_iter().map(remove_dependencies).collect())
+            if dropped.contains(&table) || !affects_writes(&record.entry) {
+                record.entry = Entry::Omitted.into();
+                omissions.insert(record.provenance.commit.id.origin, record);
+            } else {
+                Arc::make_mut(&mut record.entry).set_read_cut(None);
+                changes.push(record);
+            }
+        }
+        changes.extend(omissions.into_values());
+        Self(changes)
+    }
+
+    /// Iterates over commits with entries that neither these changes nor `catalog` have.
+    pub fn list_omitted_commits(&self, catalog: &Catalog) -> impl Iterator<Item = CommitId> {
+        let omissions = self.0.iter().filter(|record| *record.entry == Entry::Omitted);
+        (omissions.filter(|record| !catalog.contains_record(record)))
+            .map(|record| record.provenance.commit.id)
     }
 
     /// Returns whether there is no change.
@@ -68,4 +99,22 @@ impl TableChanges {
     pub(crate) fn list_records(&self) -> impl Iterator<Item = &CatalogRecord> {
         self.0.iter()
     }
+}
+
+fn find_claimed_name(entry: &Entry) -> Option<String> {
+    match entry {
+        Entry::AlterTable { alteration: Alteration::Rename(name), .. } => Some(name.to_string()),
+        _ => entry.get_definition().map(|(definition, _)| definition.name.clone()),
+    }
+}
+
+fn affects_writes(entry: &Entry) -> bool {
+    !matches!(
+        entry,
+        Entry::CreateRelation { view: Some(_), .. }
+            | Entry::CreateView { .. }
+            | Entry::SetIndex { .. }
+            | Entry::ChangeAccess(_)
+            | Entry::Omitted
+    )
 }

@@ -9,8 +9,7 @@ use std::sync::Arc;
 use itertools::Itertools;
 use rumordb_types::{ColumnId, Cut, Mutation, TableId, TableSchema};
 
-use super::entry::{CatalogRecord, Entry};
-use super::table::derive_generation_id;
+use super::entry::CatalogRecord;
 use super::{Catalog, is_placeholder};
 use crate::encoding::hash_to_integer;
 use crate::storage::Storage;
@@ -25,11 +24,6 @@ impl Catalog {
             0 => replaced_claim,
             count => Some(hash_to_integer(&(replaced_claim, count))),
         }
-    }
-
-    /// Returns a generation above all those that a void `TRUNCATE` can have started.
-    pub(super) fn compute_min_generation(&self) -> u64 {
-        self.seal_count << 32
     }
 
     /// Drops the generations and columns of `stored_schemas` that no entry has created.
@@ -67,12 +61,9 @@ impl Storage {
                 state.catalog.find_drop(id).is_none_or(|seen| !seen.covers(&discarded))
             })
         };
-        let is_irreversible = |record: &&CatalogRecord| match *record.entry {
-            Entry::DropTable { table, generation } | Entry::TruncateTable { table, generation } => {
-                state.seals.is_void(record.provenance.commit.id)
-                    && lacks_valid_drop(derive_generation_id(table, generation))
-            }
-            _ => false,
+        let is_irreversible = |record: &&CatalogRecord| {
+            state.seals.is_void(record.provenance.commit.id)
+                && record.entry.find_ended_generation().is_some_and(lacks_valid_drop)
         };
         let build_write = |record: &CatalogRecord| {
             let mut cut = record.build_dependency_cut();

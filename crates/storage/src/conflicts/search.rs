@@ -247,6 +247,9 @@ impl<'a> ConflictSearch<'a> {
             Some(_) if self.cut.contains_commit(commit) => ConflictKind::DroppedTable,
             _ => return conflicts,
         };
+        let alterations = self.alterations.filter(|_| kind == ConflictKind::DroppedTable);
+        let dropped = alterations.and_then(|all| all.find_dropped_values(&table.schema, operation));
+        conflicts.extend(dropped.map(|conflict| (id, conflict)));
         conflicts.push((
             id,
             ReplayConflict::from_ignored_operation(kind, &table.schema, &provenance.action, row),

@@ -43,12 +43,17 @@ impl CatalogRows {
             description = "standard public schema"
         );
         self.add_row("pg_description", fields);
-        let SearchPath { temporary_schema, schemas } = &*name_scope.search_path;
+        let SearchPath { temporary_schema, temporary_index, schemas } = &*name_scope.search_path;
         let implicit = Some("pg_catalog".to_owned()).filter(|name| !schemas.contains(name));
+        let (earlier, later) = schemas.split_at(temporary_index.unwrap_or(0));
+        let [listed, unlisted] = [true, false].map(|is_listed| {
+            temporary_schema.as_ref().filter(|_| temporary_index.is_some() == is_listed)
+        });
+        let explicit = earlier.iter().chain(listed).chain(later);
         let fields = build_fields!(
             id = 0,
-            explicit_schemas = format_array(schemas),
-            all_schemas = format_array(temporary_schema.iter().chain(&implicit).chain(schemas)),
+            explicit_schemas = format_array(explicit.clone()),
+            all_schemas = format_array(unlisted.into_iter().chain(&implicit).chain(explicit)),
             temporary_schema =
                 temporary_schema.as_ref().map_or(0, |name| self.get_schema_oid(name)),
         );

@@ -1,0 +1,250 @@
+//! Keeps the definitions of a statement from being newer than the cut that it reads.
+//!
+//! Each statement is planned on the newest catalog, with the DDL of its own transaction on top. That
+//! catalog may have DDL which the cut lacks: the transaction has fixed its cut earlier, or no cut on
+//! this side of a partition can include the DDL. Then
+//!
+//! - a query starts again on the catalog at its cut, again with the transaction's DDL on top;
+//! - a write that reads nothing keeps the newest definition of its table;
+//! - a statement that would combine the rows of a replaced table with its replacement fails.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use rumordb_storage::{CATALOG_TABLE_ID, Catalog, CatalogTable};
+use rumordb_types::{Cut, SqlError, SqlResult, SqlState, VersionVector};
+
+use super::Session;
+use super::catalog::CatalogSource;
+use super::cut::ReadKind;
+use crate::plan::build_undefined_table_error;
+
+/// DDL that is not readable after this long depends on a node that is unreachable or lags.
+const VISIBILITY_TIMEOUT: Duration = Duration::from_millis(350);
+const POLL_INTERVAL: Duration = Duration::from_millis(10);
+
+impl Session {
+    /// Applies the DDL of the transaction to the newest committed catalog, if that has changed.
+    pub(super) fn rebase_transaction_catalog(&mut self) -> SqlResult<()> {
+        if self.transaction.catalog.is_none() {
+            return Ok(());
+        }
+        let committed = self.get_committed_catalog();
+        if self.transaction.catalog_base.as_ptr() != Arc::as_ptr(&committed) {
+            let ddl = self.transaction.writes.list_mutations(CATALOG_TABLE_ID);
+            self.transaction.catalog = Some(Arc::new(committed.apply_transaction(ddl)?));
+            self.transaction.catalog_base = Arc::downgrade(&committed);
+        }
+        Ok(())
+    }
+
+    /// Returns the newest catalog with the DDL of the transaction.
+    pub(super) fn get_transaction_catalog(&self) -> Arc<Catalog> {
+        self.transaction.catalog.clone().unwrap_or_else(|| self.get_committed_catalog())
+    }
+
+    /// Restarts the statement without the DDL on `relations` that the cut of a read lacks, if any.
+    pub(super) async fn check_definitions_are_readable(
+        &mut self,
+        relations: &[Arc<CatalogTable>],
+    ) -> SqlResult<()> {
+        if self.freshness.restricted_catalog.is_some() {
+            return relations
+                .iter()
+                .try_for_each(|table| self.check_own_changes_are_visible(table));
+        }
+        let find_unreadable = |cut: &VersionVector| {
+            relations.iter().find(|table| !cut.covers(&table.creation.vector))
+        };
+        if find_unreadable(&self.transaction.cut.as_ref().unwrap_or(&self.token).vector).is_none()
+            || find_unreadable(&self.predict_cut()).is_none()
+        {
+            return Ok(());
+        }
+        self.freshness.is_catalog_due |= Box::pin(self.fetch_client_token()).await;
+        if self.transaction.cut.is_none() {
+            // The readable frontier of a node that is not ready may be outdated.
+            Box::pin(self.node.replication.choose_cut(&Cut::default())).await?;
+        }
+        let cut = self.predict_cut();
+        let Some(table) = find_unreadable(&cut) else { return Ok(()) };
+        let catalog = Box::pin(self.build_catalog_at_cut(cut)).await?;
+        if self.transaction.cut.is_some()
+            && let Some(table) = relations.iter().find(|table| {
+                catalog.find_relation(&table.name).is_none()
+                    && relations.iter().all(|other| other.view.is_none())
+            })
+        {
+            let message = format!(
+                "relation \"{}\" does not exist at the cut that this transaction reads",
+                table.name
+            );
+            self.freshness.catalog_source = CatalogSource::Exhausted;
+            return Err(SqlError::new(SqlState::UNDEFINED_TABLE, message)
+                .with_hint("It got its name after the first read. Start a new transaction."));
+        }
+        self.freshness.restricted_catalog = Some(catalog);
+        self.restart_statement(build_undefined_table_error(&table.name))
+    }
+
+    /// Selects the catalog that a query of `pg_catalog` describes. In a transaction block that query
+    /// is a read like any other, so it fixes the cut, unless the node cannot choose one yet.
+    pub(super) async fn select_described_catalog(&mut self) -> SqlResult<()> {
+        if self.transaction.cut.is_none()
+            && self.is_in_transaction_block()
+            && self.node.replication.is_ready()
+        {
+            self.refresh_token(ReadKind::BeforeWrite, &[]).await?;
+            if let Ok(read_plan) = self.choose_read_plan(ReadKind::Scan).await {
+                self.record_read(read_plan.cut, read_plan.notices);
+            }
+        }
+        self.refresh_catalog().await?;
+        self.check_catalog_is_complete()?;
+        self.restrict_catalog_to_cut().await
+    }
+
+    /// Makes the statement resolve its names at the transaction's cut, if there is one.
+    pub(super) async fn restrict_catalog_to_cut(&mut self) -> SqlResult<()> {
+        if let Some(cut) = &self.transaction.cut {
+            let catalog = Box::pin(self.build_catalog_at_cut(cut.vector.clone())).await?;
+            self.freshness.restricted_catalog = Some(catalog);
+        }
+        Ok(())
+    }
+
+    /// Fails if a write to `table` would divide the transaction between a table and its replacement.
+    pub(super) async fn check_write_target(&mut self, table: &CatalogTable) -> SqlResult<()> {
+        let Some(cut) = &self.transaction.cut else { return Ok(()) };
+        if self.freshness.restricted_catalog.is_some() {
+            let catalog = self.get_transaction_catalog();
+            let newest = catalog.find_relation(&table.name);
+            let newest = newest.ok_or_else(|| build_undefined_table_error(&table.name))?;
+            if is_replacement(newest, table) && self.wait_for_definition(newest).await {
+                return Err(build_replacement_error(table));
+            }
+            return self.check_own_changes_are_visible(table);
+        }
+        if cut.vector.covers(&table.creation.vector)
+            || self.transaction.writes.get_mutation_count() == 0
+            || self.has_written_table(table)
+        {
+            return Ok(());
+        }
+        let catalog = Box::pin(self.build_catalog_at_cut(cut.vector.clone())).await?;
+        let former = catalog.find_relation(&table.name);
+        if former.is_some_and(|former| self.has_written_table(former))
+            && self.wait_for_definition(table).await
+        {
+            return Err(build_replacement_error(table));
+        }
+        Ok(())
+    }
+
+    /// Checks that the transaction's cut tells which keys `table` has. The outer error fails the
+    /// statement. The inner one means that a new transaction could not read those keys either.
+    pub(super) async fn check_keys_are_at_cut(
+        &mut self,
+        table: &CatalogTable,
+    ) -> SqlResult<SqlResult<()>> {
+        let cut = self.transaction.cut.as_ref();
+        let Some(cut) = cut.filter(|cut| !cut.vector.covers(&table.creation.vector)) else {
+            return Ok(Ok(()));
+        };
+        let catalog = Box::pin(self.build_catalog_at_cut(cut.vector.clone())).await?;
+        if catalog.list_tables().any(|former| former.schema.id == table.schema.id) {
+            return Ok(Ok(()));
+        }
+        let error = build_replacement_error(table);
+        if self.wait_for_definition(table).await { Err(error) } else { Ok(Err(error)) }
+    }
+
+    /// Fails if the transaction has changed a replacement of `table`, which is a relation at its cut.
+    fn check_own_changes_are_visible(&self, table: &CatalogTable) -> SqlResult<()> {
+        let (catalog, writes) = (self.get_transaction_catalog(), &self.transaction.writes);
+        let Some(newest) = catalog.find_relation(&table.name) else { return Ok(()) };
+        let has_changes = || match newest.schema.id == table.schema.id {
+            true => (writes.list_mutations(newest.schema.id))
+                .any(|mutation| mutation.schema == newest.stored_schema),
+            false => {
+                self.has_written_table(newest)
+                    || newest.privilege_id != table.privilege_id
+                        && (writes.list_mutations(CATALOG_TABLE_ID))
+                            .any(|mutation| newest.is_altered_by(mutation))
+            }
+        };
+        if is_replacement(newest, table) && has_changes() {
+            return Err(build_replacement_error(table));
+        }
+        Ok(())
+    }
+
+    fn has_written_table(&self, table: &CatalogTable) -> bool {
+        self.transaction.writes.list_mutations(table.schema.id).next().is_some()
+    }
+
+    /// Waits briefly until a new transaction could read `table`, and returns whether it could.
+    async fn wait_for_definition(&mut self, table: &CatalogTable) -> bool {
+        let start_time = Instant::now();
+        loop {
+            let view = self.node.replication.get_view();
+            let is_readable = view.get_readable_cut().vector.covers(&table.creation.vector);
+            if is_readable || start_time.elapsed() >= VISIBILITY_TIMEOUT {
+                return is_readable;
+            }
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    /// Returns the commits that a read would include now.
+    fn predict_cut(&mut self) -> VersionVector {
+        if let Some(cut) = &self.transaction.cut {
+            return cut.vector.clone();
+        }
+        self.join_local_client_token();
+        let mut cut = self.token.vector.clone();
+        cut.join(&self.node.replication.get_view().get_readable_cut().vector);
+        cut
+    }
+
+    /// Returns the definitions at `cut` with the transaction's DDL, and the newest owners and privileges.
+    async fn build_catalog_at_cut(&mut self, cut: VersionVector) -> SqlResult<Arc<Catalog>> {
+        let newest = self.get_transaction_catalog();
+        if newest.is_within_cut(&cut) {
+            return Ok(newest);
+        }
+        if let Some((base, catalog)) = &self.transaction.catalog_at_cut
+            && Arc::ptr_eq(base, &newest)
+        {
+            return Ok(catalog.clone());
+        }
+        let (storage, base) = (self.node.replication.get_storage().clone(), newest.clone());
+        let changes = self.token_catalog.get_changes().clone();
+        let ddl = Vec::from_iter(self.transaction.writes.list_mutations(CATALOG_TABLE_ID).cloned());
+        let build_catalog = move || {
+            let catalog = storage.restrict_catalog(&cut, &changes);
+            Ok(Arc::new(catalog.apply_transaction(&ddl)?.adopt_access_control(&newest)))
+        };
+        let catalog = self.node.run_planning(build_catalog).await?;
+        if self.transaction.cut.is_some() {
+            self.transaction.catalog_at_cut = Some((base, catalog.clone()));
+        }
+        Ok(catalog)
+    }
+}
+
+/// Returns whether `newest` lacks the rows or a column of `former`, which had its name.
+fn is_replacement(newest: &CatalogTable, former: &CatalogTable) -> bool {
+    let mut columns = former.schema.columns.iter();
+    newest.schema.id != former.schema.id
+        || columns.any(|column| newest.schema.find_column_by_id(column.id).is_none())
+}
+
+fn build_replacement_error(table: &CatalogTable) -> SqlError {
+    let message = format!(
+        "could not serialize access to table \"{}\": after the first read of this transaction, \
+         another has created, truncated or replaced it, or dropped one of its columns",
+        table.name
+    );
+    SqlError::new(SqlState::SERIALIZATION_FAILURE, message).with_hint("Repeat the transaction.")
+}

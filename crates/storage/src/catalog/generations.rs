@@ -1,0 +1,93 @@
+//! The *generations* of a table. Each stores its rows under its own id.
+//!
+//! `TRUNCATE` ends one generation and starts another. Concurrent ones start different generations,
+//! of which the latest is the table. To storage each of the others is a dropped table.
+
+use rumordb_types::{HybridTimestamp, TableId, VersionVector};
+
+use super::entry::Entry;
+use super::{Catalog, EntryCommit};
+use crate::encoding::hash_to_integer;
+
+/// One generation. The greatest of a table is the current one, so an ended one never returns.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Generation {
+    /// Zero, unless an [`Entry::ReplaceGeneration`] has started it.
+    pub timestamp: HybridTimestamp,
+    /// Zero, unless an [`Entry::TruncateTable`] has started it.
+    number: u64,
+    pub id: TableId,
+}
+
+impl Generation {
+    fn from_number(table: TableId, number: u64) -> Self {
+        let id = match number {
+            0 => table,
+            _ => TableId(hash_to_integer(&("generation", table, number))),
+        };
+        Self { timestamp: HybridTimestamp(0), number, id }
+    }
+}
+
+impl Entry {
+    /// Returns the id of the generation whose rows the entry removes.
+    pub(super) fn find_ended_generation(&self) -> Option<TableId> {
+        match *self {
+            Self::DropTable { table, generation } | Self::TruncateTable { table, generation } => {
+                Some(Generation::from_number(table, generation).id)
+            }
+            Self::DropGeneration { generation, .. }
+            | Self::ReplaceGeneration { generation, .. } => Some(generation),
+            _ => None,
+        }
+    }
+
+    /// Returns the generation that the entry starts, if it is that of a `TRUNCATE`.
+    pub(super) fn find_started_generation(&self) -> Option<Generation> {
+        match *self {
+            Self::TruncateTable { table, generation } => {
+                Some(Generation::from_number(table, generation.saturating_add(1)))
+            }
+            Self::ReplaceGeneration { generation, nonce, timestamp, .. } => {
+                let id = TableId(hash_to_integer(&("successor", generation, nonce)));
+                Some(Generation { timestamp, number: 0, id })
+            }
+            _ => None,
+        }
+    }
+}
+
+impl Catalog {
+    /// Returns the current generation of the table that was created with the id `table`.
+    pub(super) fn get_generation(&self, table: TableId) -> Generation {
+        let generation = self.alterations.get(&table).and_then(|all| all.generation);
+        generation.unwrap_or_else(|| Generation::from_number(table, 0))
+    }
+
+    pub(super) fn start_generation(
+        &mut self,
+        table: TableId,
+        mut generation: Generation,
+        commit: &EntryCommit,
+    ) {
+        let current = self.get_generation(table);
+        if commit.id.is_none() {
+            generation.timestamp = current.timestamp.compute_successor(generation.timestamp.0);
+        }
+        self.original_ids.insert(generation.id, table);
+        if generation > current {
+            let alterations = self.edit_alterations(table);
+            alterations.generation = Some(generation);
+            alterations.cut.join(&commit.cut);
+        }
+        let (loser, winner) = (generation.min(current), generation.max(current));
+        if winner.number == 0 && loser.id != winner.id {
+            self.end_generation(loser.id, &VersionVector::default());
+        }
+    }
+
+    /// Records that the generation `id` has ended. Its rows are conflicts unless they are in `seen`.
+    pub(super) fn end_generation(&mut self, id: TableId, seen: &VersionVector) {
+        self.ended_generations.entry(id).or_default().join(seen);
+    }
+}

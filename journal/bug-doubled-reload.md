@@ -1,0 +1,34 @@
+# Two runs of one load left the rows of both
+
+Found by an independent, model-run test of writes through real clients, and an independent, model-run test of dbt and other connectors.
+
+## How it showed
+
+Two overlapping `CREATE TABLE report AS ...`, or two `TRUNCATE`s with a reload, doubled every total without a conflict. So did one
+job that was retried at another node after its node had died in `COMMIT`.
+
+## Cause
+
+The id of a table was a hash of its definition, and the id of a generation a hash of its number. Both runs wrote to one id, under random hidden keys.
+
+## Fix
+
+- `CREATE TABLE AS` and `SELECT INTO` have a nonce in their id, so the earlier run becomes `<name>_conflict_<id>`.
+- Each `TRUNCATE` starts a generation with a nonce. The latest is the table, and the rows of the others are `dropped_table` conflicts.
+  The rank is a timestamp in the entry, set at the commit, and not the position of the commit: a replica discards the rows of
+  an ended generation, so all catalogs must agree on the order even if a void entry is repeated.
+- `CREATE TABLE` followed by `INSERT` doubled in the same way. Its id is needed before the transaction is known to be a load, and
+  equal migrations on two sides must still share their table. So the commit moves the rows to a generation of their own, if the table
+  replaces another or has neither a key nor `IF NOT EXISTS`.
+
+## Cost
+
+After a `TRUNCATE` on both sides of a partition, the later inserts of one side are conflicts. They used to merge.
+
+## Tests
+
+- `test_equal_concurrent_create_table_as_counts_once`
+- `test_concurrent_truncate_and_reload_does_not_keep_both_loads`
+- `test_retried_table_swap_is_not_doubled_by_an_unacknowledged_commit`
+- `test_load_that_commits_later_replaces_a_concurrent_one`
+- `test_later_reload_wins_across_a_partition_and_a_restart`
