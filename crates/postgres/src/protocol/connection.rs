@@ -153,10 +153,15 @@ impl Connection {
             if is_idle && !is_in_block { &connection.drain } else { &connection.termination };
         let timeout = self.session.get_settings().get_idle_transaction_timeout();
         let timeout = timeout.filter(|_| is_idle && is_in_block).map(tokio::time::sleep);
+        let deadline = timeout.as_ref().map(|timeout| timeout.deadline().into_std());
         tokio::select! {
             biased;
             () = end_request.cancelled() => Err(build_termination()),
-            received = self.transport.read_message() => Ok(received?),
+            // After a pause of this process, the message can be a COMMIT that its client has given up.
+            received = self.transport.read_message() => match deadline {
+                Some(deadline) if deadline <= Instant::now() => Err(build_idle_timeout()),
+                _ => Ok(received?),
+            },
             Some(()) = OptionFuture::from(timeout) => Err(build_idle_timeout()),
         }
     }
