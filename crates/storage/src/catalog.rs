@@ -96,8 +96,7 @@ pub struct Catalog {
     indexes: OrdMap<String, (u64, Option<(TableId, IndexDefinition)>)>,
     /// The names of all indexes that each table has had.
     index_names: OrdMap<TableId, OrdSet<String>>,
-    /// For each table: the version of its policy, and the policy unless it is removed.
-    retention_policies: BTreeMap<TableId, (u64, Option<RetentionPolicy>)>,
+    retention_policies: BTreeMap<TableId, retention::PolicyChanges>,
     access: Arc<AccessControl>,
     /// The commits that changed `access` or a schema, and their dependencies.
     access_cut: Cut,

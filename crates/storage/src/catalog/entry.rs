@@ -59,7 +59,7 @@ pub(super) enum Entry {
         version: u64,
     },
     ChangeAccess(AccessChange),
-    /// Sets or removes the retention policy. The entry with the highest `version` applies.
+    /// An earlier form of [`Self::ReplaceRetention`]. It replaces those with a lower `version`.
     SetRetention {
         table: TableId,
         policy: Option<RetentionPolicy>,
@@ -117,6 +117,14 @@ pub(super) enum Entry {
     },
     /// Stands for an entry that a session token does not carry. No commit has it.
     Omitted,
+    /// Sets or removes the retention policy, in place of those of `replaced_commits`. `version` only
+    /// distinguishes equal statements of one transaction.
+    ReplaceRetention {
+        table: TableId,
+        policy: Option<RetentionPolicy>,
+        version: u64,
+        replaced_commits: Vec<CommitId>,
+    },
 }
 
 /// An entry with a commit that inserted it.
@@ -147,6 +155,7 @@ impl Entry {
             | Self::DropGeneration { table, .. }
             | Self::ReplaceGeneration { table, .. }
             | Self::DropColumn { table, .. }
+            | Self::ReplaceRetention { table, .. }
             | Self::TruncateTable { table, .. } => *table,
             Self::ChangeAccess(_) | Self::SetSchema { .. } | Self::Omitted => CATALOG_TABLE_ID,
         }

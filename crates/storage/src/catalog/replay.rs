@@ -8,7 +8,6 @@ use rumordb_types::{ColumnId, CommitId, Cut, Seals, TableId, VersionVector};
 
 use super::alteration::{Alteration, Change, TableAlterations};
 use super::entry::{CatalogRecord, Entry};
-use super::retention::rank_policy;
 use super::{Catalog, CatalogTable, Creation, EntryCommit};
 use crate::encoding::hash_to_integer;
 use crate::operation::CommitHeader;
@@ -128,9 +127,12 @@ impl Catalog {
                 }
             }
             Entry::SetRetention { policy, version, .. } => {
-                let new = (*version, *policy);
-                let current = self.retention_policies.entry(id).or_insert(new);
-                *current = std::cmp::max_by_key(*current, new, rank_policy);
+                let changes = self.retention_policies.entry(id).or_default();
+                changes.add_change(commit.id, *policy, *version, None);
+            }
+            Entry::ReplaceRetention { policy, version, replaced_commits, .. } => {
+                let changes = self.retention_policies.entry(id).or_default();
+                changes.add_change(commit.id, *policy, *version, Some(replaced_commits));
             }
             Entry::ChangeAccess(change) => {
                 Arc::make_mut(&mut self.access).apply_change(change.clone());

@@ -1,7 +1,12 @@
 //! How long a table keeps its rows.
 
+use std::cmp::Reverse;
+
 use chrono::{DateTime, Days, Months, TimeDelta};
-use rumordb_types::{ColumnDefinition, ColumnId, ColumnType, SqlError, SqlResult, SqlState};
+use imbl::OrdSet;
+use rumordb_types::{
+    ColumnDefinition, ColumnId, ColumnType, CommitId, SqlError, SqlResult, SqlState,
+};
 use serde::{Deserialize, Serialize};
 
 use super::entry::Entry;
@@ -27,6 +32,26 @@ pub struct RetentionPeriod {
     pub days: u32,
     /// The time part.
     pub microseconds: u64,
+}
+
+/// The changes of the policy of one table.
+#[derive(Clone, Debug, Default)]
+pub(super) struct PolicyChanges {
+    /// Those that no other has replaced, in replay order.
+    current: Vec<PolicyChange>,
+    /// A change does not depend on those that it replaces, so they may follow it in replay order.
+    replaced_commits: OrdSet<CommitId>,
+    /// The highest version of the changes that are ordered by their versions.
+    min_version: u64,
+}
+
+#[derive(Clone, Debug)]
+struct PolicyChange {
+    /// None if the change is uncommitted.
+    commit: Option<CommitId>,
+    policy: Option<RetentionPolicy>,
+    version: u64,
+    is_ordered_by_version: bool,
 }
 
 impl RetentionPeriod {
@@ -56,26 +81,59 @@ impl Catalog {
     ) -> SqlResult<CatalogChange> {
         policy.iter().try_for_each(|policy| validate_policy(table, policy))?;
         let previous = self.retention_policies.get(&table.original_id);
-        let version = previous.map_or(0, |(version, _)| version + 1);
-        let entry = Entry::SetRetention { table: table.original_id, policy, version };
+        let current = previous.map_or(&[][..], |changes| &changes.current);
+        let entry = Entry::ReplaceRetention {
+            table: table.original_id,
+            policy,
+            version: current
+                .iter()
+                .map(|change| change.version.saturating_add(1))
+                .max()
+                .unwrap_or(0),
+            replaced_commits: current.iter().filter_map(|change| change.commit).collect(),
+        };
         Ok((entry.build_mutation(), table.creation.clone()))
     }
 }
 
-/// Returns a key by which the last of the policies of a table applies. Of two with one `version`,
-/// which are concurrent, that is the one that keeps rows longer.
-pub(super) fn rank_policy(&(version, policy): &(u64, Option<RetentionPolicy>)) -> impl Ord + use<> {
-    let bound = policy.and_then(|policy| policy.period.subtract_from(0));
-    (version, std::cmp::Reverse(bound))
+impl PolicyChanges {
+    /// Records an entry of `commit`. One without `replaced_commits` is of the earlier form.
+    pub fn add_change(
+        &mut self,
+        commit: Option<CommitId>,
+        policy: Option<RetentionPolicy>,
+        version: u64,
+        replaced_commits: Option<&[CommitId]>,
+    ) {
+        let is_ordered_by_version = replaced_commits.is_none();
+        self.replaced_commits.extend(replaced_commits.into_iter().flatten().copied());
+        self.current.retain(|change| change.commit != commit);
+        self.current.push(PolicyChange { commit, policy, version, is_ordered_by_version });
+        if is_ordered_by_version {
+            self.min_version = self.min_version.max(version);
+        }
+        self.current.retain(|change| {
+            change.commit.is_none_or(|commit| !self.replaced_commits.contains(&commit))
+                && (!change.is_ordered_by_version || change.version >= self.min_version)
+        });
+    }
+
+    /// Returns the policy that keeps rows longest among the concurrent ones, or None if one is a removal.
+    pub fn choose_policy(&self) -> Option<RetentionPolicy> {
+        let policies = self.current.iter().map(|change| change.policy);
+        policies
+            .max_by_key(|policy| Reverse(policy.and_then(|found| found.period.subtract_from(0))))?
+    }
+}
+
+pub(super) fn can_be_retention_column(column: &ColumnDefinition) -> bool {
+    let time_types = [ColumnType::Date, ColumnType::Timestamp, ColumnType::TimestampTz];
+    !column.is_nullable && time_types.contains(&column.column_type)
 }
 
 fn validate_policy(table: &CatalogTable, policy: &RetentionPolicy) -> SqlResult<()> {
-    let time_types = [ColumnType::Date, ColumnType::Timestamp, ColumnType::TimestampTz];
-    let is_time_column = |column: &ColumnDefinition| {
-        column.id == policy.column
-            && !column.is_nullable
-            && time_types.contains(&column.column_type)
-    };
+    let is_time_column =
+        |column: &ColumnDefinition| column.id == policy.column && can_be_retention_column(column);
     let problem = if !table.schema.columns.iter().any(is_time_column) {
         "retention_column must be a date or a timestamp that is NOT NULL"
     } else if policy.period.subtract_from(0).is_none_or(|time| time > -MIN_PERIOD_MICROSECONDS) {

@@ -5,14 +5,18 @@
 //!
 //! Storage needs the indices of key columns to stay the same, so a *placeholder* takes the index of
 //! a dropped column. It is hidden and has another id, so it is NULL in all rows.
+//!
+//! An expiry gives a row that lacks its column the missing value, which may have expired. So the stored
+//! schema keeps the id of a dropped column with such a value, and new rows store NULL in it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use rumordb_types::{ColumnId, Cut, Distribution, TableId, TableSchema, Value};
+use rumordb_types::{ColumnDefinition, ColumnId, Cut, Distribution, TableId, TableSchema, Value};
 
 use super::alteration::{Alteration, Property, TableAlterations};
 use super::names::format_conflict_name;
+use super::retention::can_be_retention_column;
 use super::{
     Catalog, CatalogView, ColumnSpecification, Creation, IndexDefinition, RelationName,
     RetentionPolicy, RoleId, SchemaId, TEMPORARY_SCHEMA_PREFIX, TableDefinition,
@@ -107,6 +111,7 @@ impl CatalogTable {
             schema.columns.push(column.build_definition(*id));
             self.definition.columns.push(column.clone());
         }
+        let original_columns = schema.columns.clone();
         for (stored, declared) in schema.columns.iter_mut().zip(&mut self.definition.columns) {
             if alterations.dropped_columns.contains_key(&stored.id) {
                 *declared = ColumnSpecification {
@@ -133,6 +138,15 @@ impl CatalogTable {
                 let name = &mut self.definition.columns[index].name;
                 *name = format_conflict_name(name, stored.id);
                 self.losing_columns.push((index, successor));
+            }
+        }
+        for (index, column) in original_columns.into_iter().enumerate() {
+            if self.is_column_dropped(index)
+                && can_be_retention_column(&column)
+                && column.missing_value != Value::Null
+            {
+                Arc::make_mut(&mut self.stored_schema).columns[index] =
+                    ColumnDefinition { is_nullable: true, is_hidden: true, ..column };
             }
         }
     }
@@ -218,7 +232,7 @@ impl Catalog {
         let indexes =
             indexes.filter(|(owner, index)| *owner == id && index.columns.iter().all(has_column));
         table.indexes = indexes.map(|(_, index)| index.clone()).collect();
-        let policy = self.retention_policies.get(&id).and_then(|(_, policy)| *policy);
+        let policy = self.retention_policies.get(&id).and_then(|changes| changes.choose_policy());
         table.retention = policy.filter(|policy| has_column(&policy.column));
         table.comments.retain(|column, _| column.as_ref().is_none_or(has_column));
         Some(table)

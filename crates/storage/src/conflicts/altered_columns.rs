@@ -31,7 +31,10 @@ impl TableAlterations {
     pub(super) fn find_unseen_writes(&self, segment: &StoredSegment) -> SqlResult<RoaringBitmap> {
         let mut rows = RoaringBitmap::new();
         for (&column, drop) in &self.dropped_columns {
-            if segment.has_operations() && segment.schema.find_column_by_id(column).is_some() {
+            let index = segment.schema.find_column_by_id(column);
+            if segment.has_operations()
+                && index.is_some_and(|index| !is_placeholder(&segment.schema, index))
+            {
                 rows |= segment.commits.find_rows_outside(&drop.seen)?;
             }
         }

@@ -384,6 +384,16 @@ fn longer_of_two_concurrent_periods_applies() {
     assert_eq!(get_days(), 60);
     set_period(&pair.right, 3, 10);
     assert_eq!(get_days(), 10);
+
+    // The first change of the right side equals that of the left, which its later ones have not seen.
+    exchange_commits(&pair.left, &pair.right);
+    set_period(&pair.left, 4, 3650);
+    for (origin, days) in [(7, 3650), (6, 60), (5, 90)] {
+        set_period(&pair.right, origin, days);
+        assert_eq!(get_days(), days);
+    }
+    exchange_commits(&pair.left, &pair.right);
+    assert_eq!(get_days(), 3650);
 }
 
 #[test]
