@@ -35,6 +35,8 @@ struct KeyReplay {
     state: KeyState,
     last_visited: Option<OperationId>,
     last_applied: Option<OperationId>,
+    /// The last deletion of the key that erases operations.
+    erasing_deletion: Option<CommitId>,
 }
 
 /// The search for the conflicts of one table, in batches of rows.
@@ -172,6 +174,10 @@ impl<'a> ConflictSearch<'a> {
     fn replay_keys(&self, batch: &KeyBatch, visit_batch: &mut ConflictVisitor) -> SqlResult<()> {
         let (mut replays, mut conflicts) =
             (vec![KeyReplay::default(); batch.keys.len()], Vec::new());
+        if !self.table.expiries.is_empty() {
+            let deletions = self.table.find_last_deletions(batch, &self.erasing_commits)?;
+            replays.iter_mut().zip(deletions).for_each(|(replay, id)| replay.erasing_deletion = id);
+        }
         visit_histories(self.table, batch, |operation, key_expiries| {
             let (key, replay) =
                 (&batch.keys[operation.key_index], &mut replays[operation.key_index]);
@@ -229,9 +235,17 @@ impl<'a> ConflictSearch<'a> {
                 && provenance.action.is_deletion()
                 && self.erasing_commits.contains_commit(commit)
                 && !replay.state.has_unseen_deletion(&provenance.commit);
-            // A retained update or change of a key lacks its row because that has expired.
+            // An erased row no longer keeps its key alive, but the writes that lost to its deletion
+            // stay conflicts for a retention period.
+            let has_lost_to_deletion = replay.erasing_deletion.is_some_and(|deletion| {
+                let is_concurrent = !provenance.commit.has_seen(deletion)
+                    || replay.state.has_unseen_deletion(&provenance.commit);
+                is_concurrent && !table.expiries.is_aged(commit)
+            });
+            // Any other retained update or change of a key lacks its row because that has expired.
             if let Some(conflict) = replay.state.apply_operation(&table.schema, provenance, row)
                 && !(*expiry_state == ExpiryState::Retained
+                    && !has_lost_to_deletion
                     && matches!(
                         conflict.kind,
                         ConflictKind::MissingRow | ConflictKind::ConcurrentKeyChange

@@ -6,7 +6,7 @@
 
 use itertools::Itertools;
 use roaring::RoaringBitmap;
-use rumordb_types::{HybridTimestamp, SqlResult, VersionVector};
+use rumordb_types::{CommitId, HybridTimestamp, SqlResult, VersionVector};
 use serde::Serialize;
 
 use crate::keys::{
@@ -98,6 +98,27 @@ impl Table {
             })
         })?;
         Ok(rows)
+    }
+
+    /// Returns, for each key of `batch`, the last of `erasing_commits` that has a permanent deletion of it.
+    pub fn find_last_deletions(
+        &self,
+        batch: &KeyBatch,
+        erasing_commits: &VersionVector,
+    ) -> SqlResult<Vec<Option<CommitId>>> {
+        let mut positions = vec![None; batch.keys.len()];
+        let filter = OperationFilter { within: Some(erasing_commits), ..Default::default() };
+        visit_operations(self, batch, &filter, |chunk| {
+            for found in chunk.operations {
+                let Provenance { action, commit, .. } = &found.run.first;
+                if action.is_deletion() && !self.expiries.may_erase_deletion(commit.id) {
+                    let last_position = &mut positions[found.key_index];
+                    *last_position = Some(found.get_position()).max(*last_position);
+                }
+            }
+            Ok(())
+        })?;
+        Ok(positions.into_iter().map(|last| last.map(|(_, commit, _)| commit)).collect())
     }
 
     /// Passes the keys of the deletions in the table's scope to `visit_batch`, some repeatedly.

@@ -52,10 +52,19 @@ struct ExpiryEntry {
     seen: VersionVector,
     /// The part of `seen` that was committed at least one retention period earlier.
     aged: VersionVector,
-    /// Whether the expiry erases no deletion, because an erasure may depend on that. The entries of
-    /// release 0.1 end before this field.
-    #[serde(deserialize_with = "deserialize_optional_flag")]
-    keeps_deletions: bool,
+    /// The entries of release 0.1 end before this field.
+    #[serde(deserialize_with = "deserialize_optional_rule")]
+    rule: ExpiryRule,
+}
+
+/// The version of the rule of one expiry. A stored expiry keeps its effect.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+enum ExpiryRule {
+    Version1,
+    /// The expiry erases no deletion, because an erasure may depend on that.
+    Version2,
+    /// In addition, no insert that it has not seen yields to an expired row.
+    Version3,
 }
 
 /// An entry with the commit that inserted it.
@@ -126,7 +135,7 @@ impl Replica {
     }
 }
 
-/// Decodes the last field of an entry, which is false if the entry lacks it.
-fn deserialize_optional_flag<'a, D: Deserializer<'a>>(input: D) -> Result<bool, D::Error> {
-    Ok(bool::deserialize(input).unwrap_or(false))
+/// Decodes the last field of an entry, which is the first version if the entry lacks it.
+fn deserialize_optional_rule<'a, D: Deserializer<'a>>(input: D) -> Result<ExpiryRule, D::Error> {
+    Ok(ExpiryRule::deserialize(input).unwrap_or(ExpiryRule::Version1))
 }

@@ -13,7 +13,7 @@ use rumordb_types::{
 use serde::{Deserialize, Serialize};
 
 use super::rows::split_rows;
-use super::{EXPIRY_SCHEMA, Expiry, ExpiryEntry};
+use super::{EXPIRY_SCHEMA, Expiry, ExpiryEntry, ExpiryRule};
 use crate::catalog::{CatalogTable, build_entry_mutation};
 use crate::storage::Storage;
 use crate::stored_segment::SegmentKind;
@@ -164,7 +164,7 @@ impl ExpiryRound {
             issue_time,
             seen,
             aged,
-            keeps_deletions: true,
+            rule: ExpiryRule::Version3,
         })
     }
 }

@@ -12,7 +12,7 @@ use rumordb_types::{
     AssignmentAction, ColumnId, CommitId, HybridTimestamp, TableSchema, Value, VersionVector,
 };
 
-use super::{Expiry, ExpiryEntry};
+use super::{Expiry, ExpiryEntry, ExpiryRule};
 use crate::keys::StoredOperation;
 use crate::operation::{Action, Provenance, Row};
 
@@ -82,7 +82,8 @@ impl ExpirySet {
     /// themselves, or a replica could remove a deletion before the row that it has deleted.
     pub fn may_erase_deletion(&self, commit: CommitId) -> bool {
         let mut entries = self.expiries.iter().map(|expiry| &expiry.entry);
-        entries.any(|entry| !entry.keeps_deletions && entry.aged.contains_commit(commit))
+        entries
+            .any(|entry| entry.rule == ExpiryRule::Version1 && entry.aged.contains_commit(commit))
     }
 
     /// Returns whether `row` is below the bound of an expiry for which, with its index,
@@ -98,6 +99,11 @@ impl ExpirySet {
         self.latest.iter().any(is_below)
             && (self.expiries.iter().enumerate())
                 .any(|(index, expiry)| is_below(expiry) && is_applicable((index, expiry)))
+    }
+
+    /// Returns whether `commit` precedes an expiry by at least one retention period.
+    pub fn is_aged(&self, commit: CommitId) -> bool {
+        self.expiries.iter().any(|expiry| expiry.entry.aged.contains_commit(commit))
     }
 
     /// Returns whether any expiry has seen `commit`.
@@ -123,12 +129,17 @@ impl Expiry {
         is_refreshed: bool,
         is_own_row: bool,
     ) -> bool {
-        // A concurrent update of the time would return a row that queries have seen expire.
-        let is_late_update = matches!(operation.action, Action::Update(_) | Action::Upsert(_))
+        let depends_on_row = match operation.action {
+            // A concurrent update of the time would return a row that queries have seen expire.
+            Action::Update(_) | Action::Upsert(_) => true,
+            Action::InsertNew | Action::InsertIfAbsent => self.entry.rule >= ExpiryRule::Version3,
+            _ => false,
+        };
+        let is_late = depends_on_row
             && !is_own_row
             && !self.entry.seen.contains_commit(operation.commit.id)
             && !is_refreshed;
-        is_late_update || operation.commit.has_seen(self.commit)
+        is_late || operation.commit.has_seen(self.commit)
     }
 }
 
@@ -137,7 +148,7 @@ impl ExpiryEntry {
     /// an operation without a row is `i64::MIN`.
     pub(super) fn find_erasable_times(&self, provenance: &Provenance) -> Option<Range<i64>> {
         let commit = provenance.commit.id;
-        if self.keeps_deletions && provenance.action.is_deletion() {
+        if self.rule >= ExpiryRule::Version2 && provenance.action.is_deletion() {
             return None;
         }
         if self.aged.contains_commit(commit) {

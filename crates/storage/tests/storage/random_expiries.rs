@@ -36,6 +36,8 @@ struct History {
     erasures: Vec<(CommitId, VersionVector)>,
     has_expiries: bool,
     has_erasures: bool,
+    /// Makes most writes upserts, which an expiry erases at once, and gives key 0 a long history.
+    has_frequent_upserts: bool,
 }
 
 impl History {
@@ -52,6 +54,7 @@ impl History {
             erasures: Vec::new(),
             has_expiries: true,
             has_erasures: false,
+            has_frequent_upserts: false,
         }
     }
 
@@ -97,12 +100,20 @@ impl History {
 
     fn generate_operation(&self, now: i64, random: &mut StdRng) -> Operation {
         let time = now + PERIOD * [0, 0, 0, 0, 0, -3, -4, -9, 6].choose(random).unwrap() / 4;
-        let row = build_row(random.random_range(0..self.key_count), time, &now.to_string());
+        let key_count =
+            if self.has_frequent_upserts && random.random_bool(0.5) { 1 } else { self.key_count };
+        let row = build_row(random.random_range(0..key_count), time, &now.to_string());
         let (key, index) = (row[..1].to_vec(), *[TIME, NOTE].choose(random).unwrap());
         let action = AssignmentAction::Set(row[index].clone());
         let assignments = vec![Assignment { column: self.schema.columns[index].id, action }];
+        if self.has_frequent_upserts && random.random_ratio(3, 4) {
+            return Operation::Upsert { row, assignments };
+        }
         match random.random_range(0..8) {
             0..3 => Operation::Insert { row },
+            3 if self.has_frequent_upserts && random.random_bool(0.5) => {
+                Operation::InsertNew { row }
+            }
             3 => Operation::InsertIfAbsent { row },
             4 => Operation::Upsert { row, assignments },
             5 if self.has_erasures && random.random_ratio(1, 3) => {
@@ -182,8 +193,14 @@ impl History {
             for (index, (commit, operation)) in operations.iter().enumerate() {
                 let is_update =
                     matches!(operation, Operation::Update { .. } | Operation::Upsert { .. });
-                // An update follows a concurrent expiry, unless its own commit has written the row.
-                let may_be_late = is_update && last_writer != Some(commit.id);
+                // A write that depends on the row follows a concurrent expiry, unless its own commit
+                // has written the row.
+                let depends_on_row = is_update
+                    || matches!(
+                        operation,
+                        Operation::InsertIfAbsent { .. } | Operation::InsertNew { .. }
+                    );
+                let may_be_late = depends_on_row && last_writer != Some(commit.id);
                 // It also precedes an expiry that has seen a later assignment of a live time.
                 let keeps_row = |expiry: &ModelExpiry| {
                     operations[index + 1..].iter().any(|(later, operation)| {
@@ -321,25 +338,39 @@ fn get_assigned_time(operation: &Operation) -> Option<i64> {
 
 #[test]
 fn replicas_that_discard_at_different_times_match_the_model_and_converge() {
-    check_random_replicas(6, true, false);
+    check_random_replicas(6, |history| history);
 }
 
 #[test]
 fn replicas_that_erase_at_different_times_keep_all_rows_and_converge() {
-    check_random_replicas(4, false, true);
+    check_random_replicas(4, |history| History {
+        has_expiries: false,
+        has_erasures: true,
+        ..history
+    });
 }
 
 #[test]
 fn replicas_with_both_expiries_and_erasures_match_the_model_and_converge() {
-    check_random_replicas(4, true, true);
+    check_random_replicas(4, |history| History { has_erasures: true, ..history });
 }
 
-fn check_random_replicas(seed_count: u64, has_expiries: bool, has_erasures: bool) {
+#[test]
+fn replicas_with_reused_keys_and_a_long_history_match_the_model_and_converge() {
+    check_random_replicas(4, |history| History {
+        has_erasures: true,
+        has_frequent_upserts: true,
+        key_count: 40,
+        ..history
+    });
+}
+
+fn check_random_replicas(seed_count: u64, configure_history: fn(History) -> History) {
     let mut answer_counts = [0; 2];
     for seed in list_seeds(seed_count) {
         println!("seed {seed}");
         let random = &mut StdRng::seed_from_u64(seed);
-        let mut history = History { has_expiries, has_erasures, ..History::start(random) };
+        let mut history = configure_history(History::start(random));
         let mut nodes: [_; 3] = std::array::from_fn(|_| start_random_node(random));
         nodes.iter().for_each(|node| node.pull_all(&history.reference, 1 << 20));
         for step in 0..160 {
