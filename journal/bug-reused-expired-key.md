@@ -20,3 +20,4 @@ an update had raised the row's time. No repair can bring that row back.
 
 **Tests.** `reused_key_has_one_row_although_its_expired_row_outlasts_its_operations`, `test_reused_key_of_an_expired_row_has_exactly_one_row`,
 `test_update_of_a_reused_key_ends_no_node`, and `test_reused_key_repair.py`, whose directories commit 629d09a has written.
+`test_table_with_retention_matches_the_model` fails on that commit with seed 0.

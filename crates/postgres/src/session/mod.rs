@@ -12,6 +12,7 @@ mod control;
 mod copy_update;
 mod cursor;
 mod cut;
+mod cut_retry;
 mod ddl;
 mod defaults;
 mod insert;
@@ -159,6 +160,7 @@ impl Session {
             self.fetch_ddl_before_write(reads_rows).await?;
         }
         let arguments = Arc::new(arguments);
+        let mut retry = cut_retry::CutRetry::default();
         loop {
             let plan = self.get_current_plan(statement).await?;
             if needs_serving_node(&plan.kind) {
@@ -179,6 +181,11 @@ impl Session {
                     if error.state == SqlState::OUT_OF_MEMORY
                         && Box::pin(cancel_abandoned_queries(&self.node.replication)).await
                         && !matches!(plan.kind, PlanKind::Fetch(_)) => {}
+                Err(error) if Box::pin(self.advance_cut(&error, &mut retry)).await => {}
+                Err(error) => {
+                    self.finish_cut_retry(retry);
+                    return Err(error);
+                }
                 result => return result,
             }
         }

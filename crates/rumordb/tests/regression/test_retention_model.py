@@ -12,6 +12,7 @@ from datetime import UTC, datetime, timedelta
 
 import pytest
 from conftest import fetch_rows, fetch_value, get_binary_path, wait_until
+from test_retention import count_down_nodes
 
 FIRST_SEED = int(os.environ.get("RUMORDB_FIRST_SEED", "0"))
 SEED_COUNT = int(os.environ.get("RUMORDB_SEED_COUNT", "2"))
@@ -171,6 +172,7 @@ def test_table_with_retention_matches_the_model(start_cluster, seed):
         absent_index = generator.choice([None, None, 0, 2])
         if absent_index is not None:
             generator.choice([cluster.partition_nodes, cluster.kill_nodes])(absent_index)
+            wait_until(lambda: count_down_nodes(model.connection) == 1)
         for _ in range(200):
             model.write_key(epoch)
         model.check_reads(model.connection)

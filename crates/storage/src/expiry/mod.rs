@@ -35,6 +35,8 @@ use crate::replica::{Replica, Table, visit_operations};
 use crate::stored_segment::StoredSegment;
 
 pub(crate) const EXPIRY_TABLE_ID: TableId = TableId(3);
+/// Identifies the refusal of a cut, also within the message of an error that it has caused.
+const DISCARDED_CUT_PHRASE: &str = "were erased or expired in commit";
 
 static EXPIRY_SCHEMA: LazyLock<Arc<TableSchema>> =
     LazyLock::new(|| build_entry_schema(EXPIRY_TABLE_ID, "expiries"));
@@ -127,12 +129,17 @@ impl Replica {
             return Ok(());
         };
         let message = format!(
-            "rows of table \"{}\" were erased or expired in commit {commit} after the cut, and the \
-             replica of partition {} has discarded them",
+            "rows of table \"{}\" {DISCARDED_CUT_PHRASE} {commit} after the cut, and the replica \
+             of partition {} has discarded them",
             table.schema.name, self.partition.id
         );
         Err(SqlError::new(SqlState::DATA_UNAVAILABLE, message))
     }
+}
+
+/// Returns whether `error` says that a cut lacks an expiry or an erasure whose rows are discarded.
+pub fn is_discarded_cut_error(error: &SqlError) -> bool {
+    error.state == SqlState::DATA_UNAVAILABLE && error.message.contains(DISCARDED_CUT_PHRASE)
 }
 
 /// Decodes the last field of an entry, which is the first version if the entry lacks it.

@@ -1,0 +1,49 @@
+//! Repeats a statement at a newer cut if a replica has discarded rows of its first one.
+//!
+//! A node that reconciles reads its own last frontier. The other nodes may meanwhile have released an
+//! expiry or an erasure, and then refuse each cut that lacks it.
+
+use std::time::Duration;
+
+use rumordb_storage::is_discarded_cut_error;
+use rumordb_types::{Cut, SqlError};
+
+use super::Session;
+
+/// Just after a heal, gossip needs a moment to bring the frontier of the other side.
+const RETRY_INTERVAL: Duration = Duration::from_millis(250);
+const MAX_RETRY_COUNT: u32 = 20;
+
+/// The repetitions of one statement.
+#[derive(Default)]
+pub(super) struct CutRetry {
+    retry_count: u32,
+    original_token: Option<Cut>,
+}
+
+impl Session {
+    /// Adds the newest frontier to the token and returns true, if that may prevent `error`.
+    pub(super) async fn advance_cut(&mut self, error: &SqlError, retry: &mut CutRetry) -> bool {
+        if !is_discarded_cut_error(error)
+            || self.transaction.cut.is_some()
+            || retry.retry_count == MAX_RETRY_COUNT
+        {
+            return false;
+        }
+        if retry.retry_count > 0 {
+            tokio::time::sleep(RETRY_INTERVAL).await;
+        }
+        retry.retry_count += 1;
+        retry.original_token.get_or_insert_with(|| self.token.clone());
+        let newest_cut = self.node.replication.get_view().build_newest_cut();
+        self.freshness.is_catalog_due |= self.join_token(&newest_cut);
+        true
+    }
+
+    /// Removes a frontier that was not read from the token, or later statements would fail too.
+    pub(super) fn finish_cut_retry(&mut self, retry: CutRetry) {
+        if let Some(token) = retry.original_token.filter(|_| self.transaction.cut.is_none()) {
+            self.token = token;
+        }
+    }
+}
