@@ -9,4 +9,4 @@ repeated for the fix.
 
 **Fix.** Backups have version 2. Version 1 is still read.
 
-**Tests.** `test_backup_has_a_version_that_the_first_release_refuses`; `stored_formats` restores a backup of version 1.
+**Tests.** `test_backup_has_a_version_that_the_first_release_refuses`; `test_backup_of_commit_629d09a_restores`.

@@ -10,7 +10,6 @@ connections' tokens.
 **Fix.** The tokens are joined at the node of the connection string, which waits for them. Each table's commits and the last one depend on
 the joined token.
 
-**Cost.** Such a load or restore waits for the heal, with a warning. Failing was rejected: the rows are committed, and a second run would
-double those without a key.
+**Cost.** Such a restore waits for the heal, with a warning. A load [fails after 40 s](bug-load-at-the-start-of-a-partition.md).
 
 **Tests.** `test_restore_during_a_partition_hides_partly_restored_tables`.

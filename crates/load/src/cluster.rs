@@ -26,6 +26,8 @@ const RESPONSE_TIMEOUT: Duration = Duration::from_secs(120);
 const MIN_MEMORY_PER_CHUNK_WEIGHT: u64 = 10;
 /// The time after which a wait for visibility prints a warning and starts again.
 const VISIBILITY_TIMEOUT: Duration = Duration::from_secs(20);
+/// A node ends a transaction whose `COMMIT` is this late, before the loader sends its rows again.
+const COMMIT_TIMEOUT: Duration = Duration::from_secs(100);
 
 pub struct Cluster {
     /// The user's connection string, which may be the only one that reaches the cluster.
@@ -99,6 +101,9 @@ impl Cluster {
     /// A token makes the connection a client of its own, whose commits wait for no other's.
     pub async fn connect_session(&self, index: usize, tokens: &[String]) -> SqlResult<Client> {
         let client = self.connect_client(index).await?;
+        let statement =
+            format!("SET idle_in_transaction_session_timeout = {}", COMMIT_TIMEOUT.as_millis());
+        await_response(client.batch_execute(&statement)).await?;
         for token in tokens.iter().unique() {
             let statement = format!("SET rumordb.session_token = {}", quote_literal(token));
             await_response(client.batch_execute(&statement)).await?;
@@ -123,19 +128,37 @@ impl Cluster {
     }
 
     /// Waits until the commits of `tokens` are visible at the node that the user named and at each
-    /// that it reaches, and returns one token for them. Commits behind a partition need its heal.
-    pub async fn wait_until_visible(&self, tokens: &[String]) -> SqlResult<String> {
+    /// that it reaches, and returns one token for them. Commits behind a partition need its heal:
+    /// without `waits_for_heal`, the wait fails after 40 s if fewer nodes are up than at the start.
+    pub async fn wait_until_visible(
+        &self,
+        tokens: &[String],
+        waits_for_heal: bool,
+    ) -> SqlResult<String> {
         let query = format!(
             "SET statement_timeout = {}; CALL rumordb.wait_until_visible(); SHOW rumordb.session_token",
             VISIBILITY_TIMEOUT.as_millis()
         );
+        let mut may_fail = false;
         loop {
             match self.query_with_failover(tokens, &query).await {
-                Err(error) if error.state == SqlState::QUERY_CANCELED => print_warning(
-                    "the rows are committed, but not yet visible at every node; still waiting",
-                ),
+                Err(error) if error.state == SqlState::QUERY_CANCELED => {}
                 result => return result,
             }
+            let query = format!(
+                "SELECT count(*) < {} FROM system.nodes WHERE state = 'up'",
+                self.get_node_count()
+            );
+            if may_fail && self.query_with_failover(&[String::new()], &query).await? == "t" {
+                let message = "some rows are not visible yet, because nodes are unreachable";
+                return Err(SqlError::new(SqlState::DATA_UNAVAILABLE, message).with_hint(
+                    "All rows are committed, and appear when those nodes return. Do not load them again.",
+                ));
+            }
+            print_warning(
+                "the rows are committed, but not yet visible at every node; still waiting",
+            );
+            may_fail = !waits_for_heal;
         }
     }
 
@@ -153,6 +176,7 @@ pub fn is_node_failure(error: &SqlError) -> bool {
         CONNECTION_FAILURE,
         SqlState::ADMIN_SHUTDOWN,
         SqlState::CANNOT_CONNECT_NOW,
+        SqlState::IDLE_IN_TRANSACTION_SESSION_TIMEOUT,
         SqlState::STATEMENT_COMPLETION_UNKNOWN,
     ]
     .contains(&error.state)

@@ -1,7 +1,8 @@
 //! The files of a load, as one ordered stream of pieces that can be converted in parallel.
 
-use std::fs::File;
+use std::fs::{File, Metadata};
 use std::io::{Read, Seek, SeekFrom};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -28,6 +29,7 @@ const CSV_BYTE_WEIGHT: u64 = 2;
 pub struct Source {
     path: PathBuf,
     pub file_length: u64,
+    initial_metadata: Metadata,
     options: FormatOptions,
     max_chunk_weight: u64,
     updates_existing_rows: bool,
@@ -89,6 +91,7 @@ impl Source {
             Ok(Self {
                 path: path.to_owned(),
                 file_length: metadata.len(),
+                initial_metadata: metadata,
                 options: options.clone(),
                 max_chunk_weight,
                 updates_existing_rows: false,
@@ -117,6 +120,15 @@ impl Source {
         result.map_err(|error| add_location(error, self.path.display()))
     }
 
+    /// Fails if the file has been changed or replaced. Each pass opens its path again.
+    fn check_file_is_unchanged(&self) -> SqlResult<()> {
+        let get_version = |file: &Metadata| (file.ino(), file.len(), file.modified().ok());
+        if get_version(&std::fs::metadata(&self.path)?) == get_version(&self.initial_metadata) {
+            return Ok(());
+        }
+        Err(SqlError::new(SqlState::IO_ERROR, "the file has changed during the load"))
+    }
+
     /// Passes the pieces to `consume` in order, until it returns false.
     fn split_into_pieces(
         self: &Arc<Self>,
@@ -139,6 +151,7 @@ impl Source {
             }
             Format::Csv(file) => {
                 for block in file.read_blocks(&self.path, &self.options)? {
+                    self.check_file_is_unchanged()?;
                     let block = block?;
                     let weight = CSV_BYTE_WEIGHT * block.text.len() as u64;
                     if !consume_rows(
@@ -151,7 +164,7 @@ impl Source {
                 }
             }
         }
-        Ok(())
+        self.check_file_is_unchanged()
     }
 }
 
@@ -182,10 +195,16 @@ impl Piece {
     }
 
     /// Passes the converted rows to `consume`.
-    pub fn read_batches(&self, consume: impl FnMut(RecordBatch) -> SqlResult<()>) -> SqlResult<()> {
+    pub fn read_batches(
+        &self,
+        mut consume: impl FnMut(RecordBatch) -> SqlResult<()>,
+    ) -> SqlResult<()> {
         let Source { path, options, .. } = self.source.as_ref();
         match &self.rows {
-            Rows::Parquet(file, range) => file.read_batches(path, range, options, consume),
+            Rows::Parquet(file, range) => file.read_batches(path, range, options, |batch| {
+                self.source.check_file_is_unchanged()?;
+                consume(batch)
+            }),
             Rows::Csv(file, block) => file.parse_block(block, options).and_then(consume),
         }
         .map_err(|error| add_location(error, path.display()))

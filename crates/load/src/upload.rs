@@ -93,7 +93,7 @@ pub async fn upload_pieces(
     });
     let tokens: SqlResult<Vec<_>> = futures::future::join_all(sessions).await.into_iter().collect();
     let row_count = upload.committed_row_count.load(Ordering::Relaxed);
-    let result = async { cluster.wait_until_visible(&tokens?).await }.await;
+    let result = async { cluster.wait_until_visible(&tokens?, table.is_restored).await }.await;
     result.map(|token| (row_count, token)).map_err(|error| match row_count {
         0 => error,
         _ => SqlError {
@@ -230,7 +230,8 @@ impl Upload<'_> {
         if !(is_out_of_memory || is_node_failure(&error)) || *attempt_count >= attempt_limit {
             return Err(error);
         }
-        session.may_have_committed &= !has_left;
+        session.may_have_committed &=
+            !has_left && error.state != SqlState::IDLE_IN_TRANSACTION_SESSION_TIMEOUT;
         if is_out_of_memory {
             // The node refused the chunk. Queries or other chunks hold its memory for a while.
             session.may_have_committed = false;

@@ -13,6 +13,7 @@ use std::num::NonZeroUsize;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -20,6 +21,7 @@ use indicatif::{ProgressBar, ProgressFinish};
 use rumordb_storage::CatalogDump;
 use rumordb_types::Distribution;
 use serde::Deserialize;
+use tokio_postgres::Client;
 
 use self::download::{Export, PartitionReader};
 use self::manifest::{CATALOG_FILE, Manifest, read_catalog};
@@ -30,6 +32,9 @@ use crate::cluster::{Cluster, await_response};
 const TABLE_DIRECTORY: &str = "tables";
 const CONFLICT_DIRECTORY: &str = "conflicts";
 const MAX_DIRECTORY_NAME_LENGTH: usize = 100;
+/// The number of nodes that keep the cut readable if the one that chose it restarts.
+const STANDBY_COUNT: usize = 2;
+const STANDBY_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The command line of `rumordb backup`.
 #[derive(clap::Args)]
@@ -82,10 +87,16 @@ pub async fn write_backup(options: BackupOptions) -> Result<BackupSummary> {
     ensure!(is_empty, "{} is not empty; name a new directory for each backup", directory.display());
     let (cluster, client) = Cluster::connect(&dsn).await.map_err(LoadError)?;
     let started_at = chrono::Utc::now();
-    // While this transaction is open, replicas keep the rows that expire after its cut.
-    await_response(client.batch_execute("BEGIN")).await.map_err(LoadError)?;
-    let response = await_response(client.query_one("CALL rumordb.start_backup()", &[])).await;
-    let plan = serde_json::from_slice(response.map_err(LoadError)?.try_get(0)?)?;
+    // These transactions start first, so that their cuts are not later than the backup's.
+    let start_standby = async |index| {
+        let client = cluster.connect_client(index).await.ok()?;
+        start_backup(&client).await.ok().map(|_| client)
+    };
+    let standbys = (1..cluster.get_node_count()).take(STANDBY_COUNT);
+    let standbys =
+        standbys.map(|index| tokio::time::timeout(STANDBY_TIMEOUT, start_standby(index)));
+    let _standby_clients = futures::future::join_all(standbys).await;
+    let plan = start_backup(&client).await?;
     let backup = Arc::new(Backup { cluster, plan, directory });
 
     let result = DirBuilder::new().recursive(true).mode(0o700).create(&backup.directory);
@@ -120,6 +131,13 @@ pub async fn write_backup(options: BackupOptions) -> Result<BackupSummary> {
     let manifest = Manifest { started_at, cut, notices, files };
     manifest.write_file(&backup.directory)?;
     Ok(manifest.build_summary(&catalog))
+}
+
+/// Chooses a cut in a new transaction. While that is open, the replicas keep the rows of the cut.
+async fn start_backup(client: &Client) -> Result<BackupPlan> {
+    await_response(client.batch_execute("BEGIN")).await.map_err(LoadError)?;
+    let response = await_response(client.query_one("CALL rumordb.start_backup()", &[])).await;
+    Ok(serde_json::from_slice(response.map_err(LoadError)?.try_get(0)?)?)
 }
 
 impl Backup {

@@ -121,7 +121,7 @@ async fn create_objects(
 ) -> Result<String> {
     execute_without_timeout(client, &format_restore_call(catalog)?).await.map_err(LoadError)?;
     let token = query_value(client, "SHOW rumordb.session_token").await.map_err(LoadError)?;
-    Ok(cluster.wait_until_visible(&[token]).await.map_err(LoadError)?)
+    Ok(cluster.wait_until_visible(&[token], true).await.map_err(LoadError)?)
 }
 
 /// The duration of `restore_catalog` grows with the catalog. TCP keepalives detect a dead node.

@@ -109,8 +109,8 @@ fn is_lossless(column_type: ColumnType, text: &str, value: &Value) -> bool {
                 == Ok(Value::Integer(days * MICROSECONDS_PER_DAY))
         }
         (ColumnType::Timestamp, _) => {
-            let time = text.as_bytes().get(DATE_LENGTH + 1..).unwrap_or_default();
-            let has_no_zone = time.iter().all(|byte| b"0123456789:.".contains(byte));
+            let has_no_zone = text.bytes().all(|byte| b"0123456789:.- T".contains(&byte))
+                && text.rfind('-').is_none_or(|index| index <= "2026-01".len());
             fits_microseconds()
                 && (has_no_zone || parse_text(ColumnType::TimestampTz, text).as_ref() == Ok(value))
         }

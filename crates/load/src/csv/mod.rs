@@ -145,11 +145,7 @@ impl CsvFile {
         let (text, is_quoted) = fields.get_field(index);
         let is_null = match options.quoted_empty {
             _ if text.trim_ascii().is_empty() && !can_be_blank(column.column_type) => true,
-            _ if !is_quoted
-                && column.is_nullable
-                && options.null_text.is_none()
-                && matches!(text, "\\N" | "NULL") =>
-            {
+            _ if !is_quoted && options.null_text.is_none() && matches!(text, "\\N" | "NULL") => {
                 let message = format!("{text} can be NULL or a text");
                 return Err(SqlError::new(SqlState::BAD_COPY_FILE_FORMAT, message).with_hint(
                     format!("If this means NULL, pass --null '{text}'. Otherwise pass --null ''."),

@@ -57,6 +57,13 @@ impl ParquetFile {
         integrity::check_row_count(metadata.metadata()).map_err(build_format_error)?;
         let fields = metadata.schema().fields();
         let names: Vec<String> = fields.iter().map(|field| field.name().clone()).collect();
+        if names.contains(&String::new()) && !options.ignored_columns.contains(&String::new()) {
+            return Err(SqlError::new(
+                SqlState::UNDEFINED_COLUMN,
+                "a field of the file has no name",
+            )
+            .with_hint("To leave it out, pass --ignore-column ''."));
+        }
         let mapping = table.map_fields(&names, &options.ignored_columns)?;
         for (index, column) in &mapping.fields {
             check_convertible(fields[*index].data_type(), column)?;

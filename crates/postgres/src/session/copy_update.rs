@@ -109,10 +109,12 @@ impl Session {
         let required_column = (mapping.defaults.iter())
             .map(|(column, _)| &mapping.table.definition.columns[*column])
             .find(|column| !column.is_nullable && column.default.is_none());
-        let is_read_required = required_column.is_some()
-            || assigned_columns.iter().any(|column| !mapping.targets.contains(column));
+        let is_read_required =
+            assigned_columns.iter().any(|column| !mapping.targets.contains(column));
         let old_rows = self.read_keys_before_write(&mapping.table, &keys, is_read_required).await?;
-        let old_rows = old_rows.unwrap_or_else(|| vec![None; keys.len()]);
+        // Unreachable rows get an upsert, or an update if no row can be inserted.
+        let assumed_row = required_column.map(|_| vec![Value::Null; schema.columns.len()]);
+        let old_rows = old_rows.unwrap_or_else(|| vec![assumed_row; keys.len()]);
         if let Some((column, index)) =
             required_column.zip(old_rows.iter().position(Option::is_none))
         {
@@ -142,7 +144,11 @@ impl Session {
             mapping.targets.iter().zip(values).for_each(|(&column, value)| row[column] = value);
             updated_rows.push(row);
         }
-        self.check_rows(schema, &mapping.conditions, &updated_rows).await?;
+        for condition in &mapping.conditions {
+            if condition.columns.iter().any(|column| assigned_columns.contains(column)) {
+                self.check_rows(schema, std::slice::from_ref(condition), &updated_rows).await?;
+            }
+        }
         operations.extend(updated_rows.iter().map(|row| Operation::Update {
             key: extract_key(schema, row),
             assignments: build_assignments(row),

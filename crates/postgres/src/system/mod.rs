@@ -270,7 +270,10 @@ pub fn list_columns(catalog: &Catalog) -> Vec<Row> {
     let rows = catalog.list_tables().flat_map(|table| {
         let columns =
             table.definition.columns.iter().enumerate().filter(|(_, column)| !column.is_hidden);
-        columns.zip(1..).map(|((index, column), ordinal)| {
+        // The columns of `DISTRIBUTED BY` can be in a hidden key, and then identify no row.
+        let has_primary_key =
+            table.schema.primary_key.iter().all(|&index| !table.schema.columns[index].is_hidden);
+        columns.zip(1..).map(move |((index, column), ordinal)| {
             vec![
                 Value::Text(table.name.clone()),
                 Value::Text(column.name.clone()),
@@ -278,7 +281,7 @@ pub fn list_columns(catalog: &Catalog) -> Vec<Row> {
                 Value::Text(column.column_type.to_string()),
                 Value::Boolean(column.is_nullable),
                 Value::Boolean(column.default.is_some()),
-                Value::Boolean(table.schema.primary_key.contains(&index)),
+                Value::Boolean(has_primary_key && table.schema.primary_key.contains(&index)),
                 Value::Text(table.sql_name.schema.clone()),
             ]
         })

@@ -1,8 +1,15 @@
 """`rumordb load` with the settings and privileges of its connection string, and with large rows."""
 
 import datetime
+import os
+import shutil
+import signal
+import threading
+import time
+from pathlib import Path
 
 import duckdb
+import psycopg
 import pyarrow
 import pyarrow.parquet
 import pytest
@@ -82,3 +89,47 @@ def test_backup_has_a_version_that_the_first_release_refuses(start_cluster, tmp_
     cluster = start_cluster(node_count=1)
     run_rumordb("backup", "--dsn", cluster.nodes[0]["dsn"], tmp_path / "backup")
     assert '"version": 2' in (tmp_path / "backup" / "manifest.json").read_text()
+
+
+@pytest.mark.parametrize(
+    "column_type, value", [("timestamp", "2026-04-03+02"), ("text NOT NULL", "\\N")]
+)
+def test_value_that_the_column_cannot_hold_is_refused(start_cluster, tmp_path, column_type, value):
+    cluster, path = start_cluster(node_count=1), tmp_path / "rows.csv"
+    cluster.run_statements(f"CREATE TABLE target (value {column_type})")
+    path.write_text(f"value\n{value}\n")
+    assert "pass --" in load_file(cluster, "target", path).stderr
+
+
+def test_parquet_field_without_a_name_is_refused(start_cluster, tmp_path):
+    cluster, path = start_cluster(node_count=1), tmp_path / "rows.parquet"
+    cluster.run_statements("CREATE TABLE target (id int, price int)")
+    pyarrow.parquet.write_table(pyarrow.table({"id": [1], "": [5]}), path)
+    assert "--ignore-column ''" in load_file(cluster, "target", path).stderr
+
+
+def test_commit_that_a_paused_node_reads_after_the_idle_timeout_has_no_effect(start_cluster):
+    """The loader relies on that timeout before it sends a chunk to another node."""
+    cluster = start_cluster(node_count=1)
+    cluster.run_statements("CREATE TABLE sales (id int PRIMARY KEY)")
+    connection, process_id = cluster.connect(), cluster.get_process_ids()[0]
+    connection.execute("SET idle_in_transaction_session_timeout = 1000")
+    connection.execute("BEGIN; INSERT INTO sales VALUES (1)")
+    time.sleep(0.3)
+    os.kill(process_id, signal.SIGSTOP)
+    time.sleep(1.5)
+    threading.Timer(0.5, os.kill, [process_id, signal.SIGCONT]).start()
+    with pytest.raises(psycopg.Error):
+        connection.execute("COMMIT")
+    assert fetch_value(cluster.connect(), "SELECT count(*) FROM sales") == 0
+
+
+def test_backup_of_commit_629d09a_restores(start_cluster, tmp_path):
+    """That release could write this backup of version 1, but not restore it."""
+    cluster = start_cluster(node_count=1)
+    shutil.unpack_archive(Path(__file__).with_name("backup-629d09a.tar.gz"), tmp_path)
+    run_rumordb("restore", "--dsn", cluster.nodes[0]["dsn"], tmp_path / "backup")
+    analyst = cluster.connect(role="analyst")
+    rows = fetch_rows(analyst, "SELECT id, price, valid_until::text FROM shop.current_prices")
+    assert rows == [(1, 5, "infinity")]
+    assert fetch_value(analyst, "SELECT col_description('shop.prices'::regclass, 2)") == "in cents"
