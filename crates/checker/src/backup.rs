@@ -48,6 +48,7 @@ pub async fn take_backup(load: &Load<'_>, options: &RunOptions) -> Result<Option
         let (dsn, start_time) = (&load.nodes.get_node(node).dsn, load.recorder.get_time());
         let result = run_client_command(options, "backup", dsn, &directory).await;
         let mut attempt = Operation {
+            query_start_times: Vec::new(),
             client: BACKUP_CLIENT,
             connection: 0,
             connect_time: start_time,

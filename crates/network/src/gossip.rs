@@ -84,6 +84,7 @@ fn handle_datagram(
         return Vec::new();
     };
     let is_duplicate = state.duplicates.write().record_packet(sender, source, &packet);
+    let mut replies = Vec::new();
     match packet {
         Packet::Probe { tick } | Packet::Pull { tick } if is_duplicate => {
             let reply = Packet::Superseded { tick };
@@ -98,6 +99,20 @@ fn handle_datagram(
             }
             return Vec::new();
         }
+        Packet::Removed { tick } if state.update_membership(|own| own.is_recent_tick(tick)) => {
+            if state.removed_nodes.write().insert(state.node) {
+                tracing::warn!(
+                    "this node was removed; it can hand over its writes only with current certificates"
+                );
+            }
+            return Vec::new();
+        }
+        // Without current certificates, a removed node cannot learn the layout.
+        Packet::Probe { tick } | Packet::Pull { tick }
+            if state.removed_nodes.read().contains(&sender) =>
+        {
+            replies.push((sender, Packet::Removed { tick }))
+        }
         _ => {}
     }
     let peer = state.open_peer(sender);
@@ -108,7 +123,8 @@ fn handle_datagram(
         *peer.address.lock() = Some(source);
     }
     *peer.protocol_version.lock() = Some(PROTOCOL_VERSION);
-    state.update_membership(|membership| membership.handle_packet(sender, packet))
+    replies.extend(state.update_membership(|membership| membership.handle_packet(sender, packet)));
+    replies
 }
 
 fn report_incompatible_version(

@@ -166,6 +166,21 @@ impl Network {
         self.state.duplicates.read().is_superseded
     }
 
+    /// Records that `nodes` have left the cluster. Each is told so when it sends a heartbeat.
+    pub fn add_removed_nodes(&self, nodes: impl Iterator<Item = NodeId>) {
+        self.state.removed_nodes.write().extend(nodes);
+    }
+
+    /// Returns whether this node has left the cluster.
+    pub fn is_removed(&self) -> bool {
+        self.state.removed_nodes.read().contains(&self.state.node)
+    }
+
+    /// Returns whether heartbeats of `node` arrive. They also do if only the link to it has failed.
+    pub fn has_heartbeat(&self, node: NodeId) -> bool {
+        self.state.update_membership(|membership| membership.has_heartbeat(node))
+    }
+
     /// Returns the peers that also run in a second process, whose writes reach no node.
     pub fn list_duplicated_nodes(&self) -> Vec<NodeId> {
         self.state.duplicates.read().list_duplicated_nodes()

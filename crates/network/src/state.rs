@@ -44,6 +44,8 @@ pub struct NetworkState {
     pub membership_view: watch::Sender<MembershipView>,
     pub blocked_nodes: watch::Sender<BTreeSet<NodeId>>,
     pub duplicates: RwLock<Duplicates>,
+    /// The nodes that have left the cluster. A peer can add this one.
+    pub removed_nodes: RwLock<BTreeSet<NodeId>>,
     pub shutdown: CancellationToken,
     pub tasks: TaskTracker,
     /// The nodes of the layout, and the others that have an address.
@@ -73,6 +75,7 @@ impl NetworkState {
             membership_view: watch::Sender::default(),
             blocked_nodes: watch::Sender::default(),
             duplicates: RwLock::default(),
+            removed_nodes: RwLock::default(),
             shutdown: CancellationToken::new(),
             tasks: TaskTracker::new(),
             peers: RwLock::default(),

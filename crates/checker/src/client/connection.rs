@@ -107,6 +107,7 @@ impl Connection {
         &self,
         queries: &[Query],
         settings: &str,
+        mut record_query_start: impl FnMut(),
     ) -> Result<Vec<Vec<Row>>, Error> {
         if !settings.is_empty() {
             self.execute_batch(settings).await?;
@@ -117,6 +118,7 @@ impl Connection {
         self.execute_batch("BEGIN").await?;
         let mut results = Vec::new();
         for query in queries {
+            record_query_start();
             results.push(self.query_rows(&query.format_sql()).await?);
             tokio::time::sleep(STATEMENT_DELAY).await;
         }

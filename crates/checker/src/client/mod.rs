@@ -184,7 +184,7 @@ impl RecordingClient {
             Err(_) => Outcome::TimedOut,
         };
         let times = self.connect_time..self.recorder.get_time();
-        self.record_operation(Request::Connect, outcome, times, Vec::new());
+        self.record_operation(Request::Connect, outcome, times, Vec::new(), Vec::new());
         false
     }
 
@@ -193,9 +193,12 @@ impl RecordingClient {
         let start_time = self.recorder.get_time();
         let (mut outcome, mut notices, mut is_usable) = (Outcome::Disconnected, Vec::new(), false);
         let (mut end_time, mut interruption) = (start_time, Outcome::Disconnected);
+        let mut query_start_times = Vec::new();
         if let Some(connection) = self.connection.take() {
-            let response =
-                timeout(self.limits.response_time, self.await_response(&connection, &request));
+            let response = timeout(
+                self.limits.response_time,
+                self.await_response(&connection, &request, &mut query_start_times),
+            );
             outcome = response.await.unwrap_or(Outcome::TimedOut);
             end_time = self.recorder.get_time();
             notices = connection.take_notices();
@@ -213,7 +216,7 @@ impl RecordingClient {
         }
         let has_succeeded =
             matches!(outcome, Outcome::Acknowledged { .. } | Outcome::Answered { .. });
-        self.record_operation(request, outcome, start_time..end_time, notices);
+        self.record_operation(request, outcome, start_time..end_time, query_start_times, notices);
         has_succeeded
     }
 
@@ -222,6 +225,7 @@ impl RecordingClient {
         request: Request,
         outcome: Outcome,
         times: Range<u64>,
+        query_start_times: Vec<u64>,
         notices: Vec<String>,
     ) {
         self.recorder.add_operation(Operation {
@@ -231,24 +235,33 @@ impl RecordingClient {
             node: self.node,
             start_time: times.start,
             end_time: times.end,
+            query_start_times,
             request,
             outcome,
             notices,
         });
     }
 
-    async fn await_response(&self, connection: &Connection, request: &Request) -> Outcome {
+    async fn await_response(
+        &self,
+        connection: &Connection,
+        request: &Request,
+        query_start_times: &mut Vec<u64>,
+    ) -> Outcome {
         let result = match request {
             Request::Connect | Request::Backup => unreachable!("{request:?} is not SQL"),
             Request::Write(write) => (connection.send_write(*write).await)
                 .map(|row_count| Outcome::Acknowledged { row_count, commit: None, cut: None }),
             Request::Read { queries, settings } => {
-                connection.send_queries(queries, settings).await.map(|results| {
-                    let results = queries.iter().zip(results);
-                    let answers =
-                        results.map(|(query, rows)| self.recorder.compress_rows(query, rows));
-                    Outcome::Answered { answers: answers.collect(), cut: Default::default() }
-                })
+                let record_query_start = || query_start_times.push(self.recorder.get_time());
+                connection.send_queries(queries, settings, record_query_start).await.map(
+                    |results| {
+                        let results = queries.iter().zip(results);
+                        let answers =
+                            results.map(|(query, rows)| self.recorder.compress_rows(query, rows));
+                        Outcome::Answered { answers: answers.collect(), cut: Default::default() }
+                    },
+                )
             }
         };
         result.unwrap_or_else(convert_error)

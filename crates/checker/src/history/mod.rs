@@ -70,6 +70,9 @@ pub(crate) struct Operation {
     pub node: usize,
     pub start_time: u64,
     pub end_time: u64,
+    /// When each query of a transaction of several was sent.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub query_start_times: Vec<u64>,
     pub request: Request,
     pub outcome: Outcome,
     pub notices: Vec<String>,

@@ -227,7 +227,7 @@ impl Membership {
                 self.handle_reply(sender, tick, recipient_heartbeat, table);
                 return Vec::new();
             }
-            Packet::Superseded { .. } => return Vec::new(),
+            Packet::Removed { .. } | Packet::Superseded { .. } => return Vec::new(),
         };
         if is_down && self.recovery_pull_count < MAX_RECOVERY_PULL_COUNT {
             self.recovery_pull_count += 1;
@@ -271,6 +271,11 @@ impl Membership {
             }
         }
         changes
+    }
+
+    /// Returns whether heartbeats of `node` arrive, directly or through other nodes.
+    pub fn has_heartbeat(&mut self, node: NodeId) -> bool {
+        self.find_member(node).is_some_and(|member| !member.is_expired())
     }
 
     /// Returns whether `tick` is that of a recent request of this boot.

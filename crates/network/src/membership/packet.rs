@@ -29,6 +29,10 @@ pub enum Packet {
         recipient_heartbeat: u64,
         table: Option<HeartbeatTable>,
     },
+    /// Accompanies the reply to the request with `tick`: the recipient was removed from the cluster.
+    Removed {
+        tick: u64,
+    },
     /// Answers the request with `tick`: the sender communicates with another process of the recipient.
     Superseded {
         tick: u64,

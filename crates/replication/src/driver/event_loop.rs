@@ -137,6 +137,7 @@ impl EventLoop {
                 let is_layout_changed = !Arc::ptr_eq(&state, &self.layout_state.borrow());
                 if is_layout_changed {
                     self.network.set_layout(view.get_layout().clone());
+                    self.network.add_removed_nodes(state.list_removed_nodes());
                 }
                 self.view.store(view);
                 if is_layout_changed {

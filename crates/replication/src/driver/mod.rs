@@ -26,6 +26,7 @@ use self::threads::Threads;
 use self::transport::Transport;
 use crate::batch::{PreparedCommit, check_commit_size};
 use crate::disk_reserve::check_disk_reserve;
+use crate::layout_state::build_refusal;
 use crate::protocol::{
     Access, ClientTable, CompactCut, Protocol, RecoveredState, RemoteWriters, Request, Response,
     Time, Topology, View, WriterLease,
@@ -38,6 +39,10 @@ use crate::{
 
 /// How long a query waits for a node that is starting or recovering.
 const READINESS_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// The last heartbeat of a stopped node has arrived and expired after this long.
+const HEARTBEAT_EXPIRY_TIMEOUT: Duration = Duration::from_secs(7);
+const HEARTBEAT_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// The replication of one node. Its futures may be awaited on any tokio runtime.
 pub struct Replication {
@@ -72,6 +77,7 @@ impl Replication {
     ) -> SqlResult<Arc<Self>> {
         let topology = Arc::new(Topology::new(Arc::new(layout_state)));
         network.set_layout(topology.layout.clone());
+        network.add_removed_nodes(topology.state.list_removed_nodes());
         let (layout_state_sender, layout_state) = watch::channel(topology.state.clone());
         let mut recovered = RecoveredState::new(network.get_node_id());
         let (file_size, seed) = (options.log_file_size, rand::random());
@@ -371,7 +377,35 @@ impl Replication {
 
     /// Makes `request` durable at this node. The cluster then carries it out in the background.
     pub async fn change_layout(&self, request: LayoutRequest) -> SqlResult<()> {
+        if let LayoutRequest::RemoveDeadNodes(names) = &request {
+            self.check_heartbeats_stop(names).await?;
+        }
         self.send_request(Request::ChangeLayout(request)).await.map(drop)
+    }
+
+    /// Fails if a node with one of `names` is down only as seen from this one.
+    async fn check_heartbeats_stop(&self, names: &[String]) -> SqlResult<()> {
+        for name in names {
+            let node = self.view.load().get_layout_state().find_node(name)?;
+            let is_reached_by_others = || {
+                self.view.load().get_node_state(node) == NodeState::Down
+                    && self.network.has_heartbeat(node)
+            };
+            let expiry = async {
+                while is_reached_by_others() {
+                    tokio::time::sleep(HEARTBEAT_POLL_INTERVAL).await;
+                }
+            };
+            wait_excluding_pauses(HEARTBEAT_EXPIRY_TIMEOUT, expiry).await;
+            if is_reached_by_others() {
+                return Err(build_refusal(
+                    name,
+                    "it is up, and only its link to this node has failed",
+                )
+                .with_hint("Drain it instead, or stop it first."));
+            }
+        }
+        Ok(())
     }
 
     /// Returns a receiver that is notified whenever this node adopts a layout state.
@@ -397,7 +431,15 @@ impl Replication {
             return Err(SqlError::new(SqlState::CANNOT_CONNECT_NOW, message)
                 .with_hint("Connect to another node, and stop this process."));
         }
-        self.view.load().check_serving()
+        self.view.load().check_serving()?;
+        if self.network.is_removed() {
+            return Err(SqlError::new(
+                SqlState::CANNOT_CONNECT_NOW,
+                "this node was removed from the cluster",
+            )
+            .with_hint("Connect to another node."));
+        }
+        Ok(())
     }
 
     /// Returns the figures that an operator watches.

@@ -17,6 +17,7 @@ use rumordb_types::{Layout, NodeDescriptor, NodeId, Partition};
 use serde::{Deserialize, Serialize};
 
 pub use self::requests::LayoutRequest;
+pub(crate) use self::requests::build_refusal;
 
 /// A node that has been added to the cluster. Its id is never used again.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -130,6 +131,10 @@ impl LayoutState {
         self.get_role(node) >= Some(MemberRole::Drained)
     }
 
+    pub(crate) fn list_removed_nodes(&self) -> impl Iterator<Item = NodeId> {
+        self.members.keys().copied().filter(|&node| self.is_removed(node))
+    }
+
     /// Returns whether `node` was removed as dead.
     pub(crate) fn is_dead(&self, node: NodeId) -> bool {
         self.get_role(node) == Some(MemberRole::Dead)
@@ -146,7 +151,7 @@ impl LayoutState {
     /// Iterates over the removed nodes whose last commits may not be visible here: the dead ones until
     /// the next layout, and those that the layout of an old disk still has.
     pub fn list_recently_removed_nodes(&self) -> impl Iterator<Item = NodeId> {
-        self.members.keys().copied().filter(|&node| self.is_removed(node)).filter(|node| {
+        self.list_removed_nodes().filter(|node| {
             (self.is_dead(*node) && self.previous_nodes.contains(node))
                 || self.list_layouts().any(|layout| layout.get_node(*node).is_some())
         })

@@ -110,7 +110,7 @@ impl LayoutState {
         Ok(())
     }
 
-    fn find_node(&self, name: &str) -> SqlResult<NodeId> {
+    pub(crate) fn find_node(&self, name: &str) -> SqlResult<NodeId> {
         let member = self.members.values().find(|member| member.descriptor.name == name);
         member.map(|member| member.descriptor.id).ok_or_else(|| {
             SqlError::new(SqlState::UNDEFINED_OBJECT, format!("node \"{name}\" does not exist"))
@@ -118,7 +118,7 @@ impl LayoutState {
     }
 }
 
-fn build_refusal(name: &str, cause: &str) -> SqlError {
+pub(crate) fn build_refusal(name: &str, cause: &str) -> SqlError {
     let message = format!("cannot remove node {name}: {cause}");
     SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message)
 }

@@ -11,7 +11,7 @@ use rumordb_types::{NodeId, OriginId, PartitionId, SqlResult};
 
 use super::followers::Followers;
 use super::peers::Peers;
-use super::proxies::{Proxies, is_awaited_by_read};
+use super::proxies::{Proxies, can_use_proxy};
 use super::push_routes::Grid;
 use super::rate_limiter::RateLimiter;
 use super::{Action, Lane, Message, RequestId, Response, SetId, Time, Topology};
@@ -115,7 +115,7 @@ impl Context {
         if node == self.node {
             self.local_messages.push_back(message);
         } else if !self.peers.states.removed.contains(node) || message.is_allowed_after_removal() {
-            if let Some(proxy) = self.find_proxy(node).filter(|_| is_awaited_by_read(&message)) {
+            if let Some(proxy) = self.find_proxy(node).filter(|_| can_use_proxy(&message)) {
                 self.send_through_proxy(proxy, node, &message);
             }
             self.actions.push(Action::Send(node, class, message));

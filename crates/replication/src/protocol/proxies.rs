@@ -6,7 +6,7 @@
 //! the *proxy* for that peer. For a while, the messages that a read waits for then take both paths.
 //!
 //! A replica with a backlog that reaches none of its peers does the same. It would else hold back the
-//! stable frontier for as long as the partition lasts.
+//! stable frontier for as long as the partition lasts. The handover of a replica also uses proxies.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -65,8 +65,13 @@ impl Protocol {
         };
         if target != self.context.node {
             self.context.send_message(target, TrafficClass::Delta, message);
-        } else if let Some(message) = Message::decode(encoding).ok().filter(is_awaited_by_read) {
-            if matches!(message, Message::SourceRequest { .. } | Message::SourceReply { .. }) {
+        } else if let Some(message) = Message::decode(encoding).ok().filter(can_use_proxy) {
+            if matches!(
+                message,
+                Message::SourceRequest { .. }
+                    | Message::SourceReply { .. }
+                    | Message::HandoverQuestion(_)
+            ) {
                 self.context.proxies.0.insert(source, (sender, self.context.now + PROXY_LIFETIME));
             }
             self.handle_message(source, message);
@@ -75,9 +80,10 @@ impl Protocol {
     }
 }
 
-pub(super) fn is_awaited_by_read(message: &Message) -> bool {
+pub(super) fn can_use_proxy(message: &Message) -> bool {
     match message {
         Message::SourceRequest { .. } | Message::SourceReply { .. } => true,
+        Message::HandoverQuestion(_) | Message::HandoverReply(_) => true,
         Message::Demand { is_repair, .. } => !is_repair,
         Message::DemandReply { lane, .. } | Message::PullReply { lane, .. } => *lane == Lane::Live,
         Message::Pull(request) => request.lane == Lane::Live,

@@ -72,9 +72,11 @@ impl Protocol {
         exporter.offer_time = context.start_timer(OFFER_INTERVAL);
         let state = &context.topology.state;
         let released: VersionVector = (self.checkpointer.release.get_vector().iter())
-            .filter(|(origin, _)| state.is_dead(origin.get_node()))
+            .filter(|(origin, _)| state.is_removed(origin.get_node()))
             .collect();
-        let is_published = !state.is_dead(context.node) || exporter.published.covers(&released);
+        let is_drained =
+            self.handovers.is_empty() && self.replicas.list_partitions().next().is_none();
+        let is_published = is_drained || exporter.published.covers(&released);
         let are_replicas_stored = self.offer_replicas(!is_published);
         if !is_published {
             self.send_stored_cut();

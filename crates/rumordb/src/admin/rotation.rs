@@ -52,8 +52,10 @@ pub fn rotate_certificates(directory: &Path, step: RotationStep) -> Result<()> {
     let certificates = keys.iter().map(|key| ClusterKeys::issue_authority_certificate(key));
     let certificates: String = certificates.collect::<Result<_, _>>()?;
     for (config, _) in list_node_configs(directory)? {
-        if !config.get_own_member().is_removed {
-            let mut files = NodeFiles::read(directory, &config.name)?;
+        // A dead node needs current keys to hand over its writes, unless the operator has deleted them.
+        let files = NodeFiles::read(directory, &config.name);
+        if files.is_ok() || !config.get_own_member().is_removed {
+            let mut files = files?;
             files.cluster_keys.authority_certificate.clone_from(&certificates);
             files
                 .cluster_keys

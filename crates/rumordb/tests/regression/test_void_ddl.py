@@ -65,6 +65,12 @@ def test_writes_that_depend_on_void_ddl_stay_conflicts_after_equal_ddl(connectio
     assert fetch_rows(reader, conflict_query) == expected_conflicts
 
 
+def test_update_by_key_repairs_a_row_after_a_void_drop_column(connections):
+    _, reader = connections
+    reader.execute("UPDATE narrowed SET price = 3 WHERE id = 2")
+    assert fetch_rows(reader, "SELECT * FROM narrowed") == [(2, 3)]
+
+
 def test_row_without_a_required_value_is_readable_after_a_void_drop_column(connections):
     _, reader = connections
     assert fetch_rows(reader, "SELECT * FROM narrowed") == [(2, None)]

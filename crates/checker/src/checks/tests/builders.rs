@@ -154,6 +154,7 @@ pub fn add_operation(
     let start_time = 10 * history.operations.len() as u64;
     let (connection, end_time, notices) = (0, start_time + 5, Vec::new());
     history.operations.push(Operation {
+        query_start_times: Vec::new(),
         client,
         connection,
         connect_time: start_time,

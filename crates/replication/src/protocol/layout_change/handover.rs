@@ -80,8 +80,12 @@ impl Handovers {
         }
         self.send_time = context.start_timer(RESEND_INTERVAL);
         for (handover, nodes) in &self.handovers {
+            let question = Message::HandoverQuestion(handover.clone());
             for &node in nodes {
-                context.send_control_message(node, Message::HandoverQuestion(handover.clone()));
+                context.send_control_message(node, question.clone());
+                if context.peers.states.down.contains(node) {
+                    context.search_proxies(&[node], &question);
+                }
             }
         }
         let confirmed = self.handovers.iter().filter(|(_, nodes)| nodes.is_empty());
