@@ -183,8 +183,10 @@ mod tests {
     #[test]
     fn questions_to_returned_nodes_are_rate_limited_and_reach_all() {
         let state = LayoutState::new(Arc::new(Layout::build_uniform(300, 3)));
-        let (recovered, topology) =
-            (RecoveredState::new(NodeId(0)), Arc::new(Topology::new(state.into())));
+        let mut recovered = RecoveredState::new(NodeId(0));
+        let partitions = state.list_node_partitions(NodeId(0)).into_iter();
+        recovered.replicas = partitions.map(|partition| (partition, Default::default())).collect();
+        let topology = Arc::new(Topology::new(state.into()));
         let mut protocol =
             Protocol::new(recovered, topology, &Default::default(), 1, Time::default());
         let mut events = Vec::from(
