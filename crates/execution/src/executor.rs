@@ -305,7 +305,7 @@ impl Executor {
     }
 
     /// Returns the error that names the `partitions` of `table_names` that no replica can read.
-    pub(crate) fn build_unavailable_error(
+    pub fn build_unavailable_error(
         &self,
         layout: &Layout,
         table_names: &[String],

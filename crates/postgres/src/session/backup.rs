@@ -57,6 +57,8 @@ impl Session {
 
     /// Returns the cut that a query would read, and each partition's replicas by preference.
     async fn plan_backup(&mut self) -> SqlResult<serde_json::Value> {
+        // An operator needs a backup most during an outage. Its manifest keeps the notices.
+        self.omit_silent_writers().await;
         self.refresh_token(ReadKind::Scan, &[]).await?;
         let read_plan = self.choose_read_plan(ReadKind::Scan).await?;
         let notices = self.take_notices().into_iter().map(|notice| notice.message);

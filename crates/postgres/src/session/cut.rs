@@ -82,7 +82,7 @@ impl Session {
         tables: &[Arc<CatalogTable>],
     ) -> SqlResult<()> {
         if kind != ReadKind::BeforeWrite {
-            self.wait_for_client_writes().await?;
+            self.wait_for_client_writes(tables).await?;
             self.check_definitions_are_readable(tables).await?;
         }
         if self.transaction.cut.is_some() {
@@ -242,7 +242,7 @@ impl Session {
     }
 
     /// Does the same until each node at which the client writes, or its mirror, has answered.
-    async fn wait_for_client_writes(&mut self) -> SqlResult<()> {
+    async fn wait_for_client_writes(&mut self, tables: &[Arc<CatalogTable>]) -> SqlResult<()> {
         let mut remaining_time = self.freshness.deadline.limit_timeout(SILENT_WRITER_TIMEOUT);
         loop {
             let (start_time, notice_count) = (Instant::now(), self.notices.len());
@@ -250,13 +250,36 @@ impl Session {
             let Err(error) = self.check_client_writes_are_known() else { return Ok(()) };
             self.notices.truncate(notice_count);
             if remaining_time.is_zero() {
-                return Err(error);
+                return Err(self.add_missing_partitions(error, tables));
             }
             tokio::time::sleep(SILENT_WRITER_RETRY_INTERVAL).await;
             self.freshness.has_fetched_in_statement = false;
             remaining_time =
                 remaining_time.saturating_sub(start_time.elapsed().min(MAX_ATTEMPT_TIME));
         }
+    }
+
+    /// Makes `error` also name the partitions of `tables` that have no reachable replica, if any.
+    fn add_missing_partitions(&self, error: SqlError, tables: &[Arc<CatalogTable>]) -> SqlError {
+        let plan = self.node.replication.choose_lookup_cut(&self.token);
+        let partitions = plan.layout.partitions.iter().map(|partition| partition.id);
+        let missing = partitions.filter(|&id| plan.get_replicas(id).is_empty()).collect_vec();
+        if missing.is_empty() {
+            return error;
+        }
+        let names = tables.iter().map(|table| table.name.clone()).unique().collect_vec();
+        self.node.engine.get_executor().build_unavailable_error(
+            &plan.layout,
+            &names,
+            &missing,
+            Some(error),
+        )
+    }
+
+    /// Lets the statement read without the writes at silent nodes, which a notice names.
+    pub(super) async fn omit_silent_writers(&mut self) {
+        self.freshness.is_catalog_due |= self.fetch_client_token().await;
+        self.freshness.silent_writers.clear();
     }
 
     /// Fails with SQLSTATE 58R01 if a read may lack writes of its client that have two copies.
