@@ -105,6 +105,8 @@ impl Writer {
     ) {
         self.origins.adopt_view(view);
         let rule = view.build_conflict_rule(context.unix_microseconds);
+        // A write without a read must follow the visible ones too, whatever their nodes' clocks show.
+        *last_timestamp = view.get_readable_cut().timestamp.max(*last_timestamp);
         let mut weight = 0;
         while weight < self.lane.get_transfer_size(context.buffer_size)
             && let Some((id, mut commit)) = self.queue.pop_front()
