@@ -1,6 +1,6 @@
 //! The cut of each read is monotonic, includes its client's writes, and is recent.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 use itertools::Itertools;
 
@@ -30,12 +30,36 @@ pub(super) fn check_sessions(
             }
             let writes = own_writes.values().copied();
             check_own_writes(history, limits, operation, cut, writes, report);
+            check_staleness(history, limits, operation, cut, origins, report);
         }
         if let Some(commit) = operation.get_commit() {
             own_writes.insert(commit.origin, operation);
         }
-        if let Outcome::Answered { cut, .. } = &operation.outcome {
-            check_staleness(history, limits, operation, cut, origins, report);
+    }
+    check_cuts_of_writes(history, report);
+}
+
+/// Checks that a write without a notice has read what earlier queries at its node have shown to
+/// everybody. Those are the first requests of connections that are clients of their own.
+fn check_cuts_of_writes(history: &History, report: &mut Report) {
+    let mut sessions = HashSet::new();
+    let mut public_cuts = HashMap::<_, Vec<(u64, &Cut)>>::new();
+    for (operation, cut) in list_read_cuts(history) {
+        let is_first_request = sessions.insert(operation.get_session());
+        let (Some(cut), cuts) = (cut, public_cuts.entry(operation.node).or_default()) else {
+            continue;
+        };
+        if operation.get_write().is_none() {
+            let is_public = is_first_request && operation.client.kind == ClientKind::Connection;
+            cuts.extend(is_public.then_some((operation.end_time, cut)));
+        } else if operation.notices.is_empty()
+            && let Some((_, public_cut)) =
+                cuts.iter().rfind(|(time, _)| *time < operation.start_time)
+            && let Some(commit) = cut.find_missing_commit(public_cut)
+        {
+            let problem =
+                format!("the cut lacks {commit:?}, which an earlier query at its node has seen");
+            report.add_operation(Promise::StalenessNotices, operation, problem);
         }
     }
 }

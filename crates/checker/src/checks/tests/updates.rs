@@ -69,3 +69,19 @@ fn finds_price_of_another_cut_in_a_join_or_a_scan() {
         }
     }
 }
+
+#[test]
+fn finds_write_by_key_that_reads_an_older_cut_than_a_query() {
+    assert_planted(&[StalenessNotices], |history, is_bad| {
+        add_basket(history, Client { id: 9, kind: ClientKind::Token }, 1, 1);
+        add_scan(history, OTHER_CLIENT, [0, 1], &[1]);
+        add_register_write(
+            history,
+            TOKEN_CLIENT,
+            0,
+            1,
+            RegisterAction::Delete,
+            [0, u32::from(!is_bad)],
+        );
+    });
+}
