@@ -16,7 +16,8 @@ A commit has one cut. Wherever the cut of the `SELECT` could have caused a false
 ## Fix
 
 The session keeps its selections, and tracks its own writes by column. In the doubtful cases the commit reads the overwritten values at both cuts, and takes the earlier
-cut if any differs or cannot be read. An `UPDATE` that computes all its values from its own read is still judged at that read.
+cut if any differs or cannot be read. Beyond 16,384 written rows the session remembers commit ids instead, and a
+difference does not count if a read before and after one of those commits explains it. Only a newer token ends the selections. An `UPDATE` that computes all its values from its own read is still judged at that read.
 
 A cut for each operation would be exact, but changes the log, the deltas, the segments and the summaries. It was not built.
 

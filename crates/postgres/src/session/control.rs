@@ -203,13 +203,15 @@ impl Session {
                 format!("{SESSION_TOKEN} must be set before the first read of a transaction");
             return Err(SqlError::new(SqlState::ACTIVE_SQL_TRANSACTION, message));
         }
+        // The client may have selected its rows again on the connection that issued a newer token.
+        if !self.token.vector.covers(&cut.vector) {
+            self.selections = Default::default();
+        }
         // The token carries all DDL that a node with a current disk may lack.
         self.freshness.is_catalog_due |= self.join_token(&cut) && !self.node.replication.is_ready();
         self.token_catalog.add_changes(&changes);
         self.missing_ddl.known_commits.join(&cut.vector);
         self.leave_shared_client();
-        // The client may have selected its rows again on the connection that issued the token.
-        self.selections = Default::default();
         Ok(())
     }
 

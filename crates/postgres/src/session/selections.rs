@@ -16,15 +16,15 @@
 //! writes that they have seen: the session's own, or those of rows that a scan has found since. Such a
 //! commit first compares the selected values with the current ones, and uses that cut only if they differ.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{HashMap, HashSet, VecDeque};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use itertools::Itertools;
 use rumordb_types::hash::hash_key;
 use rumordb_types::{
-    AssignmentAction, ColumnId, Cut, Mutation, MutationBody, Operation, TableId, TableSchema,
-    VersionVector,
+    AssignmentAction, ColumnId, CommitId, Cut, Mutation, MutationBody, Operation, SqlResult,
+    TableId, TableSchema, Value, VersionVector,
 };
 
 use super::Session;
@@ -36,8 +36,10 @@ use crate::values::Row;
 const MAX_SELECTION_AGE: Duration = Duration::from_secs(60);
 /// The number of queries that a session remembers. Each may have a cut of its own.
 const MAX_SELECTION_COUNT: usize = 32;
-/// The number of written rows that a session remembers. Beyond it, whole tables count as written.
-const MAX_WRITTEN_KEY_COUNT: usize = 1024;
+/// The number of written rows that a session remembers. Of further rows it remembers only the commits.
+const MAX_WRITTEN_KEY_COUNT: usize = 16_384;
+/// The number of those commits. A row of an earlier one can conflict with the session's own write.
+const MAX_UNLISTED_COMMIT_COUNT: usize = 256;
 
 /// A table and the hash of a primary key.
 type RowId = (TableId, u64);
@@ -47,9 +49,7 @@ type RowId = (TableId, u64);
 pub(super) struct Selections {
     /// By table and key hash. A scan has no key, because it may have returned any row.
     selections: HashMap<(TableId, Option<u64>), Selection>,
-    /// The written columns of each row.
-    written_rows: HashMap<RowId, HashSet<ColumnId>>,
-    written_tables: HashSet<TableId>,
+    writes: OwnWrites,
     /// Whether the current statement writes, so that its queries return no rows to the client.
     is_statement_writing: bool,
     /// Whether such a statement of the open transaction has scanned a table.
@@ -57,6 +57,19 @@ pub(super) struct Selections {
     /// For the tables that the open transaction writes, whether all its statements compute their
     /// values from rows that they read themselves.
     recomputed_tables: HashMap<TableId, bool>,
+}
+
+/// What a session has committed since its queries.
+#[derive(Default)]
+struct OwnWrites {
+    /// The written columns of each row. `None` stands for all.
+    rows: HashMap<RowId, Vec<Option<ColumnId>>>,
+    /// The tables with rows that `rows` has no room for.
+    unlisted_tables: HashSet<TableId>,
+    /// The commits with such rows, newest first.
+    unlisted_commits: VecDeque<CommitId>,
+    /// Whether the session's last commit is another one. It had no id when it was recorded.
+    is_last_commit_unlisted: bool,
 }
 
 #[derive(Clone)]
@@ -89,8 +102,8 @@ impl Selections {
             self.has_writing_scan = true;
             return;
         }
-        if !self.written_rows.is_empty() || !self.written_tables.is_empty() {
-            (self.selections, self.written_rows, self.written_tables) = Default::default();
+        if !self.writes.rows.is_empty() || !self.writes.unlisted_tables.is_empty() {
+            (self.selections, self.writes) = Default::default();
         }
         if self.selections.len() >= MAX_SELECTION_COUNT {
             let oldest_time = self.selections.values().map(|selection| selection.time).min();
@@ -104,19 +117,20 @@ impl Selections {
         self.selections.insert((table, key.map(hash_key)), Selection { time: Instant::now(), cut });
     }
 
-    /// Returns whether the session has written `column` of `row` since its queries.
-    fn has_written(&self, row: RowId, column: ColumnId) -> bool {
-        self.written_tables.contains(&row.0)
-            || self.written_rows.get(&row).is_some_and(|columns| columns.contains(&column))
-    }
-
-    /// Returns the indices of the columns that `operation` overwrites, and that the session has
-    /// not written since its queries.
+    /// Returns the indices of the columns that `operation` overwrites, except those that the session
+    /// is known to have written since its queries.
     fn list_replaced_columns(&self, schema: &TableSchema, operation: &Operation) -> Vec<usize> {
-        let row = identify_row(schema, operation);
-        let is_replaced =
-            |column| overwrites_column(operation, column) && !self.has_written(row, column);
-        schema.columns.iter().positions(|column| is_replaced(column.id)).collect()
+        let written =
+            self.writes.rows.get(&identify_row(schema, operation)).map_or(&[][..], Vec::as_slice);
+        schema
+            .columns
+            .iter()
+            .positions(|column| {
+                overwrites_column(operation, column.id)
+                    && !written.contains(&None)
+                    && !written.contains(&Some(column.id))
+            })
+            .collect()
     }
 
     /// Returns the latest query that has selected a value which `operation` overwrites.
@@ -134,28 +148,48 @@ impl Selections {
     fn has_seen_later_writes(&self, mutations: &[Mutation]) -> bool {
         self.has_writing_scan
             || list_operations(mutations).any(|(schema, operation)| {
-                self.written_tables.contains(&schema.id)
-                    || self.written_rows.contains_key(&identify_row(schema, operation))
+                self.writes.unlisted_tables.contains(&schema.id)
+                    || self.writes.rows.contains_key(&identify_row(schema, operation))
                     || matches!(operation, Operation::InsertIfAbsent { .. })
             })
     }
+}
 
+impl OwnWrites {
     fn record_commit(&mut self, mutations: &[Mutation]) {
         for Mutation { schema, body } in mutations {
             match body {
                 MutationBody::Operations(operations)
-                    if self.written_rows.len() + operations.len() <= MAX_WRITTEN_KEY_COUNT =>
+                    if self.rows.len() + operations.len() <= MAX_WRITTEN_KEY_COUNT =>
                 {
-                    for operation in operations {
-                        let columns = schema.columns.iter().map(|column| column.id);
-                        let written = self.written_rows.entry(identify_row(schema, operation));
-                        written
-                            .or_default()
-                            .extend(columns.filter(|&id| writes_column(operation, id)));
-                    }
+                    operations.iter().for_each(|operation| self.add_row(schema, operation));
                 }
-                _ => _ = self.written_tables.insert(schema.id),
+                _ => {
+                    self.unlisted_tables.insert(schema.id);
+                    self.is_last_commit_unlisted = true;
+                }
             }
+        }
+    }
+
+    fn add_row(&mut self, schema: &TableSchema, operation: &Operation) {
+        let columns = self.rows.entry(identify_row(schema, operation)).or_default();
+        match operation {
+            Operation::Upsert { assignments, .. } | Operation::Update { assignments, .. } => {
+                columns.extend(assignments.iter().map(|assigned| Some(assigned.column)));
+            }
+            _ => columns.push(None),
+        }
+        columns.sort_unstable();
+        columns.dedup();
+    }
+
+    fn record_commit_id(&mut self, last_commit: Option<CommitId>) {
+        if let (true, Some(commit)) =
+            (std::mem::take(&mut self.is_last_commit_unlisted), last_commit)
+        {
+            self.unlisted_commits.push_front(commit);
+            self.unlisted_commits.truncate(MAX_UNLISTED_COMMIT_COUNT);
         }
     }
 }
@@ -180,10 +214,13 @@ impl Session {
             .selections
             .retain(|_, selection| selection.time.elapsed() < MAX_SELECTION_AGE);
         let mut selection_cut = None;
-        if !self.selections.selections.is_empty() {
+        if self.selections.selections.is_empty() {
+            self.selections.writes = OwnWrites::default();
+        } else {
+            self.selections.writes.record_commit_id(self.last_commit);
             selection_cut =
                 Box::pin(self.find_selection_cut(transaction_cut.as_ref(), mutations)).await;
-            self.selections.record_commit(mutations);
+            self.selections.writes.record_commit(mutations);
         }
         let read_cut = selection_cut.or(transaction_cut.map(|cut| cut.vector));
         if read_cut.is_some()
@@ -217,7 +254,10 @@ impl Session {
             transaction_cut.filter(|_| self.selections.has_seen_later_writes(mutations));
         for Selection { cut, .. } in selections {
             let is_needed = match current_cut {
-                Some(current_cut) => self.may_values_differ(&cut, current_cut, mutations).await,
+                Some(current_cut) => self
+                    .has_changed_value(&cut, &current_cut.vector, mutations)
+                    .await
+                    .unwrap_or(true),
                 None => true,
             };
             if is_needed {
@@ -227,55 +267,81 @@ impl Session {
         None
     }
 
-    /// Returns whether a value that was selected at `selection_cut`, and that `mutations` overwrite,
-    /// is a different one at `current_cut`, or cannot be read.
-    async fn may_values_differ(
+    /// Returns whether another session has changed, up to `current_cut`, a value that was selected at
+    /// `selection_cut` and that `mutations` overwrite.
+    async fn has_changed_value(
         &mut self,
         selection_cut: &Arc<VersionVector>,
-        current_cut: &Cut,
+        current_cut: &VersionVector,
         mutations: &[Mutation],
-    ) -> bool {
-        if selection_cut.covers(&current_cut.vector) {
-            return false;
+    ) -> SqlResult<bool> {
+        if selection_cut.covers(current_cut) {
+            return Ok(false);
         }
-        let old_cut = Cut { vector: VersionVector::clone(selection_cut), ..Cut::default() };
-        let [old_plan, new_plan] =
-            [&old_cut, current_cut].map(|cut| self.build_fixed_read_plan(cut));
-        let (selections, executor) = (&self.selections, self.node.engine.get_executor());
         for Mutation { schema, body } in mutations {
             let MutationBody::Operations(operations) = body else { continue };
             for chunk in operations.chunks(KEYS_PER_READ) {
                 let is_selected = |operation: &&Operation| {
-                    let selection = selections.find_selection(schema, operation);
+                    let selection = self.selections.find_selection(schema, operation);
                     selection.is_some_and(|selection| Arc::ptr_eq(&selection.cut, selection_cut))
                 };
-                let chunk = chunk.iter().filter(is_selected).collect_vec();
-                let keys: Vec<Row> = chunk
-                    .iter()
-                    .map(|operation| operation.iter_key(schema).cloned().collect())
-                    .collect();
-                let rows = futures::try_join!(
-                    executor.read_reachable_rows(schema, &keys, &old_plan),
-                    executor.read_reachable_rows(schema, &keys, &new_plan),
-                );
-                let Ok((old_rows, new_rows)) = rows else { return true };
-                for (operation, old_row, new_row) in itertools::izip!(chunk, old_rows, new_rows) {
-                    // The query has not selected a row that was inserted later.
-                    let Some(old_row) = old_row else { continue };
-                    let is_changed = |index: usize| {
-                        new_row.as_ref().is_none_or(|row| row[index] != old_row[index])
-                    };
-                    if selections
-                        .list_replaced_columns(schema, operation)
-                        .into_iter()
-                        .any(is_changed)
-                    {
-                        return true;
-                    }
+                let list_values = |operation: &Operation| {
+                    (
+                        operation.iter_key(schema).cloned().collect(),
+                        self.selections.list_replaced_columns(schema, operation),
+                    )
+                };
+                let mut values = chunk.iter().filter(is_selected).map(list_values).collect_vec();
+                let cuts = [VersionVector::clone(selection_cut), current_cut.clone()];
+                // The query has not selected a row that was inserted later.
+                self.retain_values(schema, &mut values, cuts, |old, new| {
+                    old.is_some() && old != new
+                })
+                .await?;
+                for CommitId { origin, sequence } in self.selections.writes.unlisted_commits.clone()
+                {
+                    let cuts = [sequence - 1, sequence].map(|end| {
+                        let mut cut = current_cut.clone();
+                        cut.remove_origin(origin);
+                        cut.advance_origin(origin, end);
+                        cut
+                    });
+                    self.retain_values(schema, &mut values, cuts, |old, new| old == new).await?;
+                }
+                if !values.is_empty() {
+                    return Ok(true);
                 }
             }
         }
-        false
+        Ok(false)
+    }
+
+    /// Keeps those of `values`, which are keys with column indices, that satisfy `predicate` at the
+    /// two `cuts`. A key without a row has no value.
+    async fn retain_values(
+        &mut self,
+        schema: &Arc<TableSchema>,
+        values: &mut Vec<(Row, Vec<usize>)>,
+        cuts: [VersionVector; 2],
+        predicate: fn(Option<&Value>, Option<&Value>) -> bool,
+    ) -> SqlResult<()> {
+        let keys = values.iter().map(|(key, _)| key.clone()).collect_vec();
+        let [old_plan, new_plan] =
+            cuts.map(|vector| self.build_fixed_read_plan(&Cut { vector, ..Cut::default() }));
+        let executor = self.node.engine.get_executor();
+        let (old_rows, new_rows) = futures::try_join!(
+            executor.read_reachable_rows(schema, &keys, &old_plan),
+            executor.read_reachable_rows(schema, &keys, &new_plan),
+        )?;
+        for ((_, columns), old_row, new_row) in itertools::izip!(&mut *values, old_rows, new_rows) {
+            columns.retain(|&index| {
+                let [old, new] =
+                    [&old_row, &new_row].map(|row| row.as_ref().map(|row| &row[index]));
+                predicate(old, new)
+            });
+        }
+        values.retain(|(_, columns)| !columns.is_empty());
+        Ok(())
     }
 }
 
@@ -313,15 +379,5 @@ fn overwrites_column(operation: &Operation, column: ColumnId) -> bool {
             })
         }
         _ => overwrites_values(operation),
-    }
-}
-
-/// Returns whether `operation` changes `column` of an existing row.
-fn writes_column(operation: &Operation, column: ColumnId) -> bool {
-    match operation {
-        Operation::Upsert { assignments, .. } | Operation::Update { assignments, .. } => {
-            assignments.iter().any(|assigned| assigned.column == column)
-        }
-        _ => true,
     }
 }

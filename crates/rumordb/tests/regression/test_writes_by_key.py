@@ -127,7 +127,12 @@ def test_write_of_a_selected_row_is_a_conflict_only_if_another_connection_has_ch
         ["UPDATE {table} SET quantity = 9, label = upper(label) WHERE id = 1"],
         ["UPDATE {table} SET label = 'chai' WHERE id = 1", update],
         ["INSERT INTO events SELECT id, quantity FROM {table}", update],
-        ["INSERT INTO events SELECT generate_series(10, 5000), 0", update],
+        ["INSERT INTO events SELECT generate_series(10, 20000), 0", update],
+        [
+            "INSERT INTO {table} SELECT generate_series(10, 20000), 'mate', 0",
+            "UPDATE {table} SET label = 'chai'",
+            "UPDATE {table} SET label = 'cocoa', quantity = 9",
+        ],
         [
             "INSERT INTO {table} VALUES (2, 'mate', 1)",
             "UPDATE {table} SET quantity = 9 WHERE id IN (1, 2)",
