@@ -19,7 +19,7 @@ Each lookup asks all nodes in place of a silent writer. If a possible mirror is 
 reading. Every node is a possible mirror, except one that had been down for 10 s and that the writer would not prefer.
 
 That needs the directory to tell writers from readers. So a client is announced at its first commit, and no longer when it connects. An inactive entry counts for another
-hour, and a node that loads its directory also gets its neighbors' entries.
+hour, and a node that loads its directory also gets its neighbors' entries. If the announcement has to be relayed, the first commit waits 250 ms for its second hop.
 
 Two cases have no fix, and keep their notice. A write is never refused, so a node behind a partition must acknowledge it without any message to the other side:
 

@@ -246,8 +246,6 @@ fn all_nodes_that_reach_only_its_mirror_find_the_first_write_of_a_client() {
             cluster.execute_request(FIRST, Request::AnnounceWriter(get_client(MIRROR))).unwrap();
         }
         let commit = write_as_session(&mut cluster, &mut history);
-        // The client's next statement needs this long to reach another region.
-        cluster.run_for(15 * MILLISECOND);
         let (answer, _) = fetch_token(&mut cluster, reader);
         assert!(answer.token.vector.contains_commit(commit), "{reader} {is_detected}");
     }

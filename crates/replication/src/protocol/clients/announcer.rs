@@ -5,7 +5,8 @@
 //! that arrive meanwhile share the next, so a burst of new connections costs few messages. A node
 //! that misses a round is sent all active clients until it replies, also through another node:
 //! if only the direct link has failed, membership never tells it that it is missing something.
-//! A round does not end while such a node holds a read lease (`read_leases`).
+//! A round does not end while such a node holds a read lease (`read_leases`), or while a relayed
+//! announcement may be on its way to it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -60,6 +61,8 @@ pub(super) struct Announcer {
     uninformed_nodes: BTreeSet<NodeId>,
     /// When the running round is relayed to the nodes that have not replied.
     relay_time: Option<Duration>,
+    /// When the latest relayed announcement has arrived.
+    relay_arrival_time: Duration,
     /// The end of the running round, or else the time of the next retry.
     deadline: Duration,
 }
@@ -103,6 +106,10 @@ impl Announcer {
         }
     }
 
+    pub fn await_relayed_announcement(&mut self, context: &Context) {
+        self.relay_arrival_time = context.now + REQUEST_TIMEOUT;
+    }
+
     /// Renews the read lease of `node`, unless that is of an earlier boot, which had other clients.
     pub fn renew_lease(
         &mut self,
@@ -143,7 +150,9 @@ impl Announcer {
                 }
                 overdue_nodes.0.extend(&self.uninformed_nodes);
             }
-            if self.awaited_leases.values().max().is_some_and(|&time| !context.is_due(time)) {
+            if self.awaited_leases.values().max().is_some_and(|&time| !context.is_due(time))
+                || !(self.uninformed_nodes.is_empty() || context.is_due(self.relay_arrival_time))
+            {
                 return;
             }
             for (request, lease) in std::mem::take(&mut self.current_round).into_values().flatten()

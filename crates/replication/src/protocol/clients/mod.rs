@@ -70,6 +70,8 @@ pub enum ClientMessage {
     /// `clients` are active at `writer`. The receiver passes that on to `targets`, which have not
     /// confirmed the announcement.
     RelayedAnnouncement { writer: NodeId, targets: Vec<NodeId>, clients: Vec<ClientId> },
+    /// The sender has passed an announcement on to nodes that it reaches.
+    RelayReply,
     /// Asks for all clients whose writes the receiver has taken or mirrored, and for a read lease.
     /// With `is_first` the receiver has not answered this boot of the sender.
     DirectoryRequest { id: u64, send_time: Duration, is_first: bool },
@@ -187,6 +189,9 @@ impl Clients {
             }
             ClientMessage::RelayedAnnouncement { writer, mut targets, clients } => {
                 targets.retain(|&target| !context.peers.is_down(target));
+                if !targets.is_empty() {
+                    send_message(context, sender, ClientMessage::RelayReply);
+                }
                 for target in targets {
                     let (targets, clients) = (Vec::new(), clients.clone());
                     send_message(
@@ -198,6 +203,7 @@ impl Clients {
                 self.directory
                     .add_writers(context, clients.into_iter().map(|client| (client, writer)));
             }
+            ClientMessage::RelayReply => self.announcer.await_relayed_announcement(context),
             ClientMessage::AnnouncementReply { id } => self.announcer.handle_reply(sender, id),
             ClientMessage::DirectoryReply {
                 id,
