@@ -20,6 +20,7 @@ key values of the column's own type.
 - The base of a sum may be inside unary signs, lossless casts, `coalesce` and `CASE`. For `coalesce` of a nullable column the row is read, and a NULL gets an assignment.
 - `Argument::convert_to_key` converts a key as the comparison would, and drops values that equal no key. Where several keys may match (doubles beyond 15 digits, the day
   after clocks go forward), a scan still decides.
+- An integer amount need not fit the column's type.
 - An `UPDATE` that sets its key to the same value stays by key.
 
 Deciding from DataFusion's bound expression was considered and not built: a write by key is planned once for all parameter types and runs without DataFusion.

@@ -124,7 +124,10 @@ impl Increment {
     }
 
     fn build_action(&self, column_type: ColumnType, amount: Value) -> Option<AssignmentAction> {
-        let amount = check_range(column_type, amount).ok()?;
+        let amount = match amount {
+            Value::Integer(_) => amount,
+            _ => check_range(column_type, amount).ok()?,
+        };
         Some(match self.bounds.clone() {
             Some(bounds) => AssignmentAction::BoundedIncrement { amount, bounds: bounds.into() },
             None => AssignmentAction::Increment(amount),

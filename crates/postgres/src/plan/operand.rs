@@ -7,7 +7,7 @@ use rumordb_sql::{TimeZone, check_assignment, convert_sql_type};
 use rumordb_types::{ColumnType, SqlResult, TableSchema, Value};
 
 use crate::parser::{self, syntax};
-use crate::values::{Argument, check_column_value};
+use crate::values::{Argument, TypeFamily, check_column_value, get_type_family};
 
 /// A literal, a parameter, or a function that is common in a `DEFAULT`.
 #[derive(Clone, Debug)]
@@ -129,12 +129,16 @@ impl Operand {
     }
 
     /// Returns the operand as the amount of an increment of a column of type `target`. PostgreSQL
-    /// adds a REAL and a number of another type in double precision.
+    /// adds a REAL and a number of another type in double precision, and only the sum of integers must fit the column.
     pub fn evaluate_amount(&self, bindings: &Bindings, target: ColumnType) -> Option<Value> {
         let amount = self.evaluate(bindings).ok()?;
-        let is_widened = target == ColumnType::Real
-            && !matches!(*amount, Argument::Untyped(_) | Argument::Typed(ColumnType::Real, _));
-        let target = if is_widened { ColumnType::DoublePrecision } else { target };
+        let is_integer = |column_type| get_type_family(column_type) == TypeFamily::Integer;
+        let target = match (target, &*amount) {
+            (_, Argument::Untyped(_) | Argument::Typed(ColumnType::Real, _)) => target,
+            (ColumnType::Real, _) => ColumnType::DoublePrecision,
+            _ if is_integer(target) => ColumnType::BigInt,
+            _ => target,
+        };
         amount.convert_exactly(target, bindings.time_zone)
     }
 

@@ -37,6 +37,26 @@ def test_each_spelling_of_an_increment_counts(start_cluster):
         )
 
 
+def test_amount_of_an_increment_may_exceed_the_type_of_its_column(start_cluster):
+    cluster = start_cluster(node_count=1)
+    cluster.run_statements(
+        "CREATE TABLE stock (id int PRIMARY KEY, quantity smallint)",
+        "INSERT INTO stock VALUES (1, -30000)",
+    )
+    run_concurrently(
+        cluster,
+        *(
+            f"UPDATE stock SET quantity = quantity + {amount} WHERE id = 1"
+            for amount in (1, 40000, 40000)
+        ),
+    )
+    cluster.restart_nodes()
+    query = "SELECT quantity, kind, lost_values FROM stock, system.conflicts"
+    assert fetch_rows(cluster.connect(), query) == [
+        (10001, "failed_increment", '{"quantity": 40000}')
+    ]
+
+
 def test_sums_have_the_results_of_postgresql(start_cluster):
     connection = start_cluster(node_count=1).connect()
     connection.execute("CREATE TABLE stock (id int PRIMARY KEY, quantity numeric(6, 1))")
