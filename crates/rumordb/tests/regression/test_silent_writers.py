@@ -1,5 +1,7 @@
 """What a client without a token can still do while a node at which it has written is unreachable with its mirror."""
 
+import time
+
 import psycopg
 import pytest
 from conftest import fetch_rows, fetch_value, run_rumordb, wait_until
@@ -34,3 +36,15 @@ def test_error_also_names_the_partitions_without_a_replica(start_cluster):
     _, connection = start_with_unreachable_writer(start_cluster, 0, 2, 3, 4, 5)
     with pytest.raises(psycopg.DatabaseError, match=r'partitions .* of table "orders".*\(n0\)'):
         connection.execute("SELECT * FROM orders")
+
+
+def test_write_is_not_visible_before_an_earlier_one_beyond_a_region_cut(start_cluster):
+    cluster, connection = start_with_unreachable_writer(start_cluster, 0, 3)
+    cluster.connect(0).execute("INSERT INTO orders VALUES (2)")
+    connection.execute("INSERT INTO orders VALUES (3)")
+    observer = cluster.connect(1)
+    observer.execute("SET rumordb.session_token = ''")
+    deadline = time.monotonic() + 30
+    while time.monotonic() < deadline:
+        assert fetch_rows(observer, "SELECT id FROM orders ORDER BY id") != [(1,), (3,)]
+        time.sleep(0.1)
