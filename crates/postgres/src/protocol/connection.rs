@@ -18,7 +18,7 @@ use super::interruption::{Interruptions, build_termination};
 use super::transport::{FUNCTION_CALL_TYPE, Received, Transport};
 use crate::parser::TransactionStatement;
 use crate::session::{Outcome, PreparedStatement, Session, Settings};
-use crate::values::Argument;
+use crate::values::{Argument, add_location};
 
 const FATAL_ERROR_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -253,8 +253,8 @@ impl Connection {
         self.start_statement();
         let splitting = self.session.split_query(sql);
         let (sql, statements) = self.interruptions.run_step(&mut self.transport, splitting).await?;
-        let mut last_tag = None;
-        for lexed in statements {
+        let (mut last_tag, statement_count) = (None, statements.len());
+        for (index, lexed) in statements.into_iter().enumerate() {
             if let Some(tag) = last_tag.take() {
                 self.write_completion(tag)?;
                 self.start_statement();
@@ -263,7 +263,18 @@ impl Connection {
             let mut statement =
                 self.interruptions.run_step(&mut self.transport, preparation).await?;
             let literals = std::mem::take(&mut statement.literals);
-            let outcome = self.execute_statement(&statement, literals).await?;
+            let previous_commit = self.session.get_last_commit();
+            if index > 0 && index + 1 == statement_count && statement.observes_commits() {
+                self.session.commit_implicit_transaction().await?;
+            }
+            let has_committed = self.session.get_last_commit() != previous_commit;
+            let outcome = match self.execute_statement(&statement, literals).await {
+                Err(Failure::Statement(error)) if has_committed => {
+                    let location = "the preceding statements of the query string are committed";
+                    return Err(add_location(error, location).into());
+                }
+                outcome => outcome?,
+            };
             last_tag = Some(self.complete_outcome(outcome).await?);
         }
         // The last command tag acknowledges the implicit transaction.

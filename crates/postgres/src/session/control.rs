@@ -38,11 +38,25 @@ pub fn describe_show(name: Option<&str>) -> SqlResult<Arc<[ResultColumn]>> {
     Ok(names.into_iter().map(build_column).collect())
 }
 
+/// Returns the command of `statement` if that reports or awaits the session's commits.
+pub(super) fn match_commit_observer(statement: &ControlStatement) -> Option<&'static str> {
+    match statement {
+        ControlStatement::Show(name) if name == SESSION_TOKEN => Some("SHOW rumordb.session_token"),
+        ControlStatement::Show(name) if name == LAST_COMMIT => Some("SHOW rumordb.last_commit"),
+        ControlStatement::WaitUntilVisible => Some("CALL rumordb.wait_until_visible()"),
+        ControlStatement::Vacuum => Some("VACUUM"),
+        _ => None,
+    }
+}
+
 impl Session {
     pub(super) async fn execute_control(
         &mut self,
         statement: &ControlStatement,
     ) -> SqlResult<Outcome> {
+        if let Some(command) = match_commit_observer(statement) {
+            self.check_writes_are_committed(command)?;
+        }
         let tag = match statement {
             ControlStatement::Set { assignments, is_local, tag } => {
                 self.apply_settings_with_retries(assignments, *is_local).await.map(|()| *tag)?
@@ -105,6 +119,18 @@ impl Session {
             }
         };
         Ok(Outcome::Completed(tag.to_owned()))
+    }
+
+    /// Fails if `command` would omit writes of the implicit transaction, which the same response
+    /// acknowledges. In a transaction block the client knows that they are not committed.
+    fn check_writes_are_committed(&self, command: &str) -> SqlResult<()> {
+        if self.transaction.writes.get_mutation_count() == 0 || self.is_in_transaction_block() {
+            return Ok(());
+        }
+        let message = format!("{command} cannot follow an uncommitted write of the same request");
+        Err(SqlError::new(SqlState::ACTIVE_SQL_TRANSACTION, message).with_hint(
+            "Make it the last statement of a query string, or send COMMIT or Sync before it.",
+        ))
     }
 
     /// Applies the settings of a start-up message, also those in its `options`.

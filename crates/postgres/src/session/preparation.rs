@@ -6,6 +6,7 @@ use parking_lot::Mutex;
 use rumordb_types::SqlResult;
 
 use super::Session;
+use super::control::match_commit_observer;
 use crate::parser::{self, LexedStatement, TransactionStatement};
 use crate::plan::query::QueryContext;
 use crate::plan::{Description, Plan, PlanKind};
@@ -32,6 +33,12 @@ impl PreparedStatement {
             PlanKind::Transaction(statement) => Some(statement.clone()),
             _ => None,
         }
+    }
+
+    /// Returns whether the statement reports or awaits the session's commits.
+    pub fn observes_commits(&self) -> bool {
+        matches!(&self.plan.lock().kind, PlanKind::Control(statement)
+            if match_commit_observer(statement).is_some())
     }
 }
 
