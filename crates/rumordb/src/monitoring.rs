@@ -46,6 +46,7 @@ pub async fn start_monitoring(
     let replication = executor.get_replication().clone();
     let is_listening = server.build_listening_check();
     let report_readiness = async move || match replication.get_view().has_restored_redundancy()
+        && !replication.get_view().is_disk_hung
         && replication.check_serving().is_ok()
         && is_listening()
     {

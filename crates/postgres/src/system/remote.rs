@@ -74,7 +74,7 @@ pub fn register_service(node: &Arc<Node>) {
     });
 }
 
-/// Returns the summary of each replica whose node answers.
+/// Returns the summary of each replica whose node answers and can read it.
 pub(super) async fn fetch_summaries(
     replication: &Replication,
 ) -> SqlResult<Vec<(PartitionId, NodeId, ReplicaSummary)>> {
@@ -88,7 +88,10 @@ pub(super) async fn fetch_summaries(
         .map(|(partition, node)| async move {
             let response =
                 call_node(replication, node, &Request::SummarizeReplica(partition)).await.ok()?;
-            Some(response.map(|summary| (partition, node, summary)))
+            let is_unreadable = response.as_ref().is_err_and(|error| {
+                [SqlState::DATA_CORRUPTED, SqlState::IO_ERROR].contains(&error.state)
+            });
+            (!is_unreadable).then(|| response.map(|summary| (partition, node, summary)))
         })
         .collect_vec();
     let responses: Vec<_> =

@@ -26,6 +26,7 @@ const WRITE_RETRY_INTERVAL: Duration = Duration::from_millis(500);
 
 /// A write of the frontier may take this long before queries carry a notice.
 const NOTICE_DELAY: Duration = Duration::from_secs(2);
+const DISK_HANG_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The protocol state that survives a restart.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -75,6 +76,8 @@ pub(super) struct Checkpointer {
     pub is_failing: bool,
     /// The wall-clock time since which `visible` has waited for the disk, once that is overdue.
     pub freeze_time: Option<u64>,
+    /// Whether a write has neither succeeded nor failed for [`DISK_HANG_TIMEOUT`].
+    pub is_disk_hung: bool,
     /// The monotonic and the wall-clock time of the first write since the last successful one.
     write_start: Option<(Duration, u64)>,
     /// The frontier version and `is_established` of the last write, or `None` if one is due anyway.
@@ -111,6 +114,7 @@ impl Checkpointer {
             stored_base: BaseId::default(),
             is_failing: false,
             freeze_time: None,
+            is_disk_hung: false,
             write_start: None,
             written_state: None,
             in_flight: None,
@@ -137,11 +141,15 @@ impl Checkpointer {
         self.has_garbage[lane as usize] = true;
     }
 
-    /// Returns whether [`Self::freeze_time`] has changed.
+    /// Returns whether [`Self::freeze_time`] or [`Self::is_disk_hung`] has changed.
     pub fn update_freeze_time(&mut self, context: &mut Context) -> bool {
         let overdue = self.write_start.filter(|&(time, _)| context.is_due(time + NOTICE_DELAY));
         let freeze_time = overdue.map(|(_, unix_microseconds)| unix_microseconds);
-        std::mem::replace(&mut self.freeze_time, freeze_time) != freeze_time
+        let is_disk_hung = !self.is_failing
+            && overdue.is_some_and(|(time, _)| context.is_due(time + DISK_HANG_TIMEOUT));
+        let has_changed = (self.freeze_time, self.is_disk_hung) != (freeze_time, is_disk_hung);
+        (self.freeze_time, self.is_disk_hung) = (freeze_time, is_disk_hung);
+        has_changed
     }
 
     /// Starts the writes that are due. With `is_urgent` a request waits for the frontier.

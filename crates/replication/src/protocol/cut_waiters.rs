@@ -6,7 +6,7 @@
 //! Everything else, and whatever a demand has not brought, is pulled from peers.
 //!
 //! A read fails only if data is unreachable. So it waits beyond its timeout while reachable nodes hold
-//! all that its replica lacks (`sources`), unless the replica stops making progress.
+//! all that its replica lacks (`sources`), unless the replica stops making progress, or its disk hangs.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -35,6 +35,7 @@ const BUSY_STALL_TIMEOUT: Duration = Duration::from_secs(120);
 
 #[derive(Default)]
 pub(super) struct CutWaiters {
+    pub is_disk_hung: bool,
     sources: Sources,
     /// What each replica must pull urgently.
     urgent_vectors: BTreeMap<PartitionId, VersionVector>,
@@ -139,7 +140,9 @@ impl CutWaiters {
         frontier: &Frontier,
     ) -> BTreeMap<PartitionId, VersionVector> {
         self.sources.expire_replies(context);
-        self.waiters.retain_mut(|waiter| !waiter.finish_if_due(context, replicas, &self.sources));
+        self.waiters.retain_mut(|waiter| {
+            !waiter.finish_if_due(context, replicas, &self.sources, self.is_disk_hung)
+        });
         self.search_sources(context, replicas);
         self.demands
             .retain(|_, (_, deadline)| !self.waiters.is_empty() && !context.is_due(*deadline));
@@ -218,12 +221,20 @@ impl Waiter {
                 .covers(&self.missing.iter().copied().collect())
     }
 
+    fn has_other_replica(&self, context: &Context) -> bool {
+        let partitions = context.topology.layout.partitions.iter();
+        (partitions.filter(|partition| partition.id == self.partition))
+            .flat_map(|partition| &partition.replicas)
+            .any(|&node| node != context.node && context.peers.states.is_up(node))
+    }
+
     /// Sends the response if the wait is over, and returns whether it is.
     fn finish_if_due(
         &mut self,
         context: &mut Context,
         replicas: &Replicas,
         sources: &Sources,
+        is_disk_hung: bool,
     ) -> bool {
         let problem = match replicas.get_replica(self.partition) {
             None => "does not store it".to_owned(),
@@ -243,12 +254,13 @@ impl Waiter {
                     .map(|&(origin, sequence)| sequence - replica.vector.get_sequence(origin));
                 self.progress = self.progress.min((gaps.fold(0, u64::saturating_add), context.now));
                 if !context.is_due(self.deadline)
-                    || self.is_catching_up(
-                        context,
-                        &replica.vector,
-                        sources,
-                        replicas.has_queued_deltas(),
-                    )
+                    || !(is_disk_hung && self.has_other_replica(context))
+                        && self.is_catching_up(
+                            context,
+                            &replica.vector,
+                            sources,
+                            replicas.has_queued_deltas(),
+                        )
                 {
                     return false;
                 }

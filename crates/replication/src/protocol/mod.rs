@@ -408,6 +408,7 @@ impl Protocol {
             self.is_view_stale = true;
         }
         self.is_view_stale |= checkpointer.update_freeze_time(context);
+        self.cut_waiters.is_disk_hung = checkpointer.is_disk_hung;
         if std::mem::take(&mut self.is_view_stale) {
             let mut view =
                 View::new(context, checkpointer, gossiper.get_state(), self.recovery.is_ready());

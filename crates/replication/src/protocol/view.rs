@@ -70,6 +70,8 @@ pub struct View {
     pub(crate) unreplicated_commit_count: u64,
     pub(super) unverified_disk: Option<UnverifiedDisk>,
     freeze_time: Option<u64>,
+    /// Whether this node's disk has stopped answering writes, so that its commits wait.
+    pub is_disk_hung: bool,
     /// The wall-clock time at which the view was built.
     build_time: u64,
 }
@@ -99,6 +101,7 @@ impl View {
             is_serving: context.topology.query_layout.get_node(context.node).is_some(),
             confirmed: gossip.layout.confirmed.clone(),
             freeze_time: checkpointer.freeze_time,
+            is_disk_hung: checkpointer.is_disk_hung,
             build_time: context.unix_microseconds,
             states: context.peers.states.clone(),
             stable: add_cut(&choice.stable),
