@@ -2,6 +2,7 @@
 //!
 //! The filter buffers its input. Whenever the buffer has grown by a constant factor, it sorts the rows
 //! and keeps the first of each window partition. It emits those and starts anew when it lacks memory.
+//! The kept rows stay in the order of the input, whose properties the operator declares.
 
 use std::fmt;
 use std::sync::Arc;
@@ -167,7 +168,7 @@ impl RankFilter {
         Ok(())
     }
 
-    /// Returns the indices of the `rows` whose rank is at most the limit.
+    /// Returns the ascending indices of the `rows` whose rank is at most the limit.
     async fn select_rows(&self, rows: &RecordBatch) -> SqlResult<Vec<u32>> {
         let (sorted_rows, keys) = sort_rows(rows, &self.keys)?;
         let (partition_keys, sort_keys) = keys.split_at(self.partition_key_count);
@@ -199,6 +200,7 @@ impl RankFilter {
             }
             time_slice.yield_if_expired().await;
         }
+        kept_rows.sort_unstable();
         Ok(kept_rows)
     }
 }
