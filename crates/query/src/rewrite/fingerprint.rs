@@ -78,9 +78,14 @@ impl ValueNumbering {
             }
             (LogicalPlan::Aggregate(aggregate), [input]) if !has_grouping_sets(aggregate) => {
                 let outputs = aggregate.group_expr.iter().chain(&aggregate.aggr_expr);
-                let columns =
+                let mut columns =
                     self.number_expressions(outputs, aggregate.input.schema(), &input.columns)?;
-                let keys = columns[..aggregate.group_expr.len()].iter().copied().sorted().collect();
+                let (keys, calls) = columns.split_at_mut(aggregate.group_expr.len());
+                // Equal calls over different inputs, such as `count(*)` at two levels, differ.
+                for call in calls {
+                    *call = self.number_operator("call", vec![input.relation, *call]);
+                }
+                let keys = keys.iter().copied().sorted().collect();
                 ("aggregate".into(), keys, columns)
             }
             (LogicalPlan::Union(_), [first, ..]) => {
