@@ -96,6 +96,7 @@ pub(super) type SharedSentRows = Arc<Mutex<Option<SentRows>>>;
 
 /// The result of an attempt of the last stage.
 pub(super) struct HeldResult {
+    schema: SchemaRef,
     first_part: ResultPart,
     /// The batches after `first_part`, unless that is the last.
     remainder: Option<SendableRecordBatchStream>,
@@ -107,7 +108,7 @@ impl HeldResult {
         environment: Arc<TaskEnvironment>,
         plan: Arc<dyn ExecutionPlan>,
     ) -> SqlResult<Self> {
-        let context = environment.build_context();
+        let (context, schema) = (environment.build_context(), plan.schema());
         let reservation = MemoryConsumer::new("result").register(context.memory_pool());
         let stream = reset_plan_states(plan)
             .and_then(instantiate_plan)
@@ -123,6 +124,7 @@ impl HeldResult {
             }
         };
         Ok(Self {
+            schema,
             first_part: ResultPart { batches, is_last: true, reservation: Some(reservation) },
             remainder,
         })
@@ -141,22 +143,26 @@ impl HeldResult {
         }
         let task_environment = environment.clone();
         let send_parts = async move {
+            let output_environment = task_environment.clone();
+            let remainder = stream::iter(self.remainder).flatten().map_err(convert_error);
+            let mut remainder = remainder
+                .inspect_ok(move |batch| output_environment.add_output(batch.num_rows(), 0))
+                .boxed();
+            let mut part = self.first_part;
+            if let Some(sent_rows) = &mut *sent_rows {
+                let first_batches = stream::iter(std::mem::take(&mut part.batches)).map(Ok);
+                let batches = first_batches.chain(remainder).boxed();
+                remainder =
+                    sent_rows.select_unsent_rows(batches, self.schema, &task_environment).await?;
+            }
             let sent_rows =
                 sent_rows.get_or_insert_with(|| SentRows::new(task_environment.get_executor()));
-            sent_rows.start_attempt();
-            let (mut part, mut remainder) =
-                (self.first_part, stream::iter(self.remainder).flatten());
             loop {
-                let batches =
-                    part.batches.into_iter().map(|batch| sent_rows.select_unsent_rows(batch));
-                let batches = batches.collect::<SqlResult<_>>()?;
+                part.batches.iter().try_for_each(|batch| sent_rows.record_rows(batch))?;
                 // The receiver is dropped only together with this task.
-                let _ = sender.send(Ok(ResultPart { batches, is_last: false, ..part })).await;
+                let _ = sender.send(Ok(ResultPart { is_last: false, ..part })).await;
                 part = ResultPart { is_last: true, ..ResultPart::default() };
-                let Some(batch) = remainder.try_next().await.map_err(convert_error)? else {
-                    return sent_rows.check_completeness().map(|()| part);
-                };
-                task_environment.add_output(batch.num_rows(), 0);
+                let Some(batch) = remainder.try_next().await? else { return Ok(part) };
                 part.batches.push_back(batch);
             }
         };

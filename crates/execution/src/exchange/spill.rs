@@ -44,10 +44,15 @@ impl SpilledRows {
             parts[hash as usize % Self::PART_COUNT].push(row);
         }
         for (part, indices) in parts.into_iter().enumerate() {
-            let rows = take_rows(batch, &indices)?;
-            for bytes in encode_chunks(&rows, 0..rows.num_rows())? {
-                self.buffer.append_chunk(part, Chunk::from(bytes))?;
-            }
+            self.append_to_part(part, &take_rows(batch, &indices)?)?;
+        }
+        Ok(())
+    }
+
+    /// Adds `rows` to the end of `part`.
+    pub fn append_to_part(&mut self, part: usize, rows: &RecordBatch) -> SqlResult<()> {
+        for bytes in encode_chunks(rows, 0..rows.num_rows())? {
+            self.buffer.append_chunk(part, Chunk::from(bytes))?;
         }
         Ok(())
     }
