@@ -19,6 +19,8 @@ pub(crate) struct InlineRows {
     /// The number of leading columns that form the join key.
     pub key_count: usize,
     pub distinct_key_count: usize,
+    /// The number of rows with the most frequent key.
+    pub top_key_row_count: usize,
 }
 
 impl InlineRows {
@@ -26,8 +28,9 @@ impl InlineRows {
         let keys = &batch.columns()[..key_count];
         let fields = keys.iter().map(|column| SortField::new(column.data_type().clone()));
         let rows = RowConverter::new(fields.collect())?.convert_columns(keys)?;
-        let distinct_key_count = rows.iter().unique().count();
-        Ok(Self { batch, key_count, distinct_key_count })
+        let row_counts = rows.iter().counts();
+        let top_key_row_count = row_counts.values().copied().max().unwrap_or(0);
+        Ok(Self { batch, key_count, distinct_key_count: row_counts.len(), top_key_row_count })
     }
 
     pub fn has_duplicate_keys(&self) -> bool {

@@ -151,6 +151,8 @@ async fn run_worker(task: &ScanTask, schema: SchemaRef, mut sender: BatchSender)
             while batches.select_batch(&mut reader)? {
                 sink.add_rows(&mut reader)?;
                 send_batches(sink.as_mut(), &mut sender).await?;
+                // A vector has a batch for each match of its keys.
+                tokio::task::coop::consume_budget().await;
             }
             tokio::task::yield_now().await;
         }

@@ -72,6 +72,8 @@ pub(crate) struct Lookup {
     pub method: LookupMethod,
     /// Whether the qualifying rows are estimated to fit one small message.
     pub is_small: bool,
+    /// The columns of the dimension's table whose distinct values a node must not intern or cache.
+    pub large_columns: Vec<String>,
     /// One expression for each of [`Dimension::list_keys`].
     pub keys: Vec<Expression>,
     /// What a match of an outer join whose keys can have several rows must satisfy besides its key.

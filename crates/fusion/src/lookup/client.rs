@@ -127,6 +127,7 @@ impl LookupClient {
                 kind: LookupKind::Inner,
                 method: LookupMethod::SendKeys,
                 is_small: false,
+                large_columns: Vec::new(),
                 keys: Vec::new(),
                 dimension,
             },

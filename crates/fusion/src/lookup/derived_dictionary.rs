@@ -251,6 +251,7 @@ mod tests {
             kind: LookupKind::Inner,
             method: LookupMethod::SendKeys,
             is_small: false,
+            large_columns: Vec::new(),
             keys: vec![Expression(ident("key"))],
             condition: None,
             dimension: Dimension::new(table.clone()),

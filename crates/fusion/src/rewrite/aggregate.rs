@@ -16,6 +16,7 @@ use rumordb_sql::build_sum;
 use super::Rewriter;
 use super::pipeline::Pipeline;
 use super::pushdown::{find_only_lookup, replace_lookup_columns};
+use super::value_size::estimate_interned_bytes;
 use crate::FusedScanNode;
 use crate::specification::{Aggregate, Expression, Reduction, build_schema};
 
@@ -26,10 +27,6 @@ const MIN_DEFERRING_KEY_COUNT: f64 = 10_000.0;
 const MAX_GROUPED_FRACTION: f64 = 0.25;
 /// The same with a `DISTINCT` aggregate, for which the planner has other plans.
 const MAX_DISTINCT_GROUPED_FRACTION: f64 = 0.005;
-
-/// The bytes of an interned value beside its own, and the copies of it while its buffers grow.
-const INTERNED_OVERHEAD_BYTES: f64 = 32.0;
-const INTERNED_COPY_COUNT: f64 = 4.0;
 
 /// What the leaf does for one aggregate.
 enum PartialPhase {
@@ -92,9 +89,9 @@ impl Rewriter<'_> {
             .filter(|&&index| get_type_bounds(aggregate.schema.field(index).data_type()).is_none())
             .map(|&index| {
                 let value_bytes = self.context.estimate_value_bytes(input, key_expressions[index]);
-                distinct_counts[index].min(task_row_count) * (value_bytes + INTERNED_OVERHEAD_BYTES)
+                estimate_interned_bytes(distinct_counts[index].min(task_row_count), value_bytes)
             });
-        if INTERNED_COPY_COUNT * interned_sizes.sum::<f64>() > self.options.max_task_bytes {
+        if interned_sizes.sum::<f64>() > self.options.max_task_bytes {
             return Ok(None);
         }
         let (mut aggregates, mut result_columns, mut hidden_key_count) =

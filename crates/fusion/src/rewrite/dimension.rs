@@ -34,6 +34,8 @@ pub(super) const MIN_ROWS_PER_REPEATED_KEY: f64 = 8.0;
 const MAX_ROWS_PER_KEY: f64 = 4.0;
 /// The same if the join has a further condition, whose columns that aggregate would have to keep.
 const MAX_FILTERED_ROWS_PER_KEY: f64 = 256.0;
+/// A scan makes a pass over a vector for each row of its most frequent key.
+const MAX_ROWS_OF_TOP_KEY: f64 = 1024.0;
 /// The estimated rows of a subquery that travel with the plan, summed over all partitions.
 const MAX_INLINE_ROW_COUNT: f64 = 2e6;
 const MAX_SUBQUERY_ROW_COUNT: f64 = 60_000.0;
@@ -107,13 +109,15 @@ impl Rewriter<'_> {
             .then(|| {
                 (Arc::new(plan.clone()), key_indices.iter().map(|&at| keys[at].clone()).collect())
             });
+        let dimension = Dimension { source, ..table.build_dimension()? };
         let lookup = Lookup {
             kind: request.kind,
             method,
             condition: None,
             is_small: row_count <= SMALL_DIMENSION_ROW_COUNT,
             keys: self.choose_fact_keys(fact, request, &key_indices)?,
-            dimension: Dimension { source, ..table.build_dimension()? },
+            large_columns: self.list_large_columns(fact, &dimension),
+            dimension,
         };
         Some(JoinedInput { columns: add_lookup(fact, lookup, inner_dimension), key_indices })
     }
@@ -146,8 +150,10 @@ impl Rewriter<'_> {
         };
         let rows_per_key = rows.batch.num_rows() as f64 / rows.distinct_key_count as f64;
         (!rows.has_duplicate_keys()
-            || request.may_repeat_rows && request.allows_rows_per_key(rows_per_key))
-        .then_some(())?;
+            || request.may_repeat_rows
+                && request.allows_rows_per_key(rows_per_key)
+                && rows.top_key_row_count as f64 <= MAX_ROWS_OF_TOP_KEY)
+            .then_some(())?;
         let table = TableSchema {
             id: TableId(0),
             name: "a subquery".into(),
@@ -163,6 +169,7 @@ impl Rewriter<'_> {
             method: LookupMethod::FetchRows,
             condition: None,
             is_small: true,
+            large_columns: Vec::new(),
             keys: fact_keys,
             dimension: Dimension { source, outputs, ..Dimension::new(table.into()) },
         };
@@ -211,6 +218,9 @@ impl Rewriter<'_> {
         has_key_types(plan, keys)
             && self.is_fact_large(request)
             && request.allows_rows_per_key(rows_per_key)
+            && keys
+                .iter()
+                .any(|key| self.context.estimate_top_row_count(plan, key) <= MAX_ROWS_OF_TOP_KEY)
             && 8.0 * value_count <= self.options.max_task_bytes
             && input_row_count <= request.fact_row_count
             && input_row_count <= fact.stored_row_count * MAX_DIMENSION_ROWS_PER_STORED_ROW

@@ -36,6 +36,7 @@ impl Rewriter<'_> {
             method: LookupMethod::SendKeys,
             condition: None,
             is_small: false,
+            large_columns: Vec::new(),
             keys: self.choose_fact_keys(fact, request, &key_indices)?,
             dimension: Dimension { source, outputs: outputs.collect(), ..Dimension::new(table) },
         };
@@ -94,7 +95,7 @@ impl Rewriter<'_> {
 
 fn build_empty_result(plan: &LogicalPlan) -> InlineRows {
     let batch = RecordBatch::new_empty(Arc::clone(plan.schema().inner()));
-    InlineRows { batch, key_count: 0, distinct_key_count: 0 }
+    InlineRows { batch, key_count: 0, distinct_key_count: 0, top_key_row_count: 0 }
 }
 
 /// Returns the index of the column of `plan` that `expression` consists of.

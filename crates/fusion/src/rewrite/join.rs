@@ -269,6 +269,7 @@ impl Rewriter<'_> {
             method: LookupMethod::FetchKeySet,
             condition: None,
             is_small: false,
+            large_columns: Vec::new(),
             keys: vec![Expression(fact_key)],
             dimension: Dimension { repeated_key: Some(Expression(dimension_key)), ..dimension },
         }));

@@ -8,6 +8,7 @@ mod grouped;
 mod join;
 mod pipeline;
 mod pushdown;
+mod value_size;
 
 use std::cell::RefCell;
 use std::collections::HashMap;
@@ -23,6 +24,7 @@ use crate::FusedScanNode;
 use crate::inline_rows::InlineRows;
 use crate::specification::Reduction;
 use pipeline::Pipeline;
+use value_size::interns_large_column;
 
 /// The estimated row count below which the plain plan is kept, which can prune partitions.
 const MIN_ROW_COUNT: f64 = 1000.0;
@@ -44,6 +46,10 @@ pub trait PlanningContext {
     fn estimate_value_span(&self, plan: &LogicalPlan, expression: &Expr) -> Option<f64>;
     /// Estimates the stored rows of `table` for each value of its column with `column_index`.
     fn estimate_rows_per_value(&self, table: &TableSchema, column_index: usize) -> f64;
+    /// Estimates the distinct count and the mean size of the values of that column.
+    fn estimate_stored_values(&self, table: &TableSchema, column_index: usize) -> (f64, f64);
+    /// Estimates the rows of `plan` with the most frequent value of `expression` other than NULL.
+    fn estimate_top_row_count(&self, plan: &LogicalPlan, expression: &Expr) -> f64;
     /// Returns whether a combiner would remove many rows of `aggregate`, or those of a heavy hitter.
     fn needs_combiner(&self, aggregate: &Aggregate) -> bool;
     /// Returns the rows of `plan` at the cut of the query.
@@ -60,7 +66,7 @@ pub struct FusionOptions {
     /// Whether to use the semi-join wherever it is valid, whatever the statistics say.
     pub is_semi_join_forced: bool,
     /// The estimated size up to which a task may hold the rows of keys that have several, or the
-    /// distinct values of its grouping keys.
+    /// distinct values of its grouping keys or of a dimension.
     pub max_task_bytes: f64,
 }
 
@@ -95,11 +101,15 @@ impl Rewriter<'_> {
                 .fuse_distinct_count(aggregate)?
                 .map_or_else(|| self.fuse_aggregate(aggregate), |fused| Ok(Some(fused)))?
                 .map_or_else(|| self.fuse_aggregate_inputs(aggregate), |fused| Ok(Some(fused)))?
+            && !interns_large_column(&fused)?
         {
             return Ok(Transformed::yes(fused));
         }
-        if let Some(pipeline) = self.extract_fact_pipeline(&plan).filter(Pipeline::has_lookup) {
-            return Ok(Transformed::yes(self.build_leaf(&plan, pipeline, false)?));
+        if let Some(pipeline) = self.extract_fact_pipeline(&plan).filter(Pipeline::has_lookup)
+            && let leaf = self.build_leaf(&plan, pipeline, false)?
+            && !interns_large_column(&leaf)?
+        {
+            return Ok(Transformed::yes(leaf));
         }
         let plan = match plan {
             LogicalPlan::Join(join) => LogicalPlan::Join(self.remove_duplicates(join)?),
@@ -137,8 +147,10 @@ impl Rewriter<'_> {
             && group_count * 2.0 < self.context.estimate_row_count(side)
             && let Some(pipeline) = self.extract_fact_pipeline(side)
             && pipeline.can_group_by(&pipeline.columns)
+            && let leaf = self.build_leaf(side, pipeline, true)?
+            && !interns_large_column(&leaf)?
         {
-            *side = Arc::new(self.build_leaf(side, pipeline, true)?);
+            *side = Arc::new(leaf);
         }
         Ok(join)
     }

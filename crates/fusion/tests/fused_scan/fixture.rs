@@ -232,6 +232,14 @@ impl PlanningContext for Fixture {
         expression.try_as_col().is_none_or(|column| column.name != "item_id").then_some(30_000.0)
     }
 
+    fn estimate_stored_values(&self, _: &TableSchema, _: usize) -> (f64, f64) {
+        (10.0, 8.0)
+    }
+
+    fn estimate_top_row_count(&self, _: &LogicalPlan, _: &Expr) -> f64 {
+        3.0
+    }
+
     fn estimate_rows_per_value(&self, _: &TableSchema, _: usize) -> f64 {
         100.0
     }

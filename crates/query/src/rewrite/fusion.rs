@@ -57,6 +57,21 @@ impl PlanningContext for PlanningEnvironment<'_> {
         estimate.row_count / estimate.columns[column_index].distinct_count
     }
 
+    fn estimate_stored_values(&self, table: &TableSchema, column_index: usize) -> (f64, f64) {
+        let column = &self.tables.estimate_table(table).columns[column_index];
+        (column.distinct_count, column.value_bytes / (1.0 - column.null_fraction))
+    }
+
+    fn estimate_top_row_count(&self, plan: &LogicalPlan, expression: &Expr) -> f64 {
+        let estimate = estimate_plan(plan, self.tables);
+        // An expression repeats its value at least as often as its columns together do.
+        let fractions = expression.column_refs().into_iter().map(|column| {
+            let column = estimate.estimate_expression(&column.clone().into(), plan.schema());
+            column.heavy_hitters.first().map_or(0.0, |top| top.1)
+        });
+        estimate.row_count * fractions.product::<f64>()
+    }
+
     fn estimate_value_bytes(&self, plan: &LogicalPlan, expression: &Expr) -> f64 {
         estimate_plan(plan, self.tables).estimate_expression(expression, plan.schema()).value_bytes
     }

@@ -104,10 +104,12 @@ impl CacheReader {
                 && schema.distribution != Distribution::Replicated
                 && let Some(key_column) = program.lookups[index].keys[0].get_column()
                 && let Some(key_definition) = table.columns.get(key_column)
+                && let definitions = list_input_columns(&lookup.dimension)
+                && !definitions.iter().any(|column| lookup.large_columns.contains(&column.name))
             {
                 let dimension = cache.open_dimension(schema);
-                let definitions = list_input_columns(&lookup.dimension).into_iter();
-                let columns = dimension.register_use(table, key_definition.id, definitions)?;
+                let columns =
+                    dimension.register_use(table, key_definition.id, definitions.into_iter())?;
                 lookups.push(CachedLookup {
                     index,
                     lookup: lookup.clone(),

@@ -11,7 +11,7 @@ use itertools::Itertools;
 use parking_lot::Mutex;
 use rumordb_execution::{Executor, QueryId};
 use rumordb_storage::CutRange;
-use rumordb_types::{SqlResult, VersionVector};
+use rumordb_types::{SqlResult, SqlState, VersionVector};
 
 use super::assembly::Assembly;
 use super::backfill::run_backfill_step;
@@ -200,16 +200,24 @@ impl Refresh {
     fn start_backfill(self, round: Arc<(RowResponse, RowCaller)>) {
         let Self { dimension, columns, needs_backfill, .. } = self;
         if needs_backfill
-            && dimension.measure_time_since_scan() >= BACKFILL_INTERVAL
+            && dimension.measure_time_since_scan()
+                >= BACKFILL_INTERVAL * dimension.get_backoff_factor()
             && let Ok(lock) = Arc::clone(&dimension.backfill_lock).try_lock_owned()
         {
             round.1.executor.get_background_runtime().clone().spawn(async move {
-                if let Err(error) =
-                    run_backfill_step(&dimension, &columns, &round.0, &round.1).await
-                {
+                let result = run_backfill_step(&dimension, &columns, &round.0, &round.1).await;
+                if let Err(error) = &result {
                     tracing::debug!(%error, "cannot fetch cached dimension columns");
+                    // Only a query resumes the caching, and the values of the failed fetch are freed.
+                    if error.state == SqlState::OUT_OF_MEMORY {
+                        round
+                            .1
+                            .executor
+                            .get_node_state::<DimensionCache>()
+                            .remove_dimension(dimension.schema.id);
+                    }
                 }
-                dimension.record_scan();
+                dimension.record_backfill_step(result.is_ok());
                 drop(lock);
             });
         }

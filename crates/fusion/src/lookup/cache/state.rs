@@ -23,6 +23,8 @@ const RETENTION_PERIOD: Duration = Duration::from_secs(3600);
 /// The same while the cache is full.
 const FULL_RETENTION_PERIOD: Duration = Duration::from_secs(60);
 const MAX_FAILURE_COUNT: usize = 8;
+/// The pause of the backfill doubles after each failed step, up to this many times.
+const MAX_BACKOFF_EXPONENT: u32 = 5;
 const ESTIMATED_BYTES_PER_KEY: usize = 9;
 const ESTIMATED_BYTES_PER_VALUE: usize = 4;
 
@@ -76,6 +78,8 @@ struct DimensionState {
     failure_count: usize,
     /// When this node last began or ended a large fetch, for which the owners scan the dimension.
     last_scan_time: Option<Instant>,
+    /// The number of consecutive steps of the backfill that have failed.
+    failed_step_count: u32,
 }
 
 /// The blocks of a dimension at one moment.
@@ -130,6 +134,10 @@ impl DimensionCache {
             })
         };
         Arc::clone(self.dimensions.lock().entry(schema.id).or_insert_with(create_dimension))
+    }
+
+    pub fn remove_dimension(&self, table: TableId) {
+        self.dimensions.lock().remove(&table);
     }
 
     pub fn list_dimensions(&self) -> Vec<Arc<CachedDimension>> {
@@ -241,6 +249,17 @@ impl CachedDimension {
 
     pub fn record_scan(&self) {
         self.state.lock().last_scan_time = Some(Instant::now());
+    }
+
+    pub fn record_backfill_step(&self, has_succeeded: bool) {
+        self.record_scan();
+        let mut state = self.state.lock();
+        state.failed_step_count = if has_succeeded { 0 } else { state.failed_step_count + 1 };
+    }
+
+    /// Returns the factor by which failures have lengthened the pause before the next backfill step.
+    pub fn get_backoff_factor(&self) -> u32 {
+        1 << self.state.lock().failed_step_count.min(MAX_BACKOFF_EXPONENT)
     }
 
     pub fn measure_time_since_scan(&self) -> Duration {

@@ -10,6 +10,7 @@ use rumordb_kernels::{
     map_values, pack_bits, take_bits,
 };
 use rumordb_segment::VECTOR_SIZE;
+use rumordb_sql::check_cancellation;
 use rumordb_types::SqlResult;
 
 use super::{Selection, VectorReader};
@@ -82,6 +83,7 @@ impl VectorReader<'_> {
     /// Runs pending passes up to `end_step` until one selects a row. Returns whether one has.
     pub(in crate::scan) fn select_next_pass(&mut self, end_step: usize) -> SqlResult<bool> {
         while let Some(pass) = self.expansion.passes.pop() {
+            check_cancellation()?;
             for (column, stored) in self.columns.iter_mut().zip(pass.stored_columns) {
                 column.selected_stored = stored;
             }
