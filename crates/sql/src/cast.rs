@@ -3,10 +3,12 @@
 use std::sync::Arc;
 
 use arrow::array::{
-    Array, ArrayRef, AsArray, Decimal256Array, ListArray, StringArray, StringBuilder,
+    Array, ArrayRef, AsArray, BooleanArray, Decimal256Array, Float64Array, ListArray, StringArray,
+    StringBuilder,
 };
+use arrow::compute::kernels::zip::zip;
 use arrow::compute::{CastOptions, cast_with_options};
-use arrow::datatypes::{DataType, FieldRef, Float64Type, i256};
+use arrow::datatypes::{DataType, Decimal256Type, FieldRef, Float32Type, Float64Type, i256};
 use bigdecimal::num_bigint::BigInt;
 use datafusion::logical_expr::Expr;
 use rumordb_types::array::build_array;
@@ -17,7 +19,10 @@ use crate::functions::internal::{InternalFunction, read_zone_literal};
 use crate::functions::local_time::shift_timestamps;
 use crate::functions::ordering::normalize_nans;
 use crate::functions::temporal_cast::{cast_temporal_array, is_temporal_cast};
-use crate::sql_type::{find_column_type, format_base_name, has_undeclared_scale};
+use crate::sql_type::{
+    QUOTIENT_COLUMN_TYPE, ROUNDED_NUMERIC, ROUNDED_NUMERIC_SCALE, find_column_type,
+    format_base_name, has_undeclared_scale,
+};
 use crate::text::array::parse_lists;
 use crate::text::number::{parse_big_decimal, round_to_scale};
 use crate::text::{ParseError, fit_text};
@@ -60,6 +65,10 @@ pub fn assign_array_in_zone(
                 None
             }
             _ if source.is_integer() => None,
+            _ if *source == ROUNDED_NUMERIC && column_type == QUOTIENT_COLUMN_TYPE => {
+                let rounded = round_inexact_values(array, target_scale)?;
+                Some(cast_with_arrow(&rounded, &DataType::Utf8)?.as_string().clone())
+            }
             _ if source.is_floating() => Some(format_guaranteed_digits(array)?),
             _ => Some(cast_with_arrow(array, &DataType::Utf8)?.as_string().clone()),
         };
@@ -215,6 +224,9 @@ pub fn cast_array(array: &ArrayRef, target: &DataType) -> SqlResult<ArrayRef> {
     if let Some(converted) = cast_between_decimals_and_floats(array, target) {
         return Ok(converted);
     }
+    if (source, target) == (&DataType::Float64, &DataType::Float32) {
+        return narrow_floats(array.as_primitive());
+    }
     if is_temporal_cast(source, target) {
         return cast_temporal_array(array, target);
     }
@@ -235,6 +247,30 @@ pub fn cast_array(array: &ArrayRef, target: &DataType) -> SqlResult<ArrayRef> {
         parse_array(&format_array(array, TimeZone::UTC)?, target)?
     };
     cast_with_arrow(&intermediate, target)
+}
+
+/// Rounds `doubles` to the nearest REAL. An overflow or an underflow is an error.
+fn narrow_floats(doubles: &Float64Array) -> SqlResult<ArrayRef> {
+    let narrow_value = |double: f64| {
+        let real = double as f32;
+        let is_in_range =
+            real.is_finite() == double.is_finite() && (real == 0.0) == (double == 0.0);
+        let build_error =
+            || ParseError::Range.describe_error(ColumnType::Real, &format!("{double:e}"));
+        is_in_range.then_some(real).ok_or_else(build_error)
+    };
+    Ok(Arc::new(doubles.try_unary::<_, Float32Type, _>(narrow_value)?))
+}
+
+/// Rounds those inexact NUMERIC `values` to `scale` that then keep 16 significant digits.
+fn round_inexact_values(values: &ArrayRef, scale: i8) -> SqlResult<ArrayRef> {
+    let exponent = (ROUNDED_NUMERIC_SCALE - scale + 15) as u32;
+    let threshold = rumordb_kernels::get_power_of_ten(exponent);
+    let is_large = BooleanArray::from_unary(values.as_primitive::<Decimal256Type>(), |value| {
+        value.checked_abs() >= threshold
+    });
+    let rounded = cast_with_arrow(values, &DataType::Decimal256(76, scale))?;
+    Ok(zip(&is_large, &cast_with_arrow(&rounded, &ROUNDED_NUMERIC)?, values)?)
 }
 
 /// Returns the digits that the floating-point type of `array` guarantees, which a NUMERIC keeps.

@@ -6,10 +6,14 @@
 use std::collections::HashSet;
 use std::ops::ControlFlow;
 
-use datafusion::sql::sqlparser::ast::{Value, ValueWithSpan, VisitMut, VisitorMut};
+use datafusion::sql::sqlparser::ast::{
+    DollarQuotedString, Value, ValueWithSpan, VisitMut, VisitorMut,
+};
+use itertools::Itertools;
 use rumordb_types::ColumnType::TimestampTz;
 use rumordb_types::SqlResult;
 
+use crate::text::array::{parse_elements, quote_element};
 use crate::text::format_text_in_zone;
 use crate::{TimeZone, parse_text_in_zone};
 
@@ -41,7 +45,7 @@ pub fn add_offsets_to_literals<T: VisitMut + Clone>(
     Ok(has_changed.then_some(node))
 }
 
-/// Calls `visit` with each string literal that is a valid TIMESTAMPTZ, and with that value.
+/// Calls `visit` with each string literal or array element that is a valid TIMESTAMPTZ, and with that value.
 fn visit_candidates(
     node: &mut impl VisitMut,
     zone: TimeZone,
@@ -56,11 +60,26 @@ impl<F: FnMut(&mut String, rumordb_types::Value)> VisitorMut for CandidateVisito
     type Break = ();
 
     fn pre_visit_value(&mut self, literal: &mut ValueWithSpan) -> ControlFlow<()> {
-        if let Value::SingleQuotedString(text) | Value::EscapedStringLiteral(text) =
-            &mut literal.value
-            && let Ok(instant) = parse_text_in_zone(TimestampTz, text, self.0)
-        {
-            (self.1)(text, instant);
+        let (Value::SingleQuotedString(text)
+        | Value::EscapedStringLiteral(text)
+        | Value::UnicodeStringLiteral(text)
+        | Value::DollarQuotedString(DollarQuotedString { value: text, .. })) = &mut literal.value
+        else {
+            return ControlFlow::Continue(());
+        };
+        let mut visit_text = |text: &mut String| {
+            if let Ok(instant) = parse_text_in_zone(TimestampTz, text, self.0) {
+                (self.1)(text, instant);
+            }
+        };
+        visit_text(text);
+        if let Ok(mut elements) = parse_elements(text) {
+            let original_elements = elements.clone();
+            elements.iter_mut().flatten().for_each(visit_text);
+            if elements != original_elements {
+                let mut texts = elements.iter().map(|element| quote_element(element.as_deref()));
+                *text = format!("{{{}}}", texts.join(","));
+            }
         }
         ControlFlow::Continue(())
     }

@@ -19,6 +19,7 @@ mod pg_type;
 mod planning;
 mod session;
 mod shared_plans;
+mod signed_zero;
 mod sql_type;
 mod text;
 mod time_zone;
@@ -29,7 +30,7 @@ mod window_order;
 pub use array_validation::find_invalid_value;
 pub use binder::aggregate_call::is_aggregate_name;
 pub use binder::long_array::MAX_EXPANDED_ARRAY_LENGTH;
-pub use binder::naming::{derive_column_name, normalize_identifier};
+pub use binder::naming::{derive_column_name, is_keyword_function, normalize_identifier};
 pub use binder::set_function::is_set_function_name;
 pub use cancellation::{check_cancellation, check_planning_limits, run_cancellable};
 pub use cast::{assign_array, assign_array_in_zone, cast_array, check_assignment, match_utc_cast};
@@ -64,13 +65,14 @@ pub use planning::{
 };
 pub use session::build_session_state;
 pub use shared_plans::{find_root_aggregate, stabilize_shared_plans};
+pub use signed_zero::may_distinguish_zeros;
 pub use sql_type::{convert_sql_type, find_column_type};
 pub use text::array::{parse_elements, quote_element};
 pub use text::column::TextColumn;
 pub use text::interval::is_interval_exact;
 pub use text::{format_value, normalize_numeric, parse_text, parse_text_in_zone};
 pub use time_zone::TimeZone;
-pub use tokens::{disambiguate_tokens, find_unsupported_syntax};
+pub use tokens::{disambiguate_tokens, find_unsupported_syntax, remove_whitespace};
 
 /// The hidden column of a table of `pg_catalog` that holds the OID of that table.
 pub const TABLE_OID_COLUMN: &str = "tableoid";

@@ -1,4 +1,4 @@
-//! Rewrites of the tokens of valid SQL that `sqlparser` would reject.
+//! Rewrites of the tokens of valid SQL that `sqlparser` would reject or misread.
 
 use std::collections::HashSet;
 use std::ops::Range;
@@ -6,9 +6,11 @@ use std::ops::Range;
 use datafusion::sql::sqlparser::ast::Expr;
 use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::parser::Parser;
-use datafusion::sql::sqlparser::tokenizer::Token;
+use datafusion::sql::sqlparser::tokenizer::{Token, Whitespace};
 use itertools::Itertools;
-use rumordb_types::SqlError;
+use rumordb_types::{SqlError, SqlResult};
+
+use crate::PG_TYPES;
 
 /// The words that can follow a parenthesized query inside a larger one.
 const QUERY_CONTINUATIONS: [&str; 7] =
@@ -19,7 +21,7 @@ const QUERY_CONTINUATIONS: [&str; 7] =
 const UNSUPPORTED_CLAUSES: &[&str] = &[
     "AND CHAIN", "AND NO CHAIN", "INCLUDING ALL", "INCLUDING CONSTRAINTS", "INCLUDING DEFAULTS",
     "INCLUDING INDEXES", "OVERRIDING SYSTEM", "ROWS FROM", "SEARCH BREADTH", "SEARCH DEPTH",
-    "SET CONSTRAINTS",
+    "SET CONSTRAINTS", "UESCAPE", "VARIADIC",
 ];
 
 /// The first words of valid statements that `sqlparser` does not know.
@@ -51,6 +53,9 @@ pub fn find_unsupported_syntax(parser: &Parser) -> Option<SqlError> {
     if is_at_conflict_predicate(parser) {
         return Some(SqlError::unsupported("an index predicate in ON CONFLICT"));
     }
+    if is_word(&parser.get_current_token().token, "collate") {
+        return Some(SqlError::unsupported("COLLATE after an expression without parentheses"));
+    }
     if is_at_cycle_clause(parser) {
         return Some(SqlError::unsupported("the CYCLE clause of a recursive query"));
     }
@@ -77,6 +82,51 @@ fn is_at_conflict_predicate(parser: &Parser) -> bool {
 fn is_at_cycle_clause(parser: &Parser) -> bool {
     parser.get_current_token().token == Token::RParen
         && is_word(&parser.peek_token_ref().token, "cycle")
+}
+
+/// Removes the whitespace of `tokens`, and joins the string literals that a line break separates.
+pub fn remove_whitespace(tokens: Vec<Token>) -> SqlResult<Vec<Token>> {
+    use Token::{
+        EscapedStringLiteral, NationalStringLiteral, SingleQuotedString, UnicodeStringLiteral,
+    };
+    if tokens.windows(3).any(is_unicode_identifier) {
+        return Err(SqlError::unsupported("an identifier with Unicode escapes"));
+    }
+    let mut output = Vec::new();
+    let (mut has_line_break, mut has_block_comment) = (false, false);
+    for token in tokens {
+        if let Token::Whitespace(whitespace) = &token {
+            has_line_break |=
+                matches!(whitespace, Whitespace::Newline | Whitespace::SingleLineComment { .. });
+            has_block_comment |= matches!(whitespace, Whitespace::MultiLineComment(_));
+            continue;
+        }
+        match (output.last_mut().filter(|_| has_line_break && !has_block_comment), token) {
+            (
+                Some(SingleQuotedString(text) | NationalStringLiteral(text)),
+                SingleQuotedString(rest),
+            ) => text.push_str(&rest),
+            (
+                Some(EscapedStringLiteral(text) | UnicodeStringLiteral(text)),
+                SingleQuotedString(rest),
+            ) => {
+                if rest.contains('\\') {
+                    return Err(SqlError::unsupported(
+                        "an escape in the continuation of a string literal",
+                    ));
+                }
+                text.push_str(&rest);
+            }
+            (_, token) => output.push(token),
+        }
+        (has_line_break, has_block_comment) = (false, false);
+    }
+    Ok(output)
+}
+
+/// Returns whether `tokens` are `U&"name"`, which the parser would read as a bitwise `AND`.
+fn is_unicode_identifier(tokens: &[Token]) -> bool {
+    matches!(tokens, [prefix, Token::Ampersand, Token::Word(name)] if is_word(prefix, "u") && name.quote_style.is_some())
 }
 
 /// Rewrites `tokens`, which have no whitespace, into a form with the same meaning that `sqlparser` accepts.
@@ -138,6 +188,12 @@ impl Rewriter<'_> {
         }
         if self.has_phrase(index, "isnull") && index > 0 && !self.has_phrase(previous, "as") {
             self.replace_range(index..next, ["IS", "NULL"].map(Token::make_keyword));
+        } else if let Some(string_index) = self.find_typed_string(index) {
+            let string = self.tokens[string_index].clone();
+            let prefix =
+                [Token::make_keyword("CAST"), Token::LParen, string, Token::make_keyword("AS")];
+            self.replace_range(index..index, prefix);
+            self.replace_range(string_index..string_index + 1, [Token::RParen]);
         } else if self.is_misread_name(index) {
             self.replace_range(
                 index..next,
@@ -196,9 +252,7 @@ impl Rewriter<'_> {
         {
             self.wrap_elements(start);
         } else if self.has_phrase(previous, "trim") {
-            let index =
-                start + 1 + usize::from(self.has_word(start + 1, &["both", "leading", "trailing"]));
-            self.deletions.extend(self.has_phrase(index, "from").then_some(index));
+            self.rewrite_trim(start);
         } else if self.has_phrase(start.wrapping_sub(2), "fetch")
             && self.has_phrase(end + 2, "only")
         {
@@ -207,6 +261,38 @@ impl Rewriter<'_> {
         } else {
             self.move_exclusion(start, end);
         }
+    }
+
+    /// Rewrites the arguments of `trim`, whose parenthesis is at `start`.
+    fn rewrite_trim(&mut self, start: usize) {
+        let functions = [("both", "btrim"), ("leading", "ltrim"), ("trailing", "rtrim")];
+        let function = functions.iter().find(|(side, _)| self.has_phrase(start + 1, side));
+        let index = start + 1 + usize::from(function.is_some());
+        self.deletions.extend(self.has_phrase(index, "from").then_some(index));
+        // The parser drops the side if a comma separates the arguments.
+        if let Some((_, name)) = function.filter(|_| self.list_elements(start).len() > 1) {
+            self.replace_range(start - 1..start + 2, [Token::make_word(name, None), Token::LParen]);
+        }
+    }
+
+    /// Returns the index of the string of `type 'string'`, if the word at `index` starts a type name
+    /// that the parser would read as an expression, with the string as its alias.
+    fn find_typed_string(&self, index: usize) -> Option<usize> {
+        let get_next = |index: usize| self.tokens.get(index + 1);
+        let is_qualified =
+            self.has_phrase(index, "pg_catalog") && get_next(index) == Some(&Token::Period);
+        let name_end = if is_qualified { index + 2 } else { index };
+        let has_modifier = get_next(name_end) == Some(&Token::LParen);
+        let type_end = if has_modifier { self.group_ends[name_end + 1] } else { name_end };
+        matches!(get_next(type_end)?, Token::SingleQuotedString(_)).then_some(())?;
+        let is_misread = is_qualified
+            || has_modifier && self.has_phrase(index, "interval")
+            || PG_TYPES.iter().any(|known| {
+                (known.is_catalog_type() || known.name == "bpchar")
+                    && !["char", "regclass"].contains(&known.name)
+                    && self.has_phrase(index, known.name)
+            });
+        is_misread.then_some(type_end + 1)
     }
 
     /// Returns whether the parenthesis at `start` opens a query that the parser would read as an

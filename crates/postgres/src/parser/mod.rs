@@ -149,9 +149,8 @@ pub fn parse_search_path(text: &str) -> Option<Vec<String>> {
 
 fn tokenize_sql(sql: &str) -> SqlResult<Vec<Token>> {
     let tokens = Tokenizer::new(&PostgreSqlDialect {}, sql).tokenize();
-    let mut tokens = tokens.map_err(|error| convert_parser_error(error.into()))?;
-    tokens.retain(|token| !matches!(token, Token::Whitespace(_)));
-    Ok(rumordb_sql::disambiguate_tokens(tokens))
+    let tokens = tokens.map_err(|error| convert_parser_error(error.into()))?;
+    rumordb_sql::remove_whitespace(tokens).map(rumordb_sql::disambiguate_tokens)
 }
 
 /// Runs `parse`, which must consume all `tokens`.

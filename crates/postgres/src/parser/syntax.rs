@@ -127,6 +127,7 @@ pub fn is_subquery(expression: &Expr) -> bool {
 /// schema or a database before the table does not change which column that is.
 pub fn match_column_reference(expression: &Expr) -> Option<(Option<String>, String)> {
     match strip_parentheses(expression) {
+        Expr::Identifier(name) if rumordb_sql::is_keyword_function(name) => None,
         Expr::Identifier(column) => Some((None, normalize_identifier(column))),
         Expr::CompoundIdentifier(parts) if let [.., table, column] = &parts[..] => {
             Some((Some(normalize_identifier(table)), normalize_identifier(column)))

@@ -6,6 +6,7 @@ use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{NullEquality, Result};
 use datafusion::logical_expr::{Aggregate, Expr, JoinType, LogicalPlan, when};
 use itertools::Itertools;
+use rumordb_sql::may_distinguish_zeros;
 
 use super::RewriteContext;
 use super::two_level::{SimpleCall, UpperCall, build_upper_level, has_grouping_sets, refer_to};
@@ -37,7 +38,14 @@ pub(super) fn deduplicate_inner_inputs(
         let is_skewed = settings.skew_handling
             && estimate.row_count >= thresholds.rows_per_thread
             && matches!(&estimate.columns[..], [key] if key.get_top_fraction() * task_count > 0.5);
-        let is_deduplicated = !estimate.columns.is_empty() && (is_reduced || is_skewed);
+        let is_deduplicated = !estimate.columns.is_empty()
+            && (is_reduced || is_skewed)
+            && !join
+                .on
+                .iter()
+                .flat_map(|(left, right)| [left, right])
+                .chain(&join.filter)
+                .any(|condition| may_distinguish_zeros(condition, inner.schema()));
         if is_deduplicated {
             let columns = inner.schema().columns().into_iter().map(Expr::Column).collect();
             *inner = Arc::new(LogicalPlan::Aggregate(Aggregate::try_new(

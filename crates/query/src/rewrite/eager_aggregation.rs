@@ -17,7 +17,7 @@ use datafusion::logical_expr::{
 use itertools::Itertools;
 use rumordb_sql::{
     build_arithmetic, build_sum, can_fail, has_volatile_expression, match_arithmetic,
-    match_rounding, match_utc_cast,
+    match_rounding, match_utc_cast, may_distinguish_zeros,
 };
 
 use super::two_level::{
@@ -119,6 +119,14 @@ impl<'a> LowerLevel<'a> {
             return Ok(None);
         }
         let conditions = join.on.iter().flat_map(|(left, right)| [left, right]).chain(&join.filter);
+        let upper_expressions = keys.iter().map(|key| key.clone().unalias());
+        let upper_expressions = upper_expressions.filter(|key| !self.can_evaluate_below(key));
+        if upper_expressions
+            .chain(conditions.clone().cloned())
+            .any(|expression| may_distinguish_zeros(&expression, self.schema))
+        {
+            return Ok(None);
+        }
         conditions.for_each(|condition| self.group_by_columns(condition));
         let upper_keys: Vec<_> =
             keys.iter().map(|key| self.split_key(key.clone().unalias())).collect();

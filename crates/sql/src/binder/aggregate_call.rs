@@ -156,6 +156,11 @@ impl Binder<'_> {
                 ),
                 TEXT,
             ),
+            ("array_agg", [value])
+                if options.is_distinct && value.sql_type.needs_comparison_key() =>
+            {
+                return refuse(format_args!("array_agg with DISTINCT of type {}", value.sql_type));
+            }
             ("array_agg", [Typed { expression, sql_type, .. }]) => (
                 self.build_aggregate(name, vec![expression.clone()], options)?,
                 super::array::find_array_type(*sql_type)?,
@@ -239,6 +244,12 @@ impl Binder<'_> {
                     sql_type,
                 );
             }
+            INTERVAL if options.is_distinct => {
+                let values = self.build_aggregate("array_agg", vec![value.expression], options)?;
+                let sum = InternalFunction::DistinctIntervalSum
+                    .build_call(vec![values], &INTERVAL.to_arrow())?;
+                return Ok(Typed::new(sum, INTERVAL));
+            }
             _ => (value.clone(), value.sql_type),
         };
         let sum = self.build_aggregate("sum", vec![value.expression.clone()], options)?;
@@ -251,8 +262,12 @@ impl Binder<'_> {
 
     /// Returns the count as a NUMERIC, so that a quotient of integers keeps its fraction.
     fn build_divisor(&self, value: &Typed, options: &AggregateOptions) -> Result<Typed> {
+        let counted = match options.is_distinct {
+            true => build_comparison_key(value.clone())?,
+            false => value.expression.clone(),
+        };
         self.convert_to_numeric(Typed::new(
-            self.build_aggregate("count", vec![value.expression.clone()], options)?,
+            self.build_aggregate("count", vec![counted], options)?,
             BIGINT,
         ))
     }
@@ -327,7 +342,10 @@ impl Binder<'_> {
         let function = match name {
             "mode" => InternalFunction::Mode,
             "percentile_disc" => InternalFunction::DiscretePercentile,
-            _ if value.sql_type == INTERVAL => InternalFunction::ContinuousPercentile,
+            _ if matches!(value.sql_type, INTERVAL | SqlType::Scalar(ColumnType::Time)) => {
+                value = self.cast_value(value, ColumnType::Interval)?;
+                InternalFunction::ContinuousPercentile
+            }
             _ => {
                 value =
                     Typed::new(self.require_type(value, DOUBLE_PRECISION, name)?, DOUBLE_PRECISION);

@@ -17,7 +17,7 @@ use super::{Binder, build_error, fail};
 use crate::cast::{cast_array_in_zone, depends_on_zone, is_arrow_cast_different, is_cast_defined};
 use crate::functions::decimal::find_decimal_size;
 use crate::functions::internal::InternalFunction;
-use crate::{TimeZone, wrap_error};
+use crate::{TimeZone, parse_elements, wrap_error};
 
 /// Types convert implicitly to those of higher rank in the same category.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -152,13 +152,19 @@ impl Binder<'_> {
         }
         if let Some(text) =
             value.as_text_literal().filter(|_| classify_type(target).0 == Category::Instant)
+            && let Some(instant) = self.resolve_relative_instant(text)?
         {
-            if let Some(instant) = self.resolve_relative_instant(text)? {
-                return self.convert_value(instant, target);
+            return self.convert_value(instant, target);
+        }
+        if let (SqlType::Unknown, Some(text)) = (value.sql_type, value.as_text_literal()) {
+            let mut literals = self.instant_literals.borrow_mut();
+            match target {
+                TIMESTAMP_TZ => literals.extend([text.into()]),
+                SqlType::Array(TimestampTz) => {
+                    literals.extend(parse_elements(text).map_err(wrap_error)?.into_iter().flatten())
+                }
+                _ => {}
             }
-            self.instant_literals
-                .borrow_mut()
-                .extend((target == TIMESTAMP_TZ).then(|| text.into()));
         }
         let expression = match value.expression {
             Expr::Placeholder(Placeholder { id, .. }) => {
@@ -241,7 +247,8 @@ impl Binder<'_> {
             values.iter().map(|value| value.sql_type).find(|&known| known != SqlType::Unknown);
         let has_first_type = |value: &Typed| {
             Some(value.sql_type) == first_type
-                || value.expression.as_literal().is_some_and(ScalarValue::is_null)
+                || first_type.is_some_and(SqlType::is_blank_padded)
+                    && value.expression.as_literal().is_some_and(ScalarValue::is_null)
         };
         let unbounded_type = match first_type {
             Some(known) if known.is_blank_padded() => Some(SqlType::PaddedText),
@@ -257,7 +264,7 @@ impl Binder<'_> {
         }
         let values = values
             .into_iter()
-            .map(|value| self.resolve_unknown(value, context))
+            .map(|value| self.resolve_unknown(value, context.to_computed_type()))
             .collect::<Result<Vec<_>>>()?;
         let common = find_type(&values)?;
         Ok((self.convert_values(values, common)?, common))

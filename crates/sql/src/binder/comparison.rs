@@ -1,8 +1,8 @@
 //! Comparisons of values, rows and lists.
 
 use arrow::datatypes::DataType;
-use datafusion::common::Result;
 use datafusion::common::tree_node::TreeNode;
+use datafusion::common::{Result, ScalarValue};
 use datafusion::functions::string::expr_fn::{rtrim, split_part};
 use datafusion::functions_nested::expr_fn::make_array;
 use datafusion::logical_expr::{Expr, Operator, binary_expr, cast, lit};
@@ -45,6 +45,7 @@ pub(super) fn build_comparison_key(value: Typed) -> Result<Expr> {
     match value.sql_type {
         INTERVAL => InternalFunction::OrderKey.build_call(vec![value.expression], &INTERVAL_LENGTH),
         SqlType::PaddedText => Ok(rtrim(vec![value.expression])),
+        SqlType::Array(ColumnType::Interval) => build_order_key(value),
         _ => Ok(value.expression),
     }
 }
@@ -275,24 +276,49 @@ impl Binder<'_> {
             return self.bind_row_in_list(self.bind_row(operand, scope)?, list, scope);
         }
         let operand = self.bind_expression(operand, scope)?;
-        let mut candidates = self.bind_expressions(list, scope)?;
-        // PostgreSQL converts two or more constants to the character type of the operand.
-        let has_no_column = |candidate: &Typed| !candidate.expression.any_column_refs();
-        if candidates.iter().filter(|candidate| has_no_column(candidate)).count() > 1 {
-            for candidate in candidates.iter_mut().filter(|candidate| has_no_column(candidate)) {
-                let target = match (operand.sql_type, candidate.sql_type) {
-                    (padded, TEXT) if padded.is_blank_padded() => SqlType::PaddedText,
-                    (SqlType::Scalar(ColumnType::Varchar { .. }), padded)
-                        if padded.is_blank_padded() =>
-                    {
-                        TEXT
-                    }
-                    _ => continue,
-                };
-                *candidate = self.convert_value(candidate.clone(), target)?;
+        let (mut constants, variables): (Vec<_>, Vec<_>) = (self.bind_expressions(list, scope)?)
+            .into_iter()
+            .partition(|candidate| !candidate.expression.any_column_refs());
+        // As in PostgreSQL, two or more constants get their common type with the operand, and each
+        // other element is compared by the `=` of its own type.
+        let mut lists: Vec<Vec<Typed>> = Vec::new();
+        for variable in variables {
+            match lists.iter_mut().find(|list| list[0].sql_type == variable.sql_type) {
+                Some(list) => list.push(variable),
+                None => lists.push(vec![variable]),
             }
         }
-        self.build_in_list(operand, candidates)
+        check_repetition(std::slice::from_ref(&operand), lists.len() + 1)?;
+        let mut matches = Vec::new();
+        if !constants.is_empty() {
+            let mut operand = operand.clone();
+            if constants.len() > 1
+                && let Some(common) = find_element_type([&operand].into_iter().chain(&constants))
+            {
+                operand = self.resolve_unknown(operand, common)?;
+                constants = self.coerce_elements(constants, common)?;
+            }
+            matches.push(self.build_in_list(operand, constants)?);
+        }
+        for list in lists {
+            matches.push(self.build_in_list(operand.clone(), list)?);
+        }
+        combine_predicates(matches, false)
+    }
+
+    /// Converts `elements` to `common`, where that can change the result of a comparison.
+    fn coerce_elements(&self, elements: Vec<Typed>, common: SqlType) -> Result<Vec<Typed>> {
+        let coerce_element = |element: Typed| match common {
+            SqlType::Scalar(ColumnType::Varchar { .. } | ColumnType::Text) => self
+                .convert_value(self.resolve_unknown(element, common)?, common.to_computed_type()),
+            _ if element.sql_type == SqlType::Unknown => self.resolve_unknown(element, common),
+            _ if common.is_blank_padded() && !element.sql_type.is_blank_padded() => {
+                self.convert_value(element, SqlType::PaddedText)
+            }
+            _ if common.to_arrow().is_floating() => self.convert_value(element, common),
+            _ => Ok(element),
+        };
+        elements.into_iter().map(coerce_element).collect()
     }
 
     fn bind_row_in_list(
@@ -342,7 +368,15 @@ impl Binder<'_> {
     fn build_in_list(&self, operand: Typed, candidates: Vec<Typed>) -> Result<Expr> {
         let (operand, candidates) =
             self.build_comparable_keys(operand, Operator::Eq, candidates)?;
-        Ok(if candidates.is_empty() { lit(false) } else { operand.in_list(candidates, false) })
+        // DataFusion turns a list of one scalar subquery into `IN (subquery)`, and merges the lists
+        // of a TIMESTAMP and a TIMESTAMPTZ literal with equal microseconds.
+        if candidates.len() < 2
+            || matches!(operand.as_literal(), Some(ScalarValue::TimestampMicrosecond(..)))
+        {
+            let matches = candidates.into_iter().map(|candidate| operand.clone().eq(candidate));
+            return combine_predicates(matches.collect(), false);
+        }
+        Ok(operand.in_list(candidates, false))
     }
 
     /// Binds `left operator ANY (right)`, or the same with `ALL` if `is_all`.
@@ -365,14 +399,14 @@ impl Binder<'_> {
                 (None, _) => refuse(format_args!("the operator {operator} with a subquery")),
             };
         }
-        let left = self.bind_expression(left, scope)?;
+        let mut left = self.bind_expression(left, scope)?;
         if matches!((operator, is_all), (BinaryOperator::Eq, false) | (BinaryOperator::NotEq, true))
             && let Some(array) = LongArray::match_expression(right)?
         {
             let is_member = self.search_long_array(&left, &array)?;
             return Ok(if is_all { !is_member } else { is_member });
         }
-        let Some(elements) = self.bind_array_elements(right, scope)? else {
+        let Some(mut elements) = self.bind_array_elements(right, scope)? else {
             return self.compare_with_array(
                 left,
                 operator,
@@ -380,6 +414,13 @@ impl Binder<'_> {
                 is_all,
             );
         };
+        // The untyped elements of a constructor are TEXT, so their trailing spaces count.
+        let is_text = matches!(right, ast::Expr::Array(array) if array.named)
+            && left.sql_type.is_blank_padded();
+        if let Some(common) = find_element_type(&elements).or(is_text.then_some(TEXT)) {
+            left = self.resolve_unknown(left, common)?;
+            elements = self.coerce_elements(elements, common)?;
+        }
         match (operator, is_all) {
             (BinaryOperator::Eq, false) => self.build_in_list(left, elements),
             (BinaryOperator::NotEq, true) => Ok(!self.build_in_list(left, elements)?),
@@ -395,6 +436,16 @@ impl Binder<'_> {
             }
         }
     }
+}
+
+/// Returns the element type of PostgreSQL's array of `values`, if they have a common known type.
+fn find_element_type<'v>(values: impl IntoIterator<Item = &'v Typed>) -> Option<SqlType> {
+    let mut types =
+        values.into_iter().map(|value| value.sql_type).filter(|&known| known != SqlType::Unknown);
+    let first_type = types.next()?;
+    let common = types.try_fold(first_type, find_common_type)?;
+    // The character types convert to each other.
+    Some(if common.is_character() { first_type } else { common })
 }
 
 /// Returns whether `value` consists only of literals and of deterministic operations on them.

@@ -23,6 +23,7 @@ use rumordb_types::SqlState;
 
 use super::domain::{Domain, list_outer_columns};
 use super::grouping::{refer_to_output, replace_subexpressions};
+use super::outer_floats::append_columns;
 use super::subquery_guards::guard_subqueries;
 use super::{Binder, fail, refuse};
 use crate::fallibility::can_operation_fail;
@@ -184,11 +185,14 @@ impl Binder<'_> {
                 // `nullif` and `BETWEEN` repeat their operands.
                 let key = (subquery.clone(), matches!(part, Expr::Exists(_)));
                 if !values.contains_key(&key) {
-                    let mut domain = Domain::new(self, &source, &subquery.subquery);
+                    let (plan, texts) =
+                        self.encode_outer_floats(&subquery.subquery, source.schema())?;
+                    let source = append_columns(source.clone(), &texts)?;
+                    let mut domain = Domain::new(self, &source, &plan);
                     domain.outer_columns.extend(row_number.clone());
+                    let outer_rows = append_columns(std::mem::take(&mut input), &texts)?;
                     let value;
-                    (input, value) =
-                        self.join_subquery(std::mem::take(&mut input), domain, subquery, key.1)?;
+                    (input, value) = self.join_subquery(outer_rows, domain, &plan, key.1)?;
                     values.insert(key.clone(), value);
                 }
                 let value = values[&key].clone();
@@ -213,13 +217,13 @@ impl Binder<'_> {
         &self,
         input: LogicalPlan,
         domain: Domain,
-        subquery: &Subquery,
+        subquery: &LogicalPlan,
         is_existence_test: bool,
     ) -> Result<(LogicalPlan, Expr)> {
-        let (results, keys) = domain.push_into_plan(&subquery.subquery)?;
+        let (results, keys) = domain.push_into_plan(subquery)?;
         let output = match is_existence_test {
             true => lit(true),
-            false => Expr::Column(subquery.subquery.schema().qualified_field(0).into()),
+            false => Expr::Column(subquery.schema().qualified_field(0).into()),
         };
         let value = Column::new_unqualified(self.create_name("subquery"));
         let outputs = keys.iter().cloned().map(Expr::Column).chain([output.alias(&value.name)]);
@@ -265,9 +269,11 @@ impl Binder<'_> {
             true => self.identify_rows(LogicalPlan::clone(&join.left))?,
             false => (LogicalPlan::clone(&join.left), None),
         };
-        let mut domain = Domain::new(self, &left, &subquery.subquery);
+        let (plan, texts) = self.encode_outer_floats(&subquery.subquery, left.schema())?;
+        let left = append_columns(left, &texts)?;
+        let mut domain = Domain::new(self, &left, &plan);
         domain.outer_columns.extend(row_number);
-        let (right, keys) = domain.push_into_plan(&subquery.subquery)?;
+        let (right, keys) = domain.push_into_plan(&plan)?;
         let joined = LogicalPlanBuilder::new(left.clone()).join_detailed(
             right,
             join.join_type,

@@ -13,7 +13,7 @@ use rumordb_types::SqlState;
 
 use super::comparison::find_keyword_operand;
 use super::display_scale::derive_case_scale;
-use super::naming::normalize_identifier;
+use super::naming::{is_keyword_function, normalize_identifier};
 use super::scope::Scope;
 use super::set_function::reject_set_calls;
 use super::typed::{BOOLEAN, SqlType, Typed};
@@ -25,10 +25,6 @@ use crate::{check_planning_limits, wrap_error};
 const MAX_UNCHECKED_SIZE: usize = 100_000;
 /// The operations that a larger expression can have for each node of its syntax.
 const MAX_EXPANSION_FACTOR: usize = 16;
-
-/// The functions that are called without parentheses and that the parser reads as identifiers.
-const KEYWORD_FUNCTIONS: [&str; 6] =
-    ["current_catalog", "current_role", "current_schema", "current_user", "session_user", "user"];
 
 impl Binder<'_> {
     pub(super) fn bind_expressions<'e>(
@@ -58,10 +54,7 @@ impl Binder<'_> {
     fn bind_syntax(&self, expression: &ast::Expr, scope: &Scope) -> Result<Typed> {
         use ast::Expr::*;
         match expression {
-            Identifier(name)
-                if name.quote_style.is_none()
-                    && KEYWORD_FUNCTIONS.contains(&normalize_identifier(name).as_str()) =>
-            {
+            Identifier(name) if is_keyword_function(name) => {
                 self.call_function(&normalize_identifier(name), Vec::new())
             }
             Identifier(name) => scope.resolve_column(None, &normalize_identifier(name)),
@@ -308,6 +301,7 @@ impl Binder<'_> {
         candidates.rotate_right(default_count);
         let (mut values, sql_type) = self.unify_values(candidates, "CASE")?;
         values.rotate_left(default_count);
+        let sql_type = if default.is_some() { sql_type } else { sql_type.to_computed_type() };
         let mut case = build_case(conditions.clone(), values, sql_type);
         match (operand, &mut case.expression) {
             (Some(operand), Expr::Case(case)) => case.expr = Some(operand.into()),

@@ -96,7 +96,7 @@ impl Binder<'_> {
             ("pow", _) => self.call_function("power", arguments),
             ("abs", [value]) if value.sql_type.to_arrow().is_numeric() => Ok(Typed::new(
                 self.call_datafusion(name, vec![value.expression.clone()])?,
-                value.sql_type,
+                value.sql_type.to_computed_type(),
             )),
             ("mod", [left, right]) => {
                 self.compute_arithmetic(left.clone(), Operator::Modulo, right.clone())
@@ -167,6 +167,9 @@ impl Binder<'_> {
             }
             (known, _) if known.is_blank_padded() && other.sql_type == TEXT => {
                 self.convert_value(value, TEXT)?
+            }
+            (known @ SqlType::Scalar(Varchar { .. }), _) => {
+                Typed { sql_type: known.to_computed_type(), ..value }
             }
             _ => value,
         };

@@ -11,7 +11,7 @@ use datafusion::logical_expr::{
     Aggregate, Expr, GroupingSet, LogicalPlan, LogicalPlanBuilder, lit, when,
 };
 use itertools::Itertools;
-use rumordb_types::SqlState;
+use rumordb_types::{ColumnType, SqlState};
 
 use super::comparison::build_comparison_key;
 use super::decorrelation::{find_subquery, has_subquery};
@@ -295,8 +295,11 @@ fn replace_comparison_keys(grouping: &mut Grouping, expressions: &mut [&mut Expr
     let mut key_pairs = Vec::new();
     for key in grouping.iter_mut().flatten().filter(|key| key.sql_type.needs_comparison_key()) {
         let comparable = build_comparison_key(key.clone())?;
-        let key_type =
-            if key.sql_type == INTERVAL { SqlType::from_arrow(&INTERVAL_LENGTH) } else { TEXT };
+        let key_type = match key.sql_type {
+            INTERVAL => SqlType::from_arrow(&INTERVAL_LENGTH),
+            SqlType::Array(_) => SqlType::Scalar(ColumnType::Bytea),
+            _ => TEXT,
+        };
         let typed_key = Typed::new(comparable.clone(), key_type);
         key_pairs.push((std::mem::replace(key, typed_key).expression, comparable));
     }

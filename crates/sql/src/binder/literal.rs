@@ -80,6 +80,9 @@ impl Binder<'_> {
             ast::Value::Number(text, _) => build_number_literal(text),
             ast::Value::Boolean(value) => Ok(Typed::from_scalar(*value)),
             ast::Value::Null => Ok(Typed::from_untyped(None)),
+            ast::Value::NationalStringLiteral(text) => {
+                self.convert_value(Typed::from_untyped(Some(text.clone())), SqlType::PaddedText)
+            }
             ast::Value::HexStringLiteral(_) | ast::Value::SingleQuotedByteStringLiteral(_) => {
                 refuse("a bit string")
             }
@@ -159,14 +162,15 @@ impl Binder<'_> {
                 }
                 _ => self.bind_expression(operand, scope)?,
             };
-        // A column and its cast to another character type are two keys of grouping sets.
+        // A column and its cast to another character or NUMERIC type are two keys of grouping sets.
+        let data_type = value.sql_type.to_arrow();
         if scope.has_grouping_sets
             && value.sql_type != target
-            && value.sql_type.is_character()
+            && (data_type.is_string()
+                || matches!(value.sql_type, SqlType::Scalar(ColumnType::Numeric { .. })))
             && value.expression.any_column_refs()
         {
-            return self
-                .cast_to_type(value.map_expression(|text| cast(text, DataType::Utf8)), target);
+            return self.cast_to_type(value.map_expression(|key| cast(key, data_type)), target);
         }
         self.cast_to_type(value, target)
     }

@@ -27,6 +27,7 @@ mod literal;
 pub(crate) mod long_array;
 pub(crate) mod naming;
 mod operator;
+mod outer_floats;
 mod outer_join;
 mod query;
 mod recursion;

@@ -82,3 +82,16 @@ pub fn normalize_identifier(identifier: &Ident) -> String {
         identifier.value.to_ascii_lowercase()
     }
 }
+
+/// Returns whether `name` is a function without parentheses, which the parser reads as an identifier.
+pub fn is_keyword_function(name: &Ident) -> bool {
+    const NAMES: [&str; 6] = [
+        "current_catalog",
+        "current_role",
+        "current_schema",
+        "current_user",
+        "session_user",
+        "user",
+    ];
+    name.quote_style.is_none() && NAMES.iter().any(|known| name.value.eq_ignore_ascii_case(known))
+}

@@ -1,7 +1,7 @@
 //! Arithmetic, logical, string and bitwise operators.
 
 use datafusion::common::{DFSchema, Result};
-use datafusion::logical_expr::{Expr, ExprSchemable, Operator, binary_expr, lit};
+use datafusion::logical_expr::{Expr, ExprSchemable, Operator, binary_expr, cast, lit};
 use datafusion::sql::sqlparser::ast::{self, BinaryOperator, UnaryOperator};
 use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
 use datafusion::sql::sqlparser::parser::Parser;
@@ -30,26 +30,22 @@ impl Binder<'_> {
                 UnaryOperator::Minus,
                 ast::Expr::Value(ast::ValueWithSpan { value: ast::Value::Number(text, _), .. }),
             ) => build_number_literal(&format!("-{text}")),
-            // The parser ranks `^` above the sign, and PostgreSQL below it.
-            (
-                UnaryOperator::Minus,
-                ast::Expr::BinaryOp { left, op: BinaryOperator::PGExp, right },
-            ) => self.call_function(
-                "power",
-                vec![
-                    self.bind_unary_operator(operator, left, scope)?,
-                    self.bind_expression(right, scope)?,
-                ],
-            ),
             (UnaryOperator::Plus | UnaryOperator::Minus, _) => {
                 let value =
                     self.resolve_unknown(self.bind_expression(operand, scope)?, DOUBLE_PRECISION)?;
+                let value = Typed { sql_type: value.sql_type.to_computed_type(), ..value };
                 let data_type = value.sql_type.to_arrow();
                 match operator {
                     _ if !data_type.is_numeric() && value.sql_type != INTERVAL => fail(
                         SqlState::UNDEFINED_FUNCTION,
                         format!("operator does not exist: {operator} {}", value.sql_type),
                     ),
+                    // `a` and `+a` are two keys of grouping sets.
+                    UnaryOperator::Plus
+                        if scope.has_grouping_sets && value.expression.any_column_refs() =>
+                    {
+                        Ok(value.map_expression(|operand| cast(operand, data_type)))
+                    }
                     UnaryOperator::Plus => Ok(value),
                     _ if data_type.is_integer() => {
                         self.compute_arithmetic(Typed::from_scalar(0i16), Operator::Minus, value)

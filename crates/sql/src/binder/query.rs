@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use datafusion::common::Result;
 use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder, SortExpr, Union};
-use datafusion::sql::sqlparser::ast::{self, OrderByKind, OrderBySort, SetExpr};
+use datafusion::sql::sqlparser::ast::{self, LimitClause, OrderByKind, OrderBySort, SetExpr};
 use itertools::Itertools;
 use rumordb_types::SqlState;
 
@@ -56,6 +56,9 @@ impl Binder<'_> {
             returns_scales,
             ..Scope::default()
         };
+        if let Some(merged) = merge_outer_clauses(query) {
+            return self.bind_query_with_scales(&merged, &scope, returns_scales);
+        }
         let order_by = match query.order_by.as_ref().map(|order_by| &order_by.kind) {
             Some(OrderByKind::Expressions(expressions)) => &expressions[..],
             Some(OrderByKind::All(_)) => return refuse("ORDER BY ALL"),
@@ -161,6 +164,38 @@ impl Binder<'_> {
     ) -> Result<Typed> {
         find_item(key, items)?.map_or_else(|| self.bind_expression(key, scope), Ok)
     }
+}
+
+/// If `query` is a parenthesized query followed by `ORDER BY`, `LIMIT`, `OFFSET` or `FETCH`, returns
+/// the inner query with those clauses, as PostgreSQL reads it. Returns `None` if a clause repeats.
+fn merge_outer_clauses(query: &ast::Query) -> Option<ast::Query> {
+    fn merge_clause<T: Clone>(inner: &Option<T>, outer: &Option<T>) -> Option<Option<T>> {
+        inner.iter().chain(outer).cloned().at_most_one().ok()
+    }
+    fn split_limit(query: &ast::Query) -> Option<(&Option<ast::Expr>, &Option<ast::Offset>)> {
+        match &query.limit_clause {
+            Some(LimitClause::LimitOffset { limit, offset, limit_by }) if limit_by.is_empty() => {
+                // The offset of a view's barrier is a name.
+                let is_name =
+                    |offset: &ast::Offset| matches!(offset.value, ast::Expr::Identifier(_));
+                (!offset.as_ref().is_some_and(is_name)).then_some((limit, offset))
+            }
+            Some(_) => None,
+            None => Some((&None, &None)),
+        }
+    }
+    let SetExpr::Query(inner) = &*query.body else { return None };
+    (query.order_by.is_some() || query.limit_clause.is_some() || query.fetch.is_some())
+        .then_some(())?;
+    let ((inner_limit, inner_offset), (limit, offset)) = (split_limit(inner)?, split_limit(query)?);
+    let (limit, offset) = (merge_clause(inner_limit, limit)?, merge_clause(inner_offset, offset)?);
+    Some(ast::Query {
+        order_by: merge_clause(&inner.order_by, &query.order_by)?,
+        fetch: merge_clause(&inner.fetch, &query.fetch)
+            .filter(|fetch| fetch.is_none() || limit.is_none())?,
+        limit_clause: Some(LimitClause::LimitOffset { limit, offset, limit_by: Vec::new() }),
+        ..ast::Query::clone(inner)
+    })
 }
 
 /// Returns the one of `items` that `key` refers to, if `key` is a position or an item's name.

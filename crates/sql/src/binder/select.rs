@@ -94,8 +94,9 @@ impl Binder<'_> {
             || select.having.is_some()
             || list_expressions().any(contains_aggregate)
             || self.outer_aggregates.borrow().iter().any(|call| call.reads_plan(&input.plan));
-        let keeps_order =
-            order_by.is_empty() && !is_grouped && select.distinct != Some(Distinct::Distinct);
+        let keeps_order = (order_by.is_empty() || !distinct_indices.is_empty())
+            && !is_grouped
+            && select.distinct != Some(Distinct::Distinct);
         let (mut plan, mut inherited_keys) =
             expose_order(&input.plan)?.unwrap_or_else(|| (input.plan.clone(), Vec::new()));
         for expression in expressions.iter_mut().filter(|_| !inherited_keys.is_empty()) {

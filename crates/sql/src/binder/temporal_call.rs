@@ -5,7 +5,7 @@
 
 use arrow::datatypes::IntervalMonthDayNano;
 use datafusion::common::{Result, ScalarValue};
-use datafusion::logical_expr::{Expr, Operator, lit};
+use datafusion::logical_expr::{Expr, Operator, lit, when};
 use datafusion::sql::sqlparser::ast;
 use rumordb_types::ColumnType::*;
 
@@ -58,14 +58,20 @@ impl Binder<'_> {
                 "format_in_zone",
                 vec![value.clone(), template.clone(), build_zone_literal(self.time_zone)],
             ),
-            ("overlaps", [_, _, _, _]) => self.test_overlap(arguments.to_vec()),
+            ("overlaps", [_, _, _, _]) => {
+                self.test_overlap(self.resolve_unknown_instants(arguments)?)
+            }
             ("localtimestamp", []) => convert_now(Timestamp),
             ("localtime", []) => convert_now(Time),
             ("current_date", []) => convert_now(Date),
+            ("date", [Typed { expression: Expr::Placeholder(_), .. }]) => {
+                self.call_function(name, self.resolve_unknown_instants(arguments)?)
+            }
             ("date", [value]) => self.cast_value(value.clone(), Date),
             ("age", [value]) => self.call_function(name, vec![convert_now(Date)?, value.clone()]),
             ("age", [_, _]) => {
-                let arguments = arguments.iter().map(|value| self.convert_to_local(value.clone()));
+                let arguments = self.resolve_unknown_instants(arguments)?.into_iter();
+                let arguments = arguments.map(|value| self.convert_to_local(value));
                 self.call_builtin(name, arguments.collect::<Result<_>>()?)
             }
             ("to_timestamp", [_, _]) => {
@@ -177,6 +183,15 @@ impl Binder<'_> {
         self.call_builtin("round_time", vec![value, unit])
     }
 
+    /// Gives the untyped `arguments` the type of the others, or else the preferred TIMESTAMPTZ.
+    fn resolve_unknown_instants(&self, arguments: &[Typed]) -> Result<Vec<Typed>> {
+        let has_type =
+            |sql_type: &SqlType| arguments.iter().any(|value| value.sql_type == *sql_type);
+        let context = [TIMESTAMP_TZ, TIMESTAMP, SqlType::Scalar(Time)].into_iter().find(has_type);
+        let context = context.unwrap_or(TIMESTAMP_TZ);
+        arguments.iter().map(|value| self.resolve_unknown(value.clone(), context)).collect()
+    }
+
     /// Binds `(start, end or length) OVERLAPS (start, end or length)`.
     fn test_overlap(&self, mut bounds: Vec<Typed>) -> Result<Typed> {
         for end in [1, 3] {
@@ -198,11 +213,14 @@ impl Binder<'_> {
             self.call_datafusion("least", first.to_vec())?,
             self.call_datafusion("least", second.to_vec())?,
         );
-        let precedes_end = |start: &Expr, period: &[Expr]| {
-            start.clone().lt(period[0].clone()).or(start.clone().lt(period[1].clone()))
-        };
         let are_known =
             bounds.iter().map(|bound| bound.clone().is_not_null()).fold(lit(true), Expr::and);
+        // The unknown bound of the later period may be its start.
+        let false_if_known = when(are_known.clone(), lit(false)).end()?;
+        let precedes_end = |start: &Expr, period: &[Expr]| {
+            let comparisons = period.iter().map(|bound| start.clone().lt(bound.clone()));
+            comparisons.fold(false_if_known.clone(), Expr::or)
+        };
         let results =
             vec![precedes_end(&first_start, second), precedes_end(&second_start, first), lit(true)];
         Ok(build_case(

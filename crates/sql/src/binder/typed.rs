@@ -134,7 +134,7 @@ impl SqlType {
 
     /// Returns whether equal values can differ in Arrow, so that operators must compare their keys.
     pub(super) fn needs_comparison_key(self) -> bool {
-        matches!(self, INTERVAL | Self::PaddedText)
+        matches!(self, INTERVAL | Self::PaddedText | Self::Array(ColumnType::Interval))
     }
 
     /// Returns whether this is a NUMERIC whose values have scales of their own in PostgreSQL.
@@ -146,9 +146,15 @@ impl SqlType {
         }
     }
 
-    /// Returns the type of a NUMERIC that a function computes from one of this type.
+    /// Returns the type of a value that a function computes from one of this type. As in PostgreSQL,
+    /// it lacks the declared scale of a NUMERIC and the length of a VARCHAR.
     pub(super) fn to_computed_type(self) -> Self {
-        self.to_numeric_type(!self.has_variable_scale())
+        match self {
+            Self::Scalar(ColumnType::Varchar { .. }) => {
+                Self::Scalar(ColumnType::Varchar { max_length: None })
+            }
+            _ => self.to_numeric_type(!self.has_variable_scale()),
+        }
     }
 
     /// Returns the computed NUMERIC with the same Arrow type, or else this type.

@@ -54,6 +54,8 @@ impl Binder<'_> {
                     "RANGE with an offset requires exactly one ORDER BY column",
                 );
             }
+            // Without sort keys all rows are peers, so the frame is the whole partition.
+            (WindowFrameUnits::Range, []) => return Ok(WindowFrame::new(None)),
             _ => self.convert_values(offsets, BIGINT)?,
         };
         let offsets = offsets.into_iter().map(|offset| self.evaluate_offset(offset, frame.units));

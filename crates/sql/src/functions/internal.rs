@@ -81,10 +81,12 @@ pub(crate) enum InternalFunction {
     RangeIndex,
     /// `(number, precision)`: an integer that never decreases with the number.
     LogarithmicBucket,
+    /// `(list of intervals)`: the sum of one interval of each length.
+    DistinctIntervalSum,
 }
 
 /// The functions with their names, in the order of their declaration.
-const FUNCTION_NAMES: [(InternalFunction, &str); 28] = [
+const FUNCTION_NAMES: [(InternalFunction, &str); 29] = [
     (InternalFunction::ArrayFunction, "array_function"),
     (InternalFunction::Cast, "cast_value"),
     (InternalFunction::OrderKey, "order_key"),
@@ -113,6 +115,7 @@ const FUNCTION_NAMES: [(InternalFunction, &str); 28] = [
     (InternalFunction::RangeBounds, "range_bounds"),
     (InternalFunction::RangeIndex, "range_index"),
     (InternalFunction::LogarithmicBucket, "logarithmic_bucket"),
+    (InternalFunction::DistinctIntervalSum, "list_distinct_sum"),
 ];
 
 pub(super) static INTERNAL_FUNCTIONS: LazyLock<[Arc<ScalarUDF>; FUNCTION_NAMES.len()]> =
@@ -187,6 +190,7 @@ impl InternalFunction {
             Self::RangeBounds => Ok(ranges::compute_range_bounds(arguments)),
             Self::RangeIndex => ranges::compute_range_indices(arguments),
             Self::LogarithmicBucket => ranges::compute_logarithmic_buckets(arguments),
+            Self::DistinctIntervalSum => super::sum::sum_distinct_intervals(arguments[0].as_list()),
             Self::Mode => ordered_set::compute_modes(arguments),
             Self::DiscretePercentile => {
                 ordered_set::compute_percentiles(arguments, false, result_type)

@@ -3,7 +3,10 @@
 use std::collections::HashSet;
 use std::sync::{Arc, LazyLock};
 
-use arrow::array::{Array, ArrayRef, ArrowNativeTypeOp, AsArray, BooleanArray, PrimitiveArray};
+use arrow::array::{
+    Array, ArrayRef, ArrowNativeTypeOp, AsArray, BooleanArray, IntervalMonthDayNanoArray,
+    ListArray, PrimitiveArray,
+};
 use arrow::compute::{cast, nullif};
 use arrow::datatypes::{
     ArrowPrimitiveType, DataType, Decimal128Type, Decimal256Type, FieldRef, Float64Type, Int64Type,
@@ -20,11 +23,13 @@ use datafusion::logical_expr::{
 };
 use datafusion::physical_expr::NullState;
 use datafusion::physical_expr::aggregate::utils::Hashable;
+use itertools::Itertools;
 use rumordb_types::schema::MAX_NUMERIC_PRECISION;
-use rumordb_types::{SqlError, SqlState};
+use rumordb_types::{SqlError, SqlResult, SqlState};
 
 use super::arithmetic::describe_overflow;
 use super::decimal::build_overflow_error;
+use super::ordering::compute_length;
 use crate::sql_type::{find_column_type, format_base_name};
 use crate::wrap_error;
 
@@ -35,6 +40,21 @@ pub(crate) static SUM: LazyLock<Arc<AggregateUDF>> =
 /// Returns the checked sum of `argument`. Integers give an Int64, and decimals keep their scale.
 pub fn build_sum(argument: Expr) -> Expr {
     SUM.call(vec![argument])
+}
+
+/// Returns the sum of the distinct intervals of each of `lists`. '1 day' equals '24 hours'.
+pub(super) fn sum_distinct_intervals(lists: &ListArray) -> SqlResult<ArrayRef> {
+    let sum_list = |list: Option<ArrayRef>| {
+        let Some(list) = list else { return Ok(None) };
+        let intervals = list.as_primitive::<IntervalMonthDayNanoType>().iter().flatten();
+        // The sort makes the choice among equal intervals independent of the order of the rows.
+        let mut intervals =
+            intervals.sorted().rev().unique_by(|&interval| compute_length(interval));
+        let Some(first) = intervals.next() else { return Ok(None) };
+        let sum = intervals.try_fold(first, IntervalMonthDayNanoType::add_values).map(Some);
+        sum.ok_or_else(|| SqlError::new(SqlState::DATETIME_FIELD_OVERFLOW, "interval out of range"))
+    };
+    Ok(Arc::new(lists.iter().map(sum_list).collect::<SqlResult<IntervalMonthDayNanoArray>>()?))
 }
 
 #[derive(Debug, PartialEq, Eq, Hash)]

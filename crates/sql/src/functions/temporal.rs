@@ -69,13 +69,12 @@ pub(super) fn compute_result(
         }
         (Date, Date) => subtract_dates(left, right),
         (Date | Timestamp | TimestampTz, Time) => {
-            let times = right.as_primitive::<Time64MicrosecondType>();
-            let intervals = times.unary(|time| IntervalMonthDayNano::new(0, 0, time * 1000));
-            add_intervals(&read_timestamps(left)?, operator, &intervals)
+            add_intervals(&read_timestamps(left)?, operator, &convert_times(right))
         }
         (Date | Timestamp | TimestampTz, Interval) => {
             add_intervals(&read_timestamps(left)?, operator, right.as_primitive())
         }
+        (Time, Time) => numeric::sub(&convert_times(left), &convert_times(right)),
         (Time, Interval) => shift_times(left, operator, right),
         (_, Interval) => add_or_subtract(left, right),
         (Interval, _) => scale_intervals(left, operator, &convert(right, DoublePrecision)?),
@@ -89,6 +88,13 @@ pub(super) fn compute_result(
         ),
     })?;
     cast_array(&result, result_type)
+}
+
+/// Returns the interval from midnight to each of `times`.
+fn convert_times(times: &ArrayRef) -> IntervalMonthDayNanoArray {
+    times
+        .as_primitive::<Time64MicrosecondType>()
+        .unary(|time| IntervalMonthDayNano::new(0, 0, time * 1000))
 }
 
 fn shift_dates(

@@ -28,7 +28,10 @@ pub fn parse_elements(text: &str) -> SqlResult<Vec<Option<String>>> {
         while let Some(character) = characters.next() {
             match character {
                 '"' => (is_in_quotes, was_quoted) = (!is_in_quotes, true),
-                '\\' => element.push(characters.next().ok_or_else(build_error)?),
+                '\\' => {
+                    element.push(characters.next().ok_or_else(build_error)?);
+                    was_quoted = true;
+                }
                 _ if is_in_quotes => element.push(character),
                 ',' if characters.peek().is_none() => return Err(build_error()),
                 ',' => break,

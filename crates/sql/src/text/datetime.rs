@@ -126,7 +126,7 @@ impl<'a> Scanner<'a> {
     fn read_time(&mut self) -> Result<i64, ParseError> {
         let mut microseconds = self.read_clock()?;
         self.0 = self.0.trim_ascii_start();
-        let (word, rest) = self.0.split_once(' ').unwrap_or((self.0, ""));
+        let (word, rest) = self.0.split_at(self.0.find([' ', '+']).unwrap_or(self.0.len()));
         if let Some(half_index) =
             ["AM", "PM"].iter().position(|name| word.eq_ignore_ascii_case(name))
         {
@@ -134,7 +134,8 @@ impl<'a> Scanner<'a> {
             if microseconds >= HALF_DAY + 3600 * MICROSECONDS_PER_SECOND {
                 return Err(ParseError::Range);
             }
-            (microseconds, self.0) = (microseconds % HALF_DAY + half_index as i64 * HALF_DAY, rest);
+            microseconds = microseconds % HALF_DAY + half_index as i64 * HALF_DAY;
+            self.0 = rest.trim_ascii_start();
         }
         if microseconds > MICROSECONDS_PER_DAY { Err(ParseError::Range) } else { Ok(microseconds) }
     }
@@ -166,12 +167,19 @@ impl<'a> Scanner<'a> {
 
     /// Reads a date with an optional time and zone. Returns the days, microseconds and zone.
     fn read_timestamp(mut self, max_year: u32) -> Result<(i64, i64, Option<TimeZone>), ParseError> {
+        let is_epoch =
+            Scanner(self.0).read_while(u8::is_ascii_alphabetic).eq_ignore_ascii_case("epoch");
         let date = self.read_date(max_year)?;
         self.consume_character(&['T', 't']);
         self.0 = self.0.trim_ascii_start();
         let has_time = self.0.starts_with(|character: char| character.is_ascii_digit());
         let microseconds = if has_time { self.read_time()? } else { 0 };
-        Ok((date.to_epoch_days().into(), microseconds, self.read_zone()?))
+        let zone = self.read_zone()?;
+        Ok(if is_epoch {
+            (0, 0, Some(TimeZone::UTC))
+        } else {
+            (date.to_epoch_days().into(), microseconds, zone)
+        })
     }
 }
 

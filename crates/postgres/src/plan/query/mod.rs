@@ -30,7 +30,9 @@ use rumordb_storage::{Catalog, CatalogTable};
 use rumordb_types::{ColumnType, SqlError, SqlResult, TableSchema, Value};
 
 pub use self::set_config::SettingChange;
-use self::set_config::{extract_setting_changes, extract_setting_query};
+use self::set_config::{
+    extract_setting_changes, extract_setting_query, replace_calls_with_arguments,
+};
 use self::signal_call::extract_signal_call;
 use self::views::{Relations, expand_views};
 use super::{Bindings, NameScope, build_undefined_table_error};
@@ -161,6 +163,8 @@ impl QueryContext {
         }
         let known_types: Vec<_> =
             parameters.iter().map(|known| known.as_ref().map(|known| known.oid)).collect();
+        replace_calls_with_arguments(&mut query);
+        extract_signal_call(&mut query);
         let relations = expand_views(&mut query, self)?;
 
         let resolver = Resolver::new(self, &relations, inputs);

@@ -125,7 +125,8 @@ pub(super) fn build_literal(argument: &Argument) -> Expr {
                 Expr::value(ast::Value::SingleQuotedString(format_elements(elements)))
             } else {
                 let elem = elements.iter().map(build_element).collect();
-                Expr::Array(ast::Array { elem, named: true })
+                // After the keyword `ARRAY`, untyped elements would be TEXT.
+                Expr::Array(ast::Array { elem, named: false })
             };
             // Strings take their type from their context, as a string that is no element does.
             // No cast names an array of CHAR without a length, so its elements have the casts.

@@ -81,6 +81,29 @@ pub(super) fn extract_setting_query(
     Ok(None)
 }
 
+/// Replaces each call in the select list with casts of its arguments, which give parameters their types.
+pub(super) fn replace_calls_with_arguments(statement: &mut ast::Statement) {
+    let ast::Statement::Query(query) = statement else { return };
+    let SetExpr::Select(select) = &mut *query.body else { return };
+    let replace_item = |item: SelectItem| match &item {
+        SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. }
+            if let Some(arguments) = list_arguments(expr) =>
+        {
+            let types = [ast::DataType::Text, ast::DataType::Text, ast::DataType::Boolean];
+            syntax::build_projection(arguments.into_iter().zip(types).map(
+                |(argument, data_type)| Expr::Cast {
+                    kind: ast::CastKind::Cast,
+                    expr: argument.clone().into(),
+                    data_type,
+                    format: None,
+                },
+            ))
+        }
+        _ => vec![item],
+    };
+    select.projection = select.projection.drain(..).flat_map(replace_item).collect();
+}
+
 impl SettingChange {
     /// Converts `rows`, the result of [`extract_setting_query`].
     pub fn from_rows(rows: &[Row]) -> SqlResult<Option<Self>> {

@@ -202,11 +202,14 @@ fn translate_class(characters: &mut Chars, options: &Options) -> SqlResult<Strin
     let is_negated = characters.as_str().starts_with('^') && characters.next().is_some();
     let mut members = String::new();
     while members.is_empty() || !characters.as_str().starts_with(']') {
-        let first = parse_class_member(characters)?;
+        let first = parse_class_member(characters, options)?;
         let rest = characters.as_str();
         let is_range =
             rest.starts_with('-') && !rest.starts_with("-]") && characters.next().is_some();
-        members += &match (first, is_range.then(|| parse_class_member(characters)).transpose()?) {
+        members += &match (
+            first,
+            is_range.then(|| parse_class_member(characters, options)).transpose()?,
+        ) {
             (Atom::Character(character), None) => translate_character(character, options),
             (Atom::Class(class), None) => class,
             (Atom::Assertion(_), None) => {
@@ -226,7 +229,7 @@ fn translate_class(characters: &mut Chars, options: &Options) -> SqlResult<Strin
     })
 }
 
-fn parse_class_member(characters: &mut Chars) -> SqlResult<Atom> {
+fn parse_class_member(characters: &mut Chars, options: &Options) -> SqlResult<Atom> {
     let character =
         characters.next().ok_or_else(|| build_syntax_error("brackets [] not balanced"))?;
     let rest = characters.as_str();
@@ -234,7 +237,8 @@ fn parse_class_member(characters: &mut Chars) -> SqlResult<Atom> {
         '\\' => parse_escape(characters),
         '[' if let Some((name, rest)) =
             rest.strip_prefix(':').and_then(|rest| rest.split_once(":]"))
-            && let Some(class) = find_named_class(name) =>
+            && let is_any_letter = (options.ignores_case && matches!(name, "lower" | "upper"))
+            && let Some(class) = find_named_class(if is_any_letter { "alpha" } else { name }) =>
         {
             *characters = rest.chars();
             Ok(Atom::Class(class))

@@ -1,0 +1,26 @@
+# Correlated subqueries and combiners merged 0 and -0
+
+## Symptom
+
+Found by independent, model-run tests of query results and of joins. `atan2(y, x)` and `y::text` had the value of 0 for -0 in a
+correlated subquery, and two groups above a join became one.
+
+## Cause
+
+A grouping keeps one zero for both. The domain of a subquery, the combiner below a join and the removal of duplicates from a semi
+join each group by columns that later expressions read.
+
+## Fix
+
+Unless a float is only compared, the domain holds its text, and the two rewrites do not apply.
+
+A key of `GROUP BY` or `DISTINCT` that the query itself states is still returned as 0 where all its rows have -0.
+
+## Cost
+
+A join whose condition or group key computes with floats of both inputs has no combiner below it.
+
+## Tests
+
+`test_correlated_subquery_keeps_sign_of_zero`, `test_aggregate_above_join_distinguishes_negative_zero`, and shapes of the random
+queries.
