@@ -21,10 +21,14 @@ covers. A statement that reads does the same for the readable frontier. If nobod
 Waiting for the replica was rejected, because a write must not wait for a backlog. A check only at nodes that lag was rejected too:
 a `TRUNCATE` with a large reload is acknowledged before a healthy node has it.
 
+The first version still missed the DDL at a node on an old disk. Its read plan has no replicas, and it has lost its own commits too.
+A session at a node that is not ready therefore first fetches the catalog of a peer.
+
 ## Cost
 
 A client without a token that writes at several nodes pays one more round trip for a transaction while its last write elsewhere has
 not arrived, and a second one in a transaction block. A node that lags pays one for a write that reads. Neither was measured.
+At a node that is not ready, the first write of a session waits up to 3 s for a peer's catalog.
 
 ## Tests
 
@@ -32,3 +36,4 @@ not arrived, and a second one in a transaction block. A node that lags pays one 
 - `test_statement_reflects_the_clients_table_after_a_heal`
 - `test_dbt_table_model_is_not_doubled_after_a_heal`
 - `test_dbt_snapshot_has_one_current_row_for_each_key_after_a_heal`
+- `test_insert_follows_the_ddl_of_its_client_at_a_node_on_an_old_disk`

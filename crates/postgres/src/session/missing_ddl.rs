@@ -8,11 +8,11 @@ use std::time::{Duration, Instant};
 
 use itertools::Itertools;
 use rumordb_replication::NodeState;
-use rumordb_types::{Cut, NodeId, SqlError, SqlResult, SqlState, VersionVector};
+use rumordb_types::{Cut, NodeId, OriginId, SqlError, SqlResult, SqlState, VersionVector};
 
 use super::Session;
 use super::cut::LATE_REPLY_TIME;
-use crate::system::fetch_catalog_entries;
+use crate::system::{fetch_catalog_entries, fetch_peer_catalog};
 
 /// How long a statement waits for nodes that may have just become unreachable.
 const UNCONFIRMED_NODE_TIMEOUT: Duration = Duration::from_millis(350);
@@ -28,6 +28,7 @@ pub(super) struct MissingDdl {
     pub known_commits: VersionVector,
     /// The nodes that did not answer, if the current statement has asked for its client's writes.
     pub unanswered_nodes: Option<Vec<NodeId>>,
+    has_requested_peer_catalog: bool,
     last_timeout: Option<Instant>,
 }
 
@@ -41,6 +42,15 @@ impl Session {
         let (replication, client) = (self.node.replication.clone(), self.client);
         let is_first_commit = self.last_commit.is_none();
         let mut fetch = std::pin::pin!(async {
+            // Until it is ready, a node on an old disk may not know which commits it lacks.
+            if !replication.is_ready()
+                && !std::mem::replace(&mut self.missing_ddl.has_requested_peer_catalog, true)
+            {
+                tokio::select! {
+                    result = Box::pin(fetch_peer_catalog(&replication)) => result?,
+                    () = replication.wait_until_ready() => {}
+                }
+            }
             let chooses_cut = reads_rows && self.transaction.cut.is_none();
             if chooses_cut {
                 self.fetch_client_token().await;
@@ -114,7 +124,12 @@ impl Session {
         }
         view.get_seals().remove_void_commits(&mut commits);
         let own_node = replication.get_network().get_node_id();
-        commits.iter().filter(|(origin, _)| origin.get_node() != own_node).collect()
+        // A published one can be from before the loss of its disk.
+        let is_missing = |&(origin, sequence): &(OriginId, u64)| {
+            origin.get_node() != own_node
+                || view.get_readable_cut().vector.get_sequence(origin) >= sequence
+        };
+        commits.iter().filter(is_missing).collect()
     }
 
     /// Adds the DDL of `commits` to the node's catalog. Returns those that no node has reported on.
@@ -136,6 +151,11 @@ impl Session {
         let mut nodes = unpublished.iter().map(|(origin, _)| origin.get_node()).collect_vec();
         if unpublished != commits || !nodes.iter().all(is_reachable) {
             nodes.extend(replicas);
+        }
+        if replicas.is_empty() {
+            // The read plan of a node that is not ready has no replicas.
+            let layout = &read_plan.layout;
+            nodes.extend(layout.list_node_partitions(own_node).flat_map(|own| &own.replicas));
         }
         let nodes = nodes.into_iter().unique().filter(is_reachable).collect_vec();
         let timeout = match unanswered_nodes {

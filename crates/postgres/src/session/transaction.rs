@@ -47,6 +47,8 @@ pub(super) struct Transaction {
     pub has_joined_client_writes: bool,
     /// Its new tables whose rows must not merge with those of an equal concurrent transaction.
     pub unshared_tables: Vec<TableId>,
+    /// The names of the tables that it has truncated or altered, and that another has then replaced.
+    pub replaced_names: Vec<String>,
     /// The schemas that it has created.
     pub created_schemas: Vec<String>,
     /// The ids deleted from `system.conflicts`, each with the index of its mutation.

@@ -26,14 +26,34 @@ const POLL_INTERVAL: Duration = Duration::from_millis(10);
 impl Session {
     /// Applies the DDL of the transaction to the newest committed catalog, if that has changed.
     pub(super) fn rebase_transaction_catalog(&mut self) -> SqlResult<()> {
-        if self.transaction.catalog.is_none() {
+        let Some(previous) = &self.transaction.catalog else { return Ok(()) };
+        let committed = self.get_committed_catalog();
+        if self.transaction.catalog_base.as_ptr() == Arc::as_ptr(&committed) {
             return Ok(());
         }
-        let committed = self.get_committed_catalog();
-        if self.transaction.catalog_base.as_ptr() != Arc::as_ptr(&committed) {
-            let ddl = self.transaction.writes.list_mutations(CATALOG_TABLE_ID);
-            self.transaction.catalog = Some(Arc::new(committed.apply_transaction(ddl)?));
-            self.transaction.catalog_base = Arc::downgrade(&committed);
+        let list_ddl = || self.transaction.writes.list_mutations(CATALOG_TABLE_ID);
+        let catalog = committed.apply_transaction(list_ddl())?;
+        let replaced = previous.list_tables().filter(|table| {
+            catalog.find_relation(&table.name).is_some_and(|new| new.schema.id != table.schema.id)
+                && list_ddl().any(|mutation| table.is_altered_by(mutation))
+        });
+        self.transaction.replaced_names.extend(replaced.map(|table| table.name.clone()));
+        self.transaction.catalog = Some(Arc::new(catalog));
+        self.transaction.catalog_base = Arc::downgrade(&committed);
+        Ok(())
+    }
+
+    /// Fails if another transaction has created the same table as this one, `table`, and has renamed
+    /// or dropped it. A swap could then replace a newer table by one that is already dropped.
+    pub(super) fn check_new_table_is_unchanged(&self, table: &CatalogTable) -> SqlResult<()> {
+        let (committed, id) = (self.get_committed_catalog(), table.privilege_id);
+        let declared = committed.find_relation(&table.stored_schema.name);
+        if table.creation.vector.is_empty()
+            && table.view.is_none()
+            && committed.has_created_relation(id)
+            && declared.is_none_or(|declared| declared.privilege_id != id)
+        {
+            return Err(build_replacement_error(table));
         }
         Ok(())
     }
@@ -115,6 +135,9 @@ impl Session {
 
     /// Fails if a write to `table` would divide the transaction between a table and its replacement.
     pub(super) async fn check_write_target(&mut self, table: &CatalogTable) -> SqlResult<()> {
+        if self.transaction.replaced_names.contains(&table.name) {
+            return Err(build_replacement_error(table));
+        }
         let Some(cut) = &self.transaction.cut else { return Ok(()) };
         if self.freshness.restricted_catalog.is_some() {
             let catalog = self.get_transaction_catalog();
@@ -133,12 +156,14 @@ impl Session {
         }
         let catalog = Box::pin(self.build_catalog_at_cut(cut.vector.clone())).await?;
         let former = catalog.find_relation(&table.name);
-        if former.is_some_and(|former| self.has_written_table(former))
-            && self.wait_for_definition(table).await
-        {
+        if former.is_none_or(|former| !self.has_written_table(former)) {
+            return Ok(());
+        }
+        if self.wait_for_definition(table).await {
             return Err(build_replacement_error(table));
         }
-        Ok(())
+        self.freshness.restricted_catalog = Some(catalog);
+        self.restart_statement(build_undefined_table_error(&table.name))
     }
 
     /// Checks that the transaction's cut tells which keys `table` has. The outer error fails the
@@ -242,7 +267,7 @@ fn is_replacement(newest: &CatalogTable, former: &CatalogTable) -> bool {
 
 fn build_replacement_error(table: &CatalogTable) -> SqlError {
     let message = format!(
-        "could not serialize access to table \"{}\": after the first read of this transaction, \
+        "could not serialize access to table \"{}\": during this transaction, \
          another has created, truncated or replaced it, or dropped one of its columns",
         table.name
     );

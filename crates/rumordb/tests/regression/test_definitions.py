@@ -1,6 +1,9 @@
 """DDL beside open transactions, concurrent DDL, and DDL that a node has not received."""
 
 import json
+import shutil
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 
 import psycopg
 import pytest
@@ -165,6 +168,42 @@ def test_write_that_spans_a_table_and_its_replacement_fails(start_cluster, migra
         writer.execute("ROLLBACK")
 
 
+@pytest.mark.parametrize("first_statement", ["SELECT 1", SELECT_ITEMS])
+def test_reload_does_not_append_to_the_table_of_a_concurrent_swap(start_cluster, first_statement):
+    loader, migrator = connect_two_clients(start_cluster, CREATE_ITEMS)
+    loader.execute(f"BEGIN; {first_statement}; TRUNCATE items")
+    run_until_visible(migrator, MIGRATIONS["table_swap"])
+    with pytest.raises(psycopg.errors.SerializationFailure):
+        loader.execute("INSERT INTO items VALUES (3, 30)")
+
+
+def test_slow_swap_does_not_replace_a_table_by_a_dropped_one(start_cluster):
+    slow_job, fast_job = connect_two_clients(start_cluster, CREATE_ITEMS)
+    creation = (
+        "CREATE TABLE staging (id int PRIMARY KEY, stock int); INSERT INTO staging VALUES (3, 30)"
+    )
+    swap = "DROP TABLE items; ALTER TABLE staging RENAME TO items"
+    slow_job.execute(f"BEGIN; {creation}")
+    for _ in range(2):
+        run_until_visible(fast_job, f"{creation}; {swap}")
+    with pytest.raises(psycopg.errors.SerializationFailure):
+        slow_job.execute(f"{swap}; COMMIT")
+    assert fetch_rows(fast_job, SELECT_ITEMS) == [(3, 30)]
+
+
+def test_equal_concurrent_columns_with_a_default_of_now_count_once(start_cluster):
+    first, second = connect_two_clients(start_cluster, CREATE_ITEMS)
+    statement = "ALTER TABLE items ADD COLUMN created_at timestamptz DEFAULT now()"
+    first.execute(f"BEGIN; {statement}")
+    run_until_visible(second, statement)
+    first.execute("COMMIT")
+    assert [column.name for column in first.execute("TABLE items").description] == [
+        "id",
+        "stock",
+        "created_at",
+    ]
+
+
 def test_table_that_is_newer_than_the_cut_is_not_read_as_empty(start_cluster):
     reader, creator = connect_two_clients(start_cluster, CREATE_ITEMS)
     reader.execute(f"BEGIN; {SELECT_ITEMS}")
@@ -247,3 +286,38 @@ def test_table_survives_if_the_token_omits_the_drop_of_an_equal_one(start_cluste
     second.execute("CREATE TABLE staging_0 (id int PRIMARY KEY); INSERT INTO staging_0 VALUES (1)")
     heal_partition(cluster, first, second)
     assert fetch_rows(first, "SELECT id FROM staging_0") == [(1,)]
+
+
+@pytest.mark.parametrize("writer_index", [0, 2])
+def test_insert_follows_the_ddl_of_its_client_at_a_node_on_an_old_disk(
+    start_cluster, tmp_path, writer_index
+):
+    cluster = start_cluster()
+    cluster.run_statements(
+        "CREATE TABLE feed (id int PRIMARY KEY); CREATE TABLE sales (id int PRIMARY KEY, payload text)"
+    )
+    data_directory = cluster.nodes[2]["data_directory"]
+    cluster.kill_nodes(2)
+    shutil.copytree(data_directory, tmp_path / "old_disk")
+    cluster.start_nodes()
+    payload = " || ".join(f"md5((id * 16 + {index})::text)" for index in range(16))
+    inserts = [
+        f"INSERT INTO sales SELECT id, {payload} FROM generate_series({start}, {start + 8999}) AS id"
+        for start in range(0, 180_000, 9000)
+    ]
+    cluster.run_statements(*inserts, "TRUNCATE feed", index=writer_index)
+    cluster.kill_nodes(2)
+    shutil.rmtree(data_directory)
+    shutil.move(tmp_path / "old_disk", data_directory)
+
+    def try_connection():
+        with suppress(psycopg.OperationalError, IndexError):
+            return cluster.connect(2)
+
+    with ThreadPoolExecutor() as executor:
+        executor.submit(cluster.start_nodes)
+        connection = wait_until(try_connection)
+        wait_until(lambda: fetch_value(connection, "SELECT count(*) FROM system.resources") == 3)
+        connection.execute("INSERT INTO feed VALUES (1)")
+    connection.execute("CALL rumordb.wait_until_visible()")
+    assert fetch_rows(cluster.connect(0), "SELECT id FROM feed") == [(1,)]
