@@ -10,10 +10,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::{HybridTimestamp, NodeId, VersionVector};
 
-/// Without a fault, a commit is visible at every node well within this time. A node also detects
-/// a fault within it.
-const VISIBILITY_DELAY_MICROSECONDS: u64 = 10_000_000;
-
 /// The version of the conflict rule of one commit.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum ConflictRule {
@@ -51,6 +47,10 @@ impl From<RuleContext> for ConflictRule {
 }
 
 impl ConflictRule {
+    /// Without a fault, a commit is visible at every node well within this time. A node also detects
+    /// a fault within it.
+    pub const VISIBILITY_DELAY_MICROSECONDS: u64 = 10_000_000;
+
     /// Returns the context, if the commit has one.
     pub fn get_context(&self) -> Option<&RuleContext> {
         match self {
@@ -74,7 +74,7 @@ impl ConflictRule {
                 && context.late_nodes.binary_search(&node).is_ok()
         };
         *self != Self::Version1
-            && timestamp.0.saturating_sub(earlier_timestamp.0) > VISIBILITY_DELAY_MICROSECONDS
+            && timestamp.0.saturating_sub(earlier_timestamp.0) > Self::VISIBILITY_DELAY_MICROSECONDS
             && !self.get_context().is_some_and(is_late)
     }
 }

@@ -11,7 +11,9 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use rumordb_types::{CommitId, HybridTimestamp, Seals, SqlError, SqlResult};
+use rumordb_types::{
+    CommitId, ConflictRule, HybridTimestamp, RuleContext, Seals, SqlError, SqlResult,
+};
 
 use super::context::Context;
 use super::mirrors::Mirrors;
@@ -23,13 +25,16 @@ use crate::log::LogEntry;
 use crate::worker::Job;
 
 const MAX_UNACKNOWLEDGED_BATCH_COUNT: usize = 16;
+/// The conflict rule allows for a wait of this length in the queue.
+const MAX_QUEUE_MICROSECONDS: u64 = 1_000_000;
 const WRITE_RETRY_INTERVAL: Duration = Duration::from_millis(500);
 
 pub(super) struct Writer {
     lane: Lane,
     origins: OriginPool,
     mirrors: Mirrors,
-    queue: VecDeque<(RequestId, PreparedCommit)>,
+    /// The commits without a batch, each with the wall-clock time of its arrival.
+    queue: VecDeque<(RequestId, PreparedCommit, u64)>,
     pending: VecDeque<PendingBatch>,
     /// The error of the last write, while a batch waits to be written again.
     failure: Option<SqlError>,
@@ -78,7 +83,7 @@ impl Writer {
     pub fn queue_commit(&mut self, context: &mut Context, id: RequestId, commit: PreparedCommit) {
         match &self.failure {
             Some(error) => context.send_response(id, Err(error.clone())),
-            None => self.queue.push_back((id, commit)),
+            None => self.queue.push_back((id, commit, context.unix_microseconds)),
         }
     }
 
@@ -109,10 +114,10 @@ impl Writer {
         *last_timestamp = view.get_readable_cut().timestamp.max(*last_timestamp);
         let mut weight = 0;
         while weight < self.lane.get_transfer_size(context.buffer_size)
-            && let Some((id, mut commit)) = self.queue.pop_front()
+            && let Some((id, mut commit, arrival_time)) = self.queue.pop_front()
         {
             weight += commit.weight;
-            commit.rule = rule.clone();
+            commit.rule = adapt_rule(context, &rule, arrival_time);
             let timestamp = (commit.token.timestamp.max(*last_timestamp))
                 .compute_successor(context.unix_microseconds);
             *last_timestamp = timestamp;
@@ -157,7 +162,7 @@ impl Writer {
         {
             context.send_response(id, Err(ambiguous_error.clone()));
         }
-        for (id, _) in self.queue.drain(..) {
+        for (id, ..) in self.queue.drain(..) {
             context.send_response(id, Err(error.clone()));
         }
         self.failure = Some(error);
@@ -183,6 +188,20 @@ impl Writer {
         let PendingBatch { batch, requests, .. } = self.pending.pop_front_if(is_complete)?;
         Some((batch, requests))
     }
+}
+
+/// Returns `rule` for a commit that arrived at `arrival_time`. If it has long been queued, as behind a
+/// hung disk, it must not count the writes of that time as seen.
+fn adapt_rule(context: &Context, rule: &ConflictRule, arrival_time: u64) -> ConflictRule {
+    if context.unix_microseconds < arrival_time + MAX_QUEUE_MICROSECONDS {
+        return rule.clone();
+    }
+    let time =
+        HybridTimestamp(arrival_time.saturating_sub(ConflictRule::VISIBILITY_DELAY_MICROSECONDS));
+    let late_since = rule.get_context().map_or(time, |rule| rule.late_since.min(time));
+    let mut late_nodes: Vec<_> = context.topology.list_nodes().collect();
+    late_nodes.sort_unstable();
+    RuleContext { late_nodes, late_since, ..rule.get_context().cloned().unwrap_or_default() }.into()
 }
 
 fn write_batch(context: &mut Context, lane: Lane, batch: &Arc<Batch>) {
