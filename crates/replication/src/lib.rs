@@ -10,6 +10,7 @@
 
 mod api;
 mod batch;
+mod checksummed_file;
 mod codec;
 mod disk_reserve;
 mod driver;

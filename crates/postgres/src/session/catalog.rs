@@ -108,6 +108,12 @@ impl Session {
                     self.restrict_catalog_to_cut().await?;
                     CatalogSource::Exhausted
                 }
+                // The client may have defined the name at a silent node.
+                CatalogSource::Exhausted if self.check_client_writes_are_known().is_err() => {
+                    let answer = Box::pin(self.wait_for_client_writes(&[])).await;
+                    answer.map_err(|cause| build_lag_error(&error.message, &cause))?;
+                    CatalogSource::Cut
+                }
                 CatalogSource::Exhausted => return Ok(false),
             };
             is_retry_allowed = true;

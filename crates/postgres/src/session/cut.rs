@@ -242,7 +242,10 @@ impl Session {
     }
 
     /// Does the same until each node at which the client writes, or its mirror, has answered.
-    async fn wait_for_client_writes(&mut self, tables: &[Arc<CatalogTable>]) -> SqlResult<()> {
+    pub(super) async fn wait_for_client_writes(
+        &mut self,
+        tables: &[Arc<CatalogTable>],
+    ) -> SqlResult<()> {
         let mut remaining_time = self.freshness.deadline.limit_timeout(SILENT_WRITER_TIMEOUT);
         loop {
             let (start_time, notice_count) = (Instant::now(), self.notices.len());

@@ -14,7 +14,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rand::seq::IteratorRandom;
-use rumordb_types::{CommitId, Cut, HybridTimestamp, NodeId, OriginId, Partition, VersionVector};
+use rumordb_types::{
+    ClientId, CommitId, Cut, HybridTimestamp, NodeId, OriginId, Partition, VersionVector,
+};
 
 use super::bases::Layers;
 use super::clients::MirroredClients;
@@ -63,6 +65,11 @@ impl RecoveredState {
             layers,
             has_bulk_log: false,
         }
+    }
+
+    /// Adds the stored entries of the directory of clients.
+    pub(crate) fn recover_writers(&mut self, writers: Vec<(ClientId, NodeId)>) {
+        self.mirrored_clients.stored_writers = writers;
     }
 
     /// Returns whether a log holds `commit`, and the node would still push it.

@@ -12,12 +12,15 @@ use std::sync::Arc;
 use arc_swap::ArcSwap;
 use rumordb_filesystem::FileSystem;
 use rumordb_storage::Storage;
-use rumordb_types::{NodeId, PartitionId, Seals, SqlError, SqlResult, SqlState, VersionVector};
+use rumordb_types::{
+    ClientId, NodeId, PartitionId, Seals, SqlError, SqlResult, SqlState, VersionVector,
+};
 
 use self::delta_builder::DeltaBuilder;
 pub use self::delta_builder::{BuiltDeltas, DeltaRequest, DeltaResults, Destination};
 pub(crate) use self::push_prefixes::PrefixLink;
 use self::push_prefixes::PushPrefixes;
+use crate::checksummed_file::{read_value, write_value};
 use crate::codec::CompressedDeltas;
 use crate::log::{CommitLog, LogEntry};
 use crate::protocol::{
@@ -25,6 +28,8 @@ use crate::protocol::{
     RecoveredState, ScrubRequest, ScrubResult, SetId, Topology,
 };
 use crate::{CommitRequest, LayoutState, PreparedCommit};
+
+const WRITERS_FILE_NAME: &str = "writers";
 
 /// A piece of blocking work.
 #[derive(Debug)]
@@ -46,6 +51,8 @@ pub enum Job {
     ApplySeals(Seals),
     /// Tells storage the stable frontier.
     SetStableCut(VersionVector),
+    /// Stores at which other nodes each client without a token writes.
+    StoreWriters(Vec<(ClientId, NodeId)>),
     /// Verifies a local replica as the `request` of `requester` says.
     ScrubReplica { requester: NodeId, request: ScrubRequest },
     /// Replaces a damaged replica by an empty one.
@@ -68,7 +75,7 @@ pub enum Role {
     Apply,
     /// Verifies whole replicas.
     Scrub,
-    /// Adds and removes replicas.
+    /// Adds and removes replicas, and replaces the node's small files.
     Layout,
 }
 
@@ -87,7 +94,7 @@ impl Job {
             Self::ReadDeltas { .. } => Role::Supply,
             Self::ApplyDeltas { .. } | Self::ApplySeals(_) | Self::SetStableCut(_) => Role::Apply,
             Self::ScrubReplica { .. } | Self::SetAsideReplica(_) => Role::Scrub,
-            Self::StoreLayout { .. } => Role::Layout,
+            Self::StoreLayout { .. } | Self::StoreWriters(_) => Role::Layout,
         }
     }
 }
@@ -122,6 +129,11 @@ impl Workers {
         };
         let (live_log, bulk_log) = (open_log(Lane::Live, "live")?, open_log(Lane::Bulk, "bulk")?);
         state.replicas = storage.list_replicas();
+        let writers = report_failure(
+            "reading the writers file",
+            read_value(&*file_system, WRITERS_FILE_NAME),
+        );
+        state.recover_writers(writers.flatten().unwrap_or_default());
         let (sent_prefixes, received_prefixes) = Default::default();
         Ok(Self {
             node: state.node,
@@ -177,6 +189,10 @@ impl Workers {
                     emit_result(JobResult::ReplicaSetAside { partition, result });
                 }
                 Job::SetStableCut(cut) => self.storage.set_stable_cut(cut),
+                Job::StoreWriters(writers) => {
+                    let result = write_value(&*self.file_system, WRITERS_FILE_NAME, &writers);
+                    report_failure("writing the writers file", result);
+                }
                 Job::StoreLayout { state, dropped } => {
                     emit_result(self.store_layout(state, &dropped))
                 }

@@ -8,7 +8,8 @@
 //!   *unknown* until it has sent its clients. No lookup waits for that, but each reports the unknown nodes.
 //!
 //! An entry is *dormant* once its client is no longer active at its node. The next write there is
-//! announced, so lookups skip the entry, except while that node is unknown.
+//! announced, so lookups skip the entry, except while that node is unknown. The entries are also stored,
+//! for a node that restarts behind a partition.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -17,13 +18,15 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use rumordb_types::{ClientId, NodeId, VersionVector};
 
+use super::outages::Outages;
 use super::read_leases::HeldLeases;
 use super::{
     ANNOUNCEMENT_TIMEOUT, Access, ClientMessage, OverdueNodes, REQUEST_TIMEOUT, is_stable,
     scale_timeout, send_message,
 };
-use crate::protocol::View;
 use crate::protocol::context::Context;
+use crate::protocol::{Lane, View};
+use crate::worker::Job;
 
 /// Entries accumulate, so the directory is loaded anew after this many additions.
 const MAX_ADDITION_COUNT: usize = 50_000;
@@ -31,8 +34,12 @@ const MAX_ADDITION_COUNT: usize = 50_000;
 /// A client counts as a writer at a node for this long after its entry has become dormant.
 const DORMANT_RETENTION_TIME: Duration = Duration::from_secs(3600);
 
-/// A node that was down this long before another fell silent holds none of its unpublished commits.
-const EARLIER_OUTAGE_MARGIN: Duration = Duration::from_secs(10);
+/// After a start or a pause, reads wait this long for the nodes that are up. Their connections may have
+/// to be opened again, and this node may lack any entry.
+const RECONNECTION_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// The time from a new entry until the entries are stored.
+const STORE_DELAY: Duration = Duration::from_millis(200);
 
 /// The read leases are renewed for this long after a read.
 const LEASE_RETENTION_TIME: Duration = Duration::from_secs(60);
@@ -95,20 +102,33 @@ pub(super) struct Directory {
     state: State,
     /// The id of the request to each unknown node.
     unknown_nodes: BTreeMap<NodeId, u64>,
-    /// When membership reported each node that is down.
-    down_times: BTreeMap<NodeId, Duration>,
+    pub outages: Outages,
     next_request_time: Duration,
     /// The commits whose clients each node has forgotten, until they are stable here.
     unattributed_commits: BTreeMap<NodeId, VersionVector>,
     /// This node was paused if the state machine does not run again before this time.
     pause_deadline: Duration,
+    /// The end of [`RECONNECTION_TIMEOUT`] after the start or the latest pause.
+    reconnection_deadline: Duration,
+    /// Whether this boot has started a load. The first one needs no lookup.
+    has_started_load: bool,
+    /// When the entries are stored, if some are new.
+    store_time: Option<Duration>,
 }
 
 impl Directory {
     /// Returns whether each node is either unknown or has all its clients in the directory.
-    pub fn is_usable(&self, context: &Context, access: Access) -> bool {
+    pub fn is_usable(&self, context: &mut Context, access: Access) -> bool {
         self.state == State::Loaded
-            && (access == Access::Commit || context.now < self.get_lease_end_time())
+            && (access == Access::Commit
+                || context.now < self.get_lease_end_time() && self.has_reconnected(context))
+    }
+
+    fn has_reconnected(&self, context: &mut Context) -> bool {
+        // The mirror of a single unknown node has reported its clients.
+        self.unknown_nodes.len() <= 1
+            || self.unknown_nodes.keys().all(|&node| context.peers.is_down(node))
+            || context.is_due(self.reconnection_deadline)
     }
 
     fn get_lease_end_time(&self) -> Duration {
@@ -143,23 +163,6 @@ impl Directory {
         self.entries.get(&(client, node))
     }
 
-    /// Returns the nodes that may have the second copy of a write at `writer`, which is silent.
-    ///
-    /// Behind a partition, `writer` takes any node that it reaches as its mirror. So only the nodes
-    /// with an earlier outage are excluded, unless `writer` would prefer them to all running ones.
-    pub fn list_possible_mirrors(&self, context: &Context, writer: NodeId) -> Vec<NodeId> {
-        let silence_time = self.down_times.get(&writer).copied().unwrap_or(context.now);
-        let mut is_preferred = true;
-        let mut nodes = context.topology.list_neighbors(writer);
-        nodes.retain(|node| {
-            is_preferred &= context.peers.is_down(*node);
-            let down_time = self.down_times.get(node).filter(|_| !is_preferred);
-            down_time.is_none_or(|&time| silence_time < time + EARLIER_OUTAGE_MARGIN)
-                && !context.peers.states.removed.contains(*node)
-        });
-        nodes
-    }
-
     /// Returns the entries for the directory of `receiver`. It gets all from its nearest nodes, which
     /// may not have noticed an outage yet, and from the others those of unknown nodes.
     pub fn list_known_writers(
@@ -168,13 +171,18 @@ impl Directory {
         receiver: NodeId,
     ) -> Vec<(ClientId, NodeId)> {
         let is_nearest = context.list_usual_mirrors(receiver).contains(&context.node);
-        let entries = self.entries.iter().filter(|&(&(_, node), entry)| {
-            entry.expiry_time.is_none_or(|time| context.now < time)
-                && (is_nearest
-                    || context.peers.is_down(node)
-                    || self.unknown_nodes.contains_key(&node))
+        let writers = self.list_unexpired_writers(context.now).filter(|&(_, node)| {
+            is_nearest || context.peers.is_down(node) || self.unknown_nodes.contains_key(&node)
         });
-        entries.map(|(&writer, _)| writer).take(MAX_ADDITION_COUNT).collect()
+        writers.collect()
+    }
+
+    fn list_unexpired_writers(&self, now: Duration) -> impl Iterator<Item = (ClientId, NodeId)> {
+        let entries = self
+            .entries
+            .iter()
+            .filter(move |(_, entry)| entry.expiry_time.is_none_or(|time| now < time));
+        entries.map(|(&writer, _)| writer).take(MAX_ADDITION_COUNT)
     }
 
     /// Iterates over the nodes at which any client may have writes without an entry.
@@ -193,8 +201,13 @@ impl Directory {
     ) {
         for (client, node) in writers.into_iter().filter(|&(_, node)| node != context.node) {
             let entry = Entry { update_time: context.now, expiry_time: None };
-            self.addition_count +=
-                usize::from(self.entries.insert((client, node), entry).is_none());
+            let previous = self.entries.insert((client, node), entry);
+            self.addition_count += usize::from(previous.is_none());
+            if previous
+                .is_none_or(|entry| entry.expiry_time.is_some_and(|time| time <= context.now))
+            {
+                self.store_time.get_or_insert(context.now + STORE_DELAY);
+            }
             self.summary.0.lock().clients.insert(client);
         }
     }
@@ -203,7 +216,10 @@ impl Directory {
     pub fn add_dormant_writers(&mut self, context: &Context, writers: Vec<(ClientId, NodeId)>) {
         let expiry_time = Some(context.now + DORMANT_RETENTION_TIME);
         for writer in writers.into_iter().filter(|&(_, node)| node != context.node) {
-            self.entries.entry(writer).or_insert(Entry { update_time: context.now, expiry_time });
+            self.entries.entry(writer).or_insert_with(|| {
+                self.store_time.get_or_insert(context.now + STORE_DELAY);
+                Entry { update_time: context.now, expiry_time }
+            });
         }
     }
 
@@ -232,10 +248,7 @@ impl Directory {
     }
 
     pub fn invalidate_down_nodes(&mut self, context: &mut Context) {
-        self.down_times.retain(|&node, _| context.peers.is_down(node));
-        for &node in context.peers.neighbors.iter().filter(|&&node| context.peers.is_down(node)) {
-            self.down_times.entry(node).or_insert(context.now);
-        }
+        self.outages.update_membership(context);
         if self.state != State::Unloaded {
             let (id, peers) = (context.generate_id(), &context.peers);
             let down_nodes = peers.neighbors.iter().filter(|&&node| peers.is_down(node));
@@ -255,7 +268,12 @@ impl Directory {
         overdue_nodes: &mut OverdueNodes,
         access: Option<Access>,
     ) {
+        self.detect_pause(context);
         self.advance_state(context, overdue_nodes, access);
+        if self.store_time.take_if(|time| context.is_due(*time)).is_some() {
+            let writers = self.list_unexpired_writers(context.now).collect();
+            context.run_job(Lane::Live, Job::StoreWriters(writers));
+        }
         if self.state == State::Unloaded {
             return;
         }
@@ -283,14 +301,21 @@ impl Directory {
         }
         self.unattributed_commits.retain(|_, commits| !is_stable(view, commits));
 
-        // The rest of the sender's timeout covers the transit of its announcement.
-        let pause_threshold = scale_timeout(context, ANNOUNCEMENT_TIMEOUT) * 3 / 4;
-        self.pause_deadline = context.now + pause_threshold;
-        context.start_timer(pause_threshold / 2);
         let is_complete = self.list_incomplete_nodes(context).next().is_none();
         let mut summary = self.summary.0.lock();
         summary.expiry_time = if is_complete { self.pause_deadline } else { Duration::ZERO };
         summary.lease_end_time = self.get_lease_end_time();
+    }
+
+    fn detect_pause(&mut self, context: &mut Context) {
+        if context.now >= self.pause_deadline {
+            self.state = State::Unloaded;
+            self.reconnection_deadline = context.now + RECONNECTION_TIMEOUT;
+        }
+        // The rest of the sender's timeout covers the transit of its announcement.
+        let pause_threshold = scale_timeout(context, ANNOUNCEMENT_TIMEOUT) * 3 / 4;
+        self.pause_deadline = context.now + pause_threshold;
+        context.start_timer(pause_threshold / 2);
     }
 
     /// Renews the read leases if reads need them, and returns nodes that have granted none.
@@ -315,14 +340,17 @@ impl Directory {
         let has_lookups = access.is_some();
         if self.addition_count > MAX_ADDITION_COUNT && !has_lookups {
             *self.summary.0.lock() = Summary::default();
-            let down_times = std::mem::take(&mut self.down_times);
-            *self = Self { summary: self.summary.clone(), down_times, ..Self::default() };
+            (self.entries, self.addition_count, self.state, self.has_started_load) =
+                Default::default();
         }
         let lacks_leases = access == Some(Access::Read) && self.leases.is_none();
-        if context.now >= self.pause_deadline || lacks_leases {
+        if lacks_leases {
             self.state = State::Unloaded;
         }
-        if self.state == State::Unloaded && has_lookups {
+        let is_first_load_due =
+            !self.has_started_load && context.is_due(self.reconnection_deadline);
+        if self.state == State::Unloaded && (has_lookups || is_first_load_due) {
+            self.has_started_load = true;
             let id = context.generate_id();
             self.unknown_nodes = context.peers.neighbors.iter().map(|&node| (node, id)).collect();
             let deadline = context.now + scale_timeout(context, REQUEST_TIMEOUT);

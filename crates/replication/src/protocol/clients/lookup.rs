@@ -84,7 +84,7 @@ impl Lookup {
                         // The read that follows must not wait for the writer's replicas.
                         None => context.suspect_node(writer),
                     }
-                    let mirrors = directory.list_possible_mirrors(context, writer);
+                    let mirrors = directory.outages.list_possible_mirrors(context, writer);
                     requests.unanswered_mirrors = Some(mirrors.into_iter().collect());
                     nodes.extend(context.topology.list_neighbors(writer));
                 }

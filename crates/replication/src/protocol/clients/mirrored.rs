@@ -18,6 +18,8 @@ pub struct MirroredClients {
     /// become void if the gap is lost, so no read may wait for them.
     unconfirmed_writes: BTreeMap<(OriginId, u64), (ClientId, Cut, Duration)>,
     next_expiry_time: Duration,
+    /// The clients and nodes of the other writes that the disk knows of, until the directory takes them.
+    pub stored_writers: Vec<(ClientId, NodeId)>,
 }
 
 impl MirroredClients {

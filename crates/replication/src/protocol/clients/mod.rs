@@ -20,6 +20,7 @@ mod announcer;
 mod directory;
 mod lookup;
 mod mirrored;
+mod outages;
 mod read_leases;
 mod table;
 
@@ -78,11 +79,12 @@ pub enum ClientMessage {
     /// Those clients, each with the node that took its writes. `unattributed` has the commits of the
     /// sender whose clients it has forgotten. The first reply has the `mirrored_tokens` of the writes at
     /// the receiver, whose disk may have lost them. `known_writers` are entries of the sender's
-    /// directory, whose nodes the receiver may not reach.
+    /// directory, whose nodes the receiver may not reach. `outage_ages` tell since when nodes are down.
     DirectoryReply {
         id: u64,
         writers: Vec<(ClientId, NodeId)>,
         known_writers: Vec<(ClientId, NodeId)>,
+        outage_ages: Vec<(NodeId, Duration)>,
         unattributed: VersionVector,
         mirrored_tokens: Vec<(ClientId, Cut)>,
         lease_end_time: Duration,
@@ -181,6 +183,7 @@ impl Clients {
         message: ClientMessage,
     ) {
         self.overdue_nodes.0.remove(&sender);
+        self.directory.outages.record_contact(sender);
         match message {
             ClientMessage::Announcement { id, clients } => {
                 let writers = clients.into_iter().map(|client| (client, sender));
@@ -209,6 +212,7 @@ impl Clients {
                 id,
                 writers,
                 known_writers,
+                outage_ages,
                 unattributed,
                 mirrored_tokens,
                 lease_end_time,
@@ -218,6 +222,7 @@ impl Clients {
                 }
                 self.directory.add_writers(context, writers);
                 self.directory.add_dormant_writers(context, known_writers);
+                self.directory.outages.add_reported_ages(context, outage_ages);
                 self.directory.handle_reply(sender, id, unattributed, lease_end_time);
             }
             ClientMessage::LeaseRequest { id, send_time } => {
@@ -269,6 +274,7 @@ impl Clients {
                         id,
                         writers,
                         known_writers: self.directory.list_known_writers(context, sender),
+                        outage_ages: self.directory.outages.list_ages(context),
                         unattributed,
                         mirrored_tokens,
                         lease_end_time,
@@ -318,6 +324,7 @@ impl Clients {
         may_have_lost_writes: bool,
     ) {
         let Self { directory, overdue_nodes, .. } = self;
+        directory.add_dormant_writers(context, std::mem::take(&mut self.mirrored.stored_writers));
         self.announcer.advance_rounds(context, overdue_nodes);
         self.mirrored.remove_expired_writes(context.now, view);
         let has_access =

@@ -1,0 +1,44 @@
+//! Small files that are replaced as a whole: a CRC-32, followed by the encoding of one value.
+
+use std::io;
+use std::path::Path;
+
+use rumordb_filesystem::FileSystem;
+use rumordb_types::SqlResult;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::codec::{decode_value, encode_value};
+
+/// Returns the value in the file `name`, unless that is missing or damaged.
+pub(crate) fn read_value<T: DeserializeOwned>(
+    file_system: &dyn FileSystem,
+    name: &str,
+) -> SqlResult<Option<T>> {
+    let contents = match file_system.read_file(Path::new(name)) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+        result => result?,
+    };
+    // The previous process may have ended before the file's name was durable.
+    file_system.sync_directory(Path::new(""))?;
+    match contents.split_first_chunk() {
+        Some((checksum, encoded)) if *checksum == crc32fast::hash(encoded).to_le_bytes() => {
+            decode_value(encoded, &format!("the {name} file")).map(Some)
+        }
+        _ => {
+            tracing::error!("ignoring the {name} file, whose checksum does not match");
+            Ok(None)
+        }
+    }
+}
+
+/// Replaces the file `name` by one that holds `value`.
+pub(crate) fn write_value(
+    file_system: &dyn FileSystem,
+    name: &str,
+    value: &impl Serialize,
+) -> SqlResult<()> {
+    let encoded = encode_value(value);
+    let contents = [&crc32fast::hash(&encoded).to_le_bytes()[..], &encoded].concat();
+    Ok(file_system.replace_file(Path::new(name), &contents)?)
+}

@@ -1,0 +1,76 @@
+//! Since when nodes are down, and so which of them may be the mirror of a silent writer.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use rumordb_types::NodeId;
+
+use crate::protocol::context::Context;
+
+/// A node that was down this long before another fell silent holds none of its unpublished commits.
+const EARLIER_OUTAGE_MARGIN: Duration = Duration::from_secs(10);
+
+/// The age of an outage at one time. Its start may precede the zero of this node's clock.
+#[derive(Clone, Copy)]
+struct Outage {
+    time: Duration,
+    age: Duration,
+}
+
+#[derive(Default)]
+pub(super) struct Outages {
+    /// The nodes that membership reports as down.
+    observed: BTreeMap<NodeId, Outage>,
+    /// The outages that began before this boot, as other nodes have observed them.
+    reported: BTreeMap<NodeId, Outage>,
+    /// The nodes that have sent a message to this boot.
+    contacted_nodes: BTreeSet<NodeId>,
+}
+
+impl Outages {
+    pub fn update_membership(&mut self, context: &Context) {
+        self.observed.retain(|&node, _| context.peers.is_down(node));
+        for &node in context.peers.neighbors.iter().filter(|&&node| context.peers.is_down(node)) {
+            self.observed.entry(node).or_insert(Outage { time: context.now, age: Duration::ZERO });
+        }
+    }
+
+    pub fn record_contact(&mut self, node: NodeId) {
+        self.contacted_nodes.insert(node);
+        self.reported.remove(&node);
+    }
+
+    /// Records the result of another node's [`Self::list_ages`]. The first report of each outage counts.
+    pub fn add_reported_ages(&mut self, context: &Context, ages: Vec<(NodeId, Duration)>) {
+        for (node, age) in ages.into_iter().filter(|(node, _)| !self.contacted_nodes.contains(node))
+        {
+            self.reported.entry(node).or_insert(Outage { time: context.now, age });
+        }
+    }
+
+    pub fn list_ages(&self, context: &Context) -> Vec<(NodeId, Duration)> {
+        self.observed.keys().map(|&node| (node, self.get_age(context, node))).collect()
+    }
+
+    fn get_age(&self, context: &Context, node: NodeId) -> Duration {
+        let outage = self.reported.get(&node).or(self.observed.get(&node));
+        outage.map_or(Duration::ZERO, |outage| outage.age.saturating_add(context.now - outage.time))
+    }
+
+    /// Returns the nodes that may have the second copy of a write at `writer`, which is silent.
+    ///
+    /// Behind a partition, `writer` takes any node that it reaches as its mirror. So only the nodes
+    /// with an earlier outage are excluded, unless `writer` would prefer them to all running ones.
+    pub fn list_possible_mirrors(&self, context: &Context, writer: NodeId) -> Vec<NodeId> {
+        let age_limit = self.get_age(context, writer).saturating_add(EARLIER_OUTAGE_MARGIN);
+        let mut is_preferred = true;
+        let mut nodes = context.topology.list_neighbors(writer);
+        nodes.retain(|&node| {
+            let is_down = context.peers.is_down(node);
+            is_preferred &= is_down;
+            (is_preferred || !is_down || self.get_age(context, node) < age_limit)
+                && !context.peers.states.removed.contains(node)
+        });
+        nodes
+    }
+}
