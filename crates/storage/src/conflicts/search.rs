@@ -19,8 +19,8 @@ use crate::stored_segment::StoredSegment;
 
 /// The size of a conflict without its texts and byte strings.
 const CONFLICT_BYTE_COUNT: usize = 1024;
-/// The number of conflicts of one key that are passed on together.
-const KEY_CONFLICT_COUNT: usize = 1024;
+/// The size of the conflicts of one key that are passed on together.
+const KEY_CONFLICT_BYTE_COUNT: usize = 1 << 20;
 
 /// Receives conflicts in batches.
 type ConflictVisitor<'a> = dyn FnMut(Vec<Conflict>) -> SqlResult<()> + 'a;
@@ -178,6 +178,7 @@ impl<'a> ConflictSearch<'a> {
             let deletions = self.table.find_last_deletions(batch, &self.erasing_commits)?;
             replays.iter_mut().zip(deletions).for_each(|(replay, id)| replay.erasing_deletion = id);
         }
+        let mut byte_count = 0;
         visit_histories(self.table, batch, |operation, key_expiries| {
             let (key, replay) =
                 (&batch.keys[operation.key_index], &mut replays[operation.key_index]);
@@ -186,10 +187,12 @@ impl<'a> ConflictSearch<'a> {
                 let values = conflict.lost_values.iter().chain(&conflict.winning_values);
                 let heap_size: usize = values.map(|(_, value)| measure_heap_size(value)).sum();
                 batch.charge_bytes(CONFLICT_BYTE_COUNT + heap_size)?;
+                byte_count += CONFLICT_BYTE_COUNT + heap_size;
                 conflicts.extend(self.build_conflict(key, id, conflict));
             }
             // A batch that may be repeated in parts must not report anything yet.
-            if !batch.is_divisible && conflicts.len() >= KEY_CONFLICT_COUNT {
+            if !batch.is_divisible && byte_count >= KEY_CONFLICT_BYTE_COUNT {
+                byte_count = 0;
                 visit_batch(std::mem::take(&mut conflicts))?;
             }
             Ok(())
