@@ -28,6 +28,7 @@ use crate::codec::PlanCodec;
 use crate::protocol::*;
 use crate::query_state::{QueryRegistry, QueryState};
 use crate::runtime::{CpuMeter, QueryRuntime};
+use crate::spill_directory::SpillDirectory;
 use crate::suspicion::SuspectedNodes;
 use crate::{
     QueryId, ResultStream, StageGraph, coordinator, exchange, forwarding, lookup, relay, task,
@@ -86,6 +87,7 @@ pub struct Executor {
     /// The values that outlive queries.
     node_state: QueryState,
     pub(crate) admission: Arc<Admission>,
+    pub(crate) spill_directory: Option<SpillDirectory>,
     pub(crate) exchange_spill_size: AtomicU64,
     pub(crate) suspected_nodes: SuspectedNodes,
     pub(crate) slow_nodes: Arc<relay::SlowNodes>,
@@ -106,7 +108,9 @@ impl Executor {
     ) -> SqlResult<Arc<Self>> {
         options.query_thread_count = options.query_thread_count.max(1);
         let query_runtime = QueryRuntime::start(options.query_thread_count)?;
-        let task_context = Arc::new(build_task_context(&options)?);
+        let spill_directory =
+            options.spill_directory.as_deref().map(SpillDirectory::create).transpose()?;
+        let task_context = Arc::new(build_task_context(&options, spill_directory.clone())?);
         let (pool, process) = (task_context.memory_pool().clone(), options.process_memory.clone());
         if let Some(process) = process.clone() {
             rumordb_sql::set_free_size_source(move || process.measure_free_size());
@@ -115,6 +119,7 @@ impl Executor {
             replication,
             task_context,
             admission: Admission::start(pool, options.memory_limit, process)?,
+            spill_directory,
             exchange_spill_size: AtomicU64::new(0),
             options,
             codec: PlanCodec::new(codecs),
@@ -212,7 +217,8 @@ impl Executor {
     /// Returns what queries hold on this node.
     pub fn get_resource_usage(&self) -> ResourceUsage {
         let (query_count, paused_query_count) = self.admission.count_queries();
-        let operator_spill_size = self.task_context.runtime_env().disk_manager.used_disk_space();
+        let operator_spill_size =
+            self.spill_directory.as_ref().map_or(0, SpillDirectory::count_operator_bytes);
         ResourceUsage {
             query_count,
             paused_query_count,
@@ -392,15 +398,13 @@ impl Executor {
     }
 }
 
-fn build_task_context(options: &ExecutorOptions) -> SqlResult<TaskContext> {
-    let mut spill_mode = DiskManagerMode::Disabled;
-    if let Some(directory) = &options.spill_directory {
-        if directory.exists() {
-            std::fs::remove_dir_all(directory)?;
-        }
-        std::fs::create_dir_all(directory)?;
-        spill_mode = DiskManagerMode::Directories(vec![directory.clone()]);
-    }
+fn build_task_context(
+    options: &ExecutorOptions,
+    spill_directory: Option<SpillDirectory>,
+) -> SqlResult<TaskContext> {
+    let spill_mode = spill_directory.map_or(DiskManagerMode::Disabled, |directory| {
+        DiskManagerMode::Custom(Arc::new(directory))
+    });
     let runtime_environment = RuntimeEnvBuilder::new()
         .with_memory_pool(Arc::new(GreedyMemoryPool::new(options.memory_limit)))
         .with_disk_manager_builder(DiskManagerBuilder::default().with_mode(spill_mode))

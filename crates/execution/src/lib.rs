@@ -33,6 +33,7 @@ mod runtime;
 mod scan;
 pub mod scheduler;
 mod sort;
+mod spill_directory;
 mod subtask;
 mod suspicion;
 mod task;

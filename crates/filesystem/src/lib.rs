@@ -64,6 +64,17 @@ pub struct DiskSpace {
     pub free_byte_count: u64,
 }
 
+impl DiskSpace {
+    /// Returns the free bytes that are kept for the statements that release space.
+    pub fn compute_reserve(&self) -> u64 {
+        /// Holds the segments and the manifest of the largest checkpoint, beside a running merge's output.
+        const MAX_RESERVED_BYTE_COUNT: u64 = 256 << 20;
+        /// A small disk reserves this fraction of its size, as a divisor.
+        const RESERVE_DIVISOR: u64 = 8;
+        MAX_RESERVED_BYTE_COUNT.min(self.total_byte_count / RESERVE_DIVISOR)
+    }
+}
+
 /// An open file.
 pub trait File: Debug + Send + Sync {
     /// Fills `buffer` from `offset`. A block that the device cannot read is an error of the kind

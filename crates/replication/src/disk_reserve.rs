@@ -7,15 +7,9 @@ use rumordb_filesystem::DiskSpace;
 use rumordb_storage::is_internal_table;
 use rumordb_types::{Mutation, SqlError, SqlResult, SqlState};
 
-/// Holds the segments and the manifest of the largest checkpoint, beside a running merge's output.
-const MAX_RESERVED_BYTE_COUNT: u64 = 256 << 20;
-/// A small disk reserves this fraction of its size, as a divisor.
-const RESERVE_DIVISOR: u64 = 8;
-
 /// Fails with SQLSTATE 53100 if `mutations` write a user's table, and only the reserve is free.
 pub(crate) fn check_disk_reserve(space: DiskSpace, mutations: &[Mutation]) -> SqlResult<()> {
-    let DiskSpace { total_byte_count, free_byte_count } = space;
-    let reserved_byte_count = MAX_RESERVED_BYTE_COUNT.min(total_byte_count / RESERVE_DIVISOR);
+    let (free_byte_count, reserved_byte_count) = (space.free_byte_count, space.compute_reserve());
     if free_byte_count >= reserved_byte_count
         || mutations.iter().all(|mutation| is_internal_table(mutation.schema.id))
     {

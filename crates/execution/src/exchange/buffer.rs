@@ -2,7 +2,6 @@
 
 use std::fs::File;
 use std::os::unix::fs::FileExt;
-use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -12,6 +11,7 @@ use rumordb_sql::convert_error;
 use rumordb_types::{SqlError, SqlResult, SqlState};
 
 use super::{Chunk, PAGE_SIZE};
+use crate::spill_directory::SpillDirectory;
 use crate::{Executor, SelfJoinInput, TaskEnvironment};
 
 pub struct OutputBuffer {
@@ -56,7 +56,7 @@ impl OutputBuffer {
         let executor = self.executor.clone();
         let prefers_memory =
             self.byte_count <= self.inline_limit || !executor.is_memory_short(size);
-        let stored_bytes = match &executor.options.spill_directory {
+        let stored_bytes = match &executor.spill_directory {
             None => {
                 self.reservation.try_grow(size).map_err(convert_error)?;
                 StoredBytes::Memory(chunk.bytes)
@@ -117,10 +117,11 @@ impl OutputBuffer {
         Ok((chunks, None))
     }
 
-    fn spill_bytes(&mut self, directory: &Path, bytes: &[u8]) -> SqlResult<StoredBytes> {
+    fn spill_bytes(&mut self, directory: &SpillDirectory, bytes: &[u8]) -> SqlResult<StoredBytes> {
+        directory.check_space(bytes.len())?;
         let (file, file_size) = match &mut self.spill_file {
             Some(spill_file) => spill_file,
-            None => self.spill_file.insert((tempfile::tempfile_in(directory)?, 0)),
+            None => self.spill_file.insert((tempfile::tempfile_in(&directory.path)?, 0)),
         };
         file.write_all_at(bytes, *file_size)?;
         self.executor.exchange_spill_size.fetch_add(bytes.len() as u64, Relaxed);
