@@ -153,8 +153,9 @@ impl Executor {
         keys: &[Vec<Value>],
         read_plan: &ReadPlan,
         timeout: Duration,
+        visit_row: &lookup::RowVisitor<'_>,
     ) -> SqlResult<Vec<Option<Vec<Value>>>> {
-        lookup::read_rows(self, schema, keys, read_plan, Some(timeout)).await
+        lookup::read_rows(self, schema, keys, read_plan, Some(timeout), visit_row).await
     }
 
     /// Returns the same as [`Self::read_rows`], for a write that is also accepted without its read.
@@ -165,8 +166,9 @@ impl Executor {
         schema: &Arc<TableSchema>,
         keys: &[Vec<Value>],
         read_plan: &ReadPlan,
+        visit_row: &lookup::RowVisitor<'_>,
     ) -> SqlResult<Vec<Option<Vec<Value>>>> {
-        lookup::read_rows(self, schema, keys, read_plan, None).await
+        lookup::read_rows(self, schema, keys, read_plan, None, visit_row).await
     }
 
     /// Waits until the local replica of `partition` covers `cut`, and returns the table's rows.

@@ -1,7 +1,7 @@
 //! Reads rows by primary key, from the nearest replica of each partition.
 //!
 //! The keys of a partition travel in consecutive requests, each with its own timeout. So a read of any
-//! size times out only if it makes no progress.
+//! size times out only if it makes no progress. A response with large rows covers only the first keys.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -35,6 +35,12 @@ const MIN_REQUEST_KEY_COUNT: usize = 2048;
 const MAX_REQUEST_KEY_COUNT: usize = 1 << 18;
 const MAX_GROWING_REQUEST_TIME: Duration = Duration::from_millis(500);
 const CONCURRENT_PARTITION_COUNT: usize = 64;
+/// The texts and byte strings at which a response ends.
+const MAX_RESPONSE_BYTES: usize = 4 << 20;
+/// A replica reads this many keys first, to learn the size of the rows.
+const FIRST_READ_KEY_COUNT: usize = 8;
+/// Each of its further reads has at most this many times the keys of all earlier ones.
+const READ_GROWTH_FACTOR: usize = 8;
 
 /// How late a request is when [`wait_for_outage`] sends its first probes.
 const PROBE_DELAY: Duration = Duration::from_millis(50);
@@ -43,6 +49,9 @@ const PROBE_TIMEOUT: Duration = Duration::from_millis(300);
 const HEALTHY_CLUSTER_TIMEOUT: Duration = Duration::from_secs(30);
 
 pub(crate) type Rows = Vec<Option<Vec<Value>>>;
+
+/// Receives each key that has a row, and that row, on its arrival. It may shrink the row, or end the read.
+pub type RowVisitor<'a> = dyn Fn(&Vec<Value>, &mut Vec<Value>) -> SqlResult<()> + Sync + 'a;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct LookupRequest {
@@ -61,6 +70,7 @@ pub async fn read_rows(
     keys: &[Vec<Value>],
     read_plan: &ReadPlan,
     timeout: Option<Duration>,
+    visit_row: &RowVisitor<'_>,
 ) -> SqlResult<Rows> {
     let mut key_indices = BTreeMap::<PartitionId, Vec<usize>>::new();
     for (index, key) in keys.iter().enumerate() {
@@ -76,11 +86,10 @@ pub async fn read_rows(
         while rows.len() < indices.len() {
             let (chunk, start_time) =
                 (indices[rows.len()..].iter().take(key_count), Instant::now());
-            let keys = chunk.map(|&index| keys[index].clone()).collect();
             let request = LookupRequest {
                 partition,
                 schema: schema.clone(),
-                keys,
+                keys: chunk.map(|&index| keys[index].clone()).collect(),
                 cut: cut.clone(),
                 timeout: match timeout {
                     Some(timeout) if rows.is_empty() => read_plan.deadline.limit_timeout(timeout),
@@ -88,10 +97,14 @@ pub async fn read_rows(
                 },
             };
             let expected_time = 3 * last_time;
-            rows.extend(
+            let found_rows =
                 read_partition_rows(executor, read_plan, request, expected_time, timeout.is_none())
-                    .await?,
-            );
+                    .await?;
+            key_count = found_rows.len();
+            for mut row in found_rows {
+                row.iter_mut().try_for_each(|row| visit_row(&keys[indices[rows.len()]], row))?;
+                rows.push(row);
+            }
             last_time = start_time.elapsed();
             key_count = match last_time < MAX_GROWING_REQUEST_TIME {
                 true => MAX_REQUEST_KEY_COUNT.min(2 * key_count),
@@ -163,7 +176,7 @@ async fn read_partition_rows(
         |node| network.call_service(node, TrafficClass::Query, LOOKUP_SERVICE, message.clone());
     let mut cause = None;
     let accept_response = |response: Bytes| match decode_message::<SqlResult<Rows>>(&response) {
-        Ok(Ok(rows)) if rows.len() == request.keys.len() => Some(rows),
+        Ok(Ok(rows)) if (1..=request.keys.len()).contains(&rows.len()) => Some(rows),
         Ok(Err(error)) => {
             cause = Some(error);
             None
@@ -243,10 +256,34 @@ pub async fn serve_lookup(executor: Arc<Executor>, request: Bytes) -> Bytes {
         let vector = executor.get_replication().expand_cut(&cut)?.vector;
         executor.get_replication().catch_up_to_cut(partition, &vector, timeout).await?;
         let storage = executor.get_replication().get_storage().clone();
-        let read = move || storage.read_rows(partition, &schema, &keys, &vector);
+        let read = move || {
+            read_first_rows(&keys, |keys| storage.read_rows(partition, &schema, keys, &vector))
+        };
         executor.network_runtime.spawn_blocking(read).await.map_err(convert_join_error)?
     };
     encode_message(&read.await)
+}
+
+/// Returns the rows of the first `keys`, up to about [`MAX_RESPONSE_BYTES`].
+fn read_first_rows(
+    keys: &[Vec<Value>],
+    read_rows: impl Fn(&[Vec<Value>]) -> SqlResult<Rows>,
+) -> SqlResult<Rows> {
+    let measure_value = |value: &Value| match value {
+        Value::Text(text) => text.len(),
+        Value::Bytes(bytes) => bytes.len(),
+        _ => 0,
+    };
+    let (mut rows, mut byte_count, mut key_count) = (Vec::new(), 0, FIRST_READ_KEY_COUNT);
+    while rows.len() < keys.len() && key_count > 0 {
+        let part = read_rows(&keys[rows.len()..keys.len().min(rows.len() + key_count)])?;
+        byte_count += part.iter().flatten().flatten().map(measure_value).sum::<usize>();
+        rows.extend(part);
+        let fitting_count =
+            MAX_RESPONSE_BYTES.saturating_sub(byte_count) / (1 + byte_count / rows.len());
+        key_count = fitting_count.min(READ_GROWTH_FACTOR * rows.len());
+    }
+    Ok(rows)
 }
 
 #[cfg(test)]

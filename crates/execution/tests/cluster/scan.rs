@@ -167,12 +167,18 @@ async fn lookup_fails_over_and_then_names_the_partition() {
         (fixture.executors[0].clone(), fixture.table.clone(), fixture.build_read_plan());
     for node in [3, 4, 5] {
         assert_eq!(
-            executor.read_rows(&table, &keys, &read_plan, LOOKUP_TIMEOUT).await.unwrap(),
+            executor
+                .read_rows(&table, &keys, &read_plan, LOOKUP_TIMEOUT, &|_, _| Ok(()))
+                .await
+                .unwrap(),
             expected
         );
         fixture.cluster.stop_node(node).await;
     }
-    let error = executor.read_rows(&table, &keys, &read_plan, LOOKUP_TIMEOUT).await.unwrap_err();
+    let error = executor
+        .read_rows(&table, &keys, &read_plan, LOOKUP_TIMEOUT, &|_, _| Ok(()))
+        .await
+        .unwrap_err();
     assert_eq!(error.state, SqlState::DATA_UNAVAILABLE);
     assert!(error.message.contains("(nodes n3, n4, n5) of table \"sales\""), "{error}");
 }

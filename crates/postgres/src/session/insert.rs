@@ -174,7 +174,9 @@ impl Session {
         let mut distinct_keys = HashSet::new();
         rows.retain(|row| distinct_keys.insert(extract_key(schema, row)));
         let keys = rows.iter().map(|row| extract_key(schema, row)).collect_vec();
-        if let Some(old_rows) = self.read_keys_before_write(&plan.table, &keys, false).await? {
+        if let Some(old_rows) =
+            self.read_keys_before_write(&plan.table, &keys, Some(&[]), false).await?
+        {
             let mut old_rows = old_rows.into_iter();
             rows.retain(|_| old_rows.next().flatten().is_none());
         }
@@ -204,7 +206,9 @@ impl Session {
         let is_determined = |column| update.determines_column(schema, column);
         let is_read_required = update.reads_existing_row
             || !Returning::lists_only(plan.returning.as_ref(), is_determined);
-        let old_rows = self.read_keys_before_write(&plan.table, &keys, is_read_required).await?;
+        let used_columns = (direct.is_some() && plan.returning.is_none()).then_some(&[][..]);
+        let old_rows =
+            self.read_keys_before_write(&plan.table, &keys, used_columns, is_read_required).await?;
         let has_read = old_rows.is_some();
         let old_rows = old_rows.unwrap_or_else(|| vec![None; rows.len()]);
         let mut assignments = match direct {

@@ -46,7 +46,9 @@ impl Session {
         let (mut reservation, mut byte_count) = (Reservation::default(), 0);
         let (mut rows, mut unread_keys) = (Vec::new(), keys);
         for chunk in keys.chunks(KEYS_PER_READ) {
-            let found_rows = self.read_keys_before_write(&plan.table, chunk, is_required).await?;
+            let found_rows = self
+                .read_keys_before_write(&plan.table, chunk, Some(&plan.read_columns), is_required)
+                .await?;
             let Some(found_rows) = found_rows else { break };
             unread_keys = &unread_keys[chunk.len()..];
             for mut row in found_rows.into_iter().flatten() {

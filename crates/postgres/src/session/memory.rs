@@ -3,8 +3,10 @@
 use std::time::Duration;
 
 use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
-use rumordb_types::{SqlError, SqlResult, SqlState};
+use parking_lot::Mutex;
+use rumordb_types::{SqlError, SqlResult, SqlState, Value};
 
+use super::write_buffer::measure_values;
 use crate::node::Node;
 
 /// The size up to which a buffer is not charged, so that small writes succeed when the pool is full.
@@ -31,6 +33,22 @@ pub(super) async fn wait_for_free_memory(node: &Node, byte_count: usize) -> SqlR
         );
         SqlError::new(SqlState::OUT_OF_MEMORY, message)
     })
+}
+
+/// The pool's share for the rows of one read by key, which arrive from several partitions at once.
+#[derive(Default)]
+pub(super) struct RowReservation(Mutex<(Reservation, usize)>);
+
+impl RowReservation {
+    /// Adds `row`, or fails with SQLSTATE 53200. The first row is exempt, whatever its size.
+    pub fn add_row(&self, node: &Node, row: &[Value]) -> SqlResult<()> {
+        /// Most statements copy the rows once.
+        const COPY_COUNT: usize = 2;
+        let (reservation, byte_count) = &mut *self.0.lock();
+        reservation.resize_buffer(node, *byte_count)?;
+        *byte_count += COPY_COUNT * measure_values(row);
+        Ok(())
+    }
 }
 
 /// The pool's share for one buffer. Dropping it releases that share.

@@ -19,6 +19,7 @@ use rumordb_types::{
 };
 
 use super::cut::{LATE_REPLY_TIME, ReadKind};
+use super::memory::RowReservation;
 use super::write_buffer::TableIndex;
 use super::{Arguments, Outcome, RowSource, Rows, Session};
 use crate::plan::KeyLookup;
@@ -32,6 +33,17 @@ const LOOKUP_TIMEOUT: Duration = Duration::from_secs(8);
 /// Membership reports the node as down within this time, and from then on a read does not wait for it.
 const READ_BACKOFF_TIME: Duration = Duration::from_secs(5);
 
+/// Frees the texts and byte strings in `columns` of `row`. They stay distinct from NULL.
+fn clear_values(row: &mut Row, columns: &[usize]) {
+    for &column in columns {
+        match &mut row[column] {
+            Value::Text(text) => *text = Default::default(),
+            Value::Bytes(bytes) => *bytes = Default::default(),
+            _ => {}
+        }
+    }
+}
+
 impl Session {
     pub(super) async fn execute_query(
         &mut self,
@@ -44,8 +56,9 @@ impl Session {
             && let Some(mut keys) = key.evaluate_keys(&table.schema, &bindings, &[])
             && let Some(key) = keys.pop()
         {
-            let rows =
-                self.read_keys(table, std::slice::from_ref(&key), ReadKind::KeyLookup).await?;
+            let rows = self
+                .read_keys(table, std::slice::from_ref(&key), None, ReadKind::KeyLookup)
+                .await?;
             self.record_selection(table.schema.id, Some(&key));
             let batch = projection.project_rows(&Vec::from_iter(rows.into_iter().flatten()))?;
             let (columns, source) = (projection.columns.clone(), RowSource::Batch(batch));
@@ -175,17 +188,32 @@ impl Session {
         &mut self,
         table: &Arc<CatalogTable>,
         keys: &[Row],
+        used_columns: Option<&[usize]>,
         kind: ReadKind,
     ) -> SqlResult<Vec<Option<Row>>> {
         let schema = &table.schema;
+        let is_unused = |column: &usize| {
+            used_columns.is_some_and(|used| !used.contains(column))
+                && !schema.primary_key.contains(column)
+        };
+        let unused_columns: Vec<_> = (0..schema.columns.len()).filter(is_unused).collect();
+        let shrink_row = |_: &Row, row: &mut Row| clear_values(row, &unused_columns);
         if self.transaction.writes.get_mutation_count() == 0 {
-            return self.read_stored_rows(table, keys, kind).await;
+            return self.read_stored_rows(table, keys, kind, shrink_row).await;
         }
         let mut index = self.take_write_index(schema).await?;
         let stored_keys: Vec<_> =
             keys.iter().filter(|key| index.needs_stored_row(key)).cloned().collect();
-        let stored_rows = self.read_stored_rows(table, &stored_keys, kind).await;
+        // The index keeps the rows of written keys for later statements.
+        let shrink_unwritten_row = |key: &Row, row: &mut Row| {
+            if !index.contains_key(key) {
+                shrink_row(key, row);
+            }
+        };
+        let stored_rows =
+            self.read_stored_rows(table, &stored_keys, kind, shrink_unwritten_row).await;
         let rows = stored_rows.and_then(|rows| {
+            index.reserve_rows(&self.node, stored_keys.iter().zip(&rows))?;
             let stored_rows: HashMap<_, _> = stored_keys.iter().zip(rows).collect();
             let resolve_key =
                 |key| index.resolve_row(schema, key, stored_rows.get(key).cloned().flatten());
@@ -197,20 +225,23 @@ impl Session {
 
     /// Returns the rows of `keys` before a write to them, or `None`, with a notice, if they cannot
     /// be read at once. With `is_required` the read waits and fails as a `SELECT` does.
+    /// With `used_columns`, the texts and byte strings outside them and the key may be empty.
     pub(super) async fn read_keys_before_write(
         &mut self,
         table: &Arc<CatalogTable>,
         keys: &[Row],
+        used_columns: Option<&[usize]>,
         is_required: bool,
     ) -> SqlResult<Option<Vec<Option<Row>>>> {
         if is_required {
-            return self.read_keys(table, keys, ReadKind::KeyLookup).await.map(Some);
+            return self.read_keys(table, keys, used_columns, ReadKind::KeyLookup).await.map(Some);
         }
         let rows = match &self.transaction.read_failure {
             Some((error, time)) if time.elapsed() < READ_BACKOFF_TIME => Err(error.clone()),
             _ => {
                 let (replication, client) = (self.node.replication.clone(), self.client);
-                let mut read = std::pin::pin!(self.read_keys_if_reachable(table, keys));
+                let mut read =
+                    std::pin::pin!(self.read_keys_if_reachable(table, keys, used_columns));
                 match tokio::time::timeout(LATE_REPLY_TIME, &mut read).await {
                     Ok(rows) => rows?,
                     Err(_) => futures::join!(read, replication.anticipate_commit(client)).0?,
@@ -231,13 +262,14 @@ impl Session {
         &mut self,
         table: &Arc<CatalogTable>,
         keys: &[Row],
+        used_columns: Option<&[usize]>,
     ) -> SqlResult<SqlResult<Vec<Option<Row>>>> {
         self.refresh_token(ReadKind::BeforeWrite, std::slice::from_ref(table)).await?;
         if let Err(error) = self.check_keys_are_at_cut(table).await? {
             return Ok(Err(error));
         }
         let start_time = Instant::now();
-        let rows = match self.read_keys(table, keys, ReadKind::BeforeWrite).await {
+        let rows = match self.read_keys(table, keys, used_columns, ReadKind::BeforeWrite).await {
             Err(error) if error.state != SqlState::DATA_UNAVAILABLE => return Err(error),
             rows => rows,
         };
@@ -251,6 +283,7 @@ impl Session {
         table: &Arc<CatalogTable>,
         keys: &[Row],
         kind: ReadKind,
+        shrink_row: impl Fn(&Row, &mut Row) + Sync,
     ) -> SqlResult<Vec<Option<Row>>> {
         if keys.is_empty() {
             return Ok(Vec::new());
@@ -261,10 +294,16 @@ impl Session {
         self.check_client_writes_are_known()?;
         let read_plan = self.choose_read_plan(kind).await?;
         let executor = self.node.engine.get_executor();
+        let (node, reservation) = (self.node.clone(), RowReservation::default());
+        let visit_row = |key: &Row, row: &mut Row| {
+            shrink_row(key, row);
+            reservation.add_row(&node, row)
+        };
         let rows = if kind == ReadKind::BeforeWrite {
-            executor.read_reachable_rows(&table.schema, keys, &read_plan).await?
+            executor.read_reachable_rows(&table.schema, keys, &read_plan, &visit_row).await?
         } else {
-            let lookup = executor.read_rows(&table.schema, keys, &read_plan, LOOKUP_TIMEOUT);
+            let lookup =
+                executor.read_rows(&table.schema, keys, &read_plan, LOOKUP_TIMEOUT, &visit_row);
             let (replication, names) = (&self.node.replication, std::slice::from_ref(&table.name));
             let partition = self.find_key_partition(&read_plan, &table.schema, &keys[0]);
             let version = system::fetch_catalog_version(replication, &read_plan, partition, names);
@@ -411,7 +450,9 @@ impl Session {
             }
             let mut index = self.take_write_index(&table.schema).await?;
             let keys = index.list_relative_keys();
-            let stored_rows = self.read_stored_rows(table, &keys, ReadKind::KeyLookup).await?;
+            let stored_rows =
+                self.read_stored_rows(table, &keys, ReadKind::KeyLookup, |_, _| {}).await?;
+            index.reserve_rows(&self.node, keys.iter().zip(&stored_rows))?;
             let byte_count =
                 index.get_key_count() * table.schema.columns.len() * size_of::<Value>();
             let schema = table.schema.clone();

@@ -29,6 +29,7 @@ use rumordb_types::{
 
 use super::Session;
 use super::key_list::KEYS_PER_READ;
+use super::memory::RowReservation;
 use crate::plan::PlanKind;
 use crate::values::Row;
 
@@ -329,9 +330,11 @@ impl Session {
         let [old_plan, new_plan] =
             cuts.map(|vector| self.build_fixed_read_plan(&Cut { vector, ..Cut::default() }));
         let executor = self.node.engine.get_executor();
+        let (node, reservation) = (&self.node, RowReservation::default());
+        let reserve_row = |_: &Row, row: &mut Row| reservation.add_row(node, row);
         let (old_rows, new_rows) = futures::try_join!(
-            executor.read_reachable_rows(schema, &keys, &old_plan),
-            executor.read_reachable_rows(schema, &keys, &new_plan),
+            executor.read_reachable_rows(schema, &keys, &old_plan, &reserve_row),
+            executor.read_reachable_rows(schema, &keys, &new_plan, &reserve_row),
         )?;
         for ((_, columns), old_row, new_row) in itertools::izip!(&mut *values, old_rows, new_rows) {
             columns.retain(|&index| {

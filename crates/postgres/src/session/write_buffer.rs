@@ -144,6 +144,24 @@ impl TableIndex {
         !matches!(self.keys.get(key), Some(KeyState::Known(_)))
     }
 
+    /// Returns whether the transaction has written `key`.
+    pub fn contains_key(&self, key: &Row) -> bool {
+        self.keys.contains_key(key)
+    }
+
+    /// Reserves memory for the `stored_rows` of written keys, before they are resolved.
+    pub fn reserve_rows<'a>(
+        &mut self,
+        node: &Node,
+        stored_rows: impl Iterator<Item = (&'a Row, &'a Option<Row>)>,
+    ) -> SqlResult<()> {
+        let written_rows =
+            stored_rows.filter(|(key, _)| self.contains_key(key)).flat_map(|(_, row)| row);
+        let byte_count =
+            self.byte_count + written_rows.map(|row| measure_values(row)).sum::<usize>();
+        self.reservation.resize_buffer(node, byte_count).map(|()| self.byte_count = byte_count)
+    }
+
     /// Returns the written keys whose rows depend on what is stored.
     pub fn list_relative_keys(&self) -> Vec<Row> {
         self.keys.keys().filter(|key| self.needs_stored_row(key)).cloned().collect()
