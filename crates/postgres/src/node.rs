@@ -25,7 +25,7 @@ use crate::erasure::LogRetirement;
 use crate::expiry::CutPins;
 use crate::metrics::RequestMetrics;
 use crate::plan::PlanCache;
-use crate::session::TemporarySchemas;
+use crate::session::{StatementMemory, TemporarySchemas};
 use crate::system::{
     ConflictCursors, ConnectionRegistry, QueryHistory, RunningQueries, register_service,
 };
@@ -50,6 +50,7 @@ pub struct Node {
     pub engine: Arc<QueryEngine>,
     pub session_state: Arc<SessionState>,
     pub plan_cache: PlanCache,
+    pub statement_memory: StatementMemory,
     pub metrics: RequestMetrics,
     pub running_queries: Arc<RunningQueries>,
     pub connections: ConnectionRegistry,
@@ -80,6 +81,7 @@ impl Node {
             engine,
             session_state: Arc::new(rumordb_sql::build_session_state()),
             plan_cache: PlanCache::default(),
+            statement_memory: StatementMemory::new(memory_limit),
             metrics: RequestMetrics::new(),
             connections: ConnectionRegistry::default(),
             query_history: QueryHistory::default(),

@@ -25,6 +25,7 @@ pub struct LexedStatement {
     pub template: Option<String>,
     /// The values of the template's placeholders, in order.
     pub literals: Vec<Argument>,
+    pub token_count: usize,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -62,7 +63,7 @@ struct Lexer<'a> {
 
 impl Lexer<'_> {
     fn read_statement(&mut self) -> SqlResult<Option<LexedStatement>> {
-        let sql = self.sql;
+        let (sql, earlier_token_count) = (self.sql, self.token_count);
         let mut complexity = ComplexityCheck::default();
         let mut builder: Option<TemplateBuilder> = None;
         let mut range: Option<Range<usize>> = None;
@@ -83,13 +84,14 @@ impl Lexer<'_> {
             }
         }
         complexity.finish_statement()?;
+        let token_count = self.token_count - earlier_token_count;
         Ok(range.map(|range| match builder {
             Some(mut builder) if !builder.literals.is_empty() => {
                 builder.template.push_str(&sql[builder.copied_end..range.end]);
                 let TemplateBuilder { template, literals, .. } = builder;
-                LexedStatement { range, template: Some(template), literals }
+                LexedStatement { range, template: Some(template), literals, token_count }
             }
-            _ => LexedStatement { range, ..Default::default() },
+            _ => LexedStatement { range, token_count, ..Default::default() },
         }))
     }
 

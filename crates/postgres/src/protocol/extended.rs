@@ -2,6 +2,8 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 
 use pgwire::messages::data::{NoData, ParameterDescription};
 use pgwire::messages::extendedquery::{
@@ -14,7 +16,7 @@ use rumordb_types::{SqlError, SqlResult, SqlState};
 use super::connection::{Connection, ProtocolResult};
 use super::results::{RowCursor, build_row_description};
 use crate::plan::Description;
-use crate::session::{Outcome, PreparedStatement};
+use crate::session::{MemoryShare, Outcome, PreparedStatement, StatementMemory};
 use crate::values::{Argument, CHANGED_RESULT_TYPE_MESSAGE, Format, RowEncoder};
 
 /// The prepared statements and portals of a connection. The unnamed ones have the empty name.
@@ -22,11 +24,27 @@ use crate::values::{Argument, CHANGED_RESULT_TYPE_MESSAGE, Format, RowEncoder};
 pub(super) struct Namespace {
     statements: HashMap<String, Arc<DescribedStatement>>,
     pub portals: HashMap<String, Portal>,
+    /// The size of the named ones.
+    byte_count: Arc<AtomicUsize>,
+}
+
+/// The memory of a named statement or portal, until this is dropped.
+struct NamespaceReservation {
+    byte_count: usize,
+    total_byte_count: Arc<AtomicUsize>,
+    _share: MemoryShare,
+}
+
+impl Drop for NamespaceReservation {
+    fn drop(&mut self) {
+        self.total_byte_count.fetch_sub(self.byte_count, Relaxed);
+    }
 }
 
 struct DescribedStatement {
     statement: PreparedStatement,
     description: Arc<Description>,
+    _reservation: Option<NamespaceReservation>,
 }
 
 pub(super) struct Portal {
@@ -35,6 +53,7 @@ pub(super) struct Portal {
     state: PortalState,
     /// The open savepoints that are older than the portal, or than its query if that has started.
     savepoint_count: usize,
+    _reservation: Option<NamespaceReservation>,
 }
 
 enum PortalState {
@@ -77,6 +96,30 @@ impl Namespace {
         }
     }
 
+    /// Reserves `byte_count` bytes for the statement or portal `name`. The next replaces an unnamed one.
+    fn reserve_memory(
+        &mut self,
+        memory: &StatementMemory,
+        name: &str,
+        byte_count: usize,
+    ) -> SqlResult<Option<NamespaceReservation>> {
+        /// Holds the statement cache of a typical driver, however much other connections hold.
+        const EXEMPT_BYTES: usize = 1 << 20;
+        const ENTRY_BYTES: usize = 2048;
+        if name.is_empty() {
+            return Ok(None);
+        }
+        let byte_count = ENTRY_BYTES + name.len() + byte_count;
+        let is_exempt = self.byte_count.load(Relaxed) + byte_count <= EXEMPT_BYTES;
+        let _share = if is_exempt { None } else { memory.reserve_prepared(byte_count)? };
+        self.byte_count.fetch_add(byte_count, Relaxed);
+        Ok(Some(NamespaceReservation {
+            byte_count,
+            total_byte_count: self.byte_count.clone(),
+            _share,
+        }))
+    }
+
     fn get_statement(&self, name: &str) -> SqlResult<&Arc<DescribedStatement>> {
         self.statements.get(name).ok_or_else(|| build_statement_error(name))
     }
@@ -92,7 +135,7 @@ impl Connection {
             return Err(SqlError::new(SqlState::DUPLICATE_PREPARED_STATEMENT, message).into());
         }
         self.start_statement();
-        let session = &mut self.session;
+        let (session, namespace) = (&mut self.session, &mut self.namespace);
         let preparation = async {
             let (sql, mut statements) = session.split_query(parse.query).await?;
             if statements.len() > 1 {
@@ -100,9 +143,11 @@ impl Connection {
                 return Err(SqlError::new(SqlState::SYNTAX_ERROR, message));
             }
             let lexed = statements.pop().unwrap_or_default();
+            let memory = &session.get_node().statement_memory;
+            let _reservation = namespace.reserve_memory(memory, &name, lexed.estimate_size())?;
             let statement = session.prepare_statement(&sql, lexed).await?;
             let description = session.describe_statement(&statement, &parse.type_oids).await?;
-            Ok(DescribedStatement { statement, description })
+            Ok(DescribedStatement { statement, description, _reservation })
         };
         let statement = self.interruptions.run_step(&mut self.transport, preparation).await?;
         self.namespace.statements.insert(name, Arc::new(statement));
@@ -143,7 +188,11 @@ impl Connection {
             let message = format!("portal \"{name}\" already exists");
             return Err(SqlError::new(SqlState::DUPLICATE_CURSOR, message).into());
         }
+        let byte_count = size_of_val(&arguments[..])
+            + bind.parameters.iter().flatten().map(|bytes| bytes.len()).sum::<usize>();
+        let memory = &self.session.get_node().statement_memory;
         let portal = Portal {
+            _reservation: self.namespace.reserve_memory(memory, &name, byte_count)?,
             statement,
             result_formats,
             state: PortalState::Bound(arguments),
@@ -217,7 +266,7 @@ impl Connection {
         portal: &mut Portal,
         arguments: Vec<Argument>,
     ) -> ProtocolResult<PortalState> {
-        let DescribedStatement { statement, description } = &*portal.statement;
+        let DescribedStatement { statement, description, .. } = &*portal.statement;
         Ok(match self.execute_statement(statement, arguments).await? {
             Outcome::Rows(rows) => {
                 let described_columns = description.columns.as_deref().unwrap_or_default();

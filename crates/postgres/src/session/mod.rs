@@ -31,6 +31,7 @@ mod schemas;
 mod search_path;
 mod selections;
 mod settings;
+mod statement_memory;
 mod temporary;
 mod token;
 mod token_catalog;
@@ -54,6 +55,7 @@ use rumordb_storage::{Catalog, CatalogTable};
 use rumordb_types::hash::hash_bytes;
 use rumordb_types::{ClientId, CommitId, Cut, Layout, SqlResult, SqlState, VersionVector};
 pub use settings::Settings;
+pub use statement_memory::{MemoryShare, StatementMemory};
 pub use temporary::{TemporarySchemas, run_temporary_table_cleanup};
 
 use self::activity::ActivityReporter;

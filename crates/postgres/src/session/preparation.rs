@@ -7,6 +7,11 @@ use rumordb_types::SqlResult;
 
 use super::Session;
 use super::control::match_commit_observer;
+use super::memory::wait_for_free_memory;
+use super::statement_memory::{
+    MAX_SMALL_TOKEN_COUNT, MemoryShare, PARSING_BYTES_PER_TOKEN, PLAN_BYTES_PER_TOKEN,
+};
+use crate::limits::MAX_TOKEN_COUNT;
 use crate::parser::{self, LexedStatement, TransactionStatement};
 use crate::plan::query::QueryContext;
 use crate::plan::{Description, Plan, PlanKind};
@@ -14,6 +19,21 @@ use crate::values::Argument;
 
 /// The length of a query string up to which the lexer runs on the network thread.
 const INLINE_LEXING_BYTES: usize = 64 << 10;
+
+/// A statement that has not been parsed.
+#[derive(Default)]
+pub struct UnparsedStatement {
+    lexed: LexedStatement,
+    /// Held since before the lexer, so that a waiting statement takes only the memory of its text.
+    parsing_share: MemoryShare,
+}
+
+impl UnparsedStatement {
+    /// Returns the approximate size of the statement once it is prepared.
+    pub fn estimate_size(&self) -> usize {
+        2 * self.lexed.range.len() + self.lexed.token_count * PLAN_BYTES_PER_TOKEN
+    }
+}
 
 /// A statement of one connection. It follows changes of the catalog.
 pub struct PreparedStatement {
@@ -48,15 +68,22 @@ impl Session {
     pub async fn split_query(
         &mut self,
         sql: String,
-    ) -> SqlResult<(Arc<String>, Vec<LexedStatement>)> {
+    ) -> SqlResult<(Arc<String>, Vec<UnparsedStatement>)> {
         self.freshness.start_statement();
         let sql = Arc::new(sql);
+        let mut parsing_share = None;
         let statements = if sql.len() <= INLINE_LEXING_BYTES {
             parser::split_statements(&sql)?
         } else {
+            parsing_share =
+                self.node.statement_memory.wait_for_parsing(sql.len().min(MAX_TOKEN_COUNT)).await;
             let sql = sql.clone();
             self.node.run_planning(move || parser::split_statements(&sql)).await?
         };
+        let token_count = statements.iter().map(|lexed| lexed.token_count).max().unwrap_or(0);
+        if token_count <= MAX_SMALL_TOKEN_COUNT {
+            parsing_share = None;
+        }
         let name_scope = self.build_name_scope(self.get_catalog());
         let is_uncached = |lexed: &&LexedStatement| {
             let text = lexed.template.as_deref().unwrap_or(&sql[lexed.range.clone()]);
@@ -65,19 +92,39 @@ impl Session {
         let later_statements = statements.iter().skip(1).filter(is_uncached);
         let ranges: Vec<_> = later_statements.map(|lexed| lexed.range.clone()).collect();
         if !ranges.is_empty() {
+            self.wait_for_parsing_memory(token_count, &mut parsing_share).await?;
             let sql = sql.clone();
             let check_syntax = move |range| parser::parse_statement(&sql[range], false).map(drop);
             self.node.run_planning(move || ranges.into_iter().try_for_each(check_syntax)).await?;
         }
-        Ok((sql, statements))
+        let statements = statements
+            .into_iter()
+            .map(|lexed| UnparsedStatement { lexed, parsing_share: parsing_share.take() });
+        Ok((sql, statements.collect()))
+    }
+
+    /// Waits for the turn to parse `token_count` tokens, unless `share` has it, and then for the memory.
+    async fn wait_for_parsing_memory(
+        &mut self,
+        token_count: usize,
+        share: &mut MemoryShare,
+    ) -> SqlResult<()> {
+        if token_count <= MAX_SMALL_TOKEN_COUNT {
+            return Ok(());
+        }
+        if share.is_none() {
+            *share = self.node.statement_memory.wait_for_parsing(token_count).await;
+        }
+        wait_for_free_memory(&self.node, token_count * PARSING_BYTES_PER_TOKEN).await
     }
 
     /// Plans `lexed`, a statement of `sql`: as its template if the plan of that is direct.
     pub async fn prepare_statement(
         &mut self,
         sql: &str,
-        lexed: LexedStatement,
+        UnparsedStatement { lexed, mut parsing_share }: UnparsedStatement,
     ) -> SqlResult<PreparedStatement> {
+        self.wait_for_parsing_memory(lexed.token_count, &mut parsing_share).await?;
         self.freshness.reset_name_resolution();
         if let Some(template) = lexed.template
             && let Ok(plan) = self.find_or_build_plan(&template, true).await

@@ -113,7 +113,8 @@ impl Session {
             for change in &bound.setting_changes {
                 self.apply_setting(&change.name, change.value.as_deref(), change.is_local)?;
             }
-            if !bound.stored_tables.is_empty() {
+            // A write or an operator's query of a system table must run at any count.
+            if !bound.stored_tables.is_empty() || registration.has_many_open_queries() {
                 self.node.running_queries.check_query_count().await?;
             }
             let request = self.build_query_request(&bound).await?;

@@ -156,6 +156,16 @@ impl RunningQuery {
 }
 
 impl QueryRegistration {
+    /// Returns whether the node is above its limit, and the connection of this query holds more queries
+    /// than one statement needs. Those are cursors or portals.
+    pub fn has_many_open_queries(&self) -> bool {
+        const MAX_QUERIES_PER_STATEMENT: usize = 4;
+        let queries = self.registry.queries.lock();
+        let own_queries =
+            queries.values().filter(|query| Arc::ptr_eq(&query.connection, &self.query.connection));
+        queries.len() > self.registry.limit && own_queries.count() > MAX_QUERIES_PER_STATEMENT
+    }
+
     /// Runs `step` of the query, or fails with SQLSTATE 57014 if the query is cancelled.
     pub async fn run_step<T>(&self, step: impl Future<Output = SqlResult<T>>) -> SqlResult<T> {
         self.query

@@ -136,3 +136,33 @@ def test_query_history_has_no_password_or_token_of_any_statement(start_cluster):
     )
     assert len(texts) >= 2
     assert [text for (text,) in texts if token in text or "secret" in text] == []
+
+
+def test_concurrent_multi_row_inserts_all_succeed(start_cluster):
+    cluster = start_cluster(node_count=1, memory_mib=512)
+    create_numbers(cluster, 0)
+
+    def insert_rows(first_id):
+        cluster.connect().execute("INSERT INTO numbers VALUES " + ", ".join(f"({first_id + index}, 1, 'a')" for index in range(50_000)))
+
+    with ThreadPoolExecutor(16) as executor:
+        list(executor.map(insert_rows, range(0, 800_000, 50_000)))
+    assert fetch_value(cluster.connect(), "SELECT count(*) FROM numbers") == 800_000
+    assert_memory_is_within_limit(cluster)
+
+
+def test_writes_by_key_do_not_hold_unused_columns(start_cluster):
+    cluster = start_cluster(node_count=1, memory_mib=256)
+    cluster.run_statements(
+        "CREATE TABLE products (id int PRIMARY KEY, stock int, description text NOT NULL)",
+        "INSERT INTO products SELECT g, 1, repeat('x', 20000) || g FROM generate_series(1, 20000) g",
+    )
+    connection = cluster.connect()
+    insertion = "INSERT INTO products SELECT g, 0, '' FROM generate_series(1, 20001) g ON CONFLICT"
+    assert connection.execute(f"{insertion} DO NOTHING").rowcount == 1
+    assert connection.execute(f"{insertion} (id) DO UPDATE SET stock = 7").rowcount == 20001
+    with connection.transaction():
+        connection.execute("UPDATE products SET stock = stock + 1 WHERE id = 1; UPDATE products SET stock = stock + 1 WHERE id = 1")
+        assert fetch_rows(connection, "SELECT stock, length(description) FROM products WHERE id = 1") == [(9, 20001)]
+    assert connection.execute("DELETE FROM products WHERE id = ANY(%s)", [list(range(20000))]).rowcount == 19999
+    assert_memory_is_within_limit(cluster)
