@@ -13,10 +13,11 @@ use pgwire::messages::response::{CommandComplete, EmptyQueryResponse, ReadyForQu
 use pgwire::messages::startup::{BackendKeyData, ParameterStatus, SecretKey};
 use rumordb_types::{SqlError, SqlState};
 
-use super::extended::Namespace;
+use super::extended::{Namespace, Portal};
 use super::interruption::{Interruptions, build_termination};
 use super::transport::{FUNCTION_CALL_TYPE, Received, Transport};
 use crate::parser::TransactionStatement;
+use crate::plan::PlanKind;
 use crate::session::{Outcome, PreparedStatement, Session, Settings};
 use crate::values::{Argument, add_location};
 
@@ -197,7 +198,23 @@ impl Connection {
         arguments: Vec<Argument>,
     ) -> ProtocolResult<Outcome> {
         self.session.report_statement_start(statement);
-        if let Some(statement) = statement.get_transaction_statement() {
+        let transaction_statement = statement.get_transaction_statement();
+        if self.namespace.portals.values().any(Portal::is_bound_query)
+            && !matches!(
+                transaction_statement,
+                Some(TransactionStatement::Commit | TransactionStatement::Rollback)
+            )
+        {
+            Box::pin(self.start_bound_queries()).await?;
+        }
+        if let PlanKind::Fetch(fetch) = &statement.get_plan().kind
+            && !fetch.returns_rows
+            && self.namespace.portals.contains_key(&fetch.cursor_name)
+        {
+            self.session.check_transaction_is_usable()?;
+            return Box::pin(self.move_portal(&fetch.cursor_name, fetch.row_count)).await;
+        }
+        if let Some(statement) = transaction_statement {
             let is_savepoint_rollback = matches!(statement, TransactionStatement::RollbackTo(_));
             let tag = self.session.execute_transaction_statement(statement).await?;
             if !self.session.is_in_transaction_block() {

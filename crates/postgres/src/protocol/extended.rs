@@ -13,9 +13,9 @@ use pgwire::messages::extendedquery::{
 use rumordb_sql::ResultColumn;
 use rumordb_types::{SqlError, SqlResult, SqlState};
 
-use super::connection::{Connection, ProtocolResult};
+use super::connection::{Connection, Failure, ProtocolResult};
 use super::results::{RowCursor, build_row_description};
-use crate::plan::Description;
+use crate::plan::{Description, PlanKind};
 use crate::session::{MemoryShare, Outcome, PreparedStatement, StatementMemory};
 use crate::values::{Argument, CHANGED_RESULT_TYPE_MESSAGE, Format, RowEncoder};
 
@@ -61,6 +61,15 @@ enum PortalState {
     /// The statement has run, and the rest of its rows are here.
     Started(RowCursor),
     Completed(String),
+    /// The query has failed before its first `Execute`, which reports the error.
+    Failed(SqlError),
+}
+
+impl Portal {
+    pub fn is_bound_query(&self) -> bool {
+        matches!(self.state, PortalState::Bound(_))
+            && matches!(self.statement.statement.get_plan().kind, PlanKind::Query(..))
+    }
 }
 
 impl Namespace {
@@ -230,8 +239,10 @@ impl Connection {
             self.namespace.portals.remove(&name).ok_or_else(|| build_portal_error(&name))?;
         self.start_statement();
         if let PortalState::Bound(arguments) = &mut portal.state {
-            let arguments = std::mem::take(arguments);
-            portal.state = self.start_portal(&mut portal, arguments).await?;
+            let outcome = self
+                .execute_statement(&portal.statement.statement, std::mem::take(arguments))
+                .await?;
+            portal.state = self.start_portal(&mut portal, outcome).await?;
             portal.savepoint_count = self.session.get_savepoint_count();
         } else {
             self.session.check_transaction_is_usable()?;
@@ -242,6 +253,7 @@ impl Connection {
                 self.send_rows(cursor, row_limit).await?
             }
             PortalState::Completed(tag) => Some(tag.clone()),
+            PortalState::Failed(error) => return Err(error.clone().into()),
             PortalState::Bound(_) => None,
         };
         self.namespace.portals.insert(name, portal);
@@ -261,13 +273,55 @@ impl Connection {
         Ok(self.transport.write_message(CloseComplete::new())?)
     }
 
+    /// Starts the queries that are bound but not executed. As in PostgreSQL, they must not see the
+    /// effects of the statement that follows.
+    pub(super) async fn start_bound_queries(&mut self) -> ProtocolResult<()> {
+        let portals: Vec<_> =
+            self.namespace.portals.extract_if(|_, portal| portal.is_bound_query()).collect();
+        for (name, mut portal) in portals {
+            let PortalState::Bound(arguments) = &mut portal.state else { continue };
+            let execution = self
+                .session
+                .execute_statement(&portal.statement.statement, std::mem::take(arguments));
+            let state = match self.interruptions.run_step(&mut self.transport, execution).await {
+                Ok(outcome) => self.start_portal(&mut portal, outcome).await,
+                Err(failure) => Err(failure),
+            };
+            portal.state = match state {
+                Err(Failure::Statement(error)) if error.state != SqlState::QUERY_CANCELED => {
+                    PortalState::Failed(error)
+                }
+                state => state?,
+            };
+            self.namespace.portals.insert(name, portal);
+        }
+        Ok(())
+    }
+
+    /// Executes `MOVE` of at most `row_limit` rows for the portal called `name`.
+    pub(super) async fn move_portal(
+        &mut self,
+        name: &str,
+        row_limit: Option<usize>,
+    ) -> ProtocolResult<Outcome> {
+        let mut portal =
+            self.namespace.portals.remove(name).ok_or_else(|| build_portal_error(name))?;
+        let row_count = match &mut portal.state {
+            PortalState::Started(cursor) => self.skip_rows(cursor, row_limit).await?,
+            PortalState::Failed(error) => return Err(error.clone().into()),
+            _ => return Err(SqlError::unsupported("MOVE in a portal without a query").into()),
+        };
+        self.namespace.portals.insert(name.to_owned(), portal);
+        Ok(Outcome::Completed(format!("MOVE {row_count}")))
+    }
+
     async fn start_portal(
         &mut self,
         portal: &mut Portal,
-        arguments: Vec<Argument>,
+        outcome: Outcome,
     ) -> ProtocolResult<PortalState> {
         let DescribedStatement { statement, description, .. } = &*portal.statement;
-        Ok(match self.execute_statement(statement, arguments).await? {
+        Ok(match outcome {
             Outcome::Rows(rows) => {
                 let described_columns = description.columns.as_deref().unwrap_or_default();
                 if !have_equal_names(described_columns, &rows.columns) {

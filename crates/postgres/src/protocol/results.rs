@@ -109,6 +109,19 @@ impl Connection {
         Ok(None)
     }
 
+    /// Discards at most `row_limit` rows of `cursor`, and returns their number.
+    pub(super) async fn skip_rows(
+        &mut self,
+        cursor: &mut RowCursor,
+        row_limit: Option<usize>,
+    ) -> ProtocolResult<usize> {
+        let (row_limit, mut row_count) = (row_limit.unwrap_or(usize::MAX), 0);
+        while row_count < row_limit && self.fill_cursor(cursor).await? {
+            row_count += cursor.take_rows(row_limit - row_count).row_count;
+        }
+        Ok(row_count)
+    }
+
     /// Waits until `cursor` has a pending row. Returns false if it has ended.
     async fn fill_cursor(&mut self, cursor: &mut RowCursor) -> ProtocolResult<bool> {
         while cursor.pending.row_count == 0 {

@@ -43,7 +43,8 @@ pub struct PreparedStatement {
 }
 
 impl PreparedStatement {
-    pub(super) fn get_plan(&self) -> Arc<Plan> {
+    /// Returns the plan for the catalog of the last execution.
+    pub fn get_plan(&self) -> Arc<Plan> {
         self.plan.lock().clone()
     }
 

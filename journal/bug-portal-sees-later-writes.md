@@ -1,0 +1,24 @@
+# A portal saw the writes between its Bind and its first Execute
+
+## Symptom
+
+Found by an independent, model-run test of client drivers. With asyncpg, opening a cursor, deleting the rows and then copying the
+cursor to an archive left both tables empty. `cursor.forward` failed with `34000`, and `ROLLBACK TO` closed a cursor from before
+the savepoint.
+
+## Cause
+
+A portal's query started at its first `Execute`, while PostgreSQL takes its snapshot at `Bind`. `MOVE` knew only declared cursors.
+
+## Fix
+
+Any other statement first starts the bound queries. An error of one is kept for its `Execute`. Starting at `Bind` itself would
+change the timeouts and the reporting of every ordinary statement. `MOVE` also finds portals; `FETCH` still does not.
+
+## Cost
+
+None for a portal that is executed at once.
+
+## Tests
+
+`test_portal_does_not_see_writes_after_its_bind`, `test_portal_continues_after_its_first_row`.
