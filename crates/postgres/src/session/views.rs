@@ -15,6 +15,7 @@ use super::Session;
 use super::ddl::check_kind;
 use crate::parser::{self, Persistence, syntax};
 use crate::plan::ddl::{CreateViewPlan, build_result_columns};
+use crate::plan::query::rename_query_columns;
 use crate::values::{TypeFamily, get_type_family};
 
 impl Session {
@@ -39,6 +40,9 @@ impl Session {
         };
         let columns = bound.columns.iter().map(describe_column).collect_vec();
         let columns = build_result_columns(&columns, &plan.column_names)?;
+        let is_renamed =
+            columns.iter().zip(&*bound.columns).any(|(column, source)| column.name != source.name);
+        let text = if is_renamed { rename_query_columns(&text, &columns) } else { text };
         let replaced = self.statement_catalog.find_relation_in(&name.schema, &name.name);
         let replaced = replaced.filter(|_| plan.may_replace).cloned();
         if let Some(replaced) = &replaced {

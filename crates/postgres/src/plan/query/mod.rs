@@ -34,6 +34,7 @@ use self::set_config::{
     extract_setting_changes, extract_setting_query, replace_calls_with_arguments,
 };
 use self::signal_call::extract_signal_call;
+pub use self::view_text::rename_query_columns;
 use self::views::{Relations, expand_views};
 use super::{Bindings, NameScope, build_undefined_table_error};
 use crate::access::Principal;

@@ -1,8 +1,9 @@
 //! Converts the query of a view to the text that the catalog stores, and to the text that tools see.
 
-use datafusion::sql::sqlparser::ast::TableFactor;
+use datafusion::sql::sqlparser::ast::{SelectItem, SetExpr, TableFactor};
 use itertools::Itertools;
-use rumordb_storage::{CatalogView, PUBLIC_SCHEMA};
+use rumordb_sql::{derive_column_name, quote_identifier};
+use rumordb_storage::{CatalogView, ColumnSpecification, PUBLIC_SCHEMA};
 use rumordb_types::SqlResult;
 
 use super::table_references::{set_table_name, visit_table_references};
@@ -28,8 +29,21 @@ impl NameScope {
         })
     }
 
-    /// Returns a query that has the meaning of `view` in this scope.
-    pub fn format_view_query(&self, view: &CatalogView) -> SqlResult<String> {
+    /// Returns a query that has the meaning of `view`, with its `columns`, in this scope.
+    pub fn format_view_query(
+        &self,
+        view: &CatalogView,
+        columns: &[ColumnSpecification],
+    ) -> SqlResult<String> {
+        let text = self.format_view_sources(view)?;
+        Ok(if has_other_names(view, columns)? {
+            rename_query_columns(&text, columns)
+        } else {
+            text
+        })
+    }
+
+    fn format_view_sources(&self, view: &CatalogView) -> SqlResult<String> {
         rewrite_table_references(&view.query.text, |factor, name| {
             let full_name = format_dependency_name(&name);
             let Some(source) = view.find_source(&full_name) else { return Ok(()) };
@@ -68,6 +82,46 @@ impl NameScope {
             Ok(())
         })
     }
+}
+
+/// Returns the query `text` with the names of `columns`.
+pub fn rename_query_columns(text: &str, columns: &[ColumnSpecification]) -> String {
+    let names = columns.iter().map(|column| quote_identifier(&column.name)).join(", ");
+    format!("SELECT {names} FROM ({text}) AS renamed ({names})")
+}
+
+/// Returns whether the query of `view` lacks the names of `columns`. Earlier releases stored the
+/// column list of a view only in those.
+fn has_other_names(view: &CatalogView, columns: &[ColumnSpecification]) -> SqlResult<bool> {
+    let mut body = parser::parse_query(&view.query.text)?.body;
+    let items = loop {
+        body = match *body {
+            SetExpr::Select(select) => break select.projection,
+            SetExpr::Query(query) => query.body,
+            SetExpr::SetOperation { left, .. } => left,
+            _ => {
+                return Ok(columns
+                    .iter()
+                    .zip(1..)
+                    .any(|(column, number)| column.name != format!("column{number}")));
+            }
+        };
+    };
+    let names = items.iter().map_while(|item| match item {
+        SelectItem::UnnamedExpr(expression) => Some(derive_column_name(expression)),
+        SelectItem::ExprWithAlias { alias, .. } => Some(syntax::normalize_identifier(alias)),
+        _ => None,
+    });
+    let names = names.collect_vec();
+    let text = view.query.text.to_lowercase();
+    // From the first wildcard on, the positions of the names are unknown.
+    let is_known = |name: &String| {
+        view.query.dependencies.values().flatten().contains(name)
+            || text.contains(&name.to_lowercase())
+    };
+    Ok(columns.iter().enumerate().any(|(index, column)| {
+        names.get(index).map_or_else(|| !is_known(&column.name), |name| *name != column.name)
+    }))
 }
 
 fn rewrite_table_references(

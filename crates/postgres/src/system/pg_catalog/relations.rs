@@ -126,7 +126,7 @@ impl CatalogRows {
         relhasindex hasindexes = has_key || !table.indexes.is_empty(),
         );
         if let Some(view) = &table.view {
-            let text = context.name_scope.format_view_query(view)?;
+            let text = context.name_scope.format_view_query(view, &table.definition.columns)?;
             fields.extend(build_fields!(definition view_definition = format!(" {text};")));
             fields.extend(
                 (!view.has_owner_privileges)
