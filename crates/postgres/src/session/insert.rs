@@ -175,7 +175,7 @@ impl Session {
         rows.retain(|row| distinct_keys.insert(extract_key(schema, row)));
         let keys = rows.iter().map(|row| extract_key(schema, row)).collect_vec();
         if let Some(old_rows) =
-            self.read_keys_before_write(&plan.table, &keys, Some(&[]), false).await?
+            self.read_columns_before_write(&plan.table, &keys, Some(&[]), false).await?
         {
             let mut old_rows = old_rows.into_iter();
             rows.retain(|_| old_rows.next().flatten().is_none());
@@ -207,8 +207,9 @@ impl Session {
         let is_read_required = update.reads_existing_row
             || !Returning::lists_only(plan.returning.as_ref(), is_determined);
         let used_columns = (direct.is_some() && plan.returning.is_none()).then_some(&[][..]);
-        let old_rows =
-            self.read_keys_before_write(&plan.table, &keys, used_columns, is_read_required).await?;
+        let old_rows = self
+            .read_columns_before_write(&plan.table, &keys, used_columns, is_read_required)
+            .await?;
         let has_read = old_rows.is_some();
         let old_rows = old_rows.unwrap_or_else(|| vec![None; rows.len()]);
         let mut assignments = match direct {

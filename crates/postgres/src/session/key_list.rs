@@ -47,7 +47,12 @@ impl Session {
         let (mut rows, mut unread_keys) = (Vec::new(), keys);
         for chunk in keys.chunks(KEYS_PER_READ) {
             let found_rows = self
-                .read_keys_before_write(&plan.table, chunk, Some(&plan.read_columns), is_required)
+                .read_columns_before_write(
+                    &plan.table,
+                    chunk,
+                    Some(&plan.read_columns),
+                    is_required,
+                )
                 .await?;
             let Some(found_rows) = found_rows else { break };
             unread_keys = &unread_keys[chunk.len()..];

@@ -226,8 +226,17 @@ impl Session {
 
     /// Returns the rows of `keys` before a write to them, or `None`, with a notice, if they cannot
     /// be read at once. With `is_required` the read waits and fails as a `SELECT` does.
-    /// With `used_columns`, the texts and byte strings outside them and the key may be empty.
     pub(super) async fn read_keys_before_write(
+        &mut self,
+        table: &Arc<CatalogTable>,
+        keys: &[Row],
+        is_required: bool,
+    ) -> SqlResult<Option<Vec<Option<Row>>>> {
+        self.read_columns_before_write(table, keys, None, is_required).await
+    }
+
+    /// Does the same. With `used_columns`, the texts and byte strings outside them and the key may be empty.
+    pub(super) async fn read_columns_before_write(
         &mut self,
         table: &Arc<CatalogTable>,
         keys: &[Row],
