@@ -203,7 +203,10 @@ impl TableIndex {
         schema: &TableSchema,
         operations: Vec<Operation>,
     ) -> SqlResult<()> {
-        self.byte_count += measure_operations(&operations);
+        // An entry has a copy of its key, and a hash table that grows exists in two sizes.
+        let entry_size =
+            3 * size_of::<(Row, KeyState)>() + schema.primary_key.len() * size_of::<Value>();
+        self.byte_count += measure_operations(&operations) + operations.len() * entry_size;
         check_transaction_size(self.byte_count)?;
         self.reservation.resize_buffer(node, self.byte_count)?;
         operations.into_iter().try_for_each(|operation| self.add_operation(schema, operation))
@@ -219,6 +222,9 @@ impl TableIndex {
             }
             (KeyState::Known(row), operation) => {
                 *row = apply_operation(schema, row.take(), &operation)?
+            }
+            (KeyState::Relative(operations), operation) if operations.is_empty() => {
+                *operations = vec![operation]
             }
             (KeyState::Relative(operations), operation) => operations.push(operation),
         }
