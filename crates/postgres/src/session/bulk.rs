@@ -88,8 +88,9 @@ impl Session {
     pub(super) async fn insert_batches(
         &mut self,
         mapping: Arc<ColumnMapping>,
-        mut batches: BatchStream,
+        batches: BatchStream,
     ) -> SqlResult<usize> {
+        let mut batches = slice_for_defaults(&mapping, batches);
         let (mut pending, mut row_count) = (PendingRows::default(), 0);
         while let Some(batch) = batches.try_next().await? {
             wait_for_free_memory(&self.node, measure_batch(&batch)).await?;
@@ -129,8 +130,9 @@ impl Session {
     pub(super) async fn collect_rows(
         &mut self,
         mapping: Arc<ColumnMapping>,
-        mut batches: BatchStream,
+        batches: BatchStream,
     ) -> SqlResult<Vec<Row>> {
+        let mut batches = slice_for_defaults(&mapping, batches);
         let (mut rows, mut reservation, mut byte_count) = (Vec::new(), Reservation::default(), 0);
         while let Some(batch) = batches.try_next().await? {
             let batch = self.complete_batch(&mapping, batch, rows.len()).await?;
@@ -156,11 +158,25 @@ impl Session {
         if batch.num_rows() == 0 {
             return Ok(RecordBatch::new_empty(mapping.table.schema.to_arrow()));
         }
-        let mut computed = Vec::new();
+        let (mut computed, mut reservation) = (Vec::new(), Reservation::default());
+        reservation.resize_buffer(
+            &self.node,
+            BATCH_COPY_COUNT * measure_defaults(mapping) * batch.num_rows(),
+        )?;
         if let Some(query) = &mapping.default_query {
             let row_count =
                 Argument::Typed(ColumnType::BigInt, Value::Integer(batch.num_rows() as i64));
-            let batches = self.collect_query(query, &Arc::new(vec![row_count]), Vec::new()).await?;
+            let rows = self.run_query(query, &Arc::new(vec![row_count]), Vec::new()).await?;
+            let (node, mut byte_count) = (&self.node, 0);
+            let reserve_batch = |batch: RecordBatch| {
+                byte_count += BATCH_COPY_COUNT * measure_batch(&batch);
+                std::future::ready(reservation.resize_buffer(node, byte_count).map(|()| batch))
+            };
+            let batches: Vec<_> = node
+                .run_stream(rows.source.into_stream())
+                .and_then(reserve_batch)
+                .try_collect()
+                .await?;
             computed = concat_batches(batches[0].schema_ref(), &batches)?.columns().to_vec();
         }
         let (shared_mapping, bindings, byte_count) =
@@ -205,6 +221,26 @@ impl Session {
             self.transaction.writes.get_byte_count() + measure_blocks(&pending.blocks),
         )
     }
+}
+
+/// Returns the bytes that the constants among the defaults of `mapping` add to a row, at most.
+fn measure_defaults(mapping: &ColumnMapping) -> usize {
+    let columns = mapping
+        .defaults
+        .iter()
+        .filter_map(|(column, _)| mapping.table.definition.columns.get(*column));
+    columns.filter_map(|column| column.default.as_ref()).map(String::len).sum()
+}
+
+/// Divides each of `batches` that its defaults would make large.
+fn slice_for_defaults(mapping: &ColumnMapping, batches: BatchStream) -> BatchStream {
+    const MAX_ADDED_BYTES: usize = 2 << 20;
+    let row_limit = MAX_ADDED_BYTES.div_ceil(measure_defaults(mapping).max(1));
+    let slice_batch = move |batch: RecordBatch| {
+        let starts = stream::iter((0..batch.num_rows()).step_by(row_limit));
+        starts.map(move |start| Ok(batch.slice(start, row_limit.min(batch.num_rows() - start))))
+    };
+    batches.map_ok(slice_batch).try_flatten().boxed()
 }
 
 fn add_defaults(
