@@ -100,6 +100,7 @@ pub struct Catalog {
     access: Arc<AccessControl>,
     /// The commits that changed `access` or a schema, and their dependencies.
     access_cut: Cut,
+    history_byte_count: usize,
     /// The number of sealed origins.
     seal_count: u64,
 }
@@ -154,6 +155,11 @@ impl Catalog {
     /// Returns the table of the index called `name`.
     pub fn find_indexed_table(&self, name: &str) -> Option<&Arc<CatalogTable>> {
         self.list_tables().find(|table| table.indexes.iter().any(|index| index.name == name))
+    }
+
+    /// Returns the encoded size of all entries, including those that later ones have replaced.
+    pub fn get_history_byte_count(&self) -> usize {
+        self.history_byte_count
     }
 
     /// Returns the roles and their permissions.

@@ -119,6 +119,7 @@ impl Session {
         self.check_name_is_free(&name.to_string(), false)?;
         for index in table.indexes.iter().filter(|_| name.schema != table.sql_name.schema) {
             let index_name = RelationName::from_full_name(&table.sql_name.schema, &index.name).name;
+            self.check_full_name(&RelationName::new(schema, &index_name))?;
             let moved = IndexDefinition {
                 name: RelationName::new(schema, index_name).to_string(),
                 ..index.clone()
@@ -173,7 +174,8 @@ impl Session {
     pub(super) fn create_index(&mut self, plan: &CreateIndexPlan) -> SqlResult<()> {
         let table = self.find_target_table(&plan.table_name)?;
         self.require_ownership(&table)?;
-        let name = RelationName::new(&table.sql_name.schema, &plan.name).to_string();
+        let name = RelationName::new(&table.sql_name.schema, &plan.name);
+        let name = self.check_full_name(&name).map(|()| name.to_string())?;
         let find_id = |name: &String| find_column_id(&table.schema, name);
         let columns = plan.column_names.iter().map(find_id).collect::<SqlResult<_>>()?;
         if !self.check_name_is_free(&name, plan.if_not_exists)? {

@@ -266,6 +266,7 @@ impl Session {
         let read_cut = self.transaction.cut.as_ref().unwrap_or(&self.token);
         bind_ddl_to_statement(&mut mutation, &read_cut.vector, rand::random())?;
         let catalog = Arc::new(self.statement_catalog.apply_uncommitted(&mutation)?);
+        self.check_catalog_size(&catalog)?;
         self.transaction.writes.add_mutation(&self.node, mutation)?;
         let previous = self.transaction.catalog.as_ref();
         if !previous.is_some_and(|previous| Arc::ptr_eq(previous, &self.statement_catalog)) {

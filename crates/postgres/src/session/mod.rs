@@ -6,6 +6,7 @@ mod authorization;
 mod backup;
 mod bulk;
 mod catalog;
+mod catalog_limits;
 mod check;
 mod conflict_deletion;
 mod control;

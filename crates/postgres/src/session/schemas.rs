@@ -65,7 +65,8 @@ impl Session {
             SqlError::new(SqlState::INVALID_SCHEMA_NAME, "no schema has been selected to create in")
         })?;
         self.get_schema(&schema, SchemaPrivilege::Create)?;
-        Ok(RelationName::new(schema, &name.name))
+        let name = RelationName::new(schema, &name.name);
+        self.check_full_name(&name).map(|()| name)
     }
 
     /// Returns the schema called `name`, on which the role must have `privilege`.

@@ -143,7 +143,10 @@ def test_concurrent_multi_row_inserts_all_succeed(start_cluster):
     create_numbers(cluster, 0)
 
     def insert_rows(first_id):
-        cluster.connect().execute("INSERT INTO numbers VALUES " + ", ".join(f"({first_id + index}, 1, 'a')" for index in range(50_000)))
+        cluster.connect().execute(
+            "INSERT INTO numbers VALUES "
+            + ", ".join(f"({first_id + index}, 1, 'a')" for index in range(50_000))
+        )
 
     with ThreadPoolExecutor(16) as executor:
         list(executor.map(insert_rows, range(0, 800_000, 50_000)))
@@ -162,7 +165,55 @@ def test_writes_by_key_do_not_hold_unused_columns(start_cluster):
     assert connection.execute(f"{insertion} DO NOTHING").rowcount == 1
     assert connection.execute(f"{insertion} (id) DO UPDATE SET stock = 7").rowcount == 20001
     with connection.transaction():
-        connection.execute("UPDATE products SET stock = stock + 1 WHERE id = 1; UPDATE products SET stock = stock + 1 WHERE id = 1")
-        assert fetch_rows(connection, "SELECT stock, length(description) FROM products WHERE id = 1") == [(9, 20001)]
-    assert connection.execute("DELETE FROM products WHERE id = ANY(%s)", [list(range(20000))]).rowcount == 19999
+        connection.execute(
+            "UPDATE products SET stock = stock + 1 WHERE id = 1; UPDATE products SET stock = stock + 1 WHERE id = 1"
+        )
+        assert fetch_rows(
+            connection, "SELECT stock, length(description) FROM products WHERE id = 1"
+        ) == [(9, 20001)]
+    assert (
+        connection.execute("DELETE FROM products WHERE id = ANY(%s)", [list(range(20000))]).rowcount
+        == 19999
+    )
     assert_memory_is_within_limit(cluster)
+
+
+def test_role_that_fills_catalog_does_not_stop_ddl_of_others(start_cluster):
+    cluster = start_cluster(node_count=1, memory_mib=256)
+    cluster.run_statements(
+        *(f"CREATE USER {role} PASSWORD '{ROLE_PASSWORD}'" for role in ["guest", "builder"]),
+        "GRANT CREATE ON SCHEMA public TO builder",
+    )
+    guest = cluster.connect(role="guest")
+    guest.execute("CREATE TEMPORARY TABLE scratch (id int)")
+    for size in [1_000_000, 100_000, 10_000, 1000, 100]:
+        errors = [
+            capture_error(guest, f"COMMENT ON TABLE scratch IS '{index}{'x' * size}'")
+            for index in range(12)
+        ]
+        assert errors[-1].sqlstate == "54000"
+    guest.execute("DROP TABLE scratch")
+    cluster.connect(role="builder").execute(
+        f"CREATE TABLE notes (body text DEFAULT '{'x' * 1000}')"
+    )
+
+
+def test_role_cannot_take_name_in_another_schema(start_cluster):
+    cluster = start_cluster(node_count=1)
+    cluster.run_statements(
+        f"CREATE USER builder PASSWORD '{ROLE_PASSWORD}'",
+        "GRANT CREATE ON SCHEMA public TO builder",
+    )
+    builder = cluster.connect(role="builder")
+    builder.execute('CREATE TABLE "finance.a" (id int)')
+    cluster.run_statements("CREATE SCHEMA finance")
+    for statement in [
+        'CREATE TABLE "finance.b" (id int)',
+        'CREATE INDEX "finance.b" ON "finance.a" (id)',
+        'ALTER TABLE "finance.a" RENAME TO "finance.b"',
+    ]:
+        assert capture_error(builder, statement).sqlstate == "42501"
+    assert (
+        capture_error(cluster.connect(), "CREATE TABLE IF NOT EXISTS finance.a (id int)").sqlstate
+        == "42P07"
+    )

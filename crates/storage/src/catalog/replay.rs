@@ -9,7 +9,7 @@ use rumordb_types::{ColumnId, CommitId, Cut, Seals, TableId, VersionVector};
 use super::alteration::{Alteration, Change, TableAlterations};
 use super::entry::{CatalogRecord, Entry};
 use super::{Catalog, CatalogTable, Creation, EntryCommit};
-use crate::encoding::hash_to_integer;
+use crate::encoding::{encode_value, hash_to_integer};
 use crate::operation::CommitHeader;
 
 impl Catalog {
@@ -78,6 +78,8 @@ impl Catalog {
         };
         if let Some(generation) = entry.find_ended_generation() {
             self.end_generation(generation, seen);
+        } else {
+            self.history_byte_count += encode_value(entry).len();
         }
         if let Some(generation) = entry.find_started_generation() {
             self.start_generation(id, generation, commit);

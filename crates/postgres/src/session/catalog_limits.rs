@@ -1,0 +1,74 @@
+//! Keeps the DDL of one role from using up what all roles share: full names, and the catalog's memory.
+
+use rumordb_storage::{
+    Catalog, DatabasePrivilege, RelationName, SchemaPrivilege, TEMPORARY_SCHEMA_PREFIX,
+};
+use rumordb_types::{SqlError, SqlResult, SqlState};
+
+use super::Session;
+
+/// The size of a change that any role may make, such as `DROP` or `TRUNCATE`.
+const EXEMPT_CHANGE_BYTES: usize = 64;
+/// The same for a superuser, whose ordinary DDL thus always works.
+const EXEMPT_SUPERUSER_CHANGE_BYTES: usize = 64 << 10;
+
+impl Session {
+    /// Fails if the full name of the new relation `name` belongs to another schema, as that of
+    /// `public."finance.payroll"` does.
+    pub(super) fn check_full_name(&self, name: &RelationName) -> SqlResult<()> {
+        let (full_name, catalog) = (name.to_string(), &self.statement_catalog);
+        let holder =
+            catalog.find_relation(&full_name).or_else(|| catalog.find_indexed_table(&full_name));
+        if let Some(RelationName { schema, .. }) = holder.map(|table| &table.sql_name)
+            && *schema != name.schema
+        {
+            let message = format!(
+                "a relation in schema \"{schema}\" already has the full name \"{full_name}\""
+            );
+            return Err(SqlError::new(SqlState::DUPLICATE_TABLE, message));
+        }
+        let mut prefixes = full_name.match_indices('.').map(|(index, _)| &full_name[..index]);
+        let is_other_schema = |prefix: &str| {
+            prefix != name.schema
+                && (prefix.starts_with(TEMPORARY_SCHEMA_PREFIX) && !prefix.contains('.')
+                    || catalog.find_schema(prefix).is_some())
+        };
+        match prefixes.any(is_other_schema) {
+            true => self.require_superuser(
+                "use a name that starts with that of another schema and a period",
+            ),
+            false => Ok(()),
+        }
+    }
+
+    /// Fails with SQLSTATE 54000 if the role may not grow the statement's catalog to `changed`. Every
+    /// node keeps all entries in memory, also those of dropped tables, for reads at earlier cuts.
+    ///
+    /// Roles with fewer privileges reach their limit first, so they cannot stop the DDL of the others.
+    pub(super) fn check_catalog_size(&self, changed: &Catalog) -> SqlResult<()> {
+        let byte_count = changed.get_history_byte_count();
+        let can_create = || {
+            self.require_database_privilege(DatabasePrivilege::Create).is_ok()
+                || changed.list_schemas().any(|schema| {
+                    !schema.0.starts_with(TEMPORARY_SCHEMA_PREFIX)
+                        && self.require_schema_privilege(schema, SchemaPrivilege::Create).is_ok()
+                })
+        };
+        let (divisor, exempt_byte_count) = match self.get_creating_role() {
+            None => (8, EXEMPT_SUPERUSER_CHANGE_BYTES),
+            Some(_) if can_create() => (16, EXEMPT_CHANGE_BYTES),
+            Some(_) => (32, EXEMPT_CHANGE_BYTES),
+        };
+        let limit = self.node.engine.get_executor().get_resource_usage().memory_limit / divisor;
+        if byte_count
+            <= limit.max(self.statement_catalog.get_history_byte_count() + exempt_byte_count)
+        {
+            return Ok(());
+        }
+        let message = format!(
+            "the definitions in the catalog, with all earlier ones, would exceed this role's limit of {limit} bytes"
+        );
+        Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message)
+            .with_hint("The limit grows with memory_limit_mib."))
+    }
+}

@@ -1,0 +1,27 @@
+# Any role could put every node above its memory limit for good
+
+## Symptom
+
+Found by an independent, model-run test of access control and overload. Ninety comments of 2 MB on a temporary table left nodes of
+256 MiB at 455 MiB, also after the table was dropped and the nodes restarted.
+
+## Cause
+
+The catalog keeps every entry in memory, and nothing limited their size.
+
+## Fix
+
+DDL fails with `54000` once the encoded entries exceed a share of the query memory: 1/32 for a role that can only create temporary
+tables, 1/16 for other roles, and 1/8 for a superuser's changes above 64 KiB. `DROP` and `TRUNCATE` always work.
+
+The entries still are never removed. Reads at earlier cuts and the merging of concurrent DDL need them, and removing them needs a
+new stored format. A limit for each entry alone would not help, since a role can repeat the statement.
+
+## Cost
+
+A cluster that has created very many tables reaches the limit, and then needs a higher `memory_limit_mib`.
+
+## Tests
+
+`test_comments_on_dropped_table_do_not_exceed_memory_limit_after_restart`,
+`test_role_that_fills_catalog_does_not_stop_ddl_of_others`.
