@@ -186,7 +186,7 @@ impl RowFunction {
             Value::Bytes(bytes) => bytes.len(),
             _ => 0,
         };
-        let result_factor = if self.result == ColumnType::Text { 2 } else { 0 };
+        let result_factor = if self.result == ColumnType::Text { 4 } else { 0 };
         let total_size = ResultSize::default();
         let compute_row = |row| {
             for (value, array) in
@@ -198,7 +198,8 @@ impl RowFunction {
             if has_null {
                 return Ok(Value::Null);
             }
-            // A result can be twice as large as its argument, as that of `encode` is.
+            // A result can be twice as large as its argument, as that of `encode` is, and both
+            // are copied between values and arrays.
             let _allocation =
                 check_allocation(result_factor * arguments.0.first().map_or(0, measure_value))?;
             let result = compute(&arguments)?;
