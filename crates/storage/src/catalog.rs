@@ -157,7 +157,7 @@ impl Catalog {
         self.list_tables().find(|table| table.indexes.iter().any(|index| index.name == name))
     }
 
-    /// Returns the encoded size of all entries, including those that later ones have replaced.
+    /// Returns the encoded size of all entries but those of `DROP` and `TRUNCATE`, replaced ones included.
     pub fn get_history_byte_count(&self) -> usize {
         self.history_byte_count
     }
