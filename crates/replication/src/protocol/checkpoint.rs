@@ -142,11 +142,16 @@ impl Checkpointer {
     }
 
     /// Returns whether [`Self::freeze_time`] or [`Self::is_disk_hung`] has changed.
-    pub fn update_freeze_time(&mut self, context: &mut Context) -> bool {
+    pub fn update_freeze_time(
+        &mut self,
+        context: &mut Context,
+        commit_start_time: Option<Duration>,
+    ) -> bool {
         let overdue = self.write_start.filter(|&(time, _)| context.is_due(time + NOTICE_DELAY));
         let freeze_time = overdue.map(|(_, unix_microseconds)| unix_microseconds);
-        let is_disk_hung = !self.is_failing
-            && overdue.is_some_and(|(time, _)| context.is_due(time + DISK_HANG_TIMEOUT));
+        let start_time = overdue.filter(|_| !self.is_failing).map(|(time, _)| time);
+        let is_disk_hung = (start_time.into_iter().chain(commit_start_time))
+            .any(|time| context.is_due(time + DISK_HANG_TIMEOUT));
         let has_changed = (self.freeze_time, self.is_disk_hung) != (freeze_time, is_disk_hung);
         (self.freeze_time, self.is_disk_hung) = (freeze_time, is_disk_hung);
         has_changed

@@ -407,7 +407,8 @@ impl Protocol {
             checkpointer.invalidate_choice();
             self.is_view_stale = true;
         }
-        self.is_view_stale |= checkpointer.update_freeze_time(context);
+        let commit_start_time = self.writers[Lane::Live as usize].get_write_start_time();
+        self.is_view_stale |= checkpointer.update_freeze_time(context, commit_start_time);
         self.cut_waiters.is_disk_hung = checkpointer.is_disk_hung;
         if std::mem::take(&mut self.is_view_stale) {
             let mut view =

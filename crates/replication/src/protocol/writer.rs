@@ -45,6 +45,7 @@ struct PendingBatch {
     /// The request of each commit. It is empty once they have failed.
     requests: Vec<Requester>,
     state: WriteState,
+    start_time: Duration,
 }
 
 #[derive(PartialEq)]
@@ -87,6 +88,12 @@ impl Writer {
         }
     }
 
+    /// Returns when the batch that is being written has started, unless writes are failing.
+    pub fn get_write_start_time(&self) -> Option<Duration> {
+        let pending = self.pending.iter().find(|pending| pending.state == WriteState::Writing)?;
+        self.failure.is_none().then_some(pending.start_time)
+    }
+
     /// Returns whether every commit has ended.
     pub fn is_idle(&self) -> bool {
         self.queue.is_empty() && self.pending.is_empty()
@@ -127,7 +134,12 @@ impl Writer {
         for (batch, requests) in self.origins.take_batches() {
             write_batch(context, self.lane, &batch);
             self.mirrors.send_batch(context, batch.clone());
-            self.pending.push_back(PendingBatch { batch, requests, state: WriteState::Writing });
+            self.pending.push_back(PendingBatch {
+                batch,
+                requests,
+                state: WriteState::Writing,
+                start_time: context.now,
+            });
         }
     }
 
