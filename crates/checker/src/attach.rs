@@ -52,7 +52,7 @@ pub async fn record_attached_history(options: &AttachOptions, limits: Limits) ->
     };
     load.run_clients(get_kind, wait).await?;
     let digests = load.wait_for_convergence().await?;
-    load.read_final_state().await;
+    load.read_final_state().await?;
     let replicas = digests.into_iter().map(|((partition, node), digest)| ReplicaState {
         partition,
         node,

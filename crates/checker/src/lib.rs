@@ -14,6 +14,7 @@ mod cut;
 mod diagnostics;
 mod disk;
 mod faults;
+mod feed;
 mod history;
 mod load;
 mod network;

@@ -1,5 +1,6 @@
 //! The phases of a run that need only SQL: setup, load, convergence and final reads.
 
+use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -16,6 +17,7 @@ use crate::client::{
     IdCounters, JOIN_STRATEGIES, Recorder, RecordingClient, RequestGenerator, RowSchedule,
     format_settings,
 };
+use crate::feed::{FEED_TABLES_QUERY, format_feed_setup};
 use crate::history::{BasketShape, Client, ClientKind, Cut, History, NodeName, Query, Request};
 use crate::nodes::NodeList;
 use crate::observer::{self, Digests, record_wait, retry_until_success};
@@ -30,6 +32,9 @@ const POOL_SIZE: u32 = 3;
 
 /// The difference between the client ids of a pool's connections. It exceeds all other ids.
 const POOLED_ID_OFFSET: u32 = 10_000_000;
+
+/// The ids of the clients of the table `feed`.
+const FEED_CLIENT_IDS: Range<u32> = 1 << 19..(1 << 19) + 4;
 
 /// The parameters of the clients.
 #[derive(clap::Args)]
@@ -80,7 +85,7 @@ impl<'a> Load<'a> {
         let (nodes, time_limit) = (&self.nodes, self.limits.convergence_time);
         retry_until_success(time_limit, async || observer::check_nodes_are_up(nodes).await).await?;
         let connection = observer::open_connection(&nodes.get_node(0)).await?;
-        connection.execute_batch(&schema::format_setup()).await?;
+        connection.execute_batch(&(schema::format_setup() + &format_feed_setup())).await?;
         let mut commits = Cut::default();
         connection
             .fetch_session_state(&self.recorder)
@@ -131,6 +136,12 @@ impl<'a> Load<'a> {
                 }
             }
         }
+        for id in FEED_CLIENT_IDS {
+            let random = StdRng::seed_from_u64(options.seed.rotate_left(32) ^ u64::from(id));
+            let generator = RequestGenerator::new(random, self.counters.clone());
+            let client = self.build_client(Client { id, kind: ClientKind::Connection }, 0);
+            clients.spawn(client.run_feed_workload(generator, stop.clone()));
+        }
         let load = async {
             faults.await?;
             stop.cancel();
@@ -180,9 +191,15 @@ impl<'a> Load<'a> {
         digests
     }
 
-    pub async fn read_final_state(&self) {
+    pub async fn read_final_state(&self) -> Result<()> {
         let nodes = self.nodes.list_active_nodes();
-        join_all((0..nodes.len()).map(|rank| self.read_final_state_at_node(&nodes, rank))).await;
+        let names = observer::query_cluster(&self.nodes, FEED_TABLES_QUERY).await?;
+        let scans =
+            names.into_iter().flatten().flatten().map(|table_name| Query::Feed { table_name });
+        let feed_queries = scans.chain([Query::Conflicts]).collect_vec();
+        let read_node = |rank| self.read_final_state_at_node(&nodes, rank, feed_queries.clone());
+        join_all((0..nodes.len()).map(read_node)).await;
+        Ok(())
     }
 
     /// Writes the history to the output directory, and returns it.
@@ -199,7 +216,12 @@ impl<'a> Load<'a> {
 
     /// Every node reads the totals of all lines, the tables that get updates, and the conflicts. The
     /// nodes divide the temporary tables among them, and the reads of each basket in each shape.
-    async fn read_final_state_at_node(&self, nodes: &[usize], rank: usize) {
+    async fn read_final_state_at_node(
+        &self,
+        nodes: &[usize],
+        rank: usize,
+        feed_queries: Vec<Query>,
+    ) {
         let node = nodes[rank];
         let id = self.options.client_count + self.options.store_count + node as u32;
         let mut client = self.build_client(Client { id, kind: ClientKind::Final }, node);
@@ -212,6 +234,7 @@ impl<'a> Load<'a> {
             vec![Query::StoreTotals { is_joined: true }],
             Query::list_price_join(0..=u32::MAX, false),
             vec![Query::ChangedStock, Query::Conflicts],
+            feed_queries,
             vec![Query::Counters],
             vec![Query::Events { ids: 0..=u32::MAX }],
             vec![Query::Registers { keys: 0..=u32::MAX }, Query::Conflicts],

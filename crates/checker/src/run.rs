@@ -90,7 +90,7 @@ async fn run_phases(load: &Load<'_>, mut injector: FaultInjector<'_>) -> Result<
     };
     load.run_clients(|id| CLIENT_KINDS[id as usize % CLIENT_KINDS.len()], faults).await?;
     let digests = load.wait_for_convergence().await?;
-    load.read_final_state().await;
+    load.read_final_state().await?;
     injector.restart_exited_nodes().await?;
     let all_nodes = load.nodes.list_members();
     injector.cluster.end_nodes(&all_nodes, Signal::TERM).await?;

@@ -162,6 +162,7 @@ impl Query {
                 "SELECT id, extract(epoch FROM created_at)::bigint FROM events WHERE {}",
                 format_condition(ids)
             ),
+            Self::Feed { table_name } => format!("SELECT id, line_number FROM {table_name}"),
             Self::Conflicts => {
                 "SELECT table_name, primary_key, kind, lost_values FROM system.conflicts".into()
             }

@@ -95,6 +95,7 @@ fn get_request_name(operation: &Operation) -> &'static str {
         Request::Write(Write::Stock { .. }) => "key change",
         Request::Write(Write::Price { .. }) => "price change",
         Request::Write(Write::Event { .. }) => "event",
+        Request::Write(Write::Feed { .. }) => "append, reload or swap",
         Request::Write(Write::Table { .. }) => "DDL",
         _ if operation.client.kind == ClientKind::Backup => "scan of the restored backup",
         Request::Read { queries, .. } if queries.iter().all(Query::is_key_lookup) => "lookup",

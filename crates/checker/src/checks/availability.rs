@@ -3,14 +3,16 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
+use super::feed::may_fail_after_swap;
 use super::held_commits::{find_commit_without_copy, list_last_samples};
 use super::requirements::{Requirements, collect_requirements};
 use super::sessions::{Origins, contains_word};
 use super::tables::UNDEFINED_TABLE;
 use super::{Limits, Promise, Report, convert_to_milliseconds};
 use crate::history::{
-    BasketShape, ClientKind, CommitId, DATA_UNAVAILABLE, Fault, FaultKind, HeldCommits, History,
-    LayoutAction, LayoutChange, Operation, Outcome, Partitions, Query, Request, TableStep, Write,
+    BasketShape, ClientKind, CommitId, DATA_UNAVAILABLE, Fault, FaultKind, FeedAction, HeldCommits,
+    History, LayoutAction, LayoutChange, Operation, Outcome, Partitions, Query, Request, TableStep,
+    Write,
 };
 
 const ADMIN_SHUTDOWN: &str = "57P01";
@@ -119,6 +121,7 @@ impl FaultContext<'_> {
     fn judge_error(&self, code: &str, message: &str, limits: Limits) -> Option<Promise> {
         if (code == ADMIN_SHUTDOWN
             && self.has_connection_fault(|kind| kind == FaultKind::RollingRestart))
+            || may_fail_after_swap(self.history, self.operation, code)
             || (code == CANNOT_CONNECT_NOW && self.may_be_outside_layout())
         {
             return None;
@@ -149,7 +152,14 @@ impl FaultContext<'_> {
             }
             _ => matches!(self.operation.get_queries(), [Query::Table { .. }]),
         };
-        let runs_query = names_created_table || matches!(write, None | Some(Write::Stock { .. }));
+        let runs_query = names_created_table
+            || matches!(
+                write,
+                None | Some(
+                    Write::Stock { .. }
+                        | Write::Feed { action: FeedAction::Reload | FeedAction::Swap, .. }
+                )
+            );
         // A node without its disk must not answer queries. It takes writes if a peer can supply the
         // catalog.
         let is_recovering = code == DATA_UNAVAILABLE

@@ -12,6 +12,7 @@ mod convergence;
 mod copies;
 mod counters;
 mod events;
+mod feed;
 mod held_commits;
 mod prices;
 mod registers;
@@ -166,6 +167,7 @@ pub fn check_history(history: &History, limits: Limits) -> Vec<Violation> {
     stock::check_stock(history, &mut report);
     prices::check_prices(history, &mut report);
     tables::check_tables(history, limits, &mut report);
+    feed::check_feed(history, &mut report);
     events::check_events(history, &mut report);
     causality::check_causality(history, limits, &mut report);
     tokenless::check_pooled_reads(history, limits, &mut report);

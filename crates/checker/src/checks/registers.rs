@@ -11,6 +11,7 @@ use serde_json::Value;
 
 use super::causality::visit_dependencies;
 use super::events::is_caused_by_expiry;
+use super::feed::is_feed_conflict;
 use super::{
     Observation, Promise, Report, Visibility, describe_operation, list_observations,
     list_read_observations,
@@ -216,7 +217,9 @@ fn is_replaced_knowingly(write: &RegisterWrite, column: usize, writes: &[Registe
 fn parse_conflicts(observation: &Observation, report: &mut Report) -> Conflicts {
     let mut conflicts = Conflicts::default();
     let has_other_cause = |row: &Row| {
-        is_caused_by_expiry(row) || matches!(row[0].as_deref(), Some("stock" | "prices"))
+        is_caused_by_expiry(row)
+            || is_feed_conflict(row)
+            || matches!(row[0].as_deref(), Some("stock" | "prices"))
     };
     for row in observation.answer.rows.iter().filter(|row| !has_other_cause(row)) {
         let parse_member =

@@ -19,6 +19,7 @@ use tokio_postgres::{AsyncMessage, Client, Config, Error, SimpleQueryMessage};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::Recorder;
+use crate::feed::format_feed_write;
 use crate::history::{BasketMethod, CommitId, Cut, Query, Row, Write};
 use crate::nodes::Node;
 use crate::schema::{self, Basket};
@@ -96,6 +97,15 @@ impl Connection {
             }
             Write::Event { id, action } => {
                 return self.client.execute(&schema::format_event_write(id, action), &[]).await;
+            }
+            Write::Feed { id, action } => {
+                for (index, sql) in format_feed_write(id, action).iter().enumerate() {
+                    if index > 0 {
+                        tokio::time::sleep(STATEMENT_DELAY).await;
+                    }
+                    self.execute_batch(sql).await?;
+                }
+                return Ok(1);
             }
             Write::Table { id, step } => step.format_sql(id),
         };

@@ -9,9 +9,10 @@ use rand::RngExt;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 
+use crate::feed::{FEED_TABLE, INITIAL_LOAD_ID};
 use crate::history::{
-    BasketMethod, BasketShape, EventAction, IncrementMethod, PriceAction, Query, RegisterAction,
-    Request, TableStep, Write,
+    BasketMethod, BasketShape, EventAction, FeedAction, IncrementMethod, PriceAction, Query,
+    RegisterAction, Request, TableStep, Write,
 };
 use crate::schema::{
     Basket, COUNTER_COUNT, KEY_LIST_LENGTH, RETENTION_SECONDS, STOCK_ROW_COUNT, is_bulk_basket,
@@ -55,6 +56,7 @@ pub struct IdCounters {
     event: AtomicU32,
     stock_write: AtomicU32,
     price: AtomicU32,
+    feed_write: AtomicU32,
 }
 
 impl IdCounters {
@@ -135,6 +137,20 @@ impl RequestGenerator {
             }
             _ => self.generate_scans(),
         }
+    }
+
+    pub fn generate_feed_request(&mut self) -> Request {
+        let action = match self.random.random_range(0..12) {
+            0 => FeedAction::Reload,
+            1 => FeedAction::Swap,
+            2..9 => FeedAction::Append,
+            _ => {
+                let queries = vec![Query::Feed { table_name: FEED_TABLE.into() }; 3];
+                return Request::Read { queries, settings: String::new() };
+            }
+        };
+        let id = INITIAL_LOAD_ID + 1 + self.counters.feed_write.fetch_add(1, Ordering::Relaxed);
+        Request::Write(Write::Feed { id, action })
     }
 
     /// Records that `write` is in the session token.

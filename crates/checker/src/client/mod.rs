@@ -27,6 +27,7 @@ use crate::nodes::NodeList;
 use crate::schema::Basket;
 
 const FIRST_SOURCE_ADDRESS: Ipv4Addr = Ipv4Addr::new(127, 200, 0, 1);
+const FEED_REQUEST_DELAY: Duration = Duration::from_millis(150);
 const RECONNECT_DELAY: Duration = Duration::from_millis(50);
 
 /// A client that is bound to a removed node is replaced by one whose id is higher by this.
@@ -101,6 +102,20 @@ impl RecordingClient {
             } else {
                 sleep(mean_delay.mul_f64(generator.random.random_range(0.0..2.0))).await;
             }
+        }
+    }
+
+    /// Sends requests about `feed` until `stop` is cancelled. A write depends on DDL of other clients,
+    /// which may be unreadable in a partition, so each request has its own session.
+    pub async fn run_feed_workload(
+        mut self,
+        mut generator: RequestGenerator,
+        stop: CancellationToken,
+    ) {
+        while self.ensure_connection(&mut generator, &stop).await {
+            self.send_request(generator.generate_feed_request()).await;
+            self.connection = None;
+            sleep(FEED_REQUEST_DELAY).await;
         }
     }
 

@@ -160,6 +160,20 @@ pub(crate) enum Write {
         id: u32,
         action: EventAction,
     },
+    /// Changes the table `feed`. No two writes have the same `id`.
+    Feed {
+        id: u32,
+        action: FeedAction,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum FeedAction {
+    Append,
+    /// `TRUNCATE` and `INSERT`.
+    Reload,
+    /// `CREATE TABLE AS`, `DROP TABLE` and `RENAME`.
+    Swap,
 }
 
 /// The statements that add to counters. A list also names the counters after the first one.
@@ -255,6 +269,9 @@ pub(crate) enum Query {
     Events {
         ids: RangeInclusive<u32>,
     },
+    Feed {
+        table_name: String,
+    },
     Conflicts,
 }
 
@@ -334,6 +351,7 @@ impl Write {
         match self {
             Self::Basket { .. } | Self::Table { .. } => false,
             Self::Increment { .. } | Self::Stock { .. } => true,
+            Self::Feed { action, .. } => action != FeedAction::Append,
             Self::Price { action, .. } => action != PriceAction::Insert,
             Self::Register { action, .. } => action != RegisterAction::Insert,
             Self::Event { action, .. } => !matches!(action, EventAction::Insert { .. }),

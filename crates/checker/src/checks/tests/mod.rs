@@ -1,6 +1,7 @@
 //! Each test builds a correct history, and plants a violation that its check must find.
 
 mod builders;
+mod feed;
 mod held_commits;
 mod tokenless;
 mod updates;
