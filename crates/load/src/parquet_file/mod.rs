@@ -16,7 +16,7 @@ use parquet::arrow::arrow_reader::{
     ArrowReaderMetadata, ArrowReaderOptions, ParquetRecordBatchReaderBuilder,
 };
 use parquet::file::metadata::{ColumnChunkMetaData, RowGroupMetaData};
-use rumordb_types::{SqlError, SqlResult, SqlState};
+use rumordb_types::{ColumnType, SqlError, SqlResult, SqlState};
 
 use self::raw_types::{RawType, build_raw_schema};
 use crate::convert::{check_convertible, convert_array, is_conversion_infallible, set_time_zone};
@@ -223,6 +223,12 @@ impl ParquetFile {
                 let array = match self.time_zones.get(*index) {
                     Some(zone @ Some(_)) => {
                         array.and_then(|array| set_time_zone(&array, zone.clone()))
+                    }
+                    // Writers without an Arrow schema, such as Spark, store instants as INT96.
+                    None if self.raw_types[*index].is_some()
+                        && column.column_type == ColumnType::TimestampTz =>
+                    {
+                        array.and_then(|array| set_time_zone(&array, Some("UTC".into())))
                     }
                     _ => array,
                 };

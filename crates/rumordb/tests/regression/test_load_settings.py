@@ -133,3 +133,16 @@ def test_backup_of_commit_629d09a_restores(start_cluster, tmp_path):
     rows = fetch_rows(analyst, "SELECT id, price, valid_until::text FROM shop.current_prices")
     assert rows == [(1, 5, "infinity")]
     assert fetch_value(analyst, "SELECT col_description('shop.prices'::regclass, 2)") == "in cents"
+
+
+def test_int96_instant_does_not_depend_on_the_time_zone_of_the_load(start_cluster, tmp_path):
+    """The file has UTC instants as INT96 and no Arrow schema, which is the layout of Spark's files."""
+    cluster, path = start_cluster(node_count=1), tmp_path / "events.parquet"
+    cluster.run_statements("CREATE TABLE events (sold_at timestamptz)")
+    table = pyarrow.table({"sold_at": pyarrow.array([0], pyarrow.timestamp("us", "UTC"))})
+    pyarrow.parquet.write_table(
+        table, path, use_deprecated_int96_timestamps=True, store_schema=False
+    )
+    result = load_file(cluster, "events", path, options="-c TimeZone=Europe/Helsinki")
+    assert result.returncode == 0, result.stderr
+    assert fetch_value(cluster.connect(), "SELECT sold_at FROM events").timestamp() == 0
