@@ -1,0 +1,28 @@
+# Replication filled a disk, which then no statement could free
+
+## Symptom
+
+Found by an independent, model-run review of the code, and shown on a cluster. Inserts at another node left 0 bytes on a disk of
+64 MiB. After `DROP TABLE`, `TRUNCATE` or a restart, its node still refused writes.
+
+## Cause
+
+Only local commits respected the reserve. The replica could neither apply the `DROP`, which followed rows that did not fit, nor
+write the checkpoint that frees files.
+
+## Fix
+
+A replica refuses rows of users' tables unless half of the reserve stays free after their checkpoint. A node stops mirroring at a
+quarter. Once the other replicas have discarded the table, their deltas carry markers instead of its rows. The full replica acts
+on those markers even if it must refuse the rest of the delta.
+
+An expiry that follows refused rows of its origin still waits until there is room for those rows.
+
+## Cost
+
+One `statvfs` for each group of deltas and each mirrored write. A nearly full node writes checkpoints more often.
+
+## Tests
+
+`test_drop_table_frees_a_disk_that_replication_has_filled`,
+`test_drop_table_frees_full_disk_whose_backlog_has_rows_of_other_tables`.
