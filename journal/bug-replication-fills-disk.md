@@ -18,6 +18,11 @@ on those markers even if it must refuse the rest of the delta.
 
 An expiry that follows refused rows of its origin still waits until there is room for those rows.
 
+## What failed
+
+The check of deltas alone. A merge and the mirrored log then took the room of the checkpoint, which failed before the discarded rows
+were removed. Merges now wait for room, and a failed checkpoint first removes discarded rows.
+
 ## Cost
 
 One `statvfs` for each group of deltas and each mirrored write. A nearly full node writes checkpoints more often.

@@ -6,6 +6,7 @@
 use rumordb_types::{Delta, SqlError, SqlResult, SqlState};
 
 use crate::encoding::encode_value;
+use crate::merge_policy::MergeInputs;
 use crate::replica::is_internal_table;
 use crate::segment_delta::SegmentDelta;
 use crate::storage::{Storage, Writer};
@@ -38,6 +39,15 @@ impl Storage {
             delta.segments.iter().all(|segment| is_internal_table(segment.schema.id))
         });
         (row_deltas.len() + segment_deltas.len() < delta_count).then_some(error)
+    }
+
+    /// Returns whether a copy of `inputs` leaves room for the next checkpoint.
+    pub(crate) fn has_space_for_merge(&self, inputs: &MergeInputs) -> bool {
+        let byte_count: u64 = inputs.iter().map(|segment| segment.get_byte_count()).sum();
+        self.files.measure_space().is_none_or(|space| {
+            space.free_byte_count
+                >= space.compute_reserve() / 2 + byte_count + self.writer.lock().log_byte_count
+        })
     }
 
     fn check_space(&self, row_deltas: &[Delta], segment_deltas: &[SegmentDelta]) -> SqlResult<()> {

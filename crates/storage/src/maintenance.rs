@@ -149,8 +149,11 @@ impl Storage {
                 || (writer.log_byte_count > 0 && age >= CHECKPOINT_INTERVAL_MICROSECONDS)
                 || (writer.merge_count > 0 && age >= CLEANUP_INTERVAL_MICROSECONDS)
         };
-        if self.write_checkpoint(is_checkpoint_due)? {
-            return Ok(true);
+        match self.write_checkpoint(is_checkpoint_due) {
+            Ok(false) => {}
+            // The checkpoint may have no room for rows that are to be discarded.
+            Err(_) if self.remove_discarded_segments(now)? => return Ok(true),
+            result => return result,
         }
         let due_commits = self.take_due_commits(now);
         self.start_erasures(&due_commits)?;
@@ -166,6 +169,9 @@ impl Storage {
         let (state, policy) = (self.state.load_full(), self.build_merge_policy());
         let merges = state.list_tables().filter_map(|(replica, table)| {
             Some((replica.partition.id, table, policy.choose_background_merge(table, now)?))
+        });
+        let merges = merges.filter(|(_, table, inputs)| {
+            table.discarded.is_some() || self.has_space_for_merge(inputs)
         });
         // The table with the most segments first, so that none starves.
         if let Some((partition, table, inputs)) =
@@ -188,6 +194,27 @@ impl Storage {
             segment.has_operations() && segment.digest.get().is_none() && policy.is_final(segment)
         });
         unhashed.map_or(Ok(false), |segment| compute_segment_digest(segment).map(|_| true))
+    }
+
+    /// Runs the merges that are due for discarded tables, and returns whether there were any.
+    fn remove_discarded_segments(&self, now: u64) -> SqlResult<bool> {
+        let (policy, mut has_merged) = (self.build_merge_policy(), false);
+        let choose_merge = |(replica, table): (&Replica, &Table)| {
+            let discarded = table.discarded.clone()?;
+            Some((
+                replica.partition.id,
+                table.schema.id,
+                policy.choose_background_merge(table, now)?,
+                discarded,
+            ))
+        };
+        while let Some((partition, id, inputs, discarded)) =
+            self.state.load_full().list_tables().find_map(choose_merge)
+        {
+            self.run_background_merge(partition, id, inputs, Omission::Commits(Some(&discarded)))?;
+            has_merged = true;
+        }
+        Ok(has_merged)
     }
 
     /// Resolves pending operations that no writer is resolving, and returns whether there were any.
