@@ -23,9 +23,13 @@ An expiry that follows refused rows of its origin still waits until there is roo
 The check of deltas alone. A merge and the mirrored log then took the room of the checkpoint, which failed before the discarded rows
 were removed. Merges now wait for room, and a failed checkpoint first removes discarded rows.
 
+That still failed in most runs: no replica discarded the table, because that waited for the stable frontier, which the full node holds
+back as long as it is up. A table is now discarded a minute after its `DROP` or `TRUNCATE` is in the readable frontier.
+
 ## Cost
 
 One `statvfs` for each group of deltas and each mirrored write. A nearly full node writes checkpoints more often.
+A query that still reads a frontier from before a `TRUNCATE` a minute later, because its node lags, can fail with `58R01`.
 
 ## Tests
 

@@ -332,6 +332,8 @@ impl Storage {
     /// Lets merges remove the rows that the `DROP` of their table has seen.
     fn discard_dropped_tables(&self, maintenance: &mut Maintenance, now: u64) {
         let state = self.state.load_full();
+        // A replica with a full disk holds back the stable cut until the others have discarded the table.
+        let cut = state.readable_cut.as_deref().or(state.stable_cut.as_deref());
         for (replica, table) in state.list_tables() {
             let (partition, id) = (replica.partition.id, table.schema.id);
             // The catalog of a replica also has the void commits.
@@ -339,7 +341,7 @@ impl Storage {
                 continue;
             };
             if table.discarded.as_ref().is_some_and(|discarded| discarded.covers(seen))
-                || !state.is_stable(seen)
+                || cut.is_some_and(|cut| !cut.covers(&state.seals.select_valid_commits(seen)))
             {
                 continue;
             }
@@ -347,8 +349,7 @@ impl Storage {
             if now.abs_diff(drop_time) >= self.options.discard_delay_microseconds {
                 maintenance.drop_times.remove(&(partition, id));
                 // A `DROP` that is not yet published can still become void.
-                let catalog =
-                    replica.build_catalog(state.stable_cut.as_deref().unwrap_or(&replica.vector));
+                let catalog = replica.build_catalog(cut.unwrap_or(&replica.vector));
                 let Some(seen) = catalog.find_drop(id) else { continue };
                 self.change_table(&mut self.writer.lock(), partition, id, |table| {
                     table.start_discarding().join(seen);

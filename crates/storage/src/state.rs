@@ -20,6 +20,8 @@ pub(crate) struct State {
     /// Entries that another node has supplied ahead of the replicas. They are not stored.
     pub fetched_records: Arc<Vec<CatalogRecord>>,
     pub stable_cut: Option<Arc<VersionVector>>,
+    /// The cut of new queries. Unlike the stable one, it advances while a replica refuses rows.
+    pub readable_cut: Option<Arc<VersionVector>>,
     pub seals: Arc<Seals>,
 }
 

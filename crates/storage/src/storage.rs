@@ -356,11 +356,18 @@ impl Storage {
         }
     }
 
-    /// Sets the cut below which no new query reads. Rows are discarded only for commits in it.
+    /// Sets the cut below which no new query reads. Rows expire or are erased only for commits in it.
     pub fn set_stable_cut(&self, cut: VersionVector) {
         let _writer = self.writer.lock();
         let stable_cut = Some(Arc::new(cut));
         self.state.store(Arc::new(State { stable_cut, ..State::clone(&self.state.load()) }));
+    }
+
+    /// Sets the published cut of new queries, which covers the stable one. The tables that it drops are discarded.
+    pub fn set_readable_cut(&self, cut: VersionVector) {
+        let _writer = self.writer.lock();
+        let readable_cut = Some(Arc::new(cut));
+        self.state.store(Arc::new(State { readable_cut, ..State::clone(&self.state.load()) }));
     }
 
     pub(crate) fn get_replica(&self, partition: PartitionId) -> SqlResult<Arc<Replica>> {

@@ -7,7 +7,7 @@ use rumordb_types::{SqlError, SqlResult, SqlState};
 
 use super::Session;
 
-/// The size of a change that any role may make, such as `DROP` or `TRUNCATE`.
+/// The size of a change that any role may make, such as `DROP SCHEMA`.
 const EXEMPT_CHANGE_BYTES: usize = 64;
 /// The same for a superuser, whose ordinary DDL thus always works.
 const EXEMPT_SUPERUSER_CHANGE_BYTES: usize = 64 << 10;
