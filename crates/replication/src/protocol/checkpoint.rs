@@ -176,8 +176,9 @@ impl Checkpointer {
             self.truncate_logs(context, current);
         }
         if self.report_time.take_if(|time| context.is_due(*time)).is_some() {
-            let cut = self.visible.stable.frontier.build_vector();
-            context.run_job(Lane::Live, Job::SetStableCut(cut));
+            let [stable, readable] = [&self.visible.stable, &self.visible.readable]
+                .map(|snapshot| snapshot.frontier.build_vector());
+            context.run_job(Lane::Live, Job::SetStableCut { stable, readable });
         }
     }
 

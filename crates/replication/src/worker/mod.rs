@@ -50,8 +50,8 @@ pub enum Job {
     ApplyDeltas { ticket: ApplyTicket, set: SetId, payloads: Vec<CompressedDeltas> },
     /// Tells storage which commits are void.
     ApplySeals(Seals),
-    /// Tells storage the stable frontier.
-    SetStableCut(VersionVector),
+    /// Tells storage the `stable` frontier, and the `readable` one.
+    SetStableCut { stable: VersionVector, readable: VersionVector },
     /// Stores at which other nodes each client without a token writes.
     StoreWriters(Vec<(ClientId, NodeId)>),
     /// Verifies a local replica as the `request` of `requester` says.
@@ -93,7 +93,9 @@ impl Job {
             Self::WriteLog { .. } | Self::TruncateLog { .. } => Role::Log,
             Self::BuildDeltas { .. } | Self::ReadBatches { .. } => Role::Read,
             Self::ReadDeltas { .. } => Role::Supply,
-            Self::ApplyDeltas { .. } | Self::ApplySeals(_) | Self::SetStableCut(_) => Role::Apply,
+            Self::ApplyDeltas { .. } | Self::ApplySeals(_) | Self::SetStableCut { .. } => {
+                Role::Apply
+            }
             Self::ScrubReplica { .. } | Self::SetAsideReplica(_) => Role::Scrub,
             Self::StoreLayout { .. } | Self::StoreWriters(_) => Role::Layout,
         }
@@ -189,7 +191,10 @@ impl Workers {
                     report_failure("setting a replica aside", result.clone());
                     emit_result(JobResult::ReplicaSetAside { partition, result });
                 }
-                Job::SetStableCut(cut) => self.storage.set_stable_cut(cut),
+                Job::SetStableCut { stable, readable } => {
+                    self.storage.set_stable_cut(stable);
+                    self.storage.set_readable_cut(readable);
+                }
                 Job::StoreWriters(writers) => {
                     let result = write_value(&*self.file_system, WRITERS_FILE_NAME, &writers);
                     report_failure("writing the writers file", result);
