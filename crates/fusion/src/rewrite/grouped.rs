@@ -79,6 +79,9 @@ impl Rewriter<'_> {
             has_duplicate_keys: !is_unique,
             is_order_sensitive: nodes.iter().copied().any(is_order_sensitive),
         };
+        // The owners hold the input rows of their groups.
+        let outputs = Dimension { filters: Vec::new(), ..rows.input.clone() };
+        self.list_large_columns(fact, &outputs).is_empty().then_some(())?;
         // The owners must be able to decode and plan every expression.
         let decoded: GroupedRows = decode_message(&encode_message(&rows).ok()?).ok()?;
         let result = decoded.build_empty_plan().ok()?;
