@@ -133,14 +133,14 @@ impl Session {
         ))
     }
 
-    /// Applies the settings of a start-up message, also those in its `options`.
+    /// Applies the settings of a start-up message, which override those in its `options`.
     pub(super) fn apply_startup_parameters(
         &mut self,
         mut parameters: BTreeMap<String, String>,
     ) -> SqlResult<()> {
         let options = parameters.remove("options").unwrap_or_default();
         parameters.retain(|name, _| name != "user" && name != "database");
-        for (name, value) in parameters.into_iter().chain(parse_startup_options(&options)?) {
+        for (name, value) in parse_startup_options(&options)?.into_iter().chain(parameters) {
             let name = name.to_ascii_lowercase();
             match self.apply_setting(&name, Some(&value), false) {
                 // Drivers send the client machine's zone, and adopt the one that the server reports.
