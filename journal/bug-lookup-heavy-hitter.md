@@ -19,6 +19,9 @@ subquery. The passes yield and check for cancellation.
 
 Such a join is a plain join, also if the larger table lacks the key.
 
+Revenue by region and week over 8,000,000 sales and 100,000 items took 12.17, 11.61 and 11.74 ms at 629d09a, and 12.24, 11.79 and
+11.77 ms with the fix. These are measured medians of 200 alternating runs, on 3 local nodes of 2 threads on a shared machine with 32 cores.
+
 ## Tests
 
 `test_join_with_heavy_hitter_in_smaller_table_ends_in_seconds`, `test_statement_timeout_frees_threads_of_join_with_heavy_hitter`.
