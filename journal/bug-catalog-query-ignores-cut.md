@@ -17,6 +17,9 @@ catalog lacked was never looked up at the cut.
 In a transaction block, a catalog query fixes the cut and describes the catalog at that cut, with the transaction's own DDL. That
 catalog is also the last source in which a statement looks for an unknown name.
 
+A transaction that may write is exempt while its node has DDL that the cut would lack. Without that, pandas at a cut-off node did not
+find such a table, and then failed to create it (`test_cut_off_node_accepts_an_append_to_a_table_that_it_has_created`).
+
 ## Cost
 
 A connection without autocommit sees new tables in `pg_catalog` only in its next transaction, as under `REPEATABLE READ` in PostgreSQL.

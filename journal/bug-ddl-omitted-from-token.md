@@ -16,6 +16,10 @@ To bound its size, a token omits those entries. The receiver could not tell, and
 A token keeps the last 16 dropped tables that were the last to have a name, and marks the last omitted entry of each origin. While its node
 lacks a marked entry, `CREATE TABLE` takes a random id, and catalog queries and the DDL that builds on such entries fail with `58R01`.
 
+That first version failed every catalog query, so after an unrelated `CREATE VIEW` a cut-off node refused SQLAlchemy and asyncpg, as a
+model-run test of the fix showed. A token now carries recent views and indexes, and only the catalog tables that list the omitted kind of
+object fail. The others get a notice.
+
 Failing whenever the node lacks any commit of the token was rejected: drivers query the catalog before they write.
 
 ## Cost

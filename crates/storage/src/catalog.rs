@@ -142,11 +142,6 @@ impl Catalog {
         relation.filter(|relation| relation.sql_name.schema == schema)
     }
 
-    /// Returns whether a relation was created with `id`, also if it has since been dropped.
-    pub fn has_created_relation(&self, id: TableId) -> bool {
-        self.creations.contains_key(&id)
-    }
-
     /// Iterates over the tables and views in name order.
     pub fn list_tables(&self) -> impl Iterator<Item = &Arc<CatalogTable>> {
         self.tables.values()

@@ -108,7 +108,6 @@ impl Session {
 
     /// Calls `table` `schema.name`. Its indexes move to that schema too.
     fn rename_relation(&mut self, table: &CatalogTable, schema: &str, name: &str) -> SqlResult<()> {
-        self.check_new_table_is_unchanged(table)?;
         let name = TableName { schema: Some(schema.to_owned()), name: name.to_owned() };
         let name = self.resolve_new_name(&name, Persistence::Permanent)?;
         let is_temporary = self.temporary_schema.as_ref() == Some(&name.schema);

@@ -11,6 +11,7 @@ use rumordb_storage::{
 use rumordb_types::{SqlError, SqlResult, SqlState};
 
 use super::cut::ReadKind;
+use super::token_catalog::DdlKind;
 use super::{Arguments, Outcome, Session};
 use crate::parser::syntax::TableName;
 use crate::parser::{Persistence, TableOptions};
@@ -43,15 +44,14 @@ impl Session {
         };
         self.check_transaction_is_writable(command)?;
         self.refresh_catalog().await?;
-        // A session token does not carry the entries that these statements build on.
-        if matches!(
-            plan,
+        self.check_new_tables_are_unchanged()?;
+        // A session token may omit the entries that these statements build on.
+        match plan {
+            DdlPlan::Access(_) => self.check_catalog_is_complete(DdlKind::Access)?,
             DdlPlan::Drop(DropPlan { is_view: true, .. })
-                | DdlPlan::Access(_)
-                | DdlPlan::CreateIndex(_)
-                | DdlPlan::DropIndexes { .. }
-        ) {
-            self.check_catalog_is_complete()?;
+            | DdlPlan::CreateIndex(_)
+            | DdlPlan::DropIndexes { .. } => self.check_catalog_is_complete(DdlKind::Relation)?,
+            _ => {}
         }
         self.statement_catalog = match plan {
             DdlPlan::CreateTableAs(_) => self.get_catalog(),
@@ -63,15 +63,8 @@ impl Session {
                 let name = self.resolve_new_name(name, options.persistence)?;
                 if self.check_name_is_free(&name.to_string(), *if_not_exists)? {
                     // The DDL that the catalog lacks may have dropped an equal table.
-                    let nonce = self.find_omitted_commit().map(|_| rand::random());
-                    let table = self.create_table(name, definition.clone(), options, nonce).await?;
-                    // Without a key, two runs of one load would store each row twice.
-                    if !if_not_exists
-                        && !table.is_temporary()
-                        && definition.columns.iter().any(|column| column.is_hidden)
-                    {
-                        self.transaction.unshared_tables.push(table.schema.id);
-                    }
+                    let nonce = self.find_omitted_commit(DdlKind::Relation).map(|_| rand::random());
+                    self.create_table(name, definition.clone(), options, nonce).await?;
                 }
             }
             DdlPlan::CreateTableAs(plan) => {
@@ -179,7 +172,8 @@ impl Session {
             return Ok(None);
         }
         // Equal definitions do not imply equal rows, so each run with data creates its own table.
-        let nonce = (plan.has_data || self.find_omitted_commit().is_some()).then(rand::random);
+        let nonce = (plan.has_data || self.find_omitted_commit(DdlKind::Relation).is_some())
+            .then(rand::random);
         let table = self.create_table(name, definition, &plan.options, nonce).await?;
         let Some(source) = source else { return Ok(None) };
         let mapping = ColumnMapping::build(&table, list_visible_columns(&table.schema))?;
@@ -268,6 +262,7 @@ impl Session {
         let catalog = Arc::new(self.statement_catalog.apply_uncommitted(&mutation)?);
         self.check_catalog_size(&catalog)?;
         self.transaction.writes.add_mutation(&self.node, mutation)?;
+        self.transaction.written_schemas.clear();
         let previous = self.transaction.catalog.as_ref();
         if !previous.is_some_and(|previous| Arc::ptr_eq(previous, &self.statement_catalog)) {
             self.transaction.catalog_base = Arc::downgrade(&self.statement_catalog);

@@ -12,6 +12,7 @@ use rumordb_types::{Cut, NodeId, OriginId, SqlError, SqlResult, SqlState, Versio
 
 use super::Session;
 use super::cut::LATE_REPLY_TIME;
+use super::token_catalog::DdlKind;
 use crate::system::{fetch_catalog_entries, fetch_peer_catalog};
 
 /// How long a statement waits for nodes that may have just become unreachable.
@@ -20,6 +21,9 @@ const UNCONFIRMED_NODE_TIMEOUT: Duration = Duration::from_millis(350);
 const CONFIRMED_NODE_TIMEOUT: Duration = Duration::from_secs(3);
 /// After a timeout, the writes of a session ask only confirmed nodes for this long.
 const BACKOFF_TIME: Duration = Duration::from_secs(1);
+
+const ACCESS_TABLES: &[&str] = &["pg_roles", "pg_user", "table_privileges", "role_table_grants"];
+const RELATION_TABLES: &[&str] = &["pg_views", "pg_indexes", "pg_rewrite", "views"];
 
 /// What a session knows of the commits that its node has not received.
 #[derive(Default)]
@@ -94,9 +98,26 @@ impl Session {
         self.update_token_catalog().await
     }
 
-    /// Fails if the catalog lacks DDL of the session's token that the token does not carry.
-    pub(super) fn check_catalog_is_complete(&self) -> SqlResult<()> {
-        let Some(commit) = self.find_omitted_commit() else { return Ok(()) };
+    /// Fails if one of the catalog tables `table_names` lists the objects of DDL that the token has
+    /// omitted. Other catalog queries get a notice, because drivers send them before they write.
+    pub(super) fn check_catalog_tables(&mut self, table_names: &[String]) -> SqlResult<()> {
+        for (kind, names) in
+            [(DdlKind::Access, ACCESS_TABLES), (DdlKind::Relation, RELATION_TABLES)]
+        {
+            match self.check_catalog_is_complete(kind) {
+                Err(error) if table_names.iter().any(|name| names.contains(&name.as_str())) => {
+                    return Err(error);
+                }
+                Err(error) => self.add_notice(format!("the result may be outdated: {error}")),
+                Ok(()) => {}
+            }
+        }
+        Ok(())
+    }
+
+    /// Fails if the catalog lacks DDL of `kind` that is in the session's token, which does not carry it.
+    pub(super) fn check_catalog_is_complete(&self, kind: DdlKind) -> SqlResult<()> {
+        let Some(commit) = self.find_omitted_commit(kind) else { return Ok(()) };
         let message = format!(
             "the session token has DDL in commit {commit} of node {}, which this node has not received",
             self.format_node_names(&[commit.origin.get_node()])

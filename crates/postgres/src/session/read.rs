@@ -97,6 +97,7 @@ impl Session {
             }
             if bound.describes_catalog {
                 self.select_described_catalog().await?;
+                self.check_catalog_tables(&bound.catalog_table_names)?;
                 if bound.uses_table_sizes
                     || !Arc::ptr_eq(&self.statement_catalog, &self.get_catalog())
                 {

@@ -10,6 +10,15 @@ use rumordb_types::{CommitId, SqlResult};
 
 use super::Session;
 
+/// The kinds of DDL that a token may omit.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum DdlKind {
+    /// Roles and privileges.
+    Access,
+    /// Views, indexes and dropped tables.
+    Relation,
+}
+
 #[derive(Default)]
 pub(super) struct TokenCatalog {
     changes: TableChanges,
@@ -37,11 +46,12 @@ impl Session {
         extended.unwrap_or_else(|| self.node.replication.get_storage().get_catalog())
     }
 
-    /// Returns a commit of the token with DDL that [`Self::get_committed_catalog`] lacks.
-    pub(super) fn find_omitted_commit(&self) -> Option<CommitId> {
+    /// Returns a commit of the token with DDL of `kind` that [`Self::get_committed_catalog`] lacks.
+    pub(super) fn find_omitted_commit(&self, kind: DdlKind) -> Option<CommitId> {
         let replication = &self.node.replication;
         let (catalog, view) = (replication.get_storage().get_catalog(), replication.get_view());
-        let mut commits = self.token_catalog.changes.list_omitted_commits(&catalog);
+        let mut commits =
+            self.token_catalog.changes.list_omitted_commits(&catalog, kind == DdlKind::Access);
         commits.find(|&commit| !view.get_seals().is_void(commit))
     }
 

@@ -12,7 +12,7 @@ use pgwire::messages::response::TransactionStatus;
 use rumordb_replication::CommitRequest;
 use rumordb_storage::{CATALOG_TABLE_ID, Catalog, CatalogTable, Privilege};
 use rumordb_types::{
-    Cut, Mutation, MutationBody, SqlError, SqlResult, SqlState, TableId, VersionVector,
+    Cut, Mutation, MutationBody, SqlError, SqlResult, SqlState, TableId, TableSchema, VersionVector,
 };
 
 use super::cursor::Cursors;
@@ -45,8 +45,10 @@ pub(super) struct Transaction {
     pub checked_commits: Option<VersionVector>,
     /// Whether its first write has joined the writes of the client into the token.
     pub has_joined_client_writes: bool,
-    /// Its new tables whose rows must not merge with those of an equal concurrent transaction.
-    pub unshared_tables: Vec<TableId>,
+    /// A table that it has created, and that another has created too and then dropped or renamed.
+    pub lost_creation: Option<String>,
+    /// The tables that it has written since its last DDL, as they were then.
+    pub written_schemas: Vec<Arc<TableSchema>>,
     /// The names of the tables that it has truncated or altered, and that another has then replaced.
     pub replaced_names: Vec<String>,
     /// The schemas that it has created.
@@ -216,6 +218,10 @@ impl Session {
         }
         self.join_local_client_token();
         self.join_token(&table.creation);
+        let schemas = &mut self.transaction.written_schemas;
+        if schemas.iter().all(|schema| schema.name != table.name) {
+            schemas.push(table.schema.clone());
+        }
         self.transaction
             .writes
             .add_mutation(&self.node, Mutation { schema: table.stored_schema.clone(), body })
@@ -242,22 +248,22 @@ impl Session {
     }
 
     async fn commit_writes(&mut self) -> SqlResult<()> {
+        let validity = self.rebase_transaction_catalog().and(self.check_new_tables_are_unchanged());
         // `writes` keeps its memory reserved until the commit has ended.
         let Transaction {
             mut writes,
             catalog,
             cut,
             has_joined_client_writes,
-            unshared_tables,
             created_schemas,
             block,
             ..
         } = std::mem::take(&mut self.transaction);
-        self.check_schemas_are_new(&created_schemas)?;
+        validity.and(self.check_schemas_are_new(&created_schemas))?;
         let (mut mutations, mut ddl) = (writes.take_mutations(), None);
         if let Some(catalog) = catalog {
             let time = self.token.timestamp.compute_successor(Utc::now().timestamp_micros() as u64);
-            catalog.finish_transaction(&mut mutations, &unshared_tables, rand::random(), time)?;
+            catalog.finish_transaction(&mut mutations, rand::random(), time)?;
             let entries =
                 mutations.iter().filter(|mutation| mutation.schema.id == CATALOG_TABLE_ID);
             ddl = Some(entries.cloned().collect());
@@ -337,6 +343,8 @@ impl Session {
         transaction.deleted_conflicts.retain(|_, index| *index < savepoint.mutation_count);
         transaction.catalog = savepoint.catalog.clone();
         transaction.catalog_base = Weak::new();
+        transaction.lost_creation = None;
+        transaction.written_schemas.clear();
         transaction.tables_to_drop.clone_from(&savepoint.tables_to_drop);
         transaction.created_schemas.clone_from(&savepoint.created_schemas);
         transaction.block = BlockState::Open;

@@ -12,7 +12,10 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use rumordb_storage::{CATALOG_TABLE_ID, Catalog, CatalogTable};
-use rumordb_types::{Cut, SqlError, SqlResult, SqlState, VersionVector};
+use rumordb_types::{
+    Assignment, Cut, Mutation, MutationBody, Operation, SqlError, SqlResult, SqlState, TableSchema,
+    VersionVector,
+};
 
 use super::Session;
 use super::catalog::CatalogSource;
@@ -38,24 +41,19 @@ impl Session {
                 && list_ddl().any(|mutation| table.is_altered_by(mutation))
         });
         self.transaction.replaced_names.extend(replaced.map(|table| table.name.clone()));
+        self.transaction.lost_creation = committed.find_lost_creation(list_ddl())?;
         self.transaction.catalog = Some(Arc::new(catalog));
         self.transaction.catalog_base = Arc::downgrade(&committed);
         Ok(())
     }
 
-    /// Fails if another transaction has created the same table as this one, `table`, and has renamed
-    /// or dropped it. A swap could then replace a newer table by one that is already dropped.
-    pub(super) fn check_new_table_is_unchanged(&self, table: &CatalogTable) -> SqlResult<()> {
-        let (committed, id) = (self.get_committed_catalog(), table.privilege_id);
-        let declared = committed.find_relation(&table.stored_schema.name);
-        if table.creation.vector.is_empty()
-            && table.view.is_none()
-            && committed.has_created_relation(id)
-            && declared.is_none_or(|declared| declared.privilege_id != id)
-        {
-            return Err(build_replacement_error(table));
-        }
-        Ok(())
+    /// Fails if another transaction has created the same table as this one, and it has since been
+    /// renamed or dropped. A swap would then replace a table by one that no longer exists.
+    pub(super) fn check_new_tables_are_unchanged(&self) -> SqlResult<()> {
+        self.transaction
+            .lost_creation
+            .as_ref()
+            .map_or(Ok(()), |name| Err(build_replacement_error(name)))
     }
 
     /// Returns the newest catalog with the DDL of the transaction.
@@ -79,7 +77,7 @@ impl Session {
         if find_unreadable(&self.transaction.cut.as_ref().unwrap_or(&self.token).vector).is_none()
             || find_unreadable(&self.predict_cut()).is_none()
         {
-            return Ok(());
+            return relations.iter().try_for_each(|table| self.check_earlier_writes_apply(table));
         }
         self.freshness.is_catalog_due |= Box::pin(self.fetch_client_token()).await;
         if self.transaction.cut.is_none() {
@@ -115,12 +113,15 @@ impl Session {
             && self.node.replication.is_ready()
         {
             self.refresh_token(ReadKind::BeforeWrite, &[]).await?;
-            if let Ok(read_plan) = self.choose_read_plan(ReadKind::Scan).await {
+            if let Ok(read_plan) = self.choose_read_plan(ReadKind::Scan).await
+                // A writer must find a table whose DDL no cut can include before a heal.
+                && (self.get_settings().is_read_only()
+                    || self.get_transaction_catalog().is_within_cut(&read_plan.cut.vector))
+            {
                 self.record_read(read_plan.cut, read_plan.notices);
             }
         }
         self.refresh_catalog().await?;
-        self.check_catalog_is_complete()?;
         self.restrict_catalog_to_cut().await
     }
 
@@ -136,15 +137,32 @@ impl Session {
     /// Fails if a write to `table` would divide the transaction between a table and its replacement.
     pub(super) async fn check_write_target(&mut self, table: &CatalogTable) -> SqlResult<()> {
         if self.transaction.replaced_names.contains(&table.name) {
-            return Err(build_replacement_error(table));
+            return Err(build_replacement_error(&table.name));
         }
+        self.check_write_target_at_cut(table).await?;
+        self.check_earlier_writes_apply(table)
+    }
+
+    /// Fails if `table` has replaced one that the transaction has written.
+    fn check_earlier_writes_apply(&self, table: &CatalogTable) -> SqlResult<()> {
+        let mut schemas = self.transaction.written_schemas.iter();
+        if schemas.any(|schema| schema.name == table.name && is_replacement(&table.schema, schema))
+        {
+            return Err(build_replacement_error(&table.name));
+        }
+        Ok(())
+    }
+
+    async fn check_write_target_at_cut(&mut self, table: &CatalogTable) -> SqlResult<()> {
         let Some(cut) = &self.transaction.cut else { return Ok(()) };
         if self.freshness.restricted_catalog.is_some() {
             let catalog = self.get_transaction_catalog();
             let newest = catalog.find_relation(&table.name);
             let newest = newest.ok_or_else(|| build_undefined_table_error(&table.name))?;
-            if is_replacement(newest, table) && self.wait_for_definition(newest).await {
-                return Err(build_replacement_error(table));
+            if is_replacement(&newest.schema, &table.schema)
+                && self.wait_for_definition(newest).await
+            {
+                return Err(build_replacement_error(&table.name));
             }
             return self.check_own_changes_are_visible(table);
         }
@@ -160,7 +178,7 @@ impl Session {
             return Ok(());
         }
         if self.wait_for_definition(table).await {
-            return Err(build_replacement_error(table));
+            return Err(build_replacement_error(&table.name));
         }
         self.freshness.restricted_catalog = Some(catalog);
         self.restart_statement(build_undefined_table_error(&table.name))
@@ -180,7 +198,7 @@ impl Session {
         if catalog.list_tables().any(|former| former.schema.id == table.schema.id) {
             return Ok(Ok(()));
         }
-        let error = build_replacement_error(table);
+        let error = build_replacement_error(&table.name);
         if self.wait_for_definition(table).await { Err(error) } else { Ok(Err(error)) }
     }
 
@@ -198,8 +216,11 @@ impl Session {
                             .any(|mutation| newest.is_altered_by(mutation))
             }
         };
-        if is_replacement(newest, table) && has_changes() {
-            return Err(build_replacement_error(table));
+        let mut mutations = writes.list_mutations(table.schema.id);
+        if is_replacement(&newest.schema, &table.schema) && has_changes()
+            || mutations.any(|mutation| has_added_values(mutation, &newest.schema, &table.schema))
+        {
+            return Err(build_replacement_error(&table.name));
         }
         Ok(())
     }
@@ -259,17 +280,41 @@ impl Session {
 }
 
 /// Returns whether `newest` lacks the rows or a column of `former`, which had its name.
-fn is_replacement(newest: &CatalogTable, former: &CatalogTable) -> bool {
-    let mut columns = former.schema.columns.iter();
-    newest.schema.id != former.schema.id
-        || columns.any(|column| newest.schema.find_column_by_id(column.id).is_none())
+fn is_replacement(newest: &TableSchema, former: &TableSchema) -> bool {
+    let mut columns = former.columns.iter();
+    !std::ptr::eq(newest, former)
+        && (newest.id != former.id
+            || columns.any(|column| newest.find_column_by_id(column.id).is_none()))
 }
 
-fn build_replacement_error(table: &CatalogTable) -> SqlError {
+/// Returns whether `mutation` may give a value to a column that `newest` has and `former` lacks.
+fn has_added_values(mutation: &Mutation, newest: &TableSchema, former: &TableSchema) -> bool {
+    let mut columns = mutation.schema.columns.iter().enumerate().filter(|(_, column)| {
+        former.find_column_by_id(column.id).is_none()
+            && newest.find_column_by_id(column.id).is_some()
+    });
+    let MutationBody::Operations(operations) = &mutation.body else {
+        return columns.next().is_some();
+    };
+    columns.any(|(index, column)| {
+        let is_assigned = |assignment: &Assignment| assignment.column == column.id;
+        operations.iter().any(|operation| match operation {
+            Operation::Insert { row }
+            | Operation::InsertNew { row }
+            | Operation::InsertIfAbsent { row } => row[index] != column.missing_value,
+            Operation::Upsert { row, assignments } => {
+                row[index] != column.missing_value || assignments.iter().any(is_assigned)
+            }
+            Operation::Update { assignments, .. } => assignments.iter().any(is_assigned),
+            Operation::Delete { .. } | Operation::ChangeKey { .. } => false,
+        })
+    })
+}
+
+fn build_replacement_error(table_name: &str) -> SqlError {
     let message = format!(
-        "could not serialize access to table \"{}\": during this transaction, \
-         another has created, truncated or replaced it, or dropped one of its columns",
-        table.name
+        "could not serialize access to table \"{table_name}\": during this transaction, \
+         another has created, truncated or replaced it, or dropped one of its columns"
     );
     SqlError::new(SqlState::SERIALIZATION_FAILURE, message).with_hint("Repeat the transaction.")
 }

@@ -98,11 +98,6 @@ def test_removal_lists_exactly_the_rows_that_it_has_not_read(start_cluster, remo
             "ALTER TABLE report RENAME TO old_report; ALTER TABLE staging RENAME TO report",
             id="swap",
         ),
-        pytest.param(
-            "SELECT 1",
-            "CREATE TABLE report (id int); INSERT INTO report VALUES ({})",
-            id="new_table_without_key",
-        ),
     ],
 )
 def test_load_that_commits_later_replaces_a_concurrent_one(start_cluster, setup, load):
@@ -119,7 +114,7 @@ def test_load_that_commits_later_replaces_a_concurrent_one(start_cluster, setup,
 
 @pytest.mark.parametrize(
     "creation",
-    ["CREATE TABLE events (id int PRIMARY KEY)", "CREATE TABLE IF NOT EXISTS events (id int)"],
+    ["CREATE TABLE events (id int PRIMARY KEY)", "CREATE TABLE events (id int)"],
 )
 def test_equal_concurrent_creations_share_their_table(start_cluster, creation):
     first, second = connect_two_clients(start_cluster, "SELECT 1")

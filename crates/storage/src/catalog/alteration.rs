@@ -62,6 +62,8 @@ pub(crate) struct TableAlterations {
     pub dropped_columns: BTreeMap<ColumnId, ColumnDrop>,
     /// The current generation, unless that is the first.
     pub(super) generation: Option<Generation>,
+    /// The highest [`Generation::number`].
+    pub(super) last_generation_number: u64,
     /// The altering commits and their dependencies.
     pub cut: Cut,
 }

@@ -116,7 +116,9 @@ pub(super) enum Entry {
         read_cut: Option<VersionVector>,
     },
     /// Stands for an entry that a session token does not carry. No commit has it.
-    Omitted,
+    Omitted {
+        is_access_change: bool,
+    },
     /// Sets or removes the retention policy, in place of those of `replaced_commits`. `version` only
     /// distinguishes equal statements of one transaction.
     ReplaceRetention {
@@ -157,7 +159,9 @@ impl Entry {
             | Self::DropColumn { table, .. }
             | Self::ReplaceRetention { table, .. }
             | Self::TruncateTable { table, .. } => *table,
-            Self::ChangeAccess(_) | Self::SetSchema { .. } | Self::Omitted => CATALOG_TABLE_ID,
+            Self::ChangeAccess(_) | Self::SetSchema { .. } | Self::Omitted { .. } => {
+                CATALOG_TABLE_ID
+            }
         }
     }
 

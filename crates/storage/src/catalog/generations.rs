@@ -12,10 +12,10 @@ use crate::encoding::hash_to_integer;
 /// One generation. The greatest of a table is the current one, so an ended one never returns.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Generation {
-    /// Zero, unless an [`Entry::ReplaceGeneration`] has started it.
+    /// That of its entry. An [`Entry::TruncateTable`] has none, so the catalog uses that of its commit.
     pub timestamp: HybridTimestamp,
     /// Zero, unless an [`Entry::TruncateTable`] has started it.
-    number: u64,
+    pub number: u64,
     pub id: TableId,
 }
 
@@ -71,6 +71,14 @@ impl Catalog {
         commit: &EntryCommit,
     ) {
         let current = self.get_generation(table);
+        if generation.number > 0 {
+            let last_number = &mut self.edit_alterations(table).last_generation_number;
+            if generation.number <= *last_number {
+                self.original_ids.insert(generation.id, table);
+                return;
+            }
+            (*last_number, generation.timestamp) = (generation.number, commit.cut.timestamp);
+        }
         if commit.id.is_none() {
             generation.timestamp = current.timestamp.compute_successor(generation.timestamp.0);
         }
@@ -81,7 +89,8 @@ impl Catalog {
             alterations.cut.join(&commit.cut);
         }
         let (loser, winner) = (generation.min(current), generation.max(current));
-        if winner.number == 0 && loser.id != winner.id {
+        let has_nonce = |generation: Generation| generation.number == 0 && generation.id != table;
+        if (has_nonce(winner) || has_nonce(loser)) && loser.id != winner.id {
             self.end_generation(loser.id, &VersionVector::default());
         }
     }

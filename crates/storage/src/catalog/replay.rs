@@ -140,7 +140,9 @@ impl Catalog {
                 Arc::make_mut(&mut self.access).apply_change(change.clone());
                 self.access_cut.join(cut);
             }
-            Entry::TruncateTable { .. } | Entry::ReplaceGeneration { .. } | Entry::Omitted => {}
+            Entry::TruncateTable { .. }
+            | Entry::ReplaceGeneration { .. }
+            | Entry::Omitted { .. } => {}
         }
         if self.drops.contains_key(&id) {
             self.existing_ids.remove(&id);

@@ -12,18 +12,21 @@ use serde::{Deserialize, Serialize};
 
 use super::entry::{CatalogRecord, Entry};
 use super::{Alteration, Catalog, TEMPORARY_SCHEMA_PREFIX};
+use crate::encoding::encode_value;
 
 /// The number of tables of which a token carries both the `CREATE` and the `DROP`.
 const MAX_DROPPED_TABLE_COUNT: usize = 16;
+/// The size of the latest entries on views and indexes that a token carries. No write needs them.
+const MAX_VIEW_AND_INDEX_BYTES: usize = 4096;
 
 /// The committed catalog entries that writes depend on, without their commits' dependencies.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct TableChanges(Vec<CatalogRecord>);
 
 impl TableChanges {
-    /// Omits views, indexes, privileges, most tables that `records` both create and drop, and all but
-    /// the last `TRUNCATE` of each table. So the size is bounded by that of the schema, and not by the
-    /// number of statements. An [`Entry::Omitted`] marks the last omission of each origin.
+    /// Omits roles, privileges, older views and indexes, most tables that `records` both create and
+    /// drop, and all but the last `TRUNCATE` of each table. So the size is bounded by that of the schema,
+    /// and not by the number of statements. An [`Entry::Omitted`] marks the last omission of each origin.
     pub(crate) fn from_records<'a>(records: impl Iterator<Item = &'a CatalogRecord>) -> Self {
         let get_position = |record: &&CatalogRecord| record.provenance.get_position();
         let records = records.unique_by(get_position).sorted_by_key(get_position).collect_vec();
@@ -32,7 +35,7 @@ impl TableChanges {
             entries.filter(|entry| is_selected(entry)).map(Entry::get_table_id).collect()
         };
         let created = collect_tables(|entry| entry.get_definition().is_some());
-        let mut dropped = &created & &collect_tables(Entry::is_drop);
+        let dropped = &created & &collect_tables(Entry::is_drop);
         let temporary = collect_tables(|entry| {
             entry
                 .get_definition()
@@ -45,26 +48,47 @@ impl TableChanges {
         let last_holders = last_claims.unique_by(|(name, _)| name.clone()).map(|(_, table)| table);
         let kept =
             last_holders.filter(|table| dropped.contains(table) && !temporary.contains(table));
-        dropped = &dropped - &kept.unique().take(MAX_DROPPED_TABLE_COUNT).collect();
+        let kept = kept.unique().collect_vec();
+        let superseded = &dropped - &kept.iter().copied().collect();
+        let omitted_tables: BTreeSet<_> = kept.into_iter().skip(MAX_DROPPED_TABLE_COUNT).collect();
         let truncations = records.iter().filter_map(|record| {
-            Some((record.entry.get_table_id(), record.entry.find_started_generation()?))
+            let generation = record.entry.find_started_generation()?;
+            Some(((record.entry.get_table_id(), generation.number > 0), generation))
         });
         let last_generations = truncations.into_grouping_map().max();
 
         let (mut changes, mut omissions) = (Vec::new(), BTreeMap::new());
-        for record in records {
+        let mut optional_byte_count = 0;
+        for record in records.into_iter().rev() {
             let (table, generation) =
                 (record.entry.get_table_id(), record.entry.find_started_generation());
             if temporary.contains(&table)
-                || generation.is_some_and(|generation| generation != last_generations[&table])
+                || superseded.contains(&table)
+                || generation.is_some_and(|generation| {
+                    generation != last_generations[&(table, generation.number > 0)]
+                })
             {
                 continue;
             }
             let mut record = CatalogRecord { is_provisional: true, ..record.clone() };
             record.provenance.commit.dependencies = Dependencies::default();
-            if dropped.contains(&table) || !affects_writes(&record.entry) {
-                record.entry = Entry::Omitted.into();
-                omissions.insert(record.provenance.commit.id.origin, record);
+            let is_access_change = match *record.entry {
+                Entry::ChangeAccess(_) => Some(true),
+                Entry::Omitted { is_access_change } => Some(is_access_change),
+                _ if omitted_tables.contains(&table) => Some(false),
+                Entry::CreateRelation { view: Some(_), .. }
+                | Entry::CreateView { .. }
+                | Entry::SetIndex { .. } => {
+                    optional_byte_count += encode_value(&record).len();
+                    (optional_byte_count > MAX_VIEW_AND_INDEX_BYTES).then_some(false)
+                }
+                _ => None,
+            };
+            if let Some(is_access_change) = is_access_change {
+                record.entry = Entry::Omitted { is_access_change }.into();
+                omissions
+                    .entry((record.provenance.commit.id.origin, is_access_change))
+                    .or_insert(record);
             } else {
                 Arc::make_mut(&mut record.entry).set_read_cut(None);
                 changes.push(record);
@@ -74,9 +98,17 @@ impl TableChanges {
         Self(changes)
     }
 
-    /// Iterates over commits with entries that neither these changes nor `catalog` have.
-    pub fn list_omitted_commits(&self, catalog: &Catalog) -> impl Iterator<Item = CommitId> {
-        let omissions = self.0.iter().filter(|record| *record.entry == Entry::Omitted);
+    /// Iterates over commits with entries that neither these changes nor `catalog` have: those on roles
+    /// and privileges if `is_access_change`, or else the others.
+    pub fn list_omitted_commits(
+        &self,
+        catalog: &Catalog,
+        is_access_change: bool,
+    ) -> impl Iterator<Item = CommitId> {
+        let omissions = self
+            .0
+            .iter()
+            .filter(move |record| *record.entry == Entry::Omitted { is_access_change });
         (omissions.filter(|record| !catalog.contains_record(record)))
             .map(|record| record.provenance.commit.id)
     }
@@ -106,15 +138,4 @@ fn find_claimed_name(entry: &Entry) -> Option<String> {
         Entry::AlterTable { alteration: Alteration::Rename(name), .. } => Some(name.to_string()),
         _ => entry.get_definition().map(|(definition, _)| definition.name.clone()),
     }
-}
-
-fn affects_writes(entry: &Entry) -> bool {
-    !matches!(
-        entry,
-        Entry::CreateRelation { view: Some(_), .. }
-            | Entry::CreateView { .. }
-            | Entry::SetIndex { .. }
-            | Entry::ChangeAccess(_)
-            | Entry::Omitted
-    )
 }

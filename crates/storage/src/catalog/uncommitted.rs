@@ -4,7 +4,7 @@
 //! read. And two statements with equal entries may load different rows. So an entry that removes
 //! rows gets the cut and a nonce of its statement.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use itertools::Itertools;
@@ -41,13 +41,12 @@ impl Catalog {
         let mut catalog = self.clone();
         for entry in mutations.into_iter().flat_map(Entry::parse_mutation) {
             let entry = Arc::new(entry?);
-            // An equal concurrent statement has the same id. What followed it is not yet visible.
+            // An equal concurrent transaction has the same id. Its load has a generation of its own.
             if entry.get_definition().is_some() {
                 let id = entry.get_table_id();
-                catalog.creations.remove(&id);
-                catalog.alterations.remove(&id);
-                catalog.drops.remove(&id);
-                catalog.index_names.remove(&id);
+                if catalog.find_drop(id).is_some_and(VersionVector::is_empty) {
+                    catalog.edit_alterations(id).generation = None;
+                }
             }
             catalog.add_entry(&entry, &EntryCommit::default());
         }
@@ -55,14 +54,39 @@ impl Catalog {
         Ok(catalog)
     }
 
+    /// Returns the name of a table that `mutations` create and keep, if an equal statement in this
+    /// catalog has created it too, and it has since been dropped or has got another name.
+    pub fn find_lost_creation<'a>(
+        &self,
+        mutations: impl IntoIterator<Item = &'a Mutation>,
+    ) -> SqlResult<Option<String>> {
+        let mut names = BTreeMap::new();
+        for entry in mutations.into_iter().flat_map(Entry::parse_mutation) {
+            let entry = entry?;
+            let id = entry.get_table_id();
+            if let Some((definition, _)) = entry.get_definition() {
+                let is_table = !definition.primary_key.is_empty();
+                names.extend(is_table.then(|| (id, definition.name.clone())));
+            } else if entry.is_drop() {
+                names.remove(&id);
+            } else if let Entry::AlterTable { alteration: Alteration::Rename(name), .. } = entry {
+                names.entry(id).and_modify(|current| *current = name.to_string());
+            }
+        }
+        let is_lost = |(id, name): &(TableId, String)| {
+            let new_name = self.alterations.get(id).and_then(|all| all.find_new_name(None));
+            self.drops.contains_key(id) || new_name.is_some_and(|new_name| new_name != *name)
+        };
+        Ok(names.into_iter().find(is_lost).map(|(_, name)| name))
+    }
+
     /// Completes the `mutations` of the transaction with this catalog, which commits at `commit_time`.
     ///
-    /// The rows of a new table get a generation with `nonce` if the table replaces another or is one
-    /// of `unshared_tables`. So they do not merge with those of an equal concurrent transaction.
+    /// The rows of a new table get a generation with `nonce` if the table replaces another.
+    /// So they do not merge with those of an equal concurrent transaction.
     pub fn finish_transaction(
         &self,
         mutations: &mut Vec<Mutation>,
-        unshared_tables: &[TableId],
         nonce: u64,
         mut commit_time: HybridTimestamp,
     ) -> SqlResult<()> {
@@ -81,9 +105,9 @@ impl Catalog {
         }) - &created;
         for table in self.list_tables().filter(|table| created.contains(&table.schema.id)) {
             let id = table.schema.id;
-            let is_unshared = unshared_tables.contains(&id)
-                || self.names.list_objects(&table.name).any(|other| replaced.contains(&other));
-            if !is_unshared || mutations.iter().all(|mutation| mutation.schema.id != id) {
+            let is_replacement =
+                self.names.list_objects(&table.name).any(|other| replaced.contains(&other));
+            if !is_replacement || mutations.iter().all(|mutation| mutation.schema.id != id) {
                 continue;
             }
             let (timestamp, read_cut) = (commit_time, Some(VersionVector::default()));

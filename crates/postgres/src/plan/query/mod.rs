@@ -85,6 +85,8 @@ pub struct BoundQuery {
     pub conflict_table: Option<Arc<ConflictTable>>,
     /// Whether the plan holds rows of `pg_catalog` or `information_schema`.
     pub describes_catalog: bool,
+    /// The tables of `pg_catalog` and `information_schema` that it names.
+    pub catalog_table_names: Vec<String>,
     /// Whether the plan depends on [`QueryContext::table_sizes`].
     pub uses_table_sizes: bool,
     /// The index of the column in which the plan returns process ids, and the signal for them.
@@ -141,6 +143,7 @@ impl QueryContext {
             system_tables: resolver.system_tables.into_inner(),
             conflict_table: resolver.conflict_table.into_inner(),
             describes_catalog: resolver.catalog_rows.get().is_some(),
+            catalog_table_names: resolver.catalog_table_names.into_inner(),
             uses_table_sizes: resolver.uses_table_sizes.get(),
             signal_call,
             setting_changes,
@@ -226,6 +229,7 @@ struct Resolver<'a> {
     system_tables: RefCell<Vec<(SystemTable, Arc<MemTable>)>>,
     conflict_table: OnceCell<Arc<ConflictTable>>,
     catalog_rows: OnceCell<SqlResult<CatalogRows>>,
+    catalog_table_names: RefCell<Vec<String>>,
     uses_table_sizes: Cell<bool>,
 }
 
@@ -238,6 +242,7 @@ impl<'a> Resolver<'a> {
             system_tables: RefCell::default(),
             conflict_table: OnceCell::new(),
             catalog_rows: OnceCell::new(),
+            catalog_table_names: RefCell::default(),
             uses_table_sizes: Cell::new(false),
         }
     }
@@ -287,6 +292,7 @@ impl TableResolver for Resolver<'_> {
                 self.resolve_system_table(SystemTable::Connections)
             }
             _ if let Some(table) = self.find_pg_table(name) => {
+                self.catalog_table_names.borrow_mut().push(name.table().to_owned());
                 Ok(build_memory_table(table.build_batch(self.get_catalog_rows()?)?)?)
             }
             "pg_catalog" | "information_schema" => Err(SqlError::unsupported(name)),
