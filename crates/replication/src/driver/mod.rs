@@ -133,6 +133,7 @@ impl Replication {
 
     /// Commits `request`, and returns once it is durable (I1).
     pub async fn commit(&self, request: CommitRequest) -> SqlResult<CommitReceipt> {
+        self.check_peers_accept_node()?;
         if let Some(space) = self.file_system.measure_space() {
             check_disk_reserve(space, &request.mutations)?;
         }
@@ -426,12 +427,17 @@ impl Replication {
     /// Fails with SQLSTATE 57P03 if this node takes no statements, because it joins or leaves, or
     /// because the cluster uses another process as this node.
     pub fn check_serving(&self) -> SqlResult<()> {
+        self.view.load().check_serving()?;
+        self.check_peers_accept_node()
+    }
+
+    /// Fails if a peer has said that the commits of this process would reach no other node.
+    fn check_peers_accept_node(&self) -> SqlResult<()> {
         if self.network.is_superseded() {
             let message = "this node also runs at another address, at which the cluster uses it";
             return Err(SqlError::new(SqlState::CANNOT_CONNECT_NOW, message)
                 .with_hint("Connect to another node, and stop this process."));
         }
-        self.view.load().check_serving()?;
         if self.network.is_removed() {
             return Err(SqlError::new(
                 SqlState::CANNOT_CONNECT_NOW,

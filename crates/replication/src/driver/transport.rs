@@ -5,23 +5,25 @@
 //! once it has reserved its size, and keeps that reservation until the message is stored or passed
 //! on. So any number of senders cannot exceed the receiver's memory, and a slow disk slows them.
 //!
-//! A dropped message is a lost message, which the protocol's deadlines cover.
+//! A dropped message is a lost message, which the protocol's deadlines cover. On a slow link those
+//! expire during a transfer, so a large message is dropped while an earlier attempt is on its way.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
 use rumordb_network::{MAX_MESSAGE_SIZE, Network, ServiceId, TrafficClass};
-use rumordb_types::NodeId;
 use rumordb_types::shared_bytes::share_input;
+use rumordb_types::{NodeId, OriginId, PartitionId};
 use tokio::task::spawn_blocking;
 
 use super::budget::{Budget, Reservation};
 use super::event_loop::{Input, InputSender, SharedReservations};
 use super::paced_transfer::PacedTransfers;
 use crate::codec::{decode_value, encode_value, measure_encoding};
-use crate::protocol::{Event, Message};
+use crate::protocol::{Event, Message, SetId};
 
 const MESSAGE_SERVICE: ServiceId = ServiceId(10);
 /// Carries messages as calls, which have no size limit, and whose failure the sender notices.
@@ -33,6 +35,15 @@ const FETCH_SERVICE: ServiceId = ServiceId(19);
 
 /// A smaller message is not worth the round trip of an offer.
 const MIN_OFFERED_SIZE: usize = 64 << 10;
+
+const PROGRESS_INTERVAL: Duration = Duration::from_secs(1);
+
+/// A sequence of large messages, of which the protocol needs one at a time.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Stream {
+    Demand(SetId, OriginId),
+    Pull(PartitionId),
+}
 
 /// Each stage has its own budgets. A push waits for its forwards, so a common one would deadlock.
 #[derive(Clone, Copy, serde::Serialize, serde::Deserialize)]
@@ -51,6 +62,7 @@ pub(super) struct Transport {
     receive_budgets: [Budget; 3],
     send_budgets: [Budget; 3],
     offers: Mutex<HashMap<u64, Offer>>,
+    active_streams: Mutex<BTreeSet<(NodeId, Stream)>>,
     paced_transfers: Arc<PacedTransfers>,
 }
 
@@ -82,6 +94,7 @@ impl Transport {
             receive_budgets: std::array::from_fn(|_| Budget::new(buffer_size)),
             send_budgets: std::array::from_fn(|_| Budget::new(buffer_size)),
             offers: Mutex::default(),
+            active_streams: Mutex::default(),
             paced_transfers: PacedTransfers::new(network.clone(), inputs),
         });
         let this = transport.clone();
@@ -123,6 +136,15 @@ impl Transport {
                 return;
             }
         }
+        let stream = match message {
+            Message::DemandReply { set, origin, .. } => Some(Stream::Demand(set, origin)),
+            Message::PullReply { partition, payload: Some(_), .. } => Some(Stream::Pull(partition)),
+            _ => None,
+        };
+        let stream = stream.filter(|_| measure_encoding(&message) >= MIN_OFFERED_SIZE);
+        if stream.is_some_and(|stream| !self.active_streams.lock().insert((node, stream))) {
+            return;
+        }
         let (this, transfer_id) = (self.clone(), message.get_transfer_id());
         tokio::spawn(async move {
             if this.call_node(node, class, message).await != Some(true)
@@ -130,6 +152,7 @@ impl Transport {
             {
                 _ = this.inputs.send(Input::Event(Event::SendFailed(node, id)));
             }
+            stream.inspect(|&stream| _ = this.active_streams.lock().remove(&(node, stream)));
             drop(reservations);
         });
     }
@@ -154,9 +177,23 @@ impl Transport {
         };
         let response = if let Some(stage) = stage {
             let id: u64 = rand::random();
+            let push_ids = match &message {
+                Message::Pushes(pushes) => pushes.iter().map(|push| push.id).collect(),
+                _ => Vec::new(),
+            };
             self.offers.lock().insert(id, Offer { message, stage, size });
             let request = encode_value(&(id, size, stage, class as usize));
-            let response = self.network.call_service(node, class, OFFER_SERVICE, request).await;
+            let mut call =
+                std::pin::pin!(self.network.call_service(node, class, OFFER_SERVICE, request));
+            let response = loop {
+                if let Ok(response) = tokio::time::timeout(PROGRESS_INTERVAL, &mut call).await {
+                    break response;
+                }
+                let is_being_fetched = !self.offers.lock().contains_key(&id);
+                for &push_id in push_ids.iter().filter(|_| is_being_fetched) {
+                    _ = self.inputs.send(Input::Event(Event::PushProgress(push_id)));
+                }
+            };
             self.offers.lock().remove(&id);
             response
         } else {

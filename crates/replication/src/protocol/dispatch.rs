@@ -30,6 +30,10 @@ impl Protocol {
             Event::JobFinished(lane, result) => self.handle_job_result(lane, result),
             Event::SendFailed(node, id) => self.expire_transfer(node, id),
             Event::PullProgress(id) => self.anti_entropy.extend_pull(&self.context, id),
+            Event::PushProgress(id) => {
+                let pushers = self.holders.values_mut().filter_map(|holder| holder.pusher.as_mut());
+                pushers.for_each(|pusher| pusher.extend_push(&self.context, id));
+            }
             Event::ReadFailed => self.scrubber.record_read_failure(),
         }
     }
@@ -374,6 +378,10 @@ impl Protocol {
             Message::Gossip(gossip) => gossiper.merge_state(context, sender, &gossip),
             Message::GossipQuestion => gossiper.send_state(context, sender),
             Message::FrontierQuestion(commit) => gossiper.add_question(sender, commit),
+            Message::ChainQuestion => self.answer_chain_question(sender),
+            Message::ChainReply { pushed, gossip } => {
+                self.handle_chain_reply(sender, pushed, &gossip)
+            }
             Message::LastCommitsQuestion => self.send_last_commits(sender),
             Message::LastCommitsReply { mut commits, log_ends } => {
                 // The sender's frontier may have commits that their own node has lost.

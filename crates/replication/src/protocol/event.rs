@@ -42,6 +42,8 @@ pub enum Event {
     SendFailed(NodeId, u64),
     /// A further part of the reply to the pull with this id has arrived.
     PullProgress(u64),
+    /// The receiver is still fetching the push with this id.
+    PushProgress(u64),
     /// A read of a stored page has failed.
     ReadFailed,
 }

@@ -85,6 +85,11 @@ impl HeldRanges {
         self.ranges.range(..=after).next_back().map_or(after, |(_, &to)| to.max(after))
     }
 
+    /// Iterates over sequences, each with the further dependencies of the commits after it.
+    pub fn list_requirements(&self) -> impl ExactSizeIterator<Item = (&u64, &Vec<CommitId>)> {
+        self.requirements.iter()
+    }
+
     /// Returns the first dependency that `frontier` lacks, and the last sequence before it.
     pub fn find_missing_dependency(&mut self, frontier: &Frontier) -> Option<(u64, CommitId)> {
         while let Some(mut entry) = self.requirements.first_entry() {

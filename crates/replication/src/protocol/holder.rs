@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use rumordb_types::{CommitId, NodeId, OriginId};
 
+use super::chains::{MAX_DEPENDENCY_COUNT, PushedCommits};
 use super::context::Context;
 use super::frontier::{Entry, Frontier};
 use super::held_ranges::HeldRanges;
@@ -31,6 +32,9 @@ pub(super) struct Holder {
     /// The sequence that each replica has demanded commits after.
     demands: BTreeMap<(SetId, NodeId, Lane), u64>,
     is_building: bool,
+    /// Whether the commits come from a disk that has returned since the seal of the origin, if any.
+    /// Other void commits may have been listed as conflicts for long, and been repeated by users.
+    pub can_raise_seal: bool,
     /// The highest sequence that the log has failed to supply, which mirrors must push.
     pub unreadable_sequence: u64,
     /// The dependency that was last asked for, and when to ask again.
@@ -52,6 +56,7 @@ impl Holder {
             takeover_time: None,
             demands: BTreeMap::new(),
             is_building: false,
+            can_raise_seal: false,
             unreadable_sequence: 0,
             awaited_dependency: None,
             awaited_publication: None,
@@ -203,6 +208,34 @@ impl Holder {
         context.is_due(deadline).then_some(start_time)
     }
 
+    /// Returns the commits that wait only for their dependencies, as many as fit in a message.
+    pub fn describe_pushed_commits(
+        &self,
+        context: &Context,
+        frontier: &Frontier,
+    ) -> Option<PushedCommits> {
+        let (published, pusher) = (frontier.get_sequence(self.origin), self.pusher.as_ref()?);
+        let mut sequence = self
+            .held
+            .find_contiguous_end(published)
+            .min(pusher.find_pushed_sequence(context, published)?);
+        let (mut requirements, mut dependency_count) = (Vec::new(), 0);
+        for (&after, commits) in self.held.list_requirements() {
+            if after >= sequence || dependency_count >= MAX_DEPENDENCY_COUNT {
+                sequence = sequence.min(after);
+                break;
+            }
+            dependency_count += commits.len();
+            requirements.push((after, commits.clone()));
+        }
+        (sequence > published).then(|| PushedCommits {
+            sequence,
+            timestamp: self.held.timestamp,
+            lagging: pusher.collect_lagging_nodes(sequence),
+            requirements,
+        })
+    }
+
     /// Returns a new entry for `frontier`: the commits that every reachable replica set holds and
     /// whose dependencies `frontier` covers.
     pub fn build_entry(&mut self, context: &mut Context, frontier: &Frontier) -> Option<Entry> {
@@ -210,7 +243,7 @@ impl Holder {
         let published = frontier.get_sequence(self.origin);
         let end = self.held.find_contiguous_end(published);
         let is_new = !frontier.covers_commit(CommitId { origin: self.origin, sequence: end })
-            || context.topology.state.is_dead(self.origin.get_node());
+            || self.can_raise_seal;
         let pusher = self.pusher.as_ref().filter(|_| is_new && end > published)?;
         let mut sequence = end.min(pusher.find_pushed_sequence(context, published)?);
         if let Some((last_sequence, dependency)) = missing_dependency

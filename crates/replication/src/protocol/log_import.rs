@@ -186,6 +186,12 @@ impl Protocol {
 
     fn answer_offer(&mut self, sender: NodeId, ranges: &[LogRange]) {
         let progress: Vec<_> = ranges.iter().map(|&range| self.measure_import(range)).collect();
+        for range in ranges
+            .iter()
+            .filter(|range| self.context.topology.state.is_dead(range.origin.get_node()))
+        {
+            self.holders.entry(range.origin).and_modify(|holder| holder.can_raise_seal = true);
+        }
         let offer = (ranges.to_vec(), self.context.now + OFFER_EXPIRY);
         let previous = self.log_offers.0.insert(sender, offer);
         if previous.is_none_or(|(_, expiry_time)| expiry_time <= self.context.now) {

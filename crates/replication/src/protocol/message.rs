@@ -9,6 +9,7 @@ use rumordb_types::{CommitId, HashRange, NodeId, OriginId, PartitionId, SqlResul
 use serde::{Deserialize, Serialize};
 
 use super::bases::Layers;
+use super::chains::PushedCommits;
 use super::clients::ClientMessage;
 use super::completeness::ReportRound;
 use super::frontier::Frontier;
@@ -80,6 +81,10 @@ pub enum Message {
     Layers(Layers),
     /// Asks for the receiver's frontier as soon as it holds this commit.
     FrontierQuestion(CommitId),
+    /// Asks for the receiver's commits that wait only for their dependencies.
+    ChainQuestion,
+    /// Those commits, and the sender's frontier.
+    ChainReply { pushed: BTreeMap<OriginId, PushedCommits>, gossip: Gossip },
     /// Asks for a reply.
     Ping,
     /// The link to the sender works in both directions.
@@ -194,6 +199,7 @@ impl Message {
         match self {
             Self::Gossip(gossip)
             | Self::HelloReply { gossip, .. }
+            | Self::ChainReply { gossip, .. }
             | Self::VisibilityQuestion { gossip, .. }
             | Self::InventoryReply { gossip, .. } => Some(gossip),
             _ => None,

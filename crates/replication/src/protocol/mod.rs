@@ -21,6 +21,7 @@
 
 mod anti_entropy;
 mod bases;
+mod chains;
 mod checkpoint;
 mod clients;
 mod completeness;
@@ -73,6 +74,7 @@ use rumordb_types::{CommitId, HybridTimestamp, OriginId};
 
 use self::anti_entropy::AntiEntropy;
 pub use self::bases::{Bases, CompactCut};
+use self::chains::Chains;
 pub use self::checkpoint::Checkpoint;
 use self::checkpoint::{Checkpointer, CurrentState};
 pub use self::clients::{Access, ClientTable, RemoteWriters, WriterLease};
@@ -124,6 +126,7 @@ pub struct Protocol {
     /// When the next regular round of pushes of each lane starts.
     push_round_times: [Duration; 2],
     takeovers: Takeovers,
+    chains: Chains,
     router: Router,
     relay: Relay,
     replicas: Replicas,
@@ -184,7 +187,13 @@ impl Protocol {
         }
         let mut gossiper = Gossiper::new(&context, frontier);
         gossiper.adopt_topology(&context, recovered.checkpoint.layout_versions);
-        let build_holder = |(origin, held)| (origin, Holder::new(&context, origin, held, false));
+        let build_holder = |(origin, held): (OriginId, _)| {
+            let mut holder = Holder::new(&context, origin, held, false);
+            let entry = gossiper.get_frontier().get_entry(origin);
+            holder.can_raise_seal = origin.get_node() == context.node
+                && entry.is_none_or(|entry| !entry.is_sealed || entry.seal_revision > 0);
+            (origin, holder)
+        };
         let mut protocol = Self {
             writers,
             last_timestamp,
@@ -192,6 +201,7 @@ impl Protocol {
             holders: recovered.origins.into_iter().map(build_holder).collect(),
             push_round_times: Default::default(),
             takeovers: Takeovers::default(),
+            chains: Chains::default(),
             router: Router::default(),
             relay: Relay::default(),
             anti_entropy: AntiEntropy::new(&context, &replicas),
@@ -284,6 +294,7 @@ impl Protocol {
             }
         }
         Lane::ALL.into_iter().for_each(|lane| self.advance_transfers(lane));
+        self.advance_chains();
         let mut stall_starts = Vec::new();
         for (&origin, holder) in &mut self.holders {
             if let Some(entry) = holder.build_entry(&mut self.context, self.gossiper.get_frontier())

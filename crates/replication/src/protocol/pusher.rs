@@ -94,6 +94,7 @@ struct Push {
     router: Option<NodeId>,
     start_time: Duration,
     question_time: Duration,
+    timeout: Duration,
     deadline: Duration,
     /// The end of the pushed range. It is `None` for a push that only asks for the sequences.
     to: Option<u64>,
@@ -211,14 +212,27 @@ impl Pusher {
 
     /// Makes the push `id` overdue.
     pub fn expire_push(&mut self, id: u64) {
-        self.last_scan = None;
-        for stream in self.streams.values_mut() {
-            if let StreamState::Pushing(push) = &mut stream.state
-                && push.id == id
-            {
-                push.deadline = Duration::ZERO;
-            }
+        self.find_push(id).into_iter().for_each(|(push, _)| push.deadline = Duration::ZERO);
+    }
+
+    /// Postpones the deadline of the push `id`, which is still on its way. No write waits for that.
+    pub fn extend_push(&mut self, context: &Context, id: u64) {
+        let Some((push, unpushed_weight)) = self.find_push(id) else { return };
+        push.deadline = context.now + push.timeout;
+        if push.start_time + push.timeout <= context.now {
+            *unpushed_weight = 0;
         }
+    }
+
+    /// Returns the push `id`, and the unpushed weight of its stream.
+    fn find_push(&mut self, id: u64) -> Option<(&mut Push, &mut u64)> {
+        self.last_scan = None;
+        self.streams.values_mut().find_map(|stream| match &mut stream.state {
+            StreamState::Pushing(push) if push.id == id => {
+                Some((push, &mut stream.unpushed_weight))
+            }
+            _ => None,
+        })
     }
 
     /// Finds the sets that lack commits of `held` and can take a push. Returns `None` without any.
@@ -412,6 +426,7 @@ impl Stream {
                 .filter(|_| lane == Lane::Live && self.failure_count == 0),
             start_time: context.now,
             question_time: Duration::ZERO,
+            timeout,
             deadline: context.start_timer(timeout),
             to: built.as_ref().map(|built| built.to),
             weight,

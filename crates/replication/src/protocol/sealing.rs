@@ -9,7 +9,7 @@
 //! outside every cut, so no query sees a part of one. Storage lists their rows as conflicts. Their
 //! DDL is void too, unless a replica has already discarded the rows that it drops.
 //!
-//! A node that was removed as dead may return with such commits. They then raise the seal (`log_import`).
+//! The disk may return after all, in its node or in a dead one (`log_import`). Its commits then raise the seal.
 //!
 //! A commit that has been on two replicas of every partition is never declared void. If those are
 //! lost too, one partition is unavailable, which must not hide the data of the others.

@@ -122,3 +122,21 @@ fn idle_origins_leave_the_encoded_cut_also_after_they_were_used_again() {
         assert!(idle_size < active_size / 2, "{active_size} and {idle_size} bytes");
     }
 }
+
+/// Link by link, with 15 ms between the regions, each chain would take over 15 s.
+#[test]
+fn a_chain_of_commits_across_a_partition_is_published_soon_after_the_heal() {
+    for writer_count in [2, 5] {
+        let (mut cluster, mut history) = start_cluster(6, 3);
+        cluster.partition_nodes(&cluster.list_region_nodes("r0"));
+        let mut token = Cut::default();
+        for index in 0..1500 {
+            let node = NodeId(index % writer_count);
+            token = history.execute_write(&mut cluster, node, &token).unwrap().token;
+        }
+        cluster.remove_faults();
+        let nodes = cluster.list_nodes();
+        wait_until_visible(&mut cluster, &nodes, &token.vector, 6 * SECOND);
+        history.check_convergence(&mut cluster);
+    }
+}
