@@ -348,8 +348,9 @@ impl Storage {
             let drop_time = *maintenance.drop_times.entry((partition, id)).or_insert(now);
             if now.abs_diff(drop_time) >= self.options.discard_delay_microseconds {
                 maintenance.drop_times.remove(&(partition, id));
-                // A `DROP` that is not yet published can still become void.
-                let catalog = replica.build_catalog(cut.unwrap_or(&replica.vector));
+                // A `DROP` that some partition lacks can still become void.
+                let catalog = replica
+                    .build_catalog(state.irrevocable_commits.as_deref().unwrap_or(&replica.vector));
                 let Some(seen) = catalog.find_drop(id) else { continue };
                 self.change_table(&mut self.writer.lock(), partition, id, |table| {
                     table.start_discarding().join(seen);

@@ -22,6 +22,8 @@ pub(crate) struct State {
     pub stable_cut: Option<Arc<VersionVector>>,
     /// The cut of new queries. Unlike the stable one, it advances while a replica refuses rows.
     pub readable_cut: Option<Arc<VersionVector>>,
+    /// The part of that cut which cannot become void while this disk exists.
+    pub irrevocable_commits: Option<Arc<VersionVector>>,
     pub seals: Arc<Seals>,
 }
 

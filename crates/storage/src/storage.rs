@@ -363,11 +363,17 @@ impl Storage {
         self.state.store(Arc::new(State { stable_cut, ..State::clone(&self.state.load()) }));
     }
 
-    /// Sets the published cut of new queries, which covers the stable one. The tables that it drops are discarded.
-    pub fn set_readable_cut(&self, cut: VersionVector) {
+    /// Sets the published cut of new queries, which covers the stable one. The tables that its
+    /// `irrevocable_commits` drop are discarded.
+    pub fn set_readable_cut(&self, cut: VersionVector, irrevocable_commits: VersionVector) {
         let _writer = self.writer.lock();
         let readable_cut = Some(Arc::new(cut));
-        self.state.store(Arc::new(State { readable_cut, ..State::clone(&self.state.load()) }));
+        let irrevocable_commits = Some(Arc::new(irrevocable_commits));
+        self.state.store(Arc::new(State {
+            readable_cut,
+            irrevocable_commits,
+            ..State::clone(&self.state.load())
+        }));
     }
 
     pub(crate) fn get_replica(&self, partition: PartitionId) -> SqlResult<Arc<Replica>> {

@@ -12,6 +12,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use itertools::Itertools;
 use rumordb_types::{NodeId, PartitionId, VersionVector};
 
 use super::context::{Context, compute_backoff};
@@ -50,9 +51,9 @@ struct PartitionPulls {
     /// No background pull starts before this time.
     resumption_time: Duration,
     handover: Option<(NodeId, VersionVector)>,
-    /// Since when the replica has had a backlog and no reachable peer.
-    isolation_time: Option<Duration>,
-    proxy_search_time: Duration,
+    proxy_search_time: Option<Duration>,
+    /// The nodes for which the last search has sought proxies.
+    unreachable_sources: Vec<NodeId>,
 }
 
 struct Puller {
@@ -98,8 +99,8 @@ impl AntiEntropy {
                 resumption_time: Duration::ZERO,
                 comparison_time: context.now + IDLE_COMPARISON_INTERVAL,
                 handover: None,
-                isolation_time: None,
-                proxy_search_time: Duration::ZERO,
+                unreachable_sources: Vec::new(),
+                proxy_search_time: None,
             });
         }
     }
@@ -251,31 +252,35 @@ impl AntiEntropy {
 }
 
 impl PartitionPulls {
-    /// Returns whether only a proxy reaches another replica of `partition`, and searches for one.
+    /// Returns whether the replica has a backlog, and only a proxy reaches a node that may have it:
+    /// another replica of `partition`, or the node of a missing commit. It searches for such proxies.
     fn find_proxied_source(
         &mut self,
         context: &mut Context,
         partition: PartitionId,
         replica: &Replica,
     ) -> bool {
-        let isolation_time = self.isolation_time.take().unwrap_or(context.now);
-        if !replica.is_behind || !context.peers.states.backlogged.contains(context.node) {
-            return false;
-        }
-        let sources = context.topology.list_sources(context.node, partition);
-        if !sources.iter().all(|&source| context.peers.is_down(source))
-            || !context.is_due(*self.isolation_time.insert(isolation_time) + PROXY_DELAY)
+        let states = &context.peers.states;
+        if !replica.is_behind || !states.backlogged.contains(context.node) || states.down.is_empty()
         {
+            self.proxy_search_time = None;
             return false;
         }
-        if context.is_due(self.proxy_search_time) {
-            self.proxy_search_time = context.start_timer(PROXY_SEARCH_INTERVAL);
-            context.search_proxies(
-                &sources,
-                &Message::SourceRequest { partition, origins: Vec::new() },
-            );
+        let search_time = *self.proxy_search_time.get_or_insert(context.now + PROXY_DELAY);
+        if context.is_due(search_time) {
+            self.proxy_search_time = Some(context.start_timer(PROXY_SEARCH_INTERVAL));
+            let missing = (replica.expected.iter())
+                .filter(|&(origin, sequence)| replica.vector.get_sequence(origin) < sequence);
+            let owners = missing.map(|(origin, _)| context.topology.find_origin_owner(origin));
+            let nodes = owners.chain(context.topology.list_sources(context.node, partition));
+            self.unreachable_sources =
+                nodes.filter(|&node| context.peers.states.down.contains(node)).unique().collect();
+            let request = Message::SourceRequest { partition, origins: Vec::new() };
+            context.search_proxies(&self.unreachable_sources, &request);
         }
-        sources.iter().any(|&source| context.find_proxy(source).is_some())
+        let has_proxy =
+            |&node: &NodeId| context.peers.is_down(node) && context.find_proxy(node).is_some();
+        self.unreachable_sources.iter().any(has_proxy)
     }
 }
 

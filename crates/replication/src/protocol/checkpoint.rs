@@ -7,7 +7,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use rumordb_types::{ClientId, Cut, Seals, VersionVector};
+use rumordb_types::{ClientId, Cut, OriginId, Seals, VersionVector};
 use serde::{Deserialize, Serialize};
 
 use super::bases::{BaseId, Bases, Layers};
@@ -178,7 +178,14 @@ impl Checkpointer {
         if self.report_time.take_if(|time| context.is_due(*time)).is_some() {
             let [stable, readable] = [&self.visible.stable, &self.visible.readable]
                 .map(|snapshot| snapshot.frontier.build_vector());
-            context.run_job(Lane::Live, Job::SetStableCut { stable, readable });
+            // A commit that some partition lacks becomes void if the logs of other nodes are lost.
+            let limit_sequence =
+                |(origin, sequence): (OriginId, u64)| match origin.get_node() == context.node {
+                    true => (origin, sequence),
+                    false => (origin, sequence.min(self.release.get_replicated_sequence(origin))),
+                };
+            let irrevocable = readable.iter().map(limit_sequence).collect();
+            context.run_job(Lane::Live, Job::SetStableCut { stable, readable, irrevocable });
         }
     }
 

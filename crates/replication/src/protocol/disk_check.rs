@@ -8,16 +8,19 @@
 //!
 //! While the node was away, the others may have kept commits without a second copy, and a lost disk
 //! takes the copies that it mirrored with it. So the answers also name the commits in the members'
-//! logs. The next node may be stopped or replaced only once the replicas hold those.
+//! logs. The next node may be stopped or replaced only once the replicas hold those, and the void
+//! commits of their peers, which are in no frontier and are listed as conflicts.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use itertools::Itertools;
-use rumordb_types::{CommitId, HybridTimestamp, NodeId, VersionVector};
+use rumordb_types::{CommitId, HybridTimestamp, NodeId, PartitionId, VersionVector};
 
+use super::anti_entropy::AntiEntropy;
 use super::checkpoint::Checkpointer;
 use super::context::Context;
+use super::replicas::Replicas;
 use super::{Message, Topology};
 
 const RESEND_INTERVAL: Duration = Duration::from_millis(500);
@@ -41,6 +44,8 @@ pub(super) struct DiskCheck {
     unanswered_nodes: BTreeSet<NodeId>,
     /// The commits in the log of each node that has answered, until the replicas hold them.
     peer_commits: BTreeMap<NodeId, VersionVector>,
+    /// The same for the void commits of each replica.
+    void_commits: BTreeMap<(NodeId, PartitionId), VersionVector>,
     has_established_peer: bool,
     last_commit_time: HybridTimestamp,
     send_time: Duration,
@@ -52,6 +57,7 @@ impl DiskCheck {
         Self {
             unanswered_nodes,
             peer_commits: BTreeMap::new(),
+            void_commits: BTreeMap::new(),
             has_established_peer: false,
             last_commit_time,
             send_time: Duration::ZERO,
@@ -71,16 +77,35 @@ impl DiskCheck {
         node: NodeId,
         is_established: bool,
         held: VersionVector,
+        void_commits: BTreeMap<PartitionId, VersionVector>,
     ) {
         self.has_established_peer |= is_established;
         if self.unanswered_nodes.remove(&node) {
             self.peer_commits.insert(node, held);
+            self.void_commits.extend(void_commits.into_iter().map(|(id, void)| ((node, id), void)));
             context.peers.is_changed = true;
         }
     }
 
     pub fn has_unanswered_nodes(&self) -> bool {
         !self.unanswered_nodes.is_empty()
+    }
+
+    /// Pulls the void commits that the peers have reported, and the local `replicas` lack.
+    pub fn pull_void_commits(
+        &mut self,
+        context: &Context,
+        replicas: &Replicas,
+        anti_entropy: &mut AntiEntropy,
+    ) {
+        self.void_commits.retain(|&(node, partition), void| {
+            let is_missing =
+                replicas.get_replica(partition).is_some_and(|replica| !replica.vector.covers(void));
+            if is_missing && !context.peers.is_down(node) {
+                anti_entropy.request_pull(partition, node, void.clone());
+            }
+            is_missing
+        });
     }
 
     /// Returns whether the commits that the reachable members' logs held at this boot are on enough
@@ -101,11 +126,17 @@ impl DiskCheck {
                 && (checkpointer.visible.stable.frontier.covers_commit(commit)
                     || checkpointer.release.get_replicated_sequence(origin) >= sequence)
         };
-        self.peer_commits.retain(|_, commits| {
+        self.peer_commits.retain(|node, commits| {
             checkpointer.visible.newest.frontier.build_seals().remove_void_commits(commits);
-            !commits.iter().all(is_replicated)
+            // A commit that waits for an unreachable dependency has not lost a copy with an intact disk.
+            let is_stalled = !has_lost_disk && context.peers.states.stall_starts.contains_key(node);
+            !(commits.iter().all(is_replicated) || (is_stalled && stored.covers(commits)))
         });
-        let mut awaited_nodes = self.unanswered_nodes.iter().chain(self.peer_commits.keys());
+        let mut awaited_nodes = self
+            .unanswered_nodes
+            .iter()
+            .chain(self.peer_commits.keys())
+            .chain(self.void_commits.keys().map(|(node, _)| node));
         awaited_nodes.all(|&node| context.peers.is_down(node))
     }
 

@@ -396,10 +396,10 @@ impl Protocol {
                     self.disk_check.handle_greeting(&mut self.context, sender);
                 }
             }
-            Message::HelloReply { gossip, is_established, mirrored, held } => {
+            Message::HelloReply { gossip, is_established, mirrored, held, void_commits } => {
                 gossiper.merge_state(context, sender, &gossip);
                 self.recovery.handle_reply(context, sender, is_established, &mirrored);
-                self.disk_check.handle_reply(context, sender, is_established, held);
+                self.disk_check.handle_reply(context, sender, is_established, held, void_commits);
             }
             Message::VisibilityQuestion { id, vector, gossip } => {
                 gossiper.merge_state(context, sender, &gossip);
@@ -452,7 +452,16 @@ impl Protocol {
         let (gossip, is_established) =
             (self.gossiper.get_state().clone(), self.recovery.is_established());
         let held = self.list_last_held_commits().collect();
-        let reply = Message::HelloReply { gossip, is_established, mirrored, held };
+        let seals = gossip.frontier.build_seals();
+        let select_void_commits = |(partition, vector): (_, &VersionVector)| {
+            let void = vector
+                .iter()
+                .filter(|&(origin, sequence)| seals.is_void(CommitId { origin, sequence }));
+            Some((partition, void.collect()))
+                .filter(|(_, void): &(_, VersionVector)| !void.is_empty())
+        };
+        let void_commits = self.replicas.list_vectors().filter_map(select_void_commits).collect();
+        let reply = Message::HelloReply { gossip, is_established, mirrored, held, void_commits };
         self.context.send_control_message(sender, reply);
     }
 

@@ -100,6 +100,8 @@ pub enum Message {
         is_established: bool,
         mirrored: VersionVector,
         held: VersionVector,
+        /// The last void commits in each replica of the sender that has any.
+        void_commits: BTreeMap<PartitionId, VersionVector>,
     },
     /// Asks for a reply once the receiver's queries include `vector`.
     VisibilityQuestion { id: u64, vector: VersionVector, gossip: Gossip },

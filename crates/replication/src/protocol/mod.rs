@@ -444,6 +444,7 @@ impl Protocol {
             let late_nodes = view.collect_incomplete_nodes(context.unix_microseconds);
             view.completeness_times =
                 self.completeness.advance_times(context, &late_nodes, self.recovery.is_new_cluster);
+            self.disk_check.pull_void_commits(context, &self.replicas, &mut self.anti_entropy);
             view.has_peer_commits = self.recovery.is_ready()
                 && (self.view.has_peer_commits
                     || self.disk_check.check_peer_commits(

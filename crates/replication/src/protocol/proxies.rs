@@ -5,8 +5,8 @@
 //! that has no reply is also sent through a sample of nodes. One that delivers it or its reply becomes
 //! the *proxy* for that peer. For a while, the messages that a read waits for then take both paths.
 //!
-//! A replica with a backlog that reaches none of its peers does the same. It would else hold back the
-//! stable frontier for as long as the partition lasts. The handover of a replica also uses proxies.
+//! A replica with a lasting backlog does the same. It would else hold back the stable and the readable
+//! frontier for as long as the partition lasts. The handover of a replica also uses proxies.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

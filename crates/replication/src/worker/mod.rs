@@ -50,8 +50,8 @@ pub enum Job {
     ApplyDeltas { ticket: ApplyTicket, set: SetId, payloads: Vec<CompressedDeltas> },
     /// Tells storage which commits are void.
     ApplySeals(Seals),
-    /// Tells storage the `stable` frontier, and the `readable` one.
-    SetStableCut { stable: VersionVector, readable: VersionVector },
+    /// Tells storage the `stable` frontier, the `readable` one, and the `irrevocable` part of that.
+    SetStableCut { stable: VersionVector, readable: VersionVector, irrevocable: VersionVector },
     /// Stores at which other nodes each client without a token writes.
     StoreWriters(Vec<(ClientId, NodeId)>),
     /// Verifies a local replica as the `request` of `requester` says.
@@ -191,9 +191,9 @@ impl Workers {
                     report_failure("setting a replica aside", result.clone());
                     emit_result(JobResult::ReplicaSetAside { partition, result });
                 }
-                Job::SetStableCut { stable, readable } => {
+                Job::SetStableCut { stable, readable, irrevocable } => {
                     self.storage.set_stable_cut(stable);
-                    self.storage.set_readable_cut(readable);
+                    self.storage.set_readable_cut(readable, irrevocable);
                 }
                 Job::StoreWriters(writers) => {
                     let result = write_value(&*self.file_system, WRITERS_FILE_NAME, &writers);

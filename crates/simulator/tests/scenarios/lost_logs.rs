@@ -79,13 +79,13 @@ fn a_commit_that_reached_no_other_node_does_not_block_its_dependents() {
     history.check_convergence(&mut cluster);
     assert!(cluster.seals.is_void(lost.id));
 
-    // The commit stays void when its disk returns, and its rows become conflicts.
+    // The commit applies when its disk returns after all.
     cluster.replace_disk(FIRST, old_disk);
     cluster.start_node(FIRST);
     cluster.run_for(10 * SECOND);
     history.check_convergence(&mut cluster);
-    assert!(!choose_cut(&mut cluster, FIRST).cut.vector.contains_commit(lost.id));
-    assert_eq!(count_lost_rows(&mut cluster), 4);
+    assert!(choose_cut(&mut cluster, FIRST).cut.vector.contains_commit(lost.id));
+    assert_eq!(count_lost_rows(&mut cluster), 0);
 }
 
 /// Nothing depends on the commit and no replica has it, so only its own node waits for it.

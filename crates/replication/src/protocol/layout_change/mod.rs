@@ -125,8 +125,17 @@ impl Protocol {
     pub(super) fn handle_layout_request(&mut self, id: RequestId, request: LayoutRequest) {
         let state = LayoutState::clone(self.get_newest_state());
         let peers = &self.context.peers;
-        let is_incomplete =
-            |node| peers.states.recovering.contains(node) || peers.states.backlogged.contains(node);
+        // The commits that only the logs of unreachable nodes hold are given up with those nodes.
+        let mut lagging = NodeSet::default();
+        for (origin, entry) in self.gossiper.get_frontier().iter() {
+            if !peers.is_down(origin.get_node())
+                || self.checkpointer.release.get_replicated_sequence(origin) >= entry.sequence
+            {
+                lagging.unite(&entry.lagging);
+            }
+        }
+        lagging.intersect(&peers.states.backlogged);
+        let is_incomplete = |node| peers.states.recovering.contains(node) || lagging.contains(node);
         match state.apply_request(request, |node| peers.is_down(node), is_incomplete) {
             Ok(changed) => {
                 self.update_state(|state| *state = changed);
