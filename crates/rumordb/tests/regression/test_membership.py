@@ -16,32 +16,10 @@ from pathlib import Path
 
 import psycopg
 import pytest
-from conftest import fetch_rows, fetch_value, get_binary_path, run_rumordb, wait_until
+from conftest import fetch_rows, fetch_value, run_rumordb, wait_until
 
 CREATE_TABLE = "CREATE TABLE sales (id bigint PRIMARY KEY)"
 IMPORT_MESSAGE = "the cluster has all commits of its log"
-
-
-@pytest.fixture
-def spawn_node():
-    """A function that starts one node from `config_path`, appends its log to `log_path` and returns its Popen."""
-    processes = []
-
-    def spawn_process(config_path, log_path):
-        with open(log_path, "a") as log_file:
-            processes.append(
-                subprocess.Popen(
-                    [get_binary_path(), "node", "--config", config_path],
-                    stdout=log_file,
-                    stderr=log_file,
-                )
-            )
-        return processes[-1]
-
-    yield spawn_process
-    for process in processes:
-        process.kill()
-        process.wait()
 
 
 def get_node_paths(cluster, index):
