@@ -17,3 +17,8 @@ The scrub covers them.
 
 **Test.** `void_ddl_that_a_replica_holds_does_not_apply` and `replicas_keep_the_rows_of_a_void_truncation` in the simulator;
 `test_transaction_of_a_returned_dead_node_applies_whole_or_not_at_all`.
+
+**A second fix.** A model-run test of the first showed that a partition of 9 s suffices, if both logs are lost over a minute later. A
+replica now discards rows only once the `DROP` is on two replicas of every partition, or if its own node committed it. So the repetition
+needs a damaged log at an isolated node, or rows that an earlier release discarded. In a partition, only that node frees its disk before the
+heal. The test is `test_void_reload_does_not_empty_a_table_after_a_long_outage`.

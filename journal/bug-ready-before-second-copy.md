@@ -12,3 +12,8 @@ nodes, or with an intact disk for at most 60 s. Statements do not wait for that.
 **Cost.** `/ready` follows a start later, by the time to publish those commits or to detect a silent node.
 
 **Test.** `test_replacing_each_disk_after_ready_keeps_an_acknowledged_update`, `test_rolling_restart_of_two_nodes_fails_no_query`.
+
+**A second fix.** A model-run test of the first found that a refill omitted void commits, so that replacing three disks erased `lost_commit`
+conflicts. The replies now name those too, and `/ready` waits until they are pulled
+(`test_replacing_each_disk_after_ready_keeps_lost_commits`). An intact disk no longer waits for stalled commits that its replicas hold. A
+replaced one does, for as long as they are stalled, because it may have been their mirror.

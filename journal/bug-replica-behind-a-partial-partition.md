@@ -15,3 +15,7 @@ reports the peers as up.
 
 **Test.** `test_wait_until_visible_ends_at_a_node_that_reaches_all_others`,
 `test_node_that_missed_a_vacuum_answers_queries_behind_a_partial_partition`.
+
+**A second fix.** A model-run test of retention found that one write at a node behind a bridge stopped the readable frontier of the
+majority, whose replicas reached each other but not that node. Any backlog of 4 s now searches proxies for the unreachable replicas and
+writers. The test is `test_majority_publishes_writes_and_expiries_behind_a_partial_partition`.

@@ -17,3 +17,6 @@ published. It reports completion only once two replicas of each partition hold a
 
 **Test.** `test_dead_removal_keeps_the_last_complete_replica`, `test_returned_dead_nodes_hand_over_commits_that_only_their_replicas_hold`,
 `test_concurrent_dead_removals_keep_one_replica`.
+
+**A second fix.** A model-run test of the first found `--dead` refused for good when the backlog was a commit that only the dead logs held.
+Such unreleased commits no longer count. The test is `test_dead_nodes_can_be_removed_after_a_partial_commit`.

@@ -18,3 +18,8 @@ that return. Stored frontiers use previously unused bits.
 
 **Test.** `test_dead_nodes_that_return_one_at_a_time_keep_their_writes`; `void_commits_of_a_dead_node_apply_when_it_returns` in the
 simulator.
+
+**A second fix.** A model-run test of the first found that an upgrade alone applied the void commits which 629d09a had left in an importer's
+log, after the operator had repeated them. A seal is now raised only while the dead node offers the commits, or by a member that starts on a
+disk from before the seal. The tests are `test_upgrade_does_not_apply_a_lost_commit_that_was_repeated`, which needs `PREVIOUS_RUMORDB`, and
+`test_disk_of_a_superseded_process_recovers_its_writes`.

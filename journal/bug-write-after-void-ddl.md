@@ -19,3 +19,6 @@ without its rows.
 COLUMN` of a `NOT NULL` column, a valid insert has no value for it, and scans of that column fail until the row is updated or deleted.
 
 **Test.** `test_void_ddl.py`; `test_write_with_two_copies_survives_the_loss_of_the_ddl_that_it_depends_on`.
+
+**Also open.** After a void extension of a `VARCHAR`, a valid insert can hold a longer value than the type allows, and a restore refuses it.
+`test_backup_is_restorable_after_a_void_varchar_extension` shows it. In both cases no node holds the DDL, and no fix was tried.
