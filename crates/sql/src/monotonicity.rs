@@ -145,6 +145,13 @@ fn find_arithmetic_property(
         }
         (DataType::Timestamp(..) | DataType::Date32, ..) => MONOTONIC_EVERYWHERE,
         _ if !target.is_numeric() => None,
+        // The product of zero and an infinity is NaN, which is greater than all numbers.
+        (_, _, value)
+            if target.is_floating()
+                && !matches!(value.cast_to(&DataType::Float64), Ok(ScalarValue::Float64(Some(value))) if value.is_normal()) =>
+        {
+            None
+        }
         (_, Operator::Divide | Operator::Modulo, _) if is_left_constant => None,
         (_, Operator::Modulo, _) => target.is_integer().then(|| {
             Property::Monotonic(vec![build_arithmetic(
