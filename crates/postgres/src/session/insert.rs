@@ -20,7 +20,9 @@ use rumordb_types::{
     TableSchema,
 };
 
+use super::memory::Reservation;
 use super::modify::expand_row;
+use super::write_buffer::measure_values;
 use super::{Arguments, Outcome, RowSource, Rows, Session};
 use crate::plan::query::{build_indexed_input, build_row_input};
 use crate::plan::{
@@ -34,6 +36,10 @@ use crate::values::{
 
 /// The rows that a statement processes before it lets other connections run.
 const ROWS_PER_YIELD: usize = 256;
+/// What `ON CONFLICT` holds for each row: copies of its key, its assignments, and their hash tables.
+const CONFLICT_BYTES_PER_ROW: usize = 384;
+/// A transaction of up to 128 KiB has at most this many rows, and must need no memory of the pool.
+const UNRESERVED_ROW_COUNT: usize = 2048;
 
 /// One operation for each row that a statement affects, and the rows of its `RETURNING` clause.
 #[derive(Default)]
@@ -79,6 +85,11 @@ impl Session {
                 Box::pin(self.collect_rows(mapping, batches)).await?
             }
         };
+        let mut reservation = Reservation::default();
+        if plan.on_conflict.is_some() {
+            let sizes = rows.iter().map(|row| measure_values(row) + CONFLICT_BYTES_PER_ROW);
+            reservation.resize_buffer(&self.node, sizes.skip(UNRESERVED_ROW_COUNT).sum())?;
+        }
         let writes = match &plan.on_conflict {
             None => Writes::from_rows(plan, rows, |row| Operation::Insert { row }),
             Some(ConflictAction::DoNothing) => {
@@ -88,6 +99,7 @@ impl Session {
                 Box::pin(self.upsert_rows(plan, update, rows, arguments)).await?
             }
         };
+        drop(reservation);
         let outcome = self
             .report_writes("INSERT 0", &writes, schema, plan.returning.as_ref(), arguments)
             .await?;
