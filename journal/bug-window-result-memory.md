@@ -19,6 +19,9 @@ that must be held whole fails with `53200` if it does not fit.
 
 Reading the default of `lag` from the operator's expressions: DataFusion leaves it out of them.
 
+Removing the fallback to DataFusion's operator: a later test found windows over 2,000,000 rows that failed although they fitted. The
+fallback now checks the free memory of the process instead.
+
 ## Cost
 
 Such results need four times their size in free memory.

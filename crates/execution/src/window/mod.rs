@@ -12,12 +12,15 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, RecordBatch};
 use arrow::compute::{concat, partition};
+use datafusion::common::ScalarValue;
 use datafusion::execution::async_try_stream;
 use datafusion::execution::memory_pool::MemoryConsumer;
+use datafusion::physical_expr::window::StandardWindowExpr;
 use datafusion::physical_plan::windows::{BoundedWindowAggExec, WindowAggExec};
 use datafusion::physical_plan::{ExecutionPlan, InputOrderMode, PhysicalExpr, WindowExpr};
 use futures::{StreamExt, TryStreamExt};
 use itertools::Itertools;
+use rumordb_sql::check_allocation;
 use rumordb_types::SqlResult;
 
 use self::functions::evaluate_function;
@@ -70,9 +73,7 @@ impl WindowProgram {
         input: &OperatorInput,
         emitter: &mut BatchEmitter,
     ) -> SqlResult<()> {
-        // DataFusion's other operator holds whole partitions too, and reserves no memory for them.
-        let can_stream = self.plan.is::<BoundedWindowAggExec>();
-        let consumer = MemoryConsumer::new("window partition").with_can_spill(can_stream);
+        let consumer = MemoryConsumer::new("window partition").with_can_spill(true);
         let reservation = consumer.register(input.context.memory_pool());
         let create_buffer = || BatchBuffer::new(reservation.new_empty());
         let row_size = FRAME_BYTES_PER_ROW + RESULT_BYTES_PER_ROW * self.functions.len();
@@ -86,17 +87,41 @@ impl WindowProgram {
                     .await?;
                 batch = batch.slice(start, batch.num_rows() - start);
             }
-            if !can_stream {
-                buffer.push_batch(batch, row_size)?;
-            } else if buffer.push_batch(batch, row_size).is_err()
+            if buffer.push_batch(batch, row_size).is_err()
                 || buffer.count_batches() > self.max_batch_count
             {
-                let batches = buffer.into_stream().chain(batches).boxed();
+                let batches =
+                    self.check_fallback_memory(buffer.into_stream().chain(batches).boxed());
                 return emit_stream(input.run_fallback(self.plan.clone(), batches)?, emitter).await;
             }
         }
         drop(batches);
         self.emit_partitions(buffer, emitter).await
+    }
+
+    /// Makes `batches` fail with SQLSTATE 53200 once the process lacks room for a copy of them and for
+    /// their results, if DataFusion's operator holds them all. It reserves nothing itself.
+    fn check_fallback_memory(&self, batches: BatchStream) -> BatchStream {
+        /// `check_allocation` requires room for this many copies.
+        const CHECKED_COPY_COUNT: usize = 4;
+        if self.plan.is::<BoundedWindowAggExec>() {
+            return batches;
+        }
+        // An aggregate first computes a `ScalarValue` for each row.
+        let has_aggregate =
+            self.functions.iter().any(|function| !function.as_any().is::<StandardWindowExpr>());
+        let row_size = RESULT_BYTES_PER_ROW * self.functions.len()
+            + usize::from(has_aggregate) * size_of::<ScalarValue>();
+        let mut total_size = 0;
+        let check_batch = move |batch: SqlResult<RecordBatch>| {
+            let batch = batch?;
+            for column in batch.columns() {
+                total_size += column.to_data().get_slice_memory_size()?;
+            }
+            total_size += row_size * batch.num_rows();
+            check_allocation(total_size / CHECKED_COPY_COUNT).map(|_| batch)
+        };
+        batches.map(check_batch).boxed()
     }
 
     /// Returns the last row of `batch` at which a partition starts. `previous_keys` holds the partition
