@@ -16,6 +16,11 @@ Statements of more than 8,192 tokens share a budget for parsing, for which they 
 statements and portals beyond 1 MiB for each connection share a second budget. A connection with several open queries is subject
 to the limit on cursors.
 
+## What failed
+
+Charging a plan to each connection: a later test found a pool of 51 connections with the same statements refused on an almost empty
+node. A shared plan now counts once.
+
 ## Cost
 
 Large statements are parsed one after another on a small node, and fail with `53200` after 10 s without free memory.

@@ -24,7 +24,7 @@ pub mod query;
 mod repeated_parameters;
 mod row_expressions;
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 pub use assignment::AssignmentPlan;
 pub use cache::PlanCache;
@@ -46,6 +46,7 @@ use rumordb_types::{SqlError, SqlResult, SqlState};
 
 use crate::copy::{self, CopyFormat, CopyInPlan};
 use crate::parser::{self, ControlStatement, FetchStatement, Statement, TransactionStatement};
+use crate::session::MemoryShare;
 
 /// A statement that is ready to run in `name_scope`. All connections of a node share it.
 pub struct Plan {
@@ -58,6 +59,8 @@ pub struct Plan {
     /// Whether `text` is a template, whose parameters are literals.
     pub is_template: bool,
     pub parameter_count: usize,
+    /// The reservation that the prepared statements of this plan share.
+    pub memory_share: Mutex<Weak<MemoryShare>>,
     /// The latest description, with the parameter OIDs that the client had declared.
     description: Mutex<Option<(Vec<u32>, Arc<Description>)>>,
 }
@@ -93,7 +96,16 @@ impl Plan {
             (plan_statement(statement, &name_scope)?, parameter_count)
         };
         let (description, public_text) = (Mutex::default(), build_public_text(&text, &kind));
-        Ok(Self { kind, name_scope, text, public_text, is_template, parameter_count, description })
+        Ok(Self {
+            kind,
+            name_scope,
+            text,
+            public_text,
+            is_template,
+            parameter_count,
+            memory_share: Mutex::default(),
+            description,
+        })
     }
 
     /// Returns whether the statement usually runs without DataFusion.

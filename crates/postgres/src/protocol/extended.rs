@@ -15,7 +15,7 @@ use rumordb_types::{SqlError, SqlResult, SqlState};
 
 use super::connection::{Connection, Failure, ProtocolResult};
 use super::results::{RowCursor, build_row_description};
-use crate::plan::{Description, PlanKind};
+use crate::plan::{Description, Plan, PlanKind};
 use crate::session::{MemoryShare, Outcome, PreparedStatement, StatementMemory};
 use crate::values::{Argument, CHANGED_RESULT_TYPE_MESSAGE, Format, RowEncoder};
 
@@ -33,6 +33,8 @@ struct NamespaceReservation {
     byte_count: usize,
     total_byte_count: Arc<AtomicUsize>,
     _share: MemoryShare,
+    /// Connections share cached plans.
+    _plan_share: Option<Arc<MemoryShare>>,
 }
 
 impl Drop for NamespaceReservation {
@@ -105,20 +107,27 @@ impl Namespace {
         }
     }
 
-    /// Reserves `byte_count` bytes for the statement or portal `name`. The next replaces an unnamed one.
+    /// Reserves `byte_count` bytes for the statement or portal `name`, and its plan. The next replaces an unnamed one.
     fn reserve_memory(
         &mut self,
         memory: &StatementMemory,
         name: &str,
         byte_count: usize,
+        plan_with_size: Option<(&Plan, usize)>,
     ) -> SqlResult<Option<NamespaceReservation>> {
         /// Holds the statement cache of a typical driver, however much other connections hold.
         const EXEMPT_BYTES: usize = 1 << 20;
-        const ENTRY_BYTES: usize = 2048;
+        const ENTRY_BYTES: usize = 512;
         if name.is_empty() {
             return Ok(None);
         }
-        let byte_count = ENTRY_BYTES + name.len() + byte_count;
+        let (mut byte_count, mut _plan_share) = (ENTRY_BYTES + name.len() + byte_count, None);
+        if let Some((plan, size)) = plan_with_size {
+            match self.byte_count.load(Relaxed) + size <= EXEMPT_BYTES / 2 {
+                true => byte_count += size,
+                false => _plan_share = Some(memory.reserve_plan(plan, size)?),
+            }
+        }
         let is_exempt = self.byte_count.load(Relaxed) + byte_count <= EXEMPT_BYTES;
         let _share = if is_exempt { None } else { memory.reserve_prepared(byte_count)? };
         self.byte_count.fetch_add(byte_count, Relaxed);
@@ -126,6 +135,7 @@ impl Namespace {
             byte_count,
             total_byte_count: self.byte_count.clone(),
             _share,
+            _plan_share,
         }))
     }
 
@@ -152,9 +162,11 @@ impl Connection {
                 return Err(SqlError::new(SqlState::SYNTAX_ERROR, message));
             }
             let lexed = statements.pop().unwrap_or_default();
-            let memory = &session.get_node().statement_memory;
-            let _reservation = namespace.reserve_memory(memory, &name, lexed.estimate_size())?;
+            let (plan_size, literal_size) = lexed.estimate_sizes();
             let statement = session.prepare_statement(&sql, lexed).await?;
+            let (memory, plan) = (&session.get_node().statement_memory, statement.get_plan());
+            let _reservation =
+                namespace.reserve_memory(memory, &name, literal_size, Some((&plan, plan_size)))?;
             let description = session.describe_statement(&statement, &parse.type_oids).await?;
             Ok(DescribedStatement { statement, description, _reservation })
         };
@@ -201,7 +213,7 @@ impl Connection {
             + bind.parameters.iter().flatten().map(|bytes| bytes.len()).sum::<usize>();
         let memory = &self.session.get_node().statement_memory;
         let portal = Portal {
-            _reservation: self.namespace.reserve_memory(memory, &name, byte_count)?,
+            _reservation: self.namespace.reserve_memory(memory, &name, byte_count, None)?,
             statement,
             result_formats,
             state: PortalState::Bound(arguments),

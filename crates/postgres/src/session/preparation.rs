@@ -29,9 +29,15 @@ pub struct UnparsedStatement {
 }
 
 impl UnparsedStatement {
-    /// Returns the approximate size of the statement once it is prepared.
-    pub fn estimate_size(&self) -> usize {
-        2 * self.lexed.range.len() + self.lexed.token_count * PLAN_BYTES_PER_TOKEN
+    /// Returns the approximate sizes of the statement's plan, and of the literals that are not part of it.
+    pub fn estimate_sizes(&self) -> (usize, usize) {
+        let LexedStatement { range, template, literals, token_count } = &self.lexed;
+        let text_size =
+            template.as_ref().map_or(0, |template| range.len().saturating_sub(template.len()));
+        (
+            2 * range.len() + token_count * PLAN_BYTES_PER_TOKEN,
+            size_of_val(&literals[..]) + text_size,
+        )
     }
 }
 

@@ -8,6 +8,8 @@ use std::sync::Arc;
 use rumordb_types::{SqlError, SqlResult, SqlState};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
+use crate::plan::Plan;
+
 /// A token and its part of the syntax tree, while the parser runs.
 pub(super) const PARSING_BYTES_PER_TOKEN: usize = 250;
 /// The part that a plan keeps.
@@ -38,6 +40,16 @@ impl StatementMemory {
     pub(super) async fn wait_for_parsing(&self, token_count: usize) -> MemoryShare {
         let kib_count = (token_count * PARSING_BYTES_PER_TOKEN / 1024).min(self.kib_count);
         self.parsing.clone().acquire_many_owned(kib_count as u32).await.ok()
+    }
+
+    /// Reserves `byte_count` bytes for `plan`, unless another prepared statement of it already has.
+    pub fn reserve_plan(&self, plan: &Plan, byte_count: usize) -> SqlResult<Arc<MemoryShare>> {
+        let mut current = plan.memory_share.lock();
+        let share = current
+            .upgrade()
+            .map_or_else(|| self.reserve_prepared(byte_count).map(Arc::new), Ok)?;
+        *current = Arc::downgrade(&share);
+        Ok(share)
     }
 
     /// Reserves `byte_count` bytes for a prepared statement or a portal, or fails with SQLSTATE 53200.

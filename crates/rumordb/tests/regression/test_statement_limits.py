@@ -217,3 +217,20 @@ def test_role_cannot_take_name_in_another_schema(start_cluster):
         capture_error(cluster.connect(), "CREATE TABLE IF NOT EXISTS finance.a (id int)").sqlstate
         == "42P07"
     )
+
+
+def test_connections_that_prepare_the_same_statements_share_their_memory(start_cluster):
+    cluster = start_cluster(node_count=1, memory_mib=256)
+    create_numbers(cluster, 1)
+    items = ", ".join(f"n.label AS c{index}" for index in range(40))
+    for connection in [cluster.connect() for _ in range(50)]:
+        for index in range(80):
+            query = f"SELECT {items}, id AS id{index} FROM numbers n WHERE id = $1"
+            assert not connection.pgconn.prepare(f"s{index}".encode(), query.encode()).error_message
+
+
+def test_window_over_whole_partition_runs_if_it_fits_in_process(start_cluster):
+    cluster = start_cluster(node_count=1, memory_mib=512)
+    create_numbers(cluster, 2_000_000)
+    query = "SELECT max(w), count(label) FROM (SELECT label, ntile(4) OVER (ORDER BY category, id) AS w FROM numbers) t"
+    assert fetch_rows(cluster.connect(), query) == [(4, 2_000_000)]
