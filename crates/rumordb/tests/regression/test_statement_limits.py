@@ -232,5 +232,8 @@ def test_connections_that_prepare_the_same_statements_share_their_memory(start_c
 def test_window_over_whole_partition_runs_if_it_fits_in_process(start_cluster):
     cluster = start_cluster(node_count=1, memory_mib=512)
     create_numbers(cluster, 2_000_000)
+    # The merge of the new rows starts after a second, and takes memory too.
+    for _ in range(3):
+        wait_until(lambda: measure_busy_core_count(cluster) < 0.05, description="the node is idle")
     query = "SELECT max(w), count(label) FROM (SELECT label, ntile(4) OVER (ORDER BY category, id) AS w FROM numbers) t"
     assert fetch_rows(cluster.connect(), query) == [(4, 2_000_000)]
