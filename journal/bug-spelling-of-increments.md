@@ -17,7 +17,8 @@ key values of the column's own type.
 ## Fix
 
 - One function resolves a column, by the binder's rule, and the traversal skips the names of arguments.
-- The base of a sum may be inside unary signs, lossless casts, `coalesce` and `CASE`. For `coalesce` of a nullable column the row is read, and a NULL gets an assignment.
+- The base of a sum may be inside unary signs, lossless casts, `coalesce` and `CASE`. `coalesce` of a nullable column stays an assignment.
+  A first version made it an increment unless the value that it read was NULL. A second test showed that a concurrent NULL then swallowed it without a conflict.
 - `Argument::convert_to_key` converts a key as the comparison would, and drops values that equal no key. Where several keys may match (doubles beyond 15 digits, the day
   after clocks go forward), a scan still decides.
 - An integer amount need not fit the column's type.

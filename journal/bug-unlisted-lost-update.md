@@ -19,6 +19,9 @@ The session keeps its selections, and tracks its own writes by column. In the do
 cut if any differs or cannot be read. Beyond 16,384 written rows the session remembers commit ids instead, and a
 difference does not count if a read before and after one of those commits explains it. Only a newer token ends the selections. An `UPDATE` that computes all its values from its own read is still judged at that read.
 
+A second test found `coalesce($1, c)`, `CASE ... ELSE c` and a write after the session's own increment still unlisted. The first two no longer count as computed from the row,
+and the comparison allows for the session's own amounts.
+
 A cut for each operation would be exact, but changes the log, the deltas, the segments and the summaries. It was not built.
 
 ## Cost

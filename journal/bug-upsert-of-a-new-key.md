@@ -16,7 +16,8 @@ For a key without a row, such a statement wrote a plain insert. That replaces a 
 ## Fix
 
 It writes an upsert, whose assignments a second query computes without the row. Increments keep their amounts, a value that reads the row becomes the inserted one, and a
-condition that reads the row counts as true. If another condition is false, the row is inserted only if absent. So the read is required only if something reads the row.
+condition that reads the row is evaluated for the inserted one. (A first version took it as true, and so counted a resent, guarded increment twice. It also stored NULL for
+a subquery of the row.) Without an increment such a condition counts as true. If a condition is false, the row is inserted only if absent. So the read is required only if something reads the row.
 
 PostgreSQL does not evaluate the assignments of a new row, so their errors must not fail the statement. After one, the statement's new rows assign their inserted
 values instead, except for increments by a literal, a parameter or a column of `EXCLUDED`.

@@ -97,10 +97,36 @@ impl AssignmentPlan {
     pub(super) fn may_read_row(&self, scope: &TableScope) -> bool {
         match &self.value {
             AssignedValue::Constant(_) => false,
-            AssignedValue::Increment(increment) => {
-                increment.independence_query.is_some() || increment.replaces_null
-            }
+            AssignedValue::Increment(increment) => increment.independence_query.is_some(),
             AssignedValue::Computed(expression) => scope.may_read_row(expression),
+        }
+    }
+
+    /// Returns whether the written value is computed from the row in every case. That of
+    /// `coalesce($1, c)` may come from the client.
+    pub(super) fn is_recomputed(&self, scope: &TableScope) -> bool {
+        let may_omit_row = |part: &Expr| match part {
+            Expr::Case { conditions, else_result, .. } => {
+                let mut results =
+                    conditions.iter().map(|case| &case.result).chain(else_result.as_deref());
+                results.any(|result| !scope.may_read_row(result))
+                    && !conditions.iter().any(|case| scope.may_read_row(&case.condition))
+            }
+            Expr::Function(
+                call @ ast::Function { args: ast::FunctionArguments::List(list), .. },
+            ) => {
+                syntax::get_function_name(call) == "coalesce"
+                    && matches!(list.args.first(), Some(ast::FunctionArg::Unnamed(ast::FunctionArgExpr::Expr(first)))
+                        if !scope.may_read_row(first))
+            }
+            _ => false,
+        };
+        match &self.value {
+            AssignedValue::Constant(_) => false,
+            AssignedValue::Increment(_) => true,
+            AssignedValue::Computed(value) => {
+                scope.may_read_row(value) && !syntax::contains_expression(value, may_omit_row)
+            }
         }
     }
 
@@ -149,9 +175,7 @@ impl AssignmentPlan {
                 return Ok(assignment);
             }
             let (column, old_value) = (&schema.columns[plan.column], &old_row[plan.column]);
-            let is_replaced =
-                |increment: &&Increment| increment.replaces_null && *old_value == Value::Null;
-            let action = match plan.get_increment().filter(|increment| !is_replaced(increment)) {
+            let action = match plan.get_increment() {
                 Some(increment)
                     if !dependent_columns.contains(&plan.column)
                         && let Some(action) =
@@ -181,10 +205,10 @@ impl AssignmentPlan {
             .collect()
     }
 
-    /// Returns whether `column` has a known value after `plans`, whatever the row held.
+    /// Returns whether `column` has a known value after `plans`, whose values do not read the row.
     pub fn determines_column(plans: &[Self], schema: &TableSchema, column: usize) -> bool {
         schema.primary_key.contains(&column)
-            || plans.iter().any(|plan| plan.column == column && plan.get_expression().is_none())
+            || plans.iter().any(|plan| plan.column == column && plan.get_increment().is_none())
     }
 }
 

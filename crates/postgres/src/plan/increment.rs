@@ -4,7 +4,8 @@
 //! key. It is written as the amount, not as the result, so concurrent increments all count.
 //!
 //! Drivers and ORMs spell such a sum in many ways. So the term that holds the column, its *base*, may
-//! be inside a cast that loses nothing, be the first argument of `coalesce`, or be in each result of a
+//! be inside a cast that loses nothing, be the first argument of `coalesce` if it is `NOT NULL`,
+//! or be in each result of a
 //! `CASE`. For a column that is not NULL, each of those grows by as much as the column does.
 
 use std::sync::Arc;
@@ -30,9 +31,6 @@ pub struct Increment {
     /// read. Without an exact operand, the amount is this value minus the old one. So the result
     /// has PostgreSQL's rounding, as in `quantity + 0.5`.
     pub sum: Expr,
-    /// Whether the column can be NULL and the result then is not, as in `coalesce(c, 0) + 1`. The row
-    /// must be read, because the result for a NULL is assigned.
-    pub replaces_null: bool,
     /// A query that binds only if the other terms do not read the row. It exists if a subquery has
     /// a name that only the binder can resolve, as in `quantity - (SELECT sum(quantity) FROM lines)`.
     pub independence_query: Option<Arc<ast::Statement>>,
@@ -58,19 +56,12 @@ impl Increment {
             return Ok(None);
         }
         let mut sum = expression.clone();
-        let mut terms = Terms {
-            scope,
-            column,
-            bases: Vec::new(),
-            others: Vec::new(),
-            has_amount: false,
-            has_coalesce: false,
-        };
+        let mut terms =
+            Terms { scope, column, bases: Vec::new(), others: Vec::new(), has_amount: false };
         if !terms.add_sum(&mut sum) || terms.bases.is_empty() || !terms.has_amount {
             return Ok(None);
         }
-        let replaces_null = terms.has_coalesce && scope.table.schema.columns[column].is_nullable;
-        for base in terms.bases.into_iter().filter(|_| !replaces_null) {
+        for base in terms.bases {
             let zero = Expr::value(ast::Value::SingleQuotedString("0".into()));
             *base = syntax::build_call("coalesce", [base.clone(), zero])?;
         }
@@ -99,7 +90,7 @@ impl Increment {
             _ => None,
         };
         let expression = expression.clone();
-        Ok(Some(Self { operand, expression, sum, replaces_null, independence_query, bounds: None }))
+        Ok(Some(Self { operand, expression, sum, independence_query, bounds: None }))
     }
 
     /// Returns the action if the operand is exactly a value of `column_type`.
@@ -145,7 +136,6 @@ struct Terms<'a> {
     others: Vec<&'a Expr>,
     /// Whether any of them is added or subtracted. `SET c = c` is an assignment.
     has_amount: bool,
-    has_coalesce: bool,
 }
 
 impl<'a> Terms<'a> {
@@ -180,7 +170,9 @@ impl<'a> Terms<'a> {
                     && self.add_sum(expr)
             }
             Expr::Function(call) => {
-                let is_coalesce = syntax::get_function_name(call) == "coalesce";
+                // An increment has no effect on a NULL, which a concurrent statement may write.
+                let is_coalesce = syntax::get_function_name(call) == "coalesce"
+                    && !self.scope.table.schema.columns[self.column].is_nullable;
                 let ast::FunctionArguments::List(list) = &mut call.args else { return false };
                 let mut arguments = list.args.iter_mut().filter_map(|argument| match argument {
                     ast::FunctionArg::Unnamed(ast::FunctionArgExpr::Expr(value)) => Some(value),
@@ -188,7 +180,6 @@ impl<'a> Terms<'a> {
                 });
                 let first = arguments.next().filter(|_| is_coalesce);
                 self.others.extend(arguments.map(|argument| &*argument));
-                self.has_coalesce = true;
                 // In `coalesce(c + x, 0)`, a NULL amount makes the result independent of the column.
                 first.is_some_and(|first| {
                     self.scope.match_column(first) == Some(self.column) && self.add_base(first)

@@ -87,7 +87,7 @@ pub struct ConflictUpdate {
     /// the expressions of `assignments` for each pair that satisfies the condition.
     pub query: Arc<ast::Statement>,
     /// The same for the keys without a known row, for which a concurrent statement may insert one.
-    /// It omits the conditions that read the row, and assigns the excluded value instead of one that does.
+    /// It assigns the excluded value instead of one that reads the row.
     pub absent_row_query: Arc<ast::Statement>,
 }
 
@@ -358,27 +358,24 @@ fn plan_conflict_action(
         let projection = syntax::build_projection([row_index].into_iter().chain(expressions));
         syntax::build_select(projection, from.clone(), selection).map(Arc::new)
     };
-    let build_absent_row_value = |plan: &AssignmentPlan| match plan.value {
-        AssignedValue::Computed(_) if plan.may_read_row(scope) => {
-            Some(syntax::build_column_reference("excluded", &schema.columns[plan.column].name))
-        }
-        _ => plan.get_expression().cloned(),
+    // A subquery may read the row under another name.
+    let needs_row = |plan: &AssignmentPlan| {
+        matches!(&plan.value, AssignedValue::Computed(value)
+            if plan.may_read_row(scope) || syntax::contains_expression(value, syntax::is_subquery))
     };
-    let conditions = update.selection.iter().flat_map(syntax::split_conjunction);
-    let (row_conditions, other_conditions): (Vec<_>, Vec<_>) =
-        conditions.partition(|condition| scope.may_read_row(condition));
-    let absent_row_condition = (other_conditions.into_iter())
-        .map(|condition| Expr::Nested(condition.clone().into()))
-        .tree_reduce(|left, right| Expr::BinaryOp {
-            left: left.into(),
-            op: ast::BinaryOperator::And,
-            right: right.into(),
-        });
+    let build_absent_row_value = |plan: &AssignmentPlan| match needs_row(plan) {
+        true => Some(syntax::build_column_reference("excluded", &schema.columns[plan.column].name)),
+        false => plan.get_expression().cloned(),
+    };
+    let has_increment = assignments.iter().any(|plan| plan.get_increment().is_some());
+    let condition = update.selection.as_ref();
+    let absent_row_condition =
+        condition.and_then(|condition| build_absent_row_condition(scope, condition, has_increment));
     let expressions = assignments.iter().filter_map(AssignmentPlan::get_expression).cloned();
     Ok(ConflictAction::DoUpdate(ConflictUpdate {
         has_condition: update.selection.is_some(),
-        reads_existing_row: !row_conditions.is_empty()
-            || assignments.iter().any(|plan| plan.may_read_row(scope)),
+        reads_existing_row: condition.is_some_and(|condition| scope.may_read_row(condition))
+            || assignments.iter().any(|plan| plan.may_read_row(scope) || needs_row(plan)),
         constant_query: constants.build_query()?,
         absent_row_query: build_query(
             assignments.iter().filter_map(build_absent_row_value).collect(),
@@ -387,6 +384,36 @@ fn plan_conflict_action(
         query: build_query(expressions.collect(), update.selection)?,
         assignments,
     }))
+}
+
+/// Returns `condition` for a row that a concurrent statement inserts. With `has_increment` that row
+/// counts as equal to the excluded one, so `t.event < EXCLUDED.event` keeps a resend from counting twice.
+/// Otherwise the parts that read it count as true.
+fn build_absent_row_condition(
+    scope: &TableScope,
+    condition: &Expr,
+    has_increment: bool,
+) -> Option<Expr> {
+    let operands = syntax::split_conjunction(condition).into_iter();
+    let mut condition = operands
+        .filter(|operand| has_increment || !scope.may_read_row(operand))
+        .map(|operand| Expr::Nested(operand.clone().into()))
+        .tree_reduce(|left, right| Expr::BinaryOp {
+            left: left.into(),
+            op: ast::BinaryOperator::And,
+            right: right.into(),
+        })?;
+    let _ = ast::visit_expressions_mut(&mut condition, |part| {
+        // A name without a table is ambiguous, or belongs to a subquery.
+        if let (Expr::CompoundIdentifier(_), Some(column)) = (&*part, scope.match_column(part)) {
+            *part = syntax::build_column_reference(
+                "excluded",
+                &scope.table.schema.columns[column].name,
+            );
+        }
+        std::ops::ControlFlow::<()>::Continue(())
+    });
+    Some(condition)
 }
 
 /// Returns whether `plan` is `c = EXCLUDED.c`.

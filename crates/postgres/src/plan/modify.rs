@@ -188,10 +188,9 @@ impl ModifyPlan {
         let query = build_query(&format!("{name} AS {alias}"), selection)?;
         let returning = Returning::build(&scope, returning)?;
         let conditions = plan_conditions(&scope.table)?;
-        let is_recomputed =
-            |plan: &AssignmentPlan| plan.get_increment().is_some() || plan.may_read_row(&scope);
         Ok(Self {
-            recomputes_values: assignments.is_some() && plans.iter().all(is_recomputed),
+            recomputes_values: assignments.is_some()
+                && plans.iter().all(|plan| plan.is_recomputed(&scope)),
             has_join: !joined_tables.is_empty(),
             table: scope.table,
             conditions,

@@ -121,24 +121,24 @@ fn check_implied_types(uses: &[(&ParameterUse, &ParameterType)]) -> SqlResult<()
         ))
         .with_hint("Declare its type, or use two parameters."));
     }
-    let is_inconsistent = |(found, implied): &&(&ParameterUse, &ParameterType)| {
-        found.clause_index == first_use.clause_index && implied.oid != first_type.oid
-    };
+    // The first use of the clause that is not an assigned value decides before those.
+    let mut rivals = uses.iter().filter(|(found, _)| found.clause_index == first_use.clause_index);
+    let rival = (rivals.clone().find(|(found, _)| !found.is_assigned_value))
+        .or_else(|| rivals.find(|(_, implied)| implied.oid != first_type.oid));
     // A string or an integer keeps all of its input, so it cannot truncate the other uses.
     let is_lossless = matches!(
         get_type_family(first_type.column_type),
         TypeFamily::Character | TypeFamily::Integer
     );
-    match uses.iter().find(is_inconsistent).filter(|_| first_use.is_assigned_value && !is_lossless)
-    {
-        Some((_, implied)) => {
+    match rival.filter(|_| first_use.is_assigned_value && !is_lossless) {
+        Some((_, implied)) if implied.oid != first_type.oid => {
             let message = format!(
                 "inconsistent types deduced for parameter ${number}: {} versus {}",
                 first_type.column_type, implied.column_type
             );
             Err(SqlError::new(AMBIGUOUS_PARAMETER, message))
         }
-        None => Ok(()),
+        _ => Ok(()),
     }
 }
 

@@ -22,9 +22,10 @@ use std::time::{Duration, Instant};
 
 use itertools::Itertools;
 use rumordb_types::hash::hash_key;
+use rumordb_types::increment::convert_to_exact;
 use rumordb_types::{
-    AssignmentAction, ColumnId, CommitId, Cut, Mutation, MutationBody, Operation, SqlResult,
-    TableId, TableSchema, Value, VersionVector,
+    Assignment, AssignmentAction, ColumnId, CommitId, Cut, Mutation, MutationBody, Operation,
+    SqlResult, TableId, TableSchema, Value, VersionVector,
 };
 
 use super::Session;
@@ -65,6 +66,8 @@ pub(super) struct Selections {
 struct OwnWrites {
     /// The written columns of each row. `None` stands for all.
     rows: HashMap<RowId, Vec<Option<ColumnId>>>,
+    /// The sums of the exact increments, after which the session still does not know the value.
+    amounts: HashMap<(RowId, ColumnId), i128>,
     /// The tables with rows that `rows` has no room for.
     unlisted_tables: HashSet<TableId>,
     /// The commits with such rows, newest first.
@@ -174,10 +177,19 @@ impl OwnWrites {
     }
 
     fn add_row(&mut self, schema: &TableSchema, operation: &Operation) {
-        let columns = self.rows.entry(identify_row(schema, operation)).or_default();
+        let row = identify_row(schema, operation);
+        let columns = self.rows.entry(row).or_default();
         match operation {
             Operation::Upsert { assignments, .. } | Operation::Update { assignments, .. } => {
-                columns.extend(assignments.iter().map(|assigned| Some(assigned.column)));
+                for Assignment { column, action } in assignments {
+                    match convert_to_exact(action.get_operand()) {
+                        Some(amount) if !matches!(action, AssignmentAction::Set(_)) => {
+                            let sum = self.amounts.entry((row, *column)).or_default();
+                            *sum = sum.saturating_add(amount);
+                        }
+                        _ => columns.push(Some(*column)),
+                    }
+                }
             }
             _ => columns.push(None),
         }
@@ -295,8 +307,11 @@ impl Session {
                 let mut values = chunk.iter().filter(is_selected).map(list_values).collect_vec();
                 let cuts = [VersionVector::clone(selection_cut), current_cut.clone()];
                 // The query has not selected a row that was inserted later.
-                self.retain_values(schema, &mut values, cuts, |old, new| {
-                    old.is_some() && old != new
+                self.retain_values(schema, &mut values, cuts, |old, new, own_amount| {
+                    match old.and_then(convert_to_exact) {
+                        Some(old) => old.checked_add(own_amount) != new.and_then(convert_to_exact),
+                        None => old.is_some() && old != new,
+                    }
                 })
                 .await?;
                 for CommitId { origin, sequence } in self.selections.writes.unlisted_commits.clone()
@@ -307,7 +322,7 @@ impl Session {
                         cut.advance_origin(origin, end);
                         cut
                     });
-                    self.retain_values(schema, &mut values, cuts, |old, new| old == new).await?;
+                    self.retain_values(schema, &mut values, cuts, |old, new, _| old == new).await?;
                 }
                 if !values.is_empty() {
                     return Ok(true);
@@ -318,13 +333,13 @@ impl Session {
     }
 
     /// Keeps those of `values`, which are keys with column indices, that satisfy `predicate` at the
-    /// two `cuts`. A key without a row has no value.
+    /// two `cuts`. A key without a row has no value. The third argument is the session's own amount.
     async fn retain_values(
         &mut self,
         schema: &Arc<TableSchema>,
         values: &mut Vec<(Row, Vec<usize>)>,
         cuts: [VersionVector; 2],
-        predicate: fn(Option<&Value>, Option<&Value>) -> bool,
+        predicate: fn(Option<&Value>, Option<&Value>, i128) -> bool,
     ) -> SqlResult<()> {
         let keys = values.iter().map(|(key, _)| key.clone()).collect_vec();
         let [old_plan, new_plan] =
@@ -336,11 +351,13 @@ impl Session {
             executor.read_reachable_rows(schema, &keys, &old_plan, &reserve_row),
             executor.read_reachable_rows(schema, &keys, &new_plan, &reserve_row),
         )?;
-        for ((_, columns), old_row, new_row) in itertools::izip!(&mut *values, old_rows, new_rows) {
+        for ((key, columns), old_row, new_row) in itertools::izip!(&mut *values, old_rows, new_rows)
+        {
             columns.retain(|&index| {
                 let [old, new] =
                     [&old_row, &new_row].map(|row| row.as_ref().map(|row| &row[index]));
-                predicate(old, new)
+                let cell = ((schema.id, hash_key(&*key)), schema.columns[index].id);
+                predicate(old, new, self.selections.writes.amounts.get(&cell).copied().unwrap_or(0))
             });
         }
         values.retain(|(_, columns)| !columns.is_empty());

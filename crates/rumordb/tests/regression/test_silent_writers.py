@@ -48,3 +48,12 @@ def test_write_is_not_visible_before_an_earlier_one_beyond_a_region_cut(start_cl
     while time.monotonic() < deadline:
         assert fetch_rows(observer, "SELECT id FROM orders ORDER BY id") != [(1,), (3,)]
         time.sleep(0.1)
+
+
+def test_mirror_answers_for_a_writer_that_is_killed_with_an_unrelated_node(start_cluster):
+    cluster = start_cluster(node_count=6)
+    cluster.run_statements(
+        "CREATE TABLE orders (id int PRIMARY KEY)", "INSERT INTO orders VALUES (1)"
+    )
+    cluster.kill_nodes(0, 5)
+    assert fetch_rows(cluster.connect(1), "SELECT * FROM orders") == [(1,)]

@@ -28,7 +28,8 @@ def run_concurrently(cluster, *statements):
 def test_each_spelling_of_an_increment_counts(start_cluster):
     cluster = start_cluster(node_count=1)
     cluster.run_statements(
-        "CREATE TABLE stock (id int PRIMARY KEY, quantity int)", "INSERT INTO stock VALUES (1, 0)"
+        "CREATE TABLE stock (id int PRIMARY KEY, quantity int NOT NULL)",
+        "INSERT INTO stock VALUES (1, 0)",
     )
     for index, value in enumerate(INCREMENTS):
         run_concurrently(cluster, *[f"UPDATE stock SET quantity = {value} WHERE id = 1"] * 2)
@@ -80,7 +81,7 @@ def test_sums_have_the_results_of_postgresql(start_cluster):
 def test_upsert_of_a_new_key_keeps_a_concurrent_increment(start_cluster):
     cluster = start_cluster(node_count=1)
     cluster.run_statements(
-        "CREATE TABLE totals (id int PRIMARY KEY, total int, highest int CHECK (highest < 9))"
+        "CREATE TABLE totals (id int PRIMARY KEY, total int NOT NULL, highest int CHECK (highest < 9))"
     )
     for key, (clause, expected) in enumerate(
         [
