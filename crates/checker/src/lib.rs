@@ -24,6 +24,7 @@ mod probe;
 mod run;
 mod schema;
 mod summary;
+mod vacuum;
 
 pub use attach::{AttachOptions, add_external_faults, record_attached_history};
 pub use checks::{Limits, Promise, Violation, check_history};

@@ -22,6 +22,7 @@ use crate::history::{BasketShape, Client, ClientKind, Cut, History, NodeName, Qu
 use crate::nodes::NodeList;
 use crate::observer::{self, Digests, record_wait, retry_until_success};
 use crate::probe::probe_nodes;
+use crate::vacuum::run_vacuums;
 use crate::{Limits, schema};
 
 /// The name of the record in the output directory.
@@ -60,6 +61,9 @@ pub struct LoadOptions {
     /// The duration of the load. `run` continues until each kind of fault has occurred
     #[arg(long, default_value_t = 60)]
     pub duration_seconds: u64,
+    /// The time between two `VACUUM` statements, or 0 for none. They erase conflicts, which the checks read
+    #[arg(long, default_value_t = 0)]
+    pub vacuum_interval_seconds: u64,
 }
 
 pub struct Load<'a> {
@@ -149,9 +153,13 @@ impl<'a> Load<'a> {
             clients.join_all().await;
             Ok(())
         };
+        let interval = Duration::from_secs(options.vacuum_interval_seconds);
+        let vacuums =
+            run_vacuums(&self.nodes, &self.recorder, interval, self.limits.convergence_time);
         tokio::select! {
             result = load => result,
             never = probe_nodes(&self.nodes, &self.recorder) => never,
+            never = vacuums, if !interval.is_zero() => never,
         }
     }
 

@@ -5,11 +5,17 @@ use std::collections::{BTreeMap, HashMap};
 use itertools::Itertools;
 
 use super::{Observation, Promise, Report, Visibility, describe_operation, list_observations};
-use crate::history::{ClientKind, Cut, EventAction, History, Operation, Query, Row, Write};
+use crate::history::{
+    ClientKind, Cut, EventAction, Fault, FaultKind, History, Operation, Query, Row, Write,
+};
 use crate::schema::{RETENTION_SECONDS, parse_cell};
 
 /// Exceeds the time from a backup to the read of the restored cluster.
 const MAX_RESTORE_AGE_SECONDS: u64 = 30 * 86_400;
+/// An update this long before its row is due is known to all nodes that its node reaches.
+const REFRESH_MARGIN_MILLISECONDS: u64 = 3000;
+/// A node may count as down for this long after a fault.
+const FAULT_MARGIN_MILLISECONDS: u64 = 15_000;
 
 /// The insert of an event, and its optional second write.
 type EventWrites<'a> = [(EventAction, &'a Operation)];
@@ -45,7 +51,7 @@ pub(super) fn check_events(history: &History, report: &mut Report) {
             };
             let has_returned = time.is_some()
                 && removal_cuts.get(&id).is_some_and(|cuts| cuts.values().any(is_earlier));
-            if has_returned || !is_possible(&observation, writes, bound, time) {
+            if has_returned || !is_possible(history, &observation, writes, bound, time) {
                 let writes = writes.iter().map(|(_, write)| describe_operation(write)).join(" ");
                 let verb = if has_returned { "has returned with" } else { "has" };
                 let problem =
@@ -81,8 +87,38 @@ fn find_bound(history: &History, observation: &Observation) -> f64 {
     expiries.map(|expiry| expiry.bound).fold(f64::NEG_INFINITY, f64::max)
 }
 
+/// Returns whether the second of `writes` has changed the time of a visible event well before that was
+/// due, at a node that stayed with the majority until the expiry. That must have seen the update.
+fn is_timely_refresh(history: &History, observation: &Observation, writes: &EventWrites) -> bool {
+    let &[(EventAction::Insert { time }, insert), (EventAction::Update { .. }, update)] = writes
+    else {
+        return false;
+    };
+    let compute_due_time = |unix_seconds: f64| {
+        let unix_milliseconds = (unix_seconds + RETENTION_SECONDS as f64) * 1000.0;
+        (unix_milliseconds as u64).saturating_sub(history.start_unix_milliseconds)
+    };
+    let bounds = history.expiries.iter().map(|expiry| expiry.bound);
+    let first_bound = bounds.filter(|&bound| bound > time as f64).fold(f64::INFINITY, f64::min);
+    let may_hide_update = |fault: &Fault| {
+        let is_on_majority = !fault.nodes.contains(&update.node)
+            && 2 * fault.nodes.len() < history.nodes.len()
+            && (fault.kind == FaultKind::Partition || !fault.kind.affects_network());
+        !is_on_majority
+            && fault.start_time
+                <= compute_due_time(first_bound).saturating_add(FAULT_MARGIN_MILLISECONDS)
+            && fault.end_time.saturating_add(FAULT_MARGIN_MILLISECONDS) >= update.start_time
+    };
+    observation.get_visibility(insert) == Visibility::Required
+        && update.is_saved()
+        && update.end_time + REFRESH_MARGIN_MILLISECONDS <= compute_due_time(time as f64)
+        && history.layout_changes.is_empty()
+        && !history.faults.iter().any(may_hide_update)
+}
+
 /// Returns whether an event can have `actual_time`, which is absent if the answer lacks the event.
 fn is_possible(
+    history: &History,
     observation: &Observation,
     writes: &EventWrites,
     bound: f64,
@@ -93,7 +129,8 @@ fn is_possible(
     for &(action, write) in writes {
         let visibility = observation.get_visibility(write);
         // An update finds no row if an expiry has removed it first.
-        let may_be_absent = possible_times.contains(&None);
+        let may_be_absent =
+            possible_times.contains(&None) && !is_timely_refresh(history, observation, writes);
         if visibility == Visibility::Required {
             possible_times.clear();
         }

@@ -24,20 +24,31 @@ const LIMITS: Limits = Limits {
 async fn promises_hold_under_faults() {
     use FaultKind::*;
     let faults = vec![Kill, Pause, Partition, EmptyDisk, OldDisk, DamagedFile, RollingRestart];
-    check_run(4, faults, Vec::new()).await;
+    check_run(4, faults, Vec::new(), 0).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn promises_hold_while_deleted_values_are_erased() {
+    use FaultKind::*;
+    check_run(3, vec![Kill, Pause, Partition], Vec::new(), 3).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn promises_hold_while_the_cluster_grows_and_shrinks() {
     use FaultKind::*;
-    let summary = check_run(3, vec![Kill, Pause, Partition], vec![5, 3]).await;
+    let summary = check_run(3, vec![Kill, Pause, Partition], vec![5, 3], 0).await;
     for (action, node_count) in [("Add", 2), ("Drain", 1), ("RemoveDead", 1)] {
         assert_eq!(summary.counts[&format!("nodes in layout change {action}")], node_count);
     }
 }
 
 /// Asserts that a run has all kinds of events, and no violation.
-async fn check_run(node_count: u16, faults: Vec<FaultKind>, resize: Vec<u16>) -> Summary {
+async fn check_run(
+    node_count: u16,
+    faults: Vec<FaultKind>,
+    resize: Vec<u16>,
+    vacuum_interval_seconds: u64,
+) -> Summary {
     // The directory has the history and the logs, so it is removed only after a success.
     let directory = TempDir::with_prefix("rumordb-history-").unwrap().keep();
     let options = RunOptions {
@@ -45,7 +56,7 @@ async fn check_run(node_count: u16, faults: Vec<FaultKind>, resize: Vec<u16>) ->
         node_count,
         region_count: 3,
         node_memory_mib: 1024,
-        load: build_load_options(&directory, 20),
+        load: LoadOptions { vacuum_interval_seconds, ..build_load_options(&directory, 20) },
         phase_seconds: 3,
         resize,
         faults,
@@ -112,5 +123,6 @@ fn build_load_options(directory: &Path, duration_seconds: u64) -> LoadOptions {
         store_count: 4,
         rows_per_second: 300,
         duration_seconds,
+        vacuum_interval_seconds: 0,
     }
 }

@@ -462,3 +462,16 @@ fn finds_early_expiry_and_returning_event() {
         history.operations.last_mut().unwrap().connection = 1;
     });
 }
+
+#[test]
+fn finds_expiry_of_an_event_that_was_refreshed_in_time() {
+    assert_planted(&[Promise::Expiry], |history, is_bad| {
+        add_expiry(history, 101.0);
+        add_fault(history, FaultKind::Pause, &[is_bad.into()]);
+        add_event(history, 1, EventAction::Insert { time: 100 });
+        add_event(history, 1, EventAction::Update { time: 200 });
+        add_event_scan(history, [2, 1], &[]);
+        let scan = history.operations.last_mut().unwrap();
+        (scan.start_time, scan.end_time) = (12_000, 12_005);
+    });
+}
