@@ -32,12 +32,11 @@ const REWRITE_TIMEOUT: Duration = Duration::from_secs(30);
 #[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum RemovalState {
     /// `step_count` grows while the replicas make progress.
-    Rewriting {
-        step_count: u64,
-    },
+    Rewriting { step_count: u64 },
     /// Only the commit log may still hold values.
     AwaitingLog,
-    Finished,
+    /// Void commits stay in the log, and may hold the same values as a deleted row.
+    Finished { has_void_commits: bool },
 }
 
 /// The erasures after which this process has retired its log files.
@@ -129,11 +128,12 @@ async fn wait_for_removal(
     timeout: Duration,
 ) -> SqlResult<Option<String>> {
     let node_count = replication.list_node_states().len();
+    let layout = replication.get_network().get_layout();
     let (mut known_states, mut progress_time) = (HashSet::new(), Instant::now());
     loop {
         let answers = expedite_erasure(replication, commits.clone()).await;
         let (absent_count, mut unfinished_count) = (node_count.saturating_sub(answers.len()), 0);
-        let mut progress_timeout = timeout;
+        let (mut progress_timeout, mut void_log_nodes) = (timeout, Vec::new());
         for (node, state) in answers {
             let state = state?;
             if known_states.insert((node, state)) {
@@ -142,12 +142,20 @@ async fn wait_for_removal(
             if matches!(state, RemovalState::Rewriting { .. }) {
                 progress_timeout = timeout.max(REWRITE_TIMEOUT);
             }
-            unfinished_count += usize::from(state != RemovalState::Finished);
+            unfinished_count += usize::from(!matches!(state, RemovalState::Finished { .. }));
+            if state == (RemovalState::Finished { has_void_commits: true }) {
+                void_log_nodes.extend(layout.get_node(node).map(|found| found.name.as_str()));
+            }
         }
-        if unfinished_count == 0 {
-            return Ok((absent_count > 0).then(|| {
-                format!("{absent_count} of {node_count} nodes keep the deleted values until they are reachable")
+        if unfinished_count + absent_count == 0 {
+            return Ok((!void_log_nodes.is_empty()).then(|| {
+                let names = void_log_nodes.join(", ");
+                format!("the values of void commits stay in the commit logs of nodes {names}")
             }));
+        } else if unfinished_count == 0 {
+            return Ok(Some(format!(
+                "{absent_count} of {node_count} nodes keep the deleted values until they are reachable"
+            )));
         } else if progress_time.elapsed() >= progress_timeout {
             return Ok(Some(format!(
                 "{} of {node_count} nodes keep the deleted values until they have rewritten their \
@@ -164,12 +172,15 @@ async fn wait_for_removal(
 pub async fn remove_erased_values(node: &Node, commits: VersionVector) -> SqlResult<RemovalState> {
     let is_stable = node.replication.get_stable_cut().vector.covers(&commits);
     let has_log_files = retire_log_files(node).await?;
+    let (ranges, view) = (node.replication.list_log_ranges().await?, node.replication.get_view());
+    let has_void_commits = (ranges.into_iter())
+        .any(|(origin, _, sequence)| view.get_seals().is_void(CommitId { origin, sequence }));
     let storage = node.replication.get_storage().clone();
     let state = tokio::task::spawn_blocking(move || {
         Ok(match storage.expedite_erasures(&commits)? {
             false => RemovalState::Rewriting { step_count: storage.count_erasure_steps() },
             true if !is_stable || has_log_files => RemovalState::AwaitingLog,
-            true => RemovalState::Finished,
+            true => RemovalState::Finished { has_void_commits },
         })
     });
     state.await.map_err(convert_join_error)?

@@ -29,7 +29,7 @@ pub(crate) struct CommitCache {
     pub key_rows: Cache<(u64, Key), Arc<RoaringBitmap>, MemoryWeighter>,
     /// The prefix summaries that readers have computed.
     pub prefixes: Cache<PrefixId, SharedPrefix, MemoryWeighter>,
-    /// Held by the reader that replays long histories which have no entry in `prefixes`.
+    /// Held by the reader that performs a large replay.
     pub replay_lock: Mutex<()>,
     /// Whether a read of an index has failed since this was last cleared.
     pub has_read_failure: AtomicBool,

@@ -11,6 +11,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use itertools::Itertools;
 use rumordb_replication::{CommitRequest, NodeState, Replication};
 use rumordb_storage::{ExpiryRound, TimeProbe, TimeReport};
 use rumordb_types::{NodeId, VersionVector};
@@ -80,6 +81,11 @@ impl ExpiryScheduler {
         }
         let (node_states, deadline) =
             (replication.list_node_states(), Instant::now() + VISIBILITY_TIMEOUT);
+        // A node with another protocol version counts as down, but takes writes during an upgrade.
+        let get_version = |&(node, _): &_| replication.get_network().get_protocol_version(node);
+        if !node_states.iter().filter_map(get_version).all_equal() {
+            return None;
+        }
         let reports = fetch_time_reports(replication, round.probes.clone()).await;
         storage.finish_expiry_round(&round, &reports, node_count)?;
         let acknowledged = fetch_acknowledged_commits(replication).await;

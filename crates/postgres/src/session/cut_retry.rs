@@ -15,17 +15,26 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(250);
 const MAX_RETRY_COUNT: u32 = 20;
 
 /// The repetitions of one statement.
-#[derive(Default)]
 pub(super) struct CutRetry {
+    /// Whether an earlier statement has fixed the cut of the transaction.
+    is_cut_fixed: bool,
     retry_count: u32,
     original_token: Option<Cut>,
 }
 
 impl Session {
+    pub(super) fn start_cut_retry(&self) -> CutRetry {
+        CutRetry {
+            is_cut_fixed: self.transaction.cut.is_some(),
+            retry_count: 0,
+            original_token: None,
+        }
+    }
+
     /// Adds the newest frontier to the token and returns true, if that may prevent `error`.
     pub(super) async fn advance_cut(&mut self, error: &SqlError, retry: &mut CutRetry) -> bool {
         if !is_discarded_cut_error(error)
-            || self.transaction.cut.is_some()
+            || retry.is_cut_fixed
             || retry.retry_count == MAX_RETRY_COUNT
         {
             return false;
@@ -34,6 +43,8 @@ impl Session {
             tokio::time::sleep(RETRY_INTERVAL).await;
         }
         retry.retry_count += 1;
+        self.transaction.cut = None;
+        self.freshness.reset_name_resolution();
         retry.original_token.get_or_insert_with(|| self.token.clone());
         let newest_cut = self.node.replication.get_view().build_newest_cut();
         self.freshness.is_catalog_due |= self.join_token(&newest_cut);

@@ -163,7 +163,7 @@ impl Session {
             self.fetch_ddl_before_write(reads_rows).await?;
         }
         let arguments = Arc::new(arguments);
-        let mut retry = cut_retry::CutRetry::default();
+        let mut retry = self.start_cut_retry();
         loop {
             let plan = self.get_current_plan(statement).await?;
             if needs_serving_node(&plan.kind) {

@@ -124,7 +124,7 @@ impl Session {
                 registration.run_step(self.node.engine.execute_plan(bound.plan, request)).await?;
             self.check_query_names(&names, output.cut.as_ref()).await?;
             let mut batches = Box::pin(output.stream.map_err(convert_error).peekable());
-            if let Some(cut) = output.cut {
+            if output.cut.is_some() || bound.conflict_table.is_some() {
                 // A cut that cannot be read must not enter the token, or later queries fail too.
                 // A statement that lacks memory may start again if the client has no row yet.
                 let first_batch =
@@ -134,6 +134,8 @@ impl Session {
                 {
                     return Err(error.clone());
                 }
+            }
+            if let Some(cut) = output.cut {
                 self.record_read(cut, output.notices);
                 for table in &bound.stored_tables {
                     self.record_selection(table.schema.id, None);

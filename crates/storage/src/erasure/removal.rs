@@ -125,6 +125,8 @@ impl Storage {
                 let mut writer = self.writer.lock();
                 writer.erasure_file_number = self.files.allocate_number();
                 drop(writer);
+                // Without a scope, nothing distinguishes the prefixes from before the erasure.
+                self.files.commit_cache.prefixes.clear();
                 self.change_erasures(partition, |erasures| {
                     (erasures.finished_commits, erasures.started_commits) = (commits.clone(), None);
                 });

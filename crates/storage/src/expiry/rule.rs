@@ -59,6 +59,19 @@ impl ExpirySet {
         self.expiries.iter().map(|expiry| expiry.timestamp).max()
     }
 
+    /// Returns the sets without and of the last `count` expiries, if there are that many.
+    pub fn split_off_last(&self, count: usize) -> Option<[Self; 2]> {
+        let mut earlier = self.expiries.to_vec();
+        earlier.sort_by_key(|expiry| (expiry.timestamp, expiry.commit));
+        let later = earlier.split_off(earlier.len().checked_sub(count)?);
+        Some([earlier, later].map(Self::new))
+    }
+
+    /// Iterates over the vectors of the commits that the expiries have seen.
+    pub fn list_seen_vectors(&self) -> impl Iterator<Item = &VersionVector> {
+        self.expiries.iter().map(|expiry| &expiry.entry.seen)
+    }
+
     /// Iterates over the time columns.
     pub fn list_columns(&self) -> impl Iterator<Item = ColumnId> {
         self.latest.iter().map(|expiry| expiry.entry.column.id)

@@ -40,6 +40,8 @@ pub(crate) struct KeyBatch {
     byte_count: Rc<Cell<usize>>,
     /// Whether the work is repeated with fewer keys if it takes too much memory.
     pub is_divisible: bool,
+    /// A replay fails with SQLSTATE 53200 if it holds operations of more than this size.
+    pub replay_byte_limit: usize,
 }
 
 /// The rows of one segment that have the keys of a batch.
@@ -60,7 +62,14 @@ impl KeyBatch {
     pub fn new(schema: &TableSchema, keys: Vec<Key>) -> SqlResult<Self> {
         let columns = list_key_columns(schema);
         let probe = KeyProbe::new(convert_to_arrays(&columns, &keys)?)?;
-        Ok(Self { is_divisible: keys.len() > 1, keys, columns, probe, byte_count: Rc::default() })
+        Ok(Self {
+            is_divisible: keys.len() > 1,
+            keys,
+            columns,
+            probe,
+            byte_count: Rc::default(),
+            replay_byte_limit: usize::MAX,
+        })
     }
 
     /// Returns the batch of the keys with the ascending `key_indices`.
@@ -68,7 +77,7 @@ impl KeyBatch {
         let keys = key_indices.iter().map(|&index| self.keys[index].clone()).collect_vec();
         let probe = KeyProbe::new(convert_to_arrays(&self.columns, &keys)?)?;
         let (columns, byte_count) = (self.columns.clone(), self.byte_count.clone());
-        Ok(Self { keys, columns, probe, byte_count, is_divisible: self.is_divisible })
+        Ok(Self { keys, columns, probe, byte_count, ..*self })
     }
 
     /// Accounts for `byte_count` more bytes, and fails if the batch must be divided.

@@ -29,8 +29,8 @@ use crate::replica::Table;
 use crate::storage::StorageOptions;
 use crate::stored_segment::StoredSegment;
 use crate::summary::{
-    KeyRebuild, PrefixSummary, StoredKey, Transition, discard_prefixes, load_stored_keys,
-    rebuild_summaries,
+    KeyRebuild, PrefixSummary, StoredKey, Transition, add_shared_prefixes, discard_prefixes,
+    load_stored_keys, rebuild_summaries,
 };
 
 /// How far a prefix summary ends before the operation that caused its replay, so that most later
@@ -166,7 +166,12 @@ impl<'a> Resolver<'a> {
         operation_counts: &[u64],
     ) -> SqlResult<Vec<(usize, KeyRebuild)>> {
         let (mut indices, mut rebuilds) = (Vec::new(), Vec::new());
-        for (index, mut rebuild) in plan_rebuilds(table, batch, prefixes)?.into_iter().enumerate() {
+        let mut planned = plan_rebuilds(table, batch, prefixes)?;
+        if !table.expiries.is_empty() {
+            let unsummarized = operation_counts.iter().positions(|&count| count == 0).collect_vec();
+            add_shared_prefixes(table, batch, &unsummarized, &mut planned)?;
+        }
+        for (index, mut rebuild) in planned.into_iter().enumerate() {
             let skipped_count =
                 rebuild.prefix.as_deref().map_or(0, PrefixSummary::get_operation_count);
             let length = operation_counts[index].saturating_sub(skipped_count);

@@ -9,7 +9,7 @@ use rumordb_types::{HybridTimestamp, SqlResult, VersionVector};
 use serde::{Deserialize, Serialize};
 
 use super::KeySummary;
-use crate::expiry::{ExpiryState, KeyExpiries};
+use crate::expiry::{ExpirySet, ExpiryState, KeyExpiries};
 use crate::keys::{
     KeyBatch, OperationFilter, RowAddress, StoredOperation, visit_histories, visit_in_replay_order,
     visit_operations,
@@ -20,10 +20,10 @@ use crate::replica::Table;
 /// The summary of all operations of a key whose timestamps are below `end`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct PrefixSummary {
-    end: HybridTimestamp,
+    pub(super) end: HybridTimestamp,
     /// Lacks its row.
     summary: KeySummary,
-    row: Option<Row>,
+    pub(super) row: Option<Row>,
 }
 
 /// The parameters and the results of the replay of one key.
@@ -31,6 +31,8 @@ pub(crate) struct PrefixSummary {
 pub(crate) struct KeyRebuild {
     /// Where the replay starts. Afterwards, the latest valid prefix.
     pub prefix: Option<Box<PrefixSummary>>,
+    /// The expiries that the first prefix reflects, if not all. The others must keep the key alive.
+    pub prefix_expiries: Option<ExpirySet>,
     /// The end of the prefix that the replay is to leave.
     pub next_prefix_end: Option<HybridTimestamp>,
     pub summary: KeySummary,
@@ -112,8 +114,14 @@ impl KeyRebuild {
         if let Some(end) = self.next_prefix_end.take_if(|end| commit.timestamp >= *end) {
             self.end_prefix(table, end);
         }
-        // The operations that an expiry has seen are classified together, so none may follow.
-        self.prefix.take_if(|_| table.expiries.has_seen(commit.id));
+        // The operations that an expiry has seen are classified together, so none may follow. That does
+        // not matter for an expiry which keeps the key alive, until a row is below a bound.
+        if let Some(row) = &self.summary.state.row {
+            self.prefix_expiries
+                .take_if(|_| table.expiries.hides_row(&table.schema, row, |_| true));
+        }
+        let expiries = self.prefix_expiries.as_ref().unwrap_or(&table.expiries);
+        self.prefix.take_if(|_| expiries.has_seen(commit.id));
         // A prefix before such a deletion may hold the values that it erases.
         if let Some(scope) = &table.erasure_scope {
             self.prefix.take_if(|_| scope.contains_deletion(&operation.provenance));

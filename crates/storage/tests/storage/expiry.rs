@@ -1,6 +1,7 @@
 //! The expiry of rows: late writes, replicas that were away, wrong clocks, and the reclaimed space.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use itertools::Itertools;
 use rumordb_storage::*;
@@ -295,6 +296,41 @@ fn history_larger_than_one_pass_is_classified_like_a_short_one() {
     assert_eq!([0, 1].map(|id| pair.look_up_row(id, &cut).is_some()), [false, true]);
     let kinds = pair.left.read_conflicts().into_iter().map(|conflict| conflict.kind);
     assert_eq!(kinds.collect_vec(), [ConflictKind::ConcurrentUpdate]);
+}
+
+#[test]
+fn further_expiries_make_no_read_or_write_replay_a_refreshed_row() {
+    let options = StorageOptions {
+        segment_row_count: 2000,
+        embedded_byte_count: 0,
+        cache_byte_count: 1000,
+        ..Default::default()
+    };
+    let pair = Pair { left: Node::start(2, options), ..Pair::start() };
+    pair.left.pull_all(&pair.right, 1 << 20);
+    let build_note = |index: i64| {
+        let hashes = (0..50).map(|part| format!("{:x}", hash::hash_integer(50 * index + part)));
+        pair.build_update(0, NOTE, Value::Text(hashes.collect()))
+    };
+    pair.write_left(
+        1,
+        [build_insert(0, 90)].into_iter().chain((0..2000).map(build_note)).collect(),
+    );
+    pair.left.finish_maintenance();
+    pair.left.advance_clock(30 * DAY);
+    let counter = &pair.left.file_system.counters.read_byte_count;
+    let byte_counts = [2, 4, 6].map(|day| {
+        let time = Value::Integer(((day + 5) * DAY) as i64);
+        let refresh = pair.build_update(0, TIME, time.clone());
+        counter.store(0, Ordering::Relaxed);
+        pair.write_left(day * DAY, vec![build_insert(day as i64, day - 1), refresh.clone()]);
+        pair.expire_rows(day * DAY + 1, 2);
+        pair.write_left(day * DAY + 2, vec![refresh]);
+        assert_eq!(pair.look_up_row(0, &pair.left.get_vector()).unwrap()[TIME], time);
+        reclaim_space(&pair.left);
+        counter.load(Ordering::Relaxed)
+    });
+    assert!(byte_counts[1..].iter().all(|count| 5 * count < byte_counts[0]), "{byte_counts:?}");
 }
 
 #[test]

@@ -20,6 +20,8 @@ struct ModelExpiry {
     times: Range<i64>,
     seen: VersionVector,
     aged: VersionVector,
+    /// Whether it has version 2 of the rule, in which a concurrent insert yields to an expired row.
+    has_earlier_rule: bool,
 }
 
 struct History {
@@ -90,7 +92,17 @@ impl History {
                 earlier.clone().next_back().map_or(i64::MIN, |last| last.times.end)..time - PERIOD;
             let last_old = earlier.rev().find(|other| other.times.end + PERIOD <= times.end);
             let aged = last_old.map(|old| old.seen.clone()).unwrap_or_default();
-            self.expiries.push(ModelExpiry { commit: id, times, seen: seen.clone(), aged });
+            let has_earlier_rule = self.commits.len().is_multiple_of(2);
+            if has_earlier_rule {
+                set_earlier_rule(&mut mutation);
+            }
+            self.expiries.push(ModelExpiry {
+                commit: id,
+                times,
+                seen: seen.clone(),
+                aged,
+                has_earlier_rule,
+            });
         }
         let commit = build_commit((origin.0, id.sequence), time as u64, &seen, vec![mutation]);
         self.reference.apply_commit(&commit);
@@ -209,7 +221,9 @@ impl History {
                     })
                 };
                 let row = read_row(&operations[start..index], &|expiry| {
-                    let is_late = may_be_late && !expiry.seen.contains_commit(commit.id);
+                    let is_late = may_be_late
+                        && (is_update || !expiry.has_earlier_rule)
+                        && !expiry.seen.contains_commit(commit.id);
                     commit.has_seen(expiry.commit) || (is_late && !keeps_row(expiry))
                 });
                 if row.is_none() {
@@ -319,6 +333,16 @@ impl History {
         assert_eq!((actual.0, actual.2), (expected.0, expected.2));
         true
     }
+}
+
+/// Makes `expiry` the write of commit 629d09a, whose entries end in the byte 1.
+fn set_earlier_rule(expiry: &mut Mutation) {
+    let MutationBody::Operations(operations) = &mut expiry.body else {
+        panic!("expected operations")
+    };
+    let [Operation::Insert { row }] = &mut operations[..] else { panic!("expected one insert") };
+    let [Value::Uuid(key), Value::Bytes(entry)] = &mut row[..] else { panic!("expected an entry") };
+    (key[0], *entry.last_mut().unwrap()) = (!key[0], 1);
 }
 
 fn is_deletion(operation: &Operation) -> bool {
