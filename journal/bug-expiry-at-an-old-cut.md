@@ -26,3 +26,6 @@ that cannot become visible, because it depends on one without a reachable copy, 
 
 **Tests.** `test_return_of_the_first_node_keeps_refreshed_rows`, `test_return_of_the_first_node_applies_no_replaced_policy` and
 `test_update_before_the_due_time_keeps_a_row_while_another_node_reconciles`.
+
+A later model-run test noted that a rolling upgrade is a partition, in which the majority would expire rows that the other region refreshes. A node now commits
+no expiry while the last packet of a member had another protocol version. That has no test, and cannot help while the majority runs the old release.

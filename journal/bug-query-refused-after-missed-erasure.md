@@ -13,3 +13,6 @@
 **Still open.** A transaction that has already read at the old cut, and a query that has already returned rows, cannot change their cut, and fail.
 
 **Test.** `test_node_that_missed_a_vacuum_answers_queries_while_it_catches_up`.
+
+A later model-run test found that `system.conflicts` fixes its cut before it reads, and so was not repeated. A statement now gives up a cut that it has
+itself chosen (`test_node_that_missed_a_vacuum_lists_conflicts_while_it_catches_up`).

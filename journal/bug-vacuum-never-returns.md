@@ -16,3 +16,6 @@ drops the file. Releasing them was rejected: those after a damaged frame reach n
 
 **Tests.** `test_vacuum_returns_while_a_partition_has_one_reachable_replica`, `test_vacuum_warns_while_a_partition_has_one_reachable_replica`,
 `test_vacuum_returns_after_commits_have_become_void` and `test_vacuum_ends_after_the_import_of_a_void_commit`.
+
+A later model-run test showed that the copied commits can hold the values of a deleted row, while `VACUUM` reported success. It now warns and names the
+nodes (`test_vacuum_erases_the_void_copy_of_a_deleted_row_or_warns`). The values stay until those are replaced.
