@@ -11,8 +11,10 @@ The catalog keeps every entry in memory, and nothing limited their size.
 
 ## Fix
 
-DDL fails with `54000` once the encoded entries exceed a share of the query memory: 1/32 for a role that can only create temporary
-tables, 1/16 for other roles, and 1/8 for a superuser's changes above 64 KiB. `DROP` and `TRUNCATE` always work.
+Large DDL fails with `54000` once the encoded entries exceed a share of the query memory: 1/8 for a role that can only create
+temporary tables, 1/5 for other roles, and 1/4 for a superuser. Small changes, `DROP`, `TRUNCATE` and privileges always work, so
+very many of them still grow the catalog. Limits of a quarter of these, without the exemptions, failed a later test: they ended all
+DDL, and `REVOKE`, on a node that used a sixth of its memory.
 
 The entries still are never removed. Reads at earlier cuts and the merging of concurrent DDL need them, and removing them needs a
 new stored format. A limit for each entry alone would not help, since a role can repeat the statement.

@@ -14,6 +14,7 @@ Reads by key were divided by the number of keys, not by bytes, and their rows we
 A replica ends a response at about 4 MiB, and the coordinator asks for the remaining keys again. On arrival, a row loses the texts
 that the statement does not use, and the rest is reserved. A statement whose rows still do not fit fails with `53200`.
 The keys, assignments and hash tables of `ON CONFLICT`, and the entries of the write index, are reserved too.
+A later test showed that a query copies the written rows about six more times, so it first checks for eight times their texts.
 
 ## Cost
 

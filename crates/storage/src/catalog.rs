@@ -152,7 +152,7 @@ impl Catalog {
         self.list_tables().find(|table| table.indexes.iter().any(|index| index.name == name))
     }
 
-    /// Returns the encoded size of all entries but those of `DROP` and `TRUNCATE`, replaced ones included.
+    /// Returns the encoded size of all entries but those of `DROP`, `TRUNCATE` and privileges, replaced ones included.
     pub fn get_history_byte_count(&self) -> usize {
         self.history_byte_count
     }

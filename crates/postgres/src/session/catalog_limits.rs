@@ -7,8 +7,10 @@ use rumordb_types::{SqlError, SqlResult, SqlState};
 
 use super::Session;
 
-/// The size of a change that any role may make, such as `DROP SCHEMA`.
-const EXEMPT_CHANGE_BYTES: usize = 64;
+/// The size of a change that any role may make, such as a small temporary table.
+const EXEMPT_CHANGE_BYTES: usize = 512;
+/// The same for a role that can create permanent tables.
+const EXEMPT_CREATOR_CHANGE_BYTES: usize = 4 << 10;
 /// The same for a superuser, whose ordinary DDL thus always works.
 const EXEMPT_SUPERUSER_CHANGE_BYTES: usize = 64 << 10;
 
@@ -55,9 +57,9 @@ impl Session {
                 })
         };
         let (divisor, exempt_byte_count) = match self.get_creating_role() {
-            None => (8, EXEMPT_SUPERUSER_CHANGE_BYTES),
-            Some(_) if can_create() => (16, EXEMPT_CHANGE_BYTES),
-            Some(_) => (32, EXEMPT_CHANGE_BYTES),
+            None => (4, EXEMPT_SUPERUSER_CHANGE_BYTES),
+            Some(_) if can_create() => (5, EXEMPT_CREATOR_CHANGE_BYTES),
+            Some(_) => (8, EXEMPT_CHANGE_BYTES),
         };
         let limit = self.node.engine.get_executor().get_resource_usage().memory_limit / divisor;
         if byte_count

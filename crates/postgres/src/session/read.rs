@@ -473,6 +473,7 @@ impl Session {
                 for (key, stored_row) in keys.iter().zip(stored_rows) {
                     index.resolve_row(&schema, key, stored_row)?;
                 }
+                index.check_overlay_size()?;
                 Ok((index.build_overlay(), index))
             };
             let (overlay, index) = self.node.run_conversion(byte_count, build_overlay).await?;

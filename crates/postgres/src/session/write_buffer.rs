@@ -185,6 +185,19 @@ impl TableIndex {
         Ok(row)
     }
 
+    /// Fails with SQLSTATE 53200 unless the process has room for the copies of the overlay's texts and
+    /// byte strings: in the plan, in its encoding, and in each task that decodes it.
+    pub fn check_overlay_size(&self) -> SqlResult<()> {
+        /// The check itself allows for four copies.
+        const COPY_FACTOR: usize = 2;
+        let measure_state = |state: &KeyState| match state {
+            KeyState::Known(Some(row)) => measure_values(row) - size_of_val(&row[..]),
+            _ => 0,
+        };
+        let byte_count: usize = self.keys.values().map(measure_state).sum();
+        rumordb_sql::check_allocation(COPY_FACTOR * byte_count).map(drop)
+    }
+
     /// Returns the rows that replace stored ones in a scan. All relative keys must be resolved.
     pub fn build_overlay(&self) -> TableOverlay {
         let mut overlay = TableOverlay::default();

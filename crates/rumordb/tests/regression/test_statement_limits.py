@@ -186,15 +186,16 @@ def test_role_that_fills_catalog_does_not_stop_ddl_of_others(start_cluster):
     )
     guest = cluster.connect(role="guest")
     guest.execute("CREATE TEMPORARY TABLE scratch (id int)")
-    for size in [1_000_000, 100_000, 10_000, 1000, 100]:
+    for size in [2_000_000, 200_000, 20_000, 2000]:
         errors = [
             capture_error(guest, f"COMMENT ON TABLE scratch IS '{index}{'x' * size}'")
             for index in range(12)
         ]
         assert errors[-1].sqlstate == "54000"
-    guest.execute("DROP TABLE scratch")
+    guest.execute("GRANT ALL ON scratch TO builder; REVOKE ALL ON scratch FROM builder")
+    guest.execute("DROP TABLE scratch; CREATE TEMPORARY TABLE scratch (id int)")
     cluster.connect(role="builder").execute(
-        f"CREATE TABLE notes (body text DEFAULT '{'x' * 1000}')"
+        f"CREATE TABLE notes (body text DEFAULT '{'x' * 10_000}')"
     )
 
 
@@ -237,3 +238,16 @@ def test_window_over_whole_partition_runs_if_it_fits_in_process(start_cluster):
         wait_until(lambda: measure_busy_core_count(cluster) < 0.05, description="the node is idle")
     query = "SELECT max(w), count(label) FROM (SELECT label, ntile(4) OVER (ORDER BY category, id) AS w FROM numbers) t"
     assert fetch_rows(cluster.connect(), query) == [(4, 2_000_000)]
+
+
+def test_query_after_update_of_wide_rows_stays_within_memory_limit(start_cluster):
+    cluster = start_cluster(node_count=1, memory_mib=512)
+    cluster.run_statements(
+        "CREATE TABLE pages (id int PRIMARY KEY, rank int, body text)",
+        "INSERT INTO pages SELECT g, 1, repeat(md5(g::text), 150) FROM generate_series(1, 25000) g",
+    )
+    error = capture_error(
+        cluster.connect(), "BEGIN; UPDATE pages SET rank = 3; SELECT sum(rank) FROM pages"
+    )
+    assert_memory_is_within_limit(cluster)
+    assert error is None or error.sqlstate == "53200"

@@ -78,7 +78,7 @@ impl Catalog {
         };
         if let Some(generation) = entry.find_ended_generation() {
             self.end_generation(generation, seen);
-        } else {
+        } else if !matches!(**entry, Entry::ChangeAccess(_)) {
             self.history_byte_count += encode_value(entry).len();
         }
         if let Some(generation) = entry.find_started_generation() {
