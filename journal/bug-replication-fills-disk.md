@@ -10,7 +10,14 @@ Found by an independent, model-run review of the code, and shown on a cluster. I
 Only local commits respected the reserve. The replica could neither apply the `DROP`, which followed rows that did not fit, nor
 write the checkpoint that frees files.
 
-## Fix
+## Status
+
+Open. The fix below passed both tests, but was undone. A later test showed that a node acknowledged a commit of 22 MiB, with 41 MiB
+free, which its own replica then refused. Reads and `DROP TABLE` failed from then on, without any fault. A further attempt must admit
+a commit by its size, and never refuse an acknowledged one that fits. Two parts remain: discarding by the readable frontier,
+and the removal of discarded rows after a failed checkpoint.
+
+## The undone fix
 
 A replica refuses rows of users' tables unless half of the reserve stays free after their checkpoint. A node stops mirroring at a
 quarter. Once the other replicas have discarded the table, their deltas carry markers instead of its rows. The full replica acts
@@ -35,3 +42,4 @@ A query that still reads a frontier from before a `TRUNCATE` a minute later, bec
 
 `test_drop_table_frees_a_disk_that_replication_has_filled`,
 `test_drop_table_frees_full_disk_whose_backlog_has_rows_of_other_tables`.
+Both are expected failures. `test_acknowledged_copy_is_readable_on_a_disk_with_free_space` shows the fault of the undone fix.

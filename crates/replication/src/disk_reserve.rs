@@ -23,15 +23,6 @@ pub(crate) fn check_disk_reserve(space: DiskSpace, mutations: &[Mutation]) -> Sq
     ))
 }
 
-/// Fails if the node must not mirror other nodes, whose logs grow while full replicas refuse their rows.
-/// The limit is far below the reserve, so that a `DROP TABLE` in a full cluster still gets a second copy.
-pub(crate) fn check_mirror_space(space: DiskSpace) -> SqlResult<()> {
-    match space.free_byte_count >= space.compute_reserve() / 4 {
-        true => Ok(()),
-        false => Err(SqlError::new(SqlState::DISK_FULL, "the disk is too full for a mirror")),
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use rumordb_storage::build_erasure;

@@ -9,7 +9,7 @@ use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use rumordb_filesystem::{DiskSpace, File, FileSystem};
+use rumordb_filesystem::{File, FileSystem};
 use rumordb_segment::PageCache;
 use rumordb_types::error::build_corruption_error;
 use rumordb_types::{SqlError, SqlResult};
@@ -87,10 +87,6 @@ impl Blob {
 }
 
 impl FileStore {
-    pub fn measure_space(&self) -> Option<DiskSpace> {
-        self.file_system.measure_space()
-    }
-
     pub fn new(file_system: Arc<dyn FileSystem>, options: &StorageOptions) -> Self {
         Self {
             page_cache: PageCache::new(options.cache_byte_count / 8 * 7),

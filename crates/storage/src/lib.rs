@@ -23,7 +23,6 @@ mod conflicts;
 mod damage;
 mod delta_selection;
 mod digest;
-mod disk_space;
 mod encoding;
 mod erasure;
 mod expiry;

@@ -170,9 +170,6 @@ impl Storage {
         let merges = state.list_tables().filter_map(|(replica, table)| {
             Some((replica.partition.id, table, policy.choose_background_merge(table, now)?))
         });
-        let merges = merges.filter(|(_, table, inputs)| {
-            table.discarded.is_some() || self.has_space_for_merge(inputs)
-        });
         // The table with the most segments first, so that none starves.
         if let Some((partition, table, inputs)) =
             merges.max_by_key(|(_, table, _)| table.segments.len())

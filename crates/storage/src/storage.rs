@@ -118,8 +118,8 @@ impl Default for StorageOptions {
 
 impl Storage {
     /// Applies `deltas`, in any order, and returns the outcome of each. They are durable on return,
-    /// by one synchronization. After an error none is applied, except that a nearly full disk still takes
-    /// those of internal tables. Other calls proceed while one resolves the keys of a large delta.
+    /// by one synchronization. After an error none is applied. Other calls proceed while one resolves
+    /// the keys of a large delta.
     pub fn apply_deltas(&self, deltas: Vec<Delta>) -> SqlResult<Vec<DeltaOutcome>> {
         self.apply_mixed_deltas(deltas, Vec::new())
     }
@@ -163,10 +163,9 @@ impl Storage {
     /// come first.
     pub fn apply_mixed_deltas(
         &self,
-        mut row_deltas: Vec<Delta>,
-        mut segment_deltas: Vec<SegmentDelta>,
+        row_deltas: Vec<Delta>,
+        segment_deltas: Vec<SegmentDelta>,
     ) -> SqlResult<Vec<DeltaOutcome>> {
-        let refusal = self.remove_deltas_without_space(&mut row_deltas, &mut segment_deltas);
         self.write_checkpoint_if_full()?;
         let row_origins = row_deltas.iter().map(|delta| (delta.partition, delta.origin));
         let origins = segment_deltas
@@ -195,7 +194,7 @@ impl Storage {
         if origins.into_iter().any(is_unreported) {
             self.finish_resolution();
         }
-        refusal.map_or(Ok(outcomes), Err)
+        Ok(outcomes)
     }
 
     /// Returns the commits that the replica holds durably: none if this node does not store it.

@@ -235,25 +235,17 @@ fn build_segment(pieces: &[Piece], filter: Option<&HashRange>) -> SqlResult<Opti
 }
 
 /// Tells the receiver of which dropped tables the ranges may lack rows, so that it refuses to
-/// read them even before it holds the `DROP` (I3, I6). They cover the table's other origins too, so
-/// that a receiver with a full disk can free all its rows.
+/// read them even before it holds the `DROP` (I3, I6).
 fn list_discard_markers(
     replica: &Replica,
     ranges: &SequenceRanges,
 ) -> Vec<(Arc<TableSchema>, CommitId)> {
     let mut markers = Vec::new();
     for table in replica.tables.values() {
-        let discarded = table.discarded.iter().flat_map(VersionVector::iter).collect_vec();
-        if !discarded.iter().any(|(origin, sequence)| {
-            ranges.get(origin).is_some_and(|&(from, to)| to.min(*sequence) > from)
-        }) {
-            continue;
-        }
-        for (origin, sequence) in discarded {
-            let sequence = ranges.get(&origin).map_or(sequence, |&(_, to)| sequence.min(to));
-            markers.extend(
-                (sequence > 0).then(|| (table.schema.clone(), CommitId { origin, sequence })),
-            );
+        for (origin, sequence) in table.discarded.iter().flat_map(VersionVector::iter) {
+            let Some(&(from, to)) = ranges.get(&origin) else { continue };
+            let commit = CommitId { origin, sequence: sequence.min(to) };
+            markers.extend((commit.sequence > from).then(|| (table.schema.clone(), commit)));
         }
     }
     markers

@@ -22,7 +22,6 @@ pub(crate) use self::push_prefixes::PrefixLink;
 use self::push_prefixes::PushPrefixes;
 use crate::checksummed_file::{read_value, write_value};
 use crate::codec::CompressedDeltas;
-use crate::disk_reserve::check_mirror_space;
 use crate::log::{CommitLog, LogEntry};
 use crate::protocol::{
     ApplyTicket, Checkpoint, Event, JobResult, Lane, LogRange, LogTicket, PullRequest,
@@ -305,20 +304,9 @@ impl Workers {
     fn write_log(
         &self,
         lane: Lane,
-        mut writes: Vec<(LogTicket, LogEntry)>,
+        writes: Vec<(LogTicket, LogEntry)>,
         emit_result: &mut impl FnMut(JobResult),
     ) {
-        let is_for_peer =
-            |ticket: &LogTicket| matches!(ticket, LogTicket::Mirrored(..) | LogTicket::Probe(_));
-        if writes.iter().any(|(ticket, _)| is_for_peer(ticket))
-            && let Some(result @ Err(_)) = self.file_system.measure_space().map(check_mirror_space)
-        {
-            let refused = writes.extract_if(.., |(ticket, _)| is_for_peer(ticket));
-            emit_result(JobResult::LogWritten {
-                tickets: refused.map(|(ticket, _)| ticket).collect(),
-                result,
-            });
-        }
         if writes.is_empty() {
             return;
         }
