@@ -262,7 +262,11 @@ impl Session {
         let catalog = Arc::new(self.statement_catalog.apply_uncommitted(&mutation)?);
         self.check_catalog_size(&catalog)?;
         self.transaction.writes.add_mutation(&self.node, mutation)?;
-        self.transaction.written_schemas.clear();
+        self.transaction.written_schemas.retain(|written| {
+            let [before, after] = [&self.statement_catalog, &catalog]
+                .map(|catalog| catalog.find_relation(&written.name).map(|table| &table.schema));
+            before == after
+        });
         let previous = self.transaction.catalog.as_ref();
         if !previous.is_some_and(|previous| Arc::ptr_eq(previous, &self.statement_catalog)) {
             self.transaction.catalog_base = Arc::downgrade(&self.statement_catalog);

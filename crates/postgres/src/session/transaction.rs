@@ -47,7 +47,7 @@ pub(super) struct Transaction {
     pub has_joined_client_writes: bool,
     /// A table that it has created, and that another has created too and then dropped or renamed.
     pub lost_creation: Option<String>,
-    /// The tables that it has written since its last DDL, as they were then.
+    /// The tables that it has written and not changed since, as they were then.
     pub written_schemas: Vec<Arc<TableSchema>>,
     /// The names of the tables that it has truncated or altered, and that another has then replaced.
     pub replaced_names: Vec<String>,
@@ -72,6 +72,7 @@ enum BlockState {
 }
 
 struct Savepoint {
+    written_schemas: Vec<Arc<TableSchema>>,
     name: String,
     mutation_count: usize,
     catalog: Option<Arc<Catalog>>,
@@ -323,6 +324,7 @@ impl Session {
         let Transaction { writes, catalog, .. } = &self.transaction;
         let (mutation_count, catalog) = (writes.get_mutation_count(), catalog.clone());
         self.transaction.savepoints.push(Savepoint {
+            written_schemas: self.transaction.written_schemas.clone(),
             name,
             mutation_count,
             catalog,
@@ -344,7 +346,7 @@ impl Session {
         transaction.catalog = savepoint.catalog.clone();
         transaction.catalog_base = Weak::new();
         transaction.lost_creation = None;
-        transaction.written_schemas.clear();
+        transaction.written_schemas.clone_from(&savepoint.written_schemas);
         transaction.tables_to_drop.clone_from(&savepoint.tables_to_drop);
         transaction.created_schemas.clone_from(&savepoint.created_schemas);
         transaction.block = BlockState::Open;

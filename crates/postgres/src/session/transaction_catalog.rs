@@ -146,7 +146,8 @@ impl Session {
     /// Fails if `table` has replaced one that the transaction has written.
     fn check_earlier_writes_apply(&self, table: &CatalogTable) -> SqlResult<()> {
         let mut schemas = self.transaction.written_schemas.iter();
-        if schemas.any(|schema| schema.name == table.name && is_replacement(&table.schema, schema))
+        if schemas
+            .any(|schema| schema.name == table.name && redirects_writes(&table.schema, schema))
         {
             return Err(build_replacement_error(&table.name));
         }
@@ -285,6 +286,17 @@ fn is_replacement(newest: &TableSchema, former: &TableSchema) -> bool {
     !std::ptr::eq(newest, former)
         && (newest.id != former.id
             || columns.any(|column| newest.find_column_by_id(column.id).is_none()))
+}
+
+/// Returns whether `newest` has another table or column in the place of one of `former`. A column
+/// that is only dropped leaves the other values of a write where they were.
+fn redirects_writes(newest: &TableSchema, former: &TableSchema) -> bool {
+    let mut columns = newest.columns.iter().filter(|column| !column.is_hidden);
+    let find_former_id =
+        |name| former.find_column_by_name(name).map(|index| former.columns[index].id);
+    is_replacement(newest, former)
+        && (newest.id != former.id
+            || columns.any(|column| find_former_id(&column.name) != Some(column.id)))
 }
 
 /// Returns whether `mutation` may give a value to a column that `newest` has and `former` lacks.
