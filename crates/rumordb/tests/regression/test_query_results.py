@@ -1,7 +1,8 @@
 """Rare inputs of queries. Each expected result is that of PostgreSQL 15."""
 
 import psycopg
-from conftest import fetch_value
+import pytest
+from conftest import fetch_rows, fetch_value
 
 
 def test_join_with_grouped_long_texts_does_not_run_out_of_memory(start_cluster):
@@ -38,3 +39,20 @@ def test_comparison_does_not_round_long_numeric(start_cluster):
         assert fetch_value(connection, f"SELECT 0.1 = 0.1{'0' * 48}1") is False
     except psycopg.Error as error:
         assert error.sqlstate == "22003"
+
+
+@pytest.mark.parametrize(
+    "element",
+    [
+        pytest.param("n", id="control"),
+        pytest.param("(SELECT max(n) FROM t b WHERE b.id = a.id)", id="subquery"),
+    ],
+)
+def test_correlated_subquery_in_a_list_is_not_a_constant(start_cluster, element):
+    """The only constant of an IN list is compared with a REAL as DOUBLE PRECISION, as in PostgreSQL."""
+    cluster = start_cluster(node_count=1)
+    cluster.run_statements(
+        "CREATE TABLE t (id int PRIMARY KEY, r real, n numeric(10, 2))",
+        "INSERT INTO t VALUES (1, 0.1, 5)",
+    )
+    assert fetch_rows(cluster.connect(), f"SELECT id FROM t a WHERE r IN (0.1, {element})") == []

@@ -100,6 +100,15 @@ pub(super) fn combine_predicates(operands: Vec<Expr>, is_all: bool) -> Result<Ex
     InternalFunction::Disjunction.build_call(operands, &DataType::Boolean).map(negate_if_all)
 }
 
+/// Returns whether `expression` has a column, or a scalar subquery that reads one.
+fn reads_current_row(expression: &Expr) -> bool {
+    let is_variable = |expression: &Expr| match expression {
+        Expr::ScalarSubquery(subquery) => Ok(!subquery.outer_ref_columns.is_empty()),
+        other => Ok(matches!(other, Expr::Column(_))),
+    };
+    expression.exists(is_variable).expect("the closure does not fail")
+}
+
 impl Binder<'_> {
     /// Returns the fields of a row constructor, or else the one value of `expression`.
     pub(super) fn bind_row(&self, expression: &ast::Expr, scope: &Scope) -> Result<Vec<Typed>> {
@@ -278,7 +287,7 @@ impl Binder<'_> {
         let operand = self.bind_expression(operand, scope)?;
         let (mut constants, variables): (Vec<_>, Vec<_>) = (self.bind_expressions(list, scope)?)
             .into_iter()
-            .partition(|candidate| !candidate.expression.any_column_refs());
+            .partition(|candidate| !reads_current_row(&candidate.expression));
         // As in PostgreSQL, two or more constants get their common type with the operand, and each
         // other element is compared by the `=` of its own type.
         let mut lists: Vec<Vec<Typed>> = Vec::new();
