@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, IsTerminal};
 use std::net::SocketAddr;
 use std::num::NonZeroUsize;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -313,5 +313,12 @@ fn apply_blocked_nodes(config: &NodeConfig, network: &Network) -> Result<()> {
         );
     }
     network.set_blocked_nodes(nodes);
+    // Only `rumordb cluster` creates the marker.
+    let _ = std::fs::remove_file(get_reload_marker_path(path));
     Ok(())
+}
+
+/// Returns the file that a node removes once it has applied `blocked_nodes_path`.
+pub fn get_reload_marker_path(blocked_nodes_path: &Path) -> PathBuf {
+    blocked_nodes_path.with_added_extension("pending")
 }

@@ -16,8 +16,11 @@ use super::{LocalCluster, LocalNode};
 use crate::config::read_text;
 use crate::config_directory::write_private_file;
 use crate::data_directory::find_node_process;
+use crate::node::get_reload_marker_path;
 use crate::sql_client::{connect_client, query_text};
 
+/// The wait for the nodes to apply their `blocked_nodes_file`. A paused one does so when it resumes.
+const RELOAD_TIMEOUT: Duration = Duration::from_millis(500);
 /// The limit for a new process to recover its logs and accept a SQL connection.
 const START_TIMEOUT: Duration = Duration::from_secs(300);
 
@@ -77,13 +80,25 @@ impl LocalCluster {
             );
         }
         let is_in_side = |node: &LocalNode| side.iter().any(|name| has_name(node, name));
+        let get_marker_path = |node| get_reload_marker_path(&self.get_blocked_nodes_path(node));
         for node in &self.nodes {
             let other_side =
                 self.nodes.iter().filter(|other| is_in_side(other) != is_in_side(node));
             let names: Vec<_> = other_side.map(|other| other.name.as_str()).collect();
             write_private_file(&self.get_blocked_nodes_path(node), &names.join(" "))?;
+            write_private_file(&get_marker_path(node), "")?;
         }
-        self.nodes.iter().try_for_each(|node| node.send_signal(Signal::USR1))
+        self.nodes.iter().try_for_each(|node| node.send_signal(Signal::USR1))?;
+        let deadline = Instant::now() + RELOAD_TIMEOUT;
+        for node in &self.nodes {
+            while get_marker_path(node).exists()
+                && Instant::now() < deadline
+                && node.find_process()?.is_some()
+            {
+                std::thread::sleep(Duration::from_millis(1));
+            }
+        }
+        Ok(())
     }
 
     /// Waits until `node` serves SQL. It spawns `child` whenever no process runs, because one that
