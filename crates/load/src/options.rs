@@ -68,7 +68,7 @@ pub struct FormatOptions {
     /// Meaning of a CSV row without values [default: skip, if the table cannot hold such a row]
     #[arg(long, value_name = "ACTION")]
     pub empty_rows: Option<EmptyRows>,
-    /// Character that precedes a double quote inside a CSV value [default: quote]
+    /// Character that precedes a double quote inside a CSV value [default: quote, unless the file is ambiguous]
     #[arg(long, value_name = "CHARACTER")]
     pub escape: Option<Escape>,
     /// True for the files of a backup, whose values are restored without a range check.
