@@ -115,7 +115,7 @@ pub(crate) fn replay_log(
     let file = files.open_file(id)?;
     // The previous process may have ended between a write and its synchronization.
     file.sync_data()?;
-    let description = format!("the log {}", id.build_path().display());
+    let description = describe_log(id);
     let (mut offset, length) = (0, file.get_length()?);
     while let Some((encoded, mut segments)) = read_record(&*file, offset, length, &description)? {
         let (mut deltas, lengths): (Vec<SegmentDelta>, Vec<u64>) =
@@ -136,6 +136,27 @@ pub(crate) fn replay_log(
         );
     }
     Ok(offset)
+}
+
+/// Fails if a valid record of `id` follows an invalid one. A crash can tear only the last record.
+pub(crate) fn verify_log(id: FileId, files: &FileStore) -> SqlResult<()> {
+    let valid_length = replay_log(id, files, |_, _| Ok(()))?;
+    let file = files.open_file(id)?;
+    let (description, length) = (describe_log(id), file.get_length()?);
+    let mut rest = vec![0; (length - valid_length) as usize];
+    file.read_exact_at(&mut rest, valid_length)?;
+    let version = FORMAT_VERSION.to_le_bytes();
+    for (offset, bytes) in (valid_length..).zip(rest.windows(version.len())) {
+        if bytes == version && read_record(&*file, offset, length, &description)?.is_some() {
+            let reason = format!("the record at offset {valid_length} is damaged");
+            return Err(build_corruption_error(&description, reason));
+        }
+    }
+    Ok(())
+}
+
+fn describe_log(id: FileId) -> String {
+    format!("the log {}", id.build_path().display())
 }
 
 /// Returns the deltas and the segments of the record at `offset`, or None if there is no valid one.

@@ -11,7 +11,7 @@ use rumordb_types::{Clock, Partition, PartitionId, SqlError, SqlResult, SqlState
 
 use crate::damage::Verification;
 use crate::files::{FileId, FileStore};
-use crate::log::replay_log;
+use crate::log::{replay_log, verify_log};
 use crate::manifest::Manifest;
 use crate::state::State;
 use crate::storage::{Storage, StorageOptions, Writer};
@@ -96,9 +96,7 @@ impl Storage {
             verification: Mutex::default(),
             release_times: Mutex::default(),
         };
-        let is_later_log =
-            |file: &FileId| matches!(*file, FileId::Log(number) if number > manifest_number);
-        for log in stored_files.into_iter().filter(is_later_log) {
+        for log in select_later_logs(stored_files, manifest_number) {
             let log_byte_count = replay_log(log, &storage.files, |deltas, segment_locations| {
                 let (state, byte_count) = storage.compute_next_state(deltas, segment_locations)?;
                 writer.log_byte_count += byte_count;
@@ -113,7 +111,14 @@ impl Storage {
     }
 }
 
-/// Writes the canonical bytes of a replica of a stopped node.
+/// Returns the logs of `files` that follow the manifest with `manifest_number`.
+fn select_later_logs(files: Vec<FileId>, manifest_number: u64) -> impl Iterator<Item = FileId> {
+    let files = files.into_iter();
+    files.filter(move |file| matches!(*file, FileId::Log(number) if number > manifest_number))
+}
+
+/// Writes the canonical bytes of a replica of a stopped node. Fails if a log is damaged, because only
+/// a running node can fetch the omitted records again.
 pub fn export_stored_replica(
     file_system: Arc<dyn FileSystem>,
     partition: PartitionId,
@@ -124,6 +129,9 @@ pub fn export_stored_replica(
     let manifest = Manifest::read_from(&files)?.ok_or_else(|| {
         SqlError::new(SqlState::IO_ERROR, "the directory is not the data directory of a node")
     })?;
+    for log in select_later_logs(files.list_files()?, manifest.file_number) {
+        verify_log(log, &files)?;
+    }
     Storage::recover_state(files, Some(manifest), Arc::new(SystemClock), options)?
         .export_replica(partition, output)
 }

@@ -3,11 +3,13 @@
 use std::path::PathBuf;
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
 use futures::TryStreamExt;
 use parquet::file::metadata::ParquetMetaDataReader;
+use rumordb_types::SqlState;
 use tokio::io::AsyncWriteExt;
 use tokio_postgres::Client;
 
@@ -35,11 +37,13 @@ pub struct PartitionReader {
     partition: usize,
     replica_index: usize,
     client: Option<Client>,
+    /// Whether the last attempt has received a part of its file.
+    has_received_data: bool,
 }
 
 impl PartitionReader {
     pub fn new(backup: Arc<Backup>, partition: usize) -> Self {
-        Self { backup, partition, replica_index: 0, client: None }
+        Self { backup, partition, replica_index: 0, client: None, has_received_data: false }
     }
 
     /// Durably writes the file of `export`.
@@ -47,20 +51,32 @@ impl PartitionReader {
         let backup = self.backup.clone();
         let replicas = &backup.plan.replicas[self.partition];
         let context = || format!("cannot write {}", backup.directory.join(&export.path).display());
-        let mut failures = Vec::new();
-        for round in 0..ROUND_COUNT {
+        let (mut failures, mut round) = (Vec::new(), 0);
+        while round < ROUND_COUNT {
+            let part_count = backup.received_part_count.load(Ordering::Relaxed);
             tokio::time::sleep(ROUND_DELAY * round as u32).await;
             failures.clear();
+            let (mut lacks_memory, mut is_interrupted) = (false, false);
             for _ in replicas {
                 let (host, port) = &replicas[self.replica_index];
-                match self.download_from_replica(host, *port, &export).await {
-                    Err(error) if error.is::<LoadError>() => {
-                        failures.push(format!("{host}:{port}: {error}"));
-                    }
-                    result => return result.with_context(context),
-                }
+                let result = self.download_from_replica(host, *port, &export).await;
+                let Some(error) =
+                    result.as_ref().err().and_then(|error| error.downcast_ref::<LoadError>())
+                else {
+                    return result.with_context(context);
+                };
+                failures.push(format!("{host}:{port}: {error}"));
+                lacks_memory |= error.0.state == SqlState::OUT_OF_MEMORY;
+                is_interrupted |= self.has_received_data;
                 self.replica_index = (self.replica_index + 1) % replicas.len();
             }
+            // The other files of this backup hold the memory, and release it when they end.
+            let has_progress = backup.received_part_count.load(Ordering::Relaxed) > part_count;
+            round = if lacks_memory && has_progress && !is_interrupted {
+                round.max(1)
+            } else {
+                round + 1
+            };
         }
         let (partition, failures) = (self.partition, failures.join("\n  "));
         Err(anyhow!("no replica of partition {partition} can be read:\n  {failures}"))
@@ -74,6 +90,7 @@ impl PartitionReader {
         port: u16,
         export: &Export,
     ) -> Result<BackupFile> {
+        self.has_received_data = false;
         let client = match self.client.take() {
             Some(client) => client,
             None => self.backup.cluster.connect_address(host, port).await.map_err(LoadError)?,
@@ -92,6 +109,8 @@ impl PartitionReader {
         let transfer = async {
             while let Some(row) = await_response(rows.try_next()).await.map_err(LoadError)? {
                 let data = row.try_get(0)?;
+                self.has_received_data = true;
+                self.backup.received_part_count.fetch_add(1, Ordering::Relaxed);
                 hasher.update(data);
                 file.write_all(data).await?;
             }

@@ -13,6 +13,7 @@ use std::num::NonZeroUsize;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -78,6 +79,8 @@ struct Backup {
     cluster: Cluster,
     plan: BackupPlan,
     directory: PathBuf,
+    /// The number of parts of files that all readers have received.
+    received_part_count: AtomicU64,
 }
 
 /// Writes the catalog, the tables and the conflicts at one cut to a directory.
@@ -97,7 +100,8 @@ pub async fn write_backup(options: BackupOptions) -> Result<BackupSummary> {
         standbys.map(|index| tokio::time::timeout(STANDBY_TIMEOUT, start_standby(index)));
     let _standby_clients = futures::future::join_all(standbys).await;
     let plan = start_backup(&client).await?;
-    let backup = Arc::new(Backup { cluster, plan, directory });
+    let backup =
+        Arc::new(Backup { cluster, plan, directory, received_part_count: AtomicU64::new(0) });
 
     let result = DirBuilder::new().recursive(true).mode(0o700).create(&backup.directory);
     result.with_context(|| format!("cannot create {}", backup.directory.display()))?;

@@ -7,6 +7,7 @@ import signal
 import subprocess
 import time
 from contextlib import ExitStack, contextmanager
+from pathlib import Path
 
 import psycopg
 import pyarrow
@@ -394,3 +395,41 @@ def test_dead_node_that_returns_after_a_certificate_rotation_refuses_writes(star
             psycopg.connect(dsn, autocommit=True) as connection,
         ):
             connection.execute("INSERT INTO sales VALUES (1)")
+
+
+def test_backup_of_a_shrunken_cluster_waits_for_the_memory_of_its_other_files(
+    start_cluster, tmp_path
+):
+    """Each of 3 nodes has 36 partitions, and the memory for 2 files at a time."""
+    cluster = start_cluster(36, memory_mib=128, thread_count=1)
+    cluster.run_statements("CREATE TABLE sales (id bigint PRIMARY KEY, label text)")
+    connection = connect_with_token(cluster, 0)
+    for start in range(0, 1_800_000, 30_000):
+        connection.execute(
+            f"INSERT INTO sales SELECT id, md5(id::text) FROM generate_series({start + 1}, {start + 30_000}) id"
+        )
+    node_names = [f"n{index}" for index in range(3, 36)]
+    run_admin(cluster, "remove-node", *node_names, timeout_seconds=400)
+    result = run_rumordb("backup", "--dsn", cluster.nodes[0]["dsn"], tmp_path / "backup")
+    assert "saved 1800000 rows" in result.stdout
+
+
+@pytest.mark.parametrize("is_last_record", [False, True])
+def test_export_fails_at_a_damaged_log_but_not_at_a_torn_one(start_cluster, is_last_record):
+    cluster = start_cluster(1)
+    cluster.run_statements("CREATE TABLE sales (id int PRIMARY KEY)")
+    for sale_id in range(10):
+        cluster.run_statements(f"INSERT INTO sales VALUES ({sale_id})")
+    cluster.kill_nodes()
+    data_directory = Path(cluster.nodes[0]["data_directory"])
+    [log_path] = data_directory.glob("storage/*.log")
+    contents = bytearray(log_path.read_bytes())
+    contents[-1 if is_last_record else len(contents) // 2] ^= 1
+    log_path.write_bytes(contents)
+    result = subprocess.run(
+        [get_binary_path(), "replica", "export", "--data-dir", data_directory, "--partition", "0"],
+        capture_output=True,
+        check=False,
+    )
+    assert (result.returncode == 0) == is_last_record
+    assert (b"is damaged" in result.stderr) != is_last_record
