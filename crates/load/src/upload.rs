@@ -15,9 +15,12 @@ use futures::{SinkExt, StreamExt, TryFutureExt};
 use indicatif::ProgressBar;
 use rumordb_types::{SqlError, SqlResult, SqlState};
 use tokio::sync::Mutex;
+use tokio::time::timeout;
 use tokio_postgres::Client;
 
-use crate::cluster::{Cluster, await_response, is_node_failure, query_value, quote_identifier};
+use crate::cluster::{
+    Cluster, await_response, is_node_failure, print_warning, query_value, quote_identifier,
+};
 use crate::copy_data::{CopyData, CopyPart};
 use crate::create_progress_bar;
 use crate::source::Piece;
@@ -37,6 +40,8 @@ const COPY_MESSAGE_LENGTH: usize = 256 << 10;
 const MAX_ATTEMPT_COUNT: usize = 5;
 /// Doubles with each attempt.
 const MEMORY_RETRY_DELAY: Duration = Duration::from_millis(500);
+/// How long a load that has stopped waits until its committed rows are visible.
+const STOPPED_LOAD_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// The state that the connections of a load share.
 struct Upload<'a> {
@@ -44,7 +49,6 @@ struct Upload<'a> {
     table: &'a Table,
     pieces: Mutex<Peekable<BoxStream<'static, SqlResult<Piece>>>>,
     chunk_weight: u64,
-    initial_token: &'a str,
     progress: ProgressBar,
     committed_row_count: AtomicU64,
     has_failed: AtomicBool,
@@ -74,7 +78,6 @@ pub async fn upload_pieces(
     let upload = Upload {
         cluster,
         table,
-        initial_token,
         pieces: Mutex::new(pieces.peekable()),
         chunk_weight: (total_weight / connection_count as u64)
             .min(CHUNK_WEIGHT_PER_NODE * cluster.get_node_count() as u64)
@@ -86,14 +89,33 @@ pub async fn upload_pieces(
     };
     let memory_size = cluster.reservable_byte_count * cluster.get_node_count() as u64;
     let max_connection_count = (memory_size / CHUNK_MEMORY_DIVISOR / upload.chunk_weight).max(1);
-    let sessions = (0..connection_count.min(max_connection_count as usize)).map(|node_index| {
+    let create_session = |node_index| Session {
+        node_index,
+        client: None,
+        token: initial_token.to_owned(),
+        may_have_committed: false,
+    };
+    let mut sessions: Vec<_> =
+        (0..connection_count.min(max_connection_count as usize)).map(create_session).collect();
+    let tasks = sessions.iter_mut().map(|session| {
         upload
-            .run_session(node_index)
+            .run_session(session)
             .inspect_err(|_| upload.has_failed.store(true, Ordering::Relaxed))
     });
-    let tokens: SqlResult<Vec<_>> = futures::future::join_all(sessions).await.into_iter().collect();
+    let result: SqlResult<()> = futures::future::join_all(tasks).await.into_iter().collect();
+    let tokens: Vec<_> = sessions.into_iter().map(|session| session.token).collect();
     let row_count = upload.committed_row_count.load(Ordering::Relaxed);
-    let result = async { cluster.wait_until_visible(&tokens?, table.is_restored).await }.await;
+    let result = match result {
+        Ok(()) => cluster.wait_until_visible(&tokens, table.is_restored).await,
+        Err(error) => {
+            // The user's next statement, such as a `DELETE`, must find the committed rows.
+            let wait = timeout(STOPPED_LOAD_TIMEOUT, cluster.wait_until_visible(&tokens, false));
+            if row_count > 0 && !matches!(wait.await, Ok(Ok(_))) {
+                print_warning("some of the committed rows are not yet visible at every node");
+            }
+            Err(error)
+        }
+    };
     result.map(|token| (row_count, token)).map_err(|error| match row_count {
         0 => error,
         _ => SqlError {
@@ -107,23 +129,17 @@ pub async fn upload_pieces(
 }
 
 impl Upload<'_> {
-    /// Commits chunks until none is left, and returns the session's token.
-    async fn run_session(&self, node_index: usize) -> SqlResult<String> {
-        let mut session = Session {
-            node_index,
-            client: None,
-            token: self.initial_token.to_owned(),
-            may_have_committed: false,
-        };
+    /// Commits chunks until none is left.
+    async fn run_session(&self, session: &mut Session) -> SqlResult<()> {
         while let Some(chunk) = self.take_chunk().await? {
             let (mut attempt_count, mut row_count) = (1, 0);
-            while let Err(error) = self.copy_chunk(&mut session, &chunk, &mut row_count).await {
-                self.prepare_retry(&mut session, chunk[0].get_schema(), error, &mut attempt_count)
+            while let Err(error) = self.copy_chunk(session, &chunk, &mut row_count).await {
+                self.prepare_retry(session, chunk[0].get_schema(), error, &mut attempt_count)
                     .await?;
             }
             self.progress.inc(chunk.iter().map(|piece| piece.file_byte_count).sum());
         }
-        Ok(session.token)
+        Ok(())
     }
 
     /// Returns the next pieces, which have the same columns. None at the end, or after a failure.

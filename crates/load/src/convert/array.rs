@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray};
 use arrow::compute::cast;
-use arrow::datatypes::{DataType, Decimal128Type, TimestampMicrosecondType};
+use arrow::datatypes::{DataType, Decimal128Type, Float64Type, TimestampMicrosecondType};
 use arrow::util::display::{ArrayFormatter, FormatOptions as DisplayOptions};
 use rumordb_sql::{
     TimeZone, assign_array_in_zone, cast_array, find_column_type, find_invalid_value, format_value,
@@ -16,7 +16,7 @@ use rumordb_sql::{
 use rumordb_types::array::read_value;
 use rumordb_types::{ColumnType, SqlError, SqlResult, SqlState};
 
-use super::temporal::{find_infinite_rows, parse_time_zone, set_time_zone};
+use super::temporal::{find_infinite_rows, parse_time_zone, set_time_zone, standardize_year};
 use super::{ColumnBuilder, build_loss_error, build_null_error, is_unlimited_text};
 use crate::FormatOptions;
 use crate::table::TableColumn;
@@ -198,6 +198,11 @@ fn convert_through_text(
     let display_options = DisplayOptions::new().with_timestamp_format(Some("%Y-%m-%d %H:%M:%S%.f"));
     let formatter =
         ArrayFormatter::try_new(array, &display_options).map_err(|error| (0, error.into()))?;
+    let (source, target) = (array.data_type(), column.column_type.to_arrow());
+    let floats = source.is_floating() && (target.is_integer() || target.is_decimal());
+    let floats = floats.then(|| cast(array, &DataType::Float64)).transpose();
+    let floats = floats.map_err(|error| (0, error.into()))?;
+    let has_years = matches!(source, DataType::Date32 | DataType::Date64 | DataType::Timestamp(..));
     let nulls = array.logical_nulls();
     let mut convert_row = |row| {
         if nulls.as_ref().is_some_and(|nulls| nulls.is_null(row)) {
@@ -206,7 +211,13 @@ fn convert_through_text(
         if let Some(text) = infinite_rows.get(&row) {
             return builder.append_text(Some(text));
         }
-        builder.append_text(Some(&formatter.value(row).try_to_string()?))
+        let text =
+            match floats.as_ref().map(|floats| floats.as_primitive::<Float64Type>().value(row)) {
+                // The shortest text of a large float ends in zeros that are not its digits.
+                Some(float) if float.fract() == 0.0 => format!("{float:.0}"),
+                _ => formatter.value(row).try_to_string()?,
+            };
+        builder.append_text(Some(&if has_years { standardize_year(text) } else { text }))
     };
     (0..array.len()).try_for_each(|row| convert_row(row).map_err(|error| (row, error)))?;
     builder.finish_array().map_err(|error| (0, error))

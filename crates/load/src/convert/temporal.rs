@@ -42,6 +42,17 @@ pub fn find_infinite_rows(array: &ArrayRef) -> Result<HashMap<usize, &'static st
     outliers.map(describe_outlier).collect()
 }
 
+/// Converts the signed ISO 8601 year at the start of `text` to PostgreSQL's notation. Year 0 is 1 BC.
+pub fn standardize_year(text: String) -> String {
+    let end = text.match_indices('-').map(|(index, _)| index).find(|&index| index > 0);
+    let (year, rest) = text.split_at(end.unwrap_or(0));
+    match year.parse::<i32>() {
+        Ok(year @ ..=0) => format!("{:04}{rest} BC", 1 - year),
+        Ok(year @ 10_000..) => format!("{year}{rest}"),
+        _ => text,
+    }
+}
+
 /// Returns the timestamps `array` with the same integers, and with `zone` in their type.
 pub fn set_time_zone(array: &ArrayRef, zone: Option<Arc<str>>) -> Result<ArrayRef, RowError> {
     let describe_error = |error| (0, SqlError::from(error));

@@ -2,6 +2,7 @@
 
 import datetime
 import random
+import re
 import signal
 import subprocess
 import time
@@ -526,3 +527,46 @@ def test_time_from_an_arrow_copy_is_refused_or_restores(start_cluster, tmp_path,
         copy.write(stream.getvalue().to_pybytes())
     back_up_and_restore(source, target, tmp_path / "backup")
     assert count_rows(target, "shifts") == count_rows(source, "shifts")
+
+
+def test_delete_after_a_stopped_load_removes_its_rows(start_cluster, tmp_path):
+    cluster, path = start_cluster(node_count=6, memory_mib=384), tmp_path / "sales.parquet"
+    connection, row_count = cluster.connect(), 2_000_000
+    columns = {"id": range(row_count), "quantity": [1] * (row_count - 1) + [-1]}
+    pyarrow.parquet.write_table(pyarrow.table(columns), path, row_group_size=122_880)
+    for table_name in ("sales_0", "sales_1", "sales_2"):
+        cluster.run_statements(
+            f"CREATE TABLE {table_name} (id bigint, quantity int CHECK (quantity > 0))"
+        )
+        error = load_file(cluster, table_name, path).stderr
+        committed_count = int(re.search(r"had committed (\d+) rows", error)[1])
+        assert connection.execute(f"DELETE FROM {table_name}").rowcount == committed_count
+
+
+def test_parquet_value_that_is_converted_through_its_text_is_exact(start_cluster, tmp_path):
+    cluster, path = start_cluster(node_count=1), tmp_path / "values.parquet"
+
+    def build_dates(day):
+        return pyarrow.array([day, 2**31 - 1], pyarrow.date32())
+
+    large_real = pyarrow.array([2.0**31], pyarrow.float32())
+    cases = [
+        ("date", build_dates(-800_000), None),
+        ("date", build_dates(-719_163), None),
+        ("date", build_dates(3_000_000), "10183-09-21"),
+        (
+            "timestamp",
+            pyarrow.array([-800_000 * 86_400_000_000 + 500, 2**63 - 1], pyarrow.timestamp("us")),
+            None,
+        ),
+        ("integer", large_real, None),
+        ("numeric(20,0)", large_real, "2147483648"),
+        ("numeric(20,0)", pyarrow.array([2.0**60]), str(2**60)),
+        ("numeric(20,1)", pyarrow.array([0.1, 3.0], pyarrow.float32()), "0.1"),
+    ]
+    for index, (column_type, values, expected) in enumerate(cases):
+        cluster.run_statements(f"CREATE TABLE t{index} (value {column_type})")
+        pyarrow.parquet.write_table(pyarrow.table({"value": values}), path)
+        result = load_file(cluster, f"t{index}", path)
+        assert (result.returncode == 0) == (expected is not None), result.stderr
+        assert fetch_value(cluster.connect(), f"SELECT min(value)::text FROM t{index}") == expected
