@@ -13,12 +13,25 @@ To bound its size, a token omits those entries. The receiver could not tell, and
 
 ## Fix
 
-A token keeps the last 16 dropped tables that were the last to have a name, and marks the last omitted entry of each origin. While its node
-lacks a marked entry, `CREATE TABLE` takes a random id, and catalog queries and the DDL that builds on such entries fail with `58R01`.
+A token carries the latest 32 KiB of entries on views, indexes and dropped tables, and as much on roles and privileges, without password verifiers.
+It marks the last omitted entry of each origin. While its node lacks a marked entry, each catalog query that depends on that kind of entry fails with `58R01`.
+The exception is a driver's query of types, which joins `pg_range`: no DDL creates a type, and asyncpg sends it before a write.
 
-That first version failed every catalog query, so after an unrelated `CREATE VIEW` a cut-off node refused SQLAlchemy and asyncpg, as a
-model-run test of the fix showed. A token now carries recent views and indexes, and only the catalog tables that list the omitted kind of
-object fail. The others get a notice.
+Two earlier versions were wrong. The first carried none of these entries and failed every catalog query, so after an unrelated `CREATE VIEW` a cut-off node
+refused SQLAlchemy and asyncpg. The second failed only `pg_views` and the like, so `pg_class` omitted views and grants with a notice. It also refused `GRANT`,
+`CREATE ROLE`, `CREATE INDEX` and `DROP VIEW`, as a model-run check of recorded histories showed. These are now accepted:
+
+| statement | how it follows an omitted entry |
+| --- | --- |
+| `CREATE TABLE`, `CREATE VIEW` | it takes a random id |
+| `CREATE INDEX`, `DROP INDEX` | its version is the timestamp of the token |
+| `GRANT` | a new kind of entry names the omitted commits, and overrides their revocations |
+
+A statement still fails if it needs the id of an object that may be omitted: an unknown role, view or index, or `ON ALL TABLES`.
+
+A model's reading of the code found two more refusals. `DROP`, `TRUNCATE` and `DROP COLUMN` required a replica with all commits of the token, only to check
+for DDL that the token carries anyway. And a role could not use the schema that it had just created. The token's privileges now count for a schema
+that the node lacks. They count for nothing else, or a saved token would restore a revoked privilege at a cut-off node.
 
 Failing whenever the node lacks any commit of the token was rejected: drivers query the catalog before they write.
 
@@ -31,3 +44,4 @@ Longer tokens while a node is unreachable. Earlier releases do not accept a toke
 - `test_table_created_after_its_drop_survives_the_heal`
 - `test_table_survives_if_the_token_omits_the_drop_of_an_equal_one`
 - `test_catalog_query_reflects_the_ddl_of_its_token_or_fails`
+- `test_token_ddl.py`

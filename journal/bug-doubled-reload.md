@@ -23,11 +23,21 @@ The id of a table was a hash of its definition, and the id of a generation a has
 - `CREATE TABLE` followed by `INSERT` doubled in the same way. Its id is needed before the transaction is known to be a load, and
   equal migrations on two sides must still share their table. So the commit moves the rows to a generation of their own, if the table
   replaces another. The first version also did so for each new table without a key. That was undone: pandas creates a table in
-  this way for its first append, so one side's appends became conflicts. Two first runs of such a load therefore keep both sets of rows.
+  this way for its first append, so one side's appends became conflicts.
+- A transaction that has run `DROP TABLE IF EXISTS` for the name intends to replace the table, also if there was none. Its rows get a generation too.
+- Otherwise `COMMIT` fails with `40001` if the table has rows and no key, lacks `IF NOT EXISTS`, and its node has received or is committing an equal table.
+  PostgreSQL fails the second transaction too. A repetition finds the table, and appends or replaces as its author intended.
+
+## What no rule can decide
+
+For a table that does not exist, pandas sends the same statements for `if_exists="append"` and for `"replace"`: a query of `pg_class`, `CREATE TABLE` and
+`INSERT`. If neither node has received the other's commit, both must accept them, and the right result is both sets of rows for one caller and one set for the other.
+Equal rows do not tell either: two stores can append equal sales, and two runs of a report can differ. Both sets stay, because that loses no acknowledged row.
 
 ## Cost
 
-After a `TRUNCATE` on both sides of a partition, the later inserts of one side are conflicts. They used to merge.
+After a `TRUNCATE` on both sides of a partition, the later inserts of one side are conflicts. They used to merge. Of two overlapping first
+appends to a table without a key, one must be repeated.
 
 ## Tests
 
@@ -36,3 +46,6 @@ After a `TRUNCATE` on both sides of a partition, the later inserts of one side a
 - `test_retried_table_swap_is_not_doubled_by_an_unacknowledged_commit`
 - `test_load_that_commits_later_replaces_a_concurrent_one`
 - `test_later_reload_wins_across_a_partition_and_a_restart`
+- `test_overlapping_first_loads_of_a_table_without_a_key_count_once`
+- `test_simultaneous_first_loads_count_once`
+- `test_first_loads_on_both_sides_of_a_partition_count_once`, whose case `no_drop` is expected to fail

@@ -5,16 +5,17 @@
 //! queue behind queries, and work that grows with the data goes to the query threads.
 
 use std::any::Any;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use datafusion::execution::SessionState;
 use futures::stream::{self, BoxStream};
 use futures::{SinkExt, StreamExt};
+use parking_lot::Mutex;
 use rumordb_query::QueryEngine;
 use rumordb_replication::Replication;
-use rumordb_types::{NodeId, SqlError, SqlResult, SqlState};
+use rumordb_types::{NodeId, SqlError, SqlResult, SqlState, TableId};
 use tokio::sync::Semaphore;
 use tokio::task::JoinError;
 use tokio_util::sync::CancellationToken;
@@ -58,6 +59,8 @@ pub struct Node {
     pub cut_pins: CutPins,
     pub conflict_cursors: Arc<ConflictCursors>,
     pub temporary_schemas: TemporarySchemas,
+    /// The tables whose first loads are in `COMMIT`.
+    pub first_loads: Mutex<HashSet<TableId>>,
     pub log_retirement: LogRetirement,
     pub token_key: [u8; 32],
     /// The name of the role in the configuration.
@@ -88,6 +91,7 @@ impl Node {
             cut_pins: CutPins::default(),
             conflict_cursors: Arc::default(),
             temporary_schemas: TemporarySchemas::default(),
+            first_loads: Mutex::default(),
             log_retirement: LogRetirement::default(),
             token_key: config.token_key,
             administrator: config.user.into(),

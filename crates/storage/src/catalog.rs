@@ -10,6 +10,7 @@
 
 mod access;
 mod alteration;
+mod commit_preparation;
 mod conflicts;
 mod definition;
 mod dump;

@@ -133,7 +133,7 @@ impl Inference<'_> {
     fn add_insert(&mut self, insert: &InsertPlan) -> SqlResult<()> {
         let schema = &insert.table.schema;
         match &insert.source {
-            InsertSource::Values { rows, queries } => {
+            InsertSource::Values { rows, queries, .. } => {
                 let cells = rows.iter().flat_map(|row| row.iter().zip(0..));
                 self.add_operands(
                     schema,

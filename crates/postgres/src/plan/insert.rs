@@ -41,6 +41,8 @@ pub enum InsertSource {
     Values {
         rows: Vec<Vec<Cell>>,
         queries: Vec<Arc<ast::Statement>>,
+        /// The columns for which the statement has values.
+        targets: Vec<usize>,
     },
     Query {
         query: Arc<ast::Statement>,
@@ -306,7 +308,11 @@ fn plan_values(
     let chunks = expressions.into_iter().chunks(EXPRESSIONS_PER_QUERY);
     let build_query =
         |chunk| syntax::build_select(syntax::build_projection(chunk), vec![], None).map(Arc::new);
-    Ok(InsertSource::Values { rows, queries: chunks.into_iter().map(build_query).try_collect()? })
+    Ok(InsertSource::Values {
+        rows,
+        queries: chunks.into_iter().map(build_query).try_collect()?,
+        targets: targets.to_vec(),
+    })
 }
 
 /// Returns the cell of `expression`, and adds it to `computed` unless it is an operand.

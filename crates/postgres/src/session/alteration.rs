@@ -7,6 +7,7 @@ use rumordb_types::{SqlError, SqlResult, SqlState, Value};
 
 use super::Session;
 use super::ddl::check_kind;
+use super::token_catalog::DdlKind;
 use crate::limits::MAX_MISSING_VALUE_BYTES;
 use crate::parser::Persistence;
 use crate::parser::syntax::TableName;
@@ -124,10 +125,8 @@ impl Session {
                 ..index.clone()
             };
             self.check_name_is_free(&moved.name, false)?;
-            self.change_catalog(|catalog| {
-                Ok(catalog.build_index_mutation(table, index.clone(), false))
-            })?;
-            self.change_catalog(|catalog| Ok(catalog.build_index_mutation(table, moved, true)))?;
+            self.set_index(table, index.clone(), false)?;
+            self.set_index(table, moved, true)?;
         }
         self.apply_alteration(table, Alteration::Rename(name))
     }
@@ -184,8 +183,24 @@ impl Session {
             "index \"{}\" is recorded in the catalog, but not built: it makes no query faster",
             plan.name
         ));
-        let index = IndexDefinition { name, columns };
-        self.change_catalog(|catalog| Ok(catalog.build_index_mutation(&table, index, true)))
+        self.set_index(&table, IndexDefinition { name, columns }, true)
+    }
+
+    /// Creates `index`, or else drops it.
+    fn set_index(
+        &mut self,
+        table: &CatalogTable,
+        index: IndexDefinition,
+        exists: bool,
+    ) -> SqlResult<()> {
+        // The timestamp of the token exceeds the versions in the entries that it omits.
+        let min_version = match self.check_catalog_is_complete(DdlKind::Relation) {
+            Ok(()) => 0,
+            Err(_) => self.token.timestamp.0,
+        };
+        self.change_catalog(|catalog| {
+            Ok(catalog.build_index_mutation_with_min_version(table, index, exists, min_version))
+        })
     }
 
     pub(super) fn drop_indexes(&mut self, names: &[TableName], if_exists: bool) -> SqlResult<()> {
@@ -201,9 +216,10 @@ impl Session {
                 Some((table, name)) => {
                     self.require_ownership(&table)?;
                     let index = IndexDefinition { name, columns: Vec::new() };
-                    self.change_catalog(|catalog| {
-                        Ok(catalog.build_index_mutation(&table, index, false))
-                    })?;
+                    self.set_index(&table, index, false)?;
+                }
+                None if let Err(error) = self.check_catalog_is_complete(DdlKind::Relation) => {
+                    return Err(error);
                 }
                 None if if_exists => self.add_notice(format!("{message}, skipping")),
                 None => return Err(SqlError::new(SqlState::UNDEFINED_OBJECT, message)),

@@ -119,6 +119,13 @@ impl Session {
         {
             return Ok(());
         }
+        // Likewise for a schema that only the session token has brought to this node.
+        if self.node.replication.get_storage().get_catalog().find_schema(name) != Some(schema)
+            && self.get_committed_catalog().find_schema(name) == Some(schema)
+            && has_privilege(self.get_committed_catalog().get_access_control())
+        {
+            return Ok(());
+        }
         self.require_permission(&self.principal, has_privilege, |role| match privilege {
             SchemaPrivilege::Usage => {
                 format!("permission denied for schema {name}: role \"{role}\" lacks USAGE")

@@ -158,6 +158,7 @@ impl Session {
         if batch.num_rows() == 0 {
             return Ok(RecordBatch::new_empty(mapping.table.schema.to_arrow()));
         }
+        self.record_supplied_columns(&mapping.table.schema, &mapping.targets);
         let (mut computed, mut reservation) = (Vec::new(), Reservation::default());
         reservation.resize_buffer(
             &self.node,

@@ -3,12 +3,13 @@
 use std::sync::Arc;
 
 use itertools::Itertools;
+use rumordb_replication::NodeState;
 use rumordb_sql::ResultColumn;
 use rumordb_storage::{
     Catalog, CatalogChange, CatalogTable, ColumnSpecification, NewRelation, Privilege,
     RelationName, SchemaPrivilege, TableDefinition, bind_ddl_to_statement,
 };
-use rumordb_types::{SqlError, SqlResult, SqlState};
+use rumordb_types::{OriginId, SqlError, SqlResult, SqlState};
 
 use super::cut::ReadKind;
 use super::token_catalog::DdlKind;
@@ -45,14 +46,6 @@ impl Session {
         self.check_transaction_is_writable(command)?;
         self.refresh_catalog().await?;
         self.check_new_tables_are_unchanged()?;
-        // A session token may omit the entries that these statements build on.
-        match plan {
-            DdlPlan::Access(_) => self.check_catalog_is_complete(DdlKind::Access)?,
-            DdlPlan::Drop(DropPlan { is_view: true, .. })
-            | DdlPlan::CreateIndex(_)
-            | DdlPlan::DropIndexes { .. } => self.check_catalog_is_complete(DdlKind::Relation)?,
-            _ => {}
-        }
         self.statement_catalog = match plan {
             DdlPlan::CreateTableAs(_) => self.get_catalog(),
             _ => self.get_transaction_catalog(),
@@ -62,9 +55,9 @@ impl Session {
             DdlPlan::CreateTable { name, definition, if_not_exists, options } => {
                 let name = self.resolve_new_name(name, options.persistence)?;
                 if self.check_name_is_free(&name.to_string(), *if_not_exists)? {
-                    // The DDL that the catalog lacks may have dropped an equal table.
-                    let nonce = self.find_omitted_commit(DdlKind::Relation).map(|_| rand::random());
-                    self.create_table(name, definition.clone(), options, nonce).await?;
+                    let nonce = self.choose_relation_nonce();
+                    self.create_table(name, definition.clone(), options, nonce, *if_not_exists)
+                        .await?;
                 }
             }
             DdlPlan::CreateTableAs(plan) => {
@@ -105,6 +98,7 @@ impl Session {
         definition: TableDefinition,
         options: &TableOptions,
         nonce: Option<u64>,
+        if_not_exists: bool,
     ) -> SqlResult<Arc<CatalogTable>> {
         for column in &definition.columns {
             // An invalid default must fail now, and not at every insert.
@@ -117,7 +111,11 @@ impl Session {
         let definition = TableDefinition { name: name.to_string(), ..definition };
         let relation = NewRelation::for_table(definition, &name.schema, self.get_creating_role());
         self.change_catalog(|catalog| catalog.build_relation_mutation_with_nonce(relation, nonce))?;
-        let table = self.get_relation(&name.to_string())?;
+        let mut table = self.get_relation(&name.to_string())?;
+        if nonce.is_none() && !if_not_exists && !table.is_temporary() {
+            self.change_catalog(|_| Ok(table.build_private_generation_mutation()))?;
+            table = self.get_relation(&table.name)?;
+        }
         self.set_storage_parameters(&table, &options.parameters)?;
         if options.persistence == Persistence::Transaction {
             self.transaction.tables_to_drop.push(table.privilege_id);
@@ -130,8 +128,14 @@ impl Session {
         relation: NewRelation,
     ) -> SqlResult<Arc<CatalogTable>> {
         let name = relation.definition.name.clone();
-        self.change_catalog(|catalog| catalog.build_relation_mutation(relation))?;
+        let nonce = self.choose_relation_nonce();
+        self.change_catalog(|catalog| catalog.build_relation_mutation_with_nonce(relation, nonce))?;
         self.get_relation(&name)
+    }
+
+    /// Returns a nonce if the DDL that the session token omits may have dropped an equal relation.
+    fn choose_relation_nonce(&self) -> Option<u64> {
+        (!self.list_omitted_commits(DdlKind::Relation).is_empty()).then(rand::random)
     }
 
     /// Returns the table or view with `full_name` in the statement's catalog.
@@ -172,9 +176,9 @@ impl Session {
             return Ok(None);
         }
         // Equal definitions do not imply equal rows, so each run with data creates its own table.
-        let nonce = (plan.has_data || self.find_omitted_commit(DdlKind::Relation).is_some())
-            .then(rand::random);
-        let table = self.create_table(name, definition, &plan.options, nonce).await?;
+        let nonce = plan.has_data.then(rand::random).or_else(|| self.choose_relation_nonce());
+        let table =
+            self.create_table(name, definition, &plan.options, nonce, plan.if_not_exists).await?;
         let Some(source) = source else { return Ok(None) };
         let mapping = ColumnMapping::build(&table, list_visible_columns(&table.schema))?;
         let batches = self.node.run_stream(source.into_stream());
@@ -196,7 +200,19 @@ impl Session {
                     relations.push(table);
                 }
                 Err(error) if error.state != SqlState::UNDEFINED_TABLE => return Err(error),
-                Err(_) if plan.if_exists => self.add_notice(format!("{message}, skipping")),
+                Err(_)
+                    if plan.is_view
+                        && let Err(error) = self.check_catalog_is_complete(DdlKind::Relation) =>
+                {
+                    return Err(error);
+                }
+                Err(_) if plan.if_exists => {
+                    let schemas = name_scope.list_candidate_schemas(name);
+                    let names =
+                        schemas.map(|schema| RelationName::new(schema, &name.name).to_string());
+                    self.transaction.dropped_names.extend(names.filter(|_| !plan.is_view));
+                    self.add_notice(format!("{message}, skipping"))
+                }
                 Err(_) => return Err(SqlError::new(SqlState::UNDEFINED_TABLE, message)),
             }
         }
@@ -246,8 +262,21 @@ impl Session {
             Ok(read_plan) => read_plan,
             Err(_) => self.choose_read_plan(ReadKind::BeforeWrite).await?,
         };
-        self.check_query_names(names, Some(&read_plan.cut)).await?;
-        self.join_token(&read_plan.cut);
+        let has_ddl_of_token = self.has_ddl_of_token();
+        // A token carries its DDL, so the check need not wait for the commits of unreachable nodes.
+        let (view, mut checked_cut) = (self.node.replication.get_view(), read_plan.cut.clone());
+        let is_down = |(origin, _): (OriginId, u64)| {
+            view.get_node_state(origin.get_node()) == NodeState::Down
+        };
+        if has_ddl_of_token && self.list_missing_commits(false).iter().any(is_down) {
+            checked_cut.vector.meet(&view.get_readable_cut().vector);
+        }
+        match self.check_query_names(names, Some(&checked_cut)).await {
+            Ok(()) => _ = self.join_token(&read_plan.cut),
+            // The statement is then concurrent with the commits outside its token.
+            Err(error) if error.state == SqlState::DATA_UNAVAILABLE && has_ddl_of_token => {}
+            Err(error) => return Err(error),
+        }
         Ok(())
     }
 

@@ -64,8 +64,9 @@ impl Session {
         self.check_transaction_is_writable("INSERT")?;
         let schema = &plan.table.schema;
         let rows = match &plan.source {
-            InsertSource::Values { rows, queries } => {
+            InsertSource::Values { rows, queries, targets } => {
                 let rows = self.evaluate_values(schema, rows, queries, arguments).await?;
+                self.record_supplied_columns(schema, targets);
                 self.check_rows(schema, &plan.conditions, &rows).await.map(|()| rows)?
             }
             InsertSource::Query { query, mapping, has_column_list } => {

@@ -8,7 +8,9 @@ use std::time::{Duration, Instant};
 
 use itertools::Itertools;
 use rumordb_replication::NodeState;
-use rumordb_types::{Cut, NodeId, OriginId, SqlError, SqlResult, SqlState, VersionVector};
+use rumordb_types::{
+    CommitId, Cut, NodeId, OriginId, SqlError, SqlResult, SqlState, VersionVector,
+};
 
 use super::Session;
 use super::cut::LATE_REPLY_TIME;
@@ -22,8 +24,39 @@ const CONFIRMED_NODE_TIMEOUT: Duration = Duration::from_secs(3);
 /// After a timeout, the writes of a session ask only confirmed nodes for this long.
 const BACKOFF_TIME: Duration = Duration::from_secs(1);
 
-const ACCESS_TABLES: &[&str] = &["pg_roles", "pg_user", "table_privileges", "role_table_grants"];
-const RELATION_TABLES: &[&str] = &["pg_views", "pg_indexes", "pg_rewrite", "views"];
+/// The catalog tables whose rows depend on views, indexes or dropped tables.
+const RELATION_TABLES: &[&str] = &[
+    "pg_attrdef",
+    "pg_attribute",
+    "pg_class",
+    "pg_constraint",
+    "pg_depend",
+    "pg_description",
+    "pg_index",
+    "pg_indexes",
+    "pg_rewrite",
+    "pg_tables",
+    "pg_views",
+    "columns",
+    "key_column_usage",
+    "role_table_grants",
+    "table_constraints",
+    "table_privileges",
+    "tables",
+    "views",
+];
+/// The catalog tables whose rows depend on roles or privileges.
+const ACCESS_TABLES: &[&str] = &[
+    "pg_class",
+    "pg_namespace",
+    "pg_roles",
+    "pg_tables",
+    "pg_user",
+    "pg_views",
+    "role_table_grants",
+    "schemata",
+    "table_privileges",
+];
 
 /// What a session knows of the commits that its node has not received.
 #[derive(Default)]
@@ -98,18 +131,19 @@ impl Session {
         self.update_token_catalog().await
     }
 
-    /// Fails if one of the catalog tables `table_names` lists the objects of DDL that the token has
-    /// omitted. Other catalog queries get a notice, because drivers send them before they write.
+    /// Fails if one of the catalog tables `table_names` depends on DDL that the token has omitted.
     pub(super) fn check_catalog_tables(&mut self, table_names: &[String]) -> SqlResult<()> {
+        let uses_table = |name: &&str| table_names.iter().any(|used| used == name);
         for (kind, names) in
             [(DdlKind::Access, ACCESS_TABLES), (DdlKind::Relation, RELATION_TABLES)]
         {
             match self.check_catalog_is_complete(kind) {
-                Err(error) if table_names.iter().any(|name| names.contains(&name.as_str())) => {
-                    return Err(error);
+                _ if !names.iter().any(uses_table) => {}
+                // Drivers describe types before they write, and no DDL creates a type.
+                Err(error) if uses_table(&"pg_range") => {
+                    self.add_notice(format!("the result may be outdated: {error}"))
                 }
-                Err(error) => self.add_notice(format!("the result may be outdated: {error}")),
-                Ok(()) => {}
+                result => result?,
             }
         }
         Ok(())
@@ -117,12 +151,19 @@ impl Session {
 
     /// Fails if the catalog lacks DDL of `kind` that is in the session's token, which does not carry it.
     pub(super) fn check_catalog_is_complete(&self, kind: DdlKind) -> SqlResult<()> {
-        let Some(commit) = self.find_omitted_commit(kind) else { return Ok(()) };
+        let commits = self.list_omitted_commits(kind);
+        let Some((origin, sequence)) = commits.iter().next() else { return Ok(()) };
         let message = format!(
-            "the session token has DDL in commit {commit} of node {}, which this node has not received",
-            self.format_node_names(&[commit.origin.get_node()])
+            "the session token has DDL in commit {} of node {}, which this node has not received",
+            CommitId { origin, sequence },
+            self.format_node_names(&[origin.get_node()])
         );
         Err(SqlError::new(SqlState::DATA_UNAVAILABLE, message))
+    }
+
+    /// Returns whether the session's catalog has the changes of tables in all commits of its token.
+    pub(super) fn has_ddl_of_token(&self) -> bool {
+        self.missing_ddl.known_commits.covers(&self.list_missing_commits(false))
     }
 
     /// Makes the catalog include the DDL that the text of the session's token must carry.
@@ -136,7 +177,7 @@ impl Session {
 
     /// Returns the commits of the token, and `with_readable_cut` of that cut, whose DDL the node's
     /// catalog may lack. It has the DDL of its own commits before they are acknowledged.
-    fn list_missing_commits(&self, with_readable_cut: bool) -> VersionVector {
+    pub(super) fn list_missing_commits(&self, with_readable_cut: bool) -> VersionVector {
         let replication = &self.node.replication;
         let (storage, view) = (replication.get_storage(), replication.get_view());
         let mut commits = storage.list_missing_commits(&self.token.vector);

@@ -5,6 +5,7 @@ use rumordb_storage::{AccessChange, AccessControl, ChangeId, Permission, RoleId,
 use rumordb_types::{SqlError, SqlResult, SqlState};
 
 use super::Session;
+use super::token_catalog::DdlKind;
 use crate::access::build_verifier;
 use crate::limits::{MAX_PERMISSION_COUNT, check_complexity};
 use crate::parser::{AccessStatement, PrivilegeChange, PrivilegeTarget, RoleOptions, syntax};
@@ -24,6 +25,7 @@ impl Session {
         match statement {
             AccessStatement::CreateRole(name, options) => {
                 if self.find_role(access, name)?.is_some() {
+                    self.check_catalog_is_complete(DdlKind::Access)?;
                     let message = format!("role \"{name}\" already exists");
                     return Err(SqlError::new(SqlState::DUPLICATE_OBJECT, message));
                 }
@@ -50,10 +52,17 @@ impl Session {
                 changes = self.build_privilege_changes(access, change)?
             }
         }
+        self.add_access_changes(changes)
+    }
+
+    /// Adds `changes` to the transaction. Its grants follow the revocations that the session token omits.
+    fn add_access_changes(&mut self, changes: Vec<AccessChange>) -> SqlResult<()> {
         if changes.is_empty() {
             return Ok(());
         }
-        self.change_catalog(|catalog| Ok(catalog.build_access_mutation(changes)))
+        let omitted_commits = self.list_omitted_commits(DdlKind::Access);
+        let changes = changes.into_iter().map(|change| change.add_seen_commits(&omitted_commits));
+        self.change_catalog(|catalog| Ok(catalog.build_access_mutation(changes.collect())))
     }
 
     async fn build_option_changes(
@@ -132,6 +141,7 @@ impl Session {
                 names
                     .iter()
                     .try_for_each(|name| self.get_schema(name, SchemaPrivilege::Usage).map(drop))?;
+                self.check_catalog_is_complete(DdlKind::Relation)?;
                 let tables = name_scope.catalog.list_tables();
                 (
                     privileges,
@@ -156,17 +166,18 @@ impl Session {
     /// Grants or revokes each permission of `states` that is not yet in its state.
     pub(super) fn set_permissions(&mut self, mut states: Vec<(Permission, bool)>) -> SqlResult<()> {
         let access = self.statement_catalog.get_access_control();
-        states.retain(|&(permission, is_granted)| access.has_permission(permission) != is_granted);
+        if self.check_catalog_is_complete(DdlKind::Access).is_ok() {
+            states.retain(|&(permission, is_granted)| {
+                access.has_permission(permission) != is_granted
+            });
+        }
         let changes = states
             .into_iter()
             .map(|(permission, is_granted)| {
                 access.build_permission_change(permission, is_granted, generate_id())
             })
             .collect_vec();
-        if changes.is_empty() {
-            return Ok(());
-        }
-        self.change_catalog(|catalog| Ok(catalog.build_access_mutation(changes)))
+        self.add_access_changes(changes)
     }
 
     /// Returns the role `name` as an owner. Only a superuser may name another role than its own.
@@ -181,9 +192,11 @@ impl Session {
     }
 
     pub(super) fn get_role(&self, access: &AccessControl, name: &str) -> SqlResult<RoleId> {
-        let build_error =
-            || SqlError::new(SqlState::UNDEFINED_OBJECT, format!("role \"{name}\" does not exist"));
-        self.find_role(access, name)?.ok_or_else(build_error)
+        if let Some(role) = self.find_role(access, name)? {
+            return Ok(role);
+        }
+        self.check_catalog_is_complete(DdlKind::Access)?;
+        Err(SqlError::new(SqlState::UNDEFINED_OBJECT, format!("role \"{name}\" does not exist")))
     }
 
     /// Fails for a name that no statement can create or change.

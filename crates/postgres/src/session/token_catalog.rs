@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use rumordb_storage::{Catalog, TableChanges};
-use rumordb_types::{CommitId, SqlResult};
+use rumordb_types::{SqlResult, VersionVector};
 
 use super::Session;
 
@@ -46,13 +46,14 @@ impl Session {
         extended.unwrap_or_else(|| self.node.replication.get_storage().get_catalog())
     }
 
-    /// Returns a commit of the token with DDL of `kind` that [`Self::get_committed_catalog`] lacks.
-    pub(super) fn find_omitted_commit(&self, kind: DdlKind) -> Option<CommitId> {
+    /// Returns the last commits of the token with DDL of `kind` that [`Self::get_committed_catalog`] lacks.
+    pub(super) fn list_omitted_commits(&self, kind: DdlKind) -> VersionVector {
         let replication = &self.node.replication;
         let (catalog, view) = (replication.get_storage().get_catalog(), replication.get_view());
-        let mut commits =
+        let commits =
             self.token_catalog.changes.list_omitted_commits(&catalog, kind == DdlKind::Access);
-        commits.find(|&commit| !view.get_seals().is_void(commit))
+        let commits = commits.filter(|&commit| !view.get_seals().is_void(commit));
+        commits.map(|commit| (commit.origin, commit.sequence)).collect()
     }
 
     /// Makes the catalogs of the session follow the node's catalog and the token.

@@ -3,7 +3,7 @@
 //! A transaction's writes stay in the session's memory until it commits, and then are one commit.
 //! Its first read fixes the cut of all its reads.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
@@ -12,7 +12,8 @@ use pgwire::messages::response::TransactionStatus;
 use rumordb_replication::CommitRequest;
 use rumordb_storage::{CATALOG_TABLE_ID, Catalog, CatalogTable, Privilege};
 use rumordb_types::{
-    Cut, Mutation, MutationBody, SqlError, SqlResult, SqlState, TableId, TableSchema, VersionVector,
+    ColumnId, Cut, Mutation, MutationBody, SqlError, SqlResult, SqlState, TableId, TableSchema,
+    VersionVector,
 };
 
 use super::cursor::Cursors;
@@ -51,6 +52,10 @@ pub(super) struct Transaction {
     pub written_schemas: Vec<Arc<TableSchema>>,
     /// The names of the tables that it has truncated or altered, and that another has then replaced.
     pub replaced_names: Vec<String>,
+    /// The columns for which its inserts have supplied values.
+    pub supplied_columns: HashSet<ColumnId>,
+    /// The full names for which `DROP TABLE IF EXISTS` has found no table.
+    pub dropped_names: Vec<String>,
     /// The schemas that it has created.
     pub created_schemas: Vec<String>,
     /// The ids deleted from `system.conflicts`, each with the index of its mutation.
@@ -77,6 +82,7 @@ struct Savepoint {
     mutation_count: usize,
     catalog: Option<Arc<Catalog>>,
     tables_to_drop: Vec<TableId>,
+    dropped_names: Vec<String>,
     created_schemas: Vec<String>,
     settings: ScopedSettings,
 }
@@ -223,51 +229,46 @@ impl Session {
         if schemas.iter().all(|schema| schema.name != table.name) {
             schemas.push(table.schema.clone());
         }
-        self.transaction
-            .writes
-            .add_mutation(&self.node, Mutation { schema: table.stored_schema.clone(), body })
+        let mutation = Mutation { schema: table.stored_schema.clone(), body };
+        self.check_written_columns_exist(table, &mutation)?;
+        self.transaction.writes.add_mutation(&self.node, mutation)
+    }
+
+    /// Drops the tables with `ON COMMIT DROP`, so that the commit has neither them nor their rows.
+    fn drop_transaction_tables(&mut self) -> SqlResult<()> {
+        let tables = std::mem::take(&mut self.transaction.tables_to_drop);
+        match tables.is_empty() {
+            true => Ok(()),
+            false => self.drop_temporary_relations(|table| tables.contains(&table.privilege_id)),
+        }
     }
 
     async fn commit_transaction(&mut self) -> SqlResult<()> {
-        let tables_to_drop = std::mem::take(&mut self.transaction.tables_to_drop);
-        self.commit_writes().await?;
-        // A second commit has seen all rows of the first. If it fails, the tables stay until the session ends.
-        if !tables_to_drop.is_empty()
-            && let Err(error) = Box::pin(self.commit_drops(&tables_to_drop)).await
-        {
-            self.add_warning(
-                error.state,
-                format!("cannot drop the tables with ON COMMIT DROP: {error}"),
-            );
-        }
-        Ok(())
-    }
-
-    async fn commit_drops(&mut self, tables: &[TableId]) -> SqlResult<()> {
-        self.drop_temporary_relations(|table| tables.contains(&table.privilege_id))?;
-        self.commit_writes().await
-    }
-
-    async fn commit_writes(&mut self) -> SqlResult<()> {
-        let validity = self.rebase_transaction_catalog().and(self.check_new_tables_are_unchanged());
+        let validity = (self.rebase_transaction_catalog())
+            .and(self.check_new_tables_are_unchanged())
+            .and_then(|()| self.drop_transaction_tables());
         // `writes` keeps its memory reserved until the commit has ended.
         let Transaction {
             mut writes,
             catalog,
             cut,
             has_joined_client_writes,
+            dropped_names,
             created_schemas,
             block,
             ..
         } = std::mem::take(&mut self.transaction);
         validity.and(self.check_schemas_are_new(&created_schemas))?;
         let (mut mutations, mut ddl) = (writes.take_mutations(), None);
+        let mut _registration = None;
         if let Some(catalog) = catalog {
             let time = self.token.timestamp.compute_successor(Utc::now().timestamp_micros() as u64);
-            catalog.finish_transaction(&mut mutations, rand::random(), time)?;
+            let first_loads =
+                catalog.finish_transaction(&mut mutations, &dropped_names, rand::random(), time)?;
+            _registration = Some(self.register_first_loads(&first_loads)?);
             let entries =
                 mutations.iter().filter(|mutation| mutation.schema.id == CATALOG_TABLE_ID);
-            ddl = Some(entries.cloned().collect());
+            ddl = Some(Vec::from_iter(entries.cloned())).filter(|entries| !entries.is_empty());
         }
         if !mutations.is_empty() {
             let has_client_writes = has_joined_client_writes && block == BlockState::Implicit;
@@ -329,6 +330,7 @@ impl Session {
             mutation_count,
             catalog,
             tables_to_drop: self.transaction.tables_to_drop.clone(),
+            dropped_names: self.transaction.dropped_names.clone(),
             created_schemas: self.transaction.created_schemas.clone(),
             settings: self.settings.clone(),
         });
@@ -348,6 +350,7 @@ impl Session {
         transaction.lost_creation = None;
         transaction.written_schemas.clone_from(&savepoint.written_schemas);
         transaction.tables_to_drop.clone_from(&savepoint.tables_to_drop);
+        transaction.dropped_names.clone_from(&savepoint.dropped_names);
         transaction.created_schemas.clone_from(&savepoint.created_schemas);
         transaction.block = BlockState::Open;
         self.settings = savepoint.settings.clone();

@@ -13,18 +13,31 @@ use std::time::{Duration, Instant};
 
 use rumordb_storage::{CATALOG_TABLE_ID, Catalog, CatalogTable};
 use rumordb_types::{
-    Assignment, Cut, Mutation, MutationBody, Operation, SqlError, SqlResult, SqlState, TableSchema,
-    VersionVector,
+    Assignment, Cut, Mutation, MutationBody, Operation, SqlError, SqlResult, SqlState, TableId,
+    TableSchema, Value, VersionVector,
 };
 
 use super::Session;
 use super::catalog::CatalogSource;
 use super::cut::ReadKind;
+use crate::node::Node;
 use crate::plan::build_undefined_table_error;
 
 /// DDL that is not readable after this long depends on a node that is unreachable or lags.
 const VISIBILITY_TIMEOUT: Duration = Duration::from_millis(350);
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
+
+/// Keeps `tables` in [`Node::first_loads`].
+pub(super) struct FirstLoadRegistration {
+    node: Arc<Node>,
+    tables: Vec<TableId>,
+}
+
+impl Drop for FirstLoadRegistration {
+    fn drop(&mut self) {
+        self.node.first_loads.lock().retain(|table| !self.tables.contains(table));
+    }
+}
 
 impl Session {
     /// Applies the DDL of the transaction to the newest committed catalog, if that has changed.
@@ -54,6 +67,25 @@ impl Session {
             .lost_creation
             .as_ref()
             .map_or(Ok(()), |name| Err(build_replacement_error(name)))
+    }
+
+    /// Fails if another transaction has created one of the `tables`, or is committing its first load
+    /// at this node. Without a key, the rows of two runs of one load would add up.
+    pub(super) fn register_first_loads(
+        &self,
+        tables: &[Arc<CatalogTable>],
+    ) -> SqlResult<FirstLoadRegistration> {
+        let mut first_loads = self.node.first_loads.lock();
+        let catalog = self.node.replication.get_storage().get_catalog();
+        let is_created = |table: &&Arc<CatalogTable>| {
+            first_loads.contains(&table.privilege_id) || catalog.has_creation(table)
+        };
+        if let Some(table) = tables.iter().find(is_created) {
+            return Err(build_replacement_error(&table.name));
+        }
+        let tables = Vec::from_iter(tables.iter().map(|table| table.privilege_id));
+        first_loads.extend(&tables);
+        Ok(FirstLoadRegistration { node: self.node.clone(), tables })
     }
 
     /// Returns the newest catalog with the DDL of the transaction.
@@ -145,10 +177,15 @@ impl Session {
 
     /// Fails if `table` has replaced one that the transaction has written.
     fn check_earlier_writes_apply(&self, table: &CatalogTable) -> SqlResult<()> {
+        // A definition at the cut is older than the written one.
+        let is_redirected = |written: &TableSchema| match self.freshness.restricted_catalog {
+            Some(_) if written.id == table.schema.id => {
+                redirects_writes(written, &table.schema) && redirects_writes(&table.schema, written)
+            }
+            _ => redirects_writes(&table.schema, written),
+        };
         let mut schemas = self.transaction.written_schemas.iter();
-        if schemas
-            .any(|schema| schema.name == table.name && redirects_writes(&table.schema, schema))
-        {
+        if schemas.any(|schema| schema.name == table.name && is_redirected(schema)) {
             return Err(build_replacement_error(&table.name));
         }
         Ok(())
@@ -160,7 +197,7 @@ impl Session {
             let catalog = self.get_transaction_catalog();
             let newest = catalog.find_relation(&table.name);
             let newest = newest.ok_or_else(|| build_undefined_table_error(&table.name))?;
-            if is_replacement(&newest.schema, &table.schema)
+            if redirects_writes(&newest.schema, &table.schema)
                 && self.wait_for_definition(newest).await
             {
                 return Err(build_replacement_error(&table.name));
@@ -183,6 +220,34 @@ impl Session {
         }
         self.freshness.restricted_catalog = Some(catalog);
         self.restart_statement(build_undefined_table_error(&table.name))
+    }
+
+    /// Records that an insert supplies values for the `columns` of `schema`.
+    pub(super) fn record_supplied_columns(&mut self, schema: &TableSchema, columns: &[usize]) {
+        if self.transaction.cut.is_some() {
+            let ids = columns.iter().map(|&index| schema.columns[index].id);
+            self.transaction.supplied_columns.extend(ids);
+        }
+    }
+
+    /// Fails if `mutation` of `table` gives a value to a column that was dropped after the cut.
+    pub(super) fn check_written_columns_exist(
+        &self,
+        table: &CatalogTable,
+        mutation: &Mutation,
+    ) -> SqlResult<()> {
+        if self.freshness.restricted_catalog.is_none() {
+            return Ok(());
+        }
+        let (catalog, view) = (self.get_transaction_catalog(), self.node.replication.get_view());
+        let loses_values = |newest: &Arc<CatalogTable>| {
+            view.get_readable_cut().vector.covers(&newest.creation.vector)
+                && self.has_added_values(mutation, &table.schema, &newest.schema)
+        };
+        match catalog.find_relation(&table.name).is_some_and(loses_values) {
+            true => Err(build_replacement_error(&table.name)),
+            false => Ok(()),
+        }
     }
 
     /// Checks that the transaction's cut tells which keys `table` has. The outer error fails the
@@ -218,12 +283,47 @@ impl Session {
             }
         };
         let mut mutations = writes.list_mutations(table.schema.id);
-        if is_replacement(&newest.schema, &table.schema) && has_changes()
-            || mutations.any(|mutation| has_added_values(mutation, &newest.schema, &table.schema))
+        let lacks_required_column = (table.schema.columns.iter()).any(|column| {
+            !column.is_nullable && newest.schema.find_column_by_id(column.id).is_none()
+        });
+        if (lacks_required_column || redirects_writes(&newest.schema, &table.schema))
+            && has_changes()
+            || mutations
+                .any(|mutation| self.has_added_values(mutation, &newest.schema, &table.schema))
         {
             return Err(build_replacement_error(&table.name));
         }
         Ok(())
+    }
+
+    /// Returns whether a statement may have given `mutation` a value for a column that `schema` has and
+    /// `other_schema` lacks. A default does not count.
+    fn has_added_values(
+        &self,
+        mutation: &Mutation,
+        schema: &TableSchema,
+        other_schema: &TableSchema,
+    ) -> bool {
+        let mut columns = mutation.schema.columns.iter().enumerate().filter(|(_, column)| {
+            other_schema.find_column_by_id(column.id).is_none()
+                && schema.find_column_by_id(column.id).is_some()
+        });
+        columns.any(|(index, column)| {
+            let is_supplied = self.transaction.supplied_columns.contains(&column.id);
+            let MutationBody::Operations(operations) = &mutation.body else { return is_supplied };
+            let has_value = |row: &[Value]| is_supplied && row[index] != column.missing_value;
+            let is_assigned = |assignment: &Assignment| assignment.column == column.id;
+            operations.iter().any(|operation| match operation {
+                Operation::Insert { row }
+                | Operation::InsertNew { row }
+                | Operation::InsertIfAbsent { row } => has_value(row),
+                Operation::Upsert { row, assignments } => {
+                    has_value(row) || assignments.iter().any(is_assigned)
+                }
+                Operation::Update { assignments, .. } => assignments.iter().any(is_assigned),
+                Operation::Delete { .. } | Operation::ChangeKey { .. } => false,
+            })
+        })
     }
 
     fn has_written_table(&self, table: &CatalogTable) -> bool {
@@ -297,30 +397,6 @@ fn redirects_writes(newest: &TableSchema, former: &TableSchema) -> bool {
     is_replacement(newest, former)
         && (newest.id != former.id
             || columns.any(|column| find_former_id(&column.name) != Some(column.id)))
-}
-
-/// Returns whether `mutation` may give a value to a column that `newest` has and `former` lacks.
-fn has_added_values(mutation: &Mutation, newest: &TableSchema, former: &TableSchema) -> bool {
-    let mut columns = mutation.schema.columns.iter().enumerate().filter(|(_, column)| {
-        former.find_column_by_id(column.id).is_none()
-            && newest.find_column_by_id(column.id).is_some()
-    });
-    let MutationBody::Operations(operations) = &mutation.body else {
-        return columns.next().is_some();
-    };
-    columns.any(|(index, column)| {
-        let is_assigned = |assignment: &Assignment| assignment.column == column.id;
-        operations.iter().any(|operation| match operation {
-            Operation::Insert { row }
-            | Operation::InsertNew { row }
-            | Operation::InsertIfAbsent { row } => row[index] != column.missing_value,
-            Operation::Upsert { row, assignments } => {
-                row[index] != column.missing_value || assignments.iter().any(is_assigned)
-            }
-            Operation::Update { assignments, .. } => assignments.iter().any(is_assigned),
-            Operation::Delete { .. } | Operation::ChangeKey { .. } => false,
-        })
-    })
 }
 
 fn build_replacement_error(table_name: &str) -> SqlError {

@@ -1,10 +1,12 @@
 """DDL of another client beside an open transaction."""
 
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 
 import psycopg
 import pytest
-from conftest import fetch_value
+from conftest import fetch_rows, fetch_value
+from test_definitions import connect_across_partition, fetch_lost_values, heal_partition
 
 
 def connect_two_clients(start_cluster):
@@ -77,3 +79,93 @@ def test_overlapping_first_loads_of_a_table_without_a_key_count_once(start_clust
     with suppress(psycopg.errors.SerializationFailure):
         writer.execute("COMMIT")
     assert fetch_value(writer, "SELECT sum(total) FROM report") == 30
+
+
+def test_transaction_neither_reads_nor_removes_the_rows_of_an_equal_table(start_cluster):
+    cluster, writer = connect_two_clients(start_cluster)
+    cluster.run_statements("CREATE ROLE analyst")
+    for name, removal in [
+        ("dropped", "DROP TABLE {}"),
+        ("truncated", "TRUNCATE {}"),
+        ("narrowed", "ALTER TABLE {} DROP amount"),
+    ]:
+        creation = f"CREATE TABLE {name} (id int PRIMARY KEY, amount int)"
+        writer.execute(f"BEGIN; {creation}; GRANT SELECT ON {name} TO analyst")
+        cluster.run_statements(creation, f"INSERT INTO {name} VALUES (1, 10)")
+        writer.execute(f"INSERT INTO {name} VALUES (2, 20)")
+        assert fetch_rows(writer, f"SELECT id FROM {name}") == [(2,)]
+        writer.execute(f"{removal.format(name)}; COMMIT")
+    assert fetch_rows(writer, "TABLE dropped") == [(1, 10)]
+    assert fetch_value(writer, "SELECT relacl FROM pg_class WHERE relname = 'dropped'") is None
+    assert fetch_rows(writer, "SELECT id FROM narrowed ORDER BY id") == [(1,), (2,)]
+    assert fetch_lost_values(writer) == [
+        ("dropped_column", {"amount": 10}),
+        ("dropped_table", {"id": 1, "amount": 10}),
+    ]
+
+
+def test_transaction_does_not_discard_an_equal_column_index_or_schema(start_cluster):
+    cluster, writer = connect_two_clients(start_cluster)
+    creations = (
+        "ALTER TABLE sales ADD price int; CREATE INDEX by_id ON sales (id); CREATE SCHEMA shop"
+    )
+    writer.execute(f"BEGIN; {creations}")
+    cluster.run_statements(creations, "INSERT INTO sales (id, price) VALUES (1, 5)")
+    writer.execute("ALTER TABLE sales DROP price; DROP INDEX by_id; DROP SCHEMA shop; COMMIT")
+    assert fetch_lost_values(writer) == [("dropped_column", {"price": 5})]
+    assert fetch_rows(
+        writer, "SELECT to_regclass('by_id')::text, to_regnamespace('shop')::text"
+    ) == [("by_id", "shop")]
+
+
+def test_simultaneous_first_loads_count_once(start_cluster):
+    cluster, first = connect_two_clients(start_cluster)
+    connections = [first, cluster.connect()]
+
+    def try_commit(connection):
+        with suppress(psycopg.errors.SerializationFailure):
+            connection.execute("COMMIT")
+
+    for index in range(10):
+        for connection in connections:
+            connection.execute(
+                f"BEGIN; CREATE TABLE report_{index} (total int); INSERT INTO report_{index} VALUES (30)"
+            )
+        with ThreadPoolExecutor() as executor:
+            list(executor.map(try_commit, connections))
+        cluster.run_statements()
+        first.execute("CALL rumordb.wait_until_visible()")
+        assert fetch_value(first, f"SELECT sum(total) FROM report_{index}") == 30
+
+
+@pytest.mark.parametrize(
+    "removal",
+    [
+        pytest.param("DROP TABLE IF EXISTS report", id="drop"),
+        pytest.param("SELECT 1", id="no_drop"),
+    ],
+)
+def test_first_loads_on_both_sides_of_a_partition_count_once(start_cluster, removal):
+    cluster, first, second = connect_across_partition(start_cluster, "SELECT 1")
+    for connection in (first, second):
+        connection.execute(
+            f"{removal}; CREATE TABLE report (total int); INSERT INTO report VALUES (30)"
+        )
+    heal_partition(cluster, first, second)
+    assert fetch_value(first, "SELECT sum(total) FROM report") == 30
+    assert fetch_lost_values(first)[0][0] == "dropped_table"
+
+
+def test_transaction_updates_and_reads_beside_the_drop_of_an_unused_column(start_cluster):
+    cluster, writer = connect_two_clients(start_cluster)
+    cluster.run_statements(
+        "ALTER TABLE sales ADD amount int", "INSERT INTO sales VALUES (1, 1, 10)"
+    )
+    writer.execute("BEGIN; SELECT count(*) FROM sales")
+    cluster.run_statements("ALTER TABLE sales DROP unused")
+    writer.execute("INSERT INTO sales (id, amount) VALUES (2, 20)")
+    writer.execute("UPDATE sales SET amount = amount * 2 WHERE amount > 0")
+    assert fetch_value(writer, "SELECT sum(amount) FROM sales") == 60
+    writer.execute("COMMIT")
+    assert fetch_rows(writer, "SELECT * FROM sales ORDER BY id") == [(1, 20), (2, 40)]
+    assert fetch_lost_values(writer) == []

@@ -114,7 +114,7 @@ def test_load_that_commits_later_replaces_a_concurrent_one(start_cluster, setup,
 
 @pytest.mark.parametrize(
     "creation",
-    ["CREATE TABLE events (id int PRIMARY KEY)", "CREATE TABLE events (id int)"],
+    ["CREATE TABLE events (id int PRIMARY KEY)", "CREATE TABLE IF NOT EXISTS events (id int)"],
 )
 def test_equal_concurrent_creations_share_their_table(start_cluster, creation):
     first, second = connect_two_clients(start_cluster, "SELECT 1")
@@ -271,12 +271,9 @@ def test_later_reload_wins_across_a_partition_and_a_restart(start_cluster):
 
 def test_table_survives_if_the_token_omits_the_drop_of_an_equal_one(start_cluster):
     cluster, first, second = connect_across_partition(start_cluster, "SELECT 1")
-    first.execute(
-        ";".join(
-            f"CREATE TABLE staging_{index} (id int PRIMARY KEY); DROP TABLE staging_{index}"
-            for index in range(20)
-        )
-    )
+    first.execute("CREATE TABLE staging_0 (id int PRIMARY KEY)")
+    first.execute("DROP TABLE staging_0")
+    first.execute(f"CREATE VIEW large AS SELECT '{'x' * 40_000}' AS text")
     pass_token(first, second)
     second.execute("CREATE TABLE staging_0 (id int PRIMARY KEY); INSERT INTO staging_0 VALUES (1)")
     heal_partition(cluster, first, second)

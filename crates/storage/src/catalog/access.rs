@@ -12,7 +12,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use rumordb_types::TableId;
+use rumordb_types::{CommitId, TableId, VersionVector};
 
 use super::SchemaId;
 
@@ -88,11 +88,30 @@ pub struct PasswordVerifier(pub String);
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[expect(missing_docs, reason = "the module's documentation describes the changes")]
 pub enum AccessChange {
-    CreateRole { role: RoleId, name: String },
+    CreateRole {
+        role: RoleId,
+        name: String,
+    },
     DropRole(RoleId),
-    SetPassword { role: RoleId, id: ChangeId, password: Password },
-    Grant { permission: Permission, seen_revocations: BTreeSet<ChangeId> },
-    Revoke { permission: Permission, id: ChangeId },
+    SetPassword {
+        role: RoleId,
+        id: ChangeId,
+        password: Password,
+    },
+    Grant {
+        permission: Permission,
+        seen_revocations: BTreeSet<ChangeId>,
+    },
+    Revoke {
+        permission: Permission,
+        id: ChangeId,
+    },
+    /// A grant that has also seen the revocations in `seen_commits`, whose entries its node lacked.
+    GrantAfterCommits {
+        permission: Permission,
+        seen_revocations: BTreeSet<ChangeId>,
+        seen_commits: VersionVector,
+    },
 }
 
 /// One password of a role.
@@ -113,9 +132,54 @@ pub struct AccessControl {
 
 #[derive(Clone, Debug, Default)]
 struct PermissionHistory {
-    /// For each grant, the revocations that it has seen.
-    grants: BTreeSet<BTreeSet<ChangeId>>,
-    revocations: BTreeSet<ChangeId>,
+    grants: Vec<Grant>,
+    /// Each with its commit, unless it is uncommitted.
+    revocations: BTreeMap<ChangeId, Option<CommitId>>,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+struct Grant {
+    seen_revocations: BTreeSet<ChangeId>,
+    seen_commits: VersionVector,
+}
+
+impl PermissionHistory {
+    fn has_seen_revocations(&self, grant: &Grant) -> bool {
+        self.revocations.iter().all(|(id, commit)| {
+            grant.seen_revocations.contains(id)
+                || commit.is_some_and(|commit| grant.seen_commits.contains_commit(commit))
+        })
+    }
+}
+
+impl AccessChange {
+    /// Returns this change for a statement that has also seen `seen_commits`, but lacks their entries.
+    pub fn add_seen_commits(self, seen_commits: &VersionVector) -> Self {
+        match self {
+            Self::Grant { permission, seen_revocations } if !seen_commits.is_empty() => {
+                let seen_commits = seen_commits.clone();
+                Self::GrantAfterCommits { permission, seen_revocations, seen_commits }
+            }
+            change => change,
+        }
+    }
+
+    /// Returns the permission that it grants or revokes.
+    pub(super) fn find_permission(&self) -> Option<Permission> {
+        match *self {
+            Self::Grant { permission, .. }
+            | Self::GrantAfterCommits { permission, .. }
+            | Self::Revoke { permission, .. } => Some(permission),
+            _ => None,
+        }
+    }
+
+    /// Removes the verifier of a password, which clients must not get.
+    pub(super) fn remove_verifier(&mut self) {
+        if let Self::SetPassword { password, .. } = self {
+            password.verifier = None;
+        }
+    }
 }
 
 impl AccessControl {
@@ -144,7 +208,7 @@ impl AccessControl {
         self.permissions
             .get(&permission)
             .map_or(DEFAULT_PERMISSIONS.contains(&permission), |history| {
-                history.grants.iter().any(|seen| seen.is_superset(&history.revocations))
+                history.grants.iter().any(|grant| history.has_seen_revocations(grant))
             })
     }
 
@@ -176,7 +240,7 @@ impl AccessControl {
             return AccessChange::Revoke { permission, id };
         }
         let history = self.permissions.get(&permission);
-        let seen_revocations = history.map(|history| history.revocations.clone());
+        let seen_revocations = history.map(|history| history.revocations.keys().copied().collect());
         AccessChange::Grant { permission, seen_revocations: seen_revocations.unwrap_or_default() }
     }
 
@@ -197,7 +261,7 @@ impl AccessControl {
         }))
     }
 
-    pub(super) fn apply_change(&mut self, change: AccessChange) {
+    pub(super) fn apply_change(&mut self, change: AccessChange, commit: Option<CommitId>) {
         match change {
             AccessChange::CreateRole { role, name } => {
                 self.roles.entry(name).or_default().insert(role);
@@ -208,12 +272,28 @@ impl AccessControl {
             AccessChange::SetPassword { role, id, password } => {
                 self.passwords.entry(role).or_default().insert(id, password);
             }
-            AccessChange::Grant { permission, seen_revocations } => {
-                self.permissions.entry(permission).or_default().grants.insert(seen_revocations);
+            AccessChange::Grant { permission, seen_revocations } => self.add_grant(
+                permission,
+                Grant { seen_revocations, seen_commits: VersionVector::default() },
+            ),
+            AccessChange::GrantAfterCommits { permission, seen_revocations, seen_commits } => {
+                self.add_grant(permission, Grant { seen_revocations, seen_commits })
             }
             AccessChange::Revoke { permission, id } => {
-                self.permissions.entry(permission).or_default().revocations.insert(id);
+                self.permissions
+                    .entry(permission)
+                    .or_default()
+                    .revocations
+                    .entry(id)
+                    .or_insert(commit);
             }
+        }
+    }
+
+    fn add_grant(&mut self, permission: Permission, grant: Grant) {
+        let grants = &mut self.permissions.entry(permission).or_default().grants;
+        if !grants.contains(&grant) {
+            grants.push(grant);
         }
     }
 }
@@ -262,7 +342,7 @@ mod tests {
 
     fn merge_changes<'a>(changes: impl IntoIterator<Item = &'a AccessChange>) -> AccessControl {
         let mut access = AccessControl::default();
-        changes.into_iter().for_each(|change| access.apply_change(change.clone()));
+        changes.into_iter().for_each(|change| access.apply_change(change.clone(), None));
         access
     }
 

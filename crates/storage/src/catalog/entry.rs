@@ -191,6 +191,15 @@ impl Entry {
         }
     }
 
+    /// Returns the id of the column that the entry adds.
+    pub fn find_added_column(&self) -> Option<ColumnId> {
+        match self {
+            Self::AddColumn { table, column } => Some(column.derive_id(*table)),
+            Self::AddColumnAgain { .. } => Some(ColumnId(hash_to_integer(self))),
+            _ => None,
+        }
+    }
+
     pub fn get_owner(&self) -> Option<RoleId> {
         if let Self::CreateRelation { owner, .. } = self { *owner } else { None }
     }

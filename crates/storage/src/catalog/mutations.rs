@@ -162,8 +162,19 @@ impl Catalog {
     pub fn build_index_mutation(
         &self,
         table: &CatalogTable,
+        index: IndexDefinition,
+        exists: bool,
+    ) -> CatalogChange {
+        self.build_index_mutation_with_min_version(table, index, exists, 0)
+    }
+
+    /// Does the same. It overrides the entries that this catalog lacks, if their versions are below `min_version`.
+    pub fn build_index_mutation_with_min_version(
+        &self,
+        table: &CatalogTable,
         mut index: IndexDefinition,
         exists: bool,
+        min_version: u64,
     ) -> CatalogChange {
         if let Some(name) = table.find_lost_index_name(&index.name)
             && !exists
@@ -172,6 +183,7 @@ impl Catalog {
             index.name = name.to_owned();
         }
         let version = self.indexes.get(&index.name).map_or(0, |(version, _)| version + 1);
+        let version = version.max(min_version);
         let entry = Entry::SetIndex { table: table.original_id, index, exists, version };
         (entry.build_mutation(), table.creation.clone())
     }

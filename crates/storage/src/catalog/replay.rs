@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use itertools::Itertools;
-use rumordb_types::{ColumnId, CommitId, Cut, Seals, TableId, VersionVector};
+use rumordb_types::{CommitId, Cut, Seals, TableId, VersionVector};
 
 use super::alteration::{Alteration, Change, TableAlterations};
 use super::entry::{CatalogRecord, Entry};
@@ -114,11 +114,8 @@ impl Catalog {
             Entry::DropTable { .. } | Entry::DropGeneration { .. } => {
                 self.drops.entry(id).or_default().join(cut);
             }
-            Entry::AddColumn { column, .. } => {
-                self.edit_alterations(id).add_column(column.derive_id(id), column, cut)
-            }
-            Entry::AddColumnAgain { column, .. } => {
-                let column_id = ColumnId(hash_to_integer(entry));
+            Entry::AddColumn { column, .. } | Entry::AddColumnAgain { column, .. } => {
+                let column_id = entry.find_added_column().expect("the entry adds one");
                 self.edit_alterations(id).add_column(column_id, column, cut);
             }
             Entry::SetIndex { index, exists, version, .. } => {
@@ -137,7 +134,7 @@ impl Catalog {
                 changes.add_change(commit.id, *policy, *version, Some(replaced_commits));
             }
             Entry::ChangeAccess(change) => {
-                Arc::make_mut(&mut self.access).apply_change(change.clone());
+                Arc::make_mut(&mut self.access).apply_change(change.clone(), commit.id);
                 self.access_cut.join(cut);
             }
             Entry::TruncateTable { .. }

@@ -14,12 +14,16 @@ use crate::encoding::hash_to_integer;
 pub const TEMPORARY_SCHEMA_PREFIX: &str = "pg_temp_";
 
 /// The id of a schema in privileges. A schema that is dropped and created again has another one.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct SchemaId(u64);
 
 impl SchemaId {
     /// The id of the schema `public`, which cannot be dropped.
     pub const PUBLIC: Self = Self(0);
+
+    pub(super) fn derive(name: &str, generation: u64) -> Self {
+        Self(hash_to_integer(&("schema", name, generation)))
+    }
 }
 
 impl Catalog {
@@ -55,7 +59,7 @@ impl Catalog {
             return SchemaId::PUBLIC;
         }
         let generation = self.schema_versions.get(name).map_or(0, |version| version.0);
-        SchemaId(hash_to_integer(&("schema", name, generation)))
+        SchemaId::derive(name, generation)
     }
 
     /// Derives the existing schemas from the entries and the existing relations.

@@ -14,19 +14,18 @@ use super::entry::{CatalogRecord, Entry};
 use super::{Alteration, Catalog, TEMPORARY_SCHEMA_PREFIX};
 use crate::encoding::encode_value;
 
-/// The number of tables of which a token carries both the `CREATE` and the `DROP`.
-const MAX_DROPPED_TABLE_COUNT: usize = 16;
-/// The size of the latest entries on views and indexes that a token carries. No write needs them.
-const MAX_VIEW_AND_INDEX_BYTES: usize = 4096;
+/// The size of the latest entries on views, indexes and dropped tables that a token carries, and that of
+/// the latest ones on roles and privileges. No write needs them.
+const MAX_OPTIONAL_BYTES: usize = 32 << 10;
 
-/// The committed catalog entries that writes depend on, without their commits' dependencies.
+/// Committed catalog entries, without their commits' dependencies.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct TableChanges(Vec<CatalogRecord>);
 
 impl TableChanges {
-    /// Omits roles, privileges, older views and indexes, most tables that `records` both create and
-    /// drop, and all but the last `TRUNCATE` of each table. So the size is bounded by that of the schema,
-    /// and not by the number of statements. An [`Entry::Omitted`] marks the last omission of each origin.
+    /// Omits passwords, the older of the entries that no write needs, dropped tables whose names others
+    /// have claimed, and all but the last `TRUNCATE` of each table. So the size is bounded by that of the
+    /// schema, and not by the number of statements. An [`Entry::Omitted`] marks the last omission of each origin.
     pub(crate) fn from_records<'a>(records: impl Iterator<Item = &'a CatalogRecord>) -> Self {
         let get_position = |record: &&CatalogRecord| record.provenance.get_position();
         let records = records.unique_by(get_position).sorted_by_key(get_position).collect_vec();
@@ -48,9 +47,7 @@ impl TableChanges {
         let last_holders = last_claims.unique_by(|(name, _)| name.clone()).map(|(_, table)| table);
         let kept =
             last_holders.filter(|table| dropped.contains(table) && !temporary.contains(table));
-        let kept = kept.unique().collect_vec();
-        let superseded = &dropped - &kept.iter().copied().collect();
-        let omitted_tables: BTreeSet<_> = kept.into_iter().skip(MAX_DROPPED_TABLE_COUNT).collect();
+        let superseded = &dropped - &kept.collect();
         let truncations = records.iter().filter_map(|record| {
             let generation = record.entry.find_started_generation()?;
             Some(((record.entry.get_table_id(), generation.number > 0), generation))
@@ -58,7 +55,7 @@ impl TableChanges {
         let last_generations = truncations.into_grouping_map().max();
 
         let (mut changes, mut omissions) = (Vec::new(), BTreeMap::new());
-        let mut optional_byte_count = 0;
+        let mut optional_byte_counts = [0; 2];
         for record in records.into_iter().rev() {
             let (table, generation) =
                 (record.entry.get_table_id(), record.entry.find_started_generation());
@@ -72,25 +69,30 @@ impl TableChanges {
             }
             let mut record = CatalogRecord { is_provisional: true, ..record.clone() };
             record.provenance.commit.dependencies = Dependencies::default();
-            let is_access_change = match *record.entry {
-                Entry::ChangeAccess(_) => Some(true),
-                Entry::Omitted { is_access_change } => Some(is_access_change),
-                _ if omitted_tables.contains(&table) => Some(false),
+            let entry = Arc::make_mut(&mut record.entry);
+            entry.set_read_cut(None);
+            let optional_kind = match entry {
+                Entry::ChangeAccess(change) => {
+                    change.remove_verifier();
+                    Some(true)
+                }
+                Entry::Omitted { is_access_change } => Some(*is_access_change),
                 Entry::CreateRelation { view: Some(_), .. }
                 | Entry::CreateView { .. }
-                | Entry::SetIndex { .. } => {
-                    optional_byte_count += encode_value(&record).len();
-                    (optional_byte_count > MAX_VIEW_AND_INDEX_BYTES).then_some(false)
-                }
-                _ => None,
+                | Entry::SetIndex { .. } => Some(false),
+                _ => dropped.contains(&table).then_some(false),
             };
-            if let Some(is_access_change) = is_access_change {
+            let is_omitted = |&is_access_change: &bool| {
+                let byte_count = &mut optional_byte_counts[usize::from(is_access_change)];
+                *byte_count += encode_value(&record).len();
+                *byte_count > MAX_OPTIONAL_BYTES || matches!(*record.entry, Entry::Omitted { .. })
+            };
+            if let Some(is_access_change) = optional_kind.filter(is_omitted) {
                 record.entry = Entry::Omitted { is_access_change }.into();
                 omissions
                     .entry((record.provenance.commit.id.origin, is_access_change))
                     .or_insert(record);
             } else {
-                Arc::make_mut(&mut record.entry).set_read_cut(None);
                 changes.push(record);
             }
         }

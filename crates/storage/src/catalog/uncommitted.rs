@@ -1,17 +1,23 @@
-//! The DDL of an open transaction: its effect on the transaction's catalog, and its final entries.
+//! The DDL of an open transaction: its effect on the transaction's catalog.
 //!
 //! A commit depends on all that precedes it at its node, which is more than its statements have
 //! read. And two statements with equal entries may load different rows. So an entry that removes
 //! rows gets the cut and a nonce of its statement.
+//!
+//! A new table can have a *private generation*, which lasts until the commit. It hides the rows of an
+//! equal table that another transaction commits meanwhile.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use itertools::Itertools;
 use rumordb_types::{HybridTimestamp, Mutation, SqlResult, TableId, VersionVector};
 
 use super::entry::Entry;
-use super::{Alteration, CATALOG_TABLE_ID, Catalog, CatalogTable, EntryCommit};
+use super::{Alteration, Catalog, CatalogChange, CatalogTable, EntryCommit};
+
+/// The nonce of a private generation. No commit has it.
+const PRIVATE_NONCE: u64 = u64::MAX;
 
 /// Completes the DDL `mutation` for a statement that has read `cut`. `new_nonce` must be random.
 pub fn bind_ddl_to_statement(
@@ -19,12 +25,21 @@ pub fn bind_ddl_to_statement(
     cut: &VersionVector,
     new_nonce: u64,
 ) -> SqlResult<()> {
-    edit_entries(mutation, |entry| {
+    let mut entries: Vec<_> = Entry::parse_mutation(mutation).try_collect()?;
+    for entry in entries.iter_mut().filter(|entry| !entry.starts_private_generation()) {
         if let Entry::ReplaceGeneration { nonce, .. } = entry {
             *nonce = new_nonce;
         }
         entry.set_read_cut(Some(cut));
-    })
+    }
+    *mutation = Entry::build_batch_mutation(&entries);
+    Ok(())
+}
+
+impl Entry {
+    pub(super) fn starts_private_generation(&self) -> bool {
+        matches!(self, Self::ReplaceGeneration { nonce: PRIVATE_NONCE, .. })
+    }
 }
 
 impl Catalog {
@@ -79,71 +94,24 @@ impl Catalog {
         };
         Ok(names.into_iter().find(is_lost).map(|(_, name)| name))
     }
-
-    /// Completes the `mutations` of the transaction with this catalog, which commits at `commit_time`.
-    ///
-    /// The rows of a new table get a generation with `nonce` if the table replaces another.
-    /// So they do not merge with those of an equal concurrent transaction.
-    pub fn finish_transaction(
-        &self,
-        mutations: &mut Vec<Mutation>,
-        nonce: u64,
-        mut commit_time: HybridTimestamp,
-    ) -> SqlResult<()> {
-        let entries: Vec<_> = mutations.iter().flat_map(Entry::parse_mutation).try_collect()?;
-        // No cut holds the transaction's own rows, so they would be conflicts.
-        let ended: BTreeSet<_> = entries.iter().filter_map(Entry::find_ended_generation).collect();
-        mutations.retain(|mutation| !ended.contains(&mutation.schema.id));
-
-        let collect_tables = |is_selected: fn(&&Entry) -> bool| -> BTreeSet<TableId> {
-            entries.iter().filter(is_selected).map(Entry::get_table_id).collect()
-        };
-        let created = collect_tables(|entry| entry.get_definition().is_some());
-        let replaced = &collect_tables(|entry| {
-            entry.is_drop()
-                || matches!(entry, Entry::AlterTable { alteration: Alteration::Rename(_), .. })
-        }) - &created;
-        for table in self.list_tables().filter(|table| created.contains(&table.schema.id)) {
-            let id = table.schema.id;
-            let is_replacement =
-                self.names.list_objects(&table.name).any(|other| replaced.contains(&other));
-            if !is_replacement || mutations.iter().all(|mutation| mutation.schema.id != id) {
-                continue;
-            }
-            let (timestamp, read_cut) = (commit_time, Some(VersionVector::default()));
-            let entry =
-                Entry::ReplaceGeneration { table: id, generation: id, nonce, timestamp, read_cut };
-            let generation = entry.find_started_generation().expect("the entry starts one");
-            for mutation in mutations.iter_mut().filter(|mutation| mutation.schema.id == id) {
-                Arc::make_mut(&mut mutation.schema).id = generation.id;
-            }
-            mutations.push(entry.build_mutation());
-        }
-
-        let mut ddl =
-            mutations.iter_mut().filter(|mutation| mutation.schema.id == CATALOG_TABLE_ID);
-        ddl.try_for_each(|mutation| {
-            edit_entries(mutation, |entry| {
-                if let Entry::ReplaceGeneration { timestamp, .. } = entry {
-                    commit_time = commit_time.compute_successor(timestamp.0);
-                    *timestamp = commit_time;
-                }
-            })
-        })
-    }
 }
 
 impl CatalogTable {
+    /// Returns the change that starts the private generation of this new table.
+    pub fn build_private_generation_mutation(&self) -> CatalogChange {
+        let entry = Entry::ReplaceGeneration {
+            table: self.original_id,
+            generation: self.original_id,
+            nonce: PRIVATE_NONCE,
+            timestamp: HybridTimestamp(0),
+            read_cut: None,
+        };
+        (entry.build_mutation(), self.creation.clone())
+    }
+
     /// Returns whether `mutation` has DDL on this relation.
     pub fn is_altered_by(&self, mutation: &Mutation) -> bool {
         Entry::parse_mutation(mutation)
             .any(|entry| entry.is_ok_and(|entry| entry.get_table_id() == self.original_id))
     }
-}
-
-fn edit_entries(mutation: &mut Mutation, edit_entry: impl FnMut(&mut Entry)) -> SqlResult<()> {
-    let mut entries: Vec<_> = Entry::parse_mutation(mutation).try_collect()?;
-    entries.iter_mut().for_each(edit_entry);
-    *mutation = Entry::build_batch_mutation(&entries);
-    Ok(())
 }

@@ -1,0 +1,84 @@
+"""DDL and catalog queries at a cut-off node, with a session token whose commits that node lacks."""
+
+import psycopg
+import pytest
+from conftest import ROLE_PASSWORD, fetch_rows, fetch_value
+from test_definitions import connect_across_partition, fetch_lost_values, heal_partition, pass_token
+
+SETUP = (
+    "CREATE TABLE sales (id int PRIMARY KEY, note text); CREATE TABLE feed (id int PRIMARY KEY); "
+    "CREATE TABLE scratch (id int); CREATE VIEW recent AS SELECT id FROM sales; CREATE ROLE analyst; "
+    "INSERT INTO feed VALUES (1)"
+)
+# A token carries neither all of these grants nor this view.
+LARGE_DDL = (
+    "".join(f"CREATE ROLE till_{index}; " for index in range(100))
+    + f"GRANT ALL ON feed, scratch TO {', '.join(f'till_{index}' for index in range(100))}; "
+    + f"CREATE VIEW large AS SELECT '{'x' * 40_000}' AS text"
+)
+SELECT_GRANTEES = "SELECT grantee FROM information_schema.table_privileges WHERE table_name = 'sales' AND grantee <> 'rumordb'"
+
+
+@pytest.mark.parametrize(
+    "later_ddl", [pytest.param("SELECT 1", id="carried"), pytest.param(LARGE_DDL, id="omitted")]
+)
+def test_cut_off_node_accepts_ddl_after_that_of_the_token(start_cluster, later_ddl):
+    cluster, first, second = connect_across_partition(start_cluster, SETUP)
+    for statement in [
+        "REVOKE SELECT ON sales FROM analyst",
+        "CREATE INDEX by_id ON sales (id); CREATE VIEW ids AS SELECT id FROM sales",
+        "DROP INDEX by_id; DROP VIEW ids",
+        "TRUNCATE feed; INSERT INTO feed VALUES (2)",
+        later_ddl,
+    ]:
+        first.execute(statement)
+    pass_token(first, second)
+    for statement in [
+        "GRANT SELECT ON sales TO analyst",
+        "CREATE ROLE auditor; ALTER ROLE analyst LOGIN",
+        "CREATE INDEX by_id ON sales (id); CREATE VIEW ids AS SELECT id FROM sales",
+        "DROP VIEW recent; DROP TABLE scratch",
+        "TRUNCATE feed; INSERT INTO feed VALUES (3)",
+        "ALTER TABLE sales DROP note",
+    ]:
+        second.execute(statement)
+    heal_partition(cluster, first, second)
+    assert fetch_rows(first, "TABLE feed") == [(3,)]
+    assert fetch_rows(first, SELECT_GRANTEES) == [("analyst",)]
+    query = "SELECT relname FROM pg_class WHERE relname IN ('by_id', 'ids', 'recent', 'scratch') ORDER BY 1"
+    assert fetch_rows(first, query) == [("by_id",), ("ids",)]
+    assert fetch_lost_values(first) == []
+
+
+def test_catalog_queries_reflect_the_views_and_grants_of_the_token_or_fail(start_cluster):
+    _, first, second = connect_across_partition(start_cluster, SETUP)
+    first.execute(
+        f"CREATE VIEW wide AS SELECT '{'x' * 8000}' AS text; CREATE ROLE auditor; GRANT SELECT ON sales TO auditor"
+    )
+    queries = [
+        "SELECT count(*) = 1 FROM pg_class WHERE relname = 'wide'",
+        "SELECT count(*) = 1 FROM information_schema.tables WHERE table_name = 'wide'",
+        "SELECT to_regclass('wide') IS NOT NULL",
+        "SELECT to_regrole('auditor') IS NOT NULL",
+        "SELECT relacl::text LIKE '%auditor=r/%' FROM pg_class WHERE relname = 'sales'",
+    ]
+    pass_token(first, second)
+    assert [fetch_value(second, query) for query in queries] == [True] * len(queries)
+    first.execute(LARGE_DDL)
+    pass_token(first, second)
+    for query in queries[:2]:
+        with pytest.raises(psycopg.Error) as error:
+            second.execute(query)
+        assert error.value.sqlstate == "58R01"
+    assert fetch_value(second, "SELECT oid FROM pg_type WHERE typname = 'int4'") == 23
+
+
+def test_owner_writes_to_a_schema_that_only_its_token_has(start_cluster):
+    setup = f"CREATE USER builder PASSWORD '{ROLE_PASSWORD}'; GRANT CREATE ON DATABASE rumordb TO builder"
+    cluster, _, _ = connect_across_partition(start_cluster, setup)
+    first, second = cluster.connect(0, "builder"), cluster.connect(2, "builder")
+    first.execute("CREATE SCHEMA shop; CREATE TABLE shop.sales (id int)")
+    pass_token(first, second)
+    second.execute("INSERT INTO shop.sales VALUES (1); CREATE TABLE shop.returns (id int)")
+    heal_partition(cluster, first, second)
+    assert fetch_rows(first, "TABLE shop.sales") == [(1,)]

@@ -1,0 +1,175 @@
+//! Turns the mutations of a transaction with DDL into those of its commit.
+//!
+//! Equal concurrent statements create one object. So an entry on an object that the transaction has
+//! created also applies to that of another client, and must not discard what that client has written.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use itertools::Itertools;
+use rumordb_types::{HybridTimestamp, Mutation, SqlResult, TableId, VersionVector};
+
+use super::entry::Entry;
+use super::{Alteration, CATALOG_TABLE_ID, Catalog, CatalogTable, Permission, SchemaId};
+
+impl Catalog {
+    /// Completes the `mutations` of the transaction with this catalog, which commits at `commit_time`.
+    ///
+    /// The rows of a new table get a generation with `nonce` if the table replaces another, or has one
+    /// of the `dropped_names`. So they do not merge with those of an equal concurrent transaction.
+    ///
+    /// Returns the *first loads*: the other tables with a private generation and rows, but no declared key.
+    pub fn finish_transaction(
+        &self,
+        mutations: &mut Vec<Mutation>,
+        dropped_names: &[String],
+        nonce: u64,
+        mut commit_time: HybridTimestamp,
+    ) -> SqlResult<Vec<Arc<CatalogTable>>> {
+        let entries: Vec<_> = mutations.iter().flat_map(Entry::parse_mutation).try_collect()?;
+        let (private_entries, mut entries): (Vec<_>, Vec<_>) =
+            entries.into_iter().partition(Entry::starts_private_generation);
+        let private_generations: BTreeMap<_, _> = private_entries
+            .iter()
+            .filter_map(|entry| Some((entry.find_started_generation()?.id, entry.get_table_id())))
+            .collect();
+        let private_tables: BTreeSet<_> = private_generations.values().copied().collect();
+
+        // No cut holds the transaction's own rows, so they would be conflicts.
+        let ended: BTreeSet<_> = entries.iter().filter_map(Entry::find_ended_generation).collect();
+        mutations.retain(|mutation| {
+            mutation.schema.id != CATALOG_TABLE_ID && !ended.contains(&mutation.schema.id)
+        });
+        for mutation in mutations.iter_mut() {
+            if let Some(&table) = private_generations.get(&mutation.schema.id) {
+                Arc::make_mut(&mut mutation.schema).id = table;
+            }
+        }
+        self.remove_transient_objects(&mut entries, &private_tables);
+        clear_read_cuts(&mut entries, &private_tables);
+
+        let created = collect_tables(&entries, |entry| entry.get_definition().is_some());
+        let replaced = &collect_tables(&entries, |entry| {
+            entry.is_drop()
+                || matches!(entry, Entry::AlterTable { alteration: Alteration::Rename(_), .. })
+        }) - &created;
+        let mut first_loads = Vec::new();
+        for table in self.list_tables().filter(|table| created.contains(&table.original_id)) {
+            let id = table.original_id;
+            if mutations.iter().all(|mutation| mutation.schema.id != id) {
+                continue;
+            }
+            let is_replacement = dropped_names.contains(&table.name)
+                || self.names.list_objects(&table.name).any(|other| replaced.contains(&other));
+            if !is_replacement {
+                let schema = &table.schema;
+                let has_hidden_key =
+                    schema.primary_key.iter().any(|&index| schema.columns[index].is_hidden);
+                first_loads.extend(
+                    (has_hidden_key && private_tables.contains(&id)).then(|| table.clone()),
+                );
+                continue;
+            }
+            let (timestamp, read_cut) = (commit_time, Some(VersionVector::default()));
+            let entry =
+                Entry::ReplaceGeneration { table: id, generation: id, nonce, timestamp, read_cut };
+            let generation = entry.find_started_generation().expect("the entry starts one");
+            for mutation in mutations.iter_mut().filter(|mutation| mutation.schema.id == id) {
+                Arc::make_mut(&mut mutation.schema).id = generation.id;
+            }
+            entries.push(entry);
+        }
+
+        for entry in &mut entries {
+            if let Entry::ReplaceGeneration { timestamp, .. } = entry {
+                commit_time = commit_time.compute_successor(timestamp.0);
+                *timestamp = commit_time;
+            }
+        }
+        if !entries.is_empty() {
+            mutations.insert(0, Entry::build_batch_mutation(&entries));
+        }
+        Ok(first_loads)
+    }
+
+    /// Returns whether an entry has created `table`, also if another has dropped it.
+    pub fn has_creation(&self, table: &CatalogTable) -> bool {
+        self.creations.contains_key(&table.original_id)
+    }
+
+    /// Removes the entries of the tables, views, indexes and schemas that `entries` both create and drop.
+    fn remove_transient_objects(
+        &self,
+        entries: &mut Vec<Entry>,
+        private_tables: &BTreeSet<TableId>,
+    ) {
+        // After `IF NOT EXISTS`, the transaction has used a table that another has committed in its cut.
+        let drops_committed_table = |entry: &Entry| match entry {
+            Entry::DropGeneration { table, read_cut: Some(read_cut), .. } => {
+                let creation = self.creations.get(table).map(|creation| &creation.cut.vector);
+                !private_tables.contains(table)
+                    && creation.is_some_and(|cut| !cut.is_empty() && read_cut.covers(cut))
+            }
+            _ => false,
+        };
+        let mut tables = &collect_tables(entries, |entry| entry.get_definition().is_some())
+            & &collect_tables(entries, |entry| entry.is_drop() && !drops_committed_table(entry));
+        // The id of a replaced view stays in use, so its name must stay claimed.
+        for id in entries.iter().filter_map(Entry::get_inherited_privilege_id) {
+            tables.remove(&id);
+        }
+
+        let (mut schemas, mut indexes) = (Vec::new(), Vec::new());
+        for entry in entries.iter() {
+            match entry {
+                Entry::SetSchema { name, generation, .. } => {
+                    schemas.push(SchemaId::derive(name, *generation))
+                }
+                Entry::SetIndex { index, exists, version, .. } => {
+                    indexes.push(identify_index(&index.name, *exists, *version))
+                }
+                _ => {}
+            }
+        }
+        let schemas: BTreeSet<_> = schemas.into_iter().duplicates().collect();
+        let indexes: BTreeSet<_> = indexes.into_iter().duplicates().collect();
+
+        entries.retain(|entry| match entry {
+            _ if tables.contains(&entry.get_table_id()) => false,
+            Entry::SetSchema { name, generation, .. } => {
+                !schemas.contains(&SchemaId::derive(name, *generation))
+            }
+            Entry::SetIndex { index, exists, version, .. } => {
+                !indexes.contains(&identify_index(&index.name, *exists, *version))
+            }
+            Entry::ChangeAccess(change) => match change.find_permission() {
+                Some(Permission::Table(_, table, _)) => !tables.contains(&table),
+                Some(Permission::Schema(_, schema, _)) => !schemas.contains(&schema),
+                _ => true,
+            },
+            _ => true,
+        });
+    }
+}
+
+/// Returns the name of an index and the version of its creation, given an entry that creates or drops it.
+fn identify_index(name: &str, exists: bool, version: u64) -> (String, u64) {
+    (name.to_owned(), version.wrapping_sub(u64::from(!exists)))
+}
+
+/// Makes the entries that discard values of `private_tables`, or of a column that `entries` add, count
+/// as having read no commit. Any such values are those of another transaction.
+fn clear_read_cuts(entries: &mut [Entry], private_tables: &BTreeSet<TableId>) {
+    let added_columns: BTreeSet<_> = entries.iter().filter_map(Entry::find_added_column).collect();
+    for entry in entries {
+        if private_tables.contains(&entry.get_table_id())
+            || matches!(entry, Entry::DropColumn { column, .. } if added_columns.contains(column))
+        {
+            entry.set_read_cut(Some(&VersionVector::default()));
+        }
+    }
+}
+
+fn collect_tables(entries: &[Entry], is_selected: impl Fn(&Entry) -> bool) -> BTreeSet<TableId> {
+    entries.iter().filter(|entry| is_selected(entry)).map(Entry::get_table_id).collect()
+}
