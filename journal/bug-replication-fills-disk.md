@@ -3,43 +3,47 @@
 ## Symptom
 
 Found by an independent, model-run review of the code, and shown on a cluster. Inserts at another node left 0 bytes on a disk of
-64 MiB. After `DROP TABLE`, `TRUNCATE` or a restart, its node still refused writes.
+64 MiB. After `DROP TABLE`, `TRUNCATE` or a restart, its node still refused writes. A single node acknowledged a commit that its replica had no room
+for, and its client could then neither read nor drop the table.
 
 ## Cause
 
-Only local commits respected the reserve. The replica could neither apply the `DROP`, which followed rows that did not fit, nor
+Only local commits respected the reserve, whatever their size. The replica could neither apply the `DROP`, which followed rows that did not fit, nor
 write the checkpoint that frees files.
 
-## Status
+## Fix
 
-Open. The fix below passed both tests, but was undone. A later test showed that a node acknowledged a commit of 22 MiB, with 41 MiB
-free, which its own replica then refused. Reads and `DROP TABLE` failed from then on, without any fault. A further attempt must admit
-a commit by its size, and never refuse an acknowledged one that fits. Two parts remain: discarding by the readable frontier,
-and the removal of discarded rows after a failed checkpoint.
+| writer | leaves free |
+| --- | --- |
+| a local commit, counted once for the log and once for the replicas, with the admitted commits that are not yet written | the reserve |
+| a replica | half of it |
+| a mirror, a merge | a quarter |
 
-## The undone fix
+Near these limits a replica leaves large segments in its log, and checkpoints the others early, so that no checkpoint needs much room.
 
-A replica refuses rows of users' tables unless half of the reserve stays free after their checkpoint. A node stops mirroring at a
-quarter. Once the other replicas have discarded the table, their deltas carry markers instead of its rows. The full replica acts
-on those markers even if it must refuse the rest of the delta.
-
-An expiry that follows refused rows of its origin still waits until there is room for those rows.
+A node with a full disk fetches the DDL of the commits that it lacks, and discards a table a minute after it has learned of the `DROP`. It then omits that
+table's rows from the backlog. With room on the disk, it waits until the `DROP` is visible and cannot become void. If that took over a minute,
+the next check came another minute later; it now comes after 5 s.
 
 ## What failed
 
-The check of deltas alone. A merge and the mirrored log then took the room of the checkpoint, which failed before the discarded rows
-were removed. Merges now wait for room, and a failed checkpoint first removes discarded rows.
-
-That still failed in most runs: no replica discarded the table, because that waited for the stable frontier, which the full node holds
-back as long as it is up. A table is now discarded a minute after its `DROP` or `TRUNCATE` is in the readable frontier.
+| attempt | result |
+| --- | --- |
+| The check of deltas alone | A merge and the mirrored log took the room of the checkpoint. |
+| Discarding by the stable frontier | The full node holds that back as long as it is up. |
+| Charging each delta twice, for its checkpoint, and commits not at all | A node acknowledged 22 MiB, with 41 MiB free, which its own replica refused. It was undone. |
+| Learning of the `DROP` from the markers in the deltas of other replicas | Part of that attempt. It cannot work if all replicas are full. |
 
 ## Cost
 
-One `statvfs` for each group of deltas and each mirrored write. A nearly full node writes checkpoints more often.
-A query that still reads a frontier from before a `TRUNCATE` a minute later, because its node lags, can fail with `58R01`.
+One `statvfs` for each group of deltas and each mirrored write. A nearly full node writes checkpoints more often, and a full one calls all nodes every five rounds
+of expiry. A commit is refused once twice its size no longer fits above the reserve. A `DROP` that a full node has acted on applies even if its commit becomes void.
+
+## Still open
+
+The size of a commit in the replicas is an estimate: an update of a wide row also stores that row. If it is too low by half of the reserve, the commit waits for space.
+An expiry waits until every acknowledged commit is visible, so it frees nothing while all replicas of a partition refuse rows.
 
 ## Tests
 
-`test_drop_table_frees_a_disk_that_replication_has_filled`,
-`test_drop_table_frees_full_disk_whose_backlog_has_rows_of_other_tables`.
-Both are expected failures. `test_acknowledged_copy_is_readable_on_a_disk_with_free_space` shows the fault of the undone fix.
+`test_drop_table_frees_a_disk_that_replication_has_filled`, and the cases of `test_full_replica.py`.

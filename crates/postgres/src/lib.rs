@@ -15,6 +15,7 @@ mod config;
 mod copy;
 mod erasure;
 mod expiry;
+mod full_disk;
 mod limits;
 mod metrics;
 mod node;

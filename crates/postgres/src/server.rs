@@ -18,6 +18,7 @@ use crate::PostgresConfig;
 use crate::access::{Principal, RoleDirectory};
 use crate::erasure::run_erasure_rounds;
 use crate::expiry::run_expiry_rounds;
+use crate::full_disk::run_full_disk_rounds;
 use crate::node::Node;
 use crate::protocol::{Authenticator, Connection, Handshake};
 use crate::session::{Session, run_temporary_table_cleanup};
@@ -83,6 +84,8 @@ impl PostgresServer {
         let (node, sessions) = (endpoint.node.clone(), endpoint.sessions.clone());
         let drain = shutdown.child_token();
         tasks.spawn(drain.clone().run_until_cancelled_owned(endpoint.accept_clients(listener)));
+        let full_disk_rounds = run_full_disk_rounds(node.replication.clone());
+        tasks.spawn(shutdown.clone().run_until_cancelled_owned(full_disk_rounds));
         let erasure_rounds = run_erasure_rounds(node.replication.clone());
         tasks.spawn(shutdown.clone().run_until_cancelled_owned(erasure_rounds));
         tasks.spawn(shutdown.clone().run_until_cancelled_owned(run_expiry_rounds(node.clone())));

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use rumordb_storage::{CATALOG_TABLE_ID, map_on_threads};
+use rumordb_storage::{CATALOG_TABLE_ID, is_internal_table, map_on_threads};
 use rumordb_types::error::build_corruption_error;
 use rumordb_types::shared_bytes::{deserialize_bytes, share_input};
 use rumordb_types::{
@@ -32,6 +32,9 @@ const MAX_LIVE_COMMIT_SIZE: usize = 1 << 20;
 
 /// Applying one row operation costs about as much as applying this many more bytes.
 const OPERATION_WEIGHT: u64 = 200;
+
+/// A replica indexes each row operation with at most about this many bytes.
+const OPERATION_INDEX_SIZE: u64 = 16;
 
 /// Smaller row operations are not worth compressing: they fill less than a disk block.
 const MIN_COMPRESSED_SIZE: usize = 2 << 10;
@@ -101,6 +104,10 @@ pub struct PreparedCommit {
     pub(crate) lane: Lane,
     pub(crate) token: Cut,
     pub(crate) weight: u64,
+    /// The bytes of the writes in the log.
+    log_size: u64,
+    /// Estimates of their bytes in replicas: of all, and of those that each further replica repeats.
+    replica_sizes: [u64; 2],
     pub(crate) rule: ConflictRule,
     read_cut: Option<VersionVector>,
     pub(crate) client: Option<ClientId>,
@@ -145,9 +152,27 @@ impl PreparedCommit {
             rule: ConflictRule::default(),
             read_cut: request.read_cut,
             weight: size as u64 + operation_count * OPERATION_WEIGHT,
+            log_size: size as u64,
+            replica_sizes: [
+                size as u64 + operation_count * OPERATION_INDEX_SIZE,
+                replicated_size as u64,
+            ],
             client: request.client,
             mutations,
         })
+    }
+
+    /// Returns the bytes that the commit may take in the log, and in the node's replicas. Returns
+    /// None if it writes only internal tables.
+    pub(crate) fn estimate_disk_sizes(
+        &self,
+        count_replicas: impl FnOnce() -> usize,
+    ) -> Option<[u64; 2]> {
+        let [size, repeated_size] = self.replica_sizes;
+        let repeat_count = if repeated_size > 0 { count_replicas().saturating_sub(1) } else { 0 };
+        let replica_size = size + repeated_size * repeat_count as u64;
+        let has_user_table = self.mutations.iter().any(|(schema, _)| !is_internal_table(schema.id));
+        has_user_table.then_some([self.log_size, replica_size])
     }
 
     pub(crate) fn is_catalog_change(&self) -> bool {
@@ -298,6 +323,15 @@ impl Batch {
     /// Returns the cost of applying the commits, in bytes or their equivalent.
     pub(crate) fn get_weight(&self) -> u64 {
         self.records.iter().fold(0, |sum, record| sum.saturating_add(record.weight))
+    }
+
+    /// Returns about the size of the writes in a log.
+    pub(crate) fn measure_writes(&self) -> u64 {
+        let mutations = self.records.iter().flat_map(|record| &record.mutations);
+        let sizes = mutations.map(|(_, body)| match body {
+            EncodedBody::Plain(bytes) | EncodedBody::Lz4 { compressed: bytes, .. } => bytes.len(),
+        });
+        sizes.sum::<usize>() as u64
     }
 
     /// Returns the session token after the commit with `sequence`.

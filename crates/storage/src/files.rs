@@ -9,7 +9,7 @@ use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use rumordb_filesystem::{File, FileSystem};
+use rumordb_filesystem::{DiskSpace, File, FileSystem};
 use rumordb_segment::PageCache;
 use rumordb_types::error::build_corruption_error;
 use rumordb_types::{SqlError, SqlResult};
@@ -106,6 +106,10 @@ impl FileStore {
     /// Returns whether a block of `byte_count` bytes is much larger than its entry in the manifest.
     pub fn keeps_block_in_log(&self, byte_count: u64) -> bool {
         byte_count > self.embedded_byte_count / 8
+    }
+
+    pub fn measure_space(&self) -> Option<DiskSpace> {
+        self.file_system.measure_space()
     }
 
     pub fn create_directory(&self) -> SqlResult<()> {

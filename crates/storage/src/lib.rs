@@ -23,6 +23,7 @@ mod conflicts;
 mod damage;
 mod delta_selection;
 mod digest;
+mod disk_space;
 mod encoding;
 mod erasure;
 mod expiry;

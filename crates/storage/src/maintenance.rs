@@ -4,6 +4,7 @@
 //! the files that it does not need: the logs before it and the inputs of merges. A merge changes no
 //! content, so it need not be durable until then.
 
+use std::cell::LazyCell;
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
@@ -170,6 +171,9 @@ impl Storage {
         let merges = state.list_tables().filter_map(|(replica, table)| {
             Some((replica.partition.id, table, policy.choose_background_merge(table, now)?))
         });
+        let merges = merges.filter(|(_, table, inputs)| {
+            table.discarded.is_some() || self.has_space_for_merge(inputs)
+        });
         // The table with the most segments first, so that none starves.
         if let Some((partition, table, inputs)) =
             merges.max_by_key(|(_, table, _)| table.segments.len())
@@ -331,28 +335,39 @@ impl Storage {
         let state = self.state.load_full();
         // A replica with a full disk holds back the stable cut until the others have discarded the table.
         let cut = state.readable_cut.as_deref().or(state.stable_cut.as_deref());
+        let (is_disk_full, delay) =
+            (LazyCell::new(|| self.is_disk_full()), self.options.discard_delay_microseconds);
         for (replica, table) in state.list_tables() {
             let (partition, id) = (replica.partition.id, table.schema.id);
             // The catalog of a replica also has the void commits.
-            let Some(seen) = replica.catalog.find_drop(id).and(state.catalog.find_drop(id)) else {
+            let Some(seen) = state.catalog.find_drop(id) else { continue };
+            if table.discarded.as_ref().is_some_and(|discarded| discarded.covers(seen)) {
+                continue;
+            }
+            let is_visible = replica.catalog.find_drop(id).is_some()
+                && cut.is_none_or(|cut| cut.covers(&state.seals.select_valid_commits(seen)));
+            if !is_visible && !*is_disk_full {
+                continue;
+            }
+            let drop_time = maintenance.drop_times.entry((partition, id)).or_insert(now);
+            if now.abs_diff(*drop_time) < delay {
+                continue;
+            }
+            let seen = if *is_disk_full {
+                state.find_committed_drop(id)
+            } else {
+                // A `DROP` that some partition lacks can still become void.
+                let commits = state.irrevocable_commits.as_deref().unwrap_or(&replica.vector);
+                replica.build_catalog(commits).find_drop(id).cloned()
+            };
+            let Some(seen) = seen else {
+                *drop_time = now.wrapping_sub(delay.saturating_sub(RETRY_DELAY_MICROSECONDS));
                 continue;
             };
-            if table.discarded.as_ref().is_some_and(|discarded| discarded.covers(seen))
-                || cut.is_some_and(|cut| !cut.covers(&state.seals.select_valid_commits(seen)))
-            {
-                continue;
-            }
-            let drop_time = *maintenance.drop_times.entry((partition, id)).or_insert(now);
-            if now.abs_diff(drop_time) >= self.options.discard_delay_microseconds {
-                maintenance.drop_times.remove(&(partition, id));
-                // A `DROP` that some partition lacks can still become void.
-                let catalog = replica
-                    .build_catalog(state.irrevocable_commits.as_deref().unwrap_or(&replica.vector));
-                let Some(seen) = catalog.find_drop(id) else { continue };
-                self.change_table(&mut self.writer.lock(), partition, id, |table| {
-                    table.start_discarding().join(seen);
-                });
-            }
+            maintenance.drop_times.remove(&(partition, id));
+            self.change_table(&mut self.writer.lock(), partition, id, |table| {
+                table.start_discarding().join(&seen);
+            });
         }
     }
 

@@ -18,6 +18,7 @@ use crate::conflicts::{Conflict, ConflictFilter, visit_conflicts};
 use crate::damage::Verification;
 use crate::delta_selection::select_new_deltas;
 use crate::digest::{self, ReplicaSummary};
+use crate::disk_space::fit_deltas_to_space;
 use crate::expiry::ReleaseTimes;
 use crate::files::{FileRange, FileStore};
 use crate::ingest::Ingestion;
@@ -88,6 +89,8 @@ pub(crate) struct Writer {
     pub log: LogWriter,
     /// The size of the records, resolved rows and summaries that the manifest does not include.
     pub log_byte_count: u64,
+    /// The size of the largest refusal of deltas for lack of space, until the disk has room for it.
+    pub refused_byte_count: u64,
     /// The number of background merges that the manifest does not include.
     pub merge_count: u64,
     /// A lower bound of the numbers of the files that a running merge creates.
@@ -118,8 +121,8 @@ impl Default for StorageOptions {
 
 impl Storage {
     /// Applies `deltas`, in any order, and returns the outcome of each. They are durable on return,
-    /// by one synchronization. After an error none is applied. Other calls proceed while one resolves
-    /// the keys of a large delta.
+    /// by one synchronization. After an error none is applied, except those that fit in a nearly full
+    /// disk. Other calls proceed while one resolves the keys of a large delta.
     pub fn apply_deltas(&self, deltas: Vec<Delta>) -> SqlResult<Vec<DeltaOutcome>> {
         self.apply_mixed_deltas(deltas, Vec::new())
     }
@@ -167,6 +170,7 @@ impl Storage {
         segment_deltas: Vec<SegmentDelta>,
     ) -> SqlResult<Vec<DeltaOutcome>> {
         self.write_checkpoint_if_full()?;
+        let space = self.prepare_disk_space();
         let row_origins = row_deltas.iter().map(|delta| (delta.partition, delta.origin));
         let origins = segment_deltas
             .iter()
@@ -175,6 +179,9 @@ impl Storage {
         let mut writer = self.writer.lock();
         let (mut deltas, outcomes) =
             select_new_deltas(&self.state.load(), row_deltas, segment_deltas)?;
+        let refusal = space.and_then(|space| {
+            fit_deltas_to_space(&mut deltas, space, &self.state.load(), &mut writer)
+        });
         if !deltas.is_empty() {
             let record = writer.log.prepare_record(&mut deltas, &self.files)?;
             let (state, resolved_byte_count) =
@@ -194,7 +201,7 @@ impl Storage {
         if origins.into_iter().any(is_unreported) {
             self.finish_resolution();
         }
-        Ok(outcomes)
+        refusal.map_or(Ok(outcomes), Err)
     }
 
     /// Returns the commits that the replica holds durably: none if this node does not store it.

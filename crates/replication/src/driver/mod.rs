@@ -15,7 +15,8 @@ use rumordb_filesystem::FileSystem;
 use rumordb_network::Network;
 use rumordb_storage::Storage;
 use rumordb_types::{
-    ClientId, Clock, Cut, Layout, NodeId, PartitionId, SqlError, SqlResult, SqlState, VersionVector,
+    ClientId, Clock, CommitId, Cut, Layout, NodeId, PartitionId, SqlError, SqlResult, SqlState,
+    VersionVector,
 };
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::Instant;
@@ -25,11 +26,11 @@ pub use self::priority::ThreadPriority;
 use self::threads::Threads;
 use self::transport::Transport;
 use crate::batch::{PreparedCommit, check_commit_size};
-use crate::disk_reserve::check_disk_reserve;
+use crate::disk_reserve::{DiskAdmission, DiskReservation};
 use crate::layout_state::build_refusal;
 use crate::protocol::{
-    Access, ClientTable, CompactCut, Protocol, RecoveredState, RemoteWriters, Request, Response,
-    Time, Topology, View, WriterLease,
+    Access, ClientTable, CompactCut, Lane, Protocol, RecoveredState, RemoteWriters, Request,
+    Response, Time, Topology, View, WriterLease,
 };
 use crate::worker::Workers;
 use crate::{
@@ -43,6 +44,10 @@ const READINESS_TIMEOUT: Duration = Duration::from_secs(5);
 /// The last heartbeat of a stopped node has arrived and expired after this long.
 const HEARTBEAT_EXPIRY_TIMEOUT: Duration = Duration::from_secs(7);
 const HEARTBEAT_POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+/// The longest time for which the space of a large commit stays reserved after its acknowledgement.
+const RESERVATION_TIMEOUT: Duration = Duration::from_secs(30);
+const RESERVATION_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 /// The replication of one node. Its futures may be awaited on any tokio runtime.
 pub struct Replication {
@@ -61,6 +66,7 @@ pub struct Replication {
     /// The zero of the state machine's monotonic time.
     start_time: Instant,
     max_commit_size: usize,
+    disk_admission: DiskAdmission,
 }
 
 impl Replication {
@@ -128,15 +134,13 @@ impl Replication {
             remote_writers,
             start_time,
             max_commit_size,
+            disk_admission: DiskAdmission::default(),
         }))
     }
 
     /// Commits `request`, and returns once it is durable (I1).
     pub async fn commit(&self, request: CommitRequest) -> SqlResult<CommitReceipt> {
         self.check_peers_accept_node()?;
-        if let Some(space) = self.file_system.measure_space() {
-            check_disk_reserve(space, &request.mutations)?;
-        }
         let (view, is_large) = (self.view.clone(), crate::batch::has_large_mutation(&request));
         let (size_limit, thread_count) = (self.max_commit_size, self.storage.get_thread_count());
         let count_copies = move || view.load().get_layout_state().compute_max_set_size();
@@ -148,10 +152,21 @@ impl Replication {
                 .map_err(|error| SqlError::internal(error.to_string()))??,
             false => prepare_commit()?,
         };
-        match self.send_request(Request::Commit(commit)).await? {
-            Response::Committed(receipt) => Ok(receipt),
-            other => Err(SqlError::internal(format!("a commit got the response {other:?}"))),
+        let sizes = commit.estimate_disk_sizes(|| self.storage.list_replicas().len());
+        let reservations = (self.file_system.measure_space().zip(sizes))
+            .map(|(space, sizes)| self.disk_admission.admit_commit(space, sizes))
+            .transpose()?;
+        let lane = commit.lane;
+        let receipt = match self.send_request(Request::Commit(commit)).await? {
+            Response::Committed(receipt) => receipt,
+            other => {
+                return Err(SqlError::internal(format!("a commit got the response {other:?}")));
+            }
+        };
+        if let (Lane::Bulk, Some([_, reservation])) = (lane, reservations) {
+            tokio::spawn(hold_until_applied(reservation, self.storage.clone(), receipt.id));
         }
+        Ok(receipt)
     }
 
     /// Starts the waits for other nodes that a commit of `client` would begin with. If this node has
@@ -493,6 +508,19 @@ async fn wait_excluding_pauses(timeout: Duration, future: impl Future<Output = (
         if tokio::time::timeout(timeout / STEP_COUNT, &mut future).await.is_ok() {
             return;
         }
+    }
+}
+
+/// Drops the reservation once a replica in `storage` holds `commit`.
+async fn hold_until_applied(
+    _reservation: DiskReservation,
+    storage: Arc<Storage>,
+    commit: CommitId,
+) {
+    let commits = VersionVector::from_iter([(commit.origin, commit.sequence)]);
+    let deadline = Instant::now() + RESERVATION_TIMEOUT;
+    while !storage.list_missing_commits(&commits).is_empty() && Instant::now() < deadline {
+        tokio::time::sleep(RESERVATION_POLL_INTERVAL).await;
     }
 }
 

@@ -22,6 +22,7 @@ pub(crate) use self::push_prefixes::PrefixLink;
 use self::push_prefixes::PushPrefixes;
 use crate::checksummed_file::{read_value, write_value};
 use crate::codec::CompressedDeltas;
+use crate::disk_reserve::check_mirror_space;
 use crate::log::{CommitLog, LogEntry};
 use crate::protocol::{
     ApplyTicket, Checkpoint, Event, JobResult, Lane, LogRange, LogTicket, PullRequest,
@@ -304,9 +305,23 @@ impl Workers {
     fn write_log(
         &self,
         lane: Lane,
-        writes: Vec<(LogTicket, LogEntry)>,
+        mut writes: Vec<(LogTicket, LogEntry)>,
         emit_result: &mut impl FnMut(JobResult),
     ) {
+        let measure_peer_write = |ticket: &LogTicket| match ticket {
+            LogTicket::Mirrored(batch, _) => Some(batch.measure_writes()),
+            LogTicket::Probe(_) => Some(0),
+            LogTicket::Own(_) | LogTicket::Checkpoint => None,
+        };
+        let peer_sizes = writes.iter().filter_map(|(ticket, _)| measure_peer_write(ticket));
+        if let Some(byte_count) = peer_sizes.reduce(u64::saturating_add)
+            && let Some(space) = self.file_system.measure_space()
+            && let result @ Err(_) = check_mirror_space(space, byte_count)
+        {
+            let refused = writes.extract_if(.., |(ticket, _)| measure_peer_write(ticket).is_some());
+            let tickets = refused.map(|(ticket, _)| ticket).collect();
+            emit_result(JobResult::LogWritten { tickets, result });
+        }
         if writes.is_empty() {
             return;
         }

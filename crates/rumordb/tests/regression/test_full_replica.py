@@ -1,11 +1,17 @@
 """A replica whose disk other nodes have filled recovers once a table is dropped."""
 
+import math
 import os
+import shutil
 import subprocess
+from contextlib import suppress
+from pathlib import Path
 
+import psycopg
 import pytest
 from conftest import fetch_value, wait_until
 from test_guards import capture_error
+from test_retention_model import wait_for_equal_digests
 from test_review import insert_blobs, start_cluster_with_small_disk  # noqa: F401
 
 
@@ -52,3 +58,85 @@ def test_acknowledged_copy_is_readable_on_a_disk_with_free_space(
             copy.write_row((index, os.urandom(4096)))
     assert fetch_value(connection, "SELECT count(*) FROM blobs") == 256 * mib_count
     connection.execute("DROP TABLE blobs")
+
+
+@pytest.fixture
+def start_cluster_with_small_disks(start_cluster, tmp_path):
+    """A function that starts a cluster in which the nodes `indexes` have disks of 64 MiB."""
+    mounts = []
+
+    def create_cluster(node_count, indexes):
+        cluster = start_cluster(node_count=node_count, memory_mib=256)
+        cluster.kill_nodes()
+        for index in indexes:
+            directory = cluster.nodes[index]["data_directory"]
+            copy = shutil.copytree(directory, tmp_path / f"copy{index}")
+            subprocess.run(
+                ["mount", "-t", "tmpfs", "-o", "size=64m", "tmpfs", directory], check=True
+            )
+            mounts.append((cluster, directory))
+            shutil.copytree(copy, directory, dirs_exist_ok=True)
+        cluster.start_nodes()
+        cluster.run_statements(
+            "CREATE TABLE blobs (id int PRIMARY KEY, data bytea)",
+            "CREATE TABLE sales (id int PRIMARY KEY, data bytea)",
+        )
+        return cluster
+
+    yield create_cluster
+    for cluster, directory in mounts:
+        cluster.kill_nodes()
+        subprocess.run(["umount", directory], check=True)
+
+
+def copy_blobs(connection, first_id, mib_count):
+    with connection.cursor().copy("COPY blobs FROM STDIN") as copy:
+        for index in range(16 * mib_count):
+            copy.write_row((first_id + index, os.urandom(64 << 10)))
+
+
+@pytest.mark.parametrize("mib_count", [1, 9])
+def test_single_node_refuses_the_commit_that_does_not_fit_and_drops_its_table(
+    start_cluster_with_small_disks, mib_count
+):
+    cluster = start_cluster_with_small_disks(1, [0])
+    connection, directory, row_count = (
+        cluster.connect(),
+        Path(cluster.nodes[0]["data_directory"]),
+        0,
+    )
+    connection.execute("INSERT INTO sales VALUES (0)")
+    with pytest.raises(psycopg.errors.DiskFull):
+        while True:
+            copy_blobs(connection, row_count, mib_count)
+            row_count += 16 * mib_count
+    assert fetch_value(connection, "SELECT count(*) FROM blobs") == row_count > 0
+    connection.execute("DROP TABLE blobs")
+
+    def measure_replica_size():
+        """Count the removed files that are still open too. The commit log keeps files for reuse."""
+        with suppress(FileNotFoundError):
+            log_size = sum(path.stat().st_size for path in directory.glob("log/*/*"))
+            return shutil.disk_usage(directory).used - log_size
+        return math.inf
+
+    wait_until(lambda: measure_replica_size() < 1 << 20, 120, "the rows have left the disk")
+    connection.execute("INSERT INTO sales VALUES (1, %b)", [os.urandom(1 << 20)])
+    assert fetch_value(connection, "SELECT count(*) FROM sales") == 2
+
+
+def test_drop_table_behind_rows_that_no_replica_has_room_for_frees_all_disks(
+    start_cluster_with_small_disks,
+):
+    """Each partition has only small disks, or one large disk, that of the writer."""
+    cluster = start_cluster_with_small_disks(4, [1, 2, 3])
+    writer = cluster.connect(0)
+    for index in range(400):
+        insert_blobs(writer, range(4 * index, 4 * index + 4))
+        writer.execute("INSERT INTO sales VALUES (%s)", [index])
+    writer.execute("DROP TABLE blobs")
+    reader = cluster.connect(1)
+    wait_until(lambda: not capture_error(reader, "TABLE sales"), 180, "the rows have arrived")
+    wait_until(lambda: not capture_error(reader, "INSERT INTO sales VALUES (400)"), 60)
+    assert fetch_value(reader, "SELECT count(*) FROM sales") == 401
+    wait_for_equal_digests(reader)

@@ -8,6 +8,7 @@ use rumordb_types::{HybridTimestamp, TableId, VersionVector};
 use super::entry::Entry;
 use super::{Catalog, EntryCommit};
 use crate::encoding::hash_to_integer;
+use crate::state::State;
 
 /// One generation. The greatest of a table is the current one, so an ended one never returns.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -54,6 +55,24 @@ impl Entry {
             }
             _ => None,
         }
+    }
+}
+
+impl State {
+    /// Returns what [`Catalog::find_drop`] does for the newest catalog. A provisional entry counts only
+    /// with its own cut, because its dependencies can exceed those of the stored one.
+    pub fn find_committed_drop(&self, generation: TableId) -> Option<VersionVector> {
+        let mut seen = self.confirmed_catalog.find_drop(generation).cloned();
+        for record in self.fetched_records.iter() {
+            if let Entry::DropGeneration { read_cut: Some(read_cut), .. }
+            | Entry::ReplaceGeneration { read_cut: Some(read_cut), .. } = &*record.entry
+                && record.entry.find_ended_generation() == Some(generation)
+                && !self.seals.is_void(record.provenance.commit.id)
+            {
+                seen.get_or_insert_default().join(read_cut);
+            }
+        }
+        seen
     }
 }
 
