@@ -91,6 +91,7 @@ pub struct Executor {
     pub(crate) exchange_spill_size: AtomicU64,
     pub(crate) suspected_nodes: SuspectedNodes,
     pub(crate) slow_nodes: Arc<relay::SlowNodes>,
+    pub(crate) lookup_permits: lookup::LookupPermits,
     /// Runs coordination, which must stay responsive while the query threads are busy.
     pub(crate) network_runtime: Handle,
     pub(crate) query_runtime: QueryRuntime,
@@ -121,6 +122,7 @@ impl Executor {
             admission: Admission::start(pool, options.memory_limit, process)?,
             spill_directory,
             exchange_spill_size: AtomicU64::new(0),
+            lookup_permits: lookup::LookupPermits::new(options.query_thread_count),
             options,
             codec: PlanCodec::new(codecs),
             queries: QueryRegistry::new(query_runtime.get_handle().clone()),

@@ -14,8 +14,11 @@ use futures::{FutureExt, StreamExt};
 use rumordb_network::{NetworkError, TrafficClass};
 use rumordb_replication::{CATCH_UP_CALL_TIMEOUT, CompactCut, ReadPlan};
 use rumordb_types::hash::hash_key;
-use rumordb_types::{Distribution, NodeId, PartitionId, SqlError, SqlResult, TableSchema, Value};
+use rumordb_types::{
+    Distribution, NodeId, PartitionId, SqlError, SqlResult, SqlState, TableSchema, Value,
+};
 use serde::{Deserialize, Serialize};
+use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use crate::Executor;
@@ -48,6 +51,11 @@ const PROBE_TIMEOUT: Duration = Duration::from_millis(300);
 /// The longest wait for a replica that answers probes. It may be applying a large commit.
 const HEALTHY_CLUSTER_TIMEOUT: Duration = Duration::from_secs(30);
 
+/// The reads of a replica that run at the same time, for each query thread.
+const READS_PER_QUERY_THREAD: usize = 4;
+/// The same for those that replay a long history, for the whole node.
+const LARGE_REPLAY_COUNT: usize = 2;
+
 pub(crate) type Rows = Vec<Option<Vec<Value>>>;
 
 /// Receives each key that has a row, and that row, on its arrival. It may shrink the row, or end the read.
@@ -60,6 +68,23 @@ pub(crate) struct LookupRequest {
     keys: Vec<Vec<Value>>,
     cut: CompactCut,
     timeout: Duration,
+}
+
+/// Limits the reads that hold a thread and its memory. Each kind has its own queue, so that a read of
+/// a few keys waits for no slow one.
+pub(crate) struct LookupPermits {
+    few_keys: Arc<Semaphore>,
+    many_keys: Arc<Semaphore>,
+    large_replay: Arc<Semaphore>,
+}
+
+impl LookupPermits {
+    pub fn new(query_thread_count: usize) -> Self {
+        let read_count = READS_PER_QUERY_THREAD * query_thread_count;
+        let [few_keys, many_keys, large_replay] =
+            [read_count, read_count, LARGE_REPLAY_COUNT].map(Semaphore::new).map(Arc::new);
+        Self { few_keys, many_keys, large_replay }
+    }
 }
 
 /// Returns the row of each of `keys`. `timeout` applies to each request. Without one, a request
@@ -255,13 +280,38 @@ pub async fn serve_lookup(executor: Arc<Executor>, request: Bytes) -> Bytes {
         let LookupRequest { partition, schema, keys, cut, timeout } = decode_message(&request)?;
         let vector = executor.get_replication().expand_cut(&cut)?.vector;
         executor.get_replication().catch_up_to_cut(partition, &vector, timeout).await?;
+        let LookupPermits { few_keys, many_keys, large_replay } = &executor.lookup_permits;
+        let permits = if keys.len() <= FIRST_READ_KEY_COUNT { few_keys } else { many_keys };
         let storage = executor.get_replication().get_storage().clone();
-        let read = move || {
-            read_first_rows(&keys, |keys| storage.read_rows(partition, &schema, keys, &vector))
-        };
-        executor.network_runtime.spawn_blocking(read).await.map_err(convert_join_error)?
+        let read = Arc::new(move |may_replay: bool| {
+            read_first_rows(&keys, |keys| match may_replay {
+                true => storage.read_rows(partition, &schema, keys, &vector),
+                false => storage.read_rows_without_large_replay(partition, &schema, keys, &vector),
+            })
+        });
+        let first_read = read.clone();
+        match run_read(&executor, permits, move || first_read(false)).await {
+            Err(error) if error.state == SqlState::OUT_OF_MEMORY => {
+                run_read(&executor, large_replay, move || read(true)).await
+            }
+            result => result,
+        }
     };
     encode_message(&read.await)
+}
+
+/// Runs `read` on a blocking thread. That holds one of `permits`, also if the call is cancelled.
+async fn run_read(
+    executor: &Executor,
+    permits: &Arc<Semaphore>,
+    read: impl FnOnce() -> SqlResult<Rows> + Send + 'static,
+) -> SqlResult<Rows> {
+    let permit = permits.clone().acquire_owned().await.expect("the semaphore is never closed");
+    let read = executor.network_runtime.spawn_blocking(move || {
+        let _permit = permit;
+        read()
+    });
+    read.await.map_err(convert_join_error)?
 }
 
 /// Returns the rows of the first `keys`, up to about [`MAX_RESPONSE_BYTES`].

@@ -22,12 +22,14 @@ use crate::summary::{
 /// A replay of this many operations is cheaper than the search for a version that avoids it.
 const SHORT_REPLAY_LENGTH: u64 = 30_000;
 
-/// Returns the row of each of `keys` at `cut`, with the columns of `schema`.
+/// Returns the row of each of `keys` at `cut`, with the columns of `schema`. Fails with SQLSTATE 53200
+/// if a replay would hold operations of more than `replay_byte_limit`.
 pub(crate) fn look_up_rows(
     table: &Table,
     schema: &TableSchema,
     keys: &[Key],
     cut: &VersionVector,
+    replay_byte_limit: usize,
 ) -> SqlResult<Vec<Option<Row>>> {
     if let Some(key) = keys.iter().find(|key| key.len() != table.schema.primary_key.len()) {
         return Err(SqlError::internal(format!(
@@ -35,8 +37,9 @@ pub(crate) fn look_up_rows(
             schema.name
         )));
     }
-    let mut rows = HashMap::new();
-    BatchSizer::default().process_keys(&table.schema, keys.iter().cloned(), |batch| {
+    let (mut rows, mut sizer) = (HashMap::new(), BatchSizer::default());
+    sizer.replay_byte_limit = replay_byte_limit;
+    sizer.process_keys(&table.schema, keys.iter().cloned(), |batch| {
         let found = batch.keys.iter().zip(look_up_batch(table, batch, cut)?);
         rows.extend(found.filter_map(|(key, row)| row.map(|row| (key.clone(), row))));
         Ok(())

@@ -31,6 +31,7 @@ use crate::segment_delta::SegmentDelta;
 use crate::snapshot::{TableSnapshot, build_snapshot};
 use crate::state::State;
 use crate::statistics::{TableStatistics, merge_statistics};
+use crate::summary::MAX_SMALL_REPLAY_BYTE_COUNT;
 use crate::{export, supply};
 
 /// With fewer rows, the footer and the padding of a segment outweigh its values.
@@ -275,11 +276,33 @@ impl Storage {
         keys: &[Vec<Value>],
         cut: &VersionVector,
     ) -> SqlResult<Vec<Option<Vec<Value>>>> {
+        self.read_rows_with_limit(partition, schema, keys, cut, usize::MAX)
+    }
+
+    /// Does the same, but fails with SQLSTATE 53200 instead of performing or awaiting a large replay.
+    pub fn read_rows_without_large_replay(
+        &self,
+        partition: PartitionId,
+        schema: &TableSchema,
+        keys: &[Vec<Value>],
+        cut: &VersionVector,
+    ) -> SqlResult<Vec<Option<Vec<Value>>>> {
+        self.read_rows_with_limit(partition, schema, keys, cut, MAX_SMALL_REPLAY_BYTE_COUNT)
+    }
+
+    fn read_rows_with_limit(
+        &self,
+        partition: PartitionId,
+        schema: &TableSchema,
+        keys: &[Vec<Value>],
+        cut: &VersionVector,
+        replay_byte_limit: usize,
+    ) -> SqlResult<Vec<Option<Vec<Value>>>> {
         let replica = self.get_replica(partition)?;
         let table = replica.find_readable_table(schema.id, cut)?;
         table.map_or_else(
             || Ok(vec![None; keys.len()]),
-            |table| look_up_rows(&table, schema, keys, cut),
+            |table| look_up_rows(&table, schema, keys, cut, replay_byte_limit),
         )
     }
 

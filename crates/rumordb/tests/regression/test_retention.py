@@ -3,7 +3,7 @@
 import os
 from pathlib import Path
 
-from conftest import fetch_value, wait_until
+from conftest import fetch_rows, fetch_value, wait_until
 from test_storage import connect_session, write_backlog
 
 
@@ -58,3 +58,16 @@ def list_files_with_text(cluster, text):
     cluster.kill_nodes()
     paths = [path for node in cluster.nodes for path in Path(node["data_directory"]).rglob("*")]
     return [path for path in paths if path.is_file() and text.encode() in path.read_bytes()]
+
+
+def test_conflicts_keep_their_ids_when_earlier_operations_of_their_commit_are_erased(start_cluster):
+    connection = start_cluster(node_count=1).connect()
+    connection.execute("CREATE TABLE stock (id int PRIMARY KEY, price int)")
+    inserts = [f"INSERT INTO stock VALUES (1, {price})" for price in range(5)]
+    connection.execute(";".join([*inserts[:2], "DELETE FROM stock WHERE id = 1", *inserts[2:]]))
+    query = "SELECT lost_values, conflict_id FROM system.conflicts"
+    ids = dict(fetch_rows(connection, query))
+    assert len(set(ids.values())) == 3
+    del ids['{"id": 1, "price": 0}']
+    connection.execute("VACUUM")
+    assert dict(fetch_rows(connection, query)) == ids

@@ -6,6 +6,7 @@
 //! internal table that is stored in the partition of that key.
 
 mod altered_columns;
+mod operation_id;
 mod search;
 
 use std::collections::BTreeSet;
@@ -125,7 +126,8 @@ pub(crate) fn visit_conflicts(
             .map(|conflict| parse_conflict_id(&conflict.id))
             .map_ok(build_deletion_row)
             .try_collect()?;
-        let pairs = conflicts.into_iter().zip(look_up_rows(table, &table.schema, &keys, cut)?);
+        let deletions = look_up_rows(table, &table.schema, &keys, cut, usize::MAX)?;
+        let pairs = conflicts.into_iter().zip(deletions);
         visit_conflicts(
             pairs.filter(|(_, deletion)| deletion.is_none()).map(|(kept, _)| kept).collect(),
         )

@@ -6,6 +6,7 @@ use itertools::Itertools;
 use roaring::RoaringBitmap;
 use rumordb_types::{CommitId, Seals, SqlResult, TableSchema, VersionVector};
 
+use super::operation_id::{OperationId, OperationNumbering, load_numberings};
 use super::{Conflict, ConflictFilter, format_id, hash_distribution_key, name_values};
 use crate::catalog::{Catalog, TableAlterations};
 use crate::encoding::hash_to_integer;
@@ -25,15 +26,11 @@ const KEY_CONFLICT_BYTE_COUNT: usize = 1 << 20;
 /// Receives conflicts in batches.
 type ConflictVisitor<'a> = dyn FnMut(Vec<Conflict>) -> SqlResult<()> + 'a;
 
-/// A commit, and an index among its operations on one key. Unlike an ordinal, it is the same after
-/// a partition is split.
-type OperationId = (CommitId, usize);
-
 /// The progress of the replay of one key.
-#[derive(Clone, Default)]
+#[derive(Default)]
 struct KeyReplay {
     state: KeyState,
-    last_visited: Option<OperationId>,
+    numbering: OperationNumbering,
     last_applied: Option<OperationId>,
     /// The last deletion of the key that erases operations.
     erasing_deletion: Option<CommitId>,
@@ -172,8 +169,9 @@ impl<'a> ConflictSearch<'a> {
     }
 
     fn replay_keys(&self, batch: &KeyBatch, visit_batch: &mut ConflictVisitor) -> SqlResult<()> {
-        let (mut replays, mut conflicts) =
-            (vec![KeyReplay::default(); batch.keys.len()], Vec::new());
+        let numberings = load_numberings(self.table, batch)?.into_iter();
+        let replays = numberings.map(|numbering| KeyReplay { numbering, ..KeyReplay::default() });
+        let (mut replays, mut conflicts) = (replays.collect_vec(), Vec::new());
         if !self.table.expiries.is_empty() {
             let deletions = self.table.find_last_deletions(batch, &self.erasing_commits)?;
             replays.iter_mut().zip(deletions).for_each(|(replay, id)| replay.erasing_deletion = id);
@@ -224,9 +222,7 @@ impl<'a> ConflictSearch<'a> {
         if is_erased {
             return conflicts;
         }
-        let previous =
-            replay.last_visited.filter(|(previous_commit, _)| *previous_commit == commit);
-        let id = *replay.last_visited.insert((commit, previous.map_or(0, |(_, index)| index + 1)));
+        let id = replay.numbering.assign_id(provenance);
         if self.seen_by_drop.is_none() && self.cut.contains_commit(commit) {
             let expired = replay.state.remove_expired_row(table, Some((provenance, key_expiries)));
             conflicts.extend(replay.last_applied.replace(id).zip(expired));

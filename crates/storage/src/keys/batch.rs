@@ -56,6 +56,8 @@ pub(crate) enum KeyRows {
 pub(crate) struct BatchSizer {
     pub key_count: usize,
     max_key_count: usize,
+    /// The [`KeyBatch::replay_byte_limit`] of each batch.
+    pub replay_byte_limit: usize,
 }
 
 impl KeyBatch {
@@ -85,6 +87,15 @@ impl KeyBatch {
         self.byte_count.set(self.byte_count.get().saturating_add(byte_count));
         if self.is_over_limit() {
             let message = format!("a batch of keys takes over {MAX_BATCH_BYTE_COUNT} bytes");
+            return Err(SqlError::new(SqlState::OUT_OF_MEMORY, message));
+        }
+        Ok(())
+    }
+
+    /// Fails if a replay must not hold operations of `byte_count` bytes.
+    pub fn check_replay_size(&self, byte_count: usize) -> SqlResult<()> {
+        if byte_count > self.replay_byte_limit {
+            let message = format!("a replay takes over {} bytes", self.replay_byte_limit);
             return Err(SqlError::new(SqlState::OUT_OF_MEMORY, message));
         }
         Ok(())
@@ -177,7 +188,7 @@ impl Default for BatchSizer {
 
 impl BatchSizer {
     pub fn new(max_key_count: usize) -> Self {
-        Self { key_count: max_key_count, max_key_count }
+        Self { key_count: max_key_count, max_key_count, replay_byte_limit: usize::MAX }
     }
 
     /// Passes all distinct `keys` to `process_batch`, in ascending order. A call that fails in
@@ -205,7 +216,8 @@ impl BatchSizer {
     ) -> SqlResult<usize> {
         loop {
             let key_count = self.key_count.min(keys.len());
-            let batch = KeyBatch::new(schema, keys[..key_count].to_vec())?;
+            let mut batch = KeyBatch::new(schema, keys[..key_count].to_vec())?;
+            batch.replay_byte_limit = self.replay_byte_limit;
             match process_batch(&batch) {
                 Err(_) if batch.is_over_limit() => self.key_count = key_count.div_ceil(4),
                 result => {

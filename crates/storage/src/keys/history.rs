@@ -4,7 +4,7 @@
 //! collects the earliest ones that the previous passes have left. Storage order is close to replay
 //! order, so the timestamps of segments and pages confine a pass to about what it collects.
 
-use rumordb_types::{HybridTimestamp, SqlError, SqlResult, SqlState};
+use rumordb_types::{HybridTimestamp, SqlResult};
 
 use super::{KeyBatch, OperationFilter, RowAddress, visit_operations};
 use crate::erasure::Deletions;
@@ -138,10 +138,7 @@ fn collect_earliest(
                 is_deleted: false,
             };
             byte_count += operation.get_byte_count();
-            if byte_count > batch.replay_byte_limit {
-                let message = format!("a replay takes over {} bytes", batch.replay_byte_limit);
-                return Err(SqlError::new(SqlState::OUT_OF_MEMORY, message));
-            }
+            batch.check_replay_size(byte_count)?;
             collected.push(operation);
             if byte_count > MAX_PASS_BYTE_COUNT && collected.len() > 1 {
                 collected.sort_by_key(|operation| operation.provenance.get_position());

@@ -20,7 +20,9 @@ use serde::{Deserialize, Serialize};
 
 use self::commutation::UpdateOrder;
 pub(crate) use self::rebuild::{KeyRebuild, PrefixSummary, discard_prefixes, rebuild_summaries};
-pub(crate) use self::shared::{PrefixId, SharedPrefix, add_shared_prefixes, replay_long_histories};
+pub(crate) use self::shared::{
+    MAX_SMALL_REPLAY_BYTE_COUNT, PrefixId, SharedPrefix, add_shared_prefixes, replay_long_histories,
+};
 pub(crate) use self::stored::{
     StoredKey, build_summary_schema, find_current_rows, load_stored_keys, read_rows,
 };

@@ -27,7 +27,7 @@ const MIN_SHARED_OPERATION_COUNT: u64 = 64;
 const MAX_EXPIRY_LAG: usize = 16;
 /// A replay within these limits waits for no other.
 const MAX_SMALL_REPLAY_LENGTH: u64 = 4096;
-const MAX_SMALL_REPLAY_BYTE_COUNT: usize = 2 << 20;
+pub(crate) const MAX_SMALL_REPLAY_BYTE_COUNT: usize = 2 << 20;
 
 /// A hash of all that a replay depends on besides the operations, and the key.
 pub(crate) type PrefixId = ([u8; 16], Key);
@@ -66,7 +66,7 @@ pub(crate) fn replay_long_histories(
     }
     let indices = histories.iter().map(|history| history.key_index).collect_vec();
     let (replay, mut batch) = (SharedReplay::new(table, cut.clone()), batch.select_keys(&indices)?);
-    batch.replay_byte_limit = MAX_SMALL_REPLAY_BYTE_COUNT;
+    let byte_limit = std::mem::replace(&mut batch.replay_byte_limit, MAX_SMALL_REPLAY_BYTE_COUNT);
     let mut rebuilds =
         replay.plan_rebuilds(&batch, histories.iter().map(|found| found.prefix_end))?;
     let is_small = histories.iter().zip(&rebuilds).all(|(history, rebuild)| {
@@ -80,6 +80,8 @@ pub(crate) fn replay_long_histories(
         Some(Err(error)) if error.state != SqlState::OUT_OF_MEMORY => return Err(error),
         _ => {
             batch.charge_bytes(0)?;
+            batch.replay_byte_limit = byte_limit;
+            batch.check_replay_size(usize::MAX)?;
             replay.replay_exclusively(&batch, &histories)?
         }
     };
