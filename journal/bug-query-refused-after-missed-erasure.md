@@ -10,7 +10,10 @@
 
 **Cost.** The session can then wait for the backlog, as one that wrote on the other side does.
 
-**Still open.** A transaction that has already read at the old cut, and a query that has already returned rows, cannot change their cut, and fail.
+**Open transactions.** One that has already read at the old cut cannot change it. It cannot be served either: the erasure has removed the values from every replica of
+some partition, and keeping them for an unreachable node would let one dead node stop all erasure and expiry. But its `58R01` told the client that nodes were missing, and
+a repetition failed in the same way if it first read another table. It now fails with `40001`, and its session continues at the newest frontier. The refusal of a dropped or
+truncated table is treated alike, and is retried if the cut is not fixed. A query that has already returned rows still fails with `58R01`. `test_discarded_cuts.py` has the tests.
 
 **Test.** `test_node_that_missed_a_vacuum_answers_queries_while_it_catches_up`.
 

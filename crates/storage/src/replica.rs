@@ -13,7 +13,7 @@ use rumordb_types::{
 use crate::catalog::{CATALOG_TABLE_ID, Catalog, CatalogRecord};
 use crate::conflicts::DELETION_TABLE_ID;
 use crate::erasure::{ERASURE_TABLE_ID, ErasureScope, Erasures};
-use crate::expiry::{EXPIRY_TABLE_ID, Expiry, ExpirySet, Reclamation};
+use crate::expiry::{DISCARDED_TABLE_PHRASE, EXPIRY_TABLE_ID, Expiry, ExpirySet, Reclamation};
 use crate::operation::{Key, Provenance, Row};
 use crate::stored_segment::StoredSegment;
 use crate::versions::TableVersion;
@@ -118,7 +118,8 @@ impl Replica {
 
     pub fn build_discarded_error(&self, table: &Table) -> SqlError {
         let message = format!(
-            "table \"{}\" was dropped, and the replica of partition {} has discarded its rows",
+            "table \"{}\" {DISCARDED_TABLE_PHRASE}, and the replica of partition {} has discarded \
+             its rows",
             table.schema.name, self.partition.id
         );
         SqlError::new(SqlState::DATA_UNAVAILABLE, message)

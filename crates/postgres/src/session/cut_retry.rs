@@ -1,12 +1,13 @@
 //! Repeats a statement at a newer cut if a replica has discarded rows of its first one.
 //!
 //! A node that reconciles reads its own last frontier. The other nodes may meanwhile have released an
-//! expiry or an erasure, and then refuse each cut that lacks it.
+//! expiry or an erasure, or discarded a truncated table, and then refuse each earlier cut. If the
+//! transaction has already read that cut, only its client can repeat it.
 
 use std::time::Duration;
 
 use rumordb_storage::is_discarded_cut_error;
-use rumordb_types::{Cut, SqlError};
+use rumordb_types::{Cut, SqlError, SqlState};
 
 use super::Session;
 
@@ -46,15 +47,28 @@ impl Session {
         self.transaction.cut = None;
         self.freshness.reset_name_resolution();
         retry.original_token.get_or_insert_with(|| self.token.clone());
-        let newest_cut = self.node.replication.get_view().build_newest_cut();
-        self.freshness.is_catalog_due |= self.join_token(&newest_cut);
+        self.join_newest_cut();
         true
     }
 
-    /// Removes a frontier that was not read from the token, or later statements would fail too.
-    pub(super) fn finish_cut_retry(&mut self, retry: CutRetry) {
+    /// Returns what to report for the last `error` of the statement.
+    pub(super) fn finish_cut_retry(&mut self, error: SqlError, retry: CutRetry) -> SqlError {
+        if retry.is_cut_fixed && is_discarded_cut_error(&error) {
+            // The first statement of the next transaction may read a table that has the old cut.
+            self.join_newest_cut();
+            let message = format!("the cut of the transaction is too old: {}", error.message);
+            return SqlError::new(SqlState::SERIALIZATION_FAILURE, message)
+                .with_hint("Repeat the transaction.");
+        }
+        // Later statements would fail too with a frontier in the token that was not read.
         if let Some(token) = retry.original_token.filter(|_| self.transaction.cut.is_none()) {
             self.token = token;
         }
+        error
+    }
+
+    fn join_newest_cut(&mut self) {
+        let newest_cut = self.node.replication.get_view().build_newest_cut();
+        self.freshness.is_catalog_due |= self.join_token(&newest_cut);
     }
 }

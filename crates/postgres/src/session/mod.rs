@@ -185,10 +185,7 @@ impl Session {
                         && Box::pin(cancel_abandoned_queries(&self.node.replication)).await
                         && !matches!(plan.kind, PlanKind::Fetch(_)) => {}
                 Err(error) if Box::pin(self.advance_cut(&error, &mut retry)).await => {}
-                Err(error) => {
-                    self.finish_cut_retry(retry);
-                    return Err(error);
-                }
+                Err(error) => return Err(self.finish_cut_retry(error, retry)),
                 result => return result,
             }
         }

@@ -35,8 +35,9 @@ use crate::replica::{Replica, Table, visit_operations};
 use crate::stored_segment::StoredSegment;
 
 pub(crate) const EXPIRY_TABLE_ID: TableId = TableId(3);
-/// Identifies the refusal of a cut, also within the message of an error that it has caused.
+/// Identify the refusal of a cut, also within the message of an error that it has caused.
 const DISCARDED_CUT_PHRASE: &str = "were erased or expired in commit";
+pub(crate) const DISCARDED_TABLE_PHRASE: &str = "was dropped or truncated after the cut";
 
 static EXPIRY_SCHEMA: LazyLock<Arc<TableSchema>> =
     LazyLock::new(|| build_entry_schema(EXPIRY_TABLE_ID, "expiries"));
@@ -137,9 +138,12 @@ impl Replica {
     }
 }
 
-/// Returns whether `error` says that a cut lacks an expiry or an erasure whose rows are discarded.
+/// Returns whether `error` says that a cut lacks an expiry, an erasure or a `DROP` whose rows are discarded.
 pub fn is_discarded_cut_error(error: &SqlError) -> bool {
-    error.state == SqlState::DATA_UNAVAILABLE && error.message.contains(DISCARDED_CUT_PHRASE)
+    error.state == SqlState::DATA_UNAVAILABLE
+        && [DISCARDED_CUT_PHRASE, DISCARDED_TABLE_PHRASE]
+            .iter()
+            .any(|phrase| error.message.contains(phrase))
 }
 
 /// Decodes the last field of an entry, which is the first version if the entry lacks it.
