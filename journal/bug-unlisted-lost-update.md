@@ -22,6 +22,10 @@ difference does not count if a read before and after one of those commits explai
 A second test found `coalesce($1, c)`, `CASE ... ELSE c` and a write after the session's own increment still unlisted. The first two no longer count as computed from the row,
 and the comparison allows for the session's own amounts.
 
+A model's reading of this journal found two more: a query over 60 s old, as behind a form that a user edits, and one that 32 others had followed, as in a batch job.
+A query by key now ages only from the session's next write on. Beyond the last 32, the session keeps eight groups of 128 rows, each with the cut of its first query, so such a
+row can also be listed against a write between that query and its own. Scans keep both limits: one `count(*)` would otherwise make all later updates of its table conflicts.
+
 A cut for each operation would be exact, but changes the log, the deltas, the segments and the summaries. It was not built.
 
 ## Cost
@@ -31,4 +35,5 @@ write that leaves the selected value unchanged is not listed.
 
 ## Tests
 
-`test_write_of_a_selected_row_lists_the_value_that_it_has_not_seen`, `test_write_of_a_selected_row_is_a_conflict_only_if_another_connection_has_changed_it`.
+`test_write_of_a_selected_row_lists_the_value_that_it_has_not_seen`, `test_write_of_a_selected_row_is_a_conflict_only_if_another_connection_has_changed_it`,
+`test_lost_update_is_listed_after_many_queries_or_a_delay`.

@@ -34,10 +34,14 @@ use super::memory::RowReservation;
 use crate::plan::PlanKind;
 use crate::values::Row;
 
-/// An older query is unrelated to a write: a pool lends one connection to many requests.
+/// An older scan is unrelated to a write: a pool lends one connection to many requests. A query of one
+/// key ages only from the next write on, because a user can take any time to edit the row.
 const MAX_SELECTION_AGE: Duration = Duration::from_secs(60);
 /// The number of queries that a session remembers. Each may have a cut of its own.
 const MAX_SELECTION_COUNT: usize = 32;
+/// Of earlier queries by key, it remembers this many groups. Each has the cut of its first query.
+const MAX_GROUP_COUNT: usize = 8;
+const GROUP_ROW_COUNT: usize = 128;
 /// The number of written rows that a session remembers. Of further rows it remembers only the commits.
 const MAX_WRITTEN_KEY_COUNT: usize = 16_384;
 /// The number of those commits. A row of an earlier one can conflict with the session's own write.
@@ -51,6 +55,8 @@ type RowId = (TableId, u64);
 pub(super) struct Selections {
     /// By table and key hash. A scan has no key, because it may have returned any row.
     selections: HashMap<(TableId, Option<u64>), Selection>,
+    /// The rows that `selections` has no room for, oldest first.
+    earlier_groups: VecDeque<(HashSet<RowId>, Selection)>,
     writes: OwnWrites,
     /// Whether the current statement writes, so that its queries return no rows to the client.
     is_statement_writing: bool,
@@ -64,6 +70,8 @@ pub(super) struct Selections {
 /// What a session has committed since its queries.
 #[derive(Default)]
 struct OwnWrites {
+    /// The time of the first write.
+    start_time: Option<Instant>,
     /// The written columns of each row. `None` stands for all.
     rows: HashMap<RowId, Vec<Option<ColumnId>>>,
     /// The sums of the exact increments, after which the session still does not know the value.
@@ -106,12 +114,17 @@ impl Selections {
             self.has_writing_scan = true;
             return;
         }
-        if !self.writes.rows.is_empty() || !self.writes.unlisted_tables.is_empty() {
-            (self.selections, self.writes) = Default::default();
+        if self.writes.start_time.is_some() {
+            (self.selections, self.earlier_groups, self.writes) = Default::default();
         }
         if self.selections.len() >= MAX_SELECTION_COUNT {
             let oldest_time = self.selections.values().map(|selection| selection.time).min();
-            self.selections.retain(|_, selection| Some(selection.time) != oldest_time);
+            let oldest = self.selections.extract_if(|_, found| Some(found.time) == oldest_time);
+            for ((table, key_hash), selection) in oldest.collect_vec() {
+                if let Some(key_hash) = key_hash {
+                    self.add_earlier_row((table, key_hash), selection);
+                }
+            }
         }
         let latest = self.selections.values().max_by_key(|selection| selection.time);
         let cut = match latest {
@@ -119,6 +132,28 @@ impl Selections {
             _ => Arc::new(cut.clone()),
         };
         self.selections.insert((table, key.map(hash_key)), Selection { time: Instant::now(), cut });
+    }
+
+    fn add_earlier_row(&mut self, row: RowId, selection: Selection) {
+        match self.earlier_groups.back_mut() {
+            Some((rows, _)) if rows.len() < GROUP_ROW_COUNT => _ = rows.insert(row),
+            _ => self.earlier_groups.push_back((HashSet::from([row]), selection)),
+        }
+        if self.earlier_groups.len() > MAX_GROUP_COUNT {
+            self.earlier_groups.pop_front();
+        }
+    }
+
+    /// Forgets the queries that are too old, and returns whether any are left.
+    fn remove_old_selections(&mut self) -> bool {
+        let is_old = |time: Instant| time.elapsed() >= MAX_SELECTION_AGE;
+        self.selections.retain(|(_, key), selection| key.is_some() || !is_old(selection.time));
+        let is_empty = self.selections.is_empty() && self.earlier_groups.is_empty();
+        if is_empty || self.writes.start_time.is_some_and(is_old) {
+            (self.selections, self.earlier_groups, self.writes) = Default::default();
+            return false;
+        }
+        true
     }
 
     /// Returns the indices of the columns that `operation` overwrites, except those that the session
@@ -141,7 +176,10 @@ impl Selections {
     fn find_selection(&self, schema: &TableSchema, operation: &Operation) -> Option<&Selection> {
         let (table, key_hash) = identify_row(schema, operation);
         let selections = [Some(key_hash), None].map(|key| self.selections.get(&(table, key)));
-        let latest = selections.into_iter().flatten().max_by_key(|selection| selection.time);
+        let groups =
+            self.earlier_groups.iter().filter(|(rows, _)| rows.contains(&(table, key_hash)));
+        let selections = selections.into_iter().flatten().chain(groups.map(|(_, first)| first));
+        let latest = selections.max_by_key(|selection| selection.time);
         latest.filter(|_| {
             self.recomputed_tables.get(&table) != Some(&true)
                 && !self.list_replaced_columns(schema, operation).is_empty()
@@ -173,6 +211,9 @@ impl OwnWrites {
                     self.is_last_commit_unlisted = true;
                 }
             }
+        }
+        if !self.rows.is_empty() || !self.unlisted_tables.is_empty() {
+            self.start_time.get_or_insert_with(Instant::now);
         }
     }
 
@@ -223,13 +264,8 @@ impl Session {
         transaction_cut: Option<Cut>,
         mutations: &[Mutation],
     ) -> Option<VersionVector> {
-        self.selections
-            .selections
-            .retain(|_, selection| selection.time.elapsed() < MAX_SELECTION_AGE);
         let mut selection_cut = None;
-        if self.selections.selections.is_empty() {
-            self.selections.writes = OwnWrites::default();
-        } else {
+        if self.selections.remove_old_selections() {
             self.selections.writes.record_commit_id(self.last_commit);
             selection_cut =
                 Box::pin(self.find_selection_cut(transaction_cut.as_ref(), mutations)).await;
