@@ -10,11 +10,12 @@ use crate::harness::{SqlCluster, check_sql, run_sql, wait_for_result, wait_until
 
 /// Returns a cluster that erases every second. Its customer 1 has a conflict with an old email.
 async fn start_with_customer() -> SqlCluster {
-    let options = StorageOptions {
-        erasure_interval: Duration::from_secs(1),
-        discard_delay_microseconds: 0,
-        ..Default::default()
-    };
+    start_with_interval(Duration::from_secs(1)).await
+}
+
+async fn start_with_interval(erasure_interval: Duration) -> SqlCluster {
+    let options =
+        StorageOptions { erasure_interval, discard_delay_microseconds: 0, ..Default::default() };
     let cluster = TestCluster::start_with_options(3, 3, options).await;
     let cluster = SqlCluster::start_endpoints(cluster, Default::default()).await;
     let client = cluster.connect_client(0).await;
@@ -64,4 +65,21 @@ async fn update_at_a_node_that_missed_an_erasure_is_a_conflict_without_the_erase
         wait_for_result(client, sql, r#"[missing_row|{"visits": 5}]"#).await;
         check_sql(client, "SELECT * FROM customers", "[]").await;
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn second_node_commits_the_erasure_that_the_first_has_no_space_for() {
+    let cluster = start_with_interval(Duration::from_secs(5)).await;
+    let (client, node) = (cluster.connect_client(1).await, cluster.cluster.get_node(1));
+    let needs_erasure =
+        || node.get_storage().needs_erasure(&node.get_view().get_readable_cut().vector).unwrap();
+    // After the first erasure, the next one is not due for an interval.
+    let sql = "INSERT INTO customers VALUES (2, '', 0); DELETE FROM customers WHERE id = 2";
+    run_sql(&client, sql).await;
+    wait_until(|| !node.get_storage().list_erasures(&node.get_stable_cut().vector).is_empty())
+        .await;
+    check_sql(&client, "DELETE FROM customers WHERE id = 1", "1").await;
+    run_sql(&client, "CALL rumordb.wait_until_visible()").await;
+    cluster.cluster.fill_disk(0);
+    wait_until(|| !needs_erasure()).await;
 }

@@ -90,6 +90,11 @@ impl TestCluster {
         }
     }
 
+    /// Makes all writes of the node with `index` fail for lack of space.
+    pub fn fill_disk(&self, index: usize) {
+        self.file_systems[index].set_full(true);
+    }
+
     /// Replaces the disk of the stopped node with `index` by an empty one.
     pub fn erase_disk(&mut self, index: usize) {
         self.file_systems[index] = Arc::default();
