@@ -24,7 +24,7 @@ use crate::sql_type::{
     format_base_name, has_undeclared_scale,
 };
 use crate::text::array::parse_lists;
-use crate::text::number::{parse_big_decimal, round_to_scale};
+use crate::text::number::{parse_big_decimal, round_for_rerounding};
 use crate::text::{ParseError, fit_text};
 use crate::{TextColumn, TimeZone, parse_text_in_zone};
 
@@ -329,7 +329,8 @@ fn parse_array(texts: &StringArray, target: &DataType) -> SqlResult<ArrayRef> {
         let parse_cell = |text: &str| {
             let value = parse_big_decimal(text.trim_ascii());
             let value = value.and_then(|value| {
-                fit_big_integer(&round_to_scale(&value, scale), precision).ok_or(ParseError::Range)
+                fit_big_integer(&round_for_rerounding(&value, scale), precision)
+                    .ok_or(ParseError::Range)
             });
             value.map_err(|error| error.describe_error(column_type, text))
         };

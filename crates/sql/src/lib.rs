@@ -57,7 +57,7 @@ pub use optimizer::{
     BARRIER_MARKER, FENCE_MARKER, PushDownColumnSelection, has_volatile_expression, is_barrier,
     is_fence,
 };
-pub use parameters::{Parameter, build_array_cast};
+pub use parameters::{Parameter, build_array_cast, build_bpchar_array_cast};
 pub use pg_type::{OID_TYPE_OID, PG_TYPES, PgType, resolve_type_oid};
 pub use planning::{
     PlannedQuery, ResultColumn, TableResolver, check_result_width, infer_parameter_types,

@@ -25,9 +25,7 @@ impl Parameter {
     pub fn into_literal(self) -> Expr {
         let literal = Expr::value(self.text.map_or(Value::Null, Value::SingleQuotedString));
         let type_name = match self.column_type {
-            ColumnType::Char { .. } => {
-                DataType::Custom(vec![Ident::new("bpchar")].into(), Vec::new())
-            }
+            ColumnType::Char { .. } => build_bpchar_name(),
             other => build_type_name(other),
         };
         build_cast(literal, type_name)
@@ -52,6 +50,18 @@ pub(crate) fn build_undefined_error(parameter: &Expr) -> SqlError {
 pub fn build_array_cast(array: Expr, element_type: ColumnType) -> Expr {
     let element = ArrayElemTypeDef::SquareBracket(build_type_name(element_type).into(), None);
     build_cast(array, DataType::Array(element))
+}
+
+/// Returns a cast of the literal `array` to the arrays of CHAR without a length.
+pub fn build_bpchar_array_cast(array: Expr) -> Expr {
+    build_cast(
+        array,
+        DataType::Array(ArrayElemTypeDef::SquareBracket(build_bpchar_name().into(), None)),
+    )
+}
+
+fn build_bpchar_name() -> DataType {
+    DataType::Custom(vec![Ident::new("bpchar")].into(), Vec::new())
 }
 
 fn build_cast(operand: Expr, data_type: DataType) -> Expr {

@@ -140,9 +140,24 @@ pub fn infer_parameter_types(
     resolver: &dyn TableResolver,
     declared_types: &[Option<u32>],
 ) -> SqlResult<Vec<Option<u32>>> {
-    let binder = Binder::new(state, resolver, Some(declared_types.to_vec()));
-    plan_statement(&binder, &statement)?;
-    Ok(binder.into_parameter_types())
+    let mut known_types = declared_types.to_vec();
+    loop {
+        let binder = Binder::new(state, resolver, Some(known_types.clone()));
+        let result = plan_statement(&binder, &statement);
+        let types = binder.into_parameter_types();
+        match result {
+            // The use that gives a parameter its type is bound to another expression than later uses,
+            // so `price * $1` equals the same group key only once that type is known.
+            Err(error)
+                if [SqlState::GROUPING_ERROR, SqlState::INVALID_COLUMN_REFERENCE]
+                    .contains(&error.state)
+                    && types != known_types =>
+            {
+                known_types = types
+            }
+            _ => return result.map(|_| types),
+        }
+    }
 }
 
 fn plan_statement(binder: &Binder, statement: &Statement) -> SqlResult<PlannedQuery> {

@@ -38,6 +38,9 @@ pub(crate) const DISTINCT_GROUPING: &str = "GROUP BY DISTINCT";
 /// The alias of `USING (...) AS alias` is parsed as two more column names: this one and the alias.
 pub(crate) const JOIN_ALIAS: &str = "USING AS";
 
+/// `substring(text FOR length FROM position)` is parsed as a call of this name, which the binder refuses.
+pub(crate) const REVERSED_SUBSTRING: &str = "substring with FOR before FROM";
+
 /// Returns whether `expression` is the quoted name that stands for `clause`.
 pub(crate) fn is_marker(expression: &Expr, clause: &str) -> bool {
     matches!(expression, Expr::Identifier(name) if name.value == clause)
@@ -56,6 +59,11 @@ pub fn find_unsupported_syntax(parser: &Parser) -> Option<SqlError> {
     if is_word(&parser.get_current_token().token, "collate") {
         return Some(SqlError::unsupported("COLLATE after an expression without parentheses"));
     }
+    if is_at_enclosing_join_condition(parser) {
+        return Some(SqlError::unsupported(
+            "a CROSS or NATURAL join without parentheses inside another join",
+        ));
+    }
     if is_at_cycle_clause(parser) {
         return Some(SqlError::unsupported("the CYCLE clause of a recursive query"));
     }
@@ -67,6 +75,19 @@ pub fn find_unsupported_syntax(parser: &Parser) -> Option<SqlError> {
             .all(|(word, index)| is_word(&parser.token_at(index).token, word))
     })?;
     Some(SqlError::unsupported(clause))
+}
+
+/// Returns whether `parser` has stopped at the condition of `a JOIN b CROSS JOIN c ON ...`.
+fn is_at_enclosing_join_condition(parser: &Parser) -> bool {
+    let has_word = |index: usize, words: [&str; 2]| {
+        words.iter().any(|word| is_word(&parser.token_at(index).token, word))
+    };
+    let earlier_indices = 0..parser.index();
+    (parser.index().saturating_sub(1)..=parser.index())
+        .any(|index| has_word(index, ["on", "using"]))
+        && earlier_indices.clone().any(|index| has_word(index, ["cross", "natural"]))
+        && earlier_indices.filter(|&index| is_word(&parser.token_at(index).token, "join")).count()
+            > 1
 }
 
 /// Returns whether the next token of `parser` is the `WHERE` of `ON CONFLICT (columns) WHERE`.
@@ -165,6 +186,9 @@ impl Rewriter<'_> {
         if self.tokens[index] == Token::LParen {
             return self.rewrite_parentheses(index);
         }
+        if self.tokens[index] == Token::Assignment {
+            return self.replace_range(index..index + 1, [Token::RArrow]);
+        }
         // The parser reads a string at the start of a frame bound as a complete interval.
         if matches!(self.tokens[index], Token::SingleQuotedString(_)) {
             return self.wrap_frame_offset(index);
@@ -253,6 +277,8 @@ impl Rewriter<'_> {
             self.wrap_elements(start);
         } else if self.has_phrase(previous, "trim") {
             self.rewrite_trim(start);
+        } else if self.has_phrase(previous, "substring") {
+            self.rewrite_substring(start);
         } else if self.has_phrase(start.wrapping_sub(2), "fetch")
             && self.has_phrase(end + 2, "only")
         {
@@ -275,6 +301,38 @@ impl Rewriter<'_> {
         }
     }
 
+    /// Rewrites `SIMILAR ... ESCAPE` and `FOR ... FROM` in the `substring` whose parenthesis is at `start`.
+    fn rewrite_substring(&mut self, start: usize) {
+        let indices = std::iter::successors(Some(start + 1), |&index| {
+            self.group_ends.get(index).map(|end| end + 1)
+        });
+        let indices = indices.take_while(|&index| index < self.group_ends[start]).collect_vec();
+        let is_operator = |index: usize| {
+            self.has_phrase(index - 1, "distinct from") || self.has_phrase(index, "similar to")
+        };
+        let find_word = |word| {
+            indices
+                .iter()
+                .copied()
+                .find(|&index| self.has_phrase(index, word) && !is_operator(index))
+        };
+        let keywords = match (
+            find_word("similar").zip(find_word("escape")),
+            find_word("for").zip(find_word("from")),
+        ) {
+            (Some((similar, escape)), _) => [similar, escape],
+            (_, Some((length, position))) if length < position => {
+                self.replace_range(
+                    start - 1..start,
+                    [Token::make_word(REVERSED_SUBSTRING, Some('"'))],
+                );
+                [length, position]
+            }
+            _ => return,
+        };
+        keywords.into_iter().for_each(|index| self.replace_range(index..index + 1, [Token::Comma]));
+    }
+
     /// Returns the index of the string of `type 'string'`, if the word at `index` starts a type name
     /// that the parser would read as an expression, with the string as its alias.
     fn find_typed_string(&self, index: usize) -> Option<usize> {
@@ -284,8 +342,16 @@ impl Rewriter<'_> {
         let name_end = if is_qualified { index + 2 } else { index };
         let has_modifier = get_next(name_end) == Some(&Token::LParen);
         let type_end = if has_modifier { self.group_ends[name_end + 1] } else { name_end };
-        matches!(get_next(type_end)?, Token::SingleQuotedString(_)).then_some(())?;
+        matches!(
+            get_next(type_end)?,
+            Token::SingleQuotedString(_)
+                | Token::EscapedStringLiteral(_)
+                | Token::DollarQuotedString(_)
+                | Token::UnicodeStringLiteral(_)
+        )
+        .then_some(())?;
         let is_misread = is_qualified
+            || matches!(&self.tokens[index], Token::Word(word) if word.quote_style.is_some() && PG_TYPES.iter().any(|known| known.name == word.value))
             || has_modifier && self.has_phrase(index, "interval")
             || PG_TYPES.iter().any(|known| {
                 (known.is_catalog_type() || known.name == "bpchar")
@@ -342,9 +408,13 @@ impl Rewriter<'_> {
         }
     }
 
-    /// Puts parentheses around `'1 day'::interval`, whose string is at `index`, in a window frame.
+    /// Puts parentheses around `'1'` or `'1 day'::interval`, whose string is at `index`, in a window frame.
     fn wrap_frame_offset(&mut self, index: usize) {
-        if self.tokens.get(index + 1) == Some(&Token::DoubleColon)
+        if self.has_word(index + 1, &["preceding", "following"])
+            && self.has_word(index.wrapping_sub(1), &["and", "between", "groups", "range", "rows"])
+        {
+            self.wrap_range(index, index + 1);
+        } else if self.tokens.get(index + 1) == Some(&Token::DoubleColon)
             && self.has_word(index + 3, &["preceding", "following"])
         {
             self.wrap_range(index, index + 3);

@@ -112,6 +112,12 @@ impl Dialect for BoundedDialect {
         None
     }
 
+    /// The parser would take the first word of these clauses for the alias of the last select item.
+    fn is_column_alias(&self, keyword: &Keyword, parser: &mut Parser) -> bool {
+        !matches!(keyword, Keyword::FOR | Keyword::ON | Keyword::WINDOW)
+            && PostgreSqlDialect {}.is_column_alias(keyword, parser)
+    }
+
     // These must be all methods that `PostgreSqlDialect` overrides.
     delegate_methods! {
         identifier_quote_style(identifier: &str) -> Option<char>;

@@ -149,7 +149,13 @@ pub fn parse_search_path(text: &str) -> Option<Vec<String>> {
 
 fn tokenize_sql(sql: &str) -> SqlResult<Vec<Token>> {
     let tokens = Tokenizer::new(&PostgreSqlDialect {}, sql).tokenize();
-    let tokens = tokens.map_err(|error| convert_parser_error(error.into()))?;
+    let tokens = tokens.map_err(|error| match error.message.as_str() {
+        // The lexer has already found the end of each literal.
+        "Unterminated encoded string literal" => SqlError::unsupported(
+            "an escape in E'...' other than that of an ASCII byte or of a whole Unicode character",
+        ),
+        _ => convert_parser_error(error.into()),
+    })?;
     rumordb_sql::remove_whitespace(tokens).map(rumordb_sql::disambiguate_tokens)
 }
 

@@ -66,7 +66,7 @@ impl Plan {
             return Ok(());
         }
         let mut tokenizer = Tokenizer::new(&PostgreSqlDialect {}, &self.text).with_unescape(false);
-        let mut tokens = tokenizer.tokenize().map_err(|error| SqlError::internal(error.message))?;
+        let tokens = tokenizer.tokenize().map_err(|error| SqlError::internal(error.message))?;
         let mut uses = list_parameter_uses(&tokens);
         let use_counts = uses.iter().counts_by(|found| found.parameter_index);
         uses.retain(|found| {
@@ -79,19 +79,12 @@ impl Plan {
         uses.sort_by(|left, right| {
             (left.parameter_index, &left.path).cmp(&(right.parameter_index, &right.path))
         });
-        let mut separate_types = parameters.to_vec();
-        for found in &uses {
-            separate_types.push(None);
-            tokens[found.token_index] = Token::Placeholder(format!("${}", separate_types.len()));
-        }
-        // An expression may have to equal another with the same parameter, as in `GROUP BY`.
-        let Ok(separate_types) =
-            Self::build(tokens.iter().join(""), false, self.name_scope.clone())
-                .and_then(|plan| plan.infer_parameters(separate_types, context))
+        let Ok(implied_types) = self.infer_use_types(&tokens, &uses, parameters.to_vec(), context)
         else {
-            return Ok(());
+            uses.dedup_by_key(|found| found.parameter_index);
+            return self.apply_first_uses(&tokens, &uses, parameters, context);
         };
-        let typed_uses = uses.iter().zip(&separate_types[parameters.len()..]);
+        let typed_uses = uses.iter().zip(&implied_types);
         let typed_uses = typed_uses
             .filter_map(|(found, implied)| Some((found, implied.as_ref()?)))
             .collect_vec();
@@ -107,6 +100,52 @@ impl Plan {
             }
         }
         Ok(())
+    }
+
+    /// Gives `parameters` the types of `first_uses`, if later uses have no type of their own, as in
+    /// `$1::date, $1 - $1`. Meanwhile those have the types that the planner's order gives them.
+    fn apply_first_uses(
+        &self,
+        tokens: &[Token],
+        first_uses: &[ParameterUse],
+        parameters: &mut [Option<ParameterType>],
+        context: &QueryContext,
+    ) -> SqlResult<()> {
+        let Ok(planned_types) = self.infer_parameters(parameters.to_vec(), context) else {
+            return Ok(());
+        };
+        let first_types = self
+            .infer_use_types(tokens, first_uses, planned_types.clone(), context)
+            .map_err(|_| {
+                SqlError::unsupported(
+                    "a repeated undeclared parameter whose first use does not imply its type",
+                )
+                .with_hint("Declare its type, or cast each use.")
+            })?;
+        for (found, first_type) in first_uses.iter().zip(first_types) {
+            let planned_oid =
+                planned_types[found.parameter_index].as_ref().map(|planned| planned.oid);
+            parameters[found.parameter_index] =
+                first_type.filter(|first| Some(first.oid) != planned_oid);
+        }
+        Ok(())
+    }
+
+    /// Returns the type that each of `uses` implies as a parameter of its own, beside `parameters`.
+    fn infer_use_types(
+        &self,
+        tokens: &[Token],
+        uses: &[ParameterUse],
+        mut parameters: Vec<Option<ParameterType>>,
+        context: &QueryContext,
+    ) -> SqlResult<Vec<Option<ParameterType>>> {
+        let (mut tokens, parameter_count) = (tokens.to_vec(), parameters.len());
+        for found in uses {
+            parameters.push(None);
+            tokens[found.token_index] = Token::Placeholder(format!("${}", parameters.len()));
+        }
+        let plan = Self::build(tokens.iter().join(""), false, self.name_scope.clone())?;
+        Ok(plan.infer_parameters(parameters, context)?.split_off(parameter_count))
     }
 }
 

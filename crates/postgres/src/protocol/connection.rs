@@ -208,10 +208,13 @@ impl Connection {
             Box::pin(self.start_bound_queries()).await?;
         }
         if let PlanKind::Fetch(fetch) = &statement.get_plan().kind
-            && !fetch.returns_rows
             && self.namespace.portals.contains_key(&fetch.cursor_name)
         {
             self.session.check_transaction_is_usable()?;
+            if fetch.returns_rows {
+                let error = SqlError::unsupported("FETCH from a portal of the extended protocol");
+                return Err(error.with_hint("Send Execute, or use DECLARE CURSOR.").into());
+            }
             return Box::pin(self.move_portal(&fetch.cursor_name, fetch.row_count)).await;
         }
         if let Some(statement) = transaction_statement {

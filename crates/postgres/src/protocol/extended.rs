@@ -1,10 +1,12 @@
 //! The extended query protocol: prepared statements and portals.
 
 use std::collections::HashMap;
+use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
+use datafusion::sql::sqlparser::ast;
 use pgwire::messages::data::{NoData, ParameterDescription};
 use pgwire::messages::extendedquery::{
     Bind, BindComplete, Close, CloseComplete, Describe, Execute, Parse, ParseComplete,
@@ -15,6 +17,7 @@ use rumordb_types::{SqlError, SqlResult, SqlState};
 
 use super::connection::{Connection, Failure, ProtocolResult};
 use super::results::{RowCursor, build_row_description};
+use crate::plan::query::has_side_effects;
 use crate::plan::{Description, Plan, PlanKind};
 use crate::session::{MemoryShare, Outcome, PreparedStatement, StatementMemory};
 use crate::values::{Argument, CHANGED_RESULT_TYPE_MESSAGE, Format, RowEncoder};
@@ -292,6 +295,18 @@ impl Connection {
             self.namespace.portals.extract_if(|_, portal| portal.is_bound_query()).collect();
         for (name, mut portal) in portals {
             let PortalState::Bound(arguments) = &mut portal.state else { continue };
+            if let PlanKind::Query(query, _) = &portal.statement.statement.get_plan().kind
+                && has_side_effects(query)
+            {
+                // Only its `Execute` may have effects, and by then its tables can have changed.
+                if ast::visit_relations(&**query, |_| ControlFlow::Break(())).is_break() {
+                    portal.state = PortalState::Failed(SqlError::unsupported(
+                        "a statement between the Bind and the Execute of a query that reads a table and has side effects",
+                    ));
+                }
+                self.namespace.portals.insert(name, portal);
+                continue;
+            }
             let execution = self
                 .session
                 .execute_statement(&portal.statement.statement, std::mem::take(arguments));
@@ -321,7 +336,12 @@ impl Connection {
         let row_count = match &mut portal.state {
             PortalState::Started(cursor) => self.skip_rows(cursor, row_limit).await?,
             PortalState::Failed(error) => return Err(error.clone().into()),
-            _ => return Err(SqlError::unsupported("MOVE in a portal without a query").into()),
+            _ => {
+                return Err(SqlError::unsupported(
+                    "MOVE in a portal of anything but a query without side effects",
+                )
+                .into());
+            }
         };
         self.namespace.portals.insert(name.to_owned(), portal);
         Ok(Outcome::Completed(format!("MOVE {row_count}")))

@@ -1,5 +1,8 @@
 """Rare inputs of queries. Each expected result is that of PostgreSQL 15."""
 
+import asyncio
+
+import asyncpg
 import psycopg
 import pytest
 from conftest import fetch_rows, fetch_value
@@ -35,10 +38,7 @@ def test_group_key_keeps_sign_of_zero(start_cluster):
 
 def test_comparison_does_not_round_long_numeric(start_cluster):
     connection = start_cluster(1).connect()
-    try:
-        assert fetch_value(connection, f"SELECT 0.1 = 0.1{'0' * 48}1") is False
-    except psycopg.Error as error:
-        assert error.sqlstate == "22003"
+    assert fetch_value(connection, f"SELECT 0.1 = 0.1{'0' * 48}1") is False
 
 
 @pytest.mark.parametrize(
@@ -56,3 +56,87 @@ def test_correlated_subquery_in_a_list_is_not_a_constant(start_cluster, element)
         "INSERT INTO t VALUES (1, 0.1, 5)",
     )
     assert fetch_rows(cluster.connect(), f"SELECT id FROM t a WHERE r IN (0.1, {element})") == []
+
+
+def run_with_text_parameters(connection, query, values, type_oids=None):
+    """Return the first row of `query` as texts, or its SQLSTATE. Without `type_oids` no type is declared."""
+    result = connection.pgconn.exec_params(
+        query.encode(), [value.encode() for value in values], type_oids
+    )
+    if sqlstate := result.error_field(psycopg.pq.DiagnosticField.SQLSTATE):
+        return sqlstate.decode()
+    return [result.get_value(0, index).decode() for index in range(result.nfields)]
+
+
+@pytest.mark.parametrize(
+    ("query", "value", "expected"),
+    [
+        pytest.param("SELECT substring('abc', $1, $1)", "1", "0A000", id="substring"),
+        pytest.param(
+            "SELECT (price * $1)::int FROM sales GROUP BY price * $1", "2", ["5"], id="group_key"
+        ),
+        pytest.param(
+            "SELECT $1::date, $1 - $1, count(*) FROM sales WHERE sold_at <= $1",
+            "2026-01-01 12:00",
+            ["2026-01-01", "0", "0"],
+            id="first_use",
+        ),
+        pytest.param("SELECT round($1, 1)::text", "1.25", ["1.3"], id="round"),
+    ],
+)
+def test_undeclared_parameter_has_the_type_of_postgresql(start_cluster, query, value, expected):
+    connection = start_cluster(1).connect()
+    connection.execute("CREATE TABLE sales (price numeric(10, 2), sold_at timestamp)")
+    connection.execute("INSERT INTO sales VALUES (2.5, '2026-01-01 10:00')")
+    assert run_with_text_parameters(connection, query, [value]) == expected
+
+
+@pytest.mark.parametrize(
+    ("condition", "type_oid", "expected"),
+    [
+        pytest.param("code = ANY ($1)", 1014, ["500"], id="bpchar"),
+        pytest.param("id > ALL ($1)", 1007, "54001", id="comparison"),
+    ],
+)
+def test_long_array_parameter_stays_within_memory_limit(
+    start_cluster, condition, type_oid, expected
+):
+    cluster = start_cluster(1, memory_mib=256)
+    connection = cluster.connect()
+    connection.execute("CREATE TABLE items (id int PRIMARY KEY, code char(8))")
+    connection.execute("INSERT INTO items SELECT n, n FROM generate_series(0, 999) n")
+    array = "{" + ",".join(f'"{number} "' for number in range(500, 600_000)) + "}"
+    query = f"SELECT count(*) FROM items WHERE {condition}"
+    assert run_with_text_parameters(connection, query, [array], [type_oid]) == expected
+    assert cluster.peak_memory_mib <= 256
+
+
+def run_in_asyncpg_transaction(cluster, run_statements):
+    async def run_transaction():
+        connection = await asyncpg.connect(cluster.nodes[0]["dsn"])
+        try:
+            async with connection.transaction():
+                return await run_statements(connection)
+        finally:
+            await connection.close()
+
+    return asyncio.run(run_transaction())
+
+
+def test_portal_applies_set_config_only_at_its_execute(start_cluster):
+    async def read_zones(connection):
+        cursor = await connection.cursor("SELECT set_config('TimeZone', 'Asia/Tokyo', false)")
+        zone_before = await connection.fetchval("SHOW TimeZone")
+        await cursor.fetch(1)
+        return zone_before, await connection.fetchval("SHOW TimeZone")
+
+    assert run_in_asyncpg_transaction(start_cluster(1), read_zones) == ("UTC", "Asia/Tokyo")
+
+
+def test_fetch_from_a_portal_is_refused_by_name(start_cluster):
+    async def fetch_from_portal(connection):
+        cursor = await connection.cursor("SELECT 1")
+        await connection.execute(f'FETCH 1 FROM "{cursor._portal_name}"')
+
+    with pytest.raises(asyncpg.FeatureNotSupportedError, match="FETCH from a portal"):
+        run_in_asyncpg_transaction(start_cluster(1), fetch_from_portal)

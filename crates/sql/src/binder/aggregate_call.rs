@@ -4,7 +4,7 @@
 //! split into phases. Ordered-set aggregates select from the list of a group's values.
 
 use arrow::datatypes::DataType;
-use datafusion::common::Result;
+use datafusion::common::{Result, ScalarValue};
 use datafusion::execution::FunctionRegistry;
 use datafusion::functions_aggregate::array_agg::array_agg_udaf;
 use datafusion::functions_nested::expr_fn::array_to_string;
@@ -198,6 +198,29 @@ impl Binder<'_> {
             _ => return fail_undefined_function(name, &types),
         };
         Ok(Typed::new(expression, sql_type))
+    }
+
+    /// Gives the zero in `result` the sign that it has in the floating-point `value`. The aggregate `name`
+    /// has read that as 0, to remove duplicates.
+    pub(super) fn restore_distinct_zero(
+        &self,
+        name: &str,
+        result: Expr,
+        value: Typed,
+        options: &AggregateOptions,
+    ) -> Result<Expr> {
+        let zero = lit(ScalarValue::new_zero(&value.sql_type.to_arrow())?);
+        let is_zero = value.expression.clone().eq(zero.clone());
+        let options =
+            AggregateOptions { is_distinct: false, order_by: Vec::new(), ..options.clone() };
+        let zeros = when(is_zero.clone(), value.expression).end()?;
+        let signed_zero = self.build_aggregate("max", vec![zeros], &options)?;
+        match name {
+            "array_agg" => self.call_datafusion("array_replace", vec![result, zero, signed_zero]),
+            "sum" => when(self.build_aggregate("bool_and", vec![is_zero], &options)?, signed_zero)
+                .otherwise(result),
+            _ => Ok(result),
+        }
     }
 
     fn build_aggregate(

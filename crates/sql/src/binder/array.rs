@@ -3,13 +3,15 @@
 use datafusion::common::{Result, ScalarValue};
 use datafusion::functions_aggregate::expr_fn::array_agg;
 use datafusion::logical_expr::{Expr, ExprFunctionExt, Operator, cast, lit, when};
-use datafusion::sql::sqlparser::ast::{self, AccessExpr, BinaryOperator, Subscript};
+use datafusion::sql::sqlparser::ast::{
+    self, AccessExpr, ArrayElemTypeDef, BinaryOperator, Subscript,
+};
 use rumordb_types::{ColumnType, SqlState};
 
 use super::catalog::has_output_function;
 use super::coercion::find_common_type;
 use super::comparison::convert_comparison_operator;
-use super::literal::resolve_type_name;
+use super::literal::{is_bpchar, resolve_type_name};
 use super::long_array::LongArray;
 use super::naming::normalize_identifier;
 use super::operator::fail_undefined_operator;
@@ -48,8 +50,18 @@ pub(super) fn reject_variable_elements(sql_type: SqlType) -> Result<()> {
     Ok(())
 }
 
+/// Returns the type to which a cast to the array type `data_type` converts each element.
+pub(super) fn resolve_element_type(data_type: &ast::DataType) -> Result<SqlType> {
+    match data_type {
+        ast::DataType::Array(ArrayElemTypeDef::SquareBracket(element, _)) if is_bpchar(element) => {
+            Ok(SqlType::PaddedText)
+        }
+        _ => resolve_type_name(data_type).map(get_cast_element_type),
+    }
+}
+
 /// Returns the type to which a cast to `array_type` converts each element.
-pub(super) fn get_cast_element_type(array_type: SqlType) -> SqlType {
+fn get_cast_element_type(array_type: SqlType) -> SqlType {
     match array_type {
         SqlType::Array(column_type) => SqlType::Scalar(column_type),
         _ => array_type.find_element_type().unwrap_or(TEXT),
@@ -82,7 +94,7 @@ impl Binder<'_> {
             ast::Expr::Nested(inner) => self.bind_array_elements(inner, scope),
             ast::Expr::Array(array) => self.bind_expressions(&array.elem, scope).map(Some),
             ast::Expr::Cast { expr, data_type: data_type @ ast::DataType::Array(_), .. } => {
-                self.bind_cast_elements(expr, resolve_type_name(data_type)?, scope)
+                self.bind_cast_elements(expr, resolve_element_type(data_type)?, scope)
             }
             ast::Expr::Value(literal) if let Some(text) = literal.value.clone().into_string() => {
                 let elements = parse_elements(&text).map_err(wrap_error)?;
@@ -99,9 +111,9 @@ impl Binder<'_> {
         scope: &Scope,
     ) -> Result<Typed> {
         if let Some(array) = LongArray::match_expression(operand)? {
-            return self.build_long_array(&array.add_cast(target));
+            return self.build_long_array(&array.add_cast(get_cast_element_type(target)));
         }
-        match self.bind_cast_elements(operand, target, scope)? {
+        match self.bind_cast_elements(operand, get_cast_element_type(target), scope)? {
             Some(elements) if elements.is_empty() => self.build_empty_array(target),
             Some(elements) => self.build_array(elements),
             None if matches!(
@@ -342,10 +354,9 @@ impl Binder<'_> {
     fn bind_cast_elements(
         &self,
         array: &ast::Expr,
-        array_type: SqlType,
+        element_type: SqlType,
         scope: &Scope,
     ) -> Result<Option<Vec<Typed>>> {
-        let element_type = get_cast_element_type(array_type);
         let cast_elements = |elements: Vec<Typed>| {
             elements.into_iter().map(|element| self.cast_element(element, element_type)).collect()
         };

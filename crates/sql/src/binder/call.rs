@@ -119,6 +119,8 @@ impl Binder<'_> {
             _ => return refuse(format_args!("the call {call}")),
         };
         let mut arguments = match (&list.args[..], name.as_str()) {
+            // Its second argument is a keyword.
+            (_, "normalize") => return refuse("the function normalize"),
             ([FunctionArg::Unnamed(FunctionArgExpr::Wildcard)], "count") => {
                 vec![Typed::from_scalar(1i64)]
             }
@@ -172,6 +174,9 @@ impl Binder<'_> {
             return refuse("DISTINCT or ORDER BY in the call of a window function");
         }
         let is_float = |argument: &Typed| argument.sql_type.to_arrow().is_floating();
+        let is_distinct = is_distinct && !matches!(name.as_str(), "min" | "max");
+        let distinct_float =
+            arguments.first().filter(|value| is_distinct && is_float(value)).cloned();
         for argument in arguments.iter_mut().filter(|argument| is_distinct && is_float(argument)) {
             argument.expression = build_order_key(argument.clone())?;
         }
@@ -195,11 +200,13 @@ impl Binder<'_> {
             separator.expression = lit(constant);
         }
         let has_float_argument = arguments.iter().any(is_float);
-        let mut result = self.call_aggregate(
-            &name,
-            arguments,
-            &AggregateOptions { is_distinct, has_float_argument, filter, order_by, window },
-        )?;
+        let options =
+            AggregateOptions { is_distinct, has_float_argument, filter, order_by, window };
+        let mut result = self.call_aggregate(&name, arguments, &options)?;
+        if let Some(value) = distinct_float.filter(|value| !value.expression.is_volatile()) {
+            result.expression =
+                self.restore_distinct_zero(&name, result.expression, value, &options)?;
+        }
         result.sql_type = result.sql_type.to_computed_type();
         // The processor's NaN, such as that of `Infinity - Infinity`, has a sign.
         if is_float(&result) && !matches!(name.as_str(), "min" | "max" | "mode" | "percentile_disc")

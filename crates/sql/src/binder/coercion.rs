@@ -75,6 +75,12 @@ pub(super) fn find_common_type(left: SqlType, right: SqlType) -> Option<SqlType>
     Some(match (left, right) {
         (known, SqlType::Unknown) | (SqlType::Unknown, known) => known,
         _ if left == right => left,
+        (
+            SqlType::Array(left @ (Numeric { .. } | UnconstrainedNumeric)),
+            SqlType::Array(right @ (Numeric { .. } | UnconstrainedNumeric)),
+        ) => SqlType::Array(
+            find_common_type(SqlType::Scalar(left), SqlType::Scalar(right))?.to_column_type(),
+        ),
         _ if left_category != right_category => return None,
         _ if left_category == Category::Character => TEXT,
         (SqlType::Catalog(_), SqlType::Catalog(_)) => left.to_base_type(),

@@ -1,6 +1,6 @@
 //! Comparisons of values, rows and lists.
 
-use arrow::datatypes::DataType;
+use arrow::datatypes::{DataType, i256};
 use datafusion::common::tree_node::TreeNode;
 use datafusion::common::{Result, ScalarValue};
 use datafusion::functions::string::expr_fn::{rtrim, split_part};
@@ -11,7 +11,7 @@ use itertools::Itertools;
 use rumordb_types::{ColumnType, SqlState};
 
 use super::coercion::{cast_literal, find_common_type};
-use super::expression::check_repetition;
+use super::expression::{check_operation_count, check_repetition};
 use super::long_array::LongArray;
 use super::operator::fail_undefined_operator;
 use super::scope::Scope;
@@ -22,6 +22,7 @@ use crate::functions::decimal::find_decimal_size;
 use crate::functions::internal::InternalFunction;
 use crate::functions::ordering::{INTERVAL_LENGTH, PACKED_INTERVAL};
 use crate::pg_type::REGPROC_OID;
+use crate::sql_type::ROUNDED_NUMERIC_SCALE;
 
 /// A comparison with a longer list becomes one function call instead of a tree of `OR` or `AND`.
 const MAX_EXPANDED_LIST_LENGTH: usize = 32;
@@ -221,6 +222,13 @@ impl Binder<'_> {
             ))
         });
         let candidates = candidates.collect::<Result<Vec<_>>>()?;
+        if may_be_rounded_literal(&left)
+            && candidates.iter().any(|candidate| candidate.expression == left.expression)
+        {
+            return refuse(format_args!(
+                "a comparison of numbers that agree in their first {ROUNDED_NUMERIC_SCALE} decimal places"
+            ));
+        }
         if let [right] = &candidates[..] {
             left = adapt_literal(left, right, self.time_zone);
         }
@@ -409,11 +417,15 @@ impl Binder<'_> {
             };
         }
         let mut left = self.bind_expression(left, scope)?;
-        if matches!((operator, is_all), (BinaryOperator::Eq, false) | (BinaryOperator::NotEq, true))
-            && let Some(array) = LongArray::match_expression(right)?
-        {
-            let is_member = self.search_long_array(&left, &array)?;
-            return Ok(if is_all { !is_member } else { is_member });
+        if let Some(array) = LongArray::match_expression(right)? {
+            if matches!(
+                (operator, is_all),
+                (BinaryOperator::Eq, false) | (BinaryOperator::NotEq, true)
+            ) {
+                let is_member = self.search_long_array(&left, &array)?;
+                return Ok(if is_all { !is_member } else { is_member });
+            }
+            check_operation_count(array.count_elements())?;
         }
         let Some(mut elements) = self.bind_array_elements(right, scope)? else {
             return self.compare_with_array(
@@ -488,6 +500,12 @@ pub(super) fn find_keyword_operand<'e>(
         return None;
     };
     name.to_string().eq_ignore_ascii_case(keyword).then_some(argument)
+}
+
+/// Returns whether `value` is a NUMERIC literal that can have lost digits to the scale of its type.
+fn may_be_rounded_literal(value: &Typed) -> bool {
+    matches!(value.expression.as_literal(), Some(ScalarValue::Decimal256(Some(unscaled), ..))
+        if *unscaled % i256::from(5) != i256::ZERO)
 }
 
 /// Returns whether the exact NUMERIC `target` has fewer digits before the point than `source`.

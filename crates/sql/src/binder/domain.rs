@@ -20,7 +20,7 @@ use super::correlated_recursion::add_recursion_keys;
 use super::grouping::list_grouped_columns;
 use super::subquery::{build_subquery, split_sort};
 use super::{Binder, refuse};
-use crate::is_fence;
+use crate::{find_root_aggregate, is_fence};
 
 /// Returns the columns that `plan` and its subqueries refer to and that none of them defines.
 pub(super) fn list_outer_columns(plan: &LogicalPlan) -> Vec<Column> {
@@ -63,16 +63,38 @@ fn chain_columns(expressions: impl IntoIterator<Item = Expr>, columns: &[Column]
     expressions.into_iter().chain(columns.iter().cloned().map(Expr::Column)).collect()
 }
 
+/// Returns whether each row of the left input of `join` is in its result.
+fn keeps_left_rows(join: &Join) -> bool {
+    fn has_one_row(plan: &LogicalPlan) -> bool {
+        match plan {
+            LogicalPlan::Subquery(lateral) => has_one_row(&lateral.subquery),
+            _ => find_root_aggregate(plan).is_some_and(|root| root.group_expr.is_empty()),
+        }
+    }
+    join.join_type == JoinType::Left
+        || join.join_type == JoinType::Inner
+            && join.on.is_empty()
+            && join.filter.as_ref().is_none_or(|filter| *filter == lit(true))
+            && has_one_row(&join.right)
+}
+
 impl<'a> Domain<'a> {
     pub(super) fn new(
         binder: &'a Binder<'a>,
-        source: &'a LogicalPlan,
+        mut source: &'a LogicalPlan,
         subquery: &LogicalPlan,
     ) -> Self {
         let outer_columns = list_outer_columns(subquery)
             .into_iter()
             .filter(|column| source.schema().has_column(column))
-            .collect();
+            .collect_vec();
+        // Each domain copies its source, so a chain of lateral joins would grow exponentially.
+        while let LogicalPlan::Join(join) = source
+            && keeps_left_rows(join)
+            && outer_columns.iter().all(|column| join.left.schema().has_column(column))
+        {
+            source = &join.left;
+        }
         Self { binder, source, outer_columns, keeps_duplicates: false }
     }
 

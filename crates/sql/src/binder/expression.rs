@@ -348,6 +348,11 @@ pub(super) fn check_repetition(operands: &[Typed], copy_count: usize) -> Result<
     fail_expansion()
 }
 
+/// Fails before an expression is built that would repeat an operation `operation_count` times.
+pub(super) fn check_operation_count(operation_count: usize) -> Result<()> {
+    if operation_count <= MAX_UNCHECKED_SIZE { Ok(()) } else { fail_expansion() }
+}
+
 fn fail_expansion() -> Result<()> {
     let message = format!("an expression expands to more than {MAX_UNCHECKED_SIZE} operations");
     fail(SqlState::STATEMENT_TOO_COMPLEX, message)

@@ -15,12 +15,13 @@ use super::comparison::select_by_order;
 use super::display_scale::derive_case_scale;
 use super::expression::build_case;
 use super::scope::Scope;
-use super::typed::{BIGINT, DOUBLE_PRECISION, SqlType, TEXT, Typed};
+use super::typed::{BIGINT, DOUBLE_PRECISION, INTEGER, SqlType, TEXT, Typed};
 use super::{Binder, refuse};
 use crate::functions::builtin::{Builtin, Implementation, list_overloads};
 use crate::functions::decimal::find_decimal_size;
 use crate::functions::internal::InternalFunction;
 use crate::sql_type::ROUNDED_NUMERIC_SCALE;
+use crate::tokens::REVERSED_SUBSTRING;
 use crate::volatility::number_call;
 use crate::{PG_TYPES, wrap_error};
 
@@ -92,6 +93,40 @@ impl Binder<'_> {
             ("quote_literal" | "quote_nullable", [value]) if value.sql_type != TEXT => {
                 self.call_function(name, vec![self.convert_value(value.clone(), TEXT)?])
             }
+            // PostgreSQL's negation of the least INTEGER overflows, and it returns the whole text.
+            ("right", [text, count])
+                if compute_conversion_cost(count.sql_type, INTEGER).is_some() =>
+            {
+                let count = self.convert_value(count.clone(), INTEGER)?.expression;
+                let count = build_case(
+                    vec![count.clone().eq(lit(i32::MIN))],
+                    vec![lit(i32::MAX), count],
+                    INTEGER,
+                );
+                self.call_builtin(name, vec![text.clone(), count])
+            }
+            ("decode", [_, format])
+                if format
+                    .as_text_literal()
+                    .is_some_and(|text| text.eq_ignore_ascii_case("escape")) =>
+            {
+                refuse("the encoding \"escape\"")
+            }
+            ("abs", [value]) if value.sql_type == SqlType::Unknown => {
+                self.call_function(name, vec![self.convert_value(value.clone(), DOUBLE_PRECISION)?])
+            }
+            ("round" | "trunc" | "div", [value, other]) if value.sql_type == SqlType::Unknown => {
+                self.call_function(
+                    name,
+                    vec![self.convert_to_numeric(value.clone())?, other.clone()],
+                )
+            }
+            ("div", [value, divisor]) if divisor.sql_type == SqlType::Unknown => self
+                .call_function(
+                    name,
+                    vec![value.clone(), self.convert_to_numeric(divisor.clone())?],
+                ),
+            (REVERSED_SUBSTRING, _) => refuse(name),
             ("ceiling", _) => self.call_function("ceil", arguments),
             ("pow", _) => self.call_function("power", arguments),
             ("abs", [value]) if value.sql_type.to_arrow().is_numeric() => Ok(Typed::new(

@@ -1,19 +1,20 @@
 //! `GROUP BY`: the aggregation operator, and the rewrite of the expressions above it.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 
 use arrow::datatypes::Field;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
-use datafusion::common::{Column, DFSchema, Result};
+use datafusion::common::{Column, DFSchema, Result, ScalarValue};
+use datafusion::execution::FunctionRegistry;
 use datafusion::functions_aggregate::expr_fn::first_value;
-use datafusion::logical_expr::utils::find_aggregate_exprs;
+use datafusion::logical_expr::utils::{find_aggregate_exprs, grouping_set_to_exprlist};
 use datafusion::logical_expr::{
-    Aggregate, Expr, GroupingSet, LogicalPlan, LogicalPlanBuilder, lit, when,
+    Aggregate, Expr, ExprSchemable, GroupingSet, LogicalPlan, LogicalPlanBuilder, ident, lit, when,
 };
 use itertools::Itertools;
 use rumordb_types::{ColumnType, SqlState};
 
-use super::comparison::build_comparison_key;
+use super::comparison::build_order_key;
 use super::decorrelation::{find_subquery, has_subquery};
 use super::domain::list_outer_columns;
 use super::group_keys::Grouping;
@@ -103,10 +104,8 @@ impl Binder<'_> {
     ) -> Result<LogicalPlan> {
         // The operator groups by a comparison key, but a subquery refers to its column.
         let has_subquery = expressions.iter().any(|expression| has_subquery(expression));
-        let keys = grouping
-            .iter()
-            .flatten()
-            .filter(|key| has_subquery && key.sql_type.needs_comparison_key());
+        let keys =
+            grouping.iter().flatten().filter(|key| has_subquery && key.sql_type.needs_group_key());
         let mut columns =
             keys.filter_map(|key| key.expression.try_as_col()).unique().cloned().collect_vec();
         let mut values = columns.iter().cloned().map(Expr::Column).collect_vec();
@@ -205,7 +204,40 @@ impl Binder<'_> {
                 fail(SqlState::GROUPING_ERROR, message)
             })?;
         }
-        LogicalPlanBuilder::new(input).aggregate(keys, calls)?.build()
+        self.aggregate_with_signed_zeros(input, keys, calls)
+    }
+
+    /// Groups `input` by `keys`. The operator returns a floating-point key of -0 as 0, so a zero key
+    /// is replaced by one of the zeros of its group.
+    pub(super) fn aggregate_with_signed_zeros(
+        &self,
+        input: LogicalPlan,
+        keys: Vec<Expr>,
+        mut calls: Vec<Expr>,
+    ) -> Result<LogicalPlan> {
+        let (mut restored_keys, mut zero_columns) = (HashMap::new(), HashSet::new());
+        for key in grouping_set_to_exprlist(&keys)? {
+            let data_type = key.get_type(input.schema())?;
+            // A second evaluation of a volatile key would have another value.
+            if data_type.is_floating() && !key.is_volatile() {
+                let (column, name) = (refer_to_output(key), self.create_name("zero"));
+                let is_zero = column.clone().eq(lit(ScalarValue::new_zero(&data_type)?));
+                let (qualifier, key_name) = key.qualified_name();
+                let restored = when(is_zero, ident(&name)).otherwise(column.clone())?;
+                restored_keys.insert(column, restored.alias_qualified(qualifier, key_name));
+                zero_columns.insert(ident(&name));
+                calls.push(self.state.udaf("max")?.call(vec![key.clone().unalias()]).alias(name));
+            }
+        }
+        let builder = LogicalPlanBuilder::new(input).aggregate(keys, calls)?;
+        if restored_keys.is_empty() {
+            return builder.build();
+        }
+        let outputs = list_grouped_columns(builder.schema())
+            .into_iter()
+            .filter(|column| !zero_columns.contains(column))
+            .map(|column| restored_keys.remove(&column).unwrap_or(column));
+        builder.project(outputs)?.build()
     }
 
     /// Computes the keys below the operator. Grouping sets and `grouping()` need them as columns.
@@ -293,8 +325,8 @@ impl Binder<'_> {
 /// value of each group.
 fn replace_comparison_keys(grouping: &mut Grouping, expressions: &mut [&mut Expr]) -> Result<()> {
     let mut key_pairs = Vec::new();
-    for key in grouping.iter_mut().flatten().filter(|key| key.sql_type.needs_comparison_key()) {
-        let comparable = build_comparison_key(key.clone())?;
+    for key in grouping.iter_mut().flatten().filter(|key| key.sql_type.needs_group_key()) {
+        let comparable = build_order_key(key.clone())?;
         let key_type = match key.sql_type {
             INTERVAL => SqlType::from_arrow(&INTERVAL_LENGTH),
             SqlType::Array(_) => SqlType::Scalar(ColumnType::Bytea),

@@ -71,6 +71,11 @@ pub(super) fn resolve_type_name(data_type: &ast::DataType) -> Result<SqlType> {
     .map_err(wrap_error)
 }
 
+/// Returns whether `data_type` is CHAR without a length.
+pub(super) fn is_bpchar(data_type: &ast::DataType) -> bool {
+    data_type.to_string().trim_start_matches("pg_catalog.").eq_ignore_ascii_case("bpchar")
+}
+
 impl Binder<'_> {
     pub(super) fn bind_literal(&self, expression: &ast::Expr, value: &ast::Value) -> Result<Typed> {
         if let Some(index) = find_parameter_index(expression) {
@@ -140,7 +145,7 @@ impl Binder<'_> {
         if let (full_type, Some(precision)) = split_time_precision(data_type) {
             return self.round_seconds(self.bind_cast(operand, &full_type, scope)?, precision);
         }
-        if data_type.to_string().trim_start_matches("pg_catalog.").eq_ignore_ascii_case("bpchar") {
+        if is_bpchar(data_type) {
             return self.convert_value(self.bind_expression(operand, scope)?, SqlType::PaddedText);
         }
         let target = resolve_type_name(data_type)?;

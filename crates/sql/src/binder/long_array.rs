@@ -16,9 +16,8 @@ use datafusion::sql::sqlparser::ast;
 use itertools::Itertools;
 
 use super::Binder;
-use super::array::{find_array_type, get_cast_element_type};
+use super::array::{find_array_type, resolve_element_type};
 use super::comparison::combine_predicates;
-use super::literal::resolve_type_name;
 use super::typed::{SqlType, Typed};
 use crate::functions::internal::InternalFunction;
 use crate::functions::long_list::sort_candidates;
@@ -40,8 +39,8 @@ impl LongArray {
         match array {
             ast::Expr::Nested(inner) => Self::match_expression(inner),
             ast::Expr::Cast { expr, data_type: data_type @ ast::DataType::Array(_), .. } => {
-                let array_type = resolve_type_name(data_type)?;
-                Ok(Self::match_expression(expr)?.map(|array| array.add_cast(array_type)))
+                let element_type = resolve_element_type(data_type)?;
+                Ok(Self::match_expression(expr)?.map(|array| array.add_cast(element_type)))
             }
             ast::Expr::Value(literal)
                 if let ast::Value::SingleQuotedString(text) = &literal.value
@@ -55,9 +54,13 @@ impl LongArray {
         }
     }
 
-    pub(super) fn add_cast(mut self, array_type: SqlType) -> Self {
-        self.element_types.push(get_cast_element_type(array_type));
+    pub(super) fn add_cast(mut self, element_type: SqlType) -> Self {
+        self.element_types.push(element_type);
         self
+    }
+
+    pub(super) fn count_elements(&self) -> usize {
+        self.elements.len()
     }
 }
 

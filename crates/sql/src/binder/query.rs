@@ -200,29 +200,19 @@ fn merge_outer_clauses(query: &ast::Query) -> Option<ast::Query> {
 
 /// Returns the one of `items` that `key` refers to, if `key` is a position or an item's name.
 pub(super) fn find_item(key: &ast::Expr, items: &[(String, Typed)]) -> Result<Option<Typed>> {
-    match key {
-        ast::Expr::Nested(inner) => find_item(inner, items),
-        ast::Expr::UnaryOp { op: ast::UnaryOperator::Minus, .. }
-            if key.to_string().parse::<i32>().is_ok() =>
-        {
-            fail(
+    if let Some((text, is_negative)) = match_signed_number(key) {
+        let position = text.parse::<usize>().ok().filter(|_| !is_negative);
+        let Some((_, value)) = position.and_then(|position| items.get(position.checked_sub(1)?))
+        else {
+            return fail(
                 SqlState::INVALID_COLUMN_REFERENCE,
                 format!("position {key} is not in select list"),
-            )
-        }
-        ast::Expr::Value(ast::ValueWithSpan { value: ast::Value::Number(text, _), .. }) => {
-            match text
-                .parse::<usize>()
-                .ok()
-                .and_then(|position| items.get(position.checked_sub(1)?))
-            {
-                Some((_, value)) => Ok(Some(value.clone())),
-                None => fail(
-                    SqlState::INVALID_COLUMN_REFERENCE,
-                    format!("position {text} is not in select list"),
-                ),
-            }
-        }
+            );
+        };
+        return Ok(Some(value.clone()));
+    }
+    match key {
+        ast::Expr::Nested(inner) => find_item(inner, items),
         ast::Expr::Identifier(name) => {
             let name = normalize_identifier(name);
             let matches =
@@ -232,6 +222,20 @@ pub(super) fn find_item(key: &ast::Expr, items: &[(String, Typed)]) -> Result<Op
             })
         }
         _ => Ok(None),
+    }
+}
+
+/// Returns the digits of a number and whether it is negative. Its minus signs are part of a literal.
+fn match_signed_number(expression: &ast::Expr) -> Option<(&str, bool)> {
+    match expression {
+        ast::Expr::Nested(inner) => match_signed_number(inner),
+        ast::Expr::UnaryOp { op: ast::UnaryOperator::Minus, expr } => {
+            match_signed_number(expr).map(|(text, is_negative)| (text, !is_negative))
+        }
+        ast::Expr::Value(ast::ValueWithSpan { value: ast::Value::Number(text, _), .. }) => {
+            Some((text, false))
+        }
+        _ => None,
     }
 }
 

@@ -4,13 +4,14 @@ use arrow::datatypes::DataType;
 use datafusion::common::Result;
 use datafusion::logical_expr::expr::Unnest;
 use datafusion::logical_expr::{Expr, Operator, binary_expr, lit};
-use rumordb_types::ColumnType;
+use rumordb_types::{ColumnType, SqlError};
 
+use super::Binder;
 use super::literal::evaluate_constant;
 use super::typed::{BOOLEAN, INTEGER, SqlType, TEXT, Typed};
-use super::{Binder, refuse};
 use crate::functions::internal::InternalFunction;
 use crate::functions::regex::exceeds_default_size_limit;
+use crate::wrap_error;
 
 impl Binder<'_> {
     /// Binds a call if `name` is a function of regular expressions whose `arguments` are all texts.
@@ -30,8 +31,10 @@ impl Binder<'_> {
                     TEXT,
                 )));
             }
-            ("substring", 3) if !matches!(arguments[1].expression, Expr::Placeholder(_)) => {
-                return refuse("substring with a SIMILAR pattern");
+            ("substring", 3) => {
+                let hint = "As in PostgreSQL, arguments without a type are texts. Cast a position to integer.";
+                let error = SqlError::unsupported("substring with a SIMILAR pattern");
+                return Err(wrap_error(error.with_hint(hint)));
             }
             ("regexp_count", 2) => (INTEGER, 2),
             ("regexp_like", 2 | 3) => (BOOLEAN, 2),

@@ -125,19 +125,25 @@ impl Binder<'_> {
     }
 
     pub(super) fn remove_duplicates(&self, relation: Relation) -> Result<Relation> {
-        let plan =
-            if relation.columns.iter().any(|column| column.value.sql_type.needs_comparison_key()) {
-                let first_rows = self.keep_first_rows(
-                    relation.plan.clone(),
-                    list_order_keys(&relation)?,
-                    Vec::new(),
-                )?;
-                LogicalPlanBuilder::new(first_rows).project(
-                    relation.columns.iter().map(|column| column.value.expression.clone()),
-                )?
-            } else {
-                LogicalPlanBuilder::new(relation.plan).distinct()?
-            };
+        let plan = if relation.columns.iter().any(|column| column.value.sql_type.needs_group_key())
+        {
+            let first_rows = self.keep_first_rows(
+                relation.plan.clone(),
+                list_order_keys(&relation)?,
+                Vec::new(),
+            )?;
+            LogicalPlanBuilder::new(first_rows)
+                .project(relation.columns.iter().map(|column| column.value.expression.clone()))?
+        } else if relation
+            .columns
+            .iter()
+            .any(|column| column.value.sql_type.to_arrow().is_floating())
+        {
+            let keys = relation.plan.schema().columns().into_iter().map(Expr::Column).collect();
+            self.aggregate_with_signed_zeros(relation.plan, keys, Vec::new())?.into()
+        } else {
+            LogicalPlanBuilder::new(relation.plan).distinct()?
+        };
         Ok(Relation { plan: plan.build()?, columns: relation.columns })
     }
 

@@ -137,6 +137,12 @@ impl SqlType {
         matches!(self, INTERVAL | Self::PaddedText | Self::Array(ColumnType::Interval))
     }
 
+    /// Returns whether a grouping must keep a value of each group beside its key. It reads -0 as 0.
+    pub(super) fn needs_group_key(self) -> bool {
+        self.needs_comparison_key()
+            || matches!(self, Self::Array(ColumnType::Real | ColumnType::DoublePrecision))
+    }
+
     /// Returns whether this is a NUMERIC whose values have scales of their own in PostgreSQL.
     pub(super) fn has_variable_scale(self) -> bool {
         match self {

@@ -82,6 +82,7 @@ impl Binder<'_> {
         let rewrite_call = |part| match part {
             Expr::WindowFunction(call)
                 if exclusion != Exclusion::NoOthers
+                    || has_inverted_offsets(&call.params.window_frame)
                     || self.has_zoned_frame(&call.params, &schema) =>
             {
                 self.build_framed_call(*call, exclusion).map(|call| Transformed::yes(call.into()))
@@ -114,6 +115,10 @@ impl Binder<'_> {
     ) -> Result<WindowFunction> {
         if matches!(&call.fun, WindowFunctionDefinition::WindowUDF(function) if !VALUE_FUNCTIONS.contains(&function.name()))
         {
+            // These functions ignore their frame, but DataFusion rejects an inverted one.
+            if has_inverted_offsets(&call.params.window_frame) {
+                call.params.window_frame = WindowFrame::new(Some(true));
+            }
             return Ok(call);
         }
         let WindowFunctionParams { args, order_by, window_frame, filter, .. } = &mut call.params;
@@ -217,6 +222,16 @@ impl Binder<'_> {
         } else {
             offset.cast_to(&DataType::UInt64)
         }
+    }
+}
+
+/// Returns whether `frame` ends before it starts, as `BETWEEN 3 FOLLOWING AND 1 FOLLOWING` does.
+fn has_inverted_offsets(frame: &WindowFrame) -> bool {
+    match split_bounds(frame) {
+        [(_, start), (_, end)] if start.is_null() || end.is_null() => false,
+        [(-1, start), (-1, end)] => start < end,
+        [(1, start), (1, end)] => start > end,
+        _ => false,
     }
 }
 

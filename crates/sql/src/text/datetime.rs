@@ -55,6 +55,10 @@ impl<'a> Scanner<'a> {
 
     /// Reads a date. One after [`NaiveDate::MAX`] is unsupported up to `max_year`, and then invalid.
     fn read_date(&mut self, max_year: u32) -> Result<NaiveDate, ParseError> {
+        // ISO 8601 writes a year before 1 with a sign, which is no separator.
+        if self.0.starts_with(['-', '.']) {
+            return Err(ParseError::Syntax);
+        }
         let (year, month, day) = match self.read_date_field()? {
             (digits, 8) => (digits / 10_000, digits / 100 % 100, digits % 100),
             // A date without separators and century, or a year with a day of the year.

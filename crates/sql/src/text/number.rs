@@ -89,6 +89,18 @@ pub(crate) fn round_to_scale(value: &BigDecimal, scale: i8) -> BigInt {
     value.with_scale_round(scale.into(), RoundingMode::HalfUp).into_bigint_and_scale().0
 }
 
+/// Returns the unscaled digits of `value` at `scale`. The last digit of an inexact result is neither 0
+/// nor 5, so it compares with numbers of a lower scale, and rounds to such a scale, as `value` does.
+pub(crate) fn round_for_rerounding(value: &BigDecimal, scale: i8) -> BigInt {
+    let truncated = value.with_scale_round(scale.into(), RoundingMode::Down);
+    let is_exact = truncated == *value;
+    let digits = truncated.into_bigint_and_scale().0;
+    if is_exact || &digits % 5 != BigInt::ZERO {
+        return digits;
+    }
+    digits + bigdecimal::Signed::signum(&*value.as_bigint_and_scale().0)
+}
+
 pub(crate) fn convert_to_big_integer(value: i256) -> BigInt {
     BigInt::from_signed_bytes_le(&value.to_le_bytes())
 }

@@ -31,14 +31,15 @@ use rumordb_types::{ColumnType, SqlError, SqlResult, TableSchema, Value};
 
 pub use self::set_config::SettingChange;
 use self::set_config::{
-    extract_setting_changes, extract_setting_query, replace_calls_with_arguments,
+    extract_setting_changes, extract_setting_query, is_set_config_call,
+    replace_calls_with_arguments,
 };
-use self::signal_call::extract_signal_call;
+use self::signal_call::{extract_signal_call, is_signal_call};
 pub use self::view_text::rename_query_columns;
 use self::views::{Relations, expand_views};
 use super::{Bindings, NameScope, build_undefined_table_error};
 use crate::access::Principal;
-use crate::parser::syntax::quote_name;
+use crate::parser::syntax::{contains_expression, quote_name};
 use crate::protocol::DATABASE_NAME;
 use crate::session::Settings;
 use crate::system::{CatalogRows, ConflictTable, PgTable, Signal, SystemTable, TableSizes};
@@ -181,6 +182,11 @@ impl QueryContext {
         }
         Ok(())
     }
+}
+
+/// Returns whether `query` changes a setting or signals a connection.
+pub fn has_side_effects(query: &ast::Statement) -> bool {
+    contains_expression(query, |part| is_set_config_call(part) || is_signal_call(part))
 }
 
 /// Returns the `FROM` item that reads `columns` and `other_names` from the input with `index`.

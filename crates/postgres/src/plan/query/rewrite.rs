@@ -5,7 +5,9 @@ use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{self, Expr, SelectItem, VisitMut, VisitorMut};
 use itertools::Itertools;
-use rumordb_sql::{MAX_EXPANDED_ARRAY_LENGTH, Parameter, build_array_cast, quote_element};
+use rumordb_sql::{
+    MAX_EXPANDED_ARRAY_LENGTH, Parameter, build_array_cast, build_bpchar_array_cast, quote_element,
+};
 use rumordb_types::{ColumnType, SqlError, SqlResult, Value};
 
 use crate::limits::{MAX_REPEATED_ARGUMENT_BYTES, check_complexity};
@@ -120,8 +122,8 @@ pub(super) fn build_literal(argument: &Argument) -> Expr {
                 ) => Expr::value(ast::Value::SingleQuotedString(text.clone())),
                 _ => build_literal(element),
             };
-            let is_padded = matches!(element_type, ColumnType::Char { .. });
-            let array = if elements.len() > MAX_EXPANDED_ARRAY_LENGTH && !is_padded {
+            let is_long = elements.len() > MAX_EXPANDED_ARRAY_LENGTH;
+            let array = if is_long {
                 Expr::value(ast::Value::SingleQuotedString(format_elements(elements)))
             } else {
                 let elem = elements.iter().map(build_element).collect();
@@ -129,14 +131,18 @@ pub(super) fn build_literal(argument: &Argument) -> Expr {
                 Expr::Array(ast::Array { elem, named: false })
             };
             // Strings take their type from their context, as a string that is no element does.
-            // No cast names an array of CHAR without a length, so its elements have the casts.
-            let omits_cast = elements.iter().any(|element| {
-                matches!(
-                    element,
-                    Argument::Untyped(_) | Argument::Typed(ColumnType::Char { .. }, Value::Text(_))
-                )
-            });
-            return if omits_cast { array } else { build_array_cast(array, *element_type) };
+            if elements.iter().any(|element| matches!(element, Argument::Untyped(_))) {
+                return array;
+            }
+            let is_padded = |element: &Argument| {
+                matches!(element, Argument::Typed(ColumnType::Char { .. }, Value::Text(_)))
+            };
+            return match elements.iter().any(is_padded) {
+                true if is_long => build_bpchar_array_cast(array),
+                // The elements have the casts.
+                true => array,
+                false => build_array_cast(array, *element_type),
+            };
         }
         Argument::Numeric(text) => (ColumnType::UnconstrainedNumeric, Some(text.clone())),
         Argument::Typed(column_type, Value::Null) => (*column_type, None),
@@ -154,7 +160,9 @@ fn format_elements(elements: &[Argument]) -> String {
         Argument::Null | Argument::Typed(_, Value::Null) | Argument::Array(..) => {
             quote_element(None)
         }
-        Argument::Untyped(text) | Argument::Numeric(text) => quote_element(Some(text)),
+        Argument::Untyped(text)
+        | Argument::Numeric(text)
+        | Argument::Typed(_, Value::Text(text)) => quote_element(Some(text)),
         Argument::Typed(column_type, value) => {
             quote_element(Some(&format_value(*column_type, value)))
         }

@@ -104,6 +104,10 @@ pub(super) fn replace_calls_with_arguments(statement: &mut ast::Statement) {
     select.projection = select.projection.drain(..).flat_map(replace_item).collect();
 }
 
+pub(super) fn is_set_config_call(expression: &Expr) -> bool {
+    list_arguments(expression).is_some()
+}
+
 impl SettingChange {
     /// Converts `rows`, the result of [`extract_setting_query`].
     pub fn from_rows(rows: &[Row]) -> SqlResult<Option<Self>> {

@@ -38,6 +38,10 @@ pub(super) fn extract_signal_call(statement: &mut ast::Statement) -> Option<(usi
     None
 }
 
+pub(super) fn is_signal_call(expression: &Expr) -> bool {
+    match_call(expression).is_some()
+}
+
 fn match_call(expression: &Expr) -> Option<(Signal, &Expr)> {
     let Expr::Function(ast::Function { name, args: ast::FunctionArguments::List(list), .. }) =
         expression
