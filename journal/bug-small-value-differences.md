@@ -13,6 +13,9 @@ Found by independent, model-run tests of query results and of drivers.
 | `time '24:00'::interval` | a difference of times was divided into days |
 | the array element `\NULL` | an escape did not count as quoting |
 | `SELECT current_schema ... WHERE key = 1` | the lookup by key read a column of that name |
+| `right(s, -2147483648)` | PostgreSQL's negation overflows, and it returns the whole text |
+| `substring(s, $1, $2)` with undeclared types | it took positions, where PostgreSQL takes a pattern. It is refused now |
+| `'-0221-09-04'::date` | the sign was skipped as a separator |
 
 ## Fix
 
@@ -24,4 +27,4 @@ None.
 
 ## Tests
 
-`ambiguous_forms.slt`.
+`ambiguous_forms.slt`, `boundary_cases.slt`, `test_undeclared_parameter_has_the_type_of_postgresql`.

@@ -17,10 +17,17 @@ An undeclared parameter has the type of its first use. The planner visited the u
 The statement is described once more with a separate parameter for each use, and the uses are sorted by PostgreSQL's order of clauses. A bare value whose type another item
 of its list contradicts fails with `42P08`.
 
+If a later use has no type of its own, as in `$1::date, $1 - $1`, only the first use is separated, and the others get the type of the planner's order meanwhile.
+If that is invalid too, the statement is refused with `0A000`.
+
+`SELECT price * $1 ... GROUP BY price * $1` failed with `42803`, because the use that infers a type is bound differently from later ones. After that
+error, inference starts again with the types that it has found.
+
 ## Cost
 
-One more plan when such a statement is prepared. If the separate parameters make it invalid, as in an expression that `GROUP BY` repeats, the planner's order still decides.
+Up to four more plans when such a statement is prepared.
 
 ## Tests
 
-`test_repeated_parameter_has_the_type_of_its_first_use`, `test_cast_in_set_does_not_truncate_the_parameter_in_where`.
+`test_repeated_parameter_has_the_type_of_its_first_use`, `test_cast_in_set_does_not_truncate_the_parameter_in_where`,
+`test_undeclared_parameter_has_the_type_of_postgresql`.
