@@ -29,3 +29,14 @@ One more query without tables for such a statement.
 ## Tests
 
 `test_concurrent_upsert_increments_of_a_new_key_all_count`, `test_upsert_of_a_new_key_keeps_a_concurrent_increment`.
+
+## Equal rows still counted as a resend
+
+Two independent, model-run tests, of clients and of the core, found that `SET hits = coalesce(t.hits, 0) + 1` on a new key counted once, without a
+conflict. The fix above assigns the inserted value, and an upsert that assigns an equal row's own values is that row's resend.
+
+The statement now also computes its assignments for an equal row. If they would change it or fail, they are stored as `SetInserted`, which is never a resend. So
+`greatest(t.x, EXCLUDED.x)` can still be resent without a conflict. Storing the computed value instead needs no new format, but invents values: `t.log || EXCLUDED.log`
+would store `bb` over a concurrent `a`. The cost is one more query without tables, and a new kind of stored assignment. Earlier commits replay as before.
+
+Test: `test_equal_upserts_of_a_new_key_conflict_unless_they_are_idempotent`.

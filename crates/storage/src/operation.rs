@@ -1,8 +1,8 @@
 //! Operations in their stored form: a row of a segment, and the action that a commit did with it.
 
 use rumordb_types::{
-    Assignment, AssignmentAction, ColumnId, Commit, CommitId, Dependencies, HybridTimestamp,
-    Operation, SqlError, SqlResult, TableSchema, Value,
+    Assignment, ColumnId, Commit, CommitId, Dependencies, HybridTimestamp, Operation, SqlError,
+    SqlResult, TableSchema, Value,
 };
 use serde::{Deserialize, Serialize};
 
@@ -103,10 +103,11 @@ impl Action {
     /// Returns the size of the assignments in memory.
     pub fn measure_assignments(&self) -> usize {
         let assignments = self.get_assignments().unwrap_or_default();
-        let value_sizes = assignments.iter().map(|assignment| match &assignment.action {
-            AssignmentAction::Set(value) => measure_heap_size(value),
-            _ => 0,
-        });
+        let value_sizes =
+            assignments.iter().map(|assignment| match assignment.action.get_set_value() {
+                Some(value) => measure_heap_size(value),
+                _ => 0,
+            });
         size_of_val(assignments) + value_sizes.sum::<usize>()
     }
 

@@ -7,8 +7,7 @@
 use std::fmt;
 
 use rumordb_types::{
-    Assignment, AssignmentAction, ColumnId, CommitId, ConflictRule, HybridTimestamp, OriginId,
-    TableSchema, Value,
+    Assignment, ColumnId, CommitId, ConflictRule, HybridTimestamp, OriginId, TableSchema, Value,
 };
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -263,10 +262,7 @@ impl KeyState {
         row: &Row,
         assignments: &[Assignment],
     ) -> bool {
-        let keeps_value = |assignment: &Assignment| {
-            let value = schema.find_column_by_id(assignment.column).map(|index| &row[index]);
-            matches!(&assignment.action, AssignmentAction::Set(new) if Some(new) == value)
-        };
+        let keeps_value = |assignment: &Assignment| assignment.keeps_value(schema, row);
         !self.is_updated && self.row.as_ref() == Some(row) && assignments.iter().all(keeps_value)
     }
 
@@ -287,7 +283,7 @@ impl KeyState {
         let (mut losers, mut lost, mut winning) = (Vec::new(), Vec::new(), Vec::new());
         for ((index, value), assignment) in results.into_iter().zip(assignments) {
             let writers = find_writers(&mut self.column_writers, self.inserter, assignment.column);
-            if matches!(assignment.action, AssignmentAction::Set(_)) {
+            if !assignment.action.is_increment() {
                 writers.retain(|writer| !commit.has_seen(*writer));
                 // In version 1, the unseen writers of an equal value remain its writers.
                 let is_overwritten =

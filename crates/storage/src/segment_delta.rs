@@ -10,8 +10,8 @@ use bytes::Bytes;
 use rumordb_segment::Segment;
 use rumordb_types::array::build_array;
 use rumordb_types::{
-    Assignment, AssignmentAction, Block, Commit, CommitId, Delta, Mutation, MutationBody,
-    Operation, OriginId, PartitionId, SqlError, SqlResult, TableSchema, Value, VersionVector,
+    Assignment, Block, Commit, CommitId, Delta, Mutation, MutationBody, Operation, OriginId,
+    PartitionId, SqlError, SqlResult, TableSchema, Value, VersionVector,
 };
 use serde::{Deserialize, Serialize};
 
@@ -207,7 +207,7 @@ impl<'a> TableEncoder<'a> {
         {
             for Assignment { column, action } in assignments {
                 let index = find_assignable_column(self.schema, *column)?;
-                if let AssignmentAction::Set(value) = action {
+                if let Some(value) = action.get_set_value() {
                     self.assigned_values.entry(index).or_default().push(value);
                 }
             }

@@ -114,6 +114,9 @@ pub enum AssignmentAction {
         /// The lowest and the highest valid result. Inline, they would nearly double every assignment.
         bounds: Arc<(Value, Value)>,
     },
+    /// Replaces the value with the one that its upsert inserts, in place of a different one that the
+    /// statement would compute from an equal row. So such an upsert is not the resend of an insert.
+    SetInserted(Value),
 }
 
 /// All commits of `origin` in `(from, to]` that touch `partition`, reduced to their rows in it.

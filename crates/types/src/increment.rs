@@ -2,7 +2,7 @@
 //! replica to replay that statement, so both accept the same increments.
 
 use crate::schema::MAX_NUMERIC_PRECISION;
-use crate::{AssignmentAction, ColumnDefinition, ColumnType, Value};
+use crate::{Assignment, AssignmentAction, ColumnDefinition, ColumnType, TableSchema, Value};
 
 /// The reason why an increment cannot apply.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -15,13 +15,32 @@ pub enum IncrementError {
     OutOfBounds(Value),
 }
 
+impl Assignment {
+    /// Returns whether the assignment's statement would leave the column of `row` as it is.
+    pub fn keeps_value(&self, schema: &TableSchema, row: &[Value]) -> bool {
+        let value = schema.find_column_by_id(self.column).map(|index| &row[index]);
+        matches!(&self.action, AssignmentAction::Set(new) if Some(new) == value)
+    }
+}
+
 impl AssignmentAction {
     /// Returns the value that the action sets, or the amount that it adds.
     pub fn get_operand(&self) -> &Value {
         let (Self::Set(value)
+        | Self::SetInserted(value)
         | Self::Increment(value)
         | Self::BoundedIncrement { amount: value, .. }) = self;
         value
+    }
+
+    /// Returns the value that the action sets, or None for an increment.
+    pub fn get_set_value(&self) -> Option<&Value> {
+        (!self.is_increment()).then(|| self.get_operand())
+    }
+
+    /// Returns whether the action adds to the value, instead of replacing it.
+    pub fn is_increment(&self) -> bool {
+        matches!(self, Self::Increment(_) | Self::BoundedIncrement { .. })
     }
 
     /// Returns the value of `column` after the action, if it held `old_value` before.
@@ -30,7 +49,7 @@ impl AssignmentAction {
         column: &ColumnDefinition,
         old_value: &Value,
     ) -> Result<Value, IncrementError> {
-        if let Self::Set(value) = self {
+        if let Some(value) = self.get_set_value() {
             return Ok(value.clone());
         }
         let sum = add_values(column.column_type, old_value, self.get_operand());

@@ -7,9 +7,7 @@ use itertools::Itertools;
 use rumordb_sql::assign_array;
 use rumordb_types::array::read_value;
 use rumordb_types::increment::is_within_bounds;
-use rumordb_types::{
-    AssignmentAction, Operation, SqlError, SqlResult, SqlState, TableSchema, Value,
-};
+use rumordb_types::{Operation, SqlError, SqlResult, SqlState, TableSchema, Value};
 
 use super::Session;
 use crate::plan::check::{Condition, Rule};
@@ -122,10 +120,12 @@ fn get_written_values(
             return operation.iter_key(schema).nth(position).cloned();
         }
         let id = schema.columns[column].id;
-        match &assignments.iter().find(|assignment| assignment.column == id)?.action {
-            AssignmentAction::Set(value) => Some(value.clone()),
-            _ => None,
-        }
+        assignments
+            .iter()
+            .find(|assignment| assignment.column == id)?
+            .action
+            .get_set_value()
+            .cloned()
     };
     let reads_only_key = condition.columns.iter().all(|column| schema.primary_key.contains(column));
     if reads_only_key { None } else { condition.columns.iter().map(get_value).collect() }

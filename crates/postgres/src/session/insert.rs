@@ -337,6 +337,38 @@ impl Session {
                 }
             }
         }
+        if !update.reads_existing_row && dependent.is_empty() {
+            return Ok(assignments);
+        }
+        // An upsert that keeps an equal row counts as its resend, unless the statement would change it.
+        let keeps_row = |assignments: &Vec<Assignment>, row: &Row| {
+            assignments.iter().all(|assignment| assignment.keeps_value(schema, row))
+        };
+        let get_equal_row = |(index, row): (usize, &Row)| {
+            let assignments = assignments.get(&index).filter(|_| old_rows[index].is_none());
+            assignments.is_some_and(|assignments| keeps_row(assignments, row)).then(|| row.clone())
+        };
+        let equal_rows = rows.iter().enumerate().map(get_equal_row).collect_vec();
+        if equal_rows.iter().all(Option::is_none) {
+            return Ok(assignments);
+        }
+        let query = (plans, &update.query);
+        let results = match self
+            .run_conflict_query(schema, query, &equal_rows, rows, arguments, &dependent)
+            .await
+        {
+            Err(error) if is_caused_by_values(&error) => None,
+            result => Some(result?),
+        };
+        for (index, row_assignments) in &mut assignments {
+            let Some(row) = &equal_rows[*index] else { continue };
+            let is_idempotent = results.as_ref().is_some_and(|results| {
+                results.get(index).is_none_or(|result| keeps_row(result, row))
+            });
+            for Assignment { action, .. } in row_assignments.iter_mut().filter(|_| !is_idempotent) {
+                *action = AssignmentAction::SetInserted(action.get_operand().clone());
+            }
+        }
         Ok(assignments)
     }
 

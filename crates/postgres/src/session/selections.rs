@@ -24,8 +24,8 @@ use itertools::Itertools;
 use rumordb_types::hash::hash_key;
 use rumordb_types::increment::convert_to_exact;
 use rumordb_types::{
-    Assignment, AssignmentAction, ColumnId, CommitId, Cut, Mutation, MutationBody, Operation,
-    SqlResult, TableId, TableSchema, Value, VersionVector,
+    Assignment, ColumnId, CommitId, Cut, Mutation, MutationBody, Operation, SqlResult, TableId,
+    TableSchema, Value, VersionVector,
 };
 
 use super::Session;
@@ -224,7 +224,7 @@ impl OwnWrites {
             Operation::Upsert { assignments, .. } | Operation::Update { assignments, .. } => {
                 for Assignment { column, action } in assignments {
                     match convert_to_exact(action.get_operand()) {
-                        Some(amount) if !matches!(action, AssignmentAction::Set(_)) => {
+                        Some(amount) if action.is_increment() => {
                             let sum = self.amounts.entry((row, *column)).or_default();
                             *sum = sum.saturating_add(amount);
                         }
@@ -299,14 +299,14 @@ impl Session {
             .sorted_by_key(|selection| selection.time)
             .dedup_by(|left, right| Arc::ptr_eq(&left.cut, &right.cut))
             .collect_vec();
-        let current_cut =
-            transaction_cut.filter(|_| self.selections.has_seen_later_writes(mutations));
+        // A write that was accepted without reading has seen the token.
+        let current_cut = (self.selections.has_seen_later_writes(mutations))
+            .then(|| transaction_cut.unwrap_or(&self.token).vector.clone());
         for Selection { cut, .. } in selections {
-            let is_needed = match current_cut {
-                Some(current_cut) => self
-                    .has_changed_value(&cut, &current_cut.vector, mutations)
-                    .await
-                    .unwrap_or(true),
+            let is_needed = match &current_cut {
+                Some(current_cut) => {
+                    self.has_changed_value(&cut, current_cut, mutations).await.unwrap_or(true)
+                }
                 None => true,
             };
             if is_needed {
@@ -419,7 +419,7 @@ fn identify_row(schema: &TableSchema, operation: &Operation) -> RowId {
 fn overwrites_values(operation: &Operation) -> bool {
     match operation {
         Operation::Upsert { assignments, .. } | Operation::Update { assignments, .. } => {
-            assignments.iter().any(|assigned| matches!(assigned.action, AssignmentAction::Set(_)))
+            assignments.iter().any(|assigned| !assigned.action.is_increment())
         }
         Operation::Delete { .. } | Operation::ChangeKey { .. } => true,
         _ => false,
@@ -430,9 +430,9 @@ fn overwrites_values(operation: &Operation) -> bool {
 fn overwrites_column(operation: &Operation, column: ColumnId) -> bool {
     match operation {
         Operation::Upsert { assignments, .. } | Operation::Update { assignments, .. } => {
-            assignments.iter().any(|assigned| {
-                assigned.column == column && matches!(assigned.action, AssignmentAction::Set(_))
-            })
+            assignments
+                .iter()
+                .any(|assigned| assigned.column == column && !assigned.action.is_increment())
         }
         _ => overwrites_values(operation),
     }

@@ -10,8 +10,8 @@ use itertools::Itertools;
 use rumordb_execution::TableOverlay;
 use rumordb_segment::{Segment, VECTOR_SIZE};
 use rumordb_types::{
-    Assignment, AssignmentAction, Block, Mutation, MutationBody, Operation, SqlError, SqlResult,
-    SqlState, TableId, TableSchema, Value,
+    Assignment, Block, Mutation, MutationBody, Operation, SqlError, SqlResult, SqlState, TableId,
+    TableSchema, Value,
 };
 
 use super::memory::Reservation;
@@ -291,8 +291,8 @@ pub(super) fn check_transaction_size(byte_count: usize) -> SqlResult<()> {
 
 /// Returns the approximate size of `operations` in memory.
 pub(super) fn measure_operations(operations: &[Operation]) -> usize {
-    let measure_assignment = |assignment: &Assignment| match &assignment.action {
-        AssignmentAction::Set(value) => {
+    let measure_assignment = |assignment: &Assignment| match assignment.action.get_set_value() {
+        Some(value) => {
             size_of::<Assignment>() - size_of::<Value>()
                 + measure_values(std::slice::from_ref(value))
         }

@@ -8,8 +8,8 @@ use rumordb_sql::{ResultColumn, TimeZone, assign_array_in_zone, check_assignment
 use rumordb_types::array::{build_array, read_value};
 use rumordb_types::increment::{IncrementError, is_within_type_range};
 use rumordb_types::{
-    Assignment, AssignmentAction, ColumnDefinition, ColumnId, ColumnType, Operation, SqlError,
-    SqlResult, SqlState, TableSchema, Value,
+    Assignment, ColumnDefinition, ColumnId, ColumnType, Operation, SqlError, SqlResult, SqlState,
+    TableSchema, Value,
 };
 
 use super::{add_location, format_value};
@@ -164,7 +164,7 @@ pub fn apply_assignments(
         let Some(column) = schema.find_column_by_id(assignment.column) else { continue };
         let (action, old_value) = (&assignment.action, &row[column]);
         // The old value is also NULL in a row that could not be read.
-        if *old_value == Value::Null && !matches!(action, AssignmentAction::Set(_)) {
+        if *old_value == Value::Null && action.is_increment() {
             continue;
         }
         let definition @ ColumnDefinition { name, column_type, .. } = &schema.columns[column];

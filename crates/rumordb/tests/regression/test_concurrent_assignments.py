@@ -129,3 +129,40 @@ def test_isolated_node_returns_a_generated_uuid(start_cluster, returned_column):
         f"WHERE id IN (1, 2, 3, 4, 5, 6, 7, 8) RETURNING {returned_column}"
     )
     assert len(fetch_rows(connection, statement)) == 8
+
+
+def test_equal_upserts_of_a_new_key_conflict_unless_they_are_idempotent(start_cluster):
+    cluster = start_cluster()
+    cluster.run_statements("CREATE TABLE counters (id int PRIMARY KEY, hits int, step int)")
+    connections = [cluster.connect(index) for index in range(3)]
+    # The assigned value, and the expected hits and conflicts.
+    cases = [
+        ("coalesce(counters.hits, 0) + 1", 1, 2),
+        ("least(counters.hits + 1, 100)", 1, 2),
+        ("CASE WHEN counters.hits < 100 THEN counters.hits + 1 ELSE counters.hits END", 1, 2),
+        ("counters.hits + counters.step", 1, 2),
+        ("10 / (counters.hits - 1)", 1, 2),
+        ("counters.hits + 1", 3, 0),
+        ("greatest(counters.hits, EXCLUDED.hits)", 1, 0),
+        ("coalesce(EXCLUDED.hits, counters.hits)", 1, 0),
+    ]
+    for connection in connections:
+        connection.execute("BEGIN")
+        for key, (value, _, _) in enumerate(cases):
+            connection.execute(
+                f"INSERT INTO counters VALUES ({key}, 1, 1) ON CONFLICT (id) DO UPDATE SET hits = {value}"
+            )
+    for connection in connections:
+        connection.execute("COMMIT")
+        connection.execute("CALL rumordb.wait_until_visible()")
+    for _ in range(2):
+        connection = cluster.connect()
+        keys = fetch_rows(connection, "SELECT primary_key FROM system.conflicts")
+        actual = [
+            (cases[key][0], hit_count, keys.count((f'{{"id": {key}}}',)))
+            for key, hit_count in fetch_rows(
+                connection, "SELECT id, hits FROM counters ORDER BY id"
+            )
+        ]
+        assert actual == cases
+        cluster.restart_nodes()

@@ -8,9 +8,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use itertools::Itertools;
-use rumordb_types::{
-    AssignmentAction, ColumnId, CommitId, HybridTimestamp, TableSchema, Value, VersionVector,
-};
+use rumordb_types::{ColumnId, CommitId, HybridTimestamp, TableSchema, Value, VersionVector};
 
 use super::{Expiry, ExpiryEntry, ExpiryRule};
 use crate::keys::StoredOperation;
@@ -189,8 +187,8 @@ impl ExpiryEntry {
             _ => &[],
         };
         let assignments = assignments.iter().filter(|assigned| assigned.column == self.column.id);
-        let times = assignments.map(|assignment| match &assignment.action {
-            AssignmentAction::Set(value) => convert_to_time(value),
+        let times = assignments.map(|assignment| match assignment.action.get_set_value() {
+            Some(value) => convert_to_time(value),
             _ => i64::MAX,
         });
         times.fold(i64::MIN, i64::max)

@@ -139,7 +139,7 @@ impl UpdateOrder {
         for Assignment { column, action } in assignments {
             let (index, order) = (schema.find_column_by_id(*column)?, self.get_column(*column));
             let (definition, value) = (&schema.columns[index], &mut row[index]);
-            let is_set = matches!(action, AssignmentAction::Set(_));
+            let is_set = !action.is_increment();
             has_overwrite |= is_set || Some(position) < order.last_set;
             if Some(position) > order.get_last() {
                 *value = action.compute_value(definition, value).ok()?;
@@ -168,7 +168,7 @@ impl UpdateOrder {
             let (index, order) = (schema.find_column_by_id(*column)?, self.get_column(*column));
             if order.last_set.is_some_and(|last_set| last_set.commit == position.commit) {
                 return None;
-            } else if matches!(action, AssignmentAction::Set(_)) {
+            } else if !action.is_increment() {
                 has_overwrite = true;
                 order.skip_overwritten_set(position)?;
             } else {
@@ -218,7 +218,7 @@ impl ColumnOrder {
         action: &AssignmentAction,
         value: &Value,
     ) {
-        if matches!(action, AssignmentAction::Set(_)) {
+        if !action.is_increment() {
             if !self.windows.is_empty() {
                 self.start_window(position.timestamp, value);
             }

@@ -47,7 +47,9 @@ fn has_unseen<'a>(commit: &Commit, writers: impl IntoIterator<Item = &'a CommitI
 
 fn list_operands(assignments: &[Assignment]) -> Vec<Value> {
     let get_operand = |assignment: &Assignment| match assignment.action.clone() {
-        AssignmentAction::Set(value) | AssignmentAction::Increment(value) => value,
+        AssignmentAction::Set(value)
+        | AssignmentAction::SetInserted(value)
+        | AssignmentAction::Increment(value) => value,
         AssignmentAction::BoundedIncrement { amount, .. } => amount,
     };
     assignments.iter().map(get_operand).collect()
