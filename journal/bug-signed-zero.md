@@ -15,7 +15,7 @@ join each group by columns that later expressions read.
 Unless a float is only compared, the domain holds its text, and the two rewrites do not apply.
 
 A key of `GROUP BY`, `DISTINCT` or a set operation was returned as 0 where all its rows have -0. The grouping now also computes the
-`max` of each floating-point key, and returns that for a zero. `sum` and `array_agg` with `DISTINCT` do likewise.
+`max` of each floating-point key, and returns that for a zero. `mode`, `percentile_disc`, and `sum` and `array_agg` with `DISTINCT`, do likewise.
 
 ## Cost
 

@@ -1,6 +1,7 @@
 //! Drives the [`Scheduler`] of one query: turns its actions into calls, and replies into events.
 
 mod batches;
+mod hash_file;
 mod prepare;
 mod result;
 mod sent_rows;

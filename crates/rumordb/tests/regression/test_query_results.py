@@ -1,11 +1,12 @@
 """Rare inputs of queries. Each expected result is that of PostgreSQL 15."""
 
 import asyncio
+from collections import Counter
 
 import asyncpg
 import psycopg
 import pytest
-from conftest import fetch_rows, fetch_value
+from conftest import ROLE_PASSWORD, fetch_rows, fetch_value
 
 
 def test_join_with_grouped_long_texts_does_not_run_out_of_memory(start_cluster):
@@ -140,3 +141,50 @@ def test_fetch_from_a_portal_is_refused_by_name(start_cluster):
 
     with pytest.raises(asyncpg.FeatureNotSupportedError, match="FETCH from a portal"):
         run_in_asyncpg_transaction(start_cluster(1), fetch_from_portal)
+
+
+def test_invoker_view_inside_another_view_needs_the_privileges_of_the_reader(start_cluster):
+    cluster = start_cluster(1)
+    cluster.run_statements(
+        f"CREATE USER analyst PASSWORD '{ROLE_PASSWORD}'",
+        "CREATE TABLE salaries (id int PRIMARY KEY, amount int)",
+        "INSERT INTO salaries VALUES (1, 100)",
+        "CREATE VIEW invoker_view WITH (security_invoker = true) AS SELECT * FROM salaries",
+        "CREATE VIEW outer_view AS SELECT * FROM invoker_view",
+        "GRANT SELECT ON outer_view TO analyst",
+    )
+    with pytest.raises(psycopg.errors.InsufficientPrivilege):
+        cluster.connect(role="analyst").execute("SELECT * FROM outer_view")
+    cluster.run_statements("GRANT SELECT ON salaries TO analyst")
+    assert fetch_rows(cluster.connect(role="analyst"), "SELECT * FROM outer_view") == [(1, 100)]
+
+
+@pytest.mark.parametrize("weight", ["0", pytest.param("random()", id="volatile")])
+def test_cursor_continues_after_node_loss_beyond_the_memory_of_its_sent_rows(start_cluster, weight):
+    """The hashes of 1.1 million sent rows exceed an eighth of the query memory. Each row exists twice."""
+    cluster = start_cluster(3, memory_mib=256)
+    cluster.run_statements(
+        "CREATE TABLE sales (id int PRIMARY KEY)",
+        *(
+            f"INSERT INTO sales SELECT generate_series({start}, {start + 249_999})"
+            for start in range(0, 2_000_000, 250_000)
+        ),
+    )
+    connection = cluster.connect()
+    connection.execute(
+        f"BEGIN; DECLARE export CURSOR FOR SELECT id / 2, md5((id / 2)::text), {weight} FROM sales"
+    )
+    counts = Counter()
+
+    def fetch_next_rows():
+        ids = [row[0] for row in fetch_rows(connection, "FETCH 100000 FROM export")]
+        counts.update(ids)
+        return ids
+
+    for _ in range(12):
+        fetch_next_rows()
+    cluster.restart_nodes(1)
+    cluster.restart_nodes(2)
+    while fetch_next_rows():
+        pass
+    assert (len(counts), set(counts.values())) == (1_000_000, {2})

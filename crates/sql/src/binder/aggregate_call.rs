@@ -200,12 +200,12 @@ impl Binder<'_> {
         Ok(Typed::new(expression, sql_type))
     }
 
-    /// Gives the zero in `result` the sign that it has in the floating-point `value`. The aggregate `name`
-    /// has read that as 0, to remove duplicates.
-    pub(super) fn restore_distinct_zero(
+    /// Gives a zero in `result` the sign that it has in the floating-point `value`. The aggregate `name`
+    /// reads that as 0 when it groups equal values.
+    pub(super) fn restore_signed_zero(
         &self,
         name: &str,
-        result: Expr,
+        result: Typed,
         value: Typed,
         options: &AggregateOptions,
     ) -> Result<Expr> {
@@ -215,12 +215,18 @@ impl Binder<'_> {
             AggregateOptions { is_distinct: false, order_by: Vec::new(), ..options.clone() };
         let zeros = when(is_zero.clone(), value.expression).end()?;
         let signed_zero = self.build_aggregate("max", vec![zeros], &options)?;
-        match name {
-            "array_agg" => self.call_datafusion("array_replace", vec![result, zero, signed_zero]),
-            "sum" => when(self.build_aggregate("bool_and", vec![is_zero], &options)?, signed_zero)
-                .otherwise(result),
-            _ => Ok(result),
-        }
+        let has_zero_result = match name {
+            _ if result.sql_type.to_arrow().is_list() => {
+                return self.call_datafusion(
+                    "array_replace_all",
+                    vec![result.expression, zero, signed_zero],
+                );
+            }
+            "mode" | "percentile_disc" => result.expression.clone().eq(zero),
+            "sum" => self.build_aggregate("bool_and", vec![is_zero], &options)?,
+            _ => return Ok(result.expression),
+        };
+        when(has_zero_result, signed_zero).otherwise(result.expression)
     }
 
     fn build_aggregate(

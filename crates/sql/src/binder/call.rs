@@ -175,8 +175,9 @@ impl Binder<'_> {
         }
         let is_float = |argument: &Typed| argument.sql_type.to_arrow().is_floating();
         let is_distinct = is_distinct && !matches!(name.as_str(), "min" | "max");
-        let distinct_float =
-            arguments.first().filter(|value| is_distinct && is_float(value)).cloned();
+        let grouped_float = (arguments.last().cloned()).filter(|value| {
+            is_float(value) && (is_distinct || matches!(name.as_str(), "mode" | "percentile_disc"))
+        });
         for argument in arguments.iter_mut().filter(|argument| is_distinct && is_float(argument)) {
             argument.expression = build_order_key(argument.clone())?;
         }
@@ -203,9 +204,8 @@ impl Binder<'_> {
         let options =
             AggregateOptions { is_distinct, has_float_argument, filter, order_by, window };
         let mut result = self.call_aggregate(&name, arguments, &options)?;
-        if let Some(value) = distinct_float.filter(|value| !value.expression.is_volatile()) {
-            result.expression =
-                self.restore_distinct_zero(&name, result.expression, value, &options)?;
+        if let Some(value) = grouped_float.filter(|value| !value.expression.is_volatile()) {
+            result.expression = self.restore_signed_zero(&name, result.clone(), value, &options)?;
         }
         result.sql_type = result.sql_type.to_computed_type();
         // The processor's NaN, such as that of `Infinity - Infinity`, has a sign.

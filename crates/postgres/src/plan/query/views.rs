@@ -170,7 +170,9 @@ impl ViewExpander<'_> {
         let owner =
             view.has_owner_privileges.then(|| Principal::from_owner(access, relation.owner));
         let read_counts = (self.relations.reads.len(), self.relations.system_reads.len());
-        let subquery = self.expand_definition(relation, view, owner.as_ref().unwrap_or(reader))?;
+        // As in PostgreSQL, the invoker is the session's role also inside a view of another owner.
+        let inner_reader = owner.as_ref().unwrap_or(&self.context.principal);
+        let subquery = self.expand_definition(relation, view, inner_reader)?;
         let marker = owner.map(|_| match self.can_read_directly(read_counts) {
             true => FENCE_MARKER,
             false => BARRIER_MARKER,

@@ -1,0 +1,25 @@
+# A result of millions of rows failed when another node restarted
+
+## Symptom
+
+Found by an independent, model-run test of rolling restarts. A cursor that had sent 2.5 million rows at a node of 512 MiB failed with
+`58R01`. So did one with a floating-point sum or a volatile function.
+
+## Cause
+
+The hashes of the sent rows, by which another attempt omits them, were dropped at an eighth of the query memory.
+
+## Fix
+
+They spill to a temporary file. The next attempt then runs to its end, and its rows are matched with them in passes that fit into memory.
+
+Still open: another attempt cannot reproduce a random value, or the last digit of a floating-point sum. Matching without those columns
+would take different rows for the same, and storing the whole result before its first row would delay every such query.
+
+## Cost
+
+Such a result writes 16 bytes for each row to the disk of its node. After a loss, that disk holds the whole result.
+
+## Tests
+
+`test_cursor_continues_after_node_loss_beyond_the_memory_of_its_sent_rows`. Its case `volatile` is expected to fail.
