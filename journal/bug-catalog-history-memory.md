@@ -19,6 +19,10 @@ DDL, and `REVOKE`, on a node that used a sixth of its memory.
 The entries still are never removed. Reads at earlier cuts and the merging of concurrent DDL need them, and removing them needs a
 new stored format. A limit for each entry alone would not help, since a role can repeat the statement.
 
+A table that one transaction creates and drops, as with `ON COMMIT DROP`, now has no entries. Pruning the others was considered and not built. A node that was
+cut off can write to a dropped table at any later time, and only the `DROP` entry makes that a conflict. Each replica also keeps the state of each dropped table, and
+peers exchange the entries by commit. So a bound needs a checkpoint that all nodes have confirmed, in storage and in replication.
+
 ## Cost
 
 A cluster that has created very many tables reaches the limit, and then needs a higher `memory_limit_mib`.
@@ -27,3 +31,4 @@ A cluster that has created very many tables reaches the limit, and then needs a 
 
 `test_comments_on_dropped_table_do_not_exceed_memory_limit_after_restart`,
 `test_role_that_fills_catalog_does_not_stop_ddl_of_others`.
+`test_dropped_tables_do_not_count_towards_the_catalog_limit` is expected to fail for separate transactions.

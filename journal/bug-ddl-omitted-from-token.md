@@ -13,7 +13,7 @@ To bound its size, a token omits those entries. The receiver could not tell, and
 
 ## Fix
 
-A token carries the latest 32 KiB of entries on views, indexes and dropped tables, and as much on roles and privileges, without password verifiers.
+A token carries the latest 32 KiB of entries on views, indexes, comments and dropped tables, and as much on roles and privileges, without password verifiers.
 It marks the last omitted entry of each origin. While its node lacks a marked entry, each catalog query that depends on that kind of entry fails with `58R01`.
 The exception is a driver's query of types, which joins `pg_range`: no DDL creates a type, and asyncpg sends it before a write.
 

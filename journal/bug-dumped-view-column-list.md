@@ -12,8 +12,8 @@ price FROM orders` was restored without `net_price`, and with its values in `pri
 ## Fix
 
 A new view with other names stores its query inside one that renames the columns. For a stored view, the names are compared with
-its select list when it is shown. That misses a list that only permutes the names of a wildcard: binding each view for every query
-of the catalog would find it, but would slow down all tools.
+its select list when it is shown. A wildcard over one table has the names that the view has recorded. With any other wildcard the columns are
+always renamed, because binding each view for every query of the catalog would slow down all tools. The first version missed a list that only permuted the names of `*`.
 
 ## Cost
 
@@ -21,4 +21,4 @@ The definition of such a view is shown with a subquery.
 
 ## Tests
 
-`test_dumped_view_keeps_its_column_names`.
+`test_dumped_view_keeps_its_column_names`, `test_definition_of_an_earlier_view_has_its_permuted_column_list`.

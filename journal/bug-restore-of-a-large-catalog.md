@@ -10,3 +10,10 @@
 roles are still created one at a time, as they were in the source.
 
 **Tests.** `test_backup_with_many_column_comments_restores`.
+
+## A catalog above 64 MiB
+
+A model's reading of the code found that the whole catalog was one statement, which a protocol message limits. It is now sent as calls of about 4 MiB in one
+transaction. Comments count towards the optional entries of a session token, since the restore passes one on.
+
+**Test.** `test_backup_with_a_catalog_above_the_message_limit_restores`.

@@ -8,7 +8,8 @@ TABLE`, the inserts of one transaction were divided between a table and its repl
 **Cause.** Any missing column counted as a replacement. Each rollback and each DDL statement forgot all tables that the transaction had
 written.
 
-**Fix.** A dropped column counts only if another has appeared or changed its name. A savepoint keeps the list of written tables, and DDL
+**Fix.** A column counts as replaced if another has its name. The first version required a dropped column, so an independent, model-run test of clients
+could divide a transfer between two columns whose names were swapped (`test_writes_do_not_span_a_swap_of_column_names`). A savepoint keeps the list of written tables, and DDL
 removes only the table that it changes.
 
 **Tests.** `test_inserts_succeed_beside_the_drop_of_an_unused_column`, `test_inserts_do_not_span_a_swap_after_an_unrelated_statement`.

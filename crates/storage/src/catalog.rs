@@ -15,10 +15,12 @@ mod conflicts;
 mod definition;
 mod dump;
 mod entry;
+mod equal_columns;
 mod generations;
 mod mutations;
 mod names;
 mod node_catalog;
+mod overridden_changes;
 mod replay;
 mod retention;
 mod schemas;
@@ -87,6 +89,9 @@ pub struct Catalog {
     ended_generations: OrdMap<TableId, VersionVector>,
     /// The id of generation 0, for each later generation.
     original_ids: OrdMap<TableId, TableId>,
+    /// For each privilege id that views have inherited, the last of them.
+    privilege_heirs: OrdMap<TableId, TableId>,
+    unseen_changes: overridden_changes::UnseenChanges,
     name_versions: NameVersions,
     version: VersionVector,
     /// The same with the commits of provisional records.

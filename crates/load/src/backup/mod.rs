@@ -3,6 +3,7 @@
 //! One node chooses the cut. A replica of each partition then encodes its rows at that cut as
 //! Parquet, so this process only writes and hashes bytes. The manifest is written last.
 
+mod catalog_calls;
 mod download;
 mod manifest;
 mod restore;

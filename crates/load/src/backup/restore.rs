@@ -9,12 +9,13 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
-use itertools::Itertools;
+use itertools::{Itertools, chain};
 use rumordb_storage::{CatalogDump, TableDefinition};
 use rumordb_types::{SqlResult, SqlState};
 use tokio_postgres::Client;
 
 use super::BackupSummary;
+use super::catalog_calls::format_restore_calls;
 use super::manifest::{Manifest, read_catalog};
 use crate::cluster::{Cluster, convert_error, print_warning, query_value, quote_literal};
 use crate::source::{Source, interleave_pieces};
@@ -103,8 +104,7 @@ fn rename_duplicate_indexes(catalog: &mut CatalogDump) {
 
 /// Fails unless the role of `client` can create all objects of `catalog`.
 async fn check_names(client: &Client, catalog: &CatalogDump) -> Result<()> {
-    let statements = format!("BEGIN; {}; ROLLBACK", format_restore_call(catalog)?);
-    let result = execute_without_timeout(client, &statements).await;
+    let result = execute_restore_calls(client, format_restore_calls(catalog)?, "ROLLBACK").await;
     Ok(result.map_err(|error| match error.state {
         SqlState::DUPLICATE_TABLE | SqlState::DUPLICATE_OBJECT => {
             LoadError(error.with_hint("Restore into a new cluster, or drop that object first."))
@@ -119,18 +119,20 @@ async fn create_objects(
     client: &Client,
     catalog: &CatalogDump,
 ) -> Result<String> {
-    execute_without_timeout(client, &format_restore_call(catalog)?).await.map_err(LoadError)?;
+    execute_restore_calls(client, format_restore_calls(catalog)?, "COMMIT")
+        .await
+        .map_err(LoadError)?;
     let token = query_value(client, "SHOW rumordb.session_token").await.map_err(LoadError)?;
     Ok(cluster.wait_until_visible(&[token], true).await.map_err(LoadError)?)
 }
 
-/// The duration of `restore_catalog` grows with the catalog. TCP keepalives detect a dead node.
-async fn execute_without_timeout(client: &Client, statements: &str) -> SqlResult<()> {
-    client.batch_execute(statements).await.map_err(convert_error)
-}
-
-fn format_restore_call(catalog: &CatalogDump) -> Result<String> {
-    Ok(format!("CALL rumordb.restore_catalog({})", quote_literal(&serde_json::to_string(catalog)?)))
+/// Executes `calls` in one transaction, which ends with the statement `end`. There is no timeout, because
+/// their duration grows with the catalog. TCP keepalives detect a dead node.
+async fn execute_restore_calls(client: &Client, calls: Vec<String>, end: &str) -> SqlResult<()> {
+    for statement in chain!(["BEGIN"], calls.iter().map(String::as_str), [end]) {
+        client.batch_execute(statement).await.map_err(convert_error)?;
+    }
+    Ok(())
 }
 
 fn describe_table(definition: &TableDefinition, catalog: &CatalogDump) -> Table {

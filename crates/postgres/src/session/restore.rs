@@ -1,12 +1,10 @@
 //! Executes `CALL rumordb.restore_catalog(json)`, which creates the objects of a backup.
 
-use std::collections::HashSet;
-
 use itertools::Itertools;
 use rumordb_storage::{
-    Alteration, CatalogChange, CatalogDump, CatalogView, DatabasePrivilege, GrantDump,
-    IndexDefinition, NewRelation, Permission, RelationDump, RetentionDump, RetentionPolicy,
-    RoleDump, RoleId, SchemaDump, SchemaPrivilege, TableDefinition, TableDump,
+    Alteration, CatalogChange, CatalogDump, DatabasePrivilege, GrantDump, IndexDefinition,
+    NewRelation, Permission, RelationDump, RetentionDump, RetentionPolicy, RoleDump, RoleId,
+    SchemaDump, SchemaPrivilege, TableDump,
 };
 use rumordb_types::{MutationBody, SqlError, SqlResult, SqlState};
 
@@ -46,7 +44,7 @@ impl Session {
             let policy = Some(RetentionPolicy { column, period });
             self.change_catalog(|catalog| catalog.build_retention_mutation(&table, policy))?;
         }
-        for (definition, view) in sort_views(std::mem::take(&mut dump.views)) {
+        for (definition, view) in dump.take_sorted_views() {
             self.check_name_is_free(&definition.name, false)?;
             let schema_name = dump.get_schema_name(&definition.name);
             self.create_relation(NewRelation {
@@ -163,23 +161,4 @@ fn concatenate_changes(mut first: CatalogChange, second: CatalogChange) -> Catal
     }
     first.1.join(&second.1);
     first
-}
-
-/// Orders `views` so that each follows the views that it reads, unless they form a cycle.
-fn sort_views(
-    mut views: Vec<(TableDefinition, CatalogView)>,
-) -> Vec<(TableDefinition, CatalogView)> {
-    let mut sorted = Vec::new();
-    loop {
-        let pending_names: HashSet<_> =
-            views.iter().map(|(definition, _)| definition.name.clone()).collect();
-        let sorted_count = sorted.len();
-        sorted.extend(views.extract_if(.., |(_, view)| {
-            !view.list_source_names().any(|name| pending_names.contains(&name))
-        }));
-        if sorted.len() == sorted_count {
-            sorted.append(&mut views);
-            return sorted;
-        }
-    }
 }

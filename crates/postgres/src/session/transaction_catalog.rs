@@ -13,8 +13,8 @@ use std::time::{Duration, Instant};
 
 use rumordb_storage::{CATALOG_TABLE_ID, Catalog, CatalogTable};
 use rumordb_types::{
-    Assignment, Cut, Mutation, MutationBody, Operation, SqlError, SqlResult, SqlState, TableId,
-    TableSchema, Value, VersionVector,
+    Assignment, ColumnDefinition, Cut, Mutation, MutationBody, Operation, SqlError, SqlResult,
+    SqlState, TableId, TableSchema, Value, VersionVector,
 };
 
 use super::Session;
@@ -177,15 +177,10 @@ impl Session {
 
     /// Fails if `table` has replaced one that the transaction has written.
     fn check_earlier_writes_apply(&self, table: &CatalogTable) -> SqlResult<()> {
-        // A definition at the cut is older than the written one.
-        let is_redirected = |written: &TableSchema| match self.freshness.restricted_catalog {
-            Some(_) if written.id == table.schema.id => {
-                redirects_writes(written, &table.schema) && redirects_writes(&table.schema, written)
-            }
-            _ => redirects_writes(&table.schema, written),
-        };
         let mut schemas = self.transaction.written_schemas.iter();
-        if schemas.any(|schema| schema.name == table.name && is_redirected(schema)) {
+        if schemas
+            .any(|schema| schema.name == table.name && redirects_writes(&table.schema, schema))
+        {
             return Err(build_replacement_error(&table.name));
         }
         Ok(())
@@ -380,29 +375,22 @@ impl Session {
     }
 }
 
-/// Returns whether `newest` lacks the rows or a column of `former`, which had its name.
-fn is_replacement(newest: &TableSchema, former: &TableSchema) -> bool {
-    let mut columns = former.columns.iter();
+/// Returns whether `newest` is another table than `former`, or has another column under one of its names.
+fn redirects_writes(newest: &TableSchema, former: &TableSchema) -> bool {
+    let has_other_id = |column: &ColumnDefinition| {
+        former
+            .find_column_by_name(&column.name)
+            .is_some_and(|index| former.columns[index].id != column.id)
+    };
     !std::ptr::eq(newest, former)
         && (newest.id != former.id
-            || columns.any(|column| newest.find_column_by_id(column.id).is_none()))
-}
-
-/// Returns whether `newest` has another table or column in the place of one of `former`. A column
-/// that is only dropped leaves the other values of a write where they were.
-fn redirects_writes(newest: &TableSchema, former: &TableSchema) -> bool {
-    let mut columns = newest.columns.iter().filter(|column| !column.is_hidden);
-    let find_former_id =
-        |name| former.find_column_by_name(name).map(|index| former.columns[index].id);
-    is_replacement(newest, former)
-        && (newest.id != former.id
-            || columns.any(|column| find_former_id(&column.name) != Some(column.id)))
+            || newest.columns.iter().filter(|column| !column.is_hidden).any(has_other_id))
 }
 
 fn build_replacement_error(table_name: &str) -> SqlError {
     let message = format!(
         "could not serialize access to table \"{table_name}\": during this transaction, \
-         another has created, truncated or replaced it, or dropped one of its columns"
+         another has created, truncated or replaced it, or changed its columns"
     );
     SqlError::new(SqlState::SERIALIZATION_FAILURE, message).with_hint("Repeat the transaction.")
 }

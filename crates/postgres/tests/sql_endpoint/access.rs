@@ -241,8 +241,10 @@ async fn concurrent_changes_of_roles_converge_to_the_lesser_access() {
 
     for (node, client) in [(0, &left), (2, &right)] {
         let expected = concat!(
-            r#"[{"role": "guest", "statement": "CREATE ROLE"}; "#,
-            r#"{"role": "till", "statement": "ALTER ROLE PASSWORD"}]"#
+            r#"[{"role": "analyst", "statement": "ALTER ROLE LOGIN"}; "#,
+            r#"{"role": "guest", "statement": "CREATE ROLE"}; "#,
+            r#"{"role": "till", "statement": "ALTER ROLE PASSWORD"}; "#,
+            r#"{"role": "till", "statement": "GRANT INSERT ON salaries"}]"#
         );
         wait_for_result(client, "SELECT lost_values FROM system.conflicts ORDER BY 1", expected)
             .await;

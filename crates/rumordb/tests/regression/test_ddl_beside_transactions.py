@@ -169,3 +169,41 @@ def test_transaction_updates_and_reads_beside_the_drop_of_an_unused_column(start
     writer.execute("COMMIT")
     assert fetch_rows(writer, "SELECT * FROM sales ORDER BY id") == [(1, 20), (2, 40)]
     assert fetch_lost_values(writer) == []
+
+
+def test_writes_do_not_span_a_swap_of_column_names(start_cluster):
+    cluster, writer = connect_two_clients(start_cluster)
+    cluster.run_statements(
+        "ALTER TABLE sales ADD amount int DEFAULT 100, ADD new_amount bigint DEFAULT 100",
+        "INSERT INTO sales VALUES (1), (2)",
+    )
+    writer.execute("BEGIN; UPDATE sales SET amount = amount - 10 WHERE id = 1")
+    cluster.run_statements("ALTER TABLE sales DROP unused, ADD note text")
+    writer.execute("UPDATE sales SET amount = amount - 10 WHERE id = 1")
+    cluster.run_statements(
+        "ALTER TABLE sales RENAME amount TO old_amount; ALTER TABLE sales RENAME new_amount TO amount"
+    )
+    with pytest.raises(psycopg.errors.SerializationFailure):
+        writer.execute("UPDATE sales SET amount = amount + 20 WHERE id = 2")
+
+
+def test_writes_and_indexes_follow_an_equal_column_with_a_default_of_now(start_cluster):
+    cluster, writer = connect_two_clients(start_cluster)
+    migration = "ALTER TABLE sales ADD sold_at timestamptz DEFAULT now(); CREATE INDEX by_time ON sales (sold_at)"
+    cluster.run_statements("INSERT INTO sales VALUES (1), (2)")
+    writer.execute(f"BEGIN; {migration}; INSERT INTO sales (id, sold_at) VALUES (3, '2003-06-01')")
+    cluster.run_statements(migration, "INSERT INTO sales (id, sold_at) VALUES (5, '2005-06-01')")
+    writer.execute("UPDATE sales SET sold_at = '2002-06-01' WHERE id = 2")
+    writer.execute("INSERT INTO sales (id, sold_at) VALUES (4, '2004-06-01'); COMMIT")
+    query = "SELECT id, least(extract(year FROM sold_at)::int, 2020) FROM sales ORDER BY id"
+    assert fetch_rows(writer, query) == [(1, 2020), (2, 2002), (3, 2003), (4, 2004), (5, 2005)]
+    assert fetch_value(writer, "SELECT pg_get_indexdef('by_time'::regclass)").endswith("(sold_at)")
+    assert fetch_lost_values(writer) == []
+
+
+def test_equal_columns_with_a_default_of_now_count_once_across_a_partition(start_cluster):
+    cluster, first, second = connect_across_partition(start_cluster, "CREATE TABLE sales (id int)")
+    for connection in (first, second):
+        connection.execute("ALTER TABLE sales ADD sold_at timestamptz DEFAULT now()")
+    heal_partition(cluster, first, second)
+    assert [column.name for column in first.execute("TABLE sales").description] == ["id", "sold_at"]

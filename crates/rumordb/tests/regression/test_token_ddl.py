@@ -66,7 +66,7 @@ def test_catalog_queries_reflect_the_views_and_grants_of_the_token_or_fail(start
     assert [fetch_value(second, query) for query in queries] == [True] * len(queries)
     first.execute(LARGE_DDL)
     pass_token(first, second)
-    for query in queries[:2]:
+    for query in queries:
         with pytest.raises(psycopg.Error) as error:
             second.execute(query)
         assert error.value.sqlstate == "58R01"

@@ -152,6 +152,16 @@ impl PermissionHistory {
     }
 }
 
+impl Permission {
+    /// Returns the role that has it, unless that is every role.
+    pub(super) fn find_grantee(self) -> Option<RoleId> {
+        match self {
+            Self::Login(role) | Self::Superuser(role) => Some(role),
+            Self::Table(role, ..) | Self::Schema(role, ..) | Self::Database(role, _) => role,
+        }
+    }
+}
+
 impl AccessChange {
     /// Returns this change for a statement that has also seen `seen_commits`, but lacks their entries.
     pub fn add_seen_commits(self, seen_commits: &VersionVector) -> Self {
@@ -196,6 +206,15 @@ impl AccessControl {
     /// Returns the name of `role`, unless it is dropped or has lost that name.
     pub fn find_role_name(&self, role: RoleId) -> Option<&str> {
         self.list_roles().find(|known| known.1 == role).map(|(name, _)| name)
+    }
+
+    pub(super) fn is_role_dropped(&self, role: RoleId) -> bool {
+        self.dropped_roles.contains(&role)
+    }
+
+    /// Returns the name with which `role` was created.
+    pub(super) fn find_declared_name(&self, role: RoleId) -> Option<&str> {
+        self.roles.iter().find(|(_, roles)| roles.contains(&role)).map(|(name, _)| name.as_str())
     }
 
     /// Returns the verifier of the password of `role`, if it has one.

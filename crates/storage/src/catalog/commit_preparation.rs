@@ -47,6 +47,7 @@ impl Catalog {
         }
         self.remove_transient_objects(&mut entries, &private_tables);
         clear_read_cuts(&mut entries, &private_tables);
+        self.adopt_equal_columns(&mut entries, mutations);
 
         let created = collect_tables(&entries, |entry| entry.get_definition().is_some());
         let replaced = &collect_tables(&entries, |entry| {
@@ -108,6 +109,7 @@ impl Catalog {
             Entry::DropGeneration { table, read_cut: Some(read_cut), .. } => {
                 let creation = self.creations.get(table).map(|creation| &creation.cut.vector);
                 !private_tables.contains(table)
+                    && !self.is_view(*table)
                     && creation.is_some_and(|cut| !cut.is_empty() && read_cut.covers(cut))
             }
             _ => false,

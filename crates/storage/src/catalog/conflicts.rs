@@ -1,11 +1,16 @@
 //! The statements that have lost to concurrent ones, as rows of `system.conflicts`.
 
 use itertools::Itertools;
-use rumordb_types::{ColumnType, HashRange, TableId, Value};
+use rumordb_types::{ColumnId, ColumnType, HashRange, TableId, Value};
 
 use super::alteration::{Alteration, Change, Property};
+use super::entry::Entry;
 use super::names::strip_conflict_suffix;
-use super::{Catalog, CatalogTable, ColumnSpecification, TableDefinition};
+use super::overridden_changes::find_altered_column;
+use super::{
+    AccessChange, Catalog, CatalogTable, ColumnSpecification, Permission, RetentionPeriod,
+    RetentionPolicy, TEMPORARY_SCHEMA_PREFIX, TableDefinition,
+};
 use crate::conflicts::{Conflict, ConflictValue, format_id};
 use crate::encoding::hash_to_integer;
 use crate::replay::ConflictKind;
@@ -64,6 +69,19 @@ impl Catalog {
                     );
                 }
             }
+            let policies = self.retention_policies.get(&table.original_id);
+            for (commit, policy) in policies.into_iter().flat_map(|all| all.list_lost_policies()) {
+                let [lost, winning] = [Some(policy), table.retention].map(|policy| {
+                    policy
+                        .map(|policy| self.describe_policy(table.original_id, policy))
+                        .unwrap_or_default()
+                });
+                let (hash, kind) = (
+                    hash_to_integer(&(commit, table.original_id)),
+                    ConflictKind::ConcurrentAlteration,
+                );
+                add_conflict(hash, &table.name, kind, lost, winning);
+            }
             for changes in self.list_lost_alterations(table) {
                 let [lost, winning] =
                     changes.map(|change| self.describe_alteration(table, &change.alteration));
@@ -85,10 +103,134 @@ impl Catalog {
             let kind = ConflictKind::ConcurrentRoleChange;
             add_conflict(id.nonce, "pg_roles", kind, values(), values());
         }
+        for (commit, entry) in self.list_overridden_changes() {
+            let description = match &**entry {
+                Entry::ChangeAccess(change) => {
+                    (self.describe_access_change(change)).map(|values| {
+                        ("pg_roles".to_owned(), ConflictKind::ConcurrentRoleChange, values)
+                    })
+                }
+                entry => (self
+                    .find_last_name(entry.get_table_id())
+                    .zip(self.describe_table_change(entry)))
+                .map(|(name, values)| (name, ConflictKind::ConcurrentAlteration, values)),
+            };
+            if let Some((name, kind, values)) = description {
+                add_conflict(hash_to_integer(&(commit, entry)), &name, kind, values, Vec::new());
+            }
+        }
+        for (view, commit) in self.list_overridden_view_drops() {
+            let privilege_id =
+                self.creations[&view].entry.get_inherited_privilege_id().unwrap_or(view);
+            if let Some(heir) = self.list_tables().find(|table| table.privilege_id == privilege_id)
+            {
+                let [lost, winning] = ["DROP VIEW", "CREATE OR REPLACE VIEW"]
+                    .map(|text| build_values([("statement", text.into())]));
+                add_conflict(
+                    hash_to_integer(&(commit, view)),
+                    &heir.name,
+                    ConflictKind::ConcurrentAlteration,
+                    lost,
+                    winning,
+                );
+            }
+        }
         conflicts
     }
 
-    fn find_declaration(&self, table: TableId) -> Option<&TableDefinition> {
+    /// Returns the full name that `table` has, or had when it was dropped, unless it is temporary.
+    fn find_last_name(&self, table: TableId) -> Option<String> {
+        let new_name = self.alterations.get(&table).and_then(|all| all.find_new_name(None));
+        let name = new_name.or_else(|| Some(self.find_declaration(table)?.name.clone()))?;
+        (!name.starts_with(TEMPORARY_SCHEMA_PREFIX)).then_some(name)
+    }
+
+    /// Returns the name with which the column `id` of `table` was declared.
+    fn find_declared_column_name(&self, table: TableId, id: ColumnId) -> Option<String> {
+        let declared = self
+            .find_declaration(table)?
+            .columns
+            .iter()
+            .map(|column| (column.derive_id(table), column));
+        let added = self.alterations.get(&table).into_iter().flat_map(|all| &all.added_columns);
+        let mut columns = declared.chain(added.map(|(id, column)| (*id, column)));
+        columns.find(|(known, _)| *known == id).map(|(_, column)| column.name.clone())
+    }
+
+    fn describe_table_change(&self, entry: &Entry) -> Option<Vec<ConflictValue>> {
+        match entry {
+            Entry::AddColumn { column, .. } | Entry::AddColumnAgain { column, .. } => {
+                Some(describe_column(&column.name, column))
+            }
+            Entry::AlterTable { table, alteration, .. } => {
+                let name = find_altered_column(entry)
+                    .and_then(|id| self.find_declared_column_name(*table, id));
+                let (_, key, text) = self.split_alteration(alteration)?;
+                Some(build_values(
+                    name.map(|name| ("column", name))
+                        .into_iter()
+                        .chain([(key, text.unwrap_or_default())]),
+                ))
+            }
+            _ => None,
+        }
+    }
+
+    /// Returns `None` for a privilege on a table or a schema that is dropped.
+    fn describe_access_change(&self, change: &AccessChange) -> Option<Vec<ConflictValue>> {
+        let (role, statement) = match change {
+            AccessChange::SetPassword { role, .. } => {
+                (Some(*role), "ALTER ROLE PASSWORD".to_owned())
+            }
+            _ => {
+                let permission = change.find_permission()?;
+                (permission.find_grantee(), self.format_grant(permission)?)
+            }
+        };
+        let name = role.map_or(Some("public"), |role| self.access.find_declared_name(role))?;
+        Some(build_values([("role", name.to_owned()), ("statement", statement)]))
+    }
+
+    fn format_grant(&self, permission: Permission) -> Option<String> {
+        let format_keyword =
+            |privilege: &dyn std::fmt::Debug| format!("{privilege:?}").to_uppercase();
+        Some(match permission {
+            Permission::Login(_) => "ALTER ROLE LOGIN".to_owned(),
+            Permission::Superuser(_) => "ALTER ROLE SUPERUSER".to_owned(),
+            Permission::Table(_, id, privilege) => {
+                let table = self.list_tables().find(|table| table.privilege_id == id)?;
+                format!("GRANT {privilege} ON {}", table.name)
+            }
+            Permission::Schema(_, id, privilege) => {
+                let (name, _) = self.list_schemas().find(|schema| schema.1 == id)?;
+                format!("GRANT {} ON SCHEMA {name}", format_keyword(&privilege))
+            }
+            Permission::Database(_, privilege) => {
+                format!("GRANT {} ON DATABASE", format_keyword(&privilege))
+            }
+        })
+    }
+
+    fn describe_policy(&self, table: TableId, policy: RetentionPolicy) -> Vec<ConflictValue> {
+        let RetentionPeriod { months, days, microseconds } = policy.period;
+        let new_name =
+            self.alterations.get(&table).and_then(|all| all.find_new_name(Some(policy.column)));
+        let name = new_name.or_else(|| self.find_declared_column_name(table, policy.column));
+        let mut values = build_values(name.map(|name| ("retention_column", name)));
+        values.push(ConflictValue {
+            is_missing_value: false,
+            column_name: "retention_period".to_owned(),
+            column_type: ColumnType::Interval,
+            value: Value::Interval {
+                months: months as i32,
+                days: days as i32,
+                nanoseconds: (microseconds as i64).saturating_mul(1000),
+            },
+        });
+        values
+    }
+
+    pub(super) fn find_declaration(&self, table: TableId) -> Option<&TableDefinition> {
         Some(self.creations.get(&table)?.entry.get_definition()?.0)
     }
 
@@ -105,13 +247,12 @@ impl Catalog {
         alterations.changes.keys().filter_map(list_pairs).flatten().collect()
     }
 
-    /// Returns `None` if `alteration` cannot be lost, or its column is dropped.
-    fn describe_alteration(
+    /// Returns the column of `alteration`, and the name and the text of its property.
+    fn split_alteration(
         &self,
-        table: &CatalogTable,
         alteration: &Alteration,
-    ) -> Option<Vec<ConflictValue>> {
-        let (column, key, text) = match alteration.clone() {
+    ) -> Option<(Option<ColumnId>, &'static str, Option<String>)> {
+        Some(match alteration.clone() {
             Alteration::Rename(name) => (None, "name", Some(name.to_string())),
             Alteration::SetOwner(owner) => (
                 None,
@@ -122,7 +263,16 @@ impl Catalog {
             Alteration::SetDefault(column, text) => (Some(column), "default", text),
             Alteration::SetComment(column, text) => (column, "comment", text),
             Alteration::WidenColumn(..) | Alteration::DropColumn(_) => return None,
-        };
+        })
+    }
+
+    /// Returns `None` if `alteration` cannot be lost, or its column is dropped.
+    fn describe_alteration(
+        &self,
+        table: &CatalogTable,
+        alteration: &Alteration,
+    ) -> Option<Vec<ConflictValue>> {
+        let (column, key, text) = self.split_alteration(alteration)?;
         let mut texts = Vec::new();
         if let Some(id) = column {
             texts.push((

@@ -1,6 +1,6 @@
 //! The contents of a catalog without its history and ids, as a backup stores them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 
 use itertools::iproduct;
 use rumordb_types::{TableSchema, Value};
@@ -104,6 +104,24 @@ pub struct GrantDump {
 }
 
 impl CatalogDump {
+    /// Removes the views, and orders them so that each follows the views that it reads, unless they form a cycle.
+    pub fn take_sorted_views(&mut self) -> Vec<(TableDefinition, CatalogView)> {
+        let mut views = std::mem::take(&mut self.views);
+        let mut sorted = Vec::new();
+        loop {
+            let pending_names: HashSet<_> =
+                views.iter().map(|(definition, _)| definition.name.clone()).collect();
+            let sorted_count = sorted.len();
+            sorted.extend(views.extract_if(.., |(_, view)| {
+                !view.list_source_names().any(|name| pending_names.contains(&name))
+            }));
+            if sorted.len() == sorted_count {
+                sorted.append(&mut views);
+                return sorted;
+            }
+        }
+    }
+
     /// Returns the schema of the table or view with `full_name`.
     pub fn get_schema_name(&self, full_name: &str) -> &str {
         self.relation_schemas.get(full_name).map_or(PUBLIC_SCHEMA, String::as_str)

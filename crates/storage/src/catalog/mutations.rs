@@ -87,7 +87,9 @@ impl Catalog {
     /// [`super::bind_ddl_to_statement`].
     pub fn build_drop_mutation(&self, table: &CatalogTable) -> CatalogChange {
         let generation = table.schema.id;
-        let entry = Entry::DropGeneration { table: table.original_id, generation, read_cut: None };
+        // The replacement of a view reads no rows, but copies the alterations.
+        let read_cut = table.view.as_ref().map(|_| table.creation.vector.clone());
+        let entry = Entry::DropGeneration { table: table.original_id, generation, read_cut };
         (entry.build_mutation(), table.creation.clone())
     }
 

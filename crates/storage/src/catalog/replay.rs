@@ -76,6 +76,9 @@ impl Catalog {
             | Entry::DropColumn { read_cut: Some(read_cut), .. } => read_cut,
             _ => &commit.seen,
         };
+        if let Some(commit) = commit.id {
+            self.track_change(entry, commit, seen);
+        }
         if let Some(generation) = entry.find_ended_generation() {
             self.end_generation(generation, seen);
         } else if !matches!(**entry, Entry::ChangeAccess(_)) {
@@ -168,6 +171,8 @@ impl Catalog {
         };
         self.creations.insert(id, Arc::new(Creation { entry: entry.clone(), cut, named_sources }));
         self.existing_ids.insert(id);
+        self.privilege_heirs
+            .extend(entry.get_inherited_privilege_id().map(|inherited| (inherited, id)));
         self.claim_for_table(name.to_owned(), id.0, id);
     }
 
@@ -184,8 +189,7 @@ impl Catalog {
     pub(super) fn resolve_tables(&mut self) {
         let tables =
             self.existing_ids.iter().filter_map(|id| self.resolve_table(*id, &self.creations[id]));
-        // Concurrent replacements of a view share a privilege id. The one that has the name is last.
-        let tables = tables.sorted_by_key(|table| table.successor.is_none()).collect_vec();
+        let tables = tables.collect_vec();
         let tables_by_id = tables.iter().map(|table| (table.privilege_id, table)).collect();
         let resolve_view = |table: &CatalogTable| {
             self.resolve_view(&self.creations[&table.original_id], &tables_by_id)

@@ -118,6 +118,13 @@ impl PolicyChanges {
         });
     }
 
+    /// Iterates over the concurrent policies that differ from the one that applies, with their commits.
+    pub fn list_lost_policies(&self) -> impl Iterator<Item = (CommitId, RetentionPolicy)> {
+        let chosen = self.choose_policy();
+        let changes = self.current.iter().filter(move |change| change.policy != chosen);
+        changes.filter_map(|change| change.commit.zip(change.policy))
+    }
+
     /// Returns the policy that keeps rows longest among the concurrent ones, or None if one is a removal.
     pub fn choose_policy(&self) -> Option<RetentionPolicy> {
         let policies = self.current.iter().map(|change| change.policy);

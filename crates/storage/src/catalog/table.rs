@@ -205,7 +205,10 @@ impl Catalog {
             indexes: Vec::new(),
             retention: None,
             comments: BTreeMap::new(),
-            privilege_id: creation.entry.get_inherited_privilege_id().unwrap_or(id),
+            // Of concurrent replacements of a view, only the last has its privileges.
+            privilege_id: (creation.entry.get_inherited_privilege_id())
+                .filter(|inherited| self.privilege_heirs.get(inherited) == Some(&id))
+                .unwrap_or(id),
             original_id: id,
             successor: None,
             losing_columns: Vec::new(),

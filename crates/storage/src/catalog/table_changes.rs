@@ -14,7 +14,7 @@ use super::entry::{CatalogRecord, Entry};
 use super::{Alteration, Catalog, TEMPORARY_SCHEMA_PREFIX};
 use crate::encoding::encode_value;
 
-/// The size of the latest entries on views, indexes and dropped tables that a token carries, and that of
+/// The size of the latest entries on views, indexes, comments and dropped tables that a token carries, and that of
 /// the latest ones on roles and privileges. No write needs them.
 const MAX_OPTIONAL_BYTES: usize = 32 << 10;
 
@@ -79,6 +79,7 @@ impl TableChanges {
                 Entry::Omitted { is_access_change } => Some(*is_access_change),
                 Entry::CreateRelation { view: Some(_), .. }
                 | Entry::CreateView { .. }
+                | Entry::AlterTable { alteration: Alteration::SetComment(..), .. }
                 | Entry::SetIndex { .. } => Some(false),
                 _ => dropped.contains(&table).then_some(false),
             };

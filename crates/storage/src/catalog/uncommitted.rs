@@ -30,7 +30,10 @@ pub fn bind_ddl_to_statement(
         if let Entry::ReplaceGeneration { nonce, .. } = entry {
             *nonce = new_nonce;
         }
-        entry.set_read_cut(Some(cut));
+        match entry {
+            Entry::DropGeneration { read_cut: Some(read_cut), .. } => read_cut.join(cut),
+            _ => entry.set_read_cut(Some(cut)),
+        }
     }
     *mutation = Entry::build_batch_mutation(&entries);
     Ok(())

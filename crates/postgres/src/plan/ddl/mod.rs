@@ -10,7 +10,7 @@ use datafusion::sql::sqlparser::ast::{self, ObjectType};
 use itertools::Itertools;
 use rumordb_storage::TableDefinition;
 use rumordb_types::{ColumnType, SqlError, SqlResult, SqlState, Value};
-pub use table::{build_result_columns, build_result_table, check_column_count};
+pub use table::{HIDDEN_KEY_NAME, build_result_columns, build_result_table, check_column_count};
 
 use super::{build_unsupported_statement_error, refuse_features};
 use crate::parser::syntax::{self, TableName};

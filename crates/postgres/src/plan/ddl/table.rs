@@ -20,7 +20,7 @@ use crate::plan::row_expressions::check_row_expressions;
 use crate::values::{TypeFamily, get_type_family};
 
 /// The generated primary key of a table that declares none.
-const HIDDEN_KEY_NAME: &str = "rumordb_row_id";
+pub const HIDDEN_KEY_NAME: &str = "rumordb_row_id";
 
 /// The columns and constraints of a table, as they are collected from its statement.
 #[derive(Default)]

@@ -86,7 +86,7 @@ pub struct BoundQuery {
     pub conflict_table: Option<Arc<ConflictTable>>,
     /// Whether the plan holds rows of `pg_catalog` or `information_schema`.
     pub describes_catalog: bool,
-    /// The tables of `pg_catalog` and `information_schema` that it names.
+    /// The tables of `pg_catalog` and `information_schema` that it names, or that its functions read.
     pub catalog_table_names: Vec<String>,
     /// Whether the plan depends on [`QueryContext::table_sizes`].
     pub uses_table_sizes: bool,
@@ -332,6 +332,7 @@ impl TableResolver for Resolver<'_> {
         key_columns: &str,
         value_column: &str,
     ) -> SqlResult<Vec<(String, String)>> {
+        self.catalog_table_names.borrow_mut().push(table.to_owned());
         self.uses_table_sizes.update(|is_used| is_used || value_column == "stored_bytes");
         Ok(self.get_catalog_rows()?.list_pairs(table, key_columns, value_column))
     }

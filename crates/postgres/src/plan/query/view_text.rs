@@ -1,6 +1,6 @@
 //! Converts the query of a view to the text that the catalog stores, and to the text that tools see.
 
-use datafusion::sql::sqlparser::ast::{SelectItem, SetExpr, TableFactor};
+use datafusion::sql::sqlparser::ast::{SelectItem, SetExpr, TableFactor, TableWithJoins};
 use itertools::Itertools;
 use rumordb_sql::{derive_column_name, quote_identifier};
 use rumordb_storage::{CatalogView, ColumnSpecification, PUBLIC_SCHEMA};
@@ -13,6 +13,7 @@ use super::views::{
 use crate::parser;
 use crate::parser::syntax::{self, TableName, quote_name};
 use crate::plan::NameScope;
+use crate::plan::ddl::HIDDEN_KEY_NAME;
 use crate::values::{find_visible_column, list_visible_columns};
 
 impl NameScope {
@@ -94,9 +95,9 @@ pub fn rename_query_columns(text: &str, columns: &[ColumnSpecification]) -> Stri
 /// column list of a view only in those.
 fn has_other_names(view: &CatalogView, columns: &[ColumnSpecification]) -> SqlResult<bool> {
     let mut body = parser::parse_query(&view.query.text)?.body;
-    let items = loop {
+    let select = loop {
         body = match *body {
-            SetExpr::Select(select) => break select.projection,
+            SetExpr::Select(select) => break select,
             SetExpr::Query(query) => query.body,
             SetExpr::SetOperation { left, .. } => left,
             _ => {
@@ -107,21 +108,37 @@ fn has_other_names(view: &CatalogView, columns: &[ColumnSpecification]) -> SqlRe
             }
         };
     };
-    let names = items.iter().map_while(|item| match item {
-        SelectItem::UnnamedExpr(expression) => Some(derive_column_name(expression)),
-        SelectItem::ExprWithAlias { alias, .. } => Some(syntax::normalize_identifier(alias)),
-        _ => None,
-    });
-    let names = names.collect_vec();
-    let text = view.query.text.to_lowercase();
-    // From the first wildcard on, the positions of the names are unknown.
-    let is_known = |name: &String| {
-        view.query.dependencies.values().flatten().contains(name)
-            || text.contains(&name.to_lowercase())
+    let wildcard_names = find_wildcard_names(view, &select.from);
+    let mut names = Vec::new();
+    for item in &select.projection {
+        match (item, wildcard_names) {
+            (SelectItem::UnnamedExpr(expression), _) => names.push(derive_column_name(expression)),
+            (SelectItem::ExprWithAlias { alias, .. }, _) => {
+                names.push(syntax::normalize_identifier(alias))
+            }
+            (_, Some(wildcard_names)) => {
+                names.extend(wildcard_names.iter().filter(|name| *name != HIDDEN_KEY_NAME).cloned())
+            }
+            // Only binding the query would tell the names. Renaming is right for any.
+            (_, None) => return Ok(true),
+        }
+    }
+    Ok(!columns.iter().map(|column| &column.name).eq(&names))
+}
+
+/// Returns the column names of `from`, with the hidden key, if it is just one dependency of `view`.
+fn find_wildcard_names<'a>(view: &'a CatalogView, from: &[TableWithJoins]) -> Option<&'a [String]> {
+    let [TableWithJoins { relation: TableFactor::Table { name, alias, args: None, .. }, joins }] =
+        from
+    else {
+        return None;
     };
-    Ok(columns.iter().enumerate().any(|(index, column)| {
-        names.get(index).map_or_else(|| !is_known(&column.name), |name| *name != column.name)
-    }))
+    let names = view
+        .query
+        .dependencies
+        .get(&format_dependency_name(&syntax::get_table_name(name).ok()?))?;
+    let is_plain = joins.is_empty() && alias.as_ref().is_none_or(|alias| alias.columns.is_empty());
+    is_plain.then_some(names)
 }
 
 fn rewrite_table_references(
