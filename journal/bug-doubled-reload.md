@@ -18,8 +18,9 @@ The id of a table was a hash of its definition, and the id of a generation a has
   The rank is a timestamp in the entry, set at the commit, and not the position of the commit: a replica discards the rows of
   an ended generation, so all catalogs must agree on the order even if a void entry is repeated.
 - A `TRUNCATE` of an earlier release has the rank of its commit's timestamp. It first had the lowest rank, so during an upgrade an older
-  load won (`test_later_reload_wins_during_an_upgrade`). One case is not covered: if two partitioned nodes of the earlier release and an
-  upgraded one all truncate a table, the order can change after rows were discarded. The table then needs another `TRUNCATE`.
+  load won (`test_later_reload_wins_during_an_upgrade`). If two partitioned nodes of the earlier release and an
+  upgraded one all truncate a table, the order can change. A replica had by then marked the loser as discarded, so the table was unreadable.
+  A generation that has only lost is no longer marked, since none of its rows can go (`test_table_is_readable_after_a_truncate_on_three_sides`).
 - `CREATE TABLE` followed by `INSERT` doubled in the same way. Its id is needed before the transaction is known to be a load, and
   equal migrations on two sides must still share their table. So the commit moves the rows to a generation of their own, if the table
   replaces another. The first version also did so for each new table without a key. That was undone: pandas creates a table in

@@ -28,4 +28,5 @@ that cannot become visible, because it depends on one without a reachable copy, 
 `test_update_before_the_due_time_keeps_a_row_while_another_node_reconciles`.
 
 A later model-run test noted that a rolling upgrade is a partition, in which the majority would expire rows that the other region refreshes. A node now commits
-no expiry while the last packet of a member had another protocol version. That has no test, and cannot help while the majority runs the old release.
+no expiry while the last packet of a member had another protocol version. `test_upgraded_majority_commits_no_expiry_before_the_last_node_is_upgraded` shows that.
+While the majority runs the old release, [commits carry copies of their rows](bug-expiry-during-an-upgrade.md).

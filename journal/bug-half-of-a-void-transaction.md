@@ -22,3 +22,7 @@ The scrub covers them.
 replica now discards rows only once the `DROP` is on two replicas of every partition, or if its own node committed it. So the repetition
 needs a damaged log at an isolated node, or rows that an earlier release discarded. In a partition, only that node frees its disk before the
 heal. The test is `test_void_reload_does_not_empty_a_table_after_a_long_outage`.
+
+**A third fix.** The node's own exception let a void reload empty a table, if it kept its replicas and lost its log and the other disks of its region
+(`test_void_reload_does_not_empty_a_table_at_its_own_node`). Only a node with a full disk now discards early. There the
+alternative is to refuse writes because of a partition. Refilling such a replica from its peers after the seal was not tried.

@@ -17,3 +17,7 @@ nodes, or with an intact disk for at most 60 s. Statements do not wait for that.
 conflicts. The replies now name those too, and `/ready` waits until they are pulled
 (`test_replacing_each_disk_after_ready_keeps_lost_commits`). An intact disk no longer waits for stalled commits that its replicas hold. A
 replaced one does, for as long as they are stalled, because it may have been their mirror.
+
+**A third fix.** That kept `/ready` at 503 for a whole partition. A reply now names the commits that its sender has pushed to all reachable replicas,
+and a starting node repeats its greeting to the nodes with a stall. Such a commit counts as replicated once the local replicas hold it
+(`test_replaced_disk_is_ready_while_a_commit_waits_for_a_cut_off_node`).

@@ -23,3 +23,6 @@ simulator.
 log, after the operator had repeated them. A seal is now raised only while the dead node offers the commits, or by a member that starts on a
 disk from before the seal. The tests are `test_upgrade_does_not_apply_a_lost_commit_that_was_repeated`, which needs `PREVIOUS_RUMORDB`, and
 `test_disk_of_a_superseded_process_recovers_its_writes`.
+
+**A third fix.** A model-run test of the operator's tools found that the commits which a dead node had only mirrored stayed void, if their writer was a member
+with a new disk. An offer now raises the seal of any origin (`test_commits_that_a_returned_dead_node_mirrored_apply`).

@@ -20,5 +20,6 @@ COLUMN` of a `NOT NULL` column, a valid insert has no value for it, and scans of
 
 **Test.** `test_void_ddl.py`; `test_write_with_two_copies_survives_the_loss_of_the_ddl_that_it_depends_on`.
 
-**Also open.** After a void extension of a `VARCHAR`, a valid insert can hold a longer value than the type allows, and a restore refuses it.
-`test_backup_is_restorable_after_a_void_varchar_extension` shows it. In both cases no node holds the DDL, and no fix was tried.
+**A void extension of a `VARCHAR`.** A valid insert can hold a longer value than the type allows, which a restore refused. A restore now keeps
+such a value (`test_backup_is_restorable_after_a_void_varchar_extension`). Widening the type after the seal was rejected by reasoning: no node holds the DDL,
+and only a scan of all text finds those values.

@@ -47,7 +47,7 @@ monotonic reads across a restart. While a node that is up cannot apply deltas, t
 ## What failed
 
 - A block that is still stored as it arrived was sent to peers without verifying its pages, which would have copied the
-  damage. We found this by reading the code; no test covers it.
+  damage. We found this by reading the code. `damaged_block_is_not_supplied_to_a_peer` covers it.
 - A replica that could not write demanded the same repair again at once, in a loop. We noticed because one test took over
   60 s; it takes 5 s since the fix.
 - Each failed write left an empty log file.
@@ -55,7 +55,7 @@ monotonic reads across a restart. While a node that is up cannot apply deltas, t
 ## Not built
 
 The scrub has a low priority but no rate limit, and reads through the operating system's cache. Replicas that are all
-damaged in different pages are not combined. A damaged `identity.json` still stops the node.
+damaged in different pages are not combined.
 
 ## Unreadable blocks and full disks
 

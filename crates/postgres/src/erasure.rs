@@ -114,7 +114,7 @@ pub async fn erase_deleted_values(node: &Node, token: &Cut) -> SqlResult<Option<
     };
     if !poll_condition(timeout, is_released).await {
         let message = "the deleted values stay on disk until earlier transactions and backups have \
-                       ended, and more than half of the nodes are reachable";
+                       ended, and more than half of the nodes and two replicas of each partition are reachable";
         return Ok(Some(message.into()));
     }
     Ok(wait_for_removal(replication, commits, timeout).await?.or(omission_warning))

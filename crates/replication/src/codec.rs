@@ -10,9 +10,13 @@ use rumordb_types::{Delta, SqlError, SqlResult};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::log::LogEntry;
 use crate::worker::PrefixLink;
 
+/// The ids of bases, which session tokens hold, are hashes of an encoding with this version.
 const FORMAT_VERSION: u8 = 1;
+/// Version 2 adds the revisions of seals, and kinds of operations, catalog entries and expiries.
+const LOG_ENTRY_VERSION: u8 = 2;
 
 /// The largest size of decompressed deltas, in bytes.
 const MAX_DELTAS_SIZE: usize = 2 << 30;
@@ -22,12 +26,22 @@ pub fn measure_encoding(value: &impl Serialize) -> usize {
     1 + postcard::serialized_size(value).expect("replication's types have no fallible serializer")
 }
 
-/// Writes the encoding of `value` to `output`.
-pub fn write_encoding<F: Flavor>(
+/// Writes the encoding of `entry` to `output`.
+pub fn write_log_entry<F: Flavor>(output: F, entry: &LogEntry) -> Result<F::Output, F::PushError> {
+    write_encoding(output, LOG_ENTRY_VERSION, entry)
+}
+
+/// Decodes an entry that this or an earlier release has written.
+pub fn decode_log_entry(bytes: &[u8]) -> SqlResult<LogEntry> {
+    decode_versioned_value(bytes, LOG_ENTRY_VERSION, "an entry of the commit log")
+}
+
+fn write_encoding<F: Flavor>(
     output: F,
+    version: u8,
     value: &impl Serialize,
 ) -> Result<F::Output, F::PushError> {
-    postcard::serialize_with_flavor(&(FORMAT_VERSION, value), output).map_err(|error| match error {
+    postcard::serialize_with_flavor(&(version, value), output).map_err(|error| match error {
         SerializerError::PushError(error) => error,
         _ => unreachable!("replication's types have no fallible serializer"),
     })
@@ -35,18 +49,27 @@ pub fn write_encoding<F: Flavor>(
 
 /// Returns the encoding of `value`.
 pub fn encode_value(value: &impl Serialize) -> Bytes {
-    let Ok(buffer) = write_encoding(Vec::with_capacity(measure_encoding(value)), value);
+    let Ok(buffer) =
+        write_encoding(Vec::with_capacity(measure_encoding(value)), FORMAT_VERSION, value);
     buffer.into()
 }
 
 /// Decodes `bytes`. An error names them as `description`.
 pub fn decode_value<T: DeserializeOwned>(bytes: &[u8], description: &str) -> SqlResult<T> {
+    decode_versioned_value(bytes, FORMAT_VERSION, description)
+}
+
+fn decode_versioned_value<T: DeserializeOwned>(
+    bytes: &[u8],
+    max_version: u8,
+    description: &str,
+) -> SqlResult<T> {
     match bytes.split_first() {
-        Some((&FORMAT_VERSION, body)) => {
+        Some((version, body)) if (1..=max_version).contains(version) => {
             postcard::from_bytes(body).map_err(|error| build_corruption_error(description, error))
         }
         Some((version, _)) => Err(SqlError::unsupported(format!(
-            "format version {version} of {description} (expected {FORMAT_VERSION})"
+            "format version {version} of {description} (expected 1 to {max_version})"
         ))),
         None => Err(build_corruption_error(description, "it is empty")),
     }
@@ -104,7 +127,6 @@ mod tests {
     use rumordb_types::SqlState;
 
     use super::*;
-    use crate::log::LogEntry;
     use crate::protocol::Message;
 
     #[test]
@@ -124,7 +146,7 @@ mod tests {
             let deltas = CompressedDeltas::compress_encoding(&bytes, &[]).unwrap();
             let errors = [
                 Message::decode(&bytes).err(),
-                decode_value::<LogEntry>(&bytes, "an entry").err(),
+                decode_log_entry(&bytes).err(),
                 deltas.decompress().err(),
             ];
             for error in errors.iter().flatten() {

@@ -21,7 +21,11 @@ use crate::config::{NodeConfig, read_text};
 
 const LOCK_FILE: &str = "lock";
 const IDENTITY_FILE: &str = "identity.json";
-const IDENTITY_VERSION: u32 = 1;
+/// Takes the place of a damaged [`IDENTITY_FILE`].
+const IDENTITY_COPY_FILE: &str = "identity-copy.json";
+/// The version of the whole directory. A starting node raises it before it writes any other file, because
+/// an earlier release would take new kinds of entries for damage.
+const IDENTITY_VERSION: u32 = 2;
 
 /// A locked data directory.
 pub struct DataDirectory {
@@ -32,7 +36,7 @@ pub struct DataDirectory {
 }
 
 /// The owner of the stored data, and the first layout of its cluster.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 struct Identity {
     version: u32,
     cluster_id: String,
@@ -48,21 +52,27 @@ impl DataDirectory {
         let path = config.data_directory.clone();
         let file_system = Arc::new(DiskFileSystem::open(&path)?);
         let lock = lock_directory(&path, FlockOperation::NonBlockingLockExclusive)?;
-        let mut expected = Identity {
+        let expected = Identity {
             version: IDENTITY_VERSION,
             cluster_id: hex::encode(&keys.derive_key("rumordb cluster id")[..8]),
             node: config.get_own_member().id,
             layout: config.build_first_layout(),
             checksum: 0,
         };
-        expected.checksum = expected.compute_checksum()?;
-        if !path.join(IDENTITY_FILE).try_exists()? {
-            file_system.replace_file(Path::new(IDENTITY_FILE), &serde_json::to_vec(&expected)?)?;
+        let mut identity = expected.clone();
+        if path.join(IDENTITY_FILE).try_exists()? {
+            identity = Identity { version: IDENTITY_VERSION, ..read_identity(&path)? };
         }
-        let identity = read_identity(&path)?;
         identity
             .check_owner(&expected)
             .with_context(|| format!("cannot use data_directory {}", path.display()))?;
+        identity.checksum = identity.compute_checksum()?;
+        let contents = serde_json::to_vec(&identity)?;
+        for name in [IDENTITY_FILE, IDENTITY_COPY_FILE].map(Path::new) {
+            if !file_system.read_file(name).is_ok_and(|stored| stored == contents) {
+                file_system.replace_file(name, &contents)?;
+            }
+        }
         Ok(Self { path, file_system, identity, _lock: lock })
     }
 
@@ -154,20 +164,27 @@ fn lock_directory(path: &Path, operation: FlockOperation) -> Result<File> {
 
 fn read_identity(directory: &Path) -> Result<Identity> {
     let path = directory.join(IDENTITY_FILE);
-    let identity: Identity = serde_json::from_str(&read_text(&path)?)
-        .with_context(|| format!("{} is corrupt or of another version", path.display()))?;
+    let identity = read_identity_file(&path)
+        .or_else(|error| read_identity_file(&directory.join(IDENTITY_COPY_FILE)).or(Err(error)))
+        .with_context(|| {
+            format!(
+                "{} is corrupt, and has no intact copy; if this is the node's own data directory, \
+                 remove only that file",
+                path.display()
+            )
+        })?;
     ensure!(
-        identity.version == IDENTITY_VERSION,
-        "{} has version {}, but this build of rumordb reads version {IDENTITY_VERSION}",
+        identity.version <= IDENTITY_VERSION,
+        "{} has version {}, but this build of rumordb reads versions 1 to {IDENTITY_VERSION}",
         path.display(),
         identity.version
     );
-    ensure!(
-        identity.checksum == identity.compute_checksum()?,
-        "{} is corrupt: its checksum does not match; empty the directory, and the node recovers \
-         its data from the other replicas",
-        path.display()
-    );
+    Ok(identity)
+}
+
+fn read_identity_file(path: &Path) -> Result<Identity> {
+    let identity: Identity = serde_json::from_str(&read_text(path)?)?;
+    ensure!(identity.checksum == identity.compute_checksum()?, "its checksum does not match");
     Ok(identity)
 }
 

@@ -17,7 +17,9 @@ use crate::segment_delta::SegmentDelta;
 
 /// The format version, the lengths of the deltas and of the segments, and a checksum of all the rest.
 const HEADER_LENGTH: u64 = 4 + 8 + 8 + 4;
-const FORMAT_VERSION: u32 = 2;
+/// Version 3 adds kinds of operations, catalog entries and expiries.
+const FORMAT_VERSION: u32 = 3;
+const MIN_FORMAT_VERSION: u32 = 2;
 /// Up to this length, copying a record into one buffer costs less than a write for each segment.
 const MAX_COPIED_LENGTH: u64 = 256 << 10;
 
@@ -183,7 +185,7 @@ fn read_record(
     if compute_checksum([checked_header, &contents].into_iter()) != fields.get_u32_le() {
         return Ok(None);
     }
-    if version != FORMAT_VERSION {
+    if !(MIN_FORMAT_VERSION..=FORMAT_VERSION).contains(&version) {
         return Err(build_corruption_error(
             description,
             format!("unknown format version {version}"),

@@ -341,7 +341,10 @@ impl Storage {
             let (partition, id) = (replica.partition.id, table.schema.id);
             // The catalog of a replica also has the void commits.
             let Some(seen) = state.catalog.find_drop(id) else { continue };
-            if table.discarded.as_ref().is_some_and(|discarded| discarded.covers(seen)) {
+            // A generation that has only lost to a concurrent one has nothing to discard, and can still win.
+            if seen.is_empty()
+                || table.discarded.as_ref().is_some_and(|discarded| discarded.covers(seen))
+            {
                 continue;
             }
             let is_visible = replica.catalog.find_drop(id).is_some()
@@ -360,7 +363,7 @@ impl Storage {
                 let commits = state.irrevocable_commits.as_deref().unwrap_or(&replica.vector);
                 replica.build_catalog(commits).find_drop(id).cloned()
             };
-            let Some(seen) = seen else {
+            let Some(seen) = seen.filter(|seen| !seen.is_empty()) else {
                 *drop_time = now.wrapping_sub(delay.saturating_sub(RETRY_DELAY_MICROSECONDS));
                 continue;
             };

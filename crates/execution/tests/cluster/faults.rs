@@ -197,3 +197,18 @@ async fn lose_region_during_split_shuffle(
     assert!(rows == fixture.list_rows(&[ID, NOTE]), "{} rows", rows.len());
     assert!(sum_metrics(&metrics).retry_count > 0);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn shutdown_of_the_last_replica_is_reported_as_unavailable_data() {
+    let fixture = Fixture::start(3, 10).await;
+    let (layout, names) = (fixture.get_layout(), ["sales".to_owned()]);
+    let cause = rumordb_types::SqlError::new(SqlState::ADMIN_SHUTDOWN, "the node is shutting down");
+    let partitions = [layout.partitions[0].id];
+    let error =
+        fixture.executors[0].build_unavailable_error(&layout, &names, &partitions, Some(cause));
+    assert_eq!(error.state, SqlState::DATA_UNAVAILABLE);
+    assert!(
+        error.message.ends_with("partition 0 (nodes n0, n1, n2) of table \"sales\""),
+        "{error}"
+    );
+}

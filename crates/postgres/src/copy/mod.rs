@@ -15,7 +15,8 @@ pub use format::CopyFormat;
 use format::Encoding;
 use itertools::Itertools;
 use rumordb_sql::TimeZone;
-use rumordb_types::{SqlError, SqlResult, SqlState, TableSchema};
+use rumordb_storage::CatalogTable;
+use rumordb_types::{ColumnType, SqlError, SqlResult, SqlState, TableSchema};
 
 use crate::parser::{CopySource, CopyStatement, syntax};
 use crate::plan::NameScope;
@@ -95,6 +96,7 @@ pub fn plan_copy(statement: CopyStatement, name_scope: &NameScope) -> SqlResult<
                     "COPY with ON_CONFLICT update requires all columns of the primary key";
                 return Err(SqlError::new(SqlState::INVALID_COLUMN_REFERENCE, message));
             }
+            let table = if format.is_restore { remove_length_limits(&table) } else { table };
             let mut mapping = ColumnMapping::build(&table, targets)?;
             mapping
                 .conditions
@@ -120,6 +122,18 @@ pub fn plan_copy(statement: CopyStatement, name_scope: &NameScope) -> SqlResult<
         return Err(SqlError::unsupported("COPY TO in the format arrow"));
     }
     Ok(PlanKind::CopyOut(query.into(), format))
+}
+
+/// Returns `table` with `VARCHAR` columns of any length. A backup can have a value that only a void
+/// `ALTER TABLE` allowed.
+fn remove_length_limits(table: &CatalogTable) -> Arc<CatalogTable> {
+    let mut table = table.clone();
+    for column in &mut Arc::make_mut(&mut table.schema).columns {
+        if let ColumnType::Varchar { max_length } = &mut column.column_type {
+            *max_length = None;
+        }
+    }
+    Arc::new(table)
 }
 
 /// Returns the indices of the columns with `names`. An Arrow stream may also supply the hidden key,

@@ -232,7 +232,8 @@ async fn list_acknowledged_commits(replication: &Replication) -> SqlResult<(Comp
     Ok((replication.compact_cut(&cut), view.describe_outdated_catalog().is_none()))
 }
 
-/// Returns, for each node that answers, the part of `commits` that all its cuts in use hold.
+/// Returns, for each node that answers, the part of `commits` that all its cuts in use hold, and that
+/// cannot become void. No cut holds a void expiry, so its discarded rows would make the table unreadable.
 pub async fn confirm_expiries(
     replication: &Replication,
     commits: VersionVector,
@@ -493,6 +494,7 @@ async fn answer_request(node: Weak<Node>, request: Bytes) -> SqlResult<Bytes> {
         }
         Request::ConfirmExpiries(mut commits) => {
             commits.meet(&node.cut_pins.get_lower_bound());
+            commits.meet(&replication.get_view().replicated_commits);
             Ok(encode_message(&SqlResult::Ok(commits)))
         }
         Request::NeedsErasure(cut) => {

@@ -19,7 +19,7 @@ use rumordb_filesystem::File;
 use rumordb_types::{OriginId, SqlResult};
 
 use super::LogEntry;
-use crate::codec::{decode_value, measure_encoding, write_encoding};
+use crate::codec::{decode_log_entry, measure_encoding, write_log_entry};
 
 const CHECKSUM_START: usize = 8;
 const CHECKSUM_END: usize = 12;
@@ -62,7 +62,7 @@ impl<'a> FrameWriter<'a> {
         self.hashed_length = self.buffer.len() + CHECKSUM_END;
         let header = [marker, (payload_length as u64) << 32, origin, end];
         self.buffer.extend(header.into_iter().flat_map(u64::to_le_bytes));
-        write_encoding(&mut *self, entry)?;
+        write_log_entry(&mut *self, entry)?;
         self.hash_buffer();
         let checksum = self.hasher.clone().finalize().to_le_bytes();
         match checksum_offset.checked_sub(self.offset) {
@@ -143,7 +143,7 @@ impl<'a> Frame<'a> {
         {
             return Ok(None);
         }
-        decode_value(&self.0[HEADER_SIZE..], "an entry of the commit log").map(Some)
+        decode_log_entry(&self.0[HEADER_SIZE..]).map(Some)
     }
 
     fn get_field<const SIZE: usize>(&self, offset: usize) -> [u8; SIZE] {

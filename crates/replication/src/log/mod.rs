@@ -25,7 +25,6 @@ use parking_lot::Mutex;
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 use rumordb_filesystem::{File, FileSystem};
-use rumordb_types::error::build_corruption_error;
 use rumordb_types::shared_bytes::share_input;
 use rumordb_types::{OriginId, SqlResult, VersionVector};
 use serde::{Deserialize, Serialize};
@@ -359,9 +358,9 @@ impl CommitLog {
                 Some(next_offset) if next_offset == bytes.len() => return Ok(batches),
                 Some(next_offset) => offset = next_offset,
                 None => {
-                    let cause =
-                        format!("no frame at offset {}", extent.offsets.start + offset as u64);
-                    return Err(build_corruption_error(&path.display().to_string(), cause));
+                    let offset = extent.offsets.start + offset as u64;
+                    tracing::error!(file = %name, offset, "skipping a damaged frame of the commit log");
+                    return Ok(batches);
                 }
             }
         }

@@ -7,7 +7,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use rumordb_types::{ClientId, Cut, OriginId, Seals, VersionVector};
+use rumordb_types::{ClientId, Cut, Seals, VersionVector};
 use serde::{Deserialize, Serialize};
 
 use super::bases::{BaseId, Bases, Layers};
@@ -139,6 +139,10 @@ impl Checkpointer {
     /// Records that the log of `lane` no longer needs to hold some commits.
     pub fn schedule_truncation(&mut self, lane: Lane) {
         self.has_garbage[lane as usize] = true;
+        // That log has the second copies of unmirrored batches of both lanes.
+        self.has_garbage[Lane::Bulk as usize] = true;
+        // That log has the second copies of unmirrored batches of both lanes.
+        self.has_garbage[Lane::Bulk as usize] = true;
     }
 
     /// Returns whether [`Self::freeze_time`] or [`Self::is_disk_hung`] has changed.
@@ -178,13 +182,9 @@ impl Checkpointer {
         if self.report_time.take_if(|time| context.is_due(*time)).is_some() {
             let [stable, readable] = [&self.visible.stable, &self.visible.readable]
                 .map(|snapshot| snapshot.frontier.build_vector());
-            // A commit that some partition lacks becomes void if the logs of other nodes are lost.
-            let limit_sequence =
-                |(origin, sequence): (OriginId, u64)| match origin.get_node() == context.node {
-                    true => (origin, sequence),
-                    false => (origin, sequence.min(self.release.get_replicated_sequence(origin))),
-                };
-            let irrevocable = readable.iter().map(limit_sequence).collect();
+            // A commit that some partition lacks becomes void if its logs are lost.
+            let mut irrevocable = self.release.build_replicated_vector();
+            irrevocable.meet(&readable);
             context.run_job(Lane::Live, Job::SetStableCut { stable, readable, irrevocable });
         }
     }

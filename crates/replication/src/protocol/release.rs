@@ -48,6 +48,13 @@ impl Release {
         vectors.map(|vector| vector.get_sequence(origin)).max().unwrap_or(0)
     }
 
+    /// Returns the same for all origins. No seal makes one of these commits void.
+    pub fn build_replicated_vector(&self) -> VersionVector {
+        let mut replicated = self.released.clone();
+        self.delayed.iter().for_each(|delayed| replicated.join(delayed));
+        replicated
+    }
+
     pub fn count_unreplicated_commits(&self, commits: &VersionVector) -> u64 {
         let count_origin =
             |(origin, end): (_, u64)| end.saturating_sub(self.get_replicated_sequence(origin));

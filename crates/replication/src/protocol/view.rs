@@ -57,6 +57,8 @@ pub struct View {
     readable: (Cut, Snapshot),
     pub(super) newest: Snapshot,
     universal_vector: VersionVector,
+    /// The commits that have been on two replicas of every partition, and so cannot become void.
+    pub replicated_commits: VersionVector,
     /// The nodes with commits that have been readable and are not now, and those that have not
     /// reported to this boot. Their missing commits may be of any age.
     pub(super) regressed_nodes: NodeSet,
@@ -108,6 +110,7 @@ impl View {
             readable: add_cut(&choice.readable),
             newest: choice.newest.clone(),
             universal_vector: checkpointer.universal_vector.clone(),
+            replicated_commits: checkpointer.release.build_replicated_vector(),
             bases: checkpointer.bases.clone(),
             seals: choice.newest.frontier.build_seals(),
         }
@@ -420,6 +423,16 @@ impl View {
                 regions.entry((&node.region, "unreachable")).or_default().push(node);
             } else if late_nodes.contains(node.id) {
                 regions.entry((&node.region, "still reconciling")).or_default().push(node);
+            }
+        }
+        // The disk may be older than the addition of a node that the configuration marks as removed.
+        if self.unverified_disk.as_ref().is_some_and(|disk| disk.is_isolated) {
+            let members = self.topology.state.members.values().map(|member| &member.descriptor);
+            let is_in_new_region = |node: &&NodeDescriptor| {
+                self.topology.layout.nodes.iter().all(|known| known.region != node.region)
+            };
+            for node in members.filter(is_in_new_region) {
+                regions.entry((&node.region, "unreachable")).or_insert_with(|| vec![node]);
             }
         }
         let build_notice = |((region, cause), nodes): (_, Vec<&NodeDescriptor>)| {

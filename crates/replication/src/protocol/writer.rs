@@ -6,6 +6,9 @@
 //!
 //! A failed write fails all waiting commits and refuses new ones. The batch is written again until
 //! that succeeds, because mirrors may hold it and an origin has no gaps.
+//!
+//! One damaged frame would make all later commits of its origin void. So a batch that is acknowledged
+//! without a mirror is written a second time.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -198,6 +201,9 @@ impl Writer {
                 && self.mirrors.complete_batch(context, &pending.batch)
         };
         let PendingBatch { batch, requests, .. } = self.pending.pop_front_if(is_complete)?;
+        if context.peers.is_alone() && !context.peers.neighbors.is_empty() {
+            context.run_job(Lane::Bulk, Job::CopyBatch(batch.clone()));
+        }
         Some((batch, requests))
     }
 }

@@ -10,9 +10,8 @@ use rumordb_types::{
     Commit, Delta, Layout, MutationBody, NodeId, OriginId, PartitionId, SqlResult,
 };
 
-use super::{PushPrefixes, report_failure};
+use super::{PushPrefixes, Workers, report_failure};
 use crate::codec::{CompressedDeltas, encode_value};
-use crate::log::CommitLog;
 use crate::protocol::{Lane, SetId, Topology};
 
 /// The weight of a range from which on several threads encode its partitions.
@@ -51,7 +50,7 @@ pub struct BuiltDeltas {
 }
 
 pub(super) struct DeltaBuilder<'a> {
-    pub log: &'a CommitLog,
+    pub workers: &'a Workers,
     pub topology: &'a Topology,
     /// The layout of all destinations.
     pub layout: &'a Layout,
@@ -106,7 +105,7 @@ impl DeltaBuilder<'_> {
             commit.mutations.iter_mut().try_for_each(|mutation| split_blocks(mutation, layout))?;
             Ok(commit.split_by_partition(layout))
         };
-        for batch in self.log.read_batches(self.origin, after, self.up_to, weight_limit)? {
+        for batch in self.workers.read_batches(self.origin, after, self.up_to, weight_limit)? {
             let (sequences, thread_count) =
                 ((range.get_end(), self.up_to), self.storage.get_thread_count());
             for decoded in batch.decode_commits(sequences, thread_count, split_commit) {

@@ -13,13 +13,14 @@ use arc_swap::ArcSwap;
 use rumordb_filesystem::FileSystem;
 use rumordb_storage::Storage;
 use rumordb_types::{
-    ClientId, NodeId, PartitionId, Seals, SqlError, SqlResult, SqlState, VersionVector,
+    ClientId, NodeId, OriginId, PartitionId, Seals, SqlError, SqlResult, SqlState, VersionVector,
 };
 
 use self::delta_builder::DeltaBuilder;
 pub use self::delta_builder::{BuiltDeltas, DeltaRequest, DeltaResults, Destination};
 pub(crate) use self::push_prefixes::PrefixLink;
 use self::push_prefixes::PushPrefixes;
+use crate::batch::Batch;
 use crate::checksummed_file::{read_value, write_value};
 use crate::codec::CompressedDeltas;
 use crate::disk_reserve::check_mirror_space;
@@ -31,6 +32,8 @@ use crate::protocol::{
 use crate::{CommitRequest, LayoutState, PreparedCommit};
 
 const WRITERS_FILE_NAME: &str = "writers";
+/// With less free space than this multiple of the reserve, a node writes no second copies of batches.
+const LOW_SPACE_RESERVE_COUNT: u64 = 4;
 
 /// A piece of blocking work.
 #[derive(Debug)]
@@ -38,6 +41,8 @@ const WRITERS_FILE_NAME: &str = "writers";
 pub enum Job {
     /// Makes `entry` durable in the lane's log.
     WriteLog { ticket: LogTicket, entry: LogEntry },
+    /// Writes a second copy of a batch that no mirror has to the log of the bulk lane.
+    CopyBatch(Arc<Batch>),
     /// Drops the log files that `checkpoint` releases.
     TruncateLog { checkpoint: Arc<Checkpoint> },
     /// Builds the deltas of `requests` from the log. Each ends early at commits of `weight_limit`.
@@ -90,7 +95,7 @@ impl Job {
     /// Returns the role of the worker that runs this job. One worker runs its jobs in order.
     pub fn get_role(&self) -> Role {
         match self {
-            Self::WriteLog { .. } | Self::TruncateLog { .. } => Role::Log,
+            Self::WriteLog { .. } | Self::CopyBatch(_) | Self::TruncateLog { .. } => Role::Log,
             Self::BuildDeltas { .. } | Self::ReadBatches { .. } => Role::Read,
             Self::ReadDeltas { .. } => Role::Supply,
             Self::ApplyDeltas { .. } | Self::ApplySeals(_) | Self::SetStableCut { .. } => {
@@ -155,8 +160,10 @@ impl Workers {
     pub fn run_jobs(&self, lane: Lane, jobs: Vec<Job>, mut emit_event: impl FnMut(Event)) {
         let mut emit_result = |result| emit_event(Event::JobFinished(lane, result));
         let (mut writes, mut applications, mut truncation) = (Vec::new(), Vec::new(), None);
+        let mut copies = Vec::new();
         for job in jobs {
             match job {
+                Job::CopyBatch(batch) => copies.push(LogEntry::Batch(batch)),
                 Job::WriteLog { ticket, entry } => writes.push((ticket, entry)),
                 Job::TruncateLog { checkpoint } => truncation = Some((checkpoint, writes.len())),
                 Job::BuildDeltas { requests, weight_limit } => {
@@ -168,8 +175,8 @@ impl Workers {
                     ));
                 }
                 Job::ReadBatches { range, weight_limit } => {
-                    let log = self.get_log(Lane::of_origin(range.origin));
-                    let result = log.read_batches(range.origin, range.from, range.to, weight_limit);
+                    let result =
+                        self.read_batches(range.origin, range.from, range.to, weight_limit);
                     let batches =
                         report_failure("reading the commit log", result).unwrap_or_default();
                     emit_result(JobResult::BatchesRead { range, batches });
@@ -213,6 +220,10 @@ impl Workers {
             report_failure("truncating the commit log", result);
         }
         self.write_log(lane, writes, &mut emit_result);
+        if !copies.is_empty() && !self.is_disk_space_low() {
+            let result = self.bulk_log.append_entries(&copies).map_err(SqlError::from);
+            report_failure("copying unmirrored commits", result);
+        }
         self.apply_deltas(applications, &mut emit_result);
     }
 
@@ -253,7 +264,7 @@ impl Workers {
         let (topology, mut results) = (self.topology.load_full(), Vec::new());
         for layout in topology.state.list_layouts() {
             let builder = DeltaBuilder {
-                log: self.get_log(Lane::of_origin(origin)),
+                workers: self,
                 topology: &topology,
                 layout,
                 storage: &self.storage,
@@ -384,6 +395,30 @@ impl Workers {
         let topology = self.topology.load();
         let partitions = topology.get_set(set).partitions.iter();
         partitions.map(|&partition| (partition, self.storage.get_vector(partition))).collect()
+    }
+
+    /// Does what [`CommitLog::read_batches`] does, from the second copy if the first is damaged.
+    fn read_batches(
+        &self,
+        origin: OriginId,
+        after: u64,
+        up_to: u64,
+        weight_limit: u64,
+    ) -> SqlResult<Vec<Arc<Batch>>> {
+        let read_log = |log: &CommitLog| log.read_batches(origin, after, up_to, weight_limit);
+        let (lane, has_batches) = (Lane::of_origin(origin), |batches: &Vec<_>| !batches.is_empty());
+        let result = read_log(self.get_log(lane));
+        if lane == Lane::Bulk || result.as_ref().is_ok_and(has_batches) {
+            return result;
+        }
+        read_log(&self.bulk_log).ok().filter(has_batches).map_or(result, Ok)
+    }
+
+    fn is_disk_space_low(&self) -> bool {
+        let space = self.file_system.measure_space();
+        space.is_some_and(|space| {
+            space.free_byte_count < LOW_SPACE_RESERVE_COUNT * space.compute_reserve()
+        })
     }
 
     fn get_log(&self, lane: Lane) -> &CommitLog {

@@ -151,8 +151,12 @@ pub(super) fn release_commits(cluster: &Cluster, node: NodeId) -> Option<Vec<&Pr
             && !links.iter().any(|link| cluster.faults.broken_links.contains(link))
     };
     let peers = nodes.iter().filter(is_reachable).filter_map(|&peer| cluster.get_process(peer));
-    let stable_cuts =
-        peers.clone().map(|peer| peer.protocol.get_view().get_stable_cut().vector.clone());
+    let stable_cuts = peers.clone().map(|peer| {
+        let view = peer.protocol.get_view();
+        let mut confirmed = view.get_stable_cut().vector.clone();
+        confirmed.meet(&view.replicated_commits);
+        confirmed
+    });
     process.storage.release_expiries(&stable_cuts.collect::<Vec<_>>(), nodes.len());
     Some(peers.collect())
 }

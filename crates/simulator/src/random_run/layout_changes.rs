@@ -61,26 +61,8 @@ impl Run {
     pub(super) fn replace_missing_nodes(&mut self) {
         self.cluster.remove_faults();
         self.run_for(Duration::from_secs(10));
-        // A request to drain may not have reached every node yet.
-        let views: Vec<_> = self
-            .cluster
-            .list_nodes()
-            .into_iter()
-            .filter_map(|node| self.cluster.get_view(node))
-            .collect();
-        let is_active = |id: &&NodeId| {
-            let mut members =
-                views.iter().filter_map(|view| view.get_layout_state().members.get(id));
-            members.all(|member| member.role == MemberRole::Active)
-        };
-        let active_count = self
-            .cluster
-            .get_first_view()
-            .get_layout_state()
-            .members
-            .keys()
-            .filter(is_active)
-            .count();
+        let members = self.cluster.get_first_view().get_layout_state().members.values();
+        let active_count = members.filter(|member| member.role == MemberRole::Active).count();
         let node = self.cluster.list_nodes()[0];
         self.cluster.add_nodes(node, REPLICA_COUNT.saturating_sub(active_count) as u16);
     }

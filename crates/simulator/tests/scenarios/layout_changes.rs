@@ -502,3 +502,83 @@ fn an_isolated_old_disk_has_a_notice_for_a_node_that_was_drained_since() {
     assert!(history.check_notices(&cluster, FIRST));
     check_final_layout(&mut cluster, &mut history, &remaining);
 }
+
+/// The second drain changes only a role, because the first leaves no node that could take its replicas.
+#[test]
+fn a_drain_reaches_all_nodes_of_an_idle_cluster_at_once() {
+    let (mut cluster, _) = start_with_rows(6);
+    cluster.worker_delays.insert((Lane::Bulk, Role::Supply), 600 * SECOND);
+    cluster.drain_nodes(FIRST, &[NodeId(5)]).unwrap();
+    cluster.run_for(20 * SECOND);
+    for drained in [4, 3].map(NodeId) {
+        cluster.drain_nodes(FIRST, &[drained]).unwrap();
+        cluster.run_until("all nodes know of the drain", SECOND, |cluster| {
+            cluster.list_nodes().into_iter().all(|node| {
+                let members = &cluster.get_view(node).unwrap().get_layout_state().members;
+                members[&drained].role > MemberRole::Active
+            })
+        });
+        cluster.run_for(20 * SECOND);
+    }
+}
+
+/// Pulls are slow, so the new replica lacks the first rows and those that are written while it copies.
+#[test]
+fn no_phase_ends_before_the_new_replica_holds_the_earlier_commits() {
+    let (mut cluster, mut history) = start_with_rows(1);
+    for lane in [Lane::Live, Lane::Bulk] {
+        cluster.worker_delays.insert((lane, Role::Supply), 3 * SECOND);
+    }
+    let mut required = history.build_acknowledged_vector();
+    let added = cluster.add_nodes(FIRST, 1)[0];
+    for (end_phase, has_writes) in
+        [(LayoutPhase::Duplicating, true), (LayoutPhase::Switching, false)]
+    {
+        while get_phase(&cluster, FIRST) < end_phase {
+            assert!(cluster.now < 120 * SECOND, "the layout is not {end_phase}");
+            if has_writes {
+                history.execute_write(&mut cluster, FIRST, &Cut::default()).unwrap();
+            }
+            cluster.run_for(if has_writes { 10 * MILLISECOND } else { MILLISECOND });
+        }
+        let replicas = cluster.get_process(added).unwrap().storage.list_replicas();
+        assert!(!replicas.is_empty());
+        assert!(replicas.iter().all(|(_, vector)| vector.covers(&required)), "{end_phase}");
+        required = cluster.get_first_view().get_stable_cut().vector.clone();
+    }
+    cluster.worker_delays.clear();
+    check_final_layout(&mut cluster, &mut history, &list_ids(0..2));
+}
+
+#[test]
+fn a_draining_node_keeps_the_replicas_in_the_plans_of_statements_that_it_has_begun() {
+    let (mut cluster, history) = start_with_rows(4);
+    let drained = NodeId(3);
+    cluster.drain_nodes(FIRST, &[drained]).unwrap();
+    cluster.run_until("the node stops serving", 60 * SECOND, |cluster| {
+        cluster.get_view(drained).unwrap().check_serving().is_err()
+    });
+    let plan = cluster.get_view(drained).unwrap().choose_stable_cut(&Cut::default());
+    assert!(plan.replicas.iter().all(|nodes| !nodes.is_empty()));
+    assert!(history.check_rows(&cluster, &plan));
+}
+
+#[test]
+fn an_isolated_old_disk_has_a_notice_for_a_region_that_was_added_and_removed_since() {
+    let (mut cluster, mut history) = start_with_rows(2);
+    let old_disk = cluster.get_node(FIRST).disk.copy_torn_state(|| true);
+    let added = cluster.add_nodes(FIRST, 1)[0];
+    check_final_layout(&mut cluster, &mut history, &list_ids(0..3));
+    write_for_a_second(&mut cluster, &mut history, &[added]);
+    history.check_convergence(&mut cluster);
+    cluster.crash_node(added);
+    cluster.run_for(10 * SECOND);
+    cluster.remove_dead_nodes(FIRST, &[added]).unwrap();
+    check_final_layout(&mut cluster, &mut history, &list_ids(0..2));
+    cluster.mark_as_removed(added);
+    cluster.partition_nodes(&[FIRST]);
+    cluster.replace_disk(FIRST, old_disk);
+    cluster.start_node(FIRST);
+    cluster.run_for(10 * SECOND);
+    assert!(history.check_notices(&cluster, FIRST));
+}

@@ -1,10 +1,12 @@
 //! Disks that are destroyed with the only copy of a commit.
 
+use std::path::PathBuf;
+
 use rumordb_filesystem::{FileSystem, MemoryFileSystem};
 use rumordb_replication::protocol::Lane;
 use rumordb_replication::worker::Role;
 use rumordb_simulator::cluster::Cluster;
-use rumordb_simulator::history::{BASKET, History, Shape, check_exports};
+use rumordb_simulator::history::{BASKET, History, LOAD, Shape, check_exports, get_client};
 use rumordb_simulator::node::Damage;
 use rumordb_simulator::tables::build_definition;
 use rumordb_storage::ConflictKind;
@@ -132,6 +134,9 @@ fn a_notice_ends_if_a_damaged_frame_leaves_a_gap_in_an_unmirrored_log() {
     let disk = cluster.get_node(FIRST).disk.copy_durable_state();
     cluster.replace_disk(FIRST, disk);
     cluster.get_node(FIRST).damage_file(&path, Damage::InvertByte(offset as u64));
+    for copy in cluster.get_node(FIRST).list_files("log/bulk") {
+        cluster.get_node(FIRST).disk.remove_file(&copy).unwrap();
+    }
     cluster.worker_delays.clear();
     cluster.remove_faults();
     cluster.run_for(60 * SECOND);
@@ -140,6 +145,36 @@ fn a_notice_ends_if_a_damaged_frame_leaves_a_gap_in_an_unmirrored_log() {
     }
     history.check_convergence(&mut cluster);
     assert_eq!(Vec::from_iter(cluster.seals.iter()), [(valid.origin, valid.sequence)]);
+}
+
+#[test]
+fn a_damaged_frame_of_an_unmirrored_log_loses_no_commit() {
+    for (shape, directory) in [(BASKET, "log/live"), (LOAD, "log/bulk")] {
+        for is_restarted in [false, true] {
+            let (mut cluster, mut history) = start_cluster(6, 3);
+            cluster.partition_nodes(&[FIRST]);
+            cluster.run_for(10 * SECOND);
+            history.execute_write(&mut cluster, FIRST, &Cut::default()).unwrap();
+            history.run_writes(&mut cluster, &[FIRST], shape, (SECOND, 3 * SECOND));
+            cluster.run_for(SECOND);
+            // The origin and the last sequence follow the first 16 bytes of the header of a frame.
+            let first = history.list_receipts().nth(1).unwrap().id;
+            let header = [first.origin.0, first.sequence].map(u64::to_le_bytes).concat();
+            let node = cluster.get_node(FIRST);
+            let find_frame = |path: PathBuf| {
+                let contents = node.disk.read_file(&path).unwrap();
+                Some((path, contents.windows(header.len()).position(|bytes| bytes == header)?))
+            };
+            let (path, offset) =
+                node.list_files(directory).into_iter().find_map(find_frame).unwrap();
+            node.damage_file(&path, Damage::InvertByte((offset + header.len()) as u64));
+            if is_restarted {
+                cluster.crash_node(FIRST);
+            }
+            history.check_convergence(&mut cluster);
+            assert!(cluster.seals.is_empty());
+        }
+    }
 }
 
 #[test]
@@ -408,4 +443,27 @@ fn a_mirror_does_not_confirm_a_batch_whose_predecessor_has_no_second_copy() {
     history.execute_write(&mut cluster, SECOND_SET_NODE, &receipt.token).unwrap();
     history.check_convergence(&mut cluster);
     assert!(!cluster.mirrored_commits.contains_commit(receipt.id));
+}
+
+/// Queries use the durable frontier, in which the dependency is not yet void.
+#[test]
+fn a_clients_token_keeps_a_void_commit_until_the_seal_is_durable() {
+    let (mut cluster, mut history) = start_cluster(3, 3);
+    let writer = NodeId(1);
+    cluster.partition_nodes(&[FIRST]);
+    let lost = history.execute_write(&mut cluster, FIRST, &Cut::default()).unwrap();
+    history.execute_write(&mut cluster, writer, &lost.token).unwrap();
+    erase_disk(&mut cluster, FIRST);
+    cluster.remove_faults();
+    cluster.get_node(writer).disk_delay = 700 * MILLISECOND;
+    cluster.start_node(FIRST);
+    while !cluster.get_view(writer).unwrap().get_seals().is_void(lost.id) {
+        let clients = cluster.get_process(writer).unwrap().protocol.get_client_table();
+        assert!(clients.get_token(get_client(writer)).vector.contains_commit(lost.id));
+        assert!(cluster.now < 60 * SECOND, "the origin is not sealed");
+        // These commits make the writer store checkpoints and truncate its log.
+        history.start_write(&mut cluster, NodeId(2), &Cut::default(), BASKET);
+        cluster.run_for(20 * MILLISECOND);
+    }
+    history.check_convergence(&mut cluster);
 }

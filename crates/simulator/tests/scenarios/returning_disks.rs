@@ -86,6 +86,31 @@ fn a_dead_mirror_returns_the_commits_and_the_ddl_of_a_destroyed_node() {
 }
 
 #[test]
+fn a_dead_mirror_that_returns_after_the_seal_leaves_no_void_commit_in_a_log() {
+    let region = [FIRST, DEAD_NODE];
+    let (mut cluster, mut history) = start_with_isolated_nodes(&region, 1);
+    cluster.run_for(8 * SECOND);
+    // The delay keeps the commit out of all replicas.
+    cluster.worker_delays.insert((Lane::Live, Role::Read), 60 * SECOND);
+    let void = history.execute_write(&mut cluster, FIRST, &Cut::default()).unwrap();
+    region.iter().for_each(|&node| cluster.crash_node(node));
+    cluster.worker_delays.clear();
+    history.execute_write(&mut cluster, NodeId(1), &void.token).unwrap();
+    remove_as_dead(&mut cluster, &region);
+    cluster
+        .run_until("the origin is sealed", 30 * SECOND, |cluster| cluster.seals.is_void(void.id));
+
+    cluster.remove_faults();
+    cluster.start_node(DEAD_NODE);
+    let nodes = cluster.list_nodes();
+    cluster.run_for(20 * SECOND);
+    for node in nodes {
+        let plan = choose_cut(&mut cluster, node);
+        assert!(plan.cut.vector.contains_commit(void.id) && history.check_rows(&cluster, &plan));
+    }
+}
+
+#[test]
 fn void_commits_of_a_dead_node_apply_when_it_returns() {
     let (mut cluster, mut history) = start_with_isolated_nodes(&[DEAD_NODE], 1);
     let void = history.execute_write(&mut cluster, DEAD_NODE, &Cut::default()).unwrap();

@@ -208,3 +208,43 @@ fn stopped_node_exports_the_same_bytes_from_disk() {
     export_stored_replica(file_system, partition, &mut exported).unwrap();
     assert!(exported == source.export_replicas()[0].0);
 }
+
+#[test]
+fn damaged_block_is_not_supplied_to_a_peer() {
+    let options = StorageOptions { embedded_byte_count: 0, ..StorageOptions::default() };
+    let (mut source, schema) = (Node::start(1, options), build_schema(build_definition("t")));
+    let rows = (0..10_000)
+        .map(|id| build_row(id, id * id % 30_011, &format!("{}", id * 7919)))
+        .collect_vec();
+    commit_at(&source, 1, 1, vec![build_bulk_mutation(&schema, &rows, &source.layout)]);
+    source.finish_maintenance();
+    let (path, length) = source
+        .list_files(".log")
+        .into_iter()
+        .chain(source.list_files(".segment"))
+        .max_by_key(|(_, length)| *length)
+        .unwrap();
+    let (partition, contents) = (PartitionId(0), source.file_system.read_file(&path).unwrap());
+    let mut refusal_count = 0;
+    for offset in (1..20).map(|index| length * index / 20) {
+        source.restart_process();
+        let (file, byte) =
+            (source.file_system.open_file(&path).unwrap(), contents[offset as usize]);
+        file.write_all_at(&[!byte], offset).unwrap();
+        let (after, up_to) = (VersionVector::default(), source.get_vector());
+        match source.storage.read_delta(partition, &after, &up_to, usize::MAX) {
+            Ok(delta) => {
+                let peer = Node::start(1, StorageOptions::default());
+                peer.storage.apply_mixed_deltas(Vec::new(), Vec::from_iter(delta)).unwrap();
+                peer.storage.verify_replica(partition).unwrap();
+                assert!(peer.read_table(&schema) == rows, "damage at offset {offset}");
+            }
+            Err(error) => {
+                assert_eq!(error.state, SqlState::DATA_CORRUPTED);
+                refusal_count += 1;
+            }
+        }
+        file.write_all_at(&[byte], offset).unwrap();
+    }
+    assert!(refusal_count > 0);
+}

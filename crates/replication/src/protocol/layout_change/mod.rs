@@ -170,7 +170,10 @@ impl Protocol {
         match message {
             Message::Layout { state, gossip } => {
                 self.update_state(|own| own.merge(&state));
-
+                // Of two states with one rank, the sender's may be the older.
+                if self.layout_change.pending.is_none() && self.context.topology.state != state {
+                    self.exchange_state(sender, true);
+                }
                 if self.context.topology.versions.is_compatible(gossip.layout.versions) {
                     self.gossiper.merge_state(&mut self.context, sender, &gossip);
                 }

@@ -1,0 +1,133 @@
+"""Lost and damaged disks beside commits that not all partitions hold twice."""
+
+import json
+import os
+import shutil
+import time
+from pathlib import Path
+
+import pytest
+from conftest import fetch_rows, fetch_value, wait_until
+from test_lost_commits import isolate_last_node
+from test_membership import (
+    CREATE_TABLE,
+    connect_with_token,
+    count_nodes,
+    count_sales,
+    is_ready,
+    poll_until,
+)
+
+DISCARD_DELAY_SECONDS = 70
+
+
+def start_with_sales(start_cluster):
+    """Nine nodes in three regions. Each of n0 to n2, n3 to n5 and n6 to n8 is a replica set."""
+    cluster = start_cluster(9, memory_mib=256)
+    cluster.run_statements(
+        "CREATE TABLE sales (id int PRIMARY KEY, sold_at timestamptz NOT NULL)",
+        "INSERT INTO sales SELECT id, '2000-01-01' FROM generate_series(1, 100) id",
+    )
+    time.sleep(3)  # The logs release the commit.
+    return cluster
+
+
+def destroy_directories(cluster, killed_indexes, directories):
+    """Kill the nodes, remove `directories` of the cluster, heal the partition, and wait for a seal."""
+    cluster.kill_nodes(*killed_indexes)
+    for directory in directories:
+        shutil.rmtree(cluster.directory / directory)
+    cluster.heal_partition()
+    cluster.start_nodes()
+    log_path = cluster.directory / "logs/n0.log"
+    wait_until(lambda: "its later commits are void" in log_path.read_text(), 90)
+    time.sleep(5)
+
+
+def test_void_reload_does_not_empty_a_table_at_its_own_node(start_cluster):
+    """n0 keeps its replicas. Its log is lost, and so are the other disks of its region."""
+    cluster = start_with_sales(start_cluster)
+    cluster.partition_nodes(0, 3, 6)
+    connect_with_token(cluster, 0).execute(
+        "BEGIN; TRUNCATE sales; INSERT INTO sales VALUES (101, now()); COMMIT"
+    )
+    wait_until(lambda: count_sales(cluster, 0) == 1)
+    time.sleep(DISCARD_DELAY_SECONDS)
+    destroy_directories(cluster, (0, 3, 6), ("n0/log", "n3", "n6"))
+    assert [poll_until(lambda i=i: count_sales(cluster, i), 100, 20) for i in (0, 1)] == [100] * 2
+
+
+def test_table_is_readable_after_a_void_expiry(start_cluster):
+    """The majority has only the replica n6 of one set. It is lost with the logs of n0 and n3.
+
+    The replicas n1 and n4 have had the expiry, and must still have the rows.
+    """
+    cluster = start_with_sales(start_cluster)
+    cluster.partition_nodes(0, 1, 3, 4, 6)
+    connect_with_token(cluster, 0).execute(
+        "ALTER TABLE sales SET (retention_column = sold_at, retention_period = '1 year')"
+    )
+    wait_until(lambda: count_sales(cluster, 1) == 0, 60)
+    time.sleep(DISCARD_DELAY_SECONDS)
+    destroy_directories(cluster, (0, 3, 6), ("n0", "n3", "n6"))
+    assert poll_until(lambda: count_sales(cluster, 1), 100, 20) == 100
+    cluster.partition_nodes(1, 4, 7)
+    wait_until(lambda: count_nodes(cluster, 1, "down") == 6)
+    assert count_sales(cluster, 1) == 100
+
+
+def test_replaced_disk_is_ready_while_a_commit_waits_for_a_cut_off_node(start_cluster):
+    """Once n1 is ready it has a copy of that commit."""
+    cluster = start_cluster(3, memory_mib=256)
+    cluster.run_statements(CREATE_TABLE)
+    isolate_last_node(cluster)
+    isolated_writer, writer = connect_with_token(cluster, 2), cluster.connect(0)
+    isolated_writer.execute("INSERT INTO sales VALUES (1)")
+    token = fetch_value(isolated_writer, "SHOW rumordb.session_token")
+    writer.execute(f"SET rumordb.session_token = '{token}'")
+    writer.execute("INSERT INTO sales VALUES (2)")
+    cluster.kill_nodes(1)
+    shutil.rmtree(cluster.nodes[1]["data_directory"])
+    cluster.start_nodes(check=False)
+    wait_until(lambda: is_ready(cluster.nodes[1]), 40, "n1 is ready")
+    held_commits = fetch_value(connect_with_token(cluster, 1), "SHOW rumordb.held_commits")
+    origin = json.loads(fetch_value(writer, "SHOW rumordb.last_commit"))["origin"]
+    assert all(origin in vector for vector in json.loads(held_commits)["replicas"].values())
+
+
+@pytest.mark.parametrize("name", ["identity.json", "identity-copy.json"])
+def test_node_with_a_damaged_identity_keeps_its_unmirrored_commits(start_cluster, name):
+    cluster = start_cluster(1, memory_mib=256)
+    cluster.run_statements(CREATE_TABLE, "INSERT INTO sales VALUES (1)")
+    cluster.kill_nodes()
+    path = Path(cluster.nodes[0]["data_directory"]) / name
+    contents = path.read_bytes()
+    path.write_bytes(contents.replace(b'"node":0', b'"node":1'))
+    assert path.read_bytes() != contents
+    cluster.start_nodes()
+    assert fetch_rows(cluster.connect(), "TABLE sales") == [(1,)]
+    assert path.read_bytes() == contents
+
+
+@pytest.mark.parametrize("is_restarted", [True, False], ids=["restarted", "running"])
+def test_damaged_frame_of_a_cut_off_node_loses_no_commit(start_cluster, is_restarted):
+    """Half of the partitions are on nodes that n0 does not reach."""
+    cluster, marker = start_cluster(6, memory_mib=256), os.urandom(32)
+    cluster.run_statements("CREATE TABLE sales (id int PRIMARY KEY, payload bytea)")
+    cluster.partition_nodes(0)
+    wait_until(lambda: count_nodes(cluster, 0, "down") == 5)
+    writer = connect_with_token(cluster, 0)
+    for batch in range(5):
+        rows = ", ".join(f"({20 * batch + index}, NULL)" for index in range(1, 20))
+        payload = marker if batch == 1 else b""
+        writer.execute(f"INSERT INTO sales VALUES ({20 * batch}, %s), {rows}", [payload])
+    time.sleep(2)
+    if is_restarted:
+        cluster.kill_nodes(0)
+    [path] = [p for p in (cluster.directory / "n0/log/live").iterdir() if marker in p.read_bytes()]
+    with path.open("r+b") as log_file:
+        log_file.seek(path.read_bytes().index(marker))
+        log_file.write(bytes(len(marker)))
+    cluster.heal_partition()
+    cluster.start_nodes()
+    assert poll_until(lambda: count_sales(cluster, 1), 100, 40) == 100
