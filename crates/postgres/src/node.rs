@@ -12,6 +12,7 @@ use std::time::Duration;
 use datafusion::execution::SessionState;
 use futures::stream::{self, BoxStream};
 use futures::{SinkExt, StreamExt};
+use itertools::Itertools;
 use parking_lot::Mutex;
 use rumordb_query::QueryEngine;
 use rumordb_replication::Replication;
@@ -189,6 +190,12 @@ impl Node {
     ) -> AbortOnDropHandle<T> {
         AbortOnDropHandle::new(self.engine.get_executor().get_runtime().spawn(future))
     }
+}
+
+/// Returns whether a member has another protocol version. It counts as down, but takes writes.
+pub fn is_upgrading(replication: &Replication) -> bool {
+    let get_version = |(node, _)| replication.get_network().get_protocol_version(node);
+    !replication.list_node_states().into_iter().filter_map(get_version).all_equal()
 }
 
 /// Returns the error of a statement that panicked with `payload`.

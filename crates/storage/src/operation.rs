@@ -32,6 +32,7 @@ pub(crate) enum Action {
     Delete,
     /// The removal of a row that the commit inserts with this key.
     ChangeKey(Key),
+    InsertIfExpired,
 }
 
 /// The origin of a stored row: which commit did what with it.
@@ -77,6 +78,7 @@ impl Action {
             Operation::Insert { row } => (Self::Insert, row),
             Operation::InsertNew { row } => (Self::InsertNew, row),
             Operation::InsertIfAbsent { row } => (Self::InsertIfAbsent, row),
+            Operation::InsertIfExpired { row } => (Self::InsertIfExpired, row),
             Operation::Upsert { row, assignments } => (Self::Upsert(assignments.clone()), row),
             Operation::Update { key, assignments } => (Self::Update(assignments.clone()), key),
             Operation::Delete { key } => (Self::Delete, key),

@@ -117,6 +117,8 @@ impl KeyState {
                 let lost_values = list_assigned_values(schema, assignments);
                 Some(ReplayConflict::new(ConflictKind::MissingRow, vec![], lost_values, vec![]))
             }
+            (Action::InsertIfExpired, Some(_)) => None,
+            (Action::InsertIfExpired, None) if self.has_unseen_deletion(commit) => None,
             (_, None) => self.insert_absent_row(commit, row),
             (Action::Upsert(assignments), Some(_))
                 if commit.dependencies.rule != ConflictRule::Version1

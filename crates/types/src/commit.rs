@@ -89,6 +89,8 @@ pub enum Operation {
     Delete { key: Vec<Value> },
     /// `UPDATE` of the primary key: removes the row. The same commit inserts it with `new_key`.
     ChangeKey { key: Vec<Value>, new_key: Vec<Value> },
+    /// Writes back a stored row whose time the same commit assigns, if a concurrent expiry has removed it.
+    InsertIfExpired { row: Vec<Value> },
 }
 
 /// A change of one column that is not part of the primary key.
@@ -237,6 +239,7 @@ impl Operation {
             Self::Insert { row }
             | Self::InsertNew { row }
             | Self::InsertIfAbsent { row }
+            | Self::InsertIfExpired { row }
             | Self::Upsert { row, .. } => row.get(column),
             Self::Update { key, .. } | Self::Delete { key } | Self::ChangeKey { key, .. } => {
                 let position = schema.primary_key.iter().position(|&index| index == column);

@@ -11,13 +11,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use itertools::Itertools;
 use rumordb_replication::{CommitRequest, NodeState, Replication};
 use rumordb_storage::{ExpiryRound, TimeProbe, TimeReport};
 use rumordb_types::{NodeId, VersionVector};
 use tokio::time::Instant;
 
 use super::{compute_round_interval, find_node_rank, poll_condition};
+use crate::node::is_upgrading;
 use crate::system::{fetch_acknowledged_commits, fetch_time_reports};
 
 const TAKEOVER_ROUNDS_PER_RANK: usize = 5;
@@ -81,9 +81,7 @@ impl ExpiryScheduler {
         }
         let (node_states, deadline) =
             (replication.list_node_states(), Instant::now() + VISIBILITY_TIMEOUT);
-        // A node with another protocol version counts as down, but takes writes during an upgrade.
-        let get_version = |&(node, _): &_| replication.get_network().get_protocol_version(node);
-        if !node_states.iter().filter_map(get_version).all_equal() {
+        if is_upgrading(replication) {
             return None;
         }
         let reports = fetch_time_reports(replication, round.probes.clone()).await;

@@ -112,6 +112,7 @@ fn get_written_values(
             assignments
         }
         Operation::InsertIfAbsent { .. }
+        | Operation::InsertIfExpired { .. }
         | Operation::Delete { .. }
         | Operation::ChangeKey { .. } => return None,
     };

@@ -25,6 +25,7 @@ mod outcome;
 mod parquet_export;
 mod preparation;
 mod read;
+mod refreshed_rows;
 mod restore;
 mod retention;
 mod roles;

@@ -11,12 +11,15 @@ use rumordb_replication::CompactCut;
 use rumordb_storage::TableChanges;
 use rumordb_types::{SqlError, SqlResult, SqlState};
 
-const FORMAT_VERSION: u8 = 1;
+/// Version 2 adds kinds of catalog entries. A token without them has version 1, so that a node which
+/// is not yet upgraded accepts it.
+const FORMAT_VERSION: u8 = 2;
 const MAC_LENGTH: usize = 32;
 
 /// Returns the token of `cut` and `changes`.
 pub fn encode_token(key: &[u8; 32], cut: &CompactCut, changes: &TableChanges) -> SqlResult<String> {
-    let mut bytes = postcard::to_vec(&(FORMAT_VERSION, cut, changes))
+    let version = if changes.fits_first_token_version() { 1 } else { FORMAT_VERSION };
+    let mut bytes = postcard::to_vec(&(version, cut, changes))
         .map_err(|error| SqlError::internal(format!("cannot encode the session token: {error}")))?;
     let mac = hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, key), &bytes);
     bytes.extend_from_slice(mac.as_ref());
@@ -25,20 +28,28 @@ pub fn encode_token(key: &[u8; 32], cut: &CompactCut, changes: &TableChanges) ->
 
 /// Returns the contents of a token that [`encode_token`] has issued with `key`, or of the empty string.
 pub fn decode_token(key: &[u8; 32], text: &str) -> SqlResult<(CompactCut, TableChanges)> {
-    let decode_cut = || {
+    let verify_payload = || {
         let bytes = URL_SAFE_NO_PAD.decode(text).ok()?;
         let (payload, mac) = bytes.split_last_chunk::<MAC_LENGTH>()?;
         hmac::verify(&hmac::Key::new(hmac::HMAC_SHA256, key), payload, mac).ok()?;
-        postcard::from_bytes(payload.strip_prefix(&[FORMAT_VERSION])?).ok()
+        Some(payload.to_vec())
     };
     if text.is_empty() {
         return Ok(Default::default());
     }
-    decode_cut().ok_or_else(|| {
-        let message =
-            "invalid value for parameter \"rumordb.session_token\": this cluster did not issue it";
+    let build_error = |cause: &str| {
+        let message = format!("invalid value for parameter \"rumordb.session_token\": {cause}");
         SqlError::new(SqlState::INVALID_PARAMETER_VALUE, message)
-    })
+    };
+    match verify_payload().as_deref() {
+        Some([1..=FORMAT_VERSION, body @ ..]) => {
+            postcard::from_bytes(body).map_err(|error| build_error(&error.to_string()))
+        }
+        Some([version, ..]) => Err(build_error(&format!(
+            "it has format version {version}, but this node reads versions 1 to {FORMAT_VERSION}"
+        ))),
+        _ => Err(build_error("this cluster did not issue it")),
+    }
 }
 
 #[cfg(test)]

@@ -247,6 +247,10 @@ impl Session {
         let validity = (self.rebase_transaction_catalog())
             .and(self.check_new_tables_are_unchanged())
             .and_then(|()| self.drop_transaction_tables());
+        let mut refreshed_rows = WriteBuffer::default();
+        if validity.is_ok() && self.may_race_with_expiry() {
+            refreshed_rows = Box::pin(self.copy_refreshed_rows()).await;
+        }
         // `writes` keeps its memory reserved until the commit has ended.
         let Transaction {
             mut writes,
@@ -261,6 +265,7 @@ impl Session {
         validity.and(self.check_schemas_are_new(&created_schemas))?;
         let (mut mutations, mut ddl) = (writes.take_mutations(), None);
         let mut _registration = None;
+        mutations.splice(..0, refreshed_rows.take_mutations());
         if let Some(catalog) = catalog {
             let time = self.token.timestamp.compute_successor(Utc::now().timestamp_micros() as u64);
             let first_loads =

@@ -316,7 +316,9 @@ impl Session {
                     has_value(row) || assignments.iter().any(is_assigned)
                 }
                 Operation::Update { assignments, .. } => assignments.iter().any(is_assigned),
-                Operation::Delete { .. } | Operation::ChangeKey { .. } => false,
+                Operation::Delete { .. }
+                | Operation::ChangeKey { .. }
+                | Operation::InsertIfExpired { .. } => false,
             })
         })
     }

@@ -302,6 +302,7 @@ pub(super) fn measure_operations(operations: &[Operation]) -> usize {
         Operation::Insert { row }
         | Operation::InsertNew { row }
         | Operation::InsertIfAbsent { row }
+        | Operation::InsertIfExpired { row }
         | Operation::Delete { key: row } => measure_values(row),
         Operation::ChangeKey { key, new_key } => measure_values(key) + measure_values(new_key),
         Operation::Upsert { row, assignments } | Operation::Update { key: row, assignments } => {

@@ -144,7 +144,12 @@ pub fn apply_operation(
             | Operation::Upsert { row, .. },
             None,
         ) => Ok(Some(row.clone())),
-        (Operation::InsertNew { .. } | Operation::InsertIfAbsent { .. }, old_row) => Ok(old_row),
+        (
+            Operation::InsertNew { .. }
+            | Operation::InsertIfAbsent { .. }
+            | Operation::InsertIfExpired { .. },
+            old_row,
+        ) => Ok(old_row),
         (Operation::Delete { .. } | Operation::ChangeKey { .. }, _)
         | (Operation::Update { .. }, None) => Ok(None),
         (

@@ -5,15 +5,15 @@
 //! stores them as a mirror does, and then pushes and publishes them (`holder`).
 //!
 //! The commits keep their ids, so each applies exactly once, however often either node restarts. An
-//! origin is not sealed while its next commit is offered. If the origin of a dead node was sealed
-//! before, their publication raises the seal. The released commits come from `replica_import`.
+//! origin is not sealed while its next commit is offered. If it was sealed before, their
+//! publication raises the seal. The released commits come from `replica_import`.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use rumordb_network::TrafficClass;
-use rumordb_types::{CommitId, NodeId, OriginId, VersionVector};
+use rumordb_types::{NodeId, OriginId, VersionVector};
 use serde::{Deserialize, Serialize};
 
 use super::context::Context;
@@ -186,10 +186,7 @@ impl Protocol {
 
     fn answer_offer(&mut self, sender: NodeId, ranges: &[LogRange]) {
         let progress: Vec<_> = ranges.iter().map(|&range| self.measure_import(range)).collect();
-        for range in ranges
-            .iter()
-            .filter(|range| self.context.topology.state.is_dead(range.origin.get_node()))
-        {
+        for range in ranges {
             self.holders.entry(range.origin).and_modify(|holder| holder.can_raise_seal = true);
         }
         let offer = (ranges.to_vec(), self.context.now + OFFER_EXPIRY);
@@ -210,15 +207,9 @@ impl Protocol {
             true => to,
             false => holder.map_or(start, |holder| holder.held.find_contiguous_end(start)),
         };
-        // The void commits of a member are never published, so only the replies to pushes confirm them.
-        let pusher = holder.and_then(|holder| holder.pusher.as_ref());
-        let is_listed_as_conflicts =
-            self.view.get_seals().is_void(CommitId { origin, sequence: to })
-                && !self.context.topology.state.is_dead(origin.get_node())
-                && pusher.is_some_and(|pusher| pusher.collect_lagging_nodes(to).is_empty());
         ImportProgress {
             missing: LogRange { from: held_end.min(to), ..range },
-            is_replicated: replicated >= to || is_listed_as_conflicts,
+            is_replicated: replicated >= to,
         }
     }
 }

@@ -7,7 +7,7 @@ import time
 from pathlib import Path
 
 import pytest
-from conftest import fetch_rows, fetch_value, wait_until
+from conftest import fetch_rows, fetch_value, run_rumordb, wait_until
 from test_lost_commits import isolate_last_node
 from test_membership import (
     CREATE_TABLE,
@@ -131,3 +131,36 @@ def test_damaged_frame_of_a_cut_off_node_loses_no_commit(start_cluster, is_resta
     cluster.heal_partition()
     cluster.start_nodes()
     assert poll_until(lambda: count_sales(cluster, 1), 100, 40) == 100
+
+
+@pytest.mark.parametrize("is_sealed", [True, pytest.param(False, id="control")])
+def test_commits_that_a_returned_dead_node_mirrored_apply(start_cluster, spawn_node, is_sealed):
+    cluster = start_cluster(node_count=6, memory_mib=256)
+    directory = cluster.directory
+    cluster.run_statements("CREATE TABLE sales (id int PRIMARY KEY)")
+    cluster.partition_nodes(2, 5)
+    time.sleep(6)
+    writer = cluster.connect(2)
+    writer.execute("SET rumordb.session_token = ''")
+    for key in range(1, 11):
+        writer.execute(f"INSERT INTO sales VALUES ({key})")
+    if is_sealed:
+        # A commit that depends on the others makes the cluster seal their origin.
+        other = cluster.connect(0)
+        token = fetch_value(writer, "SHOW rumordb.session_token")
+        other.execute(f"SET rumordb.session_token = '{token}'")
+        other.execute("INSERT INTO sales VALUES (99)")
+    cluster.kill_nodes(2, 5)
+    cluster.heal_partition()
+    shutil.rmtree(cluster.nodes[2]["data_directory"])
+    spawn_node(directory / "config/n2/node.toml", directory / "logs/n2.log")
+    time.sleep(6)
+    run_rumordb("admin", "remove-node", "--data-dir", directory, "--dead", "n5")
+    time.sleep(10)
+    log_path = directory / "logs/returned.log"
+    spawn_node(directory / "config/n5/node.toml", log_path)
+    wait_until(lambda: "the cluster has all commits" in log_path.read_text(), 90)
+    time.sleep(5)
+    reader = cluster.connect(1)
+    reader.execute("SET rumordb.session_token = ''")
+    assert fetch_value(reader, "SELECT count(*) FROM sales WHERE id <= 10") == 10

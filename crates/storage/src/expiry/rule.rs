@@ -142,7 +142,7 @@ impl Expiry {
     ) -> bool {
         let depends_on_row = match operation.action {
             // A concurrent update of the time would return a row that queries have seen expire.
-            Action::Update(_) | Action::Upsert(_) => true,
+            Action::Update(_) | Action::Upsert(_) | Action::InsertIfExpired => true,
             Action::InsertNew | Action::InsertIfAbsent => self.entry.rule >= ExpiryRule::Version3,
             _ => false,
         };

@@ -64,6 +64,7 @@ impl KeyModel {
     ) -> Outcome {
         use Operation::*;
         match (operation, self.row.clone()) {
+            (InsertIfExpired { .. }, _) => unreachable!("no history generates InsertIfExpired"),
             (
                 Insert { row } | InsertNew { row } | InsertIfAbsent { row } | Upsert { row, .. },
                 None,

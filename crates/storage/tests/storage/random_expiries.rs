@@ -142,6 +142,7 @@ impl History {
             Operation::Insert { row }
             | Operation::InsertNew { row }
             | Operation::InsertIfAbsent { row }
+            | Operation::InsertIfExpired { row }
             | Operation::Upsert { row, .. } => Some(row),
             Operation::Update { .. } | Operation::Delete { .. } | Operation::ChangeKey { .. } => {
                 None
