@@ -12,10 +12,11 @@ use futures::future::try_join_all;
 use futures::stream::{self, FuturesUnordered};
 use futures::{FutureExt, StreamExt};
 use rumordb_network::{NetworkError, TrafficClass};
-use rumordb_replication::{CATCH_UP_CALL_TIMEOUT, CompactCut, ReadPlan};
+use rumordb_replication::{CATCH_UP_CALL_TIMEOUT, CompactCut, NodeState, ReadPlan};
 use rumordb_types::hash::hash_key;
 use rumordb_types::{
     Distribution, NodeId, PartitionId, SqlError, SqlResult, SqlState, TableSchema, Value,
+    VersionVector,
 };
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
@@ -150,13 +151,18 @@ pub async fn read_rows(
 
 /// Returns once a node that a read of `partition` depends on is unreachable or still
 /// reconciling. Those nodes are its replicas, and the nodes with unpublished commits in the cut.
+/// Also returns if such a commit may have been lost with a disk.
 async fn wait_for_outage(executor: &Executor, read_plan: &ReadPlan, partition: PartitionId) {
     loop {
         let view = executor.get_replication().get_view();
         let published = &view.get_readable_cut().vector;
         let entries = read_plan.cut.vector.iter();
         let unpublished = entries.filter(|&(origin, last)| published.get_sequence(origin) < last);
-        let mut nodes: BTreeSet<_> = unpublished.map(|(origin, _)| origin.get_node()).collect();
+        let mut unpublished: VersionVector = unpublished.collect();
+        let mut nodes: BTreeSet<_> =
+            unpublished.iter().map(|(origin, _)| origin.get_node()).collect();
+        let may_be_lost = view.get_seals().remove_void_commits(&mut unpublished).is_some()
+            || nodes.iter().any(|&node| view.get_node_state(node) == NodeState::Recovering);
         nodes
             .extend(read_plan.layout.get_partition(partition).iter().flat_map(|own| &own.replicas));
         let is_reconciled = nodes.iter().all(|&node| view.is_reconciled(node));
@@ -165,7 +171,7 @@ async fn wait_for_outage(executor: &Executor, read_plan: &ReadPlan, partition: P
         let deadline = Instant::now() + PROBE_TIMEOUT;
         let is_reachable = matches!(timeout_at(deadline, try_join_all(probes)).await, Ok(Ok(_)));
         sleep_until(deadline).await;
-        if !is_reconciled || !is_reachable {
+        if !is_reconciled || !is_reachable || may_be_lost {
             return;
         }
     }

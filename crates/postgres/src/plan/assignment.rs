@@ -119,7 +119,7 @@ impl AssignmentPlan {
                     && matches!(list.args.first(), Some(ast::FunctionArg::Unnamed(ast::FunctionArgExpr::Expr(first)))
                         if !scope.may_read_row(first))
             }
-            _ => false,
+            _ => syntax::is_subquery(part),
         };
         match &self.value {
             AssignedValue::Constant(_) => false,

@@ -45,6 +45,7 @@ impl Session {
         };
         self.check_transaction_is_writable(command)?;
         self.refresh_catalog().await?;
+        self.check_catalog_is_received()?;
         self.check_new_tables_are_unchanged()?;
         self.statement_catalog = match plan {
             DdlPlan::CreateTableAs(_) => self.get_catalog(),

@@ -137,7 +137,10 @@ impl Session {
         for (kind, names) in
             [(DdlKind::Access, ACCESS_TABLES), (DdlKind::Relation, RELATION_TABLES)]
         {
-            match self.check_catalog_is_complete(kind) {
+            match self
+                .check_catalog_is_received()
+                .and_then(|()| self.check_catalog_is_complete(kind))
+            {
                 _ if !names.iter().any(uses_table) => {}
                 // Drivers describe types before they write, and no DDL creates a type.
                 Err(error) if uses_table(&"pg_range") => {
@@ -147,6 +150,28 @@ impl Session {
             }
         }
         Ok(())
+    }
+
+    /// Fails if this node is on an empty disk and reaches no node whose catalog it could fetch.
+    pub(super) fn check_catalog_is_received(&self) -> SqlResult<()> {
+        let replication = &self.node.replication;
+        if replication.is_ready()
+            || !replication.get_storage().get_catalog().get_version().is_empty()
+        {
+            return Ok(());
+        }
+        let (own_node, mut states) =
+            (replication.get_network().get_node_id(), replication.list_node_states());
+        states.retain(|&(node, _)| node != own_node);
+        if states.is_empty() || states.iter().any(|&(_, state)| state != NodeState::Down) {
+            return Ok(());
+        }
+        let message = format!(
+            "node {} has an empty disk, and reaches no node that knows the tables",
+            self.format_node_names(&[own_node])
+        );
+        Err(SqlError::new(SqlState::DATA_UNAVAILABLE, message)
+            .with_hint("Connect to another node."))
     }
 
     /// Fails if the catalog lacks DDL of `kind` that is in the session's token, which does not carry it.

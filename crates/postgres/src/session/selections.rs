@@ -31,6 +31,7 @@ use rumordb_types::{
 use super::Session;
 use super::key_list::KEYS_PER_READ;
 use super::memory::RowReservation;
+use super::write_buffer::WriteBuffer;
 use crate::plan::PlanKind;
 use crate::values::Row;
 
@@ -57,6 +58,9 @@ pub(super) struct Selections {
     selections: HashMap<(TableId, Option<u64>), Selection>,
     /// The rows that `selections` has no room for, oldest first.
     earlier_groups: VecDeque<(HashSet<RowId>, Selection)>,
+    /// The queries of the open transaction that have followed its write of a selected row. They must
+    /// not replace the source of that write before its commit.
+    deferred_queries: VecDeque<(TableId, Option<u64>, Arc<VersionVector>)>,
     writes: OwnWrites,
     /// Whether the current statement writes, so that its queries return no rows to the client.
     is_statement_writing: bool,
@@ -94,6 +98,7 @@ impl Selections {
     /// Records the start of the statement `plan`. With `has_writes` its transaction has written before.
     pub fn start_statement(&mut self, plan: &PlanKind, has_writes: bool) {
         if !has_writes {
+            self.add_deferred_queries();
             self.has_writing_scan = false;
             self.recomputed_tables.clear();
         }
@@ -109,11 +114,56 @@ impl Selections {
         }
     }
 
-    fn add_selection(&mut self, table: TableId, key: Option<&Row>, cut: &VersionVector) {
+    /// Records a query at `cut` of a transaction with `buffer`.
+    fn add_query(
+        &mut self,
+        (table, key_hash): (TableId, Option<u64>),
+        cut: &VersionVector,
+        buffer: &WriteBuffer,
+    ) {
         if self.is_statement_writing {
             self.has_writing_scan = true;
             return;
         }
+        let deferred_cut = self.deferred_queries.back().map(|(_, _, cut)| cut.clone());
+        match deferred_cut
+            .or_else(|| self.has_earlier_source(cut, buffer).then(|| Arc::new(cut.clone())))
+        {
+            Some(cut) => self.deferred_queries.push_back((table, key_hash, cut)),
+            None => self.add_selection(table, key_hash, cut),
+        }
+        if self.deferred_queries.len() > MAX_SELECTION_COUNT + MAX_GROUP_COUNT * GROUP_ROW_COUNT {
+            self.deferred_queries.pop_front();
+        }
+    }
+
+    /// Returns whether a write of `buffer` replaces a value that was selected at another cut than `cut`.
+    fn has_earlier_source(&self, cut: &VersionVector, buffer: &WriteBuffer) -> bool {
+        let groups = self.earlier_groups.iter().map(|(_, selection)| selection);
+        let mut selections = self
+            .selections
+            .values()
+            .chain(groups)
+            .dedup_by(|left, right| Arc::ptr_eq(&left.cut, &right.cut));
+        let mutations =
+            self.recomputed_tables.keys().flat_map(|&table| buffer.list_mutations(table));
+        buffer.get_mutation_count() > 0
+            && selections.any(|selection| *selection.cut != *cut)
+            && mutations.flat_map(|mutation| list_operations(std::slice::from_ref(mutation))).any(
+                |(schema, operation)| {
+                    self.find_selection(schema, operation)
+                        .is_some_and(|selection| *selection.cut != *cut)
+                },
+            )
+    }
+
+    fn add_deferred_queries(&mut self) {
+        for (table, key_hash, cut) in std::mem::take(&mut self.deferred_queries) {
+            self.add_selection(table, key_hash, &cut);
+        }
+    }
+
+    fn add_selection(&mut self, table: TableId, key_hash: Option<u64>, cut: &VersionVector) {
         if self.writes.start_time.is_some() {
             (self.selections, self.earlier_groups, self.writes) = Default::default();
         }
@@ -131,7 +181,7 @@ impl Selections {
             Some(latest) if *latest.cut == *cut => latest.cut.clone(),
             _ => Arc::new(cut.clone()),
         };
-        self.selections.insert((table, key.map(hash_key)), Selection { time: Instant::now(), cut });
+        self.selections.insert((table, key_hash), Selection { time: Instant::now(), cut });
     }
 
     fn add_earlier_row(&mut self, row: RowId, selection: Selection) {
@@ -253,7 +303,8 @@ impl Session {
     /// without a key any of its rows.
     pub(super) fn record_selection(&mut self, table: TableId, key: Option<&Row>) {
         if let Some(cut) = &self.transaction.cut {
-            self.selections.add_selection(table, key, &cut.vector);
+            let query = (table, key.map(hash_key));
+            self.selections.add_query(query, &cut.vector, &self.transaction.writes);
         }
     }
 
@@ -269,6 +320,9 @@ impl Session {
             self.selections.writes.record_commit_id(self.last_commit);
             selection_cut =
                 Box::pin(self.find_selection_cut(transaction_cut.as_ref(), mutations)).await;
+        }
+        self.selections.add_deferred_queries();
+        if self.selections.remove_old_selections() {
             self.selections.writes.record_commit(mutations);
         }
         let read_cut = selection_cut.or(transaction_cut.map(|cut| cut.vector));

@@ -166,3 +166,31 @@ def test_equal_upserts_of_a_new_key_conflict_unless_they_are_idempotent(start_cl
         ]
         assert actual == cases
         cluster.restart_nodes()
+
+
+@pytest.mark.parametrize(
+    ("value", "later_query"),
+    [
+        ("9", "SELECT * FROM totals WHERE id = 1"),
+        ("9", "SELECT sum(sold) FROM totals"),
+        ("(SELECT n FROM (VALUES (1, 9)) v (i, n) WHERE i = id)", "SELECT 1"),
+    ],
+)
+def test_query_after_a_write_does_not_hide_its_conflict(start_cluster, value, later_query):
+    cluster = start_cluster()
+    cluster.run_statements(CREATE_TABLE, "INSERT INTO totals VALUES (1, 10, 0), (2, 10, 0)")
+    connection = cluster.connect()
+    connection.execute("SELECT sold FROM totals WHERE id = 1")
+    cluster.run_statements("UPDATE totals SET sold = 3 WHERE id = 1", index=1)
+    with connection.transaction():
+        connection.execute(f"UPDATE totals SET sold = {value} WHERE id = 1")
+        connection.execute(later_query)
+        connection.execute("SELECT sold FROM totals WHERE id = 2")
+    # The last query is the source of the second write. The first overwrites an own value.
+    cluster.run_statements("UPDATE totals SET sold = 4 WHERE id = 2", index=1)
+    connection.execute("UPDATE totals SET sold = 8 WHERE id = 1")
+    connection.execute("UPDATE totals SET sold = 9 WHERE id = 2")
+    assert sorted(fetch_rows(connection, CONFLICT_QUERY)) == [
+        ("concurrent_update", '{"sold": 3}'),
+        ("concurrent_update", '{"sold": 4}'),
+    ]
