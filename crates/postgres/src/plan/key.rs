@@ -1,8 +1,11 @@
 //! The table of a statement, and the `SELECT` of one of its rows by the full primary key.
 
+use std::ops::ControlFlow;
 use std::sync::Arc;
 
-use datafusion::sql::sqlparser::ast::{self, Expr, TableFactor};
+use datafusion::sql::sqlparser::ast::{
+    self, Expr, SelectItem, SelectItemQualifiedWildcardKind, TableFactor, Visit,
+};
 use rumordb_storage::CatalogTable;
 use rumordb_types::{SqlError, SqlResult};
 
@@ -60,7 +63,25 @@ impl TableScope {
         let is_value_column = |column| !self.table.schema.primary_key.contains(&column);
         syntax::contains_expression(expression, |part| {
             self.match_column(part).is_some_and(is_value_column)
-        })
+        }) || expression.visit(&mut WildcardSearch(&self.alias)).is_break()
+    }
+}
+
+/// Stops at `table.*` in a select list, for the name of a table.
+struct WildcardSearch<'a>(&'a str);
+
+impl ast::Visitor for WildcardSearch<'_> {
+    type Break = ();
+
+    fn pre_visit_select(&mut self, select: &ast::Select) -> ControlFlow<()> {
+        let is_wildcard = |item: &SelectItem| {
+            matches!(item, SelectItem::QualifiedWildcard(SelectItemQualifiedWildcardKind::ObjectName(name), _)
+                if syntax::normalize_object_name(name).last().is_some_and(|name| name == self.0))
+        };
+        match select.projection.iter().any(is_wildcard) {
+            true => ControlFlow::Break(()),
+            false => ControlFlow::Continue(()),
+        }
     }
 }
 

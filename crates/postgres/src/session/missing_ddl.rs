@@ -23,6 +23,9 @@ const UNCONFIRMED_NODE_TIMEOUT: Duration = Duration::from_millis(350);
 const CONFIRMED_NODE_TIMEOUT: Duration = Duration::from_secs(3);
 /// After a timeout, the writes of a session ask only confirmed nodes for this long.
 const BACKOFF_TIME: Duration = Duration::from_secs(1);
+/// How long a node on an empty disk waits for the catalog of a peer.
+const FIRST_CATALOG_TIMEOUT: Duration = Duration::from_secs(5);
+const FIRST_CATALOG_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// The catalog tables whose rows depend on views, indexes or dropped tables.
 const RELATION_TABLES: &[&str] = &[
@@ -125,6 +128,7 @@ impl Session {
         if !missing.is_empty() || !self.node.replication.is_ready() {
             // A mirror may have the commits of a node that has not answered.
             self.synchronize_catalog().await;
+            Box::pin(self.wait_for_first_catalog()).await;
             let missing = self.node.replication.get_storage().list_missing_commits(&missing);
             self.report_missing_ddl(&subtract_vector(&missing, &self.missing_ddl.known_commits));
         }
@@ -152,20 +156,34 @@ impl Session {
         Ok(())
     }
 
-    /// Fails if this node is on an empty disk and reaches no node whose catalog it could fetch.
-    pub(super) fn check_catalog_is_received(&self) -> SqlResult<()> {
+    /// Returns whether this node is on an empty disk, and has not fetched the catalog of a peer.
+    fn lacks_catalog(&self) -> bool {
         let replication = &self.node.replication;
-        if replication.is_ready()
-            || !replication.get_storage().get_catalog().get_version().is_empty()
+        !replication.is_ready()
+            && replication.get_storage().get_catalog().get_version().is_empty()
+            && replication.list_node_states().len() > 1
+    }
+
+    /// Waits until this node has a catalog, unless all its peers are down.
+    async fn wait_for_first_catalog(&mut self) {
+        let (replication, start_time) = (self.node.replication.clone(), Instant::now());
+        let own_node = replication.get_network().get_node_id();
+        let is_live_peer = |&(node, state): &_| node != own_node && state != NodeState::Down;
+        while self.lacks_catalog()
+            && start_time.elapsed() < FIRST_CATALOG_TIMEOUT
+            && replication.list_node_states().iter().any(is_live_peer)
         {
+            tokio::time::sleep(FIRST_CATALOG_POLL_INTERVAL).await;
+            self.synchronize_catalog().await;
+        }
+    }
+
+    /// Fails if the catalog is empty only because the disk is. Call it after [`Self::refresh_catalog`].
+    pub(super) fn check_catalog_is_received(&self) -> SqlResult<()> {
+        if !self.lacks_catalog() {
             return Ok(());
         }
-        let (own_node, mut states) =
-            (replication.get_network().get_node_id(), replication.list_node_states());
-        states.retain(|&(node, _)| node != own_node);
-        if states.is_empty() || states.iter().any(|&(_, state)| state != NodeState::Down) {
-            return Ok(());
-        }
+        let own_node = self.node.replication.get_network().get_node_id();
         let message = format!(
             "node {} has an empty disk, and reaches no node that knows the tables",
             self.format_node_names(&[own_node])

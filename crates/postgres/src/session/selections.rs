@@ -58,6 +58,8 @@ pub(super) struct Selections {
     selections: HashMap<(TableId, Option<u64>), Selection>,
     /// The rows that `selections` has no room for, oldest first.
     earlier_groups: VecDeque<(HashSet<RowId>, Selection)>,
+    /// The table that each name stood for in those queries. `TRUNCATE` and a swap give it another.
+    selected_tables: HashMap<String, TableId>,
     /// The queries of the open transaction that have followed its write of a selected row. They must
     /// not replace the source of that write before its commit.
     deferred_queries: VecDeque<(TableId, Option<u64>, Arc<VersionVector>)>,
@@ -157,6 +159,18 @@ impl Selections {
             )
     }
 
+    fn record_table_name(&mut self, table: &TableSchema) {
+        let is_known = self.selected_tables.get(&table.name) == Some(&table.id);
+        if is_known || self.is_statement_writing || self.recomputed_tables.contains_key(&table.id) {
+            return;
+        }
+        if self.selected_tables.len() >= 2 * MAX_SELECTION_COUNT {
+            self.selected_tables
+                .retain(|_, id| self.selections.keys().any(|(table, _)| table == id));
+        }
+        self.selected_tables.insert(table.name.clone(), table.id);
+    }
+
     fn add_deferred_queries(&mut self) {
         for (table, key_hash, cut) in std::mem::take(&mut self.deferred_queries) {
             self.add_selection(table, key_hash, &cut);
@@ -225,11 +239,15 @@ impl Selections {
     /// Returns the latest query that has selected a value which `operation` overwrites.
     fn find_selection(&self, schema: &TableSchema, operation: &Operation) -> Option<&Selection> {
         let (table, key_hash) = identify_row(schema, operation);
-        let selections = [Some(key_hash), None].map(|key| self.selections.get(&(table, key)));
-        let groups =
-            self.earlier_groups.iter().filter(|(rows, _)| rows.contains(&(table, key_hash)));
-        let selections = selections.into_iter().flatten().chain(groups.map(|(_, first)| first));
-        let latest = selections.max_by_key(|selection| selection.time);
+        let find_latest = |table: TableId| {
+            let selections = [Some(key_hash), None].map(|key| self.selections.get(&(table, key)));
+            let groups =
+                self.earlier_groups.iter().filter(|(rows, _)| rows.contains(&(table, key_hash)));
+            let selections = selections.into_iter().flatten().chain(groups.map(|(_, first)| first));
+            selections.max_by_key(|selection| selection.time)
+        };
+        let latest =
+            find_latest(table).or_else(|| find_latest(*self.selected_tables.get(&schema.name)?));
         latest.filter(|_| {
             self.recomputed_tables.get(&table) != Some(&true)
                 && !self.list_replaced_columns(schema, operation).is_empty()
@@ -237,12 +255,16 @@ impl Selections {
     }
 
     /// Returns whether `mutations` may conflict at the cut of a query with writes that they have seen.
+    /// The conflict of a deletion would also keep a row that was inserted since from being erased.
     fn has_seen_later_writes(&self, mutations: &[Mutation]) -> bool {
         self.has_writing_scan
             || list_operations(mutations).any(|(schema, operation)| {
                 self.writes.unlisted_tables.contains(&schema.id)
                     || self.writes.rows.contains_key(&identify_row(schema, operation))
-                    || matches!(operation, Operation::InsertIfAbsent { .. })
+                    || matches!(
+                        operation,
+                        Operation::InsertIfAbsent { .. } | Operation::Delete { .. }
+                    )
             })
     }
 }
@@ -301,9 +323,10 @@ impl OwnWrites {
 impl Session {
     /// Records that a query at the transaction's cut has read the row of `key` in `table`, or
     /// without a key any of its rows.
-    pub(super) fn record_selection(&mut self, table: TableId, key: Option<&Row>) {
+    pub(super) fn record_selection(&mut self, table: &TableSchema, key: Option<&Row>) {
         if let Some(cut) = &self.transaction.cut {
-            let query = (table, key.map(hash_key));
+            self.selections.record_table_name(table);
+            let query = (table.id, key.map(hash_key));
             self.selections.add_query(query, &cut.vector, &self.transaction.writes);
         }
     }

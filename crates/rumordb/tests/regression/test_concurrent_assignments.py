@@ -194,3 +194,56 @@ def test_query_after_a_write_does_not_hide_its_conflict(start_cluster, value, la
         ("concurrent_update", '{"sold": 3}'),
         ("concurrent_update", '{"sold": 4}'),
     ]
+
+
+@pytest.mark.parametrize(
+    "query", ["SELECT count(*) FROM totals", "SELECT * FROM totals WHERE id = 1"]
+)
+def test_deletion_of_a_row_that_is_newer_than_a_query_is_no_conflict(start_cluster, query):
+    cluster = start_cluster()
+    cluster.run_statements(CREATE_TABLE)
+    connection = cluster.connect()
+    connection.execute(query)
+    cluster.run_statements("INSERT INTO totals VALUES (1, 10, 0)")
+    assert fetch_rows(connection, "DELETE FROM totals WHERE id = 1 RETURNING sold") == [(10,)]
+    assert fetch_rows(connection, CONFLICT_QUERY) == []
+    connection.execute("INSERT INTO totals VALUES (1, 10, 0)")
+    connection.execute(query)
+    cluster.run_statements("UPDATE totals SET sold = 3 WHERE id = 1")
+    connection.execute("DELETE FROM totals WHERE id = 1")
+    assert [kind for kind, _ in fetch_rows(connection, CONFLICT_QUERY)] == ["concurrent_delete"]
+
+
+def test_wildcard_of_the_updated_table_has_all_its_columns(start_cluster):
+    connection = start_cluster(node_count=1).connect()
+    connection.execute(f"{CREATE_TABLE}; INSERT INTO totals VALUES (1, 5, 7)")
+    for subquery, expected in [
+        ("SELECT count(*) FROM (SELECT totals.*) z NATURAL JOIN (SELECT 20 AS returned) y", 0),
+        ("SELECT z.returned FROM (SELECT totals.*) z", 7),
+    ]:
+        connection.execute(f"UPDATE totals SET sold = ({subquery}) WHERE id = 1")
+        assert fetch_value(connection, "SELECT sold FROM totals") == expected
+
+
+@pytest.mark.parametrize(
+    "reload",
+    [
+        "TRUNCATE totals; INSERT INTO totals VALUES (1, 3, 0)",
+        (
+            f"{CREATE_TABLE.replace('totals', 'staged')}; INSERT INTO staged VALUES (1, 3, 0); "
+            "DROP TABLE totals; ALTER TABLE staged RENAME TO totals"
+        ),
+    ],
+    ids=["truncate", "swap"],
+)
+@pytest.mark.parametrize("is_own_reload", [False, True])
+def test_write_of_a_row_that_was_selected_before_a_reload(start_cluster, reload, is_own_reload):
+    cluster = start_cluster()
+    cluster.run_statements(CREATE_TABLE, "INSERT INTO totals VALUES (1, 10, 0)")
+    connection = cluster.connect()
+    connection.execute("SELECT sold FROM totals WHERE id = 1")
+    connection.execute(reload) if is_own_reload else cluster.run_statements(reload, index=1)
+    connection.execute("UPDATE totals SET sold = 9 WHERE id = 1")
+    expected = [] if is_own_reload else [("concurrent_update", '{"sold": 3}')]
+    assert fetch_rows(connection, CONFLICT_QUERY) == expected
+    assert fetch_value(connection, "SELECT sold FROM totals") == 9
