@@ -59,7 +59,7 @@ impl Session {
             let rows = self
                 .read_keys(table, std::slice::from_ref(&key), None, ReadKind::KeyLookup)
                 .await?;
-            self.record_selection(&table.schema, Some(&key));
+            self.record_selection(table, Some(&key));
             let batch = projection.project_rows(&Vec::from_iter(rows.into_iter().flatten()))?;
             let (columns, source) = (projection.columns.clone(), RowSource::Batch(batch));
             self.last_usage = None;
@@ -138,7 +138,7 @@ impl Session {
             if let Some(cut) = output.cut {
                 self.record_read(cut, output.notices);
                 for table in &bound.stored_tables {
-                    self.record_selection(&table.schema, None);
+                    self.record_selection(table, None);
                 }
                 self.activity.add_usage(output.usage.clone());
                 self.last_usage = Some(output.usage);

@@ -21,6 +21,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use itertools::Itertools;
+use rumordb_storage::CatalogTable;
 use rumordb_types::hash::hash_key;
 use rumordb_types::increment::convert_to_exact;
 use rumordb_types::{
@@ -60,6 +61,8 @@ pub(super) struct Selections {
     earlier_groups: VecDeque<(HashSet<RowId>, Selection)>,
     /// The table that each name stood for in those queries. `TRUNCATE` and a swap give it another.
     selected_tables: HashMap<String, TableId>,
+    /// For each table that the open transaction writes, the one that its name stood for.
+    replaced_tables: HashMap<TableId, TableId>,
     /// The queries of the open transaction that have followed its write of a selected row. They must
     /// not replace the source of that write before its commit.
     deferred_queries: VecDeque<(TableId, Option<u64>, Arc<VersionVector>)>,
@@ -103,6 +106,7 @@ impl Selections {
             self.add_deferred_queries();
             self.has_writing_scan = false;
             self.recomputed_tables.clear();
+            self.replaced_tables.clear();
         }
         let target = match plan {
             PlanKind::Insert(insert) => Some((&insert.table, false)),
@@ -113,6 +117,11 @@ impl Selections {
         self.is_statement_writing = target.is_some();
         if let Some((table, recomputes_values)) = target {
             *self.recomputed_tables.entry(table.schema.id).or_insert(true) &= recomputes_values;
+            if let Some(&selected) = self.selected_tables.get(&table.name)
+                && selected != table.schema.id
+            {
+                self.replaced_tables.insert(table.schema.id, selected);
+            }
         }
     }
 
@@ -159,16 +168,17 @@ impl Selections {
             )
     }
 
-    fn record_table_name(&mut self, table: &TableSchema) {
-        let is_known = self.selected_tables.get(&table.name) == Some(&table.id);
-        if is_known || self.is_statement_writing || self.recomputed_tables.contains_key(&table.id) {
+    fn record_table_name(&mut self, table: &CatalogTable) {
+        if self.is_statement_writing
+            || self.selected_tables.get(&table.name) == Some(&table.schema.id)
+        {
             return;
         }
         if self.selected_tables.len() >= 2 * MAX_SELECTION_COUNT {
             self.selected_tables
                 .retain(|_, id| self.selections.keys().any(|(table, _)| table == id));
         }
-        self.selected_tables.insert(table.name.clone(), table.id);
+        self.selected_tables.insert(table.name.clone(), table.schema.id);
     }
 
     fn add_deferred_queries(&mut self) {
@@ -246,8 +256,7 @@ impl Selections {
             let selections = selections.into_iter().flatten().chain(groups.map(|(_, first)| first));
             selections.max_by_key(|selection| selection.time)
         };
-        let latest =
-            find_latest(table).or_else(|| find_latest(*self.selected_tables.get(&schema.name)?));
+        let latest = find_latest(table).or_else(|| find_latest(*self.replaced_tables.get(&table)?));
         latest.filter(|_| {
             self.recomputed_tables.get(&table) != Some(&true)
                 && !self.list_replaced_columns(schema, operation).is_empty()
@@ -323,10 +332,10 @@ impl OwnWrites {
 impl Session {
     /// Records that a query at the transaction's cut has read the row of `key` in `table`, or
     /// without a key any of its rows.
-    pub(super) fn record_selection(&mut self, table: &TableSchema, key: Option<&Row>) {
+    pub(super) fn record_selection(&mut self, table: &CatalogTable, key: Option<&Row>) {
         if let Some(cut) = &self.transaction.cut {
             self.selections.record_table_name(table);
-            let query = (table.id, key.map(hash_key));
+            let query = (table.schema.id, key.map(hash_key));
             self.selections.add_query(query, &cut.vector, &self.transaction.writes);
         }
     }
