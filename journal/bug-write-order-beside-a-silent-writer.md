@@ -1,4 +1,4 @@
-# Open: a write can become visible before one at a silent node
+# A write became visible before one at a silent node
 
 ## Found by
 
@@ -6,8 +6,8 @@ An independent, model-run test of histories under faults.
 
 ## Symptom
 
-A client without a token writes at a node that is then unreachable together with its mirror, and writes again elsewhere. Other clients see the second write without the
-first. The commit and their queries have notices.
+A client without a token wrote at a node that was unreachable together with its mirror, and wrote again elsewhere. Other clients saw the second write without the
+first. The commit and their queries had notices. In two recorded histories, every such report had its two writes on different sides of a partition.
 
 ## Cause
 
@@ -15,20 +15,32 @@ The second commit cannot learn the id of the first, and must not be refused.
 
 ## Fix
 
-None. Three designs were worked through, and none was built:
+Such a commit is *deferred*. It is acknowledged, mirrored and pushed as any other, but its log record names it, so neither its node nor a mirror publishes it.
+Once no writer of the client is silent, a holder looks the client up again, and publishes the deferred commits of all sides in one step (`protocol/deferrals.rs`).
+That needs no clock, and no order between the sides. A deferred commit is a slow dependency, so other clients' commits take other origins.
 
-| design | why it fails |
+| earlier design, not built | why it fails |
 | --- | --- |
 | The commit waits for the silent node | A partition would block writes |
-| The commit depends on a later *barrier* commit of its own node, which is written once the silent node has answered | A restart in between loses the barrier, so it becomes void and orders nothing. If the client writes on both sides, each barrier depends on the other side's commits, which is a cycle |
-| The commit is not published until the answer | Its dependencies are fixed in the log and at the mirror, which publishes it if the node fails. And all of the client's writes would be hidden on both sides for a whole region cut |
+| The commit depends on a later *barrier* commit | A restart loses the barrier, and barriers on both sides form a cycle |
+| The commit depends on the answer of the later lookup | The same cycle. The protocol for chains can publish one, but only within 2,048 dependencies |
 
-A fix needs dependencies that are resolved after the commit, in the log, at the mirrors and in the frontier. A session token avoids the problem.
+Three cases give up the order, because the alternative hides other clients' writes or blocks for ever:
+
+- **DDL.** The catalog shows DDL before it is published, and each write to an altered table depends on it. So DDL publishes its client's deferred commits.
+- **A lost log.** If all nodes answer and none has a commit of the cut, the others are published without it. Its origin is sealed only after that.
+- **A sealed origin** whose disk returns.
+
+The writes at a single cut-off node, and a first write behind a partition, still need a token: no reachable node can know of them.
 
 ## Cost
 
-None.
+- While a client has a silent writer, other clients do not see its new writes, for a whole region cut if need be. Their answers have a notice, and its own
+  `wait_until_visible` fails. A client with a token is not affected.
+- A commit also asks all nodes about a dormant writer that is down together with a possible mirror.
+- A new kind of log record, which earlier releases do not read. They already refuse the directory, for its manifest. Two messages in peer protocol 4.
 
 ## Tests
 
-`test_write_is_not_visible_before_an_earlier_one_beyond_a_region_cut`, which is expected to fail.
+`test_write_is_not_visible_before_an_earlier_one_beyond_a_region_cut`, `test_writes_on_both_sides_of_a_region_cut_become_visible_in_order`,
+`test_ddl_after_a_deferred_write_does_not_hide_the_writes_of_other_clients`. The simulator's random runs defer 3 of 101 commits.

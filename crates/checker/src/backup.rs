@@ -49,6 +49,7 @@ pub async fn take_backup(load: &Load<'_>, options: &RunOptions) -> Result<Option
         let result = run_client_command(options, "backup", dsn, &directory).await;
         let mut attempt = Operation {
             query_start_times: Vec::new(),
+            failure_cut: None,
             client: BACKUP_CLIENT,
             connection: 0,
             connect_time: start_time,

@@ -46,6 +46,9 @@ pub enum NodeState {
 pub struct MembershipView {
     /// The unreachable nodes. This node is never among them.
     pub down_nodes: BTreeSet<NodeId>,
+    /// Those that were reachable until their machine began to refuse connections, and still refuse them.
+    /// Their process has ended, so they take no writes behind a partition.
+    pub exited_nodes: BTreeSet<NodeId>,
 }
 
 /// One node's connections and view of the membership. Its methods work on any thread or runtime.

@@ -134,7 +134,7 @@ impl OutgoingConnection {
         // A caller that sees the error must also see the node's new state.
         self.close_reason.get_or_init(|| reason.clone());
         if socket::is_link_failure(&error) {
-            state.update_membership(|membership| membership.report_link_failure(peer.id));
+            state.report_link_failure(&peer, &error);
         }
         self.close_connection(&reason);
         drop(self);

@@ -28,6 +28,8 @@ use crate::{MembershipView, NetworkConfig, NetworkError, TrafficClass, socket};
 /// terminating process can close its listener after its connections.
 const LISTENER_CHECK_DELAYS: [Duration; 2] = [Duration::ZERO, Duration::from_millis(100)];
 const LISTENER_CHECK_TIMEOUT: Duration = Duration::from_secs(1);
+/// The time between the checks that a node which has exited still refuses connections.
+const EXIT_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 
 pub struct NetworkState {
     pub node: NodeId,
@@ -156,6 +158,7 @@ impl NetworkState {
                     view.down_nodes.insert(node);
                 } else {
                     view.down_nodes.remove(&node);
+                    view.exited_nodes.remove(&node);
                 }
                 self.open_peer(node).set_down(is_down);
             }
@@ -170,7 +173,7 @@ impl NetworkState {
     }
 
     /// Marks `peer` down at once if it refuses connections. Runs after a connection was lost.
-    pub async fn check_listener(&self, peer: &Peer) {
+    pub async fn check_listener(self: &Arc<Self>, peer: &Arc<Peer>) {
         for delay in LISTENER_CHECK_DELAYS {
             sleep(delay).await;
             if peer.is_down() || self.is_blocked(peer.id) {
@@ -181,10 +184,36 @@ impl NetworkState {
             if let Ok(Err(error)) = timeout(LISTENER_CHECK_TIMEOUT, connect).await
                 && socket::is_link_failure(&error)
             {
-                return self
-                    .update_membership(|membership| membership.report_link_failure(peer.id));
+                return self.report_link_failure(peer, &error);
             }
         }
+    }
+
+    /// Marks `peer` down because a connection has failed with `error`. If a healthy peer refuses it,
+    /// its process has exited.
+    pub fn report_link_failure(self: &Arc<Self>, peer: &Arc<Peer>, error: &io::Error) {
+        self.update_membership(|membership| {
+            if error.kind() == io::ErrorKind::ConnectionRefused && membership.is_healthy(peer.id) {
+                self.membership_view.send_modify(|view| _ = view.exited_nodes.insert(peer.id));
+                self.spawn_task(self.clone().watch_exited_node(peer.clone()));
+            }
+            membership.report_link_failure(peer.id);
+        });
+    }
+
+    /// Removes `peer` from the exited nodes once a connection is not refused. It may then have
+    /// restarted behind a partition.
+    async fn watch_exited_node(self: Arc<Self>, peer: Arc<Peer>) {
+        let is_refused = async || {
+            let Ok(address) = peer.get_address() else { return false };
+            let probe = socket::probe_listener(self.source_address, address);
+            let result = timeout(LISTENER_CHECK_TIMEOUT, probe).await;
+            matches!(result, Ok(Err(error)) if error.kind() == io::ErrorKind::ConnectionRefused)
+        };
+        while !self.is_blocked(peer.id) && self.get_member(peer.id).is_ok() && is_refused().await {
+            sleep(EXIT_CHECK_INTERVAL).await;
+        }
+        self.membership_view.send_if_modified(|view| view.exited_nodes.remove(&peer.id));
     }
 
     pub fn is_blocked(&self, node: NodeId) -> bool {

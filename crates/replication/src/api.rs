@@ -28,6 +28,19 @@ pub struct CommitRequest {
     pub mutations: Vec<Mutation>,
 }
 
+/// How a commit is ordered after the earlier writes of its client.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum WriteOrder {
+    /// Its token has all of them that can be known.
+    #[default]
+    Known,
+    /// The client has silent writers. The commit is published once they have answered, with their writes.
+    Deferred,
+    /// The client has silent writers, and other clients' commits may depend on this one. It is published
+    /// without their answers, and so are its deferred dependencies.
+    Waived,
+}
+
 /// The acknowledgement of a durable commit.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct CommitReceipt {
@@ -125,6 +138,11 @@ pub struct ClientToken {
     /// Those of them at which the client is known to write, and whose mirror may not have answered
     /// either. `token` may then lack a write with two copies, so no read may use it.
     pub silent_writers: Vec<NodeId>,
+    /// Whether only mirrors have answered for a node at which the client writes, and which may still run.
+    /// `token` then lacks the writes that it has acknowledged alone.
+    pub has_mirrored_writer: bool,
+    /// Whether `token` also has the writes that are in the stable frontier, and that some node lacks.
+    pub has_stable_writes: bool,
 }
 
 /// The state of a node, as this node knows it.

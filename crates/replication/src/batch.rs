@@ -17,9 +17,9 @@ use rumordb_types::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::CommitRequest;
 use crate::codec::{decode_value, encode_value};
 use crate::protocol::Lane;
+use crate::{CommitRequest, WriteOrder};
 
 /// The largest encoded size of one transaction's writes, in bytes.
 pub const MAX_COMMIT_SIZE: usize = 768 << 20;
@@ -111,6 +111,8 @@ pub struct PreparedCommit {
     pub(crate) rule: ConflictRule,
     read_cut: Option<VersionVector>,
     pub(crate) client: Option<ClientId>,
+    /// How the commit follows the earlier writes of `client`.
+    pub order: WriteOrder,
     mutations: Vec<(Arc<TableSchema>, EncodedBody)>,
 }
 
@@ -158,6 +160,7 @@ impl PreparedCommit {
                 replicated_size as u64,
             ],
             client: request.client,
+            order: WriteOrder::Known,
             mutations,
         })
     }
@@ -173,6 +176,17 @@ impl PreparedCommit {
         let replica_size = size + repeated_size * repeat_count as u64;
         let has_user_table = self.mutations.iter().any(|(schema, _)| !is_internal_table(schema.id));
         has_user_table.then_some([self.log_size, replica_size])
+    }
+
+    pub(crate) fn get_deferred_client(&self) -> Option<ClientId> {
+        self.client.filter(|_| self.order == WriteOrder::Deferred)
+    }
+
+    /// Makes the commit depend on `end` and its `closure`, without having seen them.
+    pub(crate) fn follow_origin(&mut self, end: CommitId, closure: &VersionVector) {
+        self.read_cut.get_or_insert_with(|| self.token.vector.clone());
+        self.token.vector.join(closure);
+        self.token.vector.advance_origin(end.origin, end.sequence);
     }
 
     pub(crate) fn is_catalog_change(&self) -> bool {
@@ -247,6 +261,7 @@ enum RecordDependencies {
     Version1Closure,
     Version1 { vector_index: usize },
     WithRule { vector_index: Option<usize>, rule: ConflictRule },
+    WithOrder { vector_index: Option<usize>, rule: ConflictRule, order: WriteOrder },
 }
 
 impl Batch {
@@ -265,7 +280,7 @@ impl Batch {
 
     fn add_record(&mut self, timestamp: HybridTimestamp, commit: PreparedCommit) {
         let is_catalog_change = commit.is_catalog_change();
-        let PreparedCommit { token, read_cut, rule, weight, client, mutations, .. } = commit;
+        let PreparedCommit { token, read_cut, rule, weight, client, order, mutations, .. } = commit;
         // The closure orders the commit, so its record needs only what it has seen. But the catalog
         // derives a table's creating cut from the dependencies of its commit.
         let (mut vector, rule) = match read_cut {
@@ -299,7 +314,10 @@ impl Batch {
             timestamp,
             client,
             own_sequence,
-            dependencies: RecordDependencies::WithRule { vector_index, rule },
+            dependencies: match order {
+                WriteOrder::Known => RecordDependencies::WithRule { vector_index, rule },
+                _ => RecordDependencies::WithOrder { vector_index, rule, order },
+            },
             weight,
             mutations,
         });
@@ -349,6 +367,16 @@ impl Batch {
         last_sequences.into_iter().map(|(client, sequence)| (client, self.build_token(sequence)))
     }
 
+    /// Iterates over the sequences of the deferred commits with their clients, and of the waiving ones.
+    pub(crate) fn list_deferrals(&self) -> impl Iterator<Item = (u64, Option<ClientId>)> {
+        self.list_records().filter_map(|(sequence, record)| match record.dependencies {
+            RecordDependencies::WithOrder { order, .. } => {
+                Some((sequence, record.client.filter(|_| order == WriteOrder::Deferred)))
+            }
+            _ => None,
+        })
+    }
+
     /// Decodes the commits in `(after, up_to]`, and returns each one's weight and the results of
     /// `convert`. That gets a whole commit, or on `thread_count` threads the parts of a large one.
     pub(crate) fn decode_commits<R: Send>(
@@ -389,7 +417,10 @@ impl Batch {
             RecordDependencies::Version1 { vector_index } => {
                 (Some(*vector_index), ConflictRule::Version1)
             }
-            RecordDependencies::WithRule { vector_index, rule } => (*vector_index, rule.clone()),
+            RecordDependencies::WithRule { vector_index, rule }
+            | RecordDependencies::WithOrder { vector_index, rule, .. } => {
+                (*vector_index, rule.clone())
+            }
         };
         let vector = match vector_index {
             Some(index) => self.vectors.get(index).ok_or_else(build_index_error)?,

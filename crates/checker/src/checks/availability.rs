@@ -19,6 +19,8 @@ const ADMIN_SHUTDOWN: &str = "57P01";
 const CANNOT_CONNECT_NOW: &str = "57P03";
 /// The advice in the error of a client without a token whose writes are unreachable.
 const TOKEN_ADVICE: &str = "SET rumordb.session_token = ''";
+/// A node counts as a mirror for at most this long after it has had a copy.
+const MIRROR_RETENTION_MILLISECONDS: u64 = 35_000;
 
 /// The faults during an operation and shortly before it.
 struct FaultContext<'a> {
@@ -165,7 +167,9 @@ impl FaultContext<'_> {
         let is_recovering = code == DATA_UNAVAILABLE
             && self.has_own_fault(FaultKind::affects_disk)
             && (runs_query || !self.has_reachable_peer());
-        let times = self.operation.start_time..self.operation.end_time;
+        // The failed statement is the last one that was sent.
+        let start_time = self.operation.query_start_times.last();
+        let times = *start_time.unwrap_or(&self.operation.start_time)..self.operation.end_time;
         let is_late = limits.is_exceeded(limits.failure_time, self.history, times)
             && !self.has_own_fault(|kind| kind == FaultKind::Pause);
         if is_recovering {
@@ -192,13 +196,45 @@ impl FaultContext<'_> {
     }
 
     /// Returns whether `message` names an unreachable node at which the client, which has no token, has
-    /// written, and a second node, which may be its mirror, is unreachable too.
+    /// written, and whose mirror may be unreachable too.
     fn names_silent_writer(&self, message: &str) -> bool {
         let unreachable = self.list_unreachable_nodes();
-        let is_silent = |node: &usize| {
-            unreachable.contains(node) && contains_word(message, &self.history.nodes[*node].name)
+        self.requirements.writer_nodes.iter().any(|&writer| {
+            unreachable.contains(&writer)
+                && contains_word(message, &self.history.nodes[writer].name)
+                && unreachable
+                    .iter()
+                    .any(|&node| node != writer && self.may_be_mirror(node, writer))
+        })
+    }
+
+    /// Returns whether `node` may have the second copy of a write at `writer`. Behind a partition any
+    /// node may, and a pause looks like one. If a kill is the only fault, the mirror is in the region of
+    /// `writer`, or the probes show its commits there.
+    fn may_be_mirror(&self, node: usize, writer: usize) -> bool {
+        let History { faults, nodes, held_commits, .. } = self.history;
+        let [kill] = self.faults[..] else { return true };
+        let start_time = kill.start_time.saturating_sub(MIRROR_RETENTION_MILLISECONDS);
+        let times = start_time..self.operation.end_time;
+        let is_recent =
+            |fault: &&Fault| fault.start_time <= times.end && times.start <= fault.end_time;
+        let has_copy = |sample: &HeldCommits| {
+            sample.node == node
+                && times.contains(&sample.end_time)
+                && self.has_log_of(sample, writer)
         };
-        unreachable.len() > 1 && self.requirements.writer_nodes.iter().any(is_silent)
+        kill.kind != FaultKind::Kill
+            || faults.iter().filter(is_recent).count() > 1
+            || nodes[node].region == nodes[writer].region
+            || held_commits.iter().any(has_copy)
+    }
+
+    /// Returns whether the log in `sample` has commits of `node`.
+    fn has_log_of(&self, sample: &HeldCommits, node: usize) -> bool {
+        sample.log_ranges.iter().any(|&(origin, _)| {
+            self.find_write(&CommitId { origin, sequence: 0 })
+                .is_some_and(|write| write.node == node)
+        })
     }
 
     /// Returns whether a partition had no reachable replica that could obtain the client's cut.
@@ -255,14 +291,10 @@ impl FaultContext<'_> {
         let grace_time = self.operation.start_time - self.earliest_time;
         // Only a mirror can have reported the write of a failed node, so it must have failed too.
         let has_unreachable_mirror = |node: usize| {
-            let is_of_node = |(origin, _): &(usize, _)| {
-                self.find_write(&CommitId { origin: *origin, sequence: 0 })
-                    .is_some_and(|write| write.node == node)
-            };
             list_last_samples(self.history, self.operation.start_time).iter().any(|sample| {
                 sample.node != node
                     && unreachable.contains(&sample.node)
-                    && sample.log_ranges.iter().any(is_of_node)
+                    && self.has_log_of(sample, node)
             })
         };
         self.requirements.unknown_write_times.iter().any(|(&node, time)| {

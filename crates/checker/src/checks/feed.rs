@@ -5,6 +5,7 @@ use std::collections::{HashMap, HashSet};
 use itertools::Itertools;
 use serde_json::Value;
 
+use super::held_commits::list_last_samples;
 use super::{Observation, Promise, Report, Visibility, describe_operation, list_read_observations};
 use crate::feed::{FEED_TABLE, INITIAL_LOAD_ID, LOAD_LINE_COUNT};
 use crate::history::{FeedAction, History, Operation, Query, Row, Write};
@@ -38,18 +39,33 @@ pub(super) fn check_feed(history: &History, report: &mut Report) {
     }
 }
 
-/// Returns whether `conflict`, a row of [`Query::Conflicts`], concerns `feed` or its replacement.
+/// Returns whether `conflict`, a row of [`Query::Conflicts`], is one that concurrent reloads and swaps
+/// of `feed` cause. Its rows are only inserted, with hidden keys.
 pub(super) fn is_feed_conflict(conflict: &Row) -> bool {
     matches!(conflict[0].as_deref(), Some("feed" | "new_feed"))
+        && matches!(
+            conflict[2].as_deref(),
+            Some("dropped_table" | "duplicate_table" | "concurrent_alteration")
+        )
 }
 
-/// Returns whether `operation` may fail with `code` because its node has just received a swap.
+/// Returns whether `operation` may fail with `code` because its node has just received a swap: one
+/// that was not yet stable there when `operation` began.
 pub(super) fn may_fail_after_swap(history: &History, operation: &Operation, code: &str) -> bool {
     let Some(Write::Feed { id: own_id, action }) = operation.get_write() else { return false };
+    let samples = list_last_samples(history, operation.start_time);
+    let sample = samples.iter().find(|sample| sample.node == operation.node);
+    let is_stable = |swap: &Operation| match swap.get_commit() {
+        Some(commit) => sample.is_some_and(|sample| sample.stable_cut.contains(commit)),
+        None => history.recoveries.iter().any(|recovery| {
+            swap.end_time < recovery.start_time && recovery.end_time < operation.start_time
+        }),
+    };
     let is_earlier_swap = |other: &Operation| {
         matches!(other.get_write(), Some(Write::Feed { id, action: FeedAction::Swap }) if id != own_id)
             && other.may_commit()
             && other.start_time <= operation.end_time
+            && !is_stable(other)
     };
     matches!(
         (action, code),

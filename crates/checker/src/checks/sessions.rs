@@ -67,14 +67,14 @@ fn check_cuts_of_writes(history: &History, report: &mut Report) {
 /// Returns each operation, with its cut if it is a query or a write that has certainly read rows.
 ///
 /// A write whose read has failed has a notice, and reports the cut of its session's previous read.
-/// That read may itself have failed, and then the history lacks its cut.
+/// That read may itself have failed, and then the history has its cut only if the session has reported it.
 pub(super) fn list_read_cuts(
     history: &History,
 ) -> impl Iterator<Item = (&Operation, Option<&Cut>)> {
     let mut last_cuts = HashMap::new();
     history.operations.iter().map(move |operation| {
         if matches!(operation.outcome, Outcome::Failed { .. }) {
-            last_cuts.insert(operation.get_session(), None);
+            last_cuts.insert(operation.get_session(), operation.failure_cut.as_ref());
         }
         let cut = operation.get_cut().filter(|&cut| {
             let last_cut = last_cuts.insert(operation.get_session(), Some(cut));

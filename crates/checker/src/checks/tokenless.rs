@@ -3,7 +3,8 @@
 //!
 //! Across nodes, both promises require that the node which took a write, or its mirror, answers. So
 //! the failure of one node justifies no omission. If neither answers, a read fails, unless its node
-//! cannot know of the write: it was the client's first at that node, or had no mirror.
+//! cannot know of the write: it was the client's first at that node, or had no mirror. Where a read
+//! would fail, a write stays in order, unless its client has run DDL since.
 
 use std::collections::{BTreeSet, HashMap};
 use std::ops::Range;
@@ -14,7 +15,7 @@ use super::availability::{list_recent_faults, list_unreachable_nodes};
 use super::held_commits::list_last_samples;
 use super::sessions::{check_own_writes, has_omission_notice, list_read_cuts};
 use super::{Limits, Report};
-use crate::history::{Cut, FaultKind, HeldCommits, History, Operation};
+use crate::history::{Cut, FaultKind, HeldCommits, History, Operation, Write};
 
 /// The time within which a node must report a client's writes, apart from 1 ms for each node.
 const ANSWER_MILLISECONDS: u64 = 250;
@@ -48,11 +49,26 @@ pub(super) fn visit_earlier_writes(
 ) {
     for writes in index_writes(history).values() {
         let mut predecessors = HashMap::<_, Predecessors>::new();
+        let is_ddl = |operation: &&Operation| {
+            operation.client.get_tokenless_id() == writes[0].client.get_tokenless_id()
+                && operation.may_commit()
+                && matches!(operation.get_write(), Some(Write::Table { .. } | Write::Feed { .. }))
+        };
+        let ddl = history.operations.iter().filter(is_ddl).collect_vec();
         for write in writes {
+            let faults = list_recent_faults(history, write.start_time..write.end_time, limits);
+            let is_waived = ddl.iter().any(|ddl| {
+                write.start_time <= ddl.end_time
+                    && faults.iter().any(|fault| {
+                        ddl.start_time
+                            <= fault.end_time + limits.fault_grace_time.as_millis() as u64
+                    })
+            });
             let predecessors = predecessors.entry(write.client).or_default();
             predecessors.add_earlier_writes(writes, write);
             let ordered_writes = predecessors.last_writes.extract_if(|_, earlier_write| {
                 !may_miss_write(history, limits, write, earlier_write)
+                    || (!is_waived && is_known_write(history, limits, write, earlier_write))
             });
             let mut commits = Cut::default();
             for commit in ordered_writes.filter_map(|(_, write)| write.get_commit()) {
@@ -71,6 +87,14 @@ pub(super) fn is_known_write(
     read: &Operation,
     write: &Operation,
 ) -> bool {
+    let faults = list_recent_faults(history, write.start_time..read.end_time, limits);
+    let unreachable = list_unreachable_nodes(history, &faults, write.node);
+    if !history.layout_changes.is_empty()
+        || faults.len() > 1
+        || (0..history.nodes.len()).all(|node| node == write.node || unreachable.contains(&node))
+    {
+        return false;
+    }
     let index = history.operations.partition_point(|other| other.end_time < write.start_time);
     let mut earlier_writes = history.operations[..index].iter().rev().filter(|other| {
         other.client.get_tokenless_id() == write.client.get_tokenless_id()
@@ -83,8 +107,7 @@ pub(super) fn is_known_write(
     let Some(announced_write) = earlier_writes.find(is_announced) else { return false };
     let faults = list_recent_faults(history, announced_write.end_time..read.end_time, limits);
     let unreachable = list_unreachable_nodes(history, &faults, write.node);
-    history.layout_changes.is_empty()
-        && faults.len() <= 1
+    faults.len() <= 1
         && faults.iter().all(|fault| fault.kind.affects_network() || fault.kind == FaultKind::Pause)
         && (0..history.nodes.len()).any(|node| node != write.node && !unreachable.contains(&node))
 }

@@ -22,7 +22,7 @@ pub use self::generator::{IdCounters, JOIN_STRATEGIES, RequestGenerator, format_
 pub use self::recorder::{NamedCut, Recorder};
 pub use self::schedule::RowSchedule;
 use crate::Limits;
-use crate::history::{Client, ClientKind, Operation, Outcome, Request, Write};
+use crate::history::{Client, ClientKind, Cut, Operation, Outcome, Request, Write};
 use crate::nodes::NodeList;
 use crate::schema::Basket;
 
@@ -48,6 +48,8 @@ pub struct RecordingClient {
     connection_count: u32,
     connect_time: u64,
     state: SessionState,
+    /// The cut that the session has reported after a failed request, until that is recorded.
+    failure_cut: Option<Cut>,
 }
 
 impl RecordingClient {
@@ -69,6 +71,7 @@ impl RecordingClient {
             connection_count,
             connect_time,
             state,
+            failure_cut: None,
         }
     }
 
@@ -251,6 +254,7 @@ impl RecordingClient {
             start_time: times.start,
             end_time: times.end,
             query_start_times,
+            failure_cut: self.failure_cut.take(),
             request,
             outcome,
             notices,
@@ -304,6 +308,8 @@ impl RecordingClient {
             }
             Outcome::Failed { .. } => {
                 connection.execute_batch("ROLLBACK").await?;
+                let state = connection.fetch_session_state(&self.recorder).await;
+                self.failure_cut = state.ok().and_then(|state| state.last_cut);
                 connection.take_notices();
             }
             Outcome::Disconnected | Outcome::TimedOut => return Ok(false),

@@ -73,6 +73,9 @@ pub(crate) struct Operation {
     /// When each query of a transaction of several was sent.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub query_start_times: Vec<u64>,
+    /// The cut of the session's last read, if the request has failed and the session has reported one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub failure_cut: Option<Cut>,
     pub request: Request,
     pub outcome: Outcome,
     pub notices: Vec<String>,

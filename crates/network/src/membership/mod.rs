@@ -93,6 +93,7 @@ struct Member {
     link_failure_tick: Option<u64>,
     /// Whether the last check of TCP has failed. No packet refutes that.
     has_tcp_failure: bool,
+    has_had_round_trip: bool,
     is_reported_down: bool,
 }
 
@@ -127,7 +128,7 @@ impl Member {
     }
 
     fn record_round_trip(&mut self) {
-        self.stale_ticks = 0;
+        (self.stale_ticks, self.has_had_round_trip) = (0, true);
         self.reset_link(None);
     }
 
@@ -172,6 +173,7 @@ impl Membership {
                 silence_probe_count: 0,
                 link_failure_tick: None,
                 has_tcp_failure: false,
+                has_had_round_trip: false,
                 is_reported_down: false,
             };
             self.members.insert(index, member);
@@ -243,6 +245,16 @@ impl Membership {
         if let Some(member) = self.find_member(node) {
             member.link_failure_tick = Some(tick);
         }
+    }
+
+    /// Returns whether `node` is up, and nothing suggests that it or its link has failed.
+    pub fn is_healthy(&mut self, node: NodeId) -> bool {
+        self.find_member(node).is_some_and(|member| {
+            !member.is_down()
+                && member.has_had_round_trip
+                && member.stale_ticks < STALE_TICKS
+                && member.silent_ticks < SILENCE_PROBE_TICKS
+        })
     }
 
     /// Records the result of a check of TCP, and returns whether `node` is now down because of it. A

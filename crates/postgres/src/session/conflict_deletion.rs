@@ -59,7 +59,7 @@ impl Session {
         self.prepare_client_commit(false).await;
         let (token, mutations) = (self.token.clone(), vec![build_conflict_deletion(ids)]);
         let request = CommitRequest { client: self.client, token, read_cut: None, mutations };
-        let receipt = self.node.replication.commit(request).await?;
+        let receipt = self.commit_after_client_writes(request).await?;
         (self.token, self.last_commit) = (receipt.token, Some(receipt.id));
         Ok(())
     }

@@ -3,15 +3,16 @@
 //! A session without a token shares its identity with all connections of the same role and source
 //! address. Before it chooses a cut and before it commits, it joins that client's writes at all
 //! nodes into its token. That needs a message only if the client writes at another node. If that
-//! node and its mirror are silent, a read waits for them and then fails.
+//! node and its mirror are silent, a read waits for them and then fails, and a commit is deferred.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use chrono::Utc;
 use itertools::Itertools;
 use rumordb_replication::protocol::{Access, WriterLease};
-use rumordb_replication::{ReadDeadline, ReadPlan};
-use rumordb_storage::{Catalog, CatalogTable};
+use rumordb_replication::{CommitReceipt, CommitRequest, ReadDeadline, ReadPlan, WriteOrder};
+use rumordb_storage::{CATALOG_TABLE_ID, Catalog, CatalogTable};
 use rumordb_types::{ClientId, Cut, NodeId, SqlError, SqlResult, SqlState};
 
 use super::Session;
@@ -35,6 +36,12 @@ pub(super) struct Freshness {
     /// The silent writers in the latest answer about the client's writes. In a transaction with a
     /// cut, that answer has preceded the cut.
     silent_writers: Vec<NodeId>,
+    /// Whether that answer may lack writes which a single unreachable node has acknowledged alone.
+    has_mirrored_writer: bool,
+    /// Whether it has the client's stable writes too.
+    has_stable_writes: bool,
+    /// The silent writers in the latest answer about the writes that precede a commit.
+    silent_commit_writers: Vec<NodeId>,
     /// It exists from the first commit of the session on.
     writer_lease: Option<WriterLease>,
     /// Whether the token has gained commits of other sessions, which may include DDL that the local
@@ -113,9 +120,23 @@ impl Session {
         let plan = match &self.transaction.cut {
             Some(cut) => self.build_fixed_read_plan(cut),
             None if kind == ReadKind::BeforeWrite => replication.choose_lookup_cut(&self.token),
-            None => replication.choose_cut(&self.token).await?,
+            None => {
+                let plan = replication.choose_cut(&self.token).await?;
+                self.choose_earlier_cut().unwrap_or(plan)
+            }
         };
         Ok(ReadPlan { deadline: self.freshness.deadline, ..plan })
+    }
+
+    /// Returns a plan for a frontier before the stable one, if reachable replicas hold only that and the
+    /// token has all writes of the client. The transaction must not have a cut yet.
+    pub(super) fn choose_earlier_cut(&self) -> Option<ReadPlan> {
+        let has_client_writes = self.client.is_none() || self.freshness.has_stable_writes;
+        if self.transaction.cut.is_some() || !has_client_writes {
+            return None;
+        }
+        let time = Utc::now().timestamp_micros() as u64;
+        self.node.replication.get_view().choose_earlier_cut(&self.token, time)
     }
 
     /// Returns the plan that reads exactly `cut`.
@@ -198,22 +219,58 @@ impl Session {
     /// Joins the client's writes at all nodes into the token, so that whatever depends on the token
     /// becomes visible after them. The cut of the transaction does not change.
     pub(super) async fn join_client_writes(&mut self) {
+        self.freshness.silent_commit_writers.clear();
         let Some(client) = self.client else { return };
         let replication = &self.node.replication;
         if !replication.may_have_remote_writes(client, Access::Commit) {
             self.join_token(&replication.get_client_token(client));
             return;
         }
-        let answer = Box::pin(replication.fetch_preceding_writes(client)).await;
+        let mut answer = Box::pin(replication.fetch_preceding_writes(client)).await;
         self.join_token(&answer.token);
         self.missing_ddl.unanswered_nodes = Some(answer.unanswered_nodes.clone());
-        if !answer.unanswered_nodes.is_empty() {
+        answer.unanswered_nodes.retain(|node| !answer.silent_writers.contains(node));
+        self.report_unordered_writes(&answer.unanswered_nodes);
+        self.freshness.silent_commit_writers = answer.silent_writers;
+    }
+
+    fn report_unordered_writes(&mut self, nodes: &[NodeId]) {
+        if !nodes.is_empty() {
             self.add_notice(format!(
                 "the write may become visible before this client's writes at nodes that did not \
                  answer: {}",
-                self.format_node_names(&answer.unanswered_nodes)
+                self.format_node_names(nodes)
             ));
         }
+    }
+
+    /// Commits `request` after [`Self::prepare_client_commit`]. If the client has silent writers, other
+    /// clients see the commit only with its writes there, unless it changes the catalog.
+    pub(super) async fn commit_after_client_writes(
+        &mut self,
+        request: CommitRequest,
+    ) -> SqlResult<CommitReceipt> {
+        let writers = std::mem::take(&mut self.freshness.silent_commit_writers);
+        let order = if writers.is_empty() || request.client.is_none() {
+            WriteOrder::Known
+        } else if request.mutations.iter().any(|mutation| mutation.schema.id == CATALOG_TABLE_ID) {
+            self.report_unordered_writes(&writers);
+            WriteOrder::Waived
+        } else {
+            self.add_notice(format!(
+                "other clients will see the write only after this client's writes at nodes that did \
+                 not answer: {}",
+                self.format_node_names(&writers)
+            ));
+            WriteOrder::Deferred
+        };
+        self.node.replication.commit_in_order(request, order).await
+    }
+
+    /// Returns whether the transaction's cut may lack rows that its client has written at a single node
+    /// which is cut off. No read fails for that, because such a node looks like a failed one.
+    pub(super) fn may_lack_client_rows(&self) -> bool {
+        self.freshness.has_mirrored_writer && self.client.is_some()
     }
 
     /// Joins the client's writes at all nodes into the token before a read, with a notice if some
@@ -225,6 +282,7 @@ impl Session {
             self.get_joinable_client().filter(|_| !self.freshness.has_fetched_in_statement);
         let Some(client) = client else { return false };
         self.freshness.silent_writers.clear();
+        (self.freshness.has_mirrored_writer, self.freshness.has_stable_writes) = (false, false);
         if !replication.may_have_remote_writes(client, Access::Read) {
             return false;
         }
@@ -238,6 +296,8 @@ impl Session {
             ));
         }
         self.freshness.silent_writers = answer.silent_writers;
+        self.freshness.has_mirrored_writer = answer.has_mirrored_writer;
+        self.freshness.has_stable_writes = answer.has_stable_writes;
         self.join_token(&answer.token)
     }
 

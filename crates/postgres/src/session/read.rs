@@ -383,6 +383,9 @@ impl Session {
         let relations = [&query.stored_tables[..], &query.relations.views].concat();
         if query.conflict_table.is_some() || !relations.is_empty() {
             self.refresh_token(ReadKind::Scan, &relations).await?;
+            if let Some(plan) = self.choose_earlier_cut() {
+                self.record_read(plan.cut, plan.notices);
+            }
         }
         if let Some(table) = &query.conflict_table {
             let read_plan = self.choose_read_plan(ReadKind::Scan).await?;

@@ -285,7 +285,7 @@ impl Session {
                 read_cut,
                 mutations,
             };
-            let receipt = self.node.replication.commit(request).await?;
+            let receipt = self.commit_after_client_writes(request).await?;
             self.token = receipt.token;
             self.last_commit = Some(receipt.id);
         }

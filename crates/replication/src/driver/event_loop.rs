@@ -59,7 +59,7 @@ impl EventLoop {
     /// Runs until [`Input::Stop`], and then until the threads have ended.
     pub async fn run_until_stopped(mut self, mut receiver: mpsc::UnboundedReceiver<Input>) {
         let mut membership = self.network.subscribe_membership();
-        let mut events = vec![read_membership(&mut membership)];
+        let mut events = Vec::from(read_membership(&mut membership));
         let mut responders = HashMap::new();
         let (mut inputs, mut next_request_id) = (Vec::new(), 0);
         let mut timer = std::pin::pin!(tokio::time::sleep_until(self.start_time));
@@ -83,7 +83,7 @@ impl EventLoop {
             }
             tokio::select! {
                 _ = receiver.recv_many(&mut inputs, MAX_INPUT_COUNT) => {}
-                Ok(()) = membership.changed() => events.push(read_membership(&mut membership)),
+                Ok(()) = membership.changed() => events.extend(read_membership(&mut membership)),
                 () = &mut timer, if wake_time.is_some() => {}
             }
             for input in inputs.drain(..) {
@@ -151,6 +151,7 @@ impl EventLoop {
     }
 }
 
-fn read_membership(membership: &mut watch::Receiver<MembershipView>) -> Event {
-    Event::MembershipChanged(membership.borrow_and_update().down_nodes.clone())
+fn read_membership(membership: &mut watch::Receiver<MembershipView>) -> [Event; 2] {
+    let MembershipView { down_nodes, exited_nodes } = membership.borrow_and_update().clone();
+    [Event::ExitedNodesChanged(exited_nodes), Event::MembershipChanged(down_nodes)]
 }

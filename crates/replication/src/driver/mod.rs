@@ -35,7 +35,7 @@ use crate::protocol::{
 use crate::worker::Workers;
 use crate::{
     ClientToken, CommitReceipt, CommitRequest, LayoutRequest, LayoutState, NodeState, ReadPlan,
-    ReplicationHealth, ReplicationOptions,
+    ReplicationHealth, ReplicationOptions, WriteOrder,
 };
 
 /// How long a query waits for a node that is starting or recovering.
@@ -140,6 +140,15 @@ impl Replication {
 
     /// Commits `request`, and returns once it is durable (I1).
     pub async fn commit(&self, request: CommitRequest) -> SqlResult<CommitReceipt> {
+        self.commit_in_order(request, WriteOrder::Known).await
+    }
+
+    /// Does the same. `order` tells how the commit follows the earlier writes of its client.
+    pub async fn commit_in_order(
+        &self,
+        request: CommitRequest,
+        order: WriteOrder,
+    ) -> SqlResult<CommitReceipt> {
         self.check_peers_accept_node()?;
         let (view, is_large) = (self.view.clone(), crate::batch::has_large_mutation(&request));
         let (size_limit, thread_count) = (self.max_commit_size, self.storage.get_thread_count());
@@ -147,11 +156,12 @@ impl Replication {
         let prepare_commit = move || {
             PreparedCommit::with_size_limit(request, size_limit, thread_count, count_copies)
         };
-        let commit = match is_large {
+        let mut commit = match is_large {
             true => (tokio::task::spawn_blocking(prepare_commit).await)
                 .map_err(|error| SqlError::internal(error.to_string()))??,
             false => prepare_commit()?,
         };
+        commit.order = order;
         let sizes = commit.estimate_disk_sizes(|| self.storage.list_replicas().len());
         let reservations = (self.file_system.measure_space().zip(sizes))
             .map(|(space, sizes)| self.disk_admission.admit_commit(space, sizes))
@@ -337,6 +347,7 @@ impl Replication {
                     token: self.get_client_token(client),
                     unanswered_nodes,
                     silent_writers,
+                    ..ClientToken::default()
                 }
             }
         }

@@ -224,7 +224,7 @@ impl Checkpointer {
     }
 
     fn build_checkpoint(&self, current: &CurrentState) -> Checkpoint {
-        let Choice { stable, readable, newest } = self.retained.get_choice();
+        let Choice { stable, readable, newest, .. } = self.retained.get_choice();
         let mut frontiers = vec![stable.frontier, readable.frontier, newest.frontier];
         frontiers.dedup();
         let (released, is_established) =

@@ -54,6 +54,9 @@ pub(super) struct Completeness {
     check_time: Duration,
     /// By the wall clock. A node has none until it has reported to this boot.
     times: BTreeMap<NodeId, u64>,
+    /// For each node without such a time, the earliest estimate so far. A later one may no longer
+    /// have the start of a stall, whose commits are not yet readable.
+    estimates: BTreeMap<NodeId, u64>,
 }
 
 impl Completeness {
@@ -91,12 +94,14 @@ impl Completeness {
         context.topology.list_nodes().filter(is_unreported).collect()
     }
 
-    /// Advances the completeness times of all nodes but `late_nodes`, and returns all times.
+    /// Advances the completeness times of all nodes but `late_nodes`, and returns all times. Those
+    /// of nodes that have been late since the boot come from `estimate_time`.
     pub fn advance_times(
         &mut self,
         context: &Context,
         late_nodes: &NodeSet,
         is_new_cluster: bool,
+        estimate_time: impl Fn(NodeId) -> Option<u64>,
     ) -> BTreeMap<NodeId, u64> {
         let time = context.unix_microseconds.saturating_sub(DETECTION_DELAY_MICROSECONDS);
         for node in context.topology.list_nodes() {
@@ -104,9 +109,14 @@ impl Completeness {
                 self.times.insert(node, time);
             } else if is_new_cluster || is_joining(context, node) {
                 self.times.entry(node).or_insert(time);
+            } else if let Some(time) = estimate_time(node) {
+                let estimate = self.estimates.entry(node).or_insert(time);
+                *estimate = time.min(*estimate);
             }
         }
-        self.times.clone()
+        let mut times = self.estimates.clone();
+        times.extend(&self.times);
+        times
     }
 }
 

@@ -9,6 +9,7 @@ use rand::{RngExt, SeedableRng};
 use rumordb_network::TrafficClass;
 use rumordb_types::{NodeId, OriginId, PartitionId, SqlResult};
 
+use super::clients::MirrorReporter;
 use super::followers::Followers;
 use super::peers::Peers;
 use super::proxies::{Proxies, can_use_proxy};
@@ -32,6 +33,7 @@ pub(super) struct Context {
     pub unix_microseconds: u64,
     pub peers: Peers,
     pub followers: Followers,
+    pub mirror_reporter: MirrorReporter,
     pub proxies: Proxies,
     pub grid: Grid,
     pub rate_limiter: RateLimiter,
@@ -62,6 +64,7 @@ impl Context {
             unix_microseconds: time.unix_microseconds,
             peers: Peers::new(node, &topology),
             followers: Followers::default(),
+            mirror_reporter: MirrorReporter::default(),
             proxies: Proxies::default(),
             grid: Grid::new(node, &topology),
             rate_limiter: RateLimiter::new(options),

@@ -27,6 +27,7 @@ impl Protocol {
                 message.into_iter().for_each(|message| self.handle_message(sender, message));
             }
             Event::MembershipChanged(down_nodes) => self.handle_membership(&down_nodes),
+            Event::ExitedNodesChanged(nodes) => self.clients.set_exited_nodes(nodes),
             Event::JobFinished(lane, result) => self.handle_job_result(lane, result),
             Event::SendFailed(node, id) => self.expire_transfer(node, id),
             Event::PullProgress(id) => self.anti_entropy.extend_pull(&self.context, id),
@@ -76,10 +77,10 @@ impl Protocol {
                 context.send_response(id, Ok(Response::Finished));
             }
             Request::FetchClientToken(client) => {
-                self.clients.start_lookup(context, id, client, Access::Read)
+                self.clients.start_lookup(context, &self.view, id, client, Access::Read);
             }
             Request::FetchPrecedingWrites(client) => {
-                self.clients.start_lookup(context, id, client, Access::Commit)
+                self.clients.start_lookup(context, &self.view, id, client, Access::Commit);
             }
             Request::WaitUntilVisible { mut vector, timeout } => {
                 self.view.get_seals().remove_void_commits(&mut vector);
@@ -381,6 +382,12 @@ impl Protocol {
             Message::ChainQuestion => self.answer_chain_question(sender),
             Message::ChainReply { pushed, gossip } => {
                 self.handle_chain_reply(sender, pushed, &gossip)
+            }
+            Message::DeferralQuestion { id, ends } => {
+                self.answer_deferral_question(sender, id, &ends)
+            }
+            Message::DeferralReply { id, held, gossip } => {
+                self.handle_deferral_reply(sender, id, held, &gossip)
             }
             Message::LastCommitsQuestion => self.send_last_commits(sender),
             Message::LastCommitsReply { mut commits, log_ends } => {

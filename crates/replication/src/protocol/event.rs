@@ -35,6 +35,8 @@ pub enum Event {
     Message(NodeId, Message),
     /// The nodes that membership now reports as down.
     MembershipChanged(BTreeSet<NodeId>),
+    /// The nodes whose process has ended while this node reached them, and has not started again.
+    ExitedNodesChanged(BTreeSet<NodeId>),
     /// A worker of a lane has finished.
     JobFinished(Lane, JobResult),
     /// The network could not deliver the push, forward or pull with this id to this node. A loss need

@@ -1,8 +1,9 @@
 //! What the local log holds of one origin, and what publishing it requires.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
-use rumordb_types::{CommitId, HybridTimestamp, VersionVector};
+use rumordb_types::{ClientId, CommitId, HybridTimestamp, OriginId, VersionVector};
 
 use super::frontier::Frontier;
 use crate::batch::Batch;
@@ -19,6 +20,26 @@ pub(super) struct HeldRanges {
     pub timestamp: HybridTimestamp,
     /// The timestamp of the oldest batch that was added.
     pub first_timestamp: Option<HybridTimestamp>,
+    /// The deferred commits by client, or without one the waiving commits (`deferrals`). The second
+    /// part of a key is the sequence before the run.
+    deferred_runs: BTreeMap<(Option<ClientId>, u64), DeferredRun>,
+}
+
+/// Consecutive commits of one client that are deferred, or consecutive waiving commits.
+#[derive(Debug)]
+pub(super) struct DeferredRun {
+    end: u64,
+    /// The closure of the batch of the last commit.
+    closure: Arc<VersionVector>,
+}
+
+impl DeferredRun {
+    /// Returns the last commit, which belongs to `origin`, with all its dependencies.
+    pub fn build_token(&self, origin: OriginId) -> VersionVector {
+        let mut token = VersionVector::clone(&self.closure);
+        token.advance_origin(origin, self.end);
+        token
+    }
 }
 
 impl HeldRanges {
@@ -46,6 +67,50 @@ impl HeldRanges {
         let first_timestamp = self.first_timestamp.get_or_insert(self.timestamp);
         *first_timestamp = batch.get_timestamp().min(*first_timestamp);
         self.add_range(batch.from, batch.get_end());
+        for (sequence, client) in batch.list_deferrals() {
+            let previous = self.deferred_runs.range((client, 0)..(client, sequence)).next_back();
+            let from = match previous {
+                Some((_, run)) if run.end >= sequence => continue,
+                Some((&(_, from), run)) if run.end + 1 == sequence => from,
+                _ => sequence - 1,
+            };
+            let run = DeferredRun { end: sequence, closure: batch.closure.clone() };
+            self.deferred_runs.insert((client, from), run);
+        }
+    }
+
+    /// Forgets the runs that end at `published` or before.
+    pub fn remove_published_deferrals(&mut self, published: u64) {
+        self.deferred_runs.retain(|_, run| run.end > published);
+    }
+
+    /// Makes the commits of `client`, or without one the waiving commits, ordinary ones.
+    pub fn remove_deferrals(&mut self, client: Option<ClientId>) {
+        self.deferred_runs.retain(|key, _| key.0 != client);
+    }
+
+    /// Iterates over the runs up to sequence `end`, each with its client.
+    pub fn list_deferred_runs(
+        &self,
+        end: u64,
+    ) -> impl Iterator<Item = (Option<ClientId>, &DeferredRun)> {
+        let runs = self.deferred_runs.iter().filter(move |(_, run)| run.end <= end);
+        runs.map(|(&(client, _), run)| (client, run))
+    }
+
+    /// Returns the last deferred sequence of each client up to `end`.
+    pub fn list_deferred_sequences(&self, end: u64) -> BTreeMap<ClientId, u64> {
+        let runs = self.deferred_runs.iter().filter(|((_, from), _)| *from < end);
+        runs.filter_map(|(&(client, _), run)| Some((client?, run.end.min(end)))).collect()
+    }
+
+    /// Returns the highest sequence such that all commits between `published` and it are held, and
+    /// none is deferred.
+    pub fn find_undeferred_end(&self, published: u64) -> u64 {
+        let runs = self.deferred_runs.iter();
+        let runs = runs.filter(|((client, _), run)| client.is_some() && run.end > published);
+        let starts = runs.map(|(&(_, from), _)| from.max(published));
+        starts.fold(self.find_contiguous_end(published), u64::min)
     }
 
     fn add_range(&mut self, mut from: u64, mut to: u64) {

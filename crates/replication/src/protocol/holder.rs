@@ -7,12 +7,13 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use rumordb_types::{CommitId, NodeId, OriginId};
+use rumordb_types::{ClientId, CommitId, NodeId, OriginId};
 
 use super::chains::{MAX_DEPENDENCY_COUNT, PushedCommits};
 use super::context::Context;
+use super::deferrals::HeldCommits;
 use super::frontier::{Entry, Frontier};
-use super::held_ranges::HeldRanges;
+use super::held_ranges::{DeferredRun, HeldRanges};
 use super::pusher::{Pusher, RoundUrgency};
 use super::{Lane, Message, SetId};
 use crate::worker::{BuiltDeltas, DeltaRequest, Destination};
@@ -217,7 +218,7 @@ impl Holder {
         let (published, pusher) = (frontier.get_sequence(self.origin), self.pusher.as_ref()?);
         let mut sequence = self
             .held
-            .find_contiguous_end(published)
+            .find_undeferred_end(published)
             .min(pusher.find_pushed_sequence(context, published)?);
         let (mut requirements, mut dependency_count) = (Vec::new(), 0);
         for (&after, commits) in self.held.list_requirements() {
@@ -236,12 +237,41 @@ impl Holder {
         })
     }
 
+    /// Iterates over the unpublished runs that this node pushes, each with its client. The commits of
+    /// a sealed origin are no longer deferred: a cut that the seal satisfies would not publish them.
+    pub fn list_deferred_runs(
+        &mut self,
+        frontier: &Frontier,
+    ) -> impl Iterator<Item = (Option<ClientId>, &DeferredRun)> {
+        let entry = frontier.get_entry(self.origin);
+        let published =
+            entry.map_or(0, |entry| if entry.is_sealed { u64::MAX } else { entry.sequence });
+        self.held.remove_published_deferrals(published);
+        let end = self.pusher.as_ref().map_or(0, |_| self.held.find_contiguous_end(published));
+        self.held.list_deferred_runs(end)
+    }
+
+    /// Describes the commits up to sequence `end` for a round of `deferrals`.
+    pub fn describe_commits(&self, context: &Context, end: u64) -> HeldCommits {
+        let after = end.saturating_sub(1);
+        let pusher = self.pusher.as_ref().filter(|pusher| {
+            self.held.find_contiguous_end(after) >= end
+                && pusher.find_pushed_sequence(context, after).is_some()
+        });
+        HeldCommits {
+            ranges: self.held.list_ranges(),
+            deferred_sequences: self.held.list_deferred_sequences(end),
+            push_result: pusher
+                .map(|pusher| (self.held.timestamp, pusher.collect_lagging_nodes(end))),
+        }
+    }
+
     /// Returns a new entry for `frontier`: the commits that every reachable replica set holds and
     /// whose dependencies `frontier` covers.
     pub fn build_entry(&mut self, context: &mut Context, frontier: &Frontier) -> Option<Entry> {
         let missing_dependency = self.held.find_missing_dependency(frontier);
         let published = frontier.get_sequence(self.origin);
-        let end = self.held.find_contiguous_end(published);
+        let end = self.held.find_undeferred_end(published);
         let is_new = !frontier.covers_commit(CommitId { origin: self.origin, sequence: end })
             || self.can_raise_seal;
         let pusher = self.pusher.as_ref().filter(|_| is_new && end > published)?;

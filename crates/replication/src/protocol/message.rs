@@ -12,6 +12,7 @@ use super::bases::Layers;
 use super::chains::PushedCommits;
 use super::clients::ClientMessage;
 use super::completeness::ReportRound;
+use super::deferrals::HeldCommits;
 use super::frontier::Frontier;
 use super::layout_change::{Handover, LayoutProgress};
 use super::log_import::{ImportProgress, LogRange};
@@ -165,6 +166,11 @@ pub enum Message {
     Proxied { source: NodeId, target: NodeId, encoding: Bytes },
     /// Asks a router to deliver each push to the replica next to it, and to return the replies.
     RoutedPushes(Vec<(NodeId, Push)>),
+
+    /// Asks what the receiver holds of the commits up to `ends`.
+    DeferralQuestion { id: u64, ends: Vec<CommitId> },
+    /// What the sender holds of them, and its frontier.
+    DeferralReply { id: u64, held: BTreeMap<OriginId, HeldCommits>, gossip: Gossip },
 }
 
 impl Message {
@@ -204,6 +210,7 @@ impl Message {
             Self::Gossip(gossip)
             | Self::HelloReply { gossip, .. }
             | Self::ChainReply { gossip, .. }
+            | Self::DeferralReply { gossip, .. }
             | Self::VisibilityQuestion { gossip, .. }
             | Self::InventoryReply { gossip, .. } => Some(gossip),
             _ => None,

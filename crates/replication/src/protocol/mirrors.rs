@@ -158,7 +158,9 @@ impl Mirrors {
     }
 
     fn send_copy(&mut self, context: &mut Context, node: NodeId, index: usize) {
-        self.batches[index].receivers.push(node);
+        let UnconfirmedBatch { batch, receivers, .. } = &mut self.batches[index];
+        receivers.push(node);
+        context.add_mirror(node, CommitId { origin: batch.origin, sequence: batch.get_end() });
         let timeout = 2 * self.lane.get_mirror_timeout(self.batches[index].weight);
         self.reply_deadlines.entry(node).or_insert(context.now + timeout);
         self.send_mirror_message(context, node, index);

@@ -11,6 +11,7 @@
 //! 2. `holder`, `push_rounds`, `pusher`, `push_routes`, `relay` and `replicas` bring it to its replicas.
 //! 3. `frontier` and `gossip` publish it; `checkpoint`, `retained` and `view` make it visible.
 //!    Until then, `completeness` and `returns` name its node in the notices if it is overdue.
+//!    `deferrals` publishes it instead if its client's earlier writes were unknown.
 //! 4. `anti_entropy` and `cut_waiters` fetch it for the replicas that it has not reached.
 //! 5. `release` lets the log drop it. If the log is lost before that, `sealing` ends its origin.
 //! 6. `scrub` replaces a replica whose files are damaged.
@@ -27,6 +28,7 @@ mod clients;
 mod completeness;
 mod context;
 mod cut_waiters;
+mod deferrals;
 mod disk_check;
 mod dispatch;
 mod event;
@@ -82,6 +84,7 @@ use self::clients::{Clients, EVERY_CLIENT};
 use self::completeness::Completeness;
 use self::context::Context;
 use self::cut_waiters::CutWaiters;
+use self::deferrals::Deferrals;
 use self::disk_check::{DiskCheck, UnverifiedDisk};
 pub use self::event::{
     Action, ApplyTicket, Event, JobResult, LogTicket, Request, RequestId, Response, Time,
@@ -127,6 +130,7 @@ pub struct Protocol {
     push_round_times: [Duration; 2],
     takeovers: Takeovers,
     chains: Chains,
+    deferrals: Deferrals,
     router: Router,
     relay: Relay,
     replicas: Replicas,
@@ -202,6 +206,7 @@ impl Protocol {
             push_round_times: Default::default(),
             takeovers: Takeovers::default(),
             chains: Chains::default(),
+            deferrals: Deferrals::default(),
             router: Router::default(),
             relay: Relay::default(),
             anti_entropy: AntiEntropy::new(&context, &replicas),
@@ -295,6 +300,7 @@ impl Protocol {
         }
         Lane::ALL.into_iter().for_each(|lane| self.advance_transfers(lane));
         self.advance_chains();
+        self.advance_deferrals();
         let mut stall_starts = Vec::new();
         for (&origin, holder) in &mut self.holders {
             if let Some(entry) = holder.build_entry(&mut self.context, self.gossiper.get_frontier())
@@ -442,8 +448,14 @@ impl Protocol {
                 view.regressed_nodes.unite(&self.completeness.collect_unreported_nodes(context));
             }
             let late_nodes = view.collect_incomplete_nodes(context.unix_microseconds);
-            view.completeness_times =
-                self.completeness.advance_times(context, &late_nodes, self.recovery.is_new_cluster);
+            let estimate_time = |node| view.is_ready().then(|| view.find_completeness_time(node));
+            let is_new_cluster = self.recovery.is_new_cluster;
+            view.completeness_times = self.completeness.advance_times(
+                context,
+                &late_nodes,
+                is_new_cluster,
+                estimate_time,
+            );
             self.disk_check.pull_void_commits(context, &self.replicas, &mut self.anti_entropy);
             view.has_peer_commits = self.recovery.is_ready()
                 && (self.view.has_peer_commits
@@ -453,10 +465,22 @@ impl Protocol {
                         &self.replicas.get_held_vector(gossiper.get_frontier()),
                         self.recovery.has_lost_disk,
                     ));
+            own_commits.join(self.recovery.get_forgotten_commits());
+            let has_stable_boots = self.recovery.is_ready()
+                && !self.recovery.may_have_lost_writes()
+                && own_commits.iter().all(|(origin, sequence)| {
+                    context.is_open_origin(origin)
+                        || view.get_stable_cut().vector.get_sequence(origin) >= sequence
+                });
+            context.update_mirrors(&view, has_stable_boots);
             self.view = Arc::new(view);
             context.actions.push(Action::PublishView(self.view.clone()));
         }
-        self.clients.advance_requests(context, &self.view, self.recovery.may_have_lost_writes());
+        let may_have_lost_writes = self.recovery.may_have_lost_writes();
+        for (id, answer) in self.clients.advance_requests(context, &self.view, may_have_lost_writes)
+        {
+            self.deferrals.finish_lookup(context, id, &answer);
+        }
         let seals = self.view.get_seals();
         let log_ends = self.holders.iter().map(|(&origin, holder)| (origin, holder.held.get_end()));
         let known_commits = (self.replicas.list_vectors().flat_map(|(_, vector)| vector.iter()))

@@ -4,7 +4,8 @@
 //! with their dependencies. So a commit *inherits* those, and waits for whatever they wait for.
 //!
 //! A *slow dependency* is a commit outside the stable frontier that another node has taken, or that
-//! is large. The first kind can become unreachable, and the second takes seconds to apply.
+//! is large or deferred. The first kind can become unreachable, a large commit takes seconds to apply,
+//! and a deferred one waits for its client's other nodes (`deferrals`).
 //!
 //! **The rule: a commit inherits no slow dependency that its own token lacks.**
 //!
@@ -16,10 +17,11 @@
 //! A small commit without slow dependencies always enters the *main origin*, which takes no others. If no
 //! origin admits one of the others, it enters the *overflow origin*, which is exempt from the rule.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use rumordb_types::{CommitId, HybridTimestamp, OriginId, Seals, VersionVector};
+use rumordb_types::{ClientId, CommitId, HybridTimestamp, OriginId, Seals, VersionVector};
 
 use super::context::Context;
 use super::{Lane, RequestId, View};
@@ -64,6 +66,9 @@ struct DependencyClassifier {
     seals: Seals,
     /// The commits of the pool that exceed its lane's window, until they are stable.
     large_commits: BTreeSet<CommitId>,
+    /// The first and the last deferred sequence of each origin that are not stable, and the client of
+    /// the first. That commit stands for all of them as a slow dependency.
+    deferred_commits: BTreeMap<OriginId, (RangeInclusive<u64>, ClientId)>,
 }
 
 impl OriginPool {
@@ -89,9 +94,10 @@ impl OriginPool {
             OpenOrigin { id, sequence, closure, slow_dependencies, commits, requests }
         };
         let origins: Vec<_> = (first_slot..first_slot + ORIGIN_COUNT).map(open_origin).collect();
-        let (main_origin, (stable, seals, large_commits)) =
+        let (main_origin, (stable, seals, large_commits, deferred_commits)) =
             (origins[MAIN_INDEX].id, Default::default());
-        let classifier = DependencyClassifier { main_origin, stable, seals, large_commits };
+        let classifier =
+            DependencyClassifier { main_origin, stable, seals, large_commits, deferred_commits };
         Self { origins, classifier, batches: Vec::new() }
     }
 
@@ -102,12 +108,23 @@ impl OriginPool {
 
     /// Forgets the dependencies that are stable or void in `view`.
     pub fn adopt_view(&mut self, view: &View) {
-        let DependencyClassifier { stable, seals, large_commits, .. } = &mut self.classifier;
+        let DependencyClassifier { stable, seals, large_commits, deferred_commits, .. } =
+            &mut self.classifier;
         stable.join(&view.get_stable_cut().vector);
         seals.clone_from(view.get_seals());
         large_commits.retain(|&commit| !stable.contains_commit(commit));
+        deferred_commits.retain(|&origin, (sequences, _)| {
+            let first = (*sequences.start()).max(stable.get_sequence(origin) + 1);
+            *sequences = first..=*sequences.end();
+            !sequences.is_empty()
+        });
         for origin in &mut self.origins {
             origin.slow_dependencies.retain(|&commit| !self.classifier.is_settled(commit));
+            for commit in self.classifier.list_deferred_commits() {
+                if origin.contains_commit(commit) && !origin.slow_dependencies.contains(&commit) {
+                    origin.slow_dependencies.push(commit);
+                }
+            }
         }
     }
 
@@ -118,10 +135,19 @@ impl OriginPool {
         timestamp: HybridTimestamp,
         mut commit: PreparedCommit,
     ) {
+        let deferred_client = commit.get_deferred_client();
+        let deferred_index = deferred_client.and_then(|client| self.find_deferred_origin(client));
+        // The concurrent commits of a pool would else take one origin each, until the heal.
+        if let Some(origin) = deferred_index.map(|index| &self.origins[index]) {
+            commit.follow_origin(
+                CommitId { origin: origin.id, sequence: origin.sequence },
+                &origin.closure,
+            );
+        }
         let mut slow_dependencies = self.classifier.list_slow_dependencies(&commit.token.vector);
         let is_large = commit.weight > commit.lane.get_window_size();
-        let index = match is_large || !slow_dependencies.is_empty() {
-            true => self.choose_origin(&commit.token.vector),
+        let index = match is_large || deferred_client.is_some() || !slow_dependencies.is_empty() {
+            true => deferred_index.unwrap_or_else(|| self.choose_origin(&commit.token.vector)),
             false => MAIN_INDEX,
         };
         slow_dependencies.retain(|&dependency| !self.origins[index].contains_commit(dependency));
@@ -147,6 +173,15 @@ impl OriginPool {
             self.classifier.large_commits.insert(id);
             slow_dependencies.push(id);
         }
+        if let Some(client) = deferred_client {
+            let id = CommitId { origin: origin.id, sequence: origin.sequence };
+            let (sequences, _) =
+                self.classifier.deferred_commits.entry(id.origin).or_insert_with(|| {
+                    slow_dependencies.push(id);
+                    (id.sequence..=id.sequence, client)
+                });
+            *sequences = *sequences.start()..=id.sequence;
+        }
         // A dependency replaces the earlier ones of the same origin, which it implies.
         let is_implied =
             |old: &CommitId| slow_dependencies.iter().any(|new| new.origin == old.origin);
@@ -154,6 +189,13 @@ impl OriginPool {
         origin.slow_dependencies.extend(slow_dependencies);
         origin.commits.push((timestamp, commit));
         origin.requests.push(request);
+    }
+
+    /// Returns the index of an origin whose deferred commits begin with one of `client`.
+    fn find_deferred_origin(&self, client: ClientId) -> Option<usize> {
+        let mut origins = self.classifier.deferred_commits.iter();
+        let (&id, _) = origins.find(|(_, (_, first_client))| *first_client == client)?;
+        self.origins.iter().position(|origin| origin.id == id)
     }
 
     /// Returns the index of an origin whose slow dependencies are all in `token`. It prefers the one
@@ -220,7 +262,13 @@ impl DependencyClassifier {
     fn list_slow_dependencies(&self, vector: &VersionVector) -> Vec<CommitId> {
         let ends = vector.iter().map(|(origin, sequence)| CommitId { origin, sequence });
         let foreign = ends.filter(|&end| !self.is_in_pool(end.origin) && !self.is_settled(end));
-        let large = self.large_commits.iter().filter(|&&commit| vector.contains_commit(commit));
-        foreign.chain(large.copied()).collect()
+        let own = self.large_commits.iter().copied().chain(self.list_deferred_commits());
+        foreign.chain(own.filter(|&commit| vector.contains_commit(commit))).collect()
+    }
+
+    /// Iterates over the first deferred commit of each origin.
+    fn list_deferred_commits(&self) -> impl Iterator<Item = CommitId> {
+        (self.deferred_commits.iter())
+            .map(|(&origin, (sequences, _))| CommitId { origin, sequence: *sequences.start() })
     }
 }

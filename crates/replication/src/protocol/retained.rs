@@ -7,7 +7,11 @@
 //!
 //! A session that has read a cut cannot go back. So copies in other regions suffice only if there are
 //! two, and the replica in this region has a backlog: a failed link would end the sessions' queries.
+//!
+//! The stable frontier passes a node that is down. That node may return when its peers are unreachable,
+//! so the last frontier that it held is kept too, for the sessions that have read no later one.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use rumordb_types::NodeId;
@@ -22,6 +26,8 @@ pub(super) struct RetainedFrontiers {
     /// Oldest first. It is never empty.
     snapshots: Vec<Snapshot>,
     readable_index: usize,
+    /// For each node that lags in the stable frontier, the last earlier one in which it did not.
+    earlier: BTreeMap<NodeId, Snapshot>,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -39,6 +45,7 @@ pub(super) struct Choice {
     pub stable: Snapshot,
     pub readable: Snapshot,
     pub newest: Snapshot,
+    earlier: BTreeMap<NodeId, Snapshot>,
 }
 
 impl Choice {
@@ -47,12 +54,35 @@ impl Choice {
     pub fn is_settled(&self) -> bool {
         self.stable.superseded_time.is_none()
     }
+
+    /// Returns the newest frontier before the stable one that the reachable replicas hold, if some
+    /// partition has reachable replicas and none of them holds the readable frontier.
+    pub fn find_earlier_frontier(&self, context: &Context) -> Option<Snapshot> {
+        let is_held = |snapshot: &Snapshot| {
+            context.topology.list_read_sets().all(|(_, set)| {
+                let up_nodes =
+                    || set.nodes.iter().filter(|&&node| context.peers.states.is_up(node));
+                up_nodes().count() == 0 || up_nodes().any(|&node| !snapshot.lagging.contains(node))
+            })
+        };
+        if self.earlier.is_empty() || is_held(&self.readable) {
+            return None;
+        }
+        let refine_snapshot = |snapshot: &Snapshot| {
+            let mut snapshot = snapshot.clone();
+            snapshot.lagging.intersect(&self.stable.lagging);
+            snapshot
+        };
+        let snapshots = self.earlier.values().map(refine_snapshot).filter(is_held);
+        snapshots.max_by_key(|snapshot| snapshot.superseded_time)
+    }
 }
 
 impl RetainedFrontiers {
     /// Returns `frontiers`, oldest first, with the first as the stable one.
     pub fn new(frontiers: &[Arc<Frontier>], unix_microseconds: u64) -> Self {
-        let mut retained = Self { snapshots: Vec::new(), readable_index: 0 };
+        let mut retained =
+            Self { snapshots: Vec::new(), readable_index: 0, earlier: BTreeMap::new() };
         frontiers
             .iter()
             .for_each(|frontier| retained.add_frontier(frontier.clone(), unix_microseconds));
@@ -63,7 +93,7 @@ impl RetainedFrontiers {
     pub fn get_choice(&self) -> Choice {
         let [stable, readable, newest] = [0, self.readable_index, self.snapshots.len() - 1]
             .map(|index| self.snapshots[index].clone());
-        Choice { stable, readable, newest }
+        Choice { stable, readable, newest, earlier: self.earlier.clone() }
     }
 
     /// Adds `frontier`, which covers all retained ones. [`Self::choose_frontiers`] must follow.
@@ -90,6 +120,7 @@ impl RetainedFrontiers {
     pub fn discard_older_frontiers(&mut self) {
         self.snapshots.drain(..self.snapshots.len() - 1);
         self.readable_index = 0;
+        self.earlier.clear();
     }
 
     /// Advances the stable frontier and finds the newest readable one.
@@ -99,7 +130,14 @@ impl RetainedFrontiers {
             !topology.list_nodes().any(|node| snapshot.lagging.contains(node) && states.is_up(node))
         };
         let stable_index = self.snapshots.iter().rposition(is_stable).unwrap_or(0);
-        self.snapshots.drain(..stable_index);
+        let lagging = self.snapshots[stable_index].lagging.clone();
+        self.earlier.retain(|&node, _| lagging.contains(node));
+        for snapshot in self.snapshots.drain(..stable_index) {
+            let is_last_holder =
+                |&node: &NodeId| lagging.contains(node) && !snapshot.lagging.contains(node);
+            let nodes = topology.list_nodes().filter(is_last_holder);
+            self.earlier.extend(nodes.map(|node| (node, snapshot.clone())));
+        }
         let is_readable = |snapshot: &Snapshot| {
             topology.list_read_sets().all(|(_, set)| {
                 let up_nodes = || set.nodes.iter().copied().filter(|&node| states.is_up(node));

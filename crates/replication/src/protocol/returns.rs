@@ -171,6 +171,7 @@ impl Returns {
 
 #[cfg(test)]
 mod tests {
+    use std::collections::VecDeque;
     use std::sync::Arc;
 
     use rumordb_types::Layout;
@@ -204,5 +205,54 @@ mod tests {
         }
         assert!(receivers.len() <= 5 * 64, "{} questions in 5 s", receivers.len());
         assert!(BTreeSet::from_iter(receivers).len() > 280);
+    }
+
+    /// Each of 100 nodes has seen all others return, and handles 150 questions or replies a second, in
+    /// the order of their arrival. A queue of 3 s would delay its pushes until it reports a stall, after
+    /// which all nodes ask it again.
+    #[test]
+    fn overloaded_nodes_answer_all_questions_without_a_growing_queue() {
+        const NODE_COUNT: u16 = 100;
+        const MESSAGES_PER_TICK: usize = 15;
+        const TICK: Duration = Duration::from_millis(100);
+        let state = LayoutState::new(Arc::new(Layout::build_uniform(NODE_COUNT, 3)));
+        let topology = Arc::new(Topology::new(state.into()));
+        let start_node = |node| {
+            let (options, time) = (Default::default(), Time::default());
+            let mut context = Context::new(NodeId(node), topology.clone(), &options, 1, time);
+            let mut returns = Returns::new(&mut context, false);
+            for neighbor in context.peers.neighbors.clone() {
+                returns.add_node(&mut context, neighbor);
+            }
+            (context, returns)
+        };
+        let mut nodes: Vec<_> = (0..NODE_COUNT).map(start_node).collect();
+        // The sender of each queued message, and whether that is a question.
+        let mut queues = vec![VecDeque::<(NodeId, bool)>::new(); nodes.len()];
+        for tick in 0..100 {
+            for (index, (context, returns)) in nodes.iter_mut().enumerate() {
+                context.now = tick * TICK;
+                for _ in 0..MESSAGES_PER_TICK {
+                    match queues[index].pop_front() {
+                        Some((sender, true)) => {
+                            queues[usize::from(sender.0)].push_back((context.node, false))
+                        }
+                        Some((sender, false)) => {
+                            let commits = VersionVector::default();
+                            returns.handle_reply(context, sender, commits.clone(), &commits)
+                        }
+                        None => break,
+                    }
+                }
+                returns.advance_returns(context, &Frontier::default(), &Seals::default());
+                for action in context.actions.drain(..) {
+                    let Action::Send(receiver, ..) = action else { continue };
+                    queues[usize::from(receiver.0)].push_back((context.node, true));
+                }
+            }
+            let length = queues.iter().map(VecDeque::len).max().unwrap();
+            assert!(length < 30 * MESSAGES_PER_TICK, "{length} queued messages in tick {tick}");
+        }
+        assert!(nodes.iter().all(|(_, returns)| returns.nodes.is_empty()));
     }
 }

@@ -44,7 +44,7 @@ const DISK_DEPENDENT_STATES: [SqlState; 8] = [
 ];
 
 /// The state of one node that the choice of a cut depends on.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct View {
     node: NodeId,
     topology: Arc<Topology>,
@@ -56,6 +56,8 @@ pub struct View {
     stable: (Cut, Snapshot),
     readable: (Cut, Snapshot),
     pub(super) newest: Snapshot,
+    /// A frontier before the stable one, if reachable replicas can read only that.
+    earlier: Option<Snapshot>,
     universal_vector: VersionVector,
     /// The commits that have been on two replicas of every partition, and so cannot become void.
     pub replicated_commits: VersionVector,
@@ -109,6 +111,7 @@ impl View {
             stable: add_cut(&choice.stable),
             readable: add_cut(&choice.readable),
             newest: choice.newest.clone(),
+            earlier: choice.find_earlier_frontier(context),
             universal_vector: checkpointer.universal_vector.clone(),
             replicated_commits: checkpointer.release.build_replicated_vector(),
             bases: checkpointer.bases.clone(),
@@ -223,14 +226,37 @@ impl View {
     pub fn choose_cut(&self, token: &Cut, unix_microseconds: u64) -> ReadPlan {
         let plan = self.build_plan(token, &self.readable, |_| 0);
         let mut notices = self.build_notices(unix_microseconds);
-        notices.extend(self.freeze_time.map(|time| {
+        if let Some(time) = self.freeze_time {
             let (time, node) = (format_time(time), self.topology.get_node_name(self.node));
-            format!(
-                "the result may lack writes made since {time}: node {node} cannot write its disk"
-            )
-        }));
+            let nodes = self.topology.layout.nodes.iter();
+            let regions: BTreeSet<_> = nodes.map(|node| &node.region).collect();
+            notices.extend(regions.into_iter().map(|region| {
+                format!(
+                    "the result may lack writes made in region {region} since {time}: node {node} \
+                     cannot write its disk"
+                )
+            }));
+        }
         notices.extend(self.build_disk_notice());
         ReadPlan { notices, ..plan }
+    }
+
+    pub(super) fn has_earlier_frontier(&self) -> bool {
+        self.earlier.is_some()
+    }
+
+    /// Does what [`Self::choose_cut`] does with a frontier before the stable one, if reachable replicas can read only that.
+    /// So `token` must have all writes of its client, also the stable ones.
+    pub fn choose_earlier_cut(&self, token: &Cut, unix_microseconds: u64) -> Option<ReadPlan> {
+        let earlier = self.earlier.clone().filter(|_| self.is_ready())?;
+        let mut view = self.clone();
+        for (origin, sequence) in self.readable.0.vector.iter() {
+            if !earlier.frontier.covers_commit(CommitId { origin, sequence }) {
+                view.regressed_nodes.insert(origin.get_node());
+            }
+        }
+        view.readable = (earlier.frontier.build_cut(), earlier);
+        Some(view.choose_cut(token, unix_microseconds))
     }
 
     /// Returns why the catalog of this node may lack DDL of any age, if it may.
@@ -450,7 +476,7 @@ impl View {
     }
 
     /// Returns a time before which the readable frontier has the writes of `node`.
-    fn find_completeness_time(&self, node: NodeId) -> u64 {
+    pub(super) fn find_completeness_time(&self, node: NodeId) -> u64 {
         let known_time = self.completeness_times.get(&node).copied();
         known_time.filter(|_| !self.regressed_nodes.contains(node)).unwrap_or_else(|| {
             // A commit of another origin of the node can precede the last one and be published later.

@@ -38,6 +38,24 @@ def test_error_also_names_the_partitions_without_a_replica(start_cluster):
         connection.execute("SELECT * FROM orders")
 
 
+def fetch_order_ids(connection):
+    return [order_id for (order_id,) in fetch_rows(connection, "SELECT id FROM orders ORDER BY id")]
+
+
+def connect_observer(cluster, index):
+    observer = cluster.connect(index)
+    observer.execute("SET rumordb.session_token = ''")
+    return observer
+
+
+def wait_for_other_write(cluster, index):
+    """Wait until a write of another client at node `index` is visible there. It follows all earlier commits."""
+    connect_observer(cluster, index).execute("INSERT INTO markers DEFAULT VALUES")
+    observer = connect_observer(cluster, index)
+    query = "SELECT count(*) FROM markers"
+    wait_until(lambda: fetch_value(observer, query), description="the marker is visible")
+
+
 def test_write_is_not_visible_before_an_earlier_one_beyond_a_region_cut(start_cluster):
     cluster, connection = start_with_unreachable_writer(start_cluster, 0, 3)
     cluster.connect(0).execute("INSERT INTO orders VALUES (2)")
@@ -50,6 +68,46 @@ def test_write_is_not_visible_before_an_earlier_one_beyond_a_region_cut(start_cl
         time.sleep(0.1)
 
 
+@pytest.mark.parametrize("fault", ["none", "restart", "kill"])
+def test_writes_on_both_sides_of_a_region_cut_become_visible_in_order(start_cluster, fault):
+    """With "kill", n1 stays down, and its mirror publishes its writes."""
+    cluster = start_cluster(node_count=6)
+    cluster.run_statements(
+        "CREATE TABLE orders (id int PRIMARY KEY)", "CREATE TABLE markers (id int)"
+    )
+    connections = [cluster.connect(index) for index in (0, 1)]
+    for order_id in range(2):
+        connections[order_id % 2].execute("INSERT INTO orders VALUES (%s)", [order_id])
+    connections[0].execute("CALL rumordb.wait_until_visible()")
+    cluster.partition_nodes(0, 3)
+    for order_id in range(2, 40):
+        connections[order_id % 2].execute("INSERT INTO orders VALUES (%s)", [order_id])
+    wait_for_other_write(cluster, 1)
+    if fault != "none":
+        cluster.kill_nodes(1)
+    if fault == "restart":
+        cluster.start_nodes(check=False)
+    observers = [connect_observer(cluster, index) for index in (3, 4)]
+
+    def count_orders():
+        results = [fetch_order_ids(observer) for observer in observers]
+        assert results == [list(range(len(order_ids))) for order_ids in results]
+        return min(map(len, results))
+
+    assert count_orders() == 2
+    cluster.heal_partition()
+    wait_until(lambda: count_orders() == 40, description="all orders are visible")
+
+
+def test_ddl_after_a_deferred_write_does_not_hide_the_writes_of_other_clients(start_cluster):
+    cluster, connection = start_with_unreachable_writer(start_cluster, 0, 3)
+    connection.execute("INSERT INTO orders VALUES (2)")
+    connection.execute("ALTER TABLE orders ADD COLUMN note text")
+    connect_observer(cluster, 1).execute("INSERT INTO orders VALUES (3, 'other')")
+    observer = connect_observer(cluster, 2)
+    wait_until(lambda: 3 in fetch_order_ids(observer), description="order 3 is visible")
+
+
 def test_mirror_answers_for_a_writer_that_is_killed_with_an_unrelated_node(start_cluster):
     cluster = start_cluster(node_count=6)
     cluster.run_statements(
@@ -57,3 +115,61 @@ def test_mirror_answers_for_a_writer_that_is_killed_with_an_unrelated_node(start
     )
     cluster.kill_nodes(0, 5)
     assert fetch_rows(cluster.connect(1), "SELECT * FROM orders") == [(1,)]
+
+
+def test_read_fails_if_a_writer_is_killed_with_the_mirror_that_it_took_in_a_partition(
+    start_cluster,
+):
+    cluster, connection = start_with_unreachable_writer(start_cluster, 0, 5)
+    cluster.connect(0).execute("INSERT INTO orders VALUES (2)")
+    cluster.kill_nodes(0, 5)
+    cluster.run_command("heal", check=False)
+    with pytest.raises(psycopg.DatabaseError, match=r"\(n0\).*SET rumordb.session_token = ''"):
+        connection.execute("SELECT * FROM orders")
+
+
+def test_write_by_key_applies_to_a_row_of_its_client_at_a_single_cut_off_node(start_cluster):
+    cluster = start_cluster()
+    cluster.run_statements(
+        "CREATE TABLE stock (id int PRIMARY KEY, label text CHECK (label <> ''), quantity int)",
+        "INSERT INTO stock VALUES (1, 'new', 0)",
+    )
+    cluster.partition_nodes(0)
+    cluster.connect(0).execute("INSERT INTO stock SELECT generate_series(2, 6), 'new', 0")
+    connection = cluster.connect(1)
+    for statement, row_count in [
+        ("UPDATE stock SET label = 'sold' WHERE id IN (1, 2)", 1),
+        ("UPDATE stock SET quantity = quantity + 5 WHERE id = 3", 0),
+        ("DELETE FROM stock WHERE id = 4 RETURNING *", 0),
+        ("UPDATE stock SET label = '' WHERE id = 5", 0),
+        ("UPDATE stock SET label = NULL WHERE id = 6 AND label IS NULL", 0),
+    ]:
+        assert connection.execute(statement).rowcount == row_count
+    cluster.heal_partition()
+    expected = [(1, "sold", 0), (2, "sold", 0), (3, "new", 5), (5, "new", 0), (6, "new", 0)]
+    observer = connect_observer(cluster, 2)
+    wait_until(
+        lambda: fetch_rows(observer, "SELECT * FROM stock ORDER BY id") == expected,
+        description="the writes of both sides have applied",
+    )
+
+
+def test_write_without_a_read_does_not_conflict_with_an_increment_of_its_connection(start_cluster):
+    cluster = start_cluster(node_count=6)
+    cluster.run_statements(
+        "CREATE TABLE stock (id int PRIMARY KEY, quantity int)",
+        "INSERT INTO stock VALUES (1, 0), (2, 0)",
+    )
+    connection = cluster.connect(1)
+    connection.execute("SELECT * FROM stock")
+    connection.execute("UPDATE stock SET quantity = quantity + 1 WHERE id IN (1, 2)")
+    connection.execute("CALL rumordb.wait_until_visible()")
+    cluster.partition_nodes(0, 3)
+    query = "SELECT count(*) FROM system.nodes WHERE state = 'down'"
+    observer = connect_observer(cluster, 1)
+    wait_until(lambda: fetch_value(observer, query) == 2, description="region r0 is down")
+    connection.execute("UPDATE stock SET quantity = 7 WHERE id = 1")
+    connection.execute("DELETE FROM stock WHERE id = 2")
+    cluster.heal_partition()
+    wait_until(lambda: fetch_rows(observer, "SELECT * FROM stock") == [(1, 7)])
+    assert fetch_rows(observer, "SELECT kind FROM system.conflicts") == []

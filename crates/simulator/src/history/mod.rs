@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use rumordb_replication::protocol::{Request, RequestId, Response};
 use rumordb_replication::testing::table::build_insertion;
-use rumordb_replication::{CommitReceipt, CommitRequest, PreparedCommit};
+use rumordb_replication::{CommitReceipt, CommitRequest, PreparedCommit, WriteOrder};
 use rumordb_storage::CATALOG_TABLE_ID;
 use rumordb_types::{ClientId, Cut, Mutation, NodeId, SqlResult, VersionVector};
 
@@ -28,6 +28,7 @@ pub fn get_client(node: NodeId) -> ClientId {
 #[derive(Default)]
 pub struct History {
     pub writes: Vec<Write>,
+    choose_order: Option<fn(usize) -> WriteOrder>,
     /// The index in `writes` of each unanswered commit.
     pending: BTreeMap<RequestId, usize>,
     pending_announcements: BTreeMap<RequestId, usize>,
@@ -58,6 +59,11 @@ pub const BASKET: Shape = Shape(4, 20);
 pub const LOAD: Shape = Shape(12, 100_000);
 
 impl History {
+    /// Returns an empty history whose commit with each index in `writes` has the order `choose_order(index)`.
+    pub fn with_orders(choose_order: fn(usize) -> WriteOrder) -> Self {
+        Self { choose_order: Some(choose_order), ..Self::default() }
+    }
+
     /// Starts a commit of new keys at `node`, and returns its index in `writes`.
     pub fn start_write(
         &mut self,
@@ -89,7 +95,9 @@ impl History {
             read_cut: None,
             mutations,
         };
-        let id = cluster.send_request(node, Request::Commit(PreparedCommit::new(request).unwrap()));
+        let mut commit = PreparedCommit::new(request).unwrap();
+        commit.order = self.choose_order.map_or(commit.order, |choose| choose(self.writes.len()));
+        let id = cluster.send_request(node, Request::Commit(commit));
         self.pending.insert(id, self.writes.len());
         let (token, start_time) = (token.clone(), cluster.now);
         self.writes.push(Write {

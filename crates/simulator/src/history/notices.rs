@@ -44,12 +44,8 @@ impl History {
             let notices =
                 notices.get_or_insert_with(|| view.choose_cut(&Cut::default(), time).notices);
             let region = format!("region {} ", cluster.get_region(writer));
-            // The cut of a node that cannot write its disk lacks the new writes of every region.
-            let disk_failure = format!("node n{} cannot write its disk", node.0);
-            let is_applicable =
-                |notice: &String| notice.contains(&region) || notice.contains(&disk_failure);
             assert!(
-                notices.iter().any(is_applicable),
+                notices.iter().any(|notice| notice.contains(&region)),
                 "at {:?} the cut of node {node} lacks commit {commit}, with the notices {notices:?}\n{}{view:?}",
                 cluster.now,
                 self.describe_commit(cluster, commit)

@@ -25,6 +25,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use rand::RngExt;
 use rumordb_filesystem::MemoryFileSystem;
+use rumordb_replication::WriteOrder;
 use rumordb_types::{CommitId, Cut, NodeId, SqlState};
 
 use self::erasure::CustomerWrite;
@@ -197,7 +198,7 @@ impl Run {
         let build_session = |index| Session::new(NodeId(index as u16 % node_count));
         Self {
             cluster: Cluster::start_with_options(node_count, region_count, seed, options),
-            history: History::default(),
+            history: History::with_orders(choose_write_order),
             cached_tables: CachedTables::default(),
             sessions: (0..SESSION_COUNT).map(build_session).collect(),
             queries: Vec::new(),
@@ -313,5 +314,14 @@ impl Run {
                 previous.clone_from(current);
             }
         }
+    }
+}
+
+/// Defers some commits, so that their rounds meet every fault. Sessions carry them from node to node.
+fn choose_write_order(index: usize) -> WriteOrder {
+    match index % 101 {
+        10..13 => WriteOrder::Deferred,
+        50 => WriteOrder::Waived,
+        _ => WriteOrder::Known,
     }
 }

@@ -155,6 +155,7 @@ pub fn add_operation(
     let (connection, end_time, notices) = (0, start_time + 5, Vec::new());
     history.operations.push(Operation {
         query_start_times: Vec::new(),
+        failure_cut: None,
         client,
         connection,
         connect_time: start_time,

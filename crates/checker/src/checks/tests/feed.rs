@@ -34,3 +34,14 @@ fn finds_appended_row_that_a_reload_has_removed_without_a_conflict() {
         add_read(history, FINAL_CLIENT, [1, 1], results);
     });
 }
+
+#[test]
+fn finds_reload_that_fails_after_a_swap_is_stable() {
+    assert_planted(&[NamedFailures], |history, is_bad| {
+        add_write(history, TOKEN_CLIENT, 0, Write::Feed { id: 1, action: FeedAction::Swap });
+        let stable_cut = build_cut([u32::from(is_bad), 0]);
+        history.held_commits.push(HeldCommits { node: 1, stable_cut, ..Default::default() });
+        add_write(history, OTHER_CLIENT, 1, Write::Feed { id: 2, action: FeedAction::Reload })
+            .outcome = build_failure("40001", "the table was replaced");
+    });
+}

@@ -123,6 +123,7 @@ fn finds_failure_of_a_client_whose_writes_are_reachable() {
     for wrong in [(OTHER_POOL, &[0, 3][..]), (FIRST_CONNECTION, &[0])] {
         assert_planted(&[QueryAvailability], |history, is_bad| {
             let (writer, nodes) = if is_bad { wrong } else { (FIRST_CONNECTION, &[0, 3][..]) };
+            history.nodes[3].region = history.nodes[0].region.clone();
             add_basket(history, writer, 0, 1);
             add_fault(history, FaultKind::Kill, nodes);
             let read = add_scan(history, SECOND_CONNECTION, [0, 0], &[]);
@@ -131,4 +132,55 @@ fn finds_failure_of_a_client_whose_writes_are_reachable() {
                 build_failure("58R01", "no answer from n0; SET rumordb.session_token = ''");
         });
     }
+}
+
+#[test]
+fn finds_failure_after_the_kill_of_a_writer_and_of_a_node_that_is_not_its_mirror() {
+    assert_planted(&[QueryAvailability], |history, is_bad| {
+        add_basket(history, FIRST_CONNECTION, 0, 1);
+        add_fault(history, FaultKind::Kill, &[0, 3]);
+        let (node, log_ranges) = (if is_bad { 2 } else { 3 }, vec![(0, 1..=1)]);
+        history.held_commits.push(HeldCommits { node, log_ranges, ..Default::default() });
+        let read = add_scan(history, SECOND_CONNECTION, [0, 0], &[]);
+        read.node = 1;
+        read.outcome = build_failure("58R01", "no answer from n0; SET rumordb.session_token = ''");
+    });
+}
+
+#[test]
+fn finds_write_that_is_visible_before_one_at_a_known_writer_beyond_a_partition() {
+    assert_planted(&[WriteOrder], |history, is_bad| {
+        add_basket(history, FIRST_CONNECTION, 0, 1);
+        add_fault(history, FaultKind::Partition, if is_bad { &[0, 3] } else { &[0] });
+        history.faults[0].start_time = 8;
+        add_basket(history, FIRST_CONNECTION, 0, 2);
+        add_basket(history, SECOND_CONNECTION, 1, 3);
+        add_scan(history, OTHER_CLIENT, [1, 1], &[1, 3]);
+    });
+}
+
+#[test]
+fn finds_write_whose_read_follows_a_failed_query_and_omits_a_write_of_its_pool() {
+    assert_planted(&[ReadYourWrites], |history, is_bad| {
+        add_fault(history, FaultKind::Kill, &[0, 1, 2]);
+        add_basket(history, OTHER_CLIENT, 1, 2);
+        let read = add_scan(history, SECOND_CONNECTION, [0, 0], &[]);
+        read.outcome = build_failure("58R01", NAMED_ERROR);
+        read.failure_cut = Some(build_cut([0, u32::from(!is_bad)]));
+        add_basket(history, FIRST_CONNECTION, 0, 1);
+        add_register_write(history, SECOND_CONNECTION, 0, 1, RegisterAction::Delete, [0, 1]);
+        history.operations.last_mut().unwrap().notices =
+            vec!["the write is accepted without reading the current row".into()];
+    });
+}
+
+#[test]
+fn finds_late_failure_of_one_statement_of_a_transaction() {
+    assert_planted(&[NamedFailures], |history, is_bad| {
+        add_fault(history, FaultKind::Kill, &[0, 1, 2]);
+        let read = add_scan(history, OTHER_CLIENT, [0, 0], &[]);
+        (read.node, read.end_time) = (3, 12_000);
+        read.query_start_times = vec![0, if is_bad { 1000 } else { 3000 }];
+        read.outcome = build_failure("58R01", NAMED_ERROR);
+    });
 }

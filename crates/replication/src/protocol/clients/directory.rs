@@ -145,16 +145,28 @@ impl Directory {
         entries.map(|(&(_, node), entry)| (node, entry))
     }
 
-    /// Returns the nodes that a lookup for `access` asks about `client`.
-    pub fn list_writers(&self, context: &Context, client: ClientId, access: Access) -> Vec<NodeId> {
+    /// Returns the nodes that a lookup for `access` asks about `client`. A commit skips the dormant
+    /// entry of a node that is down while all its possible mirrors answer: they relay its announcements.
+    pub fn list_writers(
+        &self,
+        context: &Context,
+        client: ClientId,
+        (access, includes_dormant): (Access, bool),
+        overdue_nodes: &OverdueNodes,
+    ) -> Vec<NodeId> {
+        let has_silent_mirror = |node| {
+            let mirrors = self.outages.list_possible_mirrors(context, node);
+            mirrors.into_iter().any(|mirror| overdue_nodes.is_silent(context, mirror))
+        };
         let may_have_missed_announcement = |node| {
             self.unknown_nodes.contains_key(&node)
-                && (access == Access::Read || !context.peers.is_down(node))
+                && (access == Access::Read
+                    || !context.peers.is_down(node)
+                    || has_silent_mirror(node))
         };
+        let is_asked = |node| includes_dormant || may_have_missed_announcement(node);
         let entries = self.list_entries(client).filter(|&(node, entry)| {
-            entry
-                .expiry_time
-                .is_none_or(|time| context.now < time && may_have_missed_announcement(node))
+            entry.expiry_time.is_none_or(|time| context.now < time && is_asked(node))
         });
         entries.map(|(node, _)| node).collect()
     }

@@ -15,12 +15,14 @@ use super::{
 };
 use crate::ClientToken;
 use crate::protocol::context::Context;
-use crate::protocol::{RequestId, Response, View};
+use crate::protocol::{RequestId, View};
 
 pub(super) struct Lookup {
-    request: RequestId,
+    pub request: RequestId,
     client: ClientId,
     pub access: Access,
+    /// Whether the read may use a frontier before the stable one, so that it needs the stable writes.
+    includes_dormant: bool,
     writers: BTreeMap<NodeId, WriterRequests>,
 }
 
@@ -33,6 +35,7 @@ struct WriterRequests {
     awaited_nodes: BTreeSet<NodeId>,
     /// The possible mirrors that have not replied. It is `None` if the request went to the writer itself.
     unanswered_mirrors: Option<BTreeSet<NodeId>>,
+    answered_nodes: BTreeSet<NodeId>,
     has_writes: bool,
     /// Whether a reply could not be used, or omits writes that a query at this node lacks.
     is_incomplete: bool,
@@ -43,8 +46,9 @@ struct WriterRequests {
 }
 
 impl Lookup {
-    pub fn new(request: RequestId, client: ClientId, access: Access) -> Self {
-        Self { request, client, access, writers: BTreeMap::new() }
+    pub fn new(request: RequestId, client: ClientId, access: Access, view: &View) -> Self {
+        let includes_dormant = access == Access::Read && view.has_earlier_frontier();
+        Self { request, client, access, includes_dormant, writers: BTreeMap::new() }
     }
 
     /// Adds the nodes that have missed their deadline to `overdue_nodes`.
@@ -66,7 +70,12 @@ impl Lookup {
         overdue_nodes: &OverdueNodes,
     ) -> bool {
         let (client, mut is_finished) = (self.client, true);
-        for writer in directory.list_writers(context, client, self.access) {
+        for writer in directory.list_writers(
+            context,
+            client,
+            (self.access, self.includes_dormant),
+            overdue_nodes,
+        ) {
             let is_silent = overdue_nodes.is_silent(context, writer);
             // The reply of a writer that has fallen silent since may name unreachable commits.
             let has_failed = |requests: &WriterRequests| {
@@ -107,6 +116,7 @@ impl Lookup {
 
     pub fn handle_reply(
         &mut self,
+        context: &Context,
         view: &View,
         sender: NodeId,
         writer: NodeId,
@@ -116,7 +126,14 @@ impl Lookup {
         if !requests.awaited_nodes.remove(&sender) {
             return;
         }
-        requests.unanswered_mirrors.iter_mut().for_each(|mirrors| _ = mirrors.remove(&sender));
+        requests.answered_nodes.insert(sender);
+        if let Some(mirrors) = &mut requests.unanswered_mirrors {
+            mirrors.extend(&writes.reported_mirrors);
+            mirrors.retain(|&node| {
+                !requests.answered_nodes.contains(&node)
+                    && !context.peers.states.removed.contains(node)
+            });
+        }
         requests.has_lost_writes |= writes.is_partial;
         let Ok(token) = view.get_bases().expand_cut(&writes.token) else {
             requests.is_incomplete = true;
@@ -131,20 +148,20 @@ impl Lookup {
         requests.token.join(&token);
     }
 
-    /// Answers the request, and removes the entries that later lookups do not need. `table` has the
+    /// Returns the answer, and removes the entries that later lookups do not need. `table` has the
     /// writes at this node, or with `is_table_partial` some of them.
-    pub fn send_response(
+    pub fn build_answer(
         self,
         context: &mut Context,
         view: &View,
         directory: &mut Directory,
         (table, is_table_partial): (&ClientTable, bool),
-    ) {
-        let Self { request, client, writers, .. } = self;
+    ) -> ClientToken {
+        let Self { client, writers, includes_dormant: has_stable_writes, .. } = self;
         let mut token = table.get_token(client);
         let mut unanswered_nodes: BTreeSet<_> = directory.list_incomplete_nodes(context).collect();
         unanswered_nodes.extend(is_table_partial.then_some(context.node));
-        let mut silent_writers = Vec::new();
+        let (mut silent_writers, mut has_mirrored_writer) = (Vec::new(), false);
         for (writer, requests) in writers {
             token.join(&requests.token);
             let is_complete = !requests.is_incomplete
@@ -155,6 +172,10 @@ impl Lookup {
             if !is_complete && !context.peers.states.removed.contains(writer) {
                 silent_writers.push(writer);
             }
+            has_mirrored_writer |= requests.unanswered_mirrors.is_some()
+                && !requests.has_lost_writes
+                && !context.peers.states.removed.contains(writer)
+                && !directory.outages.has_exited(writer);
             // The replies say nothing about an announcement that has arrived after the requests.
             let entry = directory.get_entry(client, writer);
             let Some(entry) = entry.filter(|entry| entry.update_time < requests.send_time) else {
@@ -171,11 +192,13 @@ impl Lookup {
                 || context.topology.recently_removed_nodes.contains(node)
         });
         view.get_seals().remove_void_commits(&mut token.vector);
-        let answer = ClientToken {
+        let unanswered_nodes = Vec::from_iter(unanswered_nodes);
+        ClientToken {
             token,
-            unanswered_nodes: Vec::from_iter(unanswered_nodes),
+            unanswered_nodes,
             silent_writers,
-        };
-        context.send_response(request, Ok(Response::ClientToken(answer)));
+            has_mirrored_writer,
+            has_stable_writes,
+        }
     }
 }

@@ -9,7 +9,8 @@
 //! 2. A records the token of the client's last write (`table`). So does its mirror (`mirrored`).
 //! 3. Before a statement of the pool, B finds A in its directory and requests that token (`lookup`).
 //!    If A is silent, B requests it from all other nodes, and reports A as unanswered. If one that
-//!    may be A's mirror is silent too, A is a *silent writer*, and the pool cannot read at B.
+//!    may be A's mirror is silent too, A is a *silent writer*, and the pool cannot read at B. Its
+//!    commits there are deferred (`deferrals`).
 //!
 //! A client that writes at one node is in no directory entry of that node, and its
 //! statements there send no message. A node is *silent* if it is down, or has missed a deadline and sent
@@ -19,6 +20,7 @@
 mod announcer;
 mod directory;
 mod lookup;
+mod mirror_reports;
 mod mirrored;
 mod outages;
 mod read_leases;
@@ -36,11 +38,14 @@ pub use self::announcer::WriterLease;
 use self::directory::Directory;
 pub use self::directory::RemoteWriters;
 use self::lookup::Lookup;
+use self::mirror_reports::MirrorReport;
+pub(super) use self::mirror_reports::MirrorReporter;
 pub(super) use self::mirrored::MirroredClients;
 pub use self::table::ClientTable;
 pub(super) use self::table::EVERY_CLIENT;
-use super::context::Context;
-use super::{Bases, CompactCut, Message, RequestId, View};
+use super::context::{Context, INTERNAL_REQUEST};
+use super::{Bases, CompactCut, Message, RequestId, Response, View};
+use crate::ClientToken;
 
 /// A client is *active* at a node while it has a [`WriterLease`], and for this long after a write.
 const ACTIVITY_DURATION: Duration = Duration::from_secs(30);
@@ -97,6 +102,8 @@ pub enum ClientMessage {
     TokenRequest { id: u64, client: ClientId, writer: NodeId },
     /// Those writes.
     TokenReply { id: u64, writer: NodeId, writes: LastWrites },
+    /// The mirrors of the sender have changed, or the receiver may not know them.
+    MirrorReport(MirrorReport),
 }
 
 /// What the sender knows of the last writes of one client at one node.
@@ -109,6 +116,8 @@ pub struct LastWrites {
     is_partial: bool,
     /// Commits that `token` lacks, and that may be the client's.
     unattributed: VersionVector,
+    /// The mirrors in the last report that the sender has from that node, if it has exited.
+    reported_mirrors: Vec<NodeId>,
 }
 
 /// The nodes that have missed a deadline and sent no [`ClientMessage`] since. They differ from the
@@ -146,14 +155,18 @@ impl Clients {
     }
 
     /// Starts to collect the last writes of `client` at all nodes, as the response to `request`.
+    /// Returns the id of the lookup.
     pub fn start_lookup(
         &mut self,
         context: &mut Context,
+        view: &View,
         request: RequestId,
         client: ClientId,
         access: Access,
-    ) {
-        self.lookups.insert(context.generate_id(), Lookup::new(request, client, access));
+    ) -> u64 {
+        let id = context.generate_id();
+        self.lookups.insert(id, Lookup::new(request, client, access, view));
+        id
     }
 
     /// Makes `client` active, and answers `request` once the other nodes know that.
@@ -166,7 +179,15 @@ impl Clients {
         self.announcer.add_writer(context, client, request);
     }
 
+    pub fn set_exited_nodes(&mut self, nodes: BTreeSet<NodeId>) {
+        self.directory.outages.exited_nodes = nodes;
+    }
+
     pub fn update_membership(&mut self, context: &mut Context, returned_nodes: &[NodeId]) {
+        for &node in returned_nodes {
+            self.directory.outages.mirror_reports.remove(&node);
+            context.send_mirror_report(node);
+        }
         self.overdue_nodes.0.retain(|node| !returned_nodes.contains(node));
         self.directory.invalidate_down_nodes(context);
         if !returned_nodes.is_empty() {
@@ -237,8 +258,11 @@ impl Clients {
             }
             ClientMessage::TokenReply { id, writer, writes } => {
                 if let Some(lookup) = self.lookups.get_mut(&id) {
-                    lookup.handle_reply(view, sender, writer, &writes);
+                    lookup.handle_reply(context, view, sender, writer, &writes);
                 }
+            }
+            ClientMessage::MirrorReport(report) => {
+                self.directory.outages.add_mirror_report(sender, report)
             }
             ClientMessage::DirectoryRequest { .. } | ClientMessage::TokenRequest { .. } => {
                 if self.queued_requests.len() == MAX_QUEUED_REQUEST_COUNT {
@@ -259,6 +283,7 @@ impl Clients {
         while let Some((sender, request)) = self.queued_requests.pop_front() {
             let reply = match request {
                 ClientMessage::DirectoryRequest { id, send_time, is_first } => {
+                    context.send_mirror_report(sender);
                     let clients = self.table.list_clients().into_iter();
                     let clients = clients.chain(self.announcer.list_clients());
                     let mut writers: BTreeSet<_> = self.mirrored.list_writers().collect();
@@ -311,18 +336,21 @@ impl Clients {
             LastWrites { token: bases.compact_cut(&token), is_active, ..LastWrites::default() };
         if writer == context.node {
             writes.unattributed = self.table.get_unattributed_commits();
+        } else if self.directory.outages.has_exited(writer) {
+            writes.reported_mirrors = self.directory.outages.list_reported_mirrors(writer);
         }
         writes
     }
 
     /// Sends the announcements and requests that are due, and the responses that are complete.
-    /// With `may_have_lost_writes` the disk of this node is old or empty.
+    /// With `may_have_lost_writes` the disk of this node is old or empty. Returns the answers to the
+    /// lookups of the state machine itself, by id.
     pub fn advance_requests(
         &mut self,
         context: &mut Context,
         view: &View,
         may_have_lost_writes: bool,
-    ) {
+    ) -> Vec<(u64, ClientToken)> {
         let Self { directory, overdue_nodes, .. } = self;
         directory.add_dormant_writers(context, std::mem::take(&mut self.mirrored.stored_writers));
         self.announcer.advance_rounds(context, overdue_nodes);
@@ -336,11 +364,19 @@ impl Clients {
             lookup.send_requests(context, id, directory, overdue_nodes)
                 && directory.is_usable(context, lookup.access)
         };
-        for (_, lookup) in self.lookups.extract_if(.., is_finished).collect::<Vec<_>>() {
+        let mut answers = Vec::new();
+        for (id, lookup) in self.lookups.extract_if(.., is_finished).collect::<Vec<_>>() {
             // A node that has not answered this boot may mirror the only copy of a lost write.
             let is_table_partial = may_have_lost_writes && !directory.has_all_mirrored_tokens();
-            lookup.send_response(context, view, directory, (&self.table, is_table_partial));
+            let request = lookup.request;
+            let answer =
+                lookup.build_answer(context, view, directory, (&self.table, is_table_partial));
+            match request {
+                INTERNAL_REQUEST => answers.push((id, answer)),
+                _ => context.send_response(request, Ok(Response::ClientToken(answer))),
+            }
         }
+        answers
     }
 }
 

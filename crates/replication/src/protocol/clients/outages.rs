@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use rumordb_types::NodeId;
 
+use super::mirror_reports::MirrorReport;
 use crate::protocol::context::Context;
 
 /// A node that was down this long before another fell silent holds none of its unpublished commits.
@@ -25,6 +26,10 @@ pub(super) struct Outages {
     reported: BTreeMap<NodeId, Outage>,
     /// The nodes that have sent a message to this boot.
     contacted_nodes: BTreeSet<NodeId>,
+    /// The nodes whose process has ended while this node reached them.
+    pub exited_nodes: BTreeSet<NodeId>,
+    /// The latest report of each node on its mirrors (`mirror_reports`).
+    pub mirror_reports: BTreeMap<NodeId, MirrorReport>,
 }
 
 impl Outages {
@@ -57,11 +62,31 @@ impl Outages {
         outage.map_or(Duration::ZERO, |outage| outage.age.saturating_add(context.now - outage.time))
     }
 
+    /// Returns whether `node` has taken no write since its last message.
+    pub fn has_exited(&self, node: NodeId) -> bool {
+        self.exited_nodes.contains(&node)
+    }
+
+    /// Records `report`, unless a later one of the same boot of `node` has overtaken it.
+    pub fn add_mirror_report(&mut self, node: NodeId, report: MirrorReport) {
+        if self.mirror_reports.get(&node).is_none_or(|known| !known.supersedes(&report)) {
+            self.mirror_reports.insert(node, report);
+        }
+    }
+
+    /// Returns the mirrors in the latest report of `node`.
+    pub fn list_reported_mirrors(&self, node: NodeId) -> Vec<NodeId> {
+        self.mirror_reports.get(&node).map(|report| report.mirrors.clone()).unwrap_or_default()
+    }
+
     /// Returns the nodes that may have the second copy of a write at `writer`, which is silent.
     ///
     /// Behind a partition, `writer` takes any node that it reaches as its mirror. So only the nodes
     /// with an earlier outage are excluded, unless `writer` would prefer them to all running ones.
+    /// If `writer` has exited, it was behind no partition, and its report names its mirrors.
     pub fn list_possible_mirrors(&self, context: &Context, writer: NodeId) -> Vec<NodeId> {
+        let report = self.mirror_reports.get(&writer);
+        let report = report.filter(|report| report.is_complete && self.has_exited(writer));
         let age_limit = self.get_age(context, writer).saturating_add(EARLIER_OUTAGE_MARGIN);
         let mut is_preferred = true;
         let mut nodes = context.topology.list_neighbors(writer);
@@ -69,6 +94,7 @@ impl Outages {
             let is_down = context.peers.is_down(node);
             is_preferred &= is_down;
             (is_preferred || !is_down || self.get_age(context, node) < age_limit)
+                && report.is_none_or(|report| report.mirrors.contains(&node))
                 && !context.peers.states.removed.contains(node)
         });
         nodes

@@ -1,0 +1,15 @@
+# A node that returned into a region cut failed the queries of its region
+
+**Found by.** The history checker (finding AI), and an independent, model-run test of histories.
+
+**Symptom.** n1 was down during a write, and restarted after its region was cut off. Every query at n4 failed until the heal, also that of a new session.
+
+**Cause.** The stable frontier passes a node that is down, and no older frontier was kept. No reachable replica of n1's partitions held it.
+
+**Fix.** A node keeps the last frontier that each lagging node held. If a partition has reachable replicas and none holds the readable frontier, a query reads that
+earlier one joined with its token, with notices. A lookup then also asks the dormant writers of a client without a token, whose stable writes the frontier may lack.
+
+**Cost.** A new session can see less than an earlier one did. That frontier stands still until the heal, and does not survive a restart.
+A session that has read or depends on the missed write still fails, and so does one that has written at n4: the write has no reachable copy.
+
+**Test.** `test_new_session_reads_in_a_region_whose_node_died_before_the_region_cut`.
