@@ -96,3 +96,17 @@ def test_grant_does_not_reach_the_losing_replacement_of_a_view(start_cluster):
     assert fetch_rows(analyst, "TABLE report") == [(2,)]
     with pytest.raises(psycopg.errors.InsufficientPrivilege):
         analyst.execute(f"TABLE {loser}")
+
+
+def test_conflict_stays_after_a_change_of_the_column_type(start_cluster):
+    first, second = connect_two_clients(start_cluster, SETUP)
+    first.execute("BEGIN; UPDATE items SET note = '7' WHERE id = 1")
+    run_until_visible(second, "UPDATE items SET note = '6' WHERE id = 1")
+    run_until_visible(first, "COMMIT")
+    query = "SELECT conflict_id, kind, lost_values, winning_values FROM system.conflicts"
+    [conflict] = fetch_rows(first, query)
+    first.execute(
+        "ALTER TABLE items ADD new_note int; UPDATE items SET new_note = note::int; "
+        "ALTER TABLE items DROP note; ALTER TABLE items RENAME new_note TO note"
+    )
+    assert fetch_rows(first, query) == [conflict]

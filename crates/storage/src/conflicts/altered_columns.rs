@@ -1,12 +1,13 @@
 //! The conflicts of a table whose columns have been renamed or dropped.
 //!
 //! A replica stores operations under the declared names, and keeps the values of a dropped column.
-//! A value that the `DROP COLUMN` has not seen is a conflict. No other conflict shows the column.
+//! A value that the `DROP COLUMN` has not seen is a conflict. The conflicts that it has seen stay as they
+//! were, and no other shows the column.
 
 use std::sync::Arc;
 
 use roaring::RoaringBitmap;
-use rumordb_types::{SqlResult, TableSchema, Value};
+use rumordb_types::{CommitId, SqlResult, TableSchema, Value};
 
 use crate::catalog::{TableAlterations, is_placeholder};
 use crate::keys::StoredOperation;
@@ -74,19 +75,26 @@ impl TableAlterations {
         (!values.is_empty()).then_some(conflict)
     }
 
-    /// Removes the dropped columns from `conflict`. Returns false if it concerns only those.
+    /// Removes from `conflict` the columns whose drops have not seen `commit`, which has caused it.
+    /// Returns false if it concerns only those.
     pub(super) fn remove_dropped_values(
         &self,
         schema: &TableSchema,
+        commit: CommitId,
         conflict: &mut ReplayConflict,
     ) -> bool {
         if matches!(conflict.kind, ConflictKind::DroppedColumn | ConflictKind::LostCommit) {
             return true;
         }
         let had_equal_values = conflict.lost_values == conflict.winning_values;
-        let is_dropped = |index| {
-            is_placeholder(schema, index)
-                || self.dropped_columns.contains_key(&schema.columns[index].id)
+        let is_in_dropped_table = conflict.kind == ConflictKind::DroppedTable;
+        let is_dropped = |index: usize| match self.dropped_columns.get(&schema.columns[index].id) {
+            Some(drop) => {
+                is_in_dropped_table
+                    || !drop.seen.contains_commit(commit)
+                    || drop.commits.contains(&commit)
+            }
+            None => is_placeholder(schema, index),
         };
         conflict.lost_values.retain(|&(index, _)| !is_dropped(index));
         conflict.winning_values.retain(|&(index, _)| !is_dropped(index));

@@ -277,7 +277,10 @@ impl<'a> ConflictSearch<'a> {
         mut conflict: ReplayConflict,
     ) -> Option<Conflict> {
         let schema = &*self.renamed_schema;
-        if self.alterations.is_some_and(|all| !all.remove_dropped_values(schema, &mut conflict)) {
+        if self
+            .alterations
+            .is_some_and(|all| !all.remove_dropped_values(schema, commit, &mut conflict))
+        {
             return None;
         }
         let identity = (schema.id, key, commit, index_in_commit, conflict.kind, &conflict.losers);

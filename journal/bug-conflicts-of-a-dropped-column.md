@@ -1,0 +1,27 @@
+# A change of a column's type removed its conflicts
+
+Found by two independent, model-run tests, of clients and of the core.
+
+## How it showed
+
+Two concurrent updates left a `concurrent_update`. After the documented copy of that column to another type, `system.conflicts` was empty. `TRUNCATE` and
+`DROP TABLE` also removed the table's conflicts, which no document said.
+
+## Cause
+
+Every conflict omitted the dropped columns, so that a later insert of an equal row would not differ in them.
+
+## Fix
+
+A conflict keeps a dropped column if the `DROP COLUMN` has seen the write that caused it.
+
+`TRUNCATE` and `DROP TABLE` still remove the conflicts that they have seen, and the documents now say so. They are the statements that take a table's values off the disks.
+A conflict that outlived its table could never be erased, because an erasure needs the deletion of its key.
+
+## Cost
+
+A superuser can read those values of a dropped column until the conflict is deleted. Conflicts that earlier releases hid appear again.
+
+## Tests
+
+`test_conflict_stays_after_a_change_of_the_column_type`.
