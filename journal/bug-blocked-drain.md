@@ -11,3 +11,6 @@
 **Cost.** None.
 
 **Test.** `test_dead_removal_returns_while_another_node_drains`.
+
+**A full disk.** A model-run test of the operator's tools found that a node whose disk other nodes had filled could not be drained. The first phases waited for all its
+replicas, which could take no more rows. They now wait only for those of the new layout (`test_node_with_a_full_disk_can_be_drained`). A full node that stays still blocks a change.

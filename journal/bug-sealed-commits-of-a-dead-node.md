@@ -26,3 +26,7 @@ disk from before the seal. The tests are `test_upgrade_does_not_apply_a_lost_com
 
 **A third fix.** A model-run test of the operator's tools found that the commits which a dead node had only mirrored stayed void, if their writer was a member
 with a new disk. An offer now raises the seal of any origin (`test_commits_that_a_returned_dead_node_mirrored_apply`).
+
+**A fourth fix.** A model-run test under load found that a raised seal ended the nodes that had taken a dependent write. Their open origin had forgotten the void commit
+as a slow dependency, but still inherited it, so the next commit broke an assertion. An origin now drops void commits from its dependencies when it learns of a seal
+(`test_return_of_void_commits_ends_no_other_node`, `a_raised_seal_adds_no_dependency_to_an_open_origin`).

@@ -15,11 +15,16 @@ the number of seals in its ids.
 **Other attempts.** Letting each dependent commit carry the DDL was rejected by reasoning: it applies the `TRUNCATE` of a void transaction
 without its rows.
 
-**Cost.** Equal concurrent statements count as different while only one of their nodes knows a seal. One case is open: after a void `DROP
-COLUMN` of a `NOT NULL` column, a valid insert has no value for it, and scans of that column fail until the row is updated or deleted.
+**Cost.** Equal concurrent statements count as different while only one of their nodes knows a seal.
 
 **Test.** `test_void_ddl.py`; `test_write_with_two_copies_survives_the_loss_of_the_ddl_that_it_depends_on`.
 
 **A void extension of a `VARCHAR`.** A valid insert can hold a longer value than the type allows, which a restore refused. A restore now keeps
 such a value (`test_backup_is_restorable_after_a_void_varchar_extension`). Widening the type after the seal was rejected by reasoning: no node holds the DDL,
 and only a scan of all text finds those values.
+
+**A void `DROP COLUMN`.** A valid insert then has no value for a `NOT NULL` column, whose scans failed. Each second, a node now searches the footers of its
+segments for such a row, and commits a change that makes the column nullable. It does not wait for the seal, which makes the row visible at least 3 s later.
+If the `DROP COLUMN` arrives after all, the change has no effect. If the replica had the void entry itself, scans can fail for about a second after the seal.
+A retention policy on that column ends. The tests are `test_row_without_a_required_value_is_readable_after_a_void_drop_column` and
+`test_drop_column_that_follows_its_dependent_insert_leaves_no_conflict`.

@@ -62,7 +62,7 @@ These were defects of the system. Each test fails without its fix.
 | 389, 1098 (a short sweep before 7f054f5) | Exports differed. We found a cause by reading, and reproduced that: a conflict listed concurrently added columns in their order of arrival. | The export sorts them. `a_conflict_is_exported_identically_after_columns_were_added_concurrently` |
 | 1679 | Only a mirror's log and one damaged replica held a commit. The other replica demanded it only from the origin's node. | That node passes the demand on. `a_replica_that_no_peer_supplies_gets_a_commit_that_only_a_mirrors_log_has` |
 | 30080 | A void `DROP` was not repeated, because an equal valid one existed that had seen fewer rows. `system.conflicts` stayed unreadable where those rows were discarded. | `a_void_drop_is_repeated_if_an_equal_valid_one_has_seen_fewer_rows` |
-| 30812 | A client's token lacked a dependency. By reading: it lost void commits before their seal was durable. | It uses the durable seals. No scenario. |
+| 30812 | A client's token lacked a dependency. By reading: it lost void commits before their seal was durable. | It uses the durable seals. `a_clients_token_keeps_a_void_commit_until_the_seal_is_durable` |
 | 3047, 40748 | An origin took mirrored commits after unmirrored ones. From a trace we infer that those were released, by a frontier that only the lost disk had. The seal voided all of them. | An origin ends with an isolation. `a_mirrored_commit_follows_no_commit_with_one_copy_in_its_origin` |
 | 57102 | An idle client's entry expired once all replicas held its writes. Another node's cut still lacked them, and it took the empty token as a complete answer. | A reply carries the ends of the expired writes. `a_stale_node_does_not_omit_the_write_of_an_expired_client_silently` |
 | 71425, 1000014153 | A mirror reported an unacknowledged commit and then lost the only copy. Its node waited for it, and stayed in the notice. | The search for unpublished commits includes it, so the origin is sealed. `a_notice_ends_if_a_mirror_reports_an_unacknowledged_commit_and_then_loses_it` |
@@ -188,4 +188,4 @@ A change of the protocol changes the course of a seed, so a seed that passes aft
 | --- | --- | --- |
 | 23125733, 23183850, 2023142493 | A missing notice for a commit of a lost or damaged disk, probably as in 23123177 | They pass with that fix. For the 2 s until the node reports its stall, a notice can still name only the mirror's region. |
 | 1023191978 | In an idle cluster, a second drain took 11 s to reach the node that the simulated operator asks. So the operator added no node, and the drain rightly waited for a third copy. | The operator asks all nodes. |
-| 2023116075 | A commit whose fsync had failed was only at a mirror, which was removed as dead. Its origin was sealed, and the mirror's return then imported the void commit into a member's log, as documented. | None. The check does not know that a log can gain a commit after its seal, and can report this again. |
+| 2023116075 | A commit whose fsync had failed was only at a mirror, which was removed as dead. Its origin was sealed, and the mirror's return then imported the void commit into a member's log, as documented. | The import now raises the seal. `a_dead_mirror_that_returns_after_the_seal_leaves_no_void_commit_in_a_log` |

@@ -535,6 +535,7 @@ impl Protocol {
                 self.handle_stored_layout(topology, result)
             }
             JobResult::VoidDdlFound(commit) => {
+                self.sealer.postpone_void_ddl_search(&mut self.context);
                 self.handle_request(INTERNAL_REQUEST, Request::Commit(commit))
             }
         }

@@ -113,7 +113,7 @@ pub enum JobResult {
         vectors: Vec<(PartitionId, VersionVector)>,
         has_failed: bool,
     },
-    /// A replica has discarded the rows of a void `DROP` or `TRUNCATE`, which this commit repeats.
+    /// This commit makes the catalog suit what void DDL has done to a replica.
     VoidDdlFound(PreparedCommit),
     /// The answer to the scrub request `id` of `requester`.
     ReplicaScrubbed { requester: NodeId, id: u64, result: ScrubResult },

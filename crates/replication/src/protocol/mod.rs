@@ -294,7 +294,7 @@ impl Protocol {
                 self.writers[lane as usize].take_complete_batch(&mut self.context)
             {
                 self.clients.table.add_batch(&batch, self.context.now);
-                acknowledge_batch(&mut self.context, &batch, requests, self.view.get_seals());
+                acknowledge_batch(&mut self.context, &batch, requests);
                 self.hold_batch(&batch);
             }
         }

@@ -108,10 +108,12 @@ impl OriginPool {
 
     /// Forgets the dependencies that are stable or void in `view`.
     pub fn adopt_view(&mut self, view: &View) {
-        let DependencyClassifier { stable, seals, large_commits, deferred_commits, .. } =
+        if self.classifier.seals != *view.get_seals() {
+            self.adopt_seals(view);
+        }
+        let DependencyClassifier { stable, large_commits, deferred_commits, .. } =
             &mut self.classifier;
         stable.join(&view.get_stable_cut().vector);
-        seals.clone_from(view.get_seals());
         large_commits.retain(|&commit| !stable.contains_commit(commit));
         deferred_commits.retain(|&origin, (sequences, _)| {
             let first = (*sequences.start()).max(stable.get_sequence(origin) + 1);
@@ -125,6 +127,17 @@ impl OriginPool {
                     origin.slow_dependencies.push(commit);
                 }
             }
+        }
+    }
+
+    /// Ends the inheritance of void commits, which a raised seal would make slow dependencies again.
+    fn adopt_seals(&mut self, view: &View) {
+        self.classifier.seals.clone_from(view.get_seals());
+        for origin in &mut self.origins {
+            origin.closure = Arc::new(view.get_seals().select_valid_commits(&origin.closure));
+            origin.slow_dependencies = self
+                .classifier
+                .list_slow_dependencies(&origin.build_inherited_vector(origin.sequence));
         }
     }
 
@@ -224,8 +237,7 @@ impl OriginPool {
         }
         let commits = std::mem::take(&mut origin.commits);
         let from = origin.sequence - commits.len() as u64;
-        let mut inherited = VersionVector::clone(&origin.closure);
-        inherited.advance_origin(origin.id, from);
+        let inherited = origin.build_inherited_vector(from);
         for dependency in self.classifier.list_slow_dependencies(&inherited) {
             let mut tokens = commits.iter().map(|(_, commit)| &commit.token.vector);
             assert!(
@@ -240,6 +252,13 @@ impl OriginPool {
 }
 
 impl OpenOrigin {
+    /// Returns the commits that the commit after `sequence` inherits.
+    fn build_inherited_vector(&self, sequence: u64) -> VersionVector {
+        let mut inherited = VersionVector::clone(&self.closure);
+        inherited.advance_origin(self.id, sequence);
+        inherited
+    }
+
     /// Returns whether `commit` belongs to this origin or to its dependencies.
     fn contains_commit(&self, commit: CommitId) -> bool {
         commit.origin == self.id || self.closure.contains_commit(commit)

@@ -31,8 +31,11 @@ const INVENTORY_DELAY: Duration = Duration::from_secs(3);
 const RESEND_INTERVAL: Duration = Duration::from_secs(1);
 const INVENTORY_TIMEOUT: Duration = Duration::from_secs(10);
 
-/// How often the replicas are searched for unpublished commits and for void DDL.
+/// How often the replicas are searched for unpublished commits.
 const SEARCH_INTERVAL: Duration = Duration::from_secs(15);
+/// The same for the consequences of void DDL. It is shorter than [`INVENTORY_DELAY`], so that the
+/// catalog suits the rows that a seal makes visible.
+const VOID_DDL_SEARCH_INTERVAL: Duration = Duration::from_secs(1);
 
 /// What one node holds of one origin.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -52,6 +55,7 @@ pub(super) struct Sealer {
     /// The first unpublished commit of each origin that this node knew of at the last search.
     unpublished: BTreeSet<CommitId>,
     search_time: Duration,
+    void_ddl_search_time: Duration,
 }
 
 /// The collection of all nodes' inventories of one origin.
@@ -107,6 +111,11 @@ impl Sealer {
         seals
     }
 
+    /// Gives the commit that the last search has caused time to reach the replicas.
+    pub fn postpone_void_ddl_search(&mut self, context: &mut Context) {
+        self.void_ddl_search_time = context.start_timer(SEARCH_INTERVAL);
+    }
+
     /// Passes `seals` to storage if they are new, and runs the periodic searches.
     pub fn advance_searches(
         &mut self,
@@ -115,12 +124,12 @@ impl Sealer {
         known_commits: impl Iterator<Item = (OriginId, u64)>,
         frontier: &Frontier,
     ) {
-        let is_due = context.is_due(self.search_time);
-        if self.applied_seals != *seals || (is_due && !seals.is_empty()) {
+        if self.applied_seals != *seals || context.is_due(self.void_ddl_search_time) {
+            self.void_ddl_search_time = context.start_timer(VOID_DDL_SEARCH_INTERVAL);
             self.applied_seals.clone_from(seals);
             context.run_job(Lane::Live, Job::ApplySeals(seals.clone()));
         }
-        if is_due {
+        if context.is_due(self.search_time) {
             self.search_time = context.start_timer(SEARCH_INTERVAL);
             self.ask_for_unpublished_commits(context, known_commits, frontier);
         }

@@ -14,9 +14,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use rumordb_types::{
-    CommitId, ConflictRule, HybridTimestamp, RuleContext, Seals, SqlError, SqlResult,
-};
+use rumordb_types::{CommitId, ConflictRule, HybridTimestamp, RuleContext, SqlError, SqlResult};
 
 use super::context::Context;
 use super::mirrors::Mirrors;
@@ -227,17 +225,12 @@ fn write_batch(context: &mut Context, lane: Lane, batch: &Arc<Batch>) {
     context.run_job(lane, Job::WriteLog { ticket, entry });
 }
 
-/// Sends the receipts of a complete batch. A token holds a void commit only if its request's did.
-pub(super) fn acknowledge_batch(
-    context: &mut Context,
-    batch: &Batch,
-    requests: Vec<Requester>,
-    seals: &Seals,
-) {
+/// Sends the receipts of a complete batch. A token keeps the commits that have become void since the
+/// batch began, so that the session's next query reports them.
+pub(super) fn acknowledge_batch(context: &mut Context, batch: &Batch, requests: Vec<Requester>) {
     for (sequence, request) in (batch.from + 1..).zip(requests) {
         let id = CommitId { origin: batch.origin, sequence };
         let mut token = batch.build_token(sequence);
-        seals.remove_void_commits(&mut token.vector);
         if let Some(CommitId { origin, sequence }) = request.void_commit {
             token.vector.advance_origin(origin, sequence);
         }

@@ -53,7 +53,7 @@ pub enum Job {
     ReadDeltas { requester: NodeId, request: PullRequest },
     /// Applies `payloads` to the local replicas of `set`.
     ApplyDeltas { ticket: ApplyTicket, set: SetId, payloads: Vec<CompressedDeltas> },
-    /// Tells storage which commits are void.
+    /// Tells storage which commits are void, and searches for the consequences of void DDL.
     ApplySeals(Seals),
     /// Tells storage the `stable` frontier, the `readable` one, and the `irrevocable` part of that.
     SetStableCut { stable: VersionVector, readable: VersionVector, irrevocable: VersionVector },
@@ -382,10 +382,15 @@ impl Workers {
 
     fn apply_seals(&self, seals: Seals, emit_result: &mut impl FnMut(JobResult)) {
         self.storage.set_seals(seals);
-        for (mutation, token) in self.storage.list_irreversible_drops() {
+        let relaxations =
+            report_failure("searching for NULLs", self.storage.list_null_relaxations());
+        let drops = self.storage.list_irreversible_drops().into_iter();
+        for (mutation, token) in drops.chain(relaxations.unwrap_or_default()) {
             let request =
                 CommitRequest { client: None, token, read_cut: None, mutations: vec![mutation] };
-            if let Some(commit) = report_failure("repeating DDL", PreparedCommit::new(request)) {
+            if let Some(commit) =
+                report_failure("repairing the catalog", PreparedCommit::new(request))
+            {
                 emit_result(JobResult::VoidDdlFound(commit));
             }
         }

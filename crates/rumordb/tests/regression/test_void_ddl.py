@@ -1,6 +1,7 @@
 """Valid writes that depend on DDL whose only copy was destroyed."""
 
 import shutil
+import time
 
 import psycopg
 import pytest
@@ -75,3 +76,20 @@ def test_row_without_a_required_value_is_readable_after_a_void_drop_column(conne
     _, reader = connections
     assert fetch_rows(reader, "SELECT * FROM narrowed") == [(2, None)]
     assert fetch_rows(reader, "SELECT id FROM narrowed WHERE price IS NULL") == [(2,)]
+
+
+def test_drop_column_that_follows_its_dependent_insert_leaves_no_conflict(start_cluster):
+    """The column is nullable for as long as only the insert has arrived."""
+    cluster = start_cluster(memory_mib=256)
+    cluster.run_statements("CREATE TABLE narrowed (id int PRIMARY KEY, price int NOT NULL)")
+    cluster.partition_nodes(0)
+    isolated_writer, writer = cluster.connect(0), cluster.connect(1)
+    isolated_writer.execute("ALTER TABLE narrowed DROP COLUMN price")
+    token = fetch_value(isolated_writer, "SHOW rumordb.session_token")
+    writer.execute(f"SET rumordb.session_token = '{token}'")
+    writer.execute("INSERT INTO narrowed VALUES (2)")
+    time.sleep(4)
+    cluster.heal_partition()
+    writer.execute("CALL rumordb.wait_until_visible()")
+    assert fetch_rows(writer, "SELECT * FROM narrowed") == [(2,)]
+    assert fetch_rows(writer, "SELECT kind FROM system.conflicts") == []

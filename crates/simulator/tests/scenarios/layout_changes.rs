@@ -503,14 +503,15 @@ fn an_isolated_old_disk_has_a_notice_for_a_node_that_was_drained_since() {
     check_final_layout(&mut cluster, &mut history, &remaining);
 }
 
-/// The second drain changes only a role, because the first leaves no node that could take its replicas.
+/// A running query keeps the first change in a phase in which a further drain changes only a role.
 #[test]
 fn a_drain_reaches_all_nodes_of_an_idle_cluster_at_once() {
-    let (mut cluster, _) = start_with_rows(6);
-    cluster.worker_delays.insert((Lane::Bulk, Role::Supply), 600 * SECOND);
+    let (mut cluster, _) = start_with_rows(12);
+    let _plan = choose_cut(&mut cluster, FIRST);
     cluster.drain_nodes(FIRST, &[NodeId(5)]).unwrap();
     cluster.run_for(20 * SECOND);
-    for drained in [4, 3].map(NodeId) {
+    assert_eq!(get_phase(&cluster, FIRST), LayoutPhase::Switching);
+    for drained in list_ids(6..12) {
         cluster.drain_nodes(FIRST, &[drained]).unwrap();
         cluster.run_until("all nodes know of the drain", SECOND, |cluster| {
             cluster.list_nodes().into_iter().all(|node| {
@@ -518,7 +519,7 @@ fn a_drain_reaches_all_nodes_of_an_idle_cluster_at_once() {
                 members[&drained].role > MemberRole::Active
             })
         });
-        cluster.run_for(20 * SECOND);
+        cluster.run_for(20 * SECOND + 300 * MILLISECOND);
     }
 }
 

@@ -57,9 +57,6 @@ fn a_lost_log_does_not_block_its_dependents_or_show_a_part_of_a_commit() {
     assert!(choose_cut(&mut cluster, FIRST).cut.vector.contains_commit(dependent.id));
     assert!((1..44).contains(&count_lost_rows(&mut cluster)), "44 rows were lost, some entirely");
 
-    cluster.run_until("gossip has brought the seal to node 1", SECOND, |cluster| {
-        cluster.get_view(NodeId(1)).unwrap().get_seals().is_void(lost.id)
-    });
     // The loss is reported to the next query, also if a write comes first.
     let mut token = history.execute_write(&mut cluster, NodeId(1), &lost.token).unwrap().token;
     let view = cluster.get_view(NodeId(1)).unwrap();
@@ -443,6 +440,29 @@ fn a_mirror_does_not_confirm_a_batch_whose_predecessor_has_no_second_copy() {
     history.execute_write(&mut cluster, SECOND_SET_NODE, &receipt.token).unwrap();
     history.check_convergence(&mut cluster);
     assert!(!cluster.mirrored_commits.contains_commit(receipt.id));
+}
+
+#[test]
+fn a_token_keeps_a_commit_that_becomes_void_during_a_write() {
+    let (mut cluster, mut history) = start_cluster(3, 3);
+    let writer = NodeId(1);
+    cluster.partition_nodes(&[FIRST]);
+    let lost = history.execute_write(&mut cluster, FIRST, &Cut::default()).unwrap();
+    erase_disk(&mut cluster, FIRST);
+    cluster.remove_faults();
+    cluster.start_node(FIRST);
+    // Slow mirrors keep a write in progress at all times.
+    for mirror in [FIRST, NodeId(2)] {
+        cluster.get_node(mirror).disk_delay = 80 * MILLISECOND;
+    }
+    let mut token = lost.token;
+    while !cluster.get_view(writer).unwrap().get_seals().is_void(lost.id) {
+        assert!(cluster.now < 60 * SECOND, "the origin is not sealed");
+        token = history.execute_write(&mut cluster, writer, &token).unwrap().token;
+    }
+    let view = cluster.get_view(writer).unwrap();
+    assert_eq!(view.check_token(&mut token).unwrap_err().state, SqlState::DATA_UNAVAILABLE);
+    history.check_convergence(&mut cluster);
 }
 
 /// Queries use the durable frontier, in which the dependency is not yet void.

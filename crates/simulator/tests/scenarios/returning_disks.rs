@@ -110,6 +110,28 @@ fn a_dead_mirror_that_returns_after_the_seal_leaves_no_void_commit_in_a_log() {
     }
 }
 
+/// The slow replica keeps the returned commit out of the stable frontier.
+#[test]
+fn a_raised_seal_adds_no_dependency_to_an_open_origin() {
+    let (mut cluster, mut history) = start_with_isolated_nodes(&[DEAD_NODE], 1);
+    let void = history.execute_write(&mut cluster, DEAD_NODE, &Cut::default()).unwrap();
+    history.execute_write(&mut cluster, FIRST, &void.token).unwrap();
+    remove_as_dead(&mut cluster, &[DEAD_NODE]);
+    let is_void = |cluster: &Cluster| cluster.get_view(FIRST).unwrap().get_seals().is_void(void.id);
+    cluster.run_until("the origin is sealed", 30 * SECOND, is_void);
+    cluster.run_for(5 * SECOND);
+    history.execute_write(&mut cluster, FIRST, &Cut::default()).unwrap();
+
+    cluster.remove_faults();
+    cluster.get_node(NodeId(5)).disk_delay = 3 * SECOND;
+    cluster.run_until("the seal is raised", 30 * SECOND, |cluster| !is_void(cluster));
+    assert!(!cluster.get_view(FIRST).unwrap().get_stable_cut().vector.contains_commit(void.id));
+    let other = history.execute_write(&mut cluster, NodeId(1), &Cut::default()).unwrap();
+    let receipt = history.execute_write(&mut cluster, FIRST, &other.token).unwrap();
+    assert!(!receipt.token.vector.contains_commit(void.id));
+    history.check_convergence(&mut cluster);
+}
+
 #[test]
 fn void_commits_of_a_dead_node_apply_when_it_returns() {
     let (mut cluster, mut history) = start_with_isolated_nodes(&[DEAD_NODE], 1);

@@ -31,6 +31,8 @@ pub enum Alteration {
     DropColumn(ColumnId),
     /// `COMMENT ON` a column, or else on the table.
     SetComment(Option<ColumnId>, Option<String>),
+    /// Allows NULL, because valid rows depend on a `DROP COLUMN` that is void or has not arrived.
+    DropNotNull(ColumnId),
 }
 
 /// What an [`Alteration`] changes.
@@ -43,6 +45,7 @@ pub(super) enum Property {
     Type(ColumnId),
     Existence(ColumnId),
     Comment(Option<ColumnId>),
+    Nullability(ColumnId),
 }
 
 /// An alteration with the id of its entry.
@@ -87,6 +90,7 @@ impl Alteration {
             Self::WidenColumn(column, _) => Property::Type(column),
             Self::DropColumn(column) => Property::Existence(column),
             Self::SetComment(column, _) => Property::Comment(column),
+            Self::DropNotNull(column) => Property::Nullability(column),
         }
     }
 }

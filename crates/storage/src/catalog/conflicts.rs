@@ -262,7 +262,9 @@ impl Catalog {
             Alteration::RenameColumn(column, name) => (Some(column), "name", Some(name)),
             Alteration::SetDefault(column, text) => (Some(column), "default", text),
             Alteration::SetComment(column, text) => (column, "comment", text),
-            Alteration::WidenColumn(..) | Alteration::DropColumn(_) => return None,
+            Alteration::WidenColumn(..)
+            | Alteration::DropColumn(_)
+            | Alteration::DropNotNull(_) => return None,
         })
     }
 

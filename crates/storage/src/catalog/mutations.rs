@@ -145,7 +145,10 @@ impl Catalog {
                 let entry = Entry::DropColumn { table: table.original_id, column, read_cut: None };
                 return Ok((entry.build_mutation(), table.creation.clone()));
             }
-            Alteration::SetOwner(_) | Alteration::SetDefault(..) | Alteration::SetComment(..) => {}
+            Alteration::SetOwner(_)
+            | Alteration::SetDefault(..)
+            | Alteration::SetComment(..)
+            | Alteration::DropNotNull(_) => {}
         }
         dependencies.join(&table.creation);
         let alterations = self.alterations.get(&table.original_id);

@@ -91,6 +91,8 @@ impl Catalog {
                 }
                 return;
             }
+            // No user has made this change.
+            Entry::AlterTable { alteration: Alteration::DropNotNull(_), .. } => return,
             Entry::AlterTable { .. } | Entry::AddColumn { .. } | Entry::AddColumnAgain { .. }
                 if !is_repeated =>
             {
@@ -188,6 +190,7 @@ pub(super) fn find_altered_column(entry: &Entry) -> Option<ColumnId> {
         Property::ColumnName(column)
         | Property::Default(column)
         | Property::Type(column)
+        | Property::Nullability(column)
         | Property::Existence(column) => Some(column),
     }
 }

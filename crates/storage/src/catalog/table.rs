@@ -167,6 +167,9 @@ impl CatalogTable {
                 columns[schema.find_column_by_id(id)?].column_type = column_type;
             }
             Alteration::SetComment(column, text) => self.comments.extend([(column, text?)]),
+            Alteration::DropNotNull(id) => {
+                columns[schema.find_column_by_id(id)?].is_nullable = true
+            }
             Alteration::DropColumn(_) => {}
         }
         Some(())
@@ -236,7 +239,10 @@ impl Catalog {
             indexes.filter(|(owner, index)| *owner == id && index.columns.iter().all(has_column));
         table.indexes = indexes.map(|(_, index)| index.clone()).collect();
         let policy = self.retention_policies.get(&id).and_then(|changes| changes.choose_policy());
-        table.retention = policy.filter(|policy| has_column(&policy.column));
+        table.retention = policy.filter(|policy| {
+            let index = table.schema.find_column_by_id(policy.column);
+            index.is_some_and(|index| can_be_retention_column(&table.schema.columns[index]))
+        });
         table.comments.retain(|column, _| column.as_ref().is_none_or(has_column));
         Some(table)
     }

@@ -123,21 +123,21 @@ impl TableChanges {
 
     /// Returns whether a session token of format version 1 can hold all entries.
     pub fn fits_first_token_version(&self) -> bool {
-        self.0.iter().all(|record| {
-            matches!(
-                *record.entry,
-                Entry::CreateTable { .. }
-                    | Entry::DropTable { .. }
-                    | Entry::CreateView { .. }
-                    | Entry::AddColumn { .. }
-                    | Entry::TruncateTable { .. }
-                    | Entry::SetIndex { .. }
-                    | Entry::SetRetention { .. }
-                    | Entry::CreateRelation { .. }
-                    | Entry::AddColumnAgain { .. }
-                    | Entry::AlterTable { .. }
-                    | Entry::SetSchema { .. }
-            )
+        self.0.iter().all(|record| match &*record.entry {
+            Entry::AlterTable { alteration, .. } => {
+                !matches!(alteration, Alteration::DropNotNull(_))
+            }
+            Entry::CreateTable { .. }
+            | Entry::DropTable { .. }
+            | Entry::CreateView { .. }
+            | Entry::AddColumn { .. }
+            | Entry::TruncateTable { .. }
+            | Entry::SetIndex { .. }
+            | Entry::SetRetention { .. }
+            | Entry::CreateRelation { .. }
+            | Entry::AddColumnAgain { .. }
+            | Entry::SetSchema { .. } => true,
+            _ => false,
         })
     }
 

@@ -3,16 +3,25 @@
 //! Such DDL does not apply. Valid commits may have written to a table, a generation or a column that
 //! only it has created. Those count as dropped, so the writes are conflicts. DDL after a seal derives
 //! other ids, so an equal statement does not adopt them.
+//!
+//! Valid rows may also lack a `NOT NULL` column that only void DDL has dropped. It then becomes nullable.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use itertools::Itertools;
-use rumordb_types::{ColumnId, Cut, Mutation, TableId, TableSchema};
+use rumordb_segment::VECTOR_SIZE;
+use rumordb_types::{
+    ColumnDefinition, ColumnId, Cut, Mutation, SqlResult, TableId, TableSchema, Value,
+    VersionVector,
+};
 
 use super::entry::CatalogRecord;
-use super::{Catalog, is_placeholder};
+use super::{Alteration, Catalog, CatalogChange, is_placeholder};
 use crate::encoding::hash_to_integer;
+use crate::replica::Table;
 use crate::storage::Storage;
+use crate::stored_segment::SegmentKind;
 
 /// The catalog derives ids by hashing. Lower ids belong to tables that it does not define.
 const MIN_DERIVED_TABLE_ID: TableId = TableId(1 << 16);
@@ -50,10 +59,38 @@ impl Catalog {
 }
 
 impl Storage {
+    /// Returns the changes that allow NULL in each `NOT NULL` column that a valid row lacks. That does not
+    /// wait for a seal, which makes the row visible: if the `DROP COLUMN` arrives, they have no effect.
+    pub fn list_null_relaxations(&self) -> SqlResult<Vec<CatalogChange>> {
+        let (state, mut changes) = (self.state.load_full(), BTreeMap::new());
+        for table in state.catalog.list_tables() {
+            for replica in state.replicas.values() {
+                let Some(stored) = replica.tables.get(&table.schema.id) else { continue };
+                let has_placeholder = (0..stored.schema.columns.len())
+                    .any(|index| is_placeholder(&stored.schema, index));
+                if !has_placeholder && state.seals.is_empty() {
+                    continue;
+                }
+                let valid = state.seals.select_valid_commits(&replica.vector);
+                for column in table.schema.columns.iter().filter(|column| !column.is_nullable) {
+                    if has_null_value(stored, column, &valid)? {
+                        let alteration = Alteration::DropNotNull(column.id);
+                        let change = state.catalog.build_alteration_mutation(table, alteration)?;
+                        changes.insert((table.schema.id, column.id), change);
+                    }
+                }
+            }
+        }
+        Ok(changes.into_values().collect())
+    }
+
     /// Returns the writes that repeat each void `DROP` or `TRUNCATE` whose rows a replica has already
     /// discarded, with the cut that its commit must depend on. The table would else stay unreadable.
     pub fn list_irreversible_drops(&self) -> Vec<(Mutation, Cut)> {
         let state = self.state.load();
+        if state.seals.is_empty() {
+            return Vec::new();
+        }
         let lacks_valid_drop = |id| {
             let tables = state.replicas.values().filter_map(|replica| replica.tables.get(&id));
             tables.filter_map(|table| table.discarded.as_ref()).any(|discarded| {
@@ -73,4 +110,29 @@ impl Storage {
         let records = state.list_catalog_records().filter(is_irreversible);
         records.unique_by(|record| record.provenance.get_position()).map(build_write).collect()
     }
+}
+
+/// Returns whether one of `commits` has inserted a row into `table` that reads as NULL in `column`.
+fn has_null_value(
+    table: &Table,
+    column: &ColumnDefinition,
+    commits: &VersionVector,
+) -> SqlResult<bool> {
+    for segment in table.segments.iter().filter(|segment| segment.kind == SegmentKind::Inserted) {
+        let null_count = match segment.data.get_column(column.id) {
+            Some(stored) => stored.get_null_count(),
+            None => usize::from(column.missing_value == Value::Null),
+        };
+        if null_count == 0 {
+            continue;
+        }
+        let rows = segment.list_all_rows() - segment.commits.find_rows_outside(commits)?;
+        for row_indices in &rows.iter().chunks(VECTOR_SIZE) {
+            let columns = [(column.id, column.column_type)];
+            if segment.data.take_rows(&columns, &row_indices.collect_vec())?[0].null_count() > 0 {
+                return Ok(true);
+            }
+        }
+    }
+    Ok(false)
 }

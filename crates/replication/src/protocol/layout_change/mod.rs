@@ -8,9 +8,9 @@
 //!
 //! | phase | a node confirms it when |
 //! | --- | --- |
-//! | copying | its replicas hold a recent frontier |
+//! | copying | its replicas of the target hold a recent frontier |
 //! | duplicating | it has adopted the phase, and so pushes to both layouts |
-//! | synchronizing | its replicas hold the frontier that came with all confirmations of duplicating |
+//! | synchronizing | those hold the frontier that came with all confirmations of duplicating |
 //! | switching | its queries of the old layout have ended, and the commits of leaving nodes are published |
 //! | dropping | its old replicas are dropped (`handover`), and its queries include those commits |
 //!
@@ -170,10 +170,7 @@ impl Protocol {
         match message {
             Message::Layout { state, gossip } => {
                 self.update_state(|own| own.merge(&state));
-                // Of two states with one rank, the sender's may be the older.
-                if self.layout_change.pending.is_none() && self.context.topology.state != state {
-                    self.exchange_state(sender, true);
-                }
+
                 if self.context.topology.versions.is_compatible(gossip.layout.versions) {
                     self.gossiper.merge_state(&mut self.context, sender, &gossip);
                 }
@@ -287,7 +284,7 @@ impl Protocol {
         let is_held = |goal: &_| {
             self.replicas
                 .list_vectors()
-                .all(|(id, vector)| vector.covers(goal) || is_orphaned(context, id))
+                .all(|(id, vector)| vector.covers(goal) || !is_in_target(context, id))
         };
         match context.topology.state.phase {
             LayoutPhase::Stable => false,
@@ -346,6 +343,13 @@ impl Protocol {
         state.list_layouts().all(|layout| layout.get_node(node).is_none())
             && state.get_role(node) > Some(MemberRole::Active)
     }
+}
+
+/// Returns whether the target assigns `partition` to this node.
+fn is_in_target(context: &Context, partition: PartitionId) -> bool {
+    let target = context.topology.state.target.as_ref();
+    let found = target.and_then(|target| target.get_partition(partition));
+    found.is_some_and(|found| found.replicas.contains(&context.node))
 }
 
 /// Returns whether this node is recovering, and only the parts into which the target splits its
