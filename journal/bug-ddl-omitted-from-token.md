@@ -17,6 +17,8 @@ A token carries the latest 32 KiB of entries on views, indexes, comments and dro
 It marks the last omitted entry of each origin. While its node lacks a marked entry, each catalog query that depends on that kind of entry fails with `58R01`.
 The exception is a driver's query of types, which joins `pg_range`: no DDL creates a type, and asyncpg sends it before a write.
 
+The `DROP` of a table counts among them also if another has taken its name. Without it, a node that had the `CREATE` listed that table as `<name>_conflict_<id>`.
+
 Two earlier versions were wrong. The first carried none of these entries and failed every catalog query, so after an unrelated `CREATE VIEW` a cut-off node
 refused SQLAlchemy and asyncpg. The second failed only `pg_views` and the like, so `pg_class` omitted views and grants with a notice. It also refused `GRANT`,
 `CREATE ROLE`, `CREATE INDEX` and `DROP VIEW`, as a model-run check of recorded histories showed. These are now accepted:

@@ -2,7 +2,7 @@
 
 import psycopg
 import pytest
-from conftest import ROLE_PASSWORD, fetch_rows, fetch_value
+from conftest import ROLE_PASSWORD, fetch_rows, fetch_value, wait_until
 from test_definitions import connect_across_partition, fetch_lost_values, heal_partition, pass_token
 
 SETUP = (
@@ -82,3 +82,16 @@ def test_owner_writes_to_a_schema_that_only_its_token_has(start_cluster):
     second.execute("INSERT INTO shop.sales VALUES (1); CREATE TABLE shop.returns (id int)")
     heal_partition(cluster, first, second)
     assert fetch_rows(first, "TABLE shop.sales") == [(1,)]
+
+
+def test_catalog_omits_a_table_that_the_token_has_replaced_while_a_node_is_down(start_cluster):
+    cluster = start_cluster()
+    cluster.kill_nodes(1)
+    first, second = cluster.connect(0), cluster.connect(2)
+    first.execute("CREATE TABLE report (id int)")
+    query = "SELECT tablename FROM pg_tables WHERE tablename LIKE 'report%'"
+    wait_until(lambda: fetch_value(second, "SELECT count(*) FROM report") == 0)
+    cluster.partition_nodes(2)
+    first.execute("DROP TABLE report; CREATE TABLE report (id int)")
+    pass_token(first, second)
+    assert fetch_rows(second, query) == [("report",)]

@@ -23,9 +23,10 @@ const MAX_OPTIONAL_BYTES: usize = 32 << 10;
 pub struct TableChanges(Vec<CatalogRecord>);
 
 impl TableChanges {
-    /// Omits passwords, the older of the entries that no write needs, dropped tables whose names others
-    /// have claimed, and all but the last `TRUNCATE` of each table. So the size is bounded by that of the
-    /// schema, and not by the number of statements. An [`Entry::Omitted`] marks the last omission of each origin.
+    /// Omits passwords, the older of the entries that no write needs, all but the `DROP` of a table whose
+    /// names others have claimed, and all but the last `TRUNCATE` of each table. So the size is bounded by that
+    /// of the schema, and not by the number of statements.
+    /// An [`Entry::Omitted`] marks the last omission of each origin.
     pub(crate) fn from_records<'a>(records: impl Iterator<Item = &'a CatalogRecord>) -> Self {
         let get_position = |record: &&CatalogRecord| record.provenance.get_position();
         let records = records.unique_by(get_position).sorted_by_key(get_position).collect_vec();
@@ -60,7 +61,7 @@ impl TableChanges {
             let (table, generation) =
                 (record.entry.get_table_id(), record.entry.find_started_generation());
             if temporary.contains(&table)
-                || superseded.contains(&table)
+                || superseded.contains(&table) && !record.entry.is_drop()
                 || generation.is_some_and(|generation| {
                     generation != last_generations[&(table, generation.number > 0)]
                 })
