@@ -20,6 +20,7 @@ reading. Every node is a possible mirror, except one that had been down for 10 s
 
 That needs the directory to tell writers from readers. So a client is announced at its first commit, and no longer when it connects. An inactive entry counts for another
 hour, and a node that loads its directory also gets its neighbors' entries. If the announcement has to be relayed, the first commit waits 250 ms for its second hop.
+It first waits for each relay to say whether there is one: a simulator scenario showed that the relay's confirmation of the announcement could overtake that message.
 
 Two cases have no fix, and keep their notice. A write is never refused, so a node behind a partition must acknowledge it without any message to the other side:
 

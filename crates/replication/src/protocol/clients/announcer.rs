@@ -61,6 +61,9 @@ pub(super) struct Announcer {
     uninformed_nodes: BTreeSet<NodeId>,
     /// When the running round is relayed to the nodes that have not replied.
     relay_time: Option<Duration>,
+    /// The relays of the running round that have not replied, and when each is overdue. The reply of
+    /// a relay to the announcement itself may overtake that reply.
+    relay_deadlines: BTreeMap<NodeId, Duration>,
     /// When the latest relayed announcement has arrived.
     relay_arrival_time: Duration,
     /// The end of the running round, or else the time of the next retry.
@@ -106,8 +109,11 @@ impl Announcer {
         }
     }
 
-    pub fn await_relayed_announcement(&mut self, context: &Context) {
-        self.relay_arrival_time = context.now + REQUEST_TIMEOUT;
+    pub fn handle_relay_reply(&mut self, context: &Context, relay: NodeId, is_forwarded: bool) {
+        self.relay_deadlines.remove(&relay);
+        if is_forwarded {
+            self.relay_arrival_time = context.now + REQUEST_TIMEOUT;
+        }
     }
 
     /// Renews the read lease of `node`, unless that is of an earlier boot, which had other clients.
@@ -142,7 +148,7 @@ impl Announcer {
                 self.start_round(context);
             }
             if self.relay_time.take_if(|time| context.is_due(*time)).is_some() {
-                self.relay_through_mirrors(context, &self.uninformed_nodes);
+                self.relay_through_mirrors(context, &self.uninformed_nodes.clone());
             }
             if self.uninformed_nodes.iter().any(|&node| !overdue_nodes.is_silent(context, node)) {
                 if !context.is_due(self.deadline) {
@@ -150,8 +156,11 @@ impl Announcer {
                 }
                 overdue_nodes.0.extend(&self.uninformed_nodes);
             }
+            self.relay_deadlines.retain(|_, deadline| !context.is_due(*deadline));
+            let is_relayed =
+                self.relay_deadlines.is_empty() && context.is_due(self.relay_arrival_time);
             if self.awaited_leases.values().max().is_some_and(|&time| !context.is_due(time))
-                || !(self.uninformed_nodes.is_empty() || context.is_due(self.relay_arrival_time))
+                || !(self.uninformed_nodes.is_empty() || is_relayed)
             {
                 return;
             }
@@ -180,10 +189,14 @@ impl Announcer {
 
     /// Announces the clients to `targets` through the nearest other nodes, which are the likely mirrors.
     /// A node that reaches a mirror must know the client before its first commit is acknowledged.
-    fn relay_through_mirrors(&self, context: &mut Context, targets: &BTreeSet<NodeId>) {
+    fn relay_through_mirrors(&mut self, context: &mut Context, targets: &BTreeSet<NodeId>) {
+        if targets.is_empty() {
+            return;
+        }
         let others = context.peers.list_live_neighbors().filter(|node| !targets.contains(node));
         for relay in others.take(Lane::Live.get_mirror_count()).collect::<Vec<_>>() {
             self.relay_announcement(context, relay, targets.iter().copied().collect());
+            self.relay_deadlines.insert(relay, context.now + REQUEST_TIMEOUT);
         }
     }
 

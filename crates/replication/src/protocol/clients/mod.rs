@@ -76,8 +76,8 @@ pub enum ClientMessage {
     /// `clients` are active at `writer`. The receiver passes that on to `targets`, which have not
     /// confirmed the announcement.
     RelayedAnnouncement { writer: NodeId, targets: Vec<NodeId>, clients: Vec<ClientId> },
-    /// The sender has passed an announcement on to nodes that it reaches.
-    RelayReply,
+    /// With `is_forwarded` the sender has passed an announcement on to nodes that it reaches.
+    RelayReply { is_forwarded: bool },
     /// Asks for all clients whose writes the receiver has taken or mirrored, and for a read lease.
     /// With `is_first` the receiver has not answered this boot of the sender.
     DirectoryRequest { id: u64, send_time: Duration, is_first: bool },
@@ -213,8 +213,9 @@ impl Clients {
             }
             ClientMessage::RelayedAnnouncement { writer, mut targets, clients } => {
                 targets.retain(|&target| !context.peers.is_down(target));
-                if !targets.is_empty() {
-                    send_message(context, sender, ClientMessage::RelayReply);
+                if sender == writer {
+                    let is_forwarded = !targets.is_empty();
+                    send_message(context, sender, ClientMessage::RelayReply { is_forwarded });
                 }
                 for target in targets {
                     let (targets, clients) = (Vec::new(), clients.clone());
@@ -227,7 +228,9 @@ impl Clients {
                 self.directory
                     .add_writers(context, clients.into_iter().map(|client| (client, writer)));
             }
-            ClientMessage::RelayReply => self.announcer.await_relayed_announcement(context),
+            ClientMessage::RelayReply { is_forwarded } => {
+                self.announcer.handle_relay_reply(context, sender, is_forwarded)
+            }
             ClientMessage::AnnouncementReply { id } => self.announcer.handle_reply(sender, id),
             ClientMessage::DirectoryReply {
                 id,
