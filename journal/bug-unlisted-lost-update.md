@@ -37,3 +37,14 @@ write that leaves the selected value unchanged is not listed.
 
 `test_write_of_a_selected_row_lists_the_value_that_it_has_not_seen`, `test_write_of_a_selected_row_is_a_conflict_only_if_another_connection_has_changed_it`,
 `test_lost_update_is_listed_after_many_queries_or_a_delay`.
+
+## Queries after a write of the same transaction
+
+Found by an independent, model-run test of these fixes.
+
+| symptom | cause | fix |
+| --- | --- | --- |
+| A transaction wrote one selected row, then read and wrote another, and conflicted with the value that it had read | The later query was no source until the commit, and the whole commit took the oldest cut | Such a query is the source of the writes that follow it. A commit with sources at several cuts compares their values first, at two lookups for each cut |
+| `INSERT`, a `SELECT` of that key and `COMMIT`, then a lost update of the row that was not listed | That query reads no cut, so it was not recorded | It counts as a query at the token of the commit. A scan still does not |
+
+The tests are in `test_queries_after_writes.py`.

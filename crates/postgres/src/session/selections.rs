@@ -15,8 +15,10 @@
 //! One cut applies to a whole commit. So the earlier one can make its other operations conflict with
 //! writes that they have seen: the session's own, or those of rows that a scan has found since. Such a
 //! commit first compares the selected values with the current ones, and uses that cut only if they differ.
+//! If that read fails, the cut gains the session's own commits that no other commit precedes in their origin.
 
 use std::collections::{HashMap, HashSet, VecDeque};
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -25,8 +27,8 @@ use rumordb_storage::CatalogTable;
 use rumordb_types::hash::hash_key;
 use rumordb_types::increment::convert_to_exact;
 use rumordb_types::{
-    Assignment, ColumnId, CommitId, Cut, Mutation, MutationBody, Operation, SqlResult, TableId,
-    TableSchema, Value, VersionVector,
+    Assignment, ColumnId, CommitId, Cut, Mutation, MutationBody, Operation, OriginId, SqlResult,
+    TableId, TableSchema, Value, VersionVector,
 };
 
 use super::Session;
@@ -66,6 +68,16 @@ pub(super) struct Selections {
     /// The queries of the open transaction that have followed its write of a selected row. They must
     /// not replace the source of that write before its commit.
     deferred_queries: VecDeque<(TableId, Option<u64>, Arc<VersionVector>)>,
+    /// The tables and key hashes of those queries. They are the source of the writes that follow them.
+    deferred_keys: HashSet<(TableId, Option<u64>)>,
+    /// The selected rows that the open transaction has written before such a query of them.
+    earlier_written_rows: HashSet<RowId>,
+    /// The number of mutations of each table that `earlier_written_rows` reflects.
+    examined_mutation_counts: HashMap<TableId, usize>,
+    /// The rows that the open transaction has selected by key since its last write.
+    trailing_rows: HashSet<RowId>,
+    /// The rows that the session's last commit has inserted, and that its transaction has then selected.
+    reselection: Option<(Vec<RowId>, Selection)>,
     writes: OwnWrites,
     /// Whether the current statement writes, so that its queries return no rows to the client.
     is_statement_writing: bool,
@@ -91,6 +103,8 @@ struct OwnWrites {
     unlisted_commits: VecDeque<CommitId>,
     /// Whether the session's last commit is another one. It had no id when it was recorded.
     is_last_commit_unlisted: bool,
+    /// The first run of consecutive commits in each origin.
+    sequences: HashMap<OriginId, RangeInclusive<u64>>,
 }
 
 #[derive(Clone)]
@@ -104,6 +118,7 @@ impl Selections {
     pub fn start_statement(&mut self, plan: &PlanKind, has_writes: bool) {
         if !has_writes {
             self.add_deferred_queries();
+            self.trailing_rows.clear();
             self.has_writing_scan = false;
             self.recomputed_tables.clear();
             self.replaced_tables.clear();
@@ -116,6 +131,7 @@ impl Selections {
         };
         self.is_statement_writing = target.is_some();
         if let Some((table, recomputes_values)) = target {
+            self.trailing_rows.clear();
             *self.recomputed_tables.entry(table.schema.id).or_insert(true) &= recomputes_values;
             if let Some(&selected) = self.selected_tables.get(&table.name)
                 && selected != table.schema.id
@@ -140,11 +156,28 @@ impl Selections {
         match deferred_cut
             .or_else(|| self.has_earlier_source(cut, buffer).then(|| Arc::new(cut.clone())))
         {
-            Some(cut) => self.deferred_queries.push_back((table, key_hash, cut)),
+            Some(cut) => {
+                self.record_earlier_writes(table, buffer);
+                self.deferred_keys.insert((table, key_hash));
+                self.deferred_queries.push_back((table, key_hash, cut));
+            }
             None => self.add_selection(table, key_hash, cut),
         }
         if self.deferred_queries.len() > MAX_SELECTION_COUNT + MAX_GROUP_COUNT * GROUP_ROW_COUNT {
             self.deferred_queries.pop_front();
+        }
+    }
+
+    /// Makes the writes of `buffer` to `table` keep their sources, whatever queries follow.
+    fn record_earlier_writes(&mut self, table: TableId, buffer: &WriteBuffer) {
+        let mutations = buffer.list_mutations(table).collect_vec();
+        let start = self.examined_mutation_counts.insert(table, mutations.len()).unwrap_or(0);
+        for mutation in mutations.into_iter().skip(start) {
+            for (schema, operation) in list_operations(std::slice::from_ref(mutation)) {
+                if self.find_selection(schema, operation).is_some() {
+                    self.earlier_written_rows.insert(identify_row(schema, operation));
+                }
+            }
         }
     }
 
@@ -181,7 +214,39 @@ impl Selections {
         self.selected_tables.insert(table.name.clone(), table.schema.id);
     }
 
+    /// Records the rows that `mutations` insert, and that a query by key has returned since. `token` is
+    /// that of their commit.
+    fn record_reselected_rows(&mut self, mutations: &[Mutation], token: &VersionVector) {
+        let trailing_rows = std::mem::take(&mut self.trailing_rows);
+        if trailing_rows.is_empty() {
+            return;
+        }
+        let inserts = list_operations(mutations).filter(|(_, operation)| {
+            matches!(operation, Operation::Insert { .. } | Operation::InsertNew { .. })
+        });
+        let rows = inserts.map(|(schema, operation)| identify_row(schema, operation));
+        let rows = rows.filter(|row| trailing_rows.contains(row)).collect_vec();
+        let selection = Selection { time: Instant::now(), cut: Arc::new(token.clone()) };
+        self.reselection = Some((rows, selection));
+    }
+
+    /// Makes the queries of those rows follow `last_commit`, which had no id when they were recorded.
+    fn add_reselected_rows(&mut self, last_commit: Option<CommitId>) {
+        let Some(((rows, mut selection), commit)) = self.reselection.take().zip(last_commit) else {
+            return;
+        };
+        Arc::make_mut(&mut selection.cut).advance_origin(commit.origin, commit.sequence);
+        for row in rows {
+            self.evict_oldest_selection();
+            self.selections.insert((row.0, Some(row.1)), selection.clone());
+            self.writes.rows.remove(&row);
+            self.writes.amounts.retain(|(other, _), _| *other != row);
+        }
+    }
+
     fn add_deferred_queries(&mut self) {
+        (self.deferred_keys, self.earlier_written_rows, self.examined_mutation_counts) =
+            Default::default();
         for (table, key_hash, cut) in std::mem::take(&mut self.deferred_queries) {
             self.add_selection(table, key_hash, &cut);
         }
@@ -191,6 +256,17 @@ impl Selections {
         if self.writes.start_time.is_some() {
             (self.selections, self.earlier_groups, self.writes) = Default::default();
         }
+        self.evict_oldest_selection();
+        let latest = self.selections.values().max_by_key(|selection| selection.time);
+        let cut = match latest {
+            Some(latest) if *latest.cut == *cut => latest.cut.clone(),
+            _ => Arc::new(cut.clone()),
+        };
+        self.selections.insert((table, key_hash), Selection { time: Instant::now(), cut });
+    }
+
+    /// Makes room for one query if `selections` is full.
+    fn evict_oldest_selection(&mut self) {
         if self.selections.len() >= MAX_SELECTION_COUNT {
             let oldest_time = self.selections.values().map(|selection| selection.time).min();
             let oldest = self.selections.extract_if(|_, found| Some(found.time) == oldest_time);
@@ -200,12 +276,6 @@ impl Selections {
                 }
             }
         }
-        let latest = self.selections.values().max_by_key(|selection| selection.time);
-        let cut = match latest {
-            Some(latest) if *latest.cut == *cut => latest.cut.clone(),
-            _ => Arc::new(cut.clone()),
-        };
-        self.selections.insert((table, key_hash), Selection { time: Instant::now(), cut });
     }
 
     fn add_earlier_row(&mut self, row: RowId, selection: Selection) {
@@ -249,6 +319,11 @@ impl Selections {
     /// Returns the latest query that has selected a value which `operation` overwrites.
     fn find_selection(&self, schema: &TableSchema, operation: &Operation) -> Option<&Selection> {
         let (table, key_hash) = identify_row(schema, operation);
+        if [Some(key_hash), None].iter().any(|&key| self.deferred_keys.contains(&(table, key)))
+            && !self.earlier_written_rows.contains(&(table, key_hash))
+        {
+            return None;
+        }
         let find_latest = |table: TableId| {
             let selections = [Some(key_hash), None].map(|key| self.selections.get(&(table, key)));
             let groups =
@@ -267,6 +342,7 @@ impl Selections {
     /// The conflict of a deletion would also keep a row that was inserted since from being erased.
     fn has_seen_later_writes(&self, mutations: &[Mutation]) -> bool {
         self.has_writing_scan
+            || !self.deferred_queries.is_empty()
             || list_operations(mutations).any(|(schema, operation)| {
                 self.writes.unlisted_tables.contains(&schema.id)
                     || self.writes.rows.contains_key(&identify_row(schema, operation))
@@ -319,7 +395,23 @@ impl OwnWrites {
         columns.dedup();
     }
 
+    /// Returns `cut` with the runs of commits that directly follow it.
+    fn extend_cut(&self, mut cut: VersionVector) -> VersionVector {
+        for (&origin, sequences) in &self.sequences {
+            if cut.get_sequence(origin) + 1 >= *sequences.start() {
+                cut.advance_origin(origin, *sequences.end());
+            }
+        }
+        cut
+    }
+
     fn record_commit_id(&mut self, last_commit: Option<CommitId>) {
+        if let Some(CommitId { origin, sequence }) = self.start_time.and(last_commit) {
+            let sequences = self.sequences.entry(origin).or_insert(sequence..=sequence);
+            if sequences.end() + 1 == sequence {
+                *sequences = *sequences.start()..=sequence;
+            }
+        }
         if let (true, Some(commit)) =
             (std::mem::take(&mut self.is_last_commit_unlisted), last_commit)
         {
@@ -333,6 +425,13 @@ impl Session {
     /// Records that a query at the transaction's cut has read the row of `key` in `table`, or
     /// without a key any of its rows.
     pub(super) fn record_selection(&mut self, table: &CatalogTable, key: Option<&Row>) {
+        self.selections.add_reselected_rows(self.last_commit);
+        // A query of a row that its transaction has inserted reads no cut.
+        if let Some(key) = key.filter(|_| self.transaction.writes.get_mutation_count() > 0)
+            && self.selections.trailing_rows.len() < GROUP_ROW_COUNT
+        {
+            self.selections.trailing_rows.insert((table.schema.id, hash_key(key)));
+        }
         if let Some(cut) = &self.transaction.cut {
             self.selections.record_table_name(table);
             let query = (table.schema.id, key.map(hash_key));
@@ -348,6 +447,7 @@ impl Session {
         mutations: &[Mutation],
     ) -> Option<VersionVector> {
         let mut selection_cut = None;
+        self.selections.add_reselected_rows(self.last_commit);
         if self.selections.remove_old_selections() {
             self.selections.writes.record_commit_id(self.last_commit);
             selection_cut =
@@ -357,6 +457,7 @@ impl Session {
         if self.selections.remove_old_selections() {
             self.selections.writes.record_commit(mutations);
         }
+        self.selections.record_reselected_rows(mutations, &self.token.vector);
         let read_cut = selection_cut.or(transaction_cut.map(|cut| cut.vector));
         if read_cut.is_some()
             || self.last_commit.is_some()
@@ -386,8 +487,9 @@ impl Session {
             .dedup_by(|left, right| Arc::ptr_eq(&left.cut, &right.cut))
             .collect_vec();
         // A write that was accepted without reading has seen the token.
-        let current_cut = (self.selections.has_seen_later_writes(mutations))
-            .then(|| transaction_cut.unwrap_or(&self.token).vector.clone());
+        let current_cut = (selections.len() > 1
+            || self.selections.has_seen_later_writes(mutations))
+        .then(|| transaction_cut.unwrap_or(&self.token).vector.clone());
         for Selection { cut, .. } in selections {
             let is_needed = match &current_cut {
                 Some(current_cut) => {
@@ -396,7 +498,7 @@ impl Session {
                 None => true,
             };
             if is_needed {
-                return Some(Arc::unwrap_or_clone(cut));
+                return Some(self.selections.writes.extend_cut(Arc::unwrap_or_clone(cut)));
             }
         }
         None

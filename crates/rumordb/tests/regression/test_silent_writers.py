@@ -173,3 +173,43 @@ def test_write_without_a_read_does_not_conflict_with_an_increment_of_its_connect
     cluster.heal_partition()
     wait_until(lambda: fetch_rows(observer, "SELECT * FROM stock") == [(1, 7)])
     assert fetch_rows(observer, "SELECT kind FROM system.conflicts") == []
+
+
+@pytest.mark.parametrize("other_write", ["none", "same_row", "other_table"])
+def test_connection_does_not_conflict_with_itself_at_a_cut_off_node(start_cluster, other_write):
+    """n0 stores half of the rows. Only a value of another connection may be listed."""
+    cluster = start_cluster(node_count=6)
+    cluster.run_statements(
+        "CREATE TABLE markers (id int)",
+        "CREATE TABLE stock (id int PRIMARY KEY, quantity int, note text)",
+        "INSERT INTO stock SELECT generate_series(1, 20), 10, ''",
+    )
+    store, other = connect_observer(cluster, 0), connect_observer(cluster, 0)
+    store.execute("SELECT * FROM stock")
+    cluster.partition_nodes(0)
+    if other_write == "same_row":
+        other.execute("UPDATE stock SET quantity = 3 WHERE id IN (1, 2, 3, 4, 5, 6, 7, 8, 9, 10)")
+    elif other_write == "other_table":
+        other.execute("INSERT INTO markers VALUES (1)")
+    for key in range(1, 11):
+        store.execute("UPDATE stock SET quantity = quantity - 1 WHERE id = %s", [key])
+        store.execute("UPDATE stock SET quantity = 50 WHERE id = %s", [key])
+        store.execute("UPDATE stock SET note = 'recalled' WHERE id = %s", [key + 10])
+        store.execute("DELETE FROM stock WHERE id = %s", [key + 10])
+    cluster.heal_partition()
+    query = "SELECT count(*) FROM system.nodes WHERE state = 'up'"
+    wait_until(lambda: fetch_value(store, query) == 6, description="all nodes are up")
+    conflicts = fetch_rows(store, "SELECT primary_key, lost_values FROM system.conflicts")
+    if other_write == "same_row":
+        assert {(f'{{"id": {key}}}', '{"quantity": 2}') for key in range(1, 11)} <= set(conflicts)
+    else:
+        assert conflicts == []
+
+
+def test_write_is_not_visible_before_an_earlier_one_after_ddl_of_its_client(start_cluster):
+    cluster, connection = start_with_unreachable_writer(start_cluster, 0, 3)
+    cluster.connect(0).execute("INSERT INTO orders VALUES (2)")
+    connection.execute("INSERT INTO orders VALUES (3)")
+    connection.execute("CREATE TABLE markers (id int)")
+    wait_for_other_write(cluster, 1)
+    assert fetch_order_ids(connect_observer(cluster, 1)) == [1]

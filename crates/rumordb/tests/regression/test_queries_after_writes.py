@@ -1,0 +1,65 @@
+"""A query that follows a write of its transaction is the source of the next write of its row."""
+
+import pytest
+from conftest import fetch_rows, fetch_value
+
+
+@pytest.mark.parametrize(
+    "write", ["UPDATE stock SET quantity = 6 WHERE id = 1", "DELETE FROM stock WHERE id = 1"]
+)
+@pytest.mark.parametrize(
+    "has_earlier_write", [pytest.param(True, id="earlier_write"), pytest.param(False, id="control")]
+)
+def test_query_after_an_unrelated_write_is_the_source_of_the_next_write(
+    start_cluster, has_earlier_write, write
+):
+    cluster = start_cluster(node_count=1)
+    cluster.run_statements(
+        "CREATE TABLE orders (id int PRIMARY KEY, status text); INSERT INTO orders VALUES (1, 'new')",
+        "CREATE TABLE stock (id int PRIMARY KEY, quantity int); INSERT INTO stock VALUES (1, 1)",
+    )
+    connection = cluster.connect()
+    connection.execute("SELECT * FROM orders WHERE id = 1")
+    connection.execute("SELECT * FROM stock WHERE id = 1")
+    cluster.run_statements("UPDATE stock SET quantity = 5 WHERE id = 1")
+    with connection.transaction():
+        if has_earlier_write:
+            connection.execute("UPDATE orders SET status = 'paid' WHERE id = 1")
+        assert fetch_value(connection, "SELECT quantity FROM stock WHERE id = 1") == 5
+        connection.execute(write)
+    assert fetch_rows(connection, "SELECT kind, lost_values FROM system.conflicts") == []
+
+
+def test_scan_after_a_write_is_the_source_of_the_next_write(start_cluster):
+    cluster = start_cluster(node_count=1)
+    cluster.run_statements(
+        "CREATE TABLE stock (id int PRIMARY KEY, quantity int); INSERT INTO stock VALUES (1, 1), (2, 1)"
+    )
+    connection = cluster.connect()
+    connection.execute("SELECT * FROM stock")
+    cluster.run_statements("UPDATE stock SET quantity = 5 WHERE id = 2")
+    with connection.transaction():
+        connection.execute("UPDATE stock SET quantity = 0 WHERE id = 1")
+        assert (2, 5) in fetch_rows(connection, "SELECT * FROM stock")
+        connection.execute("UPDATE stock SET quantity = 6 WHERE id = 2")
+    assert fetch_rows(connection, "SELECT kind, lost_values FROM system.conflicts") == []
+
+
+@pytest.mark.parametrize(
+    "is_in_transaction", [pytest.param(True, id="transaction"), pytest.param(False, id="control")]
+)
+def test_lost_update_of_a_row_selected_in_its_inserting_transaction_is_listed(
+    start_cluster, is_in_transaction
+):
+    cluster = start_cluster(node_count=1)
+    cluster.run_statements("CREATE TABLE stock (id int PRIMARY KEY, quantity int)")
+    connection = cluster.connect()
+    connection.execute("BEGIN" if is_in_transaction else "SELECT 1")
+    connection.execute("INSERT INTO stock VALUES (1, 10)")
+    quantity = fetch_value(connection, "SELECT quantity FROM stock WHERE id = 1")
+    connection.execute("COMMIT")
+    cluster.run_statements("UPDATE stock SET quantity = 50 WHERE id = 1")
+    connection.execute(f"UPDATE stock SET quantity = {quantity - 1} WHERE id = 1")
+    assert fetch_rows(connection, "SELECT kind, lost_values FROM system.conflicts") == [
+        ("concurrent_update", '{"quantity": 50}')
+    ]
