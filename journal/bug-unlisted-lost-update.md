@@ -23,8 +23,8 @@ A second test found `coalesce($1, c)`, `CASE ... ELSE c` and a write after the s
 and the comparison allows for the session's own amounts.
 
 A model's reading of this journal found two more: a query over 60 s old, as behind a form that a user edits, and one that 32 others had followed, as in a batch job.
-A query by key now ages only from the session's next write on. Beyond the last 32, the session keeps eight groups of 128 rows, each with the cut of its first query, so such a
-row can also be listed against a write between that query and its own. Scans keep both limits: one `count(*)` would otherwise make all later updates of its table conflicts.
+A query by key now ages only from the session's next write on. Beyond the last 32, the session keeps up to 1,024 rows, with 8,192 entries in all their cuts. (Groups of rows that shared the cut of their first query
+listed false conflicts, as an independent, model-run test showed.) A scan replaces the earlier queries of its table. Scans keep both limits: one `count(*)` would otherwise make all later updates of its table conflicts.
 
 A cut for each operation would be exact, but changes the log, the deltas, the segments and the summaries. It was not built.
 

@@ -357,7 +357,7 @@ impl Session {
             .run_conflict_query(schema, query, &equal_rows, rows, arguments, &dependent)
             .await
         {
-            Err(error) if is_caused_by_values(&error) => None,
+            Err(error) if error.state != SqlState::QUERY_CANCELED => None,
             result => Some(result?),
         };
         for (index, row_assignments) in &mut assignments {

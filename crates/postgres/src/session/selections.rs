@@ -43,9 +43,9 @@ use crate::values::Row;
 const MAX_SELECTION_AGE: Duration = Duration::from_secs(60);
 /// The number of queries that a session remembers. Each may have a cut of its own.
 const MAX_SELECTION_COUNT: usize = 32;
-/// Of earlier queries by key, it remembers this many groups. Each has the cut of its first query.
-const MAX_GROUP_COUNT: usize = 8;
-const GROUP_ROW_COUNT: usize = 128;
+/// The number of earlier queries by key that it remembers, and of the entries in all their cuts.
+const MAX_EARLIER_ROW_COUNT: usize = 1024;
+const MAX_EARLIER_ENTRY_COUNT: usize = 8192;
 /// The number of written rows that a session remembers. Of further rows it remembers only the commits.
 const MAX_WRITTEN_KEY_COUNT: usize = 16_384;
 /// The number of those commits. A row of an earlier one can conflict with the session's own write.
@@ -59,8 +59,8 @@ type RowId = (TableId, u64);
 pub(super) struct Selections {
     /// By table and key hash. A scan has no key, because it may have returned any row.
     selections: HashMap<(TableId, Option<u64>), Selection>,
-    /// The rows that `selections` has no room for, oldest first.
-    earlier_groups: VecDeque<(HashSet<RowId>, Selection)>,
+    /// The rows that `selections` has no room for.
+    earlier_rows: HashMap<RowId, Selection>,
     /// The table that each name stood for in those queries. `TRUNCATE` and a swap give it another.
     selected_tables: HashMap<String, TableId>,
     /// For each table that the open transaction writes, the one that its name stood for.
@@ -163,7 +163,7 @@ impl Selections {
             }
             None => self.add_selection(table, key_hash, cut),
         }
-        if self.deferred_queries.len() > MAX_SELECTION_COUNT + MAX_GROUP_COUNT * GROUP_ROW_COUNT {
+        if self.deferred_queries.len() > MAX_SELECTION_COUNT + MAX_EARLIER_ROW_COUNT {
             self.deferred_queries.pop_front();
         }
     }
@@ -183,11 +183,11 @@ impl Selections {
 
     /// Returns whether a write of `buffer` replaces a value that was selected at another cut than `cut`.
     fn has_earlier_source(&self, cut: &VersionVector, buffer: &WriteBuffer) -> bool {
-        let groups = self.earlier_groups.iter().map(|(_, selection)| selection);
+        let earlier = self.earlier_rows.values();
         let mut selections = self
             .selections
             .values()
-            .chain(groups)
+            .chain(earlier)
             .dedup_by(|left, right| Arc::ptr_eq(&left.cut, &right.cut));
         let mutations =
             self.recomputed_tables.keys().flat_map(|&table| buffer.list_mutations(table));
@@ -254,7 +254,12 @@ impl Selections {
 
     fn add_selection(&mut self, table: TableId, key_hash: Option<u64>, cut: &VersionVector) {
         if self.writes.start_time.is_some() {
-            (self.selections, self.earlier_groups, self.writes) = Default::default();
+            (self.selections, self.earlier_rows, self.writes) = Default::default();
+        }
+        if key_hash.is_none() {
+            // These must not apply again once the scan is forgotten.
+            self.selections.retain(|&(selected, _), _| selected != table);
+            self.earlier_rows.retain(|&(selected, _), _| selected != table);
         }
         self.evict_oldest_selection();
         let latest = self.selections.values().max_by_key(|selection| selection.time);
@@ -279,12 +284,11 @@ impl Selections {
     }
 
     fn add_earlier_row(&mut self, row: RowId, selection: Selection) {
-        match self.earlier_groups.back_mut() {
-            Some((rows, _)) if rows.len() < GROUP_ROW_COUNT => _ = rows.insert(row),
-            _ => self.earlier_groups.push_back((HashSet::from([row]), selection)),
-        }
-        if self.earlier_groups.len() > MAX_GROUP_COUNT {
-            self.earlier_groups.pop_front();
+        let max_count = MAX_EARLIER_ENTRY_COUNT / selection.cut.iter().len().max(1);
+        self.earlier_rows.insert(row, selection);
+        if self.earlier_rows.len() > max_count.min(MAX_EARLIER_ROW_COUNT) {
+            let oldest_time = self.earlier_rows.values().map(|selection| selection.time).min();
+            self.earlier_rows.retain(|_, selection| Some(selection.time) != oldest_time);
         }
     }
 
@@ -292,9 +296,9 @@ impl Selections {
     fn remove_old_selections(&mut self) -> bool {
         let is_old = |time: Instant| time.elapsed() >= MAX_SELECTION_AGE;
         self.selections.retain(|(_, key), selection| key.is_some() || !is_old(selection.time));
-        let is_empty = self.selections.is_empty() && self.earlier_groups.is_empty();
+        let is_empty = self.selections.is_empty() && self.earlier_rows.is_empty();
         if is_empty || self.writes.start_time.is_some_and(is_old) {
-            (self.selections, self.earlier_groups, self.writes) = Default::default();
+            (self.selections, self.earlier_rows, self.writes) = Default::default();
             return false;
         }
         true
@@ -326,9 +330,8 @@ impl Selections {
         }
         let find_latest = |table: TableId| {
             let selections = [Some(key_hash), None].map(|key| self.selections.get(&(table, key)));
-            let groups =
-                self.earlier_groups.iter().filter(|(rows, _)| rows.contains(&(table, key_hash)));
-            let selections = selections.into_iter().flatten().chain(groups.map(|(_, first)| first));
+            let selections =
+                selections.into_iter().flatten().chain(self.earlier_rows.get(&(table, key_hash)));
             selections.max_by_key(|selection| selection.time)
         };
         let latest = find_latest(table).or_else(|| find_latest(*self.replaced_tables.get(&table)?));
@@ -428,7 +431,7 @@ impl Session {
         self.selections.add_reselected_rows(self.last_commit);
         // A query of a row that its transaction has inserted reads no cut.
         if let Some(key) = key.filter(|_| self.transaction.writes.get_mutation_count() > 0)
-            && self.selections.trailing_rows.len() < GROUP_ROW_COUNT
+            && self.selections.trailing_rows.len() < MAX_EARLIER_ROW_COUNT
         {
             self.selections.trailing_rows.insert((table.schema.id, hash_key(key)));
         }

@@ -173,7 +173,7 @@ def test_equal_upserts_of_a_new_key_conflict_unless_they_are_idempotent(start_cl
     [
         ("9", "SELECT * FROM totals WHERE id = 1"),
         ("9", "SELECT sum(sold) FROM totals"),
-        ("(SELECT n FROM (VALUES (1, 9)) v (i, n) WHERE i = id)", "SELECT 1"),
+        ("(SELECT sold FROM (VALUES (1, 9)) v (i, sold) WHERE i = id)", "SELECT 1"),
     ],
 )
 def test_query_after_a_write_does_not_hide_its_conflict(start_cluster, value, later_query):
@@ -247,3 +247,13 @@ def test_write_of_a_row_that_was_selected_before_a_reload(start_cluster, reload,
     expected = [] if is_own_reload else [("concurrent_update", '{"sold": 3}')]
     assert fetch_rows(connection, CONFLICT_QUERY) == expected
     assert fetch_value(connection, "SELECT sold FROM totals") == 9
+
+
+def test_upsert_of_a_new_key_does_not_fail_for_an_equal_row(start_cluster):
+    connection = start_cluster(1).connect()
+    connection.execute("CREATE TABLE stores (id int PRIMARY KEY, zone text, size int)")
+    value = "extract(hour FROM now() AT TIME ZONE stores.zone)"
+    connection.execute(
+        f"INSERT INTO stores VALUES (1, 'zz', 3) ON CONFLICT (id) DO UPDATE SET size = {value}"
+    )
+    assert fetch_value(connection, "SELECT size FROM stores") == 3
