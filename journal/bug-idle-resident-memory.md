@@ -7,14 +7,20 @@ Found by an independent, model-run test of distributed joins. After joins beside
 
 ## Cause
 
-Not established. A similar load on 629d09a took that node to 261 MiB, and 254 MiB when idle, without a failed query; a lighter one
-stopped at 216 MiB, where the node forces its allocator to release memory. A later build with jemalloc and heap sampling had about
-205 MiB resident, of which 76 MB were live in its last sample. The largest part, 19 MB, was the bytes of small segments in memory.
-That points to fragmentation rather than to a leak.
+Fragmentation in the allocator, and no leak. In a build that counted its allocations, nodes with 215 MiB resident had 25 to 77 MiB
+live, nearly all in blocks under 64 KiB. One run reached 246 MiB. No query failed in five runs of this load.
 
 ## Fix
 
-None. A restart of the node frees the memory, and a higher `memory_limit_mib` leaves room for it.
+None. A restart of the node frees the memory, and a higher `memory_limit_mib` leaves room for it. Two settings of mimalloc were tried
+for 100 s each, against 222 MiB with the defaults:
+
+| setting | largest node |
+| --- | --- |
+| no retained pages, frequent collection, and reclaiming across threads | 215 MiB |
+| freed pages return to the system at once | 158 MiB, and still growing |
+
+The second only delays the growth, and makes every large allocation fault its pages in again, so it was not adopted.
 
 ## Cost
 

@@ -18,6 +18,8 @@ change the timeouts and the reporting of every ordinary statement. `MOVE` also f
 That first fix also started a query with `set_config` or `pg_cancel_backend`, whose effect then preceded its `Execute`. Such a portal
 now waits. If it reads a table, it can no longer see the rows of its `Bind`, so its `Execute` fails with `0A000`.
 
+A second `Execute` of a finished write repeated its command tag without writing. It fails with `55000`, as in PostgreSQL.
+
 ## Cost
 
 None for a portal that is executed at once.
@@ -25,4 +27,4 @@ None for a portal that is executed at once.
 ## Tests
 
 `test_portal_does_not_see_writes_after_its_bind`, `test_portal_continues_after_its_first_row`,
-`test_portal_applies_set_config_only_at_its_execute`, `test_fetch_from_a_portal_is_refused_by_name`.
+`test_portal_applies_set_config_only_at_its_execute`, `test_fetch_from_a_portal_is_refused_by_name`, `portal_of_a_write_runs_only_once`.

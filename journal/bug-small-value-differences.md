@@ -16,6 +16,9 @@ Found by independent, model-run tests of query results and of drivers.
 | `right(s, -2147483648)` | PostgreSQL's negation overflows, and it returns the whole text |
 | `substring(s, $1, $2)` with undeclared types | it took positions, where PostgreSQL takes a pattern. It is refused now |
 | `'-0221-09-04'::date` | the sign was skipped as a separator |
+| `'{"a"b}'`, the offset `+0275` | malformed input was accepted |
+| `date_part('julian', 'infinity')`, the overflow of `to_char` of a large float | the field counted as cyclic; the point was omitted |
+| `array_agg(DISTINCT 10 / n) FILTER (WHERE n <> 0)` | the implicit sort key was computed before the filter, and failed |
 
 ## Fix
 

@@ -15,6 +15,9 @@ A definition is stored as text. Only single-quoted scalar literals were given an
 All forms of literals and the elements of array literals get the offset, if they are untyped. Definitions that are already stored
 do not record their zone, and stay as they are.
 
+A prepared statement reads its literals in the zone of each execution. That was left: PostgreSQL 15 uses the zone of its last analysis of
+the statement, and repeats that at any invalidation. After `SET TIME ZONE` it returned the old zone's row, and after an `ANALYZE` the same row as rumordb.
+
 ## Cost
 
 None.

@@ -14,7 +14,7 @@ Only a few listed functions checked the free memory. DataFusion converts the len
 
 The check is now in the shared loops of all row functions and all array functions, and in the regular expression functions. The
 optimizer leaves a call with a result above 4 MiB to the execution. Defaults are added to a batch in slices. Negative lengths
-count as 0.
+count as 0, also a constant one beside a column, which a later comparison of all functions with PostgreSQL found.
 
 ## What failed
 

@@ -261,6 +261,11 @@ impl Connection {
             portal.savepoint_count = self.session.get_savepoint_count();
         } else {
             self.session.check_transaction_is_usable()?;
+            // Its command tag would report the same write a second time.
+            if matches!(&portal.state, PortalState::Completed(tag) if !tag.is_empty()) {
+                let message = format!("portal \"{name}\" cannot be run");
+                return Err(SqlError::new(SqlState(*b"55000"), message).into());
+            }
         }
         let tag = match &mut portal.state {
             PortalState::Started(cursor) => {

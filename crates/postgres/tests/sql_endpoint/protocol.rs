@@ -186,6 +186,18 @@ async fn prepared_statement_follows_a_replaced_table() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn portal_of_a_write_runs_only_once() {
+    let cluster = SqlCluster::start(1, 1).await;
+    let mut client = cluster.connect_client(0).await;
+    client.batch_execute("CREATE TABLE sales (quantity int)").await.unwrap();
+    let transaction = client.transaction().await.unwrap();
+    let portal = transaction.bind("INSERT INTO sales VALUES (1)", &[]).await.unwrap();
+    transaction.query_portal(&portal, 0).await.unwrap();
+    let error = transaction.query_portal(&portal, 0).await.unwrap_err();
+    assert_eq!(error.code().unwrap().code(), "55000");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn portal_returns_each_row_once_across_row_limits() {
     let cluster = SqlCluster::start(1, 1).await;
     let mut client = cluster.connect_client(0).await;

@@ -188,3 +188,24 @@ def test_cursor_continues_after_node_loss_beyond_the_memory_of_its_sent_rows(sta
     while fetch_next_rows():
         pass
     assert (len(counts), set(counts.values())) == (1_000_000, {2})
+
+
+@pytest.mark.parametrize(
+    ("statements", "expected"),
+    [
+        pytest.param("SELECT floor(1 / 3.0 / 2 * 6)", 1, id="quotient_of_a_quotient"),
+        pytest.param(
+            "CREATE TABLE rates (rate numeric); INSERT INTO rates VALUES (1 / 3.0) RETURNING rate = 1 / 3.0",
+            True,
+            id="stored_quotient",
+        ),
+        pytest.param(
+            "SELECT count(*) FROM pg_namespace * WHERE nspname = 'public'", 1, id="descendants"
+        ),
+    ],
+)
+def test_rare_statement_has_the_result_of_postgresql(start_cluster, statements, expected):
+    cursor = start_cluster(1).connect().execute(statements)
+    while cursor.nextset():
+        pass
+    assert cursor.fetchall() == [(expected,)]

@@ -184,8 +184,9 @@ impl Binder<'_> {
         // DataFusion evaluates sort keys, and the arguments of a window function, before `FILTER`.
         if let Some((filter, schema)) = filter.as_ref().zip(scope.schema) {
             let operands = arguments.iter_mut().map(|argument| &mut argument.expression);
-            let operands =
-                operands.filter(|_| window.is_some() || !order_by.is_empty()).collect_vec();
+            let is_sorted = !order_by.is_empty()
+                || is_distinct && matches!(name.as_str(), "array_agg" | "string_agg");
+            let operands = operands.filter(|_| window.is_some() || is_sorted).collect_vec();
             let operands = operands.into_iter().chain(order_by.iter_mut().map(|key| &mut key.expr));
             for operand in operands.filter(|operand| can_fail(operand, schema)) {
                 *operand = when(filter.clone(), operand.clone()).end()?;

@@ -231,6 +231,9 @@ impl Binder<'_> {
         operator: &str,
         pattern: Typed,
     ) -> Result<(Expr, Expr)> {
+        if text.sql_type == SqlType::Scalar(ColumnType::Bytea) && operator == "~~" {
+            return refuse("LIKE of byte strings");
+        }
         if !text.sql_type.is_character() || !pattern.sql_type.is_character() {
             return fail_undefined_operator(text.sql_type, operator, pattern.sql_type);
         }

@@ -24,7 +24,7 @@ impl Binder<'_> {
         let mut texts = Vec::new();
         let mut replace_reference = |part: Expr| match &part {
             Expr::OuterReferenceColumn(field, column)
-                if field.data_type().is_floating() && source.has_column(column) =>
+                if holds_floats(field.data_type()) && source.has_column(column) =>
             {
                 let name = self.create_name("text");
                 let text = InternalFunction::Cast
@@ -52,6 +52,11 @@ impl Binder<'_> {
         })?;
         Ok((rewritten.data, texts))
     }
+}
+
+fn holds_floats(data_type: &DataType) -> bool {
+    data_type.is_floating()
+        || matches!(data_type, DataType::List(element) if element.data_type().is_floating())
 }
 
 /// Returns `plan` with `outputs` after its own columns.

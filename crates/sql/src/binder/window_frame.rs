@@ -23,6 +23,7 @@ use super::{Binder, fail, refuse};
 use crate::TimeZone;
 use crate::functions::custom_frame::{Exclusion, Frame, Units, VALUE_FUNCTIONS};
 use crate::functions::internal::InternalFunction;
+use crate::text::datetime::MICROSECONDS_PER_DAY;
 
 impl Binder<'_> {
     /// Converts the sort key in `keys` to the type of a `RANGE` offset.
@@ -225,14 +226,29 @@ impl Binder<'_> {
     }
 }
 
-/// Returns whether `frame` ends before it starts, as `BETWEEN 3 FOLLOWING AND 1 FOLLOWING` does.
+/// Returns whether `frame` can end before it starts, as `BETWEEN 3 FOLLOWING AND 1 FOLLOWING` does.
 fn has_inverted_offsets(frame: &WindowFrame) -> bool {
     match split_bounds(frame) {
         [(_, start), (_, end)] if start.is_null() || end.is_null() => false,
-        [(-1, start), (-1, end)] => start < end,
-        [(1, start), (1, end)] => start > end,
+        [(-1, start), (-1, end)] => may_be_shorter(&start, &end),
+        [(1, start), (1, end)] => may_be_shorter(&end, &start),
         _ => false,
     }
+}
+
+/// Returns whether `offset` is below `other` for some sort key, or in DataFusion's order of their fields.
+fn may_be_shorter(offset: &ScalarValue, other: &ScalarValue) -> bool {
+    use ScalarValue::IntervalMonthDayNano;
+    let (IntervalMonthDayNano(Some(left)), IntervalMonthDayNano(Some(right))) = (offset, other)
+    else {
+        return offset < other;
+    };
+    // Otherwise `left` has at least as many months, and each has at least 28 days.
+    let day_count = (i128::from(left.months) - i128::from(right.months)) * 28
+        + i128::from(left.days)
+        - i128::from(right.days);
+    let nanoseconds = i128::from(left.nanoseconds) - i128::from(right.nanoseconds);
+    offset < other || day_count * i128::from(MICROSECONDS_PER_DAY) * 1000 + nanoseconds < 0
 }
 
 /// Returns the direction and the offset of the start and of the end of `frame`.

@@ -71,7 +71,7 @@ fn find_integer_field(field: &str) -> Option<fn(NaiveDateTime) -> i32> {
 }
 
 pub(crate) fn is_cyclic_field(field: &str) -> bool {
-    !matches!(field, "epoch" | "year" | "isoyear" | "decade" | "century" | "millennium")
+    !matches!(field, "epoch" | "year" | "isoyear" | "decade" | "century" | "millennium" | "julian")
 }
 
 /// Renumbers a year, a century or a millennium so that -1 precedes 1.

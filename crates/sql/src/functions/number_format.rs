@@ -132,13 +132,16 @@ impl Template {
             _ => ("", ""),
         };
         let (whole, fraction) = magnitude.split_once('.').unwrap_or((magnitude, ""));
-        let point = if self.get_scale() > 0 { "." } else { "" };
+        let overflows = whole.len() > self.whole.replace(',', "").len();
+        // An overflow shows the point even if a float has no digit left for the fraction.
+        let point =
+            if self.get_scale() > 0 || overflows && self.fraction.is_some() { "." } else { "" };
         let width = 1
             + usize::from(self.sign_style == SignStyle::Brackets)
             + self.whole.len()
             + point.len()
             + self.get_scale();
-        let text = if whole.len() > self.whole.replace(',', "").len() {
+        let text = if overflows {
             format!(
                 "{sign}{}{point}{}",
                 self.whole.replace(['9', '0'], "#"),

@@ -219,10 +219,16 @@ impl ScalarUDFImpl for CheckedFunction {
 
     fn invoke_with_args(&self, mut arguments: ScalarFunctionArgs) -> Result<ColumnarValue> {
         // DataFusion reserves the sum of the lengths of `lpad` and `rpad` as an unsigned number.
-        if let Some(ColumnarValue::Array(array)) = arguments.args.get_mut(1)
-            && let Some(lengths) = array.as_primitive_opt::<Int64Type>()
-        {
-            *array = Arc::new(lengths.unary::<_, Int64Type>(|length| length.max(0)));
+        match arguments.args.get_mut(1) {
+            Some(ColumnarValue::Scalar(ScalarValue::Int64(Some(length)))) => {
+                *length = 0.max(*length)
+            }
+            Some(ColumnarValue::Array(array)) => {
+                if let Some(lengths) = array.as_primitive_opt::<Int64Type>() {
+                    *array = Arc::new(lengths.unary::<_, Int64Type>(|length| length.max(0)));
+                }
+            }
+            _ => {}
         }
         let columns: Vec<_> = arguments.args.iter().map(measure_argument).try_collect()?;
         let compute_size = |row: usize| {

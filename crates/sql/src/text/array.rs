@@ -27,7 +27,15 @@ pub fn parse_elements(text: &str) -> SqlResult<Vec<Option<String>>> {
             (String::new(), 0, false, false);
         while let Some(character) = characters.next() {
             match character {
-                '"' => (is_in_quotes, was_quoted) = (!is_in_quotes, true),
+                '"' if is_in_quotes => {
+                    is_in_quotes = false;
+                    while characters.next_if(char::is_ascii_whitespace).is_some() {}
+                    if characters.peek().is_some_and(|next| !",{}".contains(*next)) {
+                        return Err(build_error());
+                    }
+                }
+                '"' if !element.is_empty() => return Err(build_error()),
+                '"' => (is_in_quotes, was_quoted) = (true, true),
                 '\\' => {
                     element.push(characters.next().ok_or_else(build_error)?);
                     was_quoted = true;

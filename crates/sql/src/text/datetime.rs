@@ -157,9 +157,10 @@ impl<'a> Scanner<'a> {
         }
         let seconds = match self.0.len() {
             _ if self.0.contains(':') => self.read_duration()? / MICROSECONDS_PER_SECOND,
-            3 | 4 => {
-                self.read_number().map(|digits| digits / 100 * 3600 + digits % 100 * 60)?.into()
-            }
+            3 | 4 => match self.read_number()? {
+                digits if digits % 100 < 60 => (digits / 100 * 3600 + digits % 100 * 60).into(),
+                _ => return Err(ParseError::Range),
+            },
             _ => i64::from(self.read_number()?) * 3600,
         };
         if self.0.is_empty() && seconds < 16 * 3600 {
