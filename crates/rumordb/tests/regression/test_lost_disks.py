@@ -3,12 +3,13 @@
 import json
 import os
 import shutil
+import subprocess
 import time
 from pathlib import Path
 
 import pytest
 from conftest import fetch_rows, fetch_value, run_rumordb, wait_until
-from test_lost_commits import isolate_last_node
+from test_lost_commits import fetch_rows_or_sqlstate, isolate_last_node
 from test_membership import (
     CREATE_TABLE,
     connect_with_token,
@@ -17,6 +18,7 @@ from test_membership import (
     is_ready,
     poll_until,
 )
+from test_retention_faults import find_files, run_vacuum
 
 DISCARD_DELAY_SECONDS = 70
 
@@ -164,3 +166,77 @@ def test_commits_that_a_returned_dead_node_mirrored_apply(start_cluster, spawn_n
     reader = cluster.connect(1)
     reader.execute("SET rumordb.session_token = ''")
     assert fetch_value(reader, "SELECT count(*) FROM sales WHERE id <= 10") == 10
+
+
+def test_void_reload_does_not_empty_a_table_after_a_full_disk(start_cluster):
+    """As at its own node, but the disk of n0 is full, so n0 discards the old rows at once."""
+    cluster = start_with_sales(start_cluster)
+    directory, copy = cluster.directory / "n0", cluster.directory / "copy"
+    cluster.kill_nodes(0)
+    directory.rename(copy)
+    directory.mkdir()
+    mount = ["mount", "-t", "tmpfs", "-o", "size=256m", "tmpfs", directory]
+    if subprocess.run(mount, check=False).returncode != 0:
+        pytest.skip("mounting a tmpfs needs root")
+    try:
+        shutil.copytree(copy, directory, dirs_exist_ok=True)
+        cluster.start_nodes()
+        cluster.partition_nodes(0, 3, 6)
+        connect_with_token(cluster, 0).execute(
+            "BEGIN; TRUNCATE sales; INSERT INTO sales VALUES (101, now()); COMMIT"
+        )
+        wait_until(lambda: count_sales(cluster, 0) == 1)
+        (directory / "filler").write_bytes(bytes(shutil.disk_usage(directory).free - (24 << 20)))
+        time.sleep(DISCARD_DELAY_SECONDS)
+        destroy_directories(cluster, (0, 3, 6), ("n0/log", "n3", "n6"))
+        (directory / "filler").unlink()
+        time.sleep(5)
+        assert poll_until(lambda: count_sales(cluster, 1), 100, 10) == 100
+    finally:
+        cluster.kill_nodes()
+        subprocess.run(["umount", directory], check=True)
+
+
+def replace_in_files(cluster, index, marker):
+    """Overwrite each occurrence of the bytes `marker` in the files of node `index`."""
+    names = [name for name in find_files(cluster, marker) if name.startswith(f"n{index}/")]
+    assert names
+    for path in (cluster.directory / name for name in names):
+        path.write_bytes(path.read_bytes().replace(marker, bytes(len(marker))))
+
+
+def test_vacuum_erases_the_values_of_void_commits_from_the_log(start_cluster):
+    """Both copies of the first commit are damaged, so the second is void. It is repeated and deleted."""
+    cluster, marker, secret = start_cluster(memory_mib=256), os.urandom(32), os.urandom(32)
+    cluster.run_statements("CREATE TABLE customers (id int PRIMARY KEY, secret bytea)")
+    writer, insert = connect_with_token(cluster, 0), "INSERT INTO customers VALUES (%s, %s)"
+    cluster.partition_nodes(0)
+    writer.execute(insert, (1, marker))
+    writer.execute(insert, (2, secret))
+    cluster.kill_nodes(0)
+    replace_in_files(cluster, 0, marker)
+    destroy_directories(cluster, [0], ["n0/storage"])
+    writer = connect_with_token(cluster, 1)
+    writer.execute(insert, (2, secret))
+    writer.execute("DELETE FROM customers WHERE id = 2")
+    run_vacuum(writer)
+    cluster.kill_nodes()
+    assert find_files(cluster, secret) == []
+
+
+def test_replicas_that_are_damaged_in_different_pages_are_combined(start_cluster):
+    cluster, payloads = start_cluster(memory_mib=256), [os.urandom(1 << 20) for _ in range(3)]
+    cluster.run_statements(
+        "CREATE TABLE files (owner int, id int, payload bytea, PRIMARY KEY (owner, id))"
+        " DISTRIBUTED BY (owner)"
+    )
+    writer = cluster.connect()
+    for index, payload in enumerate(payloads):
+        writer.execute("INSERT INTO files VALUES (0, %s, %b)", (index, payload))
+    time.sleep(35)  # A checkpoint writes the segments.
+    cluster.kill_nodes()
+    for index, payload in enumerate(payloads):
+        replace_in_files(cluster, index, payload[1000:1032])
+    cluster.start_nodes()
+    reader, query = connect_with_token(cluster, 0), "SELECT count(DISTINCT payload) FROM files"
+    assert poll_until(lambda: fetch_rows_or_sqlstate(reader, query), [(3,)], 15) == [(3,)]

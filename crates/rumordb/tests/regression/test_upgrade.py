@@ -116,6 +116,8 @@ def test_table_is_readable_after_a_truncate_on_three_sides(start_cluster):
     assert_rows_at_all_nodes(cluster, "TABLE prices", [(0,)])
     query = "SELECT kind FROM system.conflicts"
     assert_rows_at_all_nodes(cluster, query, [("dropped_table",)] * 2)
+    cluster.kill_nodes(1)  # Its replicas have never seen the load lose.
+    assert fetch_rows(reader, "TABLE prices") == [(0,)]
 
 
 def get_token_version(token):
