@@ -534,6 +534,7 @@ impl Protocol {
             JobResult::LayoutStored { topology, result } => {
                 self.handle_stored_layout(topology, result)
             }
+            JobResult::VoidDiscardFound => self.scrubber.record_read_failure(),
             JobResult::VoidDdlFound(commit) => {
                 self.sealer.postpone_void_ddl_search(&mut self.context);
                 self.handle_request(INTERNAL_REQUEST, Request::Commit(commit))

@@ -115,6 +115,8 @@ pub enum JobResult {
     },
     /// This commit makes the catalog suit what void DDL has done to a replica.
     VoidDdlFound(PreparedCommit),
+    /// A replica has discarded the rows of a void `DROP` or `TRUNCATE`.
+    VoidDiscardFound,
     /// The answer to the scrub request `id` of `requester`.
     ReplicaScrubbed { requester: NodeId, id: u64, result: ScrubResult },
     /// The state of `topology` is durable, and `result` has all stored replicas, unless it is an error.

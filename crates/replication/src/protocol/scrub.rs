@@ -5,6 +5,8 @@
 //! agree on another digest, or if it is damaged and one of them has verified its own checksums. So
 //! the last copy of a page is never given up. The node then recovers as from an empty disk.
 //!
+//! A replica that has discarded rows for void DDL counts as damaged. Only if all have is that DDL repeated.
+//!
 //! All partitions are scrubbed once per interval, and after any read has failed.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -45,6 +47,8 @@ pub enum ScrubResult {
     Intact,
     /// The replica cannot reproduce the cut.
     Unavailable,
+    /// The replica has discarded the rows of a void `DROP` or `TRUNCATE`.
+    Discarded,
 }
 
 pub(super) struct Scrubber {
@@ -182,7 +186,7 @@ impl Round {
     /// returns whether the replica is damaged.
     fn advance_round(&mut self, context: &mut Context) -> Option<bool> {
         let own_result = *self.results.get(&context.node).filter(|_| !self.is_setting_aside)?;
-        let (partition, is_damaged) = (self.request.partition, own_result == ScrubResult::Damaged);
+        let (partition, is_damaged) = (self.request.partition, matches!(own_result, ScrubResult::Damaged | ScrubResult::Discarded));
         if self.has_better_copy(own_result) {
             self.is_setting_aside = true;
             context.run_job(Lane::Bulk, Job::SetAsideReplica(partition));
@@ -190,6 +194,10 @@ impl Round {
         }
         let set = context.topology.get_set(context.find_set(partition));
         let mut awaited_nodes = set.nodes.clone();
+        if awaited_nodes.iter().all(|node| self.results.get(node) == Some(&ScrubResult::Discarded)) {
+            context.run_job(Lane::Bulk, Job::RepeatVoidDrops(partition));
+            return Some(true);
+        }
         awaited_nodes
             .retain(|node| !self.results.contains_key(node) && !context.peers.is_down(*node));
         if awaited_nodes.is_empty()
@@ -220,7 +228,7 @@ impl Round {
         };
         let digests: Vec<_> = self.results.values().filter(is_other_digest).collect();
         match own_result {
-            ScrubResult::Damaged => {
+            ScrubResult::Damaged | ScrubResult::Discarded => {
                 !digests.is_empty()
                     || self.results.values().any(|result| *result == ScrubResult::Intact)
             }

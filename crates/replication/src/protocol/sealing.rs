@@ -7,7 +7,7 @@
 //!
 //! The later commits are void. They stay in the logs and replicas that have them (I8), but are
 //! outside every cut, so no query sees a part of one. Storage lists their rows as conflicts. Their
-//! DDL is void too, unless a replica has already discarded the rows that it drops.
+//! DDL is void too, unless all replicas of a partition have already discarded the rows that it drops.
 //!
 //! The disk may return after all, in its node or in a dead one (`log_import`). Its commits then raise the seal.
 //!

@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use arc_swap::ArcSwap;
 use rumordb_filesystem::FileSystem;
-use rumordb_storage::Storage;
+use rumordb_storage::{CatalogChange, Storage};
 use rumordb_types::{
     ClientId, NodeId, OriginId, PartitionId, Seals, SqlError, SqlResult, SqlState, VersionVector,
 };
@@ -63,6 +63,8 @@ pub enum Job {
     ScrubReplica { requester: NodeId, request: ScrubRequest },
     /// Replaces a damaged replica by an empty one.
     SetAsideReplica(PartitionId),
+    /// Repeats the void statements whose rows all replicas of the partition have discarded.
+    RepeatVoidDrops(PartitionId),
     /// Creates the replicas that `state` assigns to this node, makes `state` durable, and removes
     /// each of the `dropped` replicas unless it holds more than the vector next to it.
     StoreLayout { state: Arc<LayoutState>, dropped: Vec<(PartitionId, VersionVector)> },
@@ -101,7 +103,7 @@ impl Job {
             Self::ApplyDeltas { .. } | Self::ApplySeals(_) | Self::SetStableCut { .. } => {
                 Role::Apply
             }
-            Self::ScrubReplica { .. } | Self::SetAsideReplica(_) => Role::Scrub,
+            Self::ScrubReplica { .. } | Self::SetAsideReplica(_) | Self::RepeatVoidDrops(_) => Role::Scrub,
             Self::StoreLayout { .. } | Self::StoreWriters(_) => Role::Layout,
         }
     }
@@ -192,6 +194,9 @@ impl Workers {
                 Job::ScrubReplica { requester, request } => {
                     let result = self.scrub_replica(&request);
                     emit_result(JobResult::ReplicaScrubbed { requester, id: request.id, result });
+                }
+                Job::RepeatVoidDrops(partition) => {
+                    emit_repairs(self.storage.list_irreversible_drops(partition), &mut emit_result)
                 }
                 Job::SetAsideReplica(partition) => {
                     let result = self.storage.set_aside_replica(partition);
@@ -299,6 +304,10 @@ impl Workers {
 
     fn scrub_replica(&self, request: &ScrubRequest) -> ScrubResult {
         let ScrubRequest { partition, ref cut, is_thorough, .. } = *request;
+        if self.storage.has_void_discard(partition) {
+            tracing::error!(%partition, "a replica has discarded the rows of a void DROP or TRUNCATE");
+            return ScrubResult::Discarded;
+        }
         let verified = if is_thorough { self.storage.verify_replica(partition) } else { Ok(()) };
         match verified.and_then(|()| self.storage.compute_cut_digest(partition, cut)) {
             Ok(digest) => ScrubResult::Digest(digest),
@@ -382,17 +391,11 @@ impl Workers {
 
     fn apply_seals(&self, seals: Seals, emit_result: &mut impl FnMut(JobResult)) {
         self.storage.set_seals(seals);
-        let relaxations =
-            report_failure("searching for NULLs", self.storage.list_null_relaxations());
-        let drops = self.storage.list_irreversible_drops().into_iter();
-        for (mutation, token) in drops.chain(relaxations.unwrap_or_default()) {
-            let request =
-                CommitRequest { client: None, token, read_cut: None, mutations: vec![mutation] };
-            if let Some(commit) =
-                report_failure("repairing the catalog", PreparedCommit::new(request))
-            {
-                emit_result(JobResult::VoidDdlFound(commit));
-            }
+        let relaxations = report_failure("searching for NULLs", self.storage.list_null_relaxations());
+        emit_repairs(relaxations.unwrap_or_default(), emit_result);
+        let partitions = self.topology.load().state.list_node_partitions(self.node);
+        if partitions.iter().any(|partition| self.storage.has_void_discard(partition.id)) {
+            emit_result(JobResult::VoidDiscardFound);
         }
     }
 
@@ -430,6 +433,16 @@ impl Workers {
         match lane {
             Lane::Live => &self.live_log,
             Lane::Bulk => &self.bulk_log,
+        }
+    }
+}
+
+/// Has each of `changes` of the catalog committed.
+fn emit_repairs(changes: Vec<CatalogChange>, emit_result: &mut impl FnMut(JobResult)) {
+    for (mutation, token) in changes {
+        let request = CommitRequest { client: None, token, read_cut: None, mutations: vec![mutation] };
+        if let Some(commit) = report_failure("repairing the catalog", PreparedCommit::new(request)) {
+            emit_result(JobResult::VoidDdlFound(commit));
         }
     }
 }

@@ -191,7 +191,9 @@ def test_void_reload_does_not_empty_a_table_after_a_full_disk(start_cluster):
         destroy_directories(cluster, (0, 3, 6), ("n0/log", "n3", "n6"))
         (directory / "filler").unlink()
         time.sleep(5)
-        assert poll_until(lambda: count_sales(cluster, 1), 100, 10) == 100
+        assert poll_until(lambda: count_sales(cluster, 0), 100, 60) == 100
+        cluster.kill_nodes(1, 2)  # Only the replaced replicas of n0 remain of its set.
+        assert poll_until(lambda: count_sales(cluster, 0), 100, 30) == 100
     finally:
         cluster.kill_nodes()
         subprocess.run(["umount", directory], check=True)

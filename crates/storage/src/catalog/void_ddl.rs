@@ -12,7 +12,7 @@ use std::sync::Arc;
 use itertools::Itertools;
 use rumordb_segment::VECTOR_SIZE;
 use rumordb_types::{
-    ColumnDefinition, ColumnId, Cut, Mutation, SqlResult, TableId, TableSchema, Value,
+    ColumnDefinition, ColumnId, Cut, Mutation, PartitionId, SqlResult, TableId, TableSchema, Value,
     VersionVector,
 };
 
@@ -20,6 +20,7 @@ use super::entry::CatalogRecord;
 use super::{Alteration, Catalog, CatalogChange, is_placeholder};
 use crate::encoding::hash_to_integer;
 use crate::replica::Table;
+use crate::state::State;
 use crate::storage::Storage;
 use crate::stored_segment::SegmentKind;
 
@@ -58,6 +59,26 @@ impl Catalog {
     }
 }
 
+impl State {
+    /// Iterates over the void entries whose rows the replica of `partition` has discarded.
+    fn list_irreversible_records(&self, partition: PartitionId) -> impl Iterator<Item = &CatalogRecord> {
+        let replica = self.replicas.get(&partition).filter(|_| !self.seals.is_empty());
+        let lacks_valid_drop = |table: &&Arc<Table>| {
+            table.discarded.as_ref().is_some_and(|discarded| {
+                let discarded = self.seals.select_valid_commits(discarded);
+                self.catalog.find_drop(table.schema.id).is_none_or(|seen| !seen.covers(&discarded))
+            })
+        };
+        let tables = replica.into_iter().flat_map(|replica| replica.tables.values());
+        tables.filter(lacks_valid_drop).flat_map(move |table| {
+            self.list_catalog_records().filter(|record| {
+                self.seals.is_void(record.provenance.commit.id)
+                    && record.entry.find_ended_generation() == Some(table.schema.id)
+            })
+        })
+    }
+}
+
 impl Storage {
     /// Returns the changes that allow NULL in each `NOT NULL` column that a valid row lacks. That does not
     /// wait for a seal, which makes the row visible: if the `DROP COLUMN` arrives, they have no effect.
@@ -84,30 +105,21 @@ impl Storage {
         Ok(changes.into_values().collect())
     }
 
-    /// Returns the writes that repeat each void `DROP` or `TRUNCATE` whose rows a replica has already
-    /// discarded, with the cut that its commit must depend on. The table would else stay unreadable.
-    pub fn list_irreversible_drops(&self) -> Vec<(Mutation, Cut)> {
+    /// Returns whether the replica of `partition` has discarded rows for a void `DROP` or `TRUNCATE`.
+    pub fn has_void_discard(&self, partition: PartitionId) -> bool {
+        self.state.load().list_irreversible_records(partition).next().is_some()
+    }
+
+    /// Returns the writes that repeat those statements, with the cut that each commit must depend on.
+    /// If no other replica has the rows, the table would else stay unreadable.
+    pub fn list_irreversible_drops(&self, partition: PartitionId) -> Vec<(Mutation, Cut)> {
         let state = self.state.load();
-        if state.seals.is_empty() {
-            return Vec::new();
-        }
-        let lacks_valid_drop = |id| {
-            let tables = state.replicas.values().filter_map(|replica| replica.tables.get(&id));
-            tables.filter_map(|table| table.discarded.as_ref()).any(|discarded| {
-                let discarded = state.seals.select_valid_commits(discarded);
-                state.catalog.find_drop(id).is_none_or(|seen| !seen.covers(&discarded))
-            })
-        };
-        let is_irreversible = |record: &&CatalogRecord| {
-            state.seals.is_void(record.provenance.commit.id)
-                && record.entry.find_ended_generation().is_some_and(lacks_valid_drop)
-        };
         let build_write = |record: &CatalogRecord| {
             let mut cut = record.build_dependency_cut();
             state.seals.remove_void_commits(&mut cut.vector);
             (record.entry.build_mutation(), cut)
         };
-        let records = state.list_catalog_records().filter(is_irreversible);
+        let records = state.list_irreversible_records(partition);
         records.unique_by(|record| record.provenance.get_position()).map(build_write).collect()
     }
 }
