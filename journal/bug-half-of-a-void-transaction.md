@@ -24,5 +24,8 @@ needs a damaged log at an isolated node, or rows that an earlier release discard
 heal. The test is `test_void_reload_does_not_empty_a_table_after_a_long_outage`.
 
 **A third fix.** The node's own exception let a void reload empty a table, if it kept its replicas and lost its log and the other disks of its region
-(`test_void_reload_does_not_empty_a_table_at_its_own_node`). Only a node with a full disk now discards early. There the
-alternative is to refuse writes because of a partition. Refilling such a replica from its peers after the seal was not tried.
+(`test_void_reload_does_not_empty_a_table_at_its_own_node`). Only a node with a full disk now discards early.
+
+**A fourth fix.** Such a replica now counts as damaged, so the scrub sets it aside and refills it from a peer that has the rows
+(`test_void_reload_does_not_empty_a_table_after_a_full_disk`). The DDL is repeated only if all replicas of a partition have discarded them, since no copy is then left.
+The refill needs disk space, and void rows that no peer has pulled yet stay only in the directory `damaged`.

@@ -18,6 +18,7 @@ conflicts. The replies now name those too, and `/ready` waits until they are pul
 (`test_replacing_each_disk_after_ready_keeps_lost_commits`). An intact disk no longer waits for stalled commits that its replicas hold. A
 replaced one does, for as long as they are stalled, because it may have been their mirror.
 
-**A third fix.** That kept `/ready` at 503 for a whole partition. A reply now names the commits that its sender has pushed to all reachable replicas,
-and a starting node repeats its greeting to the nodes with a stall. Such a commit counts as replicated once the local replicas hold it
-(`test_replaced_disk_is_ready_while_a_commit_waits_for_a_cut_off_node`).
+**A third fix, undone.** That keeps `/ready` at 503 for a whole partition. The fix counted a stalled commit as replicated once all reachable replicas held it. A
+model-run test then lost such commits by replacing the mirror's disk and then the writer's: an unpublished commit survives only in a log
+(`test_sequential_disk_replacements_lose_no_commit`). So the 503 is true. A further attempt must first copy the stalled batches into the log of the new disk.
+`test_replaced_disk_is_ready_while_a_commit_waits_for_a_cut_off_node` is an expected failure.

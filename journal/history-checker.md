@@ -286,9 +286,9 @@ whose commit id its client never learned: it justifies a failure if its node is 
 | Z | 606 | 1.6 s after a heal, one answer lacked a 15.006 s old write, without a notice for its region | The readable frontier had fallen back | See [outage-edges.md](outage-edges.md) |
 | AB | | A write by key whose value was an expression without columns ran a query, and failed with it | | It is a constant (6af10a9) |
 | AC | 701 | An expired row returned | See [expiry.md](expiry.md#a-row-that-returned) | ede2fe1, a5dd4e5 |
-| AD | 700 | A query failed at a draining node, at the moment of the switch | A node that no longer served had no replicas in its read plans | It keeps them (ede2fe1). No directed test |
+| AD | 700 | A query failed at a draining node, at the moment of the switch | A node that no longer served had no replicas in its read plans | It keeps them (ede2fe1). `a_draining_node_keeps_the_replicas_in_the_plans_of_statements_that_it_has_begun` |
 | AE | 702 | A join failed at a node that reached both sides of a partial partition | Its tasks could not reach each other | They call through the coordinator (ede2fe1) |
-| AF | 705 | A lookup failed with `57P01` | A replica's shutdown became the client's error | It is `58R01` (ede2fe1). No directed test |
+| AF | 705 | A lookup failed with `57P01` | A replica's shutdown became the client's error | It is `58R01` (ede2fe1). `shutdown_of_the_last_replica_is_reported_as_unavailable_data` |
 | AG | 804 | A session could not read its own bulk commit for 6.6 s | Inferred: its push was stuck, and only published commits could be demanded | Bulk commits can too (165cba9) |
 | AH | 805 | A lookup failed during a one-way partition, although two replicas were on its side | Inferred: both had lagged, and the session had read the third | One remote copy no longer makes a cut readable (165cba9) |
 | AI | 804, 809 | Seven queries failed at a replica that had missed writes in one fault, and lost its peers in the next | No reachable replica held what the sessions had read | None: see below |

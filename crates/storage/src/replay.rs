@@ -119,6 +119,15 @@ impl KeyState {
             }
             (Action::InsertIfExpired, Some(_)) => None,
             (Action::InsertIfExpired, None) if self.has_unseen_deletion(commit) => None,
+            // The expired row may have had writes that the copy lacks, and those are erased.
+            (Action::InsertIfExpired, None) => self.insert_absent_row(commit, row).or_else(|| {
+                Some(ReplayConflict::new(
+                    ConflictKind::ExpiredRow,
+                    vec![],
+                    vec![],
+                    list_values(row),
+                ))
+            }),
             (_, None) => self.insert_absent_row(commit, row),
             (Action::Upsert(assignments), Some(_))
                 if commit.dependencies.rule != ConflictRule::Version1

@@ -5,7 +5,8 @@
 
 use std::sync::Arc;
 
-use itertools::Itertools;
+use itertools::{Either, Itertools};
+use rumordb_replication::NodeState;
 use rumordb_storage::CatalogTable;
 use rumordb_types::{Mutation, MutationBody, Operation, SqlResult};
 
@@ -40,8 +41,26 @@ impl Session {
 
     fn list_expiring_tables(&self) -> Vec<Arc<CatalogTable>> {
         let (catalog, schemas) = (&self.statement_catalog, self.transaction.written_schemas.iter());
-        let tables = schemas.filter_map(|schema| catalog.find_table(&schema.name));
+        let tables = match &self.transaction.catalog {
+            // The transaction may have renamed the tables that it has written.
+            Some(catalog) => Either::Left(catalog.list_tables()),
+            None => Either::Right(schemas.filter_map(|schema| catalog.find_table(&schema.name))),
+        };
         tables.filter(|table| table.retention.is_some()).cloned().collect()
+    }
+
+    /// Fixes the cut of a transaction without one, if its token has commits of nodes that are down. The
+    /// commit then counts as not having seen those, so no copy undoes a deletion among them.
+    fn fix_reachable_cut(&mut self) {
+        let view = self.node.replication.get_view();
+        let mut cut = view.get_readable_cut().clone();
+        let commits = self.token.vector.iter();
+        let reachable =
+            commits.filter(|(origin, _)| view.get_node_state(origin.get_node()) != NodeState::Down);
+        cut.vector.join(&reachable.collect());
+        if !cut.vector.covers(&self.token.vector) {
+            self.transaction.cut.get_or_insert(cut);
+        }
     }
 
     async fn copy_table_rows(
@@ -53,6 +72,7 @@ impl Session {
         if keys.is_empty() {
             return Ok(());
         }
+        self.fix_reachable_cut();
         let read_plan = self.choose_read_plan(ReadKind::BeforeWrite).await?;
         self.join_token(&read_plan.cut);
         for keys in keys.chunks(KEYS_PER_READ) {

@@ -9,8 +9,7 @@
 //! While the node was away, the others may have kept commits without a second copy, and a lost disk
 //! takes the copies that it mirrored with it. So the answers also name the commits in the members'
 //! logs. The next node may be stopped or replaced only once the replicas hold those, and the void
-//! commits of their peers, which are in no frontier and are listed as conflicts. A commit that waits
-//! for an unreachable dependency is in no frontier either, so its node is asked until it has pushed it.
+//! commits of their peers, which are in no frontier and are listed as conflicts.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -47,8 +46,6 @@ pub(super) struct DiskCheck {
     peer_commits: BTreeMap<NodeId, VersionVector>,
     /// The same for the void commits of each replica.
     void_commits: BTreeMap<(NodeId, PartitionId), VersionVector>,
-    /// The commits that nodes with a stall have pushed to all reachable replicas.
-    pushed_commits: VersionVector,
     has_established_peer: bool,
     last_commit_time: HybridTimestamp,
     send_time: Duration,
@@ -61,7 +58,6 @@ impl DiskCheck {
             unanswered_nodes,
             peer_commits: BTreeMap::new(),
             void_commits: BTreeMap::new(),
-            pushed_commits: VersionVector::default(),
             has_established_peer: false,
             last_commit_time,
             send_time: Duration::ZERO,
@@ -87,20 +83,6 @@ impl DiskCheck {
         if self.unanswered_nodes.remove(&node) {
             self.peer_commits.insert(node, held);
             self.void_commits.extend(void_commits.into_iter().map(|(id, void)| ((node, id), void)));
-            context.peers.is_changed = true;
-        }
-    }
-
-    pub fn record_pushed_commits(
-        &mut self,
-        context: &mut Context,
-        node: NodeId,
-        pushed: &VersionVector,
-    ) {
-        if context.peers.states.stall_starts.contains_key(&node)
-            && !self.pushed_commits.covers(pushed)
-        {
-            self.pushed_commits.join(pushed);
             context.peers.is_changed = true;
         }
     }
@@ -136,14 +118,12 @@ impl DiskCheck {
         has_lost_disk: bool,
     ) -> bool {
         if !has_lost_disk && context.now > context.boot_time + PEER_COMMIT_TIMEOUT {
-            self.peer_commits.clear();
             return true;
         }
         let is_replicated = |(origin, sequence)| {
             let commit = CommitId { origin, sequence };
             stored.contains_commit(commit)
                 && (checkpointer.visible.stable.frontier.covers_commit(commit)
-                    || self.pushed_commits.contains_commit(commit)
                     || checkpointer.release.get_replicated_sequence(origin) >= sequence)
         };
         self.peer_commits.retain(|node, commits| {
@@ -157,19 +137,13 @@ impl DiskCheck {
             .iter()
             .chain(self.peer_commits.keys())
             .chain(self.void_commits.keys().map(|(node, _)| node));
-        let is_complete = awaited_nodes.all(|&node| context.peers.is_down(node));
-        if is_complete {
-            self.peer_commits.clear();
-        }
-        is_complete
+        awaited_nodes.all(|&node| context.peers.is_down(node))
     }
 
-    /// Greets the reachable members that have not answered, and those with a stall while commits are awaited.
+    /// Greets the reachable members that have not answered.
     pub fn advance_check(&mut self, context: &mut Context) {
         self.unanswered_nodes.retain(|&node| !context.peers.states.removed.contains(node));
         let mut nodes = Vec::from_iter(self.unanswered_nodes.iter().copied());
-        let stalled_nodes = context.peers.states.stall_starts.keys();
-        nodes.extend(stalled_nodes.filter(|node| self.peer_commits.contains_key(node)));
         nodes.retain(|&node| !context.peers.is_down(node));
         if !nodes.is_empty() && context.is_due(self.send_time) {
             self.send_time = context.start_timer(RESEND_INTERVAL);

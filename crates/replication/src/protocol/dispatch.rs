@@ -403,18 +403,10 @@ impl Protocol {
                     self.disk_check.handle_greeting(&mut self.context, sender);
                 }
             }
-            Message::HelloReply {
-                gossip,
-                is_established,
-                mirrored,
-                held,
-                pushed,
-                void_commits,
-            } => {
+            Message::HelloReply { gossip, is_established, mirrored, held, void_commits } => {
                 gossiper.merge_state(context, sender, &gossip);
                 self.recovery.handle_reply(context, sender, is_established, &mirrored);
                 self.disk_check.handle_reply(context, sender, is_established, held, void_commits);
-                self.disk_check.record_pushed_commits(context, sender, &pushed);
             }
             Message::VisibilityQuestion { id, vector, gossip } => {
                 gossiper.merge_state(context, sender, &gossip);
@@ -476,12 +468,7 @@ impl Protocol {
                 .filter(|(_, void): &(_, VersionVector)| !void.is_empty())
         };
         let void_commits = self.replicas.list_vectors().filter_map(select_void_commits).collect();
-        let pushed = self.holders.iter().filter_map(|(&origin, holder)| {
-            Some((origin, holder.pusher.as_ref()?.find_confirmed_sequence(&self.context)?))
-        });
-        let pushed = pushed.collect();
-        let reply =
-            Message::HelloReply { gossip, is_established, mirrored, held, pushed, void_commits };
+        let reply = Message::HelloReply { gossip, is_established, mirrored, held, void_commits };
         self.context.send_control_message(sender, reply);
     }
 

@@ -101,8 +101,6 @@ pub enum Message {
         is_established: bool,
         mirrored: VersionVector,
         held: VersionVector,
-        /// The commits that the sender has pushed to all reachable replicas.
-        pushed: VersionVector,
         /// The last void commits in each replica of the sender that has any.
         void_commits: BTreeMap<PartitionId, VersionVector>,
     },

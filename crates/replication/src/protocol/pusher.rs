@@ -357,12 +357,6 @@ impl Pusher {
         })
     }
 
-    /// Returns the highest sequence that all replicas have reported, except those that are down.
-    pub fn find_confirmed_sequence(&self, context: &Context) -> Option<u64> {
-        let replicas = self.streams.values().flat_map(|stream| &stream.replicas);
-        replicas.filter(|(node, _)| !context.peers.is_down(*node)).map(|&(_, end)| end).min()
-    }
-
     pub fn collect_lagging_nodes(&self, sequence: u64) -> NodeSet {
         let replicas = self.streams.values().flat_map(|stream| &stream.replicas);
         replicas.filter(|(_, reported)| *reported < sequence).map(|(node, _)| *node).collect()

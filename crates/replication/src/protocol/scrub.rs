@@ -186,7 +186,10 @@ impl Round {
     /// returns whether the replica is damaged.
     fn advance_round(&mut self, context: &mut Context) -> Option<bool> {
         let own_result = *self.results.get(&context.node).filter(|_| !self.is_setting_aside)?;
-        let (partition, is_damaged) = (self.request.partition, matches!(own_result, ScrubResult::Damaged | ScrubResult::Discarded));
+        let (partition, is_damaged) = (
+            self.request.partition,
+            matches!(own_result, ScrubResult::Damaged | ScrubResult::Discarded),
+        );
         if self.has_better_copy(own_result) {
             self.is_setting_aside = true;
             context.run_job(Lane::Bulk, Job::SetAsideReplica(partition));
@@ -194,7 +197,8 @@ impl Round {
         }
         let set = context.topology.get_set(context.find_set(partition));
         let mut awaited_nodes = set.nodes.clone();
-        if awaited_nodes.iter().all(|node| self.results.get(node) == Some(&ScrubResult::Discarded)) {
+        if awaited_nodes.iter().all(|node| self.results.get(node) == Some(&ScrubResult::Discarded))
+        {
             context.run_job(Lane::Bulk, Job::RepeatVoidDrops(partition));
             return Some(true);
         }

@@ -103,7 +103,9 @@ impl Job {
             Self::ApplyDeltas { .. } | Self::ApplySeals(_) | Self::SetStableCut { .. } => {
                 Role::Apply
             }
-            Self::ScrubReplica { .. } | Self::SetAsideReplica(_) | Self::RepeatVoidDrops(_) => Role::Scrub,
+            Self::ScrubReplica { .. } | Self::SetAsideReplica(_) | Self::RepeatVoidDrops(_) => {
+                Role::Scrub
+            }
             Self::StoreLayout { .. } | Self::StoreWriters(_) => Role::Layout,
         }
     }
@@ -391,7 +393,8 @@ impl Workers {
 
     fn apply_seals(&self, seals: Seals, emit_result: &mut impl FnMut(JobResult)) {
         self.storage.set_seals(seals);
-        let relaxations = report_failure("searching for NULLs", self.storage.list_null_relaxations());
+        let relaxations =
+            report_failure("searching for NULLs", self.storage.list_null_relaxations());
         emit_repairs(relaxations.unwrap_or_default(), emit_result);
         let partitions = self.topology.load().state.list_node_partitions(self.node);
         if partitions.iter().any(|partition| self.storage.has_void_discard(partition.id)) {
@@ -440,8 +443,10 @@ impl Workers {
 /// Has each of `changes` of the catalog committed.
 fn emit_repairs(changes: Vec<CatalogChange>, emit_result: &mut impl FnMut(JobResult)) {
     for (mutation, token) in changes {
-        let request = CommitRequest { client: None, token, read_cut: None, mutations: vec![mutation] };
-        if let Some(commit) = report_failure("repairing the catalog", PreparedCommit::new(request)) {
+        let request =
+            CommitRequest { client: None, token, read_cut: None, mutations: vec![mutation] };
+        if let Some(commit) = report_failure("repairing the catalog", PreparedCommit::new(request))
+        {
             emit_result(JobResult::VoidDdlFound(commit));
         }
     }

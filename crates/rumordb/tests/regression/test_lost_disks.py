@@ -242,3 +242,37 @@ def test_replicas_that_are_damaged_in_different_pages_are_combined(start_cluster
     cluster.start_nodes()
     reader, query = connect_with_token(cluster, 0), "SELECT count(DISTINCT payload) FROM files"
     assert poll_until(lambda: fetch_rows_or_sqlstate(reader, query), [(3,)], 15) == [(3,)]
+
+
+@pytest.mark.parametrize(
+    ("has_dependency", "indexes"),
+    [
+        pytest.param(True, (1, 0), id="mirror_then_writer"),
+        pytest.param(True, (0, 1), id="writer_then_mirror"),
+        pytest.param(False, (1, 0), id="control"),
+    ],
+)
+def test_sequential_disk_replacements_lose_no_commit(start_cluster, has_dependency, indexes):
+    cluster = start_cluster(3, memory_mib=256)
+    cluster.run_statements(CREATE_TABLE)
+    isolate_last_node(cluster)
+    isolated_writer, writer = connect_with_token(cluster, 2), connect_with_token(cluster, 0)
+    isolated_writer.execute("INSERT INTO sales VALUES (0)")
+    if has_dependency:
+        token = fetch_value(isolated_writer, "SHOW rumordb.session_token")
+        writer.execute(f"SET rumordb.session_token = '{token}'")
+    for key in range(1, 11):
+        writer.execute(f"INSERT INTO sales VALUES ({key})")
+    for index in indexes:
+        cluster.kill_nodes(index)
+        shutil.rmtree(cluster.nodes[index]["data_directory"])
+        cluster.start_nodes(check=False)
+        if not poll_until(lambda index=index: is_ready(cluster.nodes[index]), True, 20):
+            break
+        time.sleep(5)
+    cluster.heal_partition()
+    row_count = poll_until(lambda: count_sales(cluster, 1), 11, 30)
+    conflicts = fetch_rows(
+        connect_with_token(cluster, 1), "SELECT kind, count(*) FROM system.conflicts GROUP BY 1"
+    )
+    assert (row_count, conflicts) == (11, [])

@@ -81,7 +81,9 @@ def test_rows_that_an_upgraded_node_refreshes_survive_an_expiry_of_the_majority(
     upgrade_nodes(cluster, 1, 2)
     assert_rows_at_all_nodes(cluster, SELECT_CARTS, [(1, 11), (2, 22)])
     assert_rows_at_all_nodes(cluster, "SELECT item_count FROM carts WHERE id = 2", [(22,)])
-    assert_rows_at_all_nodes(cluster, "SELECT kind FROM system.conflicts", [("missing_row",)])
+    query = "SELECT primary_key, kind FROM system.conflicts ORDER BY 1"
+    kinds = {1: "expired_row", 2: "expired_row", 3: "missing_row"}
+    assert_rows_at_all_nodes(cluster, query, [(f'{{"id": {id}}}', kinds[id]) for id in kinds])
     query = "SELECT 1 FROM system.replicas GROUP BY partition_id HAVING count(DISTINCT digest) > 1"
     assert_rows_at_all_nodes(cluster, query, [])
 
@@ -171,3 +173,49 @@ def test_previous_release_refuses_an_upgraded_directory(start_cluster):
     assert read_files() == files
     cluster.start_nodes()
     assert_rows_at_all_nodes(cluster, SELECT_CARTS, [(5, 50)])
+
+
+@pytest.mark.parametrize("is_expired", [True, pytest.param(False, id="control")])
+def test_returned_row_keeps_or_lists_the_writes_of_older_nodes(start_cluster, is_expired):
+    cluster = start_previous_cluster(start_cluster, *CREATE_CARTS)
+    upgrade_nodes(cluster, 0)
+    upgraded, previous = connect_with_token(cluster, 0), connect_with_token(cluster, 1)
+    previous.execute("UPDATE carts SET item_count = 99 WHERE id = 1")
+    previous.execute("UPDATE carts SET item_count = item_count + 5 WHERE id = 2")
+    upgraded.execute("UPDATE carts SET used_at = now() WHERE id IN (1, 2)")
+    if is_expired:
+        previous.execute(SHORTEN_PERIOD)
+        wait_until(lambda: fetch_rows(previous, SELECT_CARTS) == [])
+    upgrade_nodes(cluster, 1, 2)
+    time.sleep(5)
+    reader = connect_with_token(cluster, 1)
+    rows = fetch_rows(reader, SELECT_CARTS)[:2]
+    conflicts = fetch_rows(reader, "SELECT primary_key, kind, lost_values FROM system.conflicts")
+    assert rows == [(1, 99), (2, 25)] or len(conflicts) >= 2, (rows, conflicts)
+
+
+@pytest.mark.parametrize("case", ["token", "rename", "control"])
+def test_refreshed_rows_return_after_the_upgrade(start_cluster, case):
+    cluster = start_previous_cluster(
+        start_cluster, *CREATE_CARTS, "CREATE TABLE visits (id int PRIMARY KEY)"
+    )
+    upgrade_nodes(cluster, 0)
+    upgraded, previous = connect_with_token(cluster, 0), connect_with_token(cluster, 1)
+    previous.execute("INSERT INTO visits VALUES (1)")
+    if case == "token":
+        token = fetch_value(previous, "SHOW rumordb.session_token")
+        upgraded.execute(f"SET rumordb.session_token = '{token}'")
+    with upgraded.transaction():
+        upgraded.execute("UPDATE carts SET used_at = now() WHERE id = 1")
+        upgraded.execute(
+            "INSERT INTO carts VALUES (2, now(), 1) ON CONFLICT (id)"
+            " DO UPDATE SET used_at = now(), item_count = carts.item_count + 1"
+        )
+        if case == "rename":
+            upgraded.execute("ALTER TABLE carts RENAME TO baskets")
+    previous.execute(SHORTEN_PERIOD)
+    wait_until(lambda: fetch_rows(previous, SELECT_CARTS) == [])
+    upgrade_nodes(cluster, 1, 2)
+    time.sleep(5)
+    query = SELECT_CARTS.replace("carts", "baskets") if case == "rename" else SELECT_CARTS
+    assert fetch_rows(connect_with_token(cluster, 1), query) == [(1, 10), (2, 21)]

@@ -61,7 +61,10 @@ impl Catalog {
 
 impl State {
     /// Iterates over the void entries whose rows the replica of `partition` has discarded.
-    fn list_irreversible_records(&self, partition: PartitionId) -> impl Iterator<Item = &CatalogRecord> {
+    fn list_irreversible_records(
+        &self,
+        partition: PartitionId,
+    ) -> impl Iterator<Item = &CatalogRecord> {
         let replica = self.replicas.get(&partition).filter(|_| !self.seals.is_empty());
         let lacks_valid_drop = |table: &&Arc<Table>| {
             table.discarded.as_ref().is_some_and(|discarded| {

@@ -1,0 +1,22 @@
+# Limits of lost disks that remain
+
+**Found by.** A model's review of the limits in the documents and the journal. The arguments below are by reasoning.
+
+## No fix is possible
+
+| limit | why |
+| --- | --- |
+| A node whose peers are all slow, hung or full acknowledges with one copy after about a second | To that node they are a partition, which never refuses a write. Any timeout has such a case. The batch is still sent to the mirrors. |
+| A node that was removed as dead and still runs is in no notice | No member can tell it from a destroyed one, so that notice could never end. `--dead` is the operator's statement that it is destroyed. The simulator's exemption covers only its unmirrored writes. |
+| A write without an acknowledgement can be read, and then be lost with its mirror | A mirror must answer for a killed writer, and cannot know whether that writer's own fsync and acknowledgement took place. If it reaches no third node, it must either show a commit with one copy, or hide an acknowledged one. |
+| A seal waits for every node | The silent node may be the mirror. A seal without it shows dependents before a commit that is not lost. `remove-node --dead` ends the wait. |
+| A session fails only once for a void commit | The commit is gone, so no later query can reflect it. The error names it, and the same token text fails again on any connection. |
+| An isolated node answers from an old copy of its disk | That copy equals the disk of a node that was stopped at that time, which must answer. It has a notice. The limit of 2 s only chooses between a refill and a wait for the forgotten commits. |
+
+## Open
+
+| limit | status |
+| --- | --- |
+| The values of void commits stay in a log after `VACUUM`, which warns | That log may have the only copy of acknowledged rows, which no conflict lists. Removing only the deleted keys needs a lookup of each, and was not tried. It now takes damage to [both copies](bug-damaged-frame-voids-its-successors.md), or a gap at a mirror. `test_vacuum_erases_the_values_of_void_commits_from_the_log` |
+| Replicas that are all damaged in different pages are not combined | Not tried. Queries fail, and no page is removed. `test_replicas_that_are_damaged_in_different_pages_are_combined` |
+| One refill during a layout change took 125 s | Not run again. |
