@@ -1,16 +1,28 @@
 # Deleted keys stay, and a losing insert outlives the winner (not fixed)
 
-**Found by** an independent, model-run comparison of the documents with their earlier versions. The fixes below were rejected by reasoning, and none was built.
+**Found by** an independent, model-run comparison of the documents with their earlier versions. One fix of each was built, run on a cluster of three nodes, and dropped.
 
 ## A deletion stays for good, with its primary key
 
-The proposal was to drop a deletion once all members hold it. But a node that was removed as dead can return at any time with an earlier, concurrent insert of
-the key, and a member can return with an old copy of its disk that has the row but not the deletion. In the first case the deleted row returns without a conflict.
-In the second, that replica shows it. A fix needs a horizon below which an old disk is copied anew and an imported write is a conflict, which changes
-recovery and the conflict rule. `test_vacuum_erases_the_key_of_a_deleted_row` is expected to fail.
+The attempt removed a deletion as the last step of its erasure, if its key had no other operation. `test_vacuum_erases_the_key_of_a_deleted_row` then passed. But
+`test_deleted_row_does_not_return_with_an_old_disk_after_a_vacuum` failed: all three nodes had finished the erasure, one started on an older copy of its disk, pulled
+a range without the deletion, and returned the deleted row. So waiting for all members is not enough.
+
+A complete fix has two more parts, which were not built:
+
+- A replica that lacks a removed deletion must refuse reads and be copied anew. That changes the formats of the deltas and the manifest.
+- No deletion may be removed once a node has been removed as dead. Such a node can return with an insert that a client has sent again elsewhere and deleted. Without the key, no
+  replica can tell that from a sale that only this node has, and which must apply.
+
+The first test is expected to fail.
 
 ## An insert that lost to a concurrent write takes effect when that expires
 
-This needs an insert with a live time that the expiry has not seen, which is now one at a node that was cut off, or one made after the winner was due. The proposal was to discard
-the loser with the winner. The loser can arrive at any later time, so every expired key would need a permanent marker, and disk use would no longer level
-off. It would also discard an acknowledged row that has not expired, where today's result is that of an insert just after the expiry. We kept the rule.
+This needs an insert with a live time that the expiry has not seen, so one at a node that was cut off. An `ON CONFLICT DO NOTHING` that has reported 0 rows is not affected.
+
+In the attempt, an expiry that some node had not answered only hid its rows. `test_skipped_insert_stays_skipped_when_the_other_side_expires_the_row` then passed. But with one
+node down, the majority kept all 9 MB of an expired table after 85 s, where it otherwise frees them. In a large cluster, some node is nearly always down.
+
+Every fix has that cost in some form. A majority that keeps nothing of an expired key is in the same state as one that never had the key. There the insert must apply,
+because it is acknowledged and live. So the insert stays lost only if something is kept for each expired key, for as long as any node can return. We kept the rule: its result
+is that of an insert just after the expiry, and loses no row. The test is expected to fail.
