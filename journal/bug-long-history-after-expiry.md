@@ -25,11 +25,12 @@ Measured once, at `opt-level = 1` on a shared machine: 3 nodes of 256 MiB, a per
 
 **The reused key.** If the hot row itself expires and is reused, that expiry needs a full replay. Each waiting lookup held a thread with its memory, and nothing
 bounded their number: 400 connections took a node of 256 MiB to 304 MiB. A lookup now gives up its thread as soon as it needs a replay of over 2 MiB, and queues
-for one of two permits. That also bounds the replays of tables without expiries. The other lookups have four permits for each query thread, apart for few keys
+for one of two permits. That also bounds the replays of tables without expiries: another model-run test had taken a node to twice its limit with lookups of a float
+counter after a heal. The other lookups have four permits for each query thread, apart for few keys
 and for many. The same test peaks at 110 MiB. The replay itself streams, in passes of 16 MiB.
 
 **Cost.** A cache of 8 MiB. A replay of over 16 MiB reads the history at least twice. A lookup with a large replay repeats its first 2 MiB, and waits for other such lookups.
 
-**Tests.** `test_reused_key_with_a_long_history_stays_within_the_memory_limit`,
+**Tests.** The cases of `test_long_histories.py`,
 `test_updates_of_a_hot_row_stay_within_the_memory_limit_after_an_expiry`, the two cases on long histories in `test_guards.py`,
 `test_lookup_does_not_wait_for_the_replay_of_another_table` and `further_expiries_make_no_read_or_write_replay_a_refreshed_row`.

@@ -64,15 +64,21 @@ def test_lookup_does_not_wait_for_the_replay_of_another_table(start_cluster, upd
             f"INSERT INTO {table} VALUES (1, '9000-01-01', '') ON CONFLICT (id) DO UPDATE SET data = 'last'"
         )
 
-    def measure_lookup_seconds(table):
-        reader, start_time = connect_session(cluster, 0), time.monotonic()
+    def look_up_row(reader, table):
         assert fetch_value(reader, f"SELECT data FROM {table} WHERE id = 1") == b"last"
-        return time.monotonic() - start_time
 
+    readers, cpu_seconds = (
+        [connect_session(cluster, 0) for _ in range(2)],
+        cluster.get_cpu_seconds(),
+    )
     with ThreadPoolExecutor() as executor:
-        long_lookup = executor.submit(measure_lookup_seconds, "documents")
-        time.sleep(0.2)
-        assert measure_lookup_seconds("counters") < max(0.3, long_lookup.result() / 4)
+        long_lookup = executor.submit(look_up_row, readers[0], "documents")
+        wait_until(lambda: cluster.get_cpu_seconds() > cpu_seconds + 0.05 or long_lookup.done())
+        look_up_row(readers[1], "counters")
+        short_cpu_seconds = cluster.get_cpu_seconds() - cpu_seconds
+        long_lookup.result()
+    # Unlike the elapsed time, the node's CPU time does not grow while other processes run.
+    assert short_cpu_seconds < max(0.3, (cluster.get_cpu_seconds() - cpu_seconds) / 4)
 
 
 def find_files(cluster, secret):
