@@ -1,7 +1,7 @@
 //! The task that commits expiries, and lets storage discard expired rows.
 //!
 //! One node commits the expiries of all tables (`scheduler`). Each node discards rows once no node
-//! that answers has a transaction whose cut may lack the expiry.
+//! that answers has a transaction whose cut may lack the expiry, or the `DROP` of their table.
 
 mod scheduler;
 
@@ -17,7 +17,7 @@ use tokio::time::Instant;
 use self::scheduler::ExpiryScheduler;
 use crate::erasure::retire_log_files;
 use crate::node::Node;
-use crate::system::confirm_expiries;
+use crate::system::{confirm_ddl, confirm_expiries};
 use crate::values::format_value;
 
 pub const COLUMN_PARAMETER: &str = "retention_column";
@@ -32,8 +32,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 #[derive(Default)]
 pub struct CutPins {
     newest: Mutex<Arc<VersionVector>>,
-    /// Oldest first.
-    earlier: Mutex<Vec<Weak<VersionVector>>>,
+    /// Oldest first and up to `newest`, each with the readable frontier of its time.
+    pins: Mutex<Vec<(Weak<VersionVector>, VersionVector)>>,
 }
 
 impl CutPins {
@@ -44,24 +44,43 @@ impl CutPins {
 
     /// Returns the commits that all cuts in use hold.
     pub fn get_lower_bound(&self) -> Arc<VersionVector> {
-        self.earlier.lock().iter().find_map(Weak::upgrade).unwrap_or_else(|| self.pin_cuts())
+        self.pins.lock().iter().find_map(|(pin, _)| pin.upgrade()).unwrap_or_default()
     }
 
-    fn set_stable_frontier(&self, vector: VersionVector) {
-        let mut earlier = self.earlier.lock();
-        earlier.push(Arc::downgrade(&std::mem::replace(&mut *self.newest.lock(), vector.into())));
-        earlier.retain(|pin| pin.strong_count() > 0);
+    /// Returns the same by the readable frontiers, which advance while another node lags. A
+    /// statement at an earlier cut is rare, and can be repeated.
+    pub fn get_readable_bound(&self) -> VersionVector {
+        let pins = self.pins.lock();
+        let oldest = pins.iter().find(|(pin, _)| pin.strong_count() > 0);
+        oldest.map(|(_, readable)| readable.clone()).unwrap_or_default()
+    }
+
+    fn set_frontiers(&self, stable: VersionVector, readable: VersionVector) {
+        let (mut pins, pin) = (self.pins.lock(), Arc::new(stable));
+        if pins.is_empty() {
+            pins.push((Arc::downgrade(&self.pin_cuts()), VersionVector::default()));
+        }
+        pins.push((Arc::downgrade(&pin), readable));
+        *self.newest.lock() = pin;
+        pins.retain(|(pin, _)| pin.strong_count() > 0);
     }
 }
 
 /// Runs until it is cancelled.
 pub async fn run_expiry_rounds(node: Arc<Node>) {
     let (replication, mut scheduler) = (&node.replication, ExpiryScheduler::default());
+    replication.get_storage().set_confirmed_ddl(VersionVector::default());
     loop {
         let node_count = replication.list_node_states().len();
         tokio::time::sleep(compute_round_interval(node_count)).await;
         let cut = replication.get_stable_cut();
-        node.cut_pins.set_stable_frontier(cut.vector.clone());
+        let readable = replication.get_view().get_readable_cut().vector.clone();
+        node.cut_pins.set_frontiers(cut.vector.clone(), readable);
+        if let Some(commits) = replication.get_storage().list_unconfirmed_ddl()
+            && let Some(confirmed) = confirm_ddl(replication, commits).await
+        {
+            replication.get_storage().set_confirmed_ddl(confirmed);
+        }
         let unreleased = replication.get_storage().list_unreleased_expiries(&cut.vector);
         if !unreleased.is_empty() {
             let confirmations = confirm_expiries(replication, unreleased).await;

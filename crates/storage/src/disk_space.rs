@@ -25,11 +25,11 @@ const MERGE_RESERVE_DIVISOR: u64 = 4;
 const LOG_RESERVE_DIVISOR: u64 = 8;
 
 impl Storage {
-    /// Returns whether only the reserve is free, or too little for deltas that were refused.
+    /// Returns whether commits are refused or about to be, or deltas were refused and still do not fit.
     pub fn is_disk_full(&self) -> bool {
         self.files.measure_space().is_some_and(|space| {
             let refused_byte_count = &mut self.writer.lock().refused_byte_count;
-            let is_full = space.free_byte_count < space.compute_reserve() + *refused_byte_count;
+            let is_full = space.free_byte_count < 2 * space.compute_reserve() + *refused_byte_count;
             if !is_full {
                 *refused_byte_count = 0;
             }

@@ -8,7 +8,7 @@ use std::cell::LazyCell;
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
-use rumordb_types::{PartitionId, SqlError, SqlResult, TableId};
+use rumordb_types::{PartitionId, SqlError, SqlResult, TableId, VersionVector};
 
 use crate::digest::compute_segment_digest;
 use crate::erasure::Rewrite;
@@ -330,6 +330,28 @@ impl Storage {
         }
     }
 
+    /// Returns the commits of the catalog, if a dropped table has rows and some of them are unconfirmed.
+    pub fn list_unconfirmed_ddl(&self) -> Option<VersionVector> {
+        let state = self.state.load();
+        let has_dropped_rows = state.list_tables().any(|(_, table)| {
+            state.catalog.find_drop(table.schema.id).is_some_and(|seen| {
+                !seen.is_empty()
+                    && table.discarded.as_ref().is_none_or(|discarded| !discarded.covers(seen))
+            })
+        });
+        let commits = state.catalog.get_version();
+        let is_confirmed =
+            state.confirmed_ddl.as_ref().is_some_and(|confirmed| confirmed.covers(commits));
+        (has_dropped_rows && !is_confirmed).then(|| commits.clone())
+    }
+
+    /// Sets the DDL that all cuts in use hold. From the first call on, only that or a full disk discards a table.
+    pub fn set_confirmed_ddl(&self, commits: VersionVector) {
+        let _writer = self.writer.lock();
+        let confirmed_ddl = Some(Arc::new(commits));
+        self.state.store(Arc::new(State { confirmed_ddl, ..State::clone(&self.state.load()) }));
+    }
+
     /// Lets merges remove the rows that the `DROP` of their table has seen.
     fn discard_dropped_tables(&self, maintenance: &mut Maintenance, now: u64) {
         let state = self.state.load_full();
@@ -360,8 +382,10 @@ impl Storage {
                 state.find_committed_drop(id)
             } else {
                 // A `DROP` that some partition lacks can still become void.
-                let commits = state.irrevocable_commits.as_deref().unwrap_or(&replica.vector);
-                replica.build_catalog(commits).find_drop(id).cloned()
+                let mut commits =
+                    state.irrevocable_commits.as_deref().unwrap_or(&replica.vector).clone();
+                state.confirmed_ddl.iter().for_each(|confirmed| commits.meet(confirmed));
+                replica.build_catalog(&commits).find_drop(id).cloned()
             };
             let Some(seen) = seen.filter(|seen| !seen.is_empty()) else {
                 *drop_time = now.wrapping_sub(delay.saturating_sub(RETRY_DELAY_MICROSECONDS));

@@ -24,6 +24,8 @@ pub(crate) struct State {
     pub readable_cut: Option<Arc<VersionVector>>,
     /// The part of that cut which cannot become void while this disk exists.
     pub irrevocable_commits: Option<Arc<VersionVector>>,
+    /// The DDL that the cuts in use at all reachable nodes hold, if the node reports that.
+    pub confirmed_ddl: Option<Arc<VersionVector>>,
     pub seals: Arc<Seals>,
 }
 

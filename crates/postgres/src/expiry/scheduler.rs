@@ -48,7 +48,7 @@ impl ExpiryScheduler {
         if self.due_expiry.is_none() {
             self.due_expiry = self.find_due_expiry(replication, node_count).await;
         }
-        let Some(expiry) = self.due_expiry.take() else { return };
+        let Some(mut expiry) = self.due_expiry.take() else { return };
         let is_readable = || async {
             let view = replication.get_view();
             let required = view.get_seals().select_valid_commits(&expiry.acknowledged_commits);
@@ -60,6 +60,10 @@ impl ExpiryScheduler {
             return;
         }
         if !is_readable {
+            // A node whose disk has been found to hang reports which commits it has not acknowledged.
+            if let Some(commits) = fetch_all_commits(replication, &expiry.node_states).await {
+                expiry.acknowledged_commits.meet(&commits);
+            }
             self.due_expiry = Some(expiry);
         } else if let Some(request) = expiry.build_request(replication, node_count)
             && let Err(error) = replication.commit(request).await
@@ -86,14 +90,11 @@ impl ExpiryScheduler {
         }
         let reports = fetch_time_reports(replication, round.probes.clone()).await;
         storage.finish_expiry_round(&round, &reports, node_count)?;
-        let acknowledged = fetch_acknowledged_commits(replication).await;
-        let reachable_nodes = node_states.iter().filter(|(_, state)| *state != NodeState::Down);
-        let is_complete = acknowledged.answer_count >= reachable_nodes.count()
-            && acknowledged.current_disk_count > node_count / 2;
-        is_complete.then(|| DueExpiry {
+        let acknowledged_commits = fetch_all_commits(replication, &node_states).await?;
+        Some(DueExpiry {
             probes: round.probes.clone(),
             reports,
-            acknowledged_commits: acknowledged.commits,
+            acknowledged_commits,
             node_states,
             deadline,
         })
@@ -118,6 +119,19 @@ impl ExpiryScheduler {
         (self.probes, self.due_round_count) = (round.probes.clone(), 0);
         false
     }
+}
+
+/// Returns the acknowledged commits if all nodes that are not down in `node_states` answer, and a
+/// majority has no sign of an old disk.
+async fn fetch_all_commits(
+    replication: &Replication,
+    node_states: &[(NodeId, NodeState)],
+) -> Option<VersionVector> {
+    let acknowledged = fetch_acknowledged_commits(replication).await;
+    let reachable_nodes = node_states.iter().filter(|(_, state)| *state != NodeState::Down);
+    let is_complete = acknowledged.answer_count >= reachable_nodes.count()
+        && acknowledged.current_disk_count > node_states.len() / 2;
+    is_complete.then_some(acknowledged.commits)
 }
 
 impl DueExpiry {

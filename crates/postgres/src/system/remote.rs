@@ -14,7 +14,8 @@ use rumordb_replication::{
 };
 use rumordb_storage::{ReplicaSummary, Storage, TableSize, TimeProbe, TimeReport};
 use rumordb_types::{
-    Cut, Layout, NodeId, PartitionId, SqlError, SqlResult, SqlState, TableId, Value, VersionVector,
+    Cut, Layout, NodeId, OriginId, PartitionId, SqlError, SqlResult, SqlState, TableId, Value,
+    VersionVector,
 };
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -61,6 +62,7 @@ enum Request {
     ExpediteErasure(VersionVector),
     ListAcknowledgedCommits,
     ReadCatalogEntries { commits: VersionVector, version: VersionVector },
+    ConfirmDdl(VersionVector),
 }
 
 /// Answers the requests of this module at `node`.
@@ -207,18 +209,30 @@ pub struct AcknowledgedCommits {
 
 /// Returns the commits that the nodes which answer have acknowledged, mirrored or seen published.
 pub async fn fetch_acknowledged_commits(replication: &Replication) -> AcknowledgedCommits {
-    let responses = call_all_nodes::<(_, bool)>(replication, Request::ListAcknowledgedCommits);
-    let mut acknowledged = AcknowledgedCommits::default();
-    for (_, (cut, is_disk_current)) in responses.await {
+    let responses =
+        call_all_nodes::<(_, bool, bool)>(replication, Request::ListAcknowledgedCommits);
+    let (mut acknowledged, mut hung_nodes) = (AcknowledgedCommits::default(), Vec::new());
+    for (node, (cut, is_disk_current, is_disk_hung)) in responses.await {
         let Ok(cut) = replication.expand_cut(&cut) else { continue };
         acknowledged.commits.join(&cut.vector);
         acknowledged.answer_count += 1;
         acknowledged.current_disk_count += usize::from(is_disk_current);
+        hung_nodes.extend((is_disk_current && is_disk_hung).then_some((node, cut.vector)));
+    }
+    // A node acknowledges and publishes no commit that only its mirror has stored.
+    for (node, stored) in hung_nodes {
+        let limit_sequence = |(origin, sequence): (OriginId, u64)| match origin.get_node() == node {
+            true => (origin, stored.get_sequence(origin)),
+            false => (origin, sequence),
+        };
+        acknowledged.commits = acknowledged.commits.iter().map(limit_sequence).collect();
     }
     acknowledged
 }
 
-async fn list_acknowledged_commits(replication: &Replication) -> SqlResult<(CompactCut, bool)> {
+async fn list_acknowledged_commits(
+    replication: &Replication,
+) -> SqlResult<(CompactCut, bool, bool)> {
     // A commit leaves the log only after it has entered the frontier, so the log is read first.
     let ranges = replication.list_log_ranges().await?;
     let view = replication.get_view();
@@ -229,7 +243,11 @@ async fn list_acknowledged_commits(replication: &Replication) -> SqlResult<(Comp
             cut.vector.advance_origin(origin, to);
         }
     }
-    Ok((replication.compact_cut(&cut), view.describe_outdated_catalog().is_none()))
+    Ok((
+        replication.compact_cut(&cut),
+        view.describe_outdated_catalog().is_none(),
+        view.is_disk_hung,
+    ))
 }
 
 /// Returns, for each node that answers, the part of `commits` that all its cuts in use hold, and that
@@ -240,6 +258,19 @@ pub async fn confirm_expiries(
 ) -> Vec<VersionVector> {
     let responses = call_all_nodes(replication, Request::ConfirmExpiries(commits)).await;
     responses.into_iter().map(|(_, confirmed)| confirmed).collect()
+}
+
+/// Returns the part of `commits` that the cuts in use hold at all nodes that answer, if any does.
+pub async fn confirm_ddl(
+    replication: &Replication,
+    commits: VersionVector,
+) -> Option<VersionVector> {
+    let responses =
+        call_all_nodes::<VersionVector>(replication, Request::ConfirmDdl(commits)).await;
+    responses.into_iter().map(|(_, confirmed)| confirmed).reduce(|mut common, confirmed| {
+        common.meet(&confirmed);
+        common
+    })
 }
 
 /// Returns, for each node that answers, whether it holds a deletion in `cut` that awaits an erasure.
@@ -495,6 +526,10 @@ async fn answer_request(node: Weak<Node>, request: Bytes) -> SqlResult<Bytes> {
         Request::ConfirmExpiries(mut commits) => {
             commits.meet(&node.cut_pins.get_lower_bound());
             commits.meet(&replication.get_view().replicated_commits);
+            Ok(encode_message(&SqlResult::Ok(commits)))
+        }
+        Request::ConfirmDdl(mut commits) => {
+            commits.meet(&node.cut_pins.get_readable_bound());
             Ok(encode_message(&SqlResult::Ok(commits)))
         }
         Request::NeedsErasure(cut) => {

@@ -1,5 +1,9 @@
 """Transactions whose cut the replicas can no longer read."""
 
+import os
+import time
+from contextlib import suppress
+
 import psycopg
 import pytest
 from conftest import fetch_value, wait_until
@@ -32,15 +36,30 @@ def test_transaction_that_missed_a_vacuum_succeeds_when_it_is_repeated(start_clu
     assert fetch_value(reader, "SELECT count(*) FROM stock") == 50
 
 
-def test_transaction_from_before_a_discarded_truncate_succeeds_when_it_is_repeated(start_cluster):
-    cluster = start_cluster(node_count=1)
-    cluster.run_statements(
-        "CREATE TABLE stock (id int PRIMARY KEY)", "INSERT INTO stock VALUES (1)"
-    )
-    reader, query = connect_session(cluster), "SELECT count(*) FROM stock"
-    reader.execute(f"BEGIN; {query}")
-    cluster.run_statements("TRUNCATE stock")
-    with pytest.raises(psycopg.errors.SerializationFailure, match="dropped or truncated"):
-        wait_until(lambda: fetch_value(reader, query) != 1, 120)
-    reader.execute("ROLLBACK")
-    assert fetch_value(reader, query) == 0
+def test_transaction_reads_its_cut_over_a_minute_after_a_reload(start_cluster):
+    """The nodes of the other partitions keep the rows too, until the transaction ends."""
+    cluster = start_cluster(node_count=4, memory_mib=256)
+    for table in ("truncated", "dropped", "unrelated"):
+        cluster.run_statements(
+            f"CREATE TABLE {table} (id int PRIMARY KEY, data bytea)",
+            f"INSERT INTO {table} (id) SELECT generate_series(1, 1000)",
+        )
+    blob, reader = os.urandom(1 << 20), cluster.connect(1)
+    cluster.connect().execute("INSERT INTO dropped VALUES (0, %b)", [blob])
+    reader.execute("BEGIN; SELECT count(*) FROM unrelated")
+    cluster.run_statements("TRUNCATE truncated", "DROP TABLE dropped")
+    time.sleep(70)
+    expected = {"truncated": 1000, "dropped": 1001, "system.conflicts": 0}
+    assert {
+        name: fetch_value(reader, f"SELECT count(*) FROM {name}") for name in expected
+    } == expected
+
+    def has_large_file():
+        with suppress(FileNotFoundError):
+            paths = cluster.directory.glob("**/storage/*")
+            return any(path.stat().st_size >= len(blob) for path in paths)
+        return True
+
+    assert has_large_file()
+    reader.execute("COMMIT")
+    wait_until(lambda: not has_large_file(), 50, "the rows have left the disks")

@@ -116,13 +116,24 @@ def test_single_node_refuses_the_commit_that_does_not_fit_and_drops_its_table(
     def measure_replica_size():
         """Count the removed files that are still open too. The commit log keeps files for reuse."""
         with suppress(FileNotFoundError):
+            used_size = shutil.disk_usage(directory).used
             log_size = sum(path.stat().st_size for path in directory.glob("log/*/*"))
-            return shutil.disk_usage(directory).used - log_size
+            return max(used_size, shutil.disk_usage(directory).used) - log_size
         return math.inf
 
     wait_until(lambda: measure_replica_size() < 1 << 20, 120, "the rows have left the disk")
     connection.execute("INSERT INTO sales VALUES (1, %b)", [os.urandom(1 << 20)])
     assert fetch_value(connection, "SELECT count(*) FROM sales") == 2
+
+
+def test_open_transaction_keeps_no_dropped_table_on_a_full_disk(start_cluster_with_small_disks):
+    cluster = start_cluster_with_small_disks(1, [0])
+    cluster.run_statements("INSERT INTO blobs VALUES (1)")
+    reader, directory = cluster.connect(), Path(cluster.nodes[0]["data_directory"])
+    reader.execute("BEGIN; TABLE blobs")
+    (directory / "other_file").write_bytes(bytes(shutil.disk_usage(directory).free - (6 << 20)))
+    cluster.run_statements("DROP TABLE blobs")
+    assert wait_until(lambda: capture_error(reader, "TABLE blobs"), 120).sqlstate == "40001"
 
 
 def test_drop_table_behind_rows_that_no_replica_has_room_for_frees_all_disks(
