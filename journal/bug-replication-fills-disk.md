@@ -16,8 +16,8 @@ write the checkpoint that frees files.
 | writer | leaves free |
 | --- | --- |
 | a local commit, counted once for the log and once for the replicas, with the admitted commits that are not yet written | the reserve |
-| a replica | half of it |
-| a mirror, a merge | a quarter |
+| a replica, and a merge before and after it writes | half of it |
+| a mirror | a quarter |
 
 Near these limits a replica leaves large segments in its log, and checkpoints the others early, so that no checkpoint needs much room.
 
@@ -32,6 +32,7 @@ the next check came another minute later; it now comes after 5 s.
 | The check of deltas alone | A merge and the mirrored log took the room of the checkpoint. |
 | Discarding by the stable frontier | The full node holds that back as long as it is up. |
 | Charging each delta twice, for its checkpoint, and commits not at all | A node acknowledged 22 MiB, with 41 MiB free, which its own replica refused. It was undone. |
+| Checking a merge only before it starts, and checkpointing early only within one reserve | In one of six random runs a checkpoint failed, and its node stayed at 0 bytes free. |
 | Learning of the `DROP` from the markers in the deltas of other replicas | Part of that attempt. It cannot work if all replicas are full. |
 
 ## Cost

@@ -9,18 +9,19 @@
 //! short of space therefore acts on its newest catalog, and stores no further rows that the `DROP` has seen.
 
 use rumordb_filesystem::DiskSpace;
-use rumordb_types::{CommitId, SqlError, SqlState};
+use rumordb_types::{CommitId, SqlError, SqlResult, SqlState};
 
-use crate::merge_policy::MergeInputs;
 use crate::replica::is_internal_table;
 use crate::segment_delta::SegmentDelta;
 use crate::state::State;
 use crate::storage::{Storage, Writer};
 use crate::stored_segment::SegmentKind;
 
-/// The parts of the reserve that deltas and merges leave free, as divisors.
+/// The part of the reserve that deltas and merges leave free, as a divisor.
 const DELTA_RESERVE_DIVISOR: u64 = 2;
-const MERGE_RESERVE_DIVISOR: u64 = 4;
+/// With fewer reserves free, the commit log can take the room of a checkpoint between two deltas.
+const AMPLE_RESERVE_COUNT: u64 = 4;
+const CHECKPOINT_RETRY_MICROSECONDS: u64 = 1_000_000;
 /// The part of the reserve that the log may reach on a nearly full disk before a checkpoint is due.
 const LOG_RESERVE_DIVISOR: u64 = 8;
 
@@ -40,30 +41,46 @@ impl Storage {
     /// Writes a checkpoint if a later one might not fit. Returns the space for deltas, if it is known.
     pub(crate) fn prepare_disk_space(&self) -> Option<DiskSpace> {
         let space = self.files.measure_space()?;
-        let reserve = space.compute_reserve();
         let is_due = |writer: &Writer| {
-            writer.log_byte_count > reserve / LOG_RESERVE_DIVISOR
-                && space.free_byte_count < reserve + 2 * writer.log_byte_count
+            writer.log_byte_count > space.compute_reserve() / LOG_RESERVE_DIVISOR
+                && !is_space_ample(space, writer.log_byte_count)
         };
-        if !is_due(&self.writer.lock()) {
+        let writer = self.writer.lock();
+        if !is_due(&writer) {
             return Some(space);
         }
-        match self.write_checkpoint(is_due) {
-            Ok(_) => self.files.measure_space(),
-            Err(error) => {
-                tracing::warn!(%error, "cannot write a checkpoint to a nearly full disk");
-                Some(DiskSpace { free_byte_count: 0, ..space })
-            }
+        let (failure_time, now) =
+            (writer.checkpoint_failure_time, self.clock.get_unix_microseconds());
+        drop(writer);
+        // Each failed attempt fills the disk for a moment.
+        if now.abs_diff(failure_time) >= CHECKPOINT_RETRY_MICROSECONDS {
+            let Err(error) = self.write_checkpoint(is_due) else {
+                return self.files.measure_space();
+            };
+            tracing::warn!(%error, "cannot write a checkpoint to a nearly full disk");
+            self.writer.lock().checkpoint_failure_time = now;
         }
+        Some(DiskSpace { free_byte_count: 0, ..space })
     }
 
-    /// Returns whether a copy of `inputs` leaves room for the next checkpoint.
-    pub(crate) fn has_space_for_merge(&self, inputs: &MergeInputs) -> bool {
-        let byte_count: u64 = inputs.iter().map(|segment| segment.get_byte_count()).sum();
-        self.files.measure_space().is_none_or(|space| {
-            space.free_byte_count >= space.compute_reserve() / MERGE_RESERVE_DIVISOR + byte_count
-        })
+    /// Fails unless `byte_count` more bytes of a merge leave room for the checkpoint that frees its inputs.
+    pub(crate) fn check_merge_space(&self, byte_count: u64) -> SqlResult<()> {
+        let Some(space) = self.files.measure_space() else { return Ok(()) };
+        let required_byte_count = space.compute_reserve() / DELTA_RESERVE_DIVISOR + byte_count;
+        if space.free_byte_count >= required_byte_count {
+            return Ok(());
+        }
+        let message = format!(
+            "the disk is full: {} bytes are free, and a merge needs {required_byte_count}",
+            space.free_byte_count
+        );
+        Err(SqlError::new(SqlState::DISK_FULL, message))
     }
+}
+
+/// Returns whether a log of `log_byte_count` bytes can wait for its usual checkpoint.
+fn is_space_ample(space: DiskSpace, log_byte_count: u64) -> bool {
+    space.free_byte_count >= AMPLE_RESERVE_COUNT * space.compute_reserve() + 2 * log_byte_count
 }
 
 /// Removes the `deltas` with rows of users' tables that do not fit in `space`, and then returns why.
@@ -75,7 +92,7 @@ pub(crate) fn fit_deltas_to_space(
 ) -> Option<SqlError> {
     let (free_byte_count, reserve) = (space.free_byte_count, space.compute_reserve());
     let byte_count = deltas.iter().map(SegmentDelta::get_byte_count).sum::<usize>() as u64;
-    if free_byte_count >= reserve + writer.log_byte_count + 2 * byte_count {
+    if is_space_ample(space, writer.log_byte_count + byte_count) {
         return None;
     }
     let mut spare_byte_count = free_byte_count.saturating_sub(reserve / DELTA_RESERVE_DIVISOR);

@@ -172,7 +172,8 @@ impl Storage {
             Some((replica.partition.id, table, policy.choose_background_merge(table, now)?))
         });
         let merges = merges.filter(|(_, table, inputs)| {
-            table.discarded.is_some() || self.has_space_for_merge(inputs)
+            let byte_count = inputs.iter().map(|segment| segment.get_byte_count()).sum();
+            table.discarded.is_some() || self.check_merge_space(byte_count).is_ok()
         });
         // The table with the most segments first, so that none starves.
         if let Some((partition, table, inputs)) =
@@ -261,7 +262,11 @@ impl Storage {
         self.writer.lock().merge_file_number = Some(self.files.allocate_number());
         let mut created_files = Vec::new();
         let destination = Destination::Files(&mut created_files);
-        let merge = Merge::write_outputs(inputs, omission, destination, &self.files);
+        let mut merge = Merge::write_outputs(inputs, omission, destination, &self.files);
+        // Other writers may have taken space meanwhile.
+        if !created_files.is_empty() && !matches!(omission, Omission::Commits(Some(_))) {
+            merge = merge.and_then(|merge| self.check_merge_space(0).map(|()| merge));
+        }
         if merge.is_err() {
             created_files.into_iter().for_each(|file| self.files.remove_file(file));
         }

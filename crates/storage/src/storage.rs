@@ -104,6 +104,8 @@ pub(crate) struct Writer {
     pub erasure_step_count: u64,
     /// In microseconds since the Unix epoch.
     pub checkpoint_time: u64,
+    /// When a checkpoint for a nearly full disk has last failed, in the same unit.
+    pub checkpoint_failure_time: u64,
 }
 
 impl Default for StorageOptions {
