@@ -33,6 +33,8 @@ the next check came another minute later; it now comes after 5 s.
 | Discarding by the stable frontier | The full node holds that back as long as it is up. |
 | Charging each delta twice, for its checkpoint, and commits not at all | A node acknowledged 22 MiB, with 41 MiB free, which its own replica refused. It was undone. |
 | Checking a merge only before it starts, and checkpointing early only within one reserve | In one of six random runs a checkpoint failed, and its node stayed at 0 bytes free. |
+| Charging only large commits until their replicas hold them | Another model-run test filled a single node with inserts of 128 KiB, whose backlog its replica refused. |
+| Judging a disk by its free bytes alone | That test also updated wide rows, whose new versions no checkpoint had room for. The node kept acknowledging, and discarded nothing. A failed checkpoint now counts as a full disk. |
 | Learning of the `DROP` from the markers in the deltas of other replicas | Part of that attempt. It cannot work if all replicas are full. |
 
 ## Cost

@@ -8,6 +8,8 @@
 //! The `DROP` itself may follow refused rows of its origin, and so reach no replica. A node that is
 //! short of space therefore acts on its newest catalog, and stores no further rows that the `DROP` has seen.
 
+use std::sync::atomic::Ordering;
+
 use rumordb_filesystem::DiskSpace;
 use rumordb_types::{CommitId, SqlError, SqlResult, SqlState};
 
@@ -26,9 +28,16 @@ const CHECKPOINT_RETRY_MICROSECONDS: u64 = 1_000_000;
 const LOG_RESERVE_DIVISOR: u64 = 8;
 
 impl Storage {
+    /// Returns the space of the disk, if it is known. None of it counts as free while a checkpoint does not fit.
+    pub fn measure_usable_space(&self) -> Option<DiskSpace> {
+        let space = self.files.measure_space()?;
+        let is_full = self.lacks_checkpoint_space.load(Ordering::Relaxed);
+        Some(if is_full { DiskSpace { free_byte_count: 0, ..space } } else { space })
+    }
+
     /// Returns whether commits are refused or about to be, or deltas were refused and still do not fit.
     pub fn is_disk_full(&self) -> bool {
-        self.files.measure_space().is_some_and(|space| {
+        self.measure_usable_space().is_some_and(|space| {
             let refused_byte_count = &mut self.writer.lock().refused_byte_count;
             let is_full = space.free_byte_count < 2 * space.compute_reserve() + *refused_byte_count;
             if !is_full {

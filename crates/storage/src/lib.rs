@@ -72,7 +72,10 @@ pub use conflicts::{
 };
 pub use digest::ReplicaSummary;
 pub use erasure::build_erasure;
-pub use expiry::{ExpiryRound, ExpirySummary, TimeProbe, TimeReport, is_discarded_cut_error};
+pub use expiry::{
+    ExpiryRound, ExpirySummary, TimeProbe, TimeReport, is_discarded_cut_error,
+    is_discarded_table_error,
+};
 pub use parallel::map_on_threads;
 pub use partitions::split_blocks;
 pub use recovery::export_stored_replica;

@@ -7,8 +7,10 @@
 use std::cell::LazyCell;
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
-use rumordb_types::{PartitionId, SqlError, SqlResult, TableId, VersionVector};
+use parking_lot::MutexGuard;
+use rumordb_types::{PartitionId, SqlError, SqlResult, SqlState, TableId, VersionVector};
 
 use crate::digest::compute_segment_digest;
 use crate::erasure::Rewrite;
@@ -107,10 +109,17 @@ impl Storage {
     /// Writes a checkpoint if `is_due` holds once any other checkpoint has ended.
     pub(crate) fn write_checkpoint(&self, is_due: impl Fn(&Writer) -> bool) -> SqlResult<bool> {
         let _exclusion = self.checkpoint_lock.lock();
-        let mut writer = self.writer.lock();
+        let writer = self.writer.lock();
         if !is_due(&writer) {
             return Ok(false);
         }
+        let result = self.replace_checkpoint(writer);
+        let lacks_space = result.as_ref().is_err_and(|error| error.state == SqlState::DISK_FULL);
+        self.lacks_checkpoint_space.store(lacks_space, Ordering::Relaxed);
+        result.map(|()| true)
+    }
+
+    fn replace_checkpoint(&self, mut writer: MutexGuard<Writer>) -> SqlResult<()> {
         writer.log.close_file();
         let (state, file_number) = (self.state.load_full(), self.files.allocate_number());
         let (log_byte_count, merge_count) = (writer.log_byte_count, writer.merge_count);
@@ -139,8 +148,7 @@ impl Storage {
         let referenced_files = manifest.list_referenced_files();
         created_files.retain(|file| !referenced_files.contains(file));
         created_files.into_iter().for_each(|file| self.files.remove_file(file));
-        manifest.remove_obsolete_files(&self.files, first_retained_number)?;
-        Ok(true)
+        manifest.remove_obsolete_files(&self.files, first_retained_number)
     }
 
     fn run_next_task(&self, maintenance: &mut Maintenance, now: u64) -> SqlResult<bool> {

@@ -95,6 +95,7 @@ impl Storage {
             writer: Mutex::default(),
             verification: Mutex::default(),
             release_times: Mutex::default(),
+            lacks_checkpoint_space: Default::default(),
         };
         for log in select_later_logs(stored_files, manifest_number) {
             let log_byte_count = replay_log(log, &storage.files, |deltas, segment_locations| {

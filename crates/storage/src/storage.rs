@@ -3,6 +3,7 @@
 use std::borrow::Cow;
 use std::io::Write;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use arc_swap::ArcSwap;
@@ -82,6 +83,8 @@ pub struct Storage {
     pub(crate) writer: Mutex<Writer>,
     pub(crate) verification: Mutex<Verification>,
     pub(crate) release_times: Mutex<ReleaseTimes>,
+    /// Whether the last checkpoint has failed because the disk was full.
+    pub(crate) lacks_checkpoint_space: AtomicBool,
 }
 
 /// The right to change the state.

@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use rumordb_storage::is_discarded_cut_error;
+use rumordb_storage::{is_discarded_cut_error, is_discarded_table_error};
 use rumordb_types::{Cut, SqlError, SqlState};
 
 use super::Session;
@@ -54,15 +54,19 @@ impl Session {
     /// Returns what to report for the last `error` of the statement.
     pub(super) fn finish_cut_retry(&mut self, error: SqlError, retry: CutRetry) -> SqlError {
         if retry.is_cut_fixed && is_discarded_cut_error(&error) {
-            // The first statement of the next transaction may read a table that has the old cut.
-            self.join_newest_cut();
+            // The first statement of the next transaction may read a table that has the old cut. But a
+            // full disk discards a table also for a `DROP` that is in no readable frontier.
+            if !is_discarded_table_error(&error) {
+                self.join_newest_cut();
+            }
             let message = format!("the cut of the transaction is too old: {}", error.message);
             return SqlError::new(SqlState::SERIALIZATION_FAILURE, message)
                 .with_hint("Repeat the transaction.");
         }
         // Later statements would fail too with a frontier in the token that was not read.
-        if let Some(token) = retry.original_token.filter(|_| self.transaction.cut.is_none()) {
-            self.token = token;
+        let is_unread = self.transaction.cut.is_none() || error.state == SqlState::DATA_UNAVAILABLE;
+        if let Some(token) = retry.original_token.filter(|_| is_unread) {
+            (self.token, self.transaction.cut) = (token, None);
         }
         error
     }

@@ -45,7 +45,9 @@ const READINESS_TIMEOUT: Duration = Duration::from_secs(5);
 const HEARTBEAT_EXPIRY_TIMEOUT: Duration = Duration::from_secs(7);
 const HEARTBEAT_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
-/// The longest time for which the space of a large commit stays reserved after its acknowledgement.
+/// More than the live lane acknowledges ahead of its replicas, in bytes.
+const MAX_SMALL_BACKLOG_SIZE: u64 = 128 << 20;
+/// The longest time for which the space of a commit stays reserved after its acknowledgement.
 const RESERVATION_TIMEOUT: Duration = Duration::from_secs(30);
 const RESERVATION_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
@@ -53,7 +55,6 @@ const RESERVATION_POLL_INTERVAL: Duration = Duration::from_millis(20);
 pub struct Replication {
     storage: Arc<Storage>,
     workers: Arc<Workers>,
-    file_system: Arc<dyn FileSystem>,
     network: Arc<Network>,
     clock: Arc<dyn Clock>,
     inputs: InputSender,
@@ -123,7 +124,6 @@ impl Replication {
         Ok(Arc::new(Self {
             storage,
             workers,
-            file_system,
             network,
             clock,
             inputs,
@@ -163,17 +163,22 @@ impl Replication {
         };
         commit.order = order;
         let sizes = commit.estimate_disk_sizes(|| self.storage.list_replicas().len());
-        let reservations = (self.file_system.measure_space().zip(sizes))
+        let space = self.storage.measure_usable_space();
+        let reservations = (space.zip(sizes))
             .map(|(space, sizes)| self.disk_admission.admit_commit(space, sizes))
             .transpose()?;
-        let lane = commit.lane;
+        // The backlog of small commits matters only near the reserve.
+        let is_tracked = commit.lane == Lane::Bulk
+            || space.is_some_and(|space| {
+                space.free_byte_count < space.compute_reserve() + MAX_SMALL_BACKLOG_SIZE
+            });
         let receipt = match self.send_request(Request::Commit(commit)).await? {
             Response::Committed(receipt) => receipt,
             other => {
                 return Err(SqlError::internal(format!("a commit got the response {other:?}")));
             }
         };
-        if let (Lane::Bulk, Some([_, reservation])) = (lane, reservations) {
+        if let (true, Some([_, reservation])) = (is_tracked, reservations) {
             tokio::spawn(hold_until_applied(reservation, self.storage.clone(), receipt.id));
         }
         Ok(receipt)

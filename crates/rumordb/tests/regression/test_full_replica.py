@@ -4,6 +4,7 @@ import math
 import os
 import shutil
 import subprocess
+import time
 from contextlib import suppress
 from pathlib import Path
 
@@ -13,6 +14,7 @@ from conftest import fetch_value, wait_until
 from test_guards import capture_error
 from test_retention_model import wait_for_equal_digests
 from test_review import insert_blobs, start_cluster_with_small_disk  # noqa: F401
+from test_storage import connect_session
 
 
 def test_drop_table_frees_full_disk_whose_backlog_has_rows_of_other_tables(
@@ -151,3 +153,54 @@ def test_drop_table_behind_rows_that_no_replica_has_room_for_frees_all_disks(
     wait_until(lambda: not capture_error(reader, "INSERT INTO sales VALUES (400)"), 60)
     assert fetch_value(reader, "SELECT count(*) FROM sales") == 401
     wait_for_equal_digests(reader)
+
+
+def test_drop_table_frees_the_disk_after_updates_of_wide_rows(start_cluster_with_small_disks):
+    """Each small commit stores a new version of 20 MiB of rows."""
+    connection = start_cluster_with_small_disks(1, [0]).connect()
+    connection.execute("ALTER TABLE blobs ADD version int DEFAULT 0")
+    for first_id in range(0, 5120, 256):
+        with connection.cursor().copy("COPY blobs (id, data) FROM STDIN") as copy:
+            for row_id in range(first_id, first_id + 256):
+                copy.write_row((row_id, os.urandom(4096)))
+        time.sleep(0.3)
+    time.sleep(10)
+    for _ in range(3):
+        capture_error(connection, "UPDATE blobs SET version = version + 1")
+        time.sleep(1)
+    connection.execute("DROP TABLE blobs")
+    wait_until(lambda: not capture_error(connection, "INSERT INTO sales VALUES (1)"), 130)
+    wait_until(lambda: not capture_error(connection, "TABLE sales"), 130)
+
+
+def test_acknowledged_small_commits_are_readable_on_a_full_disk(start_cluster_with_small_disks):
+    connection, row_count, refusal_count = start_cluster_with_small_disks(1, [0]).connect(), 0, 0
+    while refusal_count < 8:
+        try:
+            connection.execute(
+                "INSERT INTO blobs VALUES (%s, %b)", [row_count, os.urandom(128 << 10)]
+            )
+            row_count, refusal_count = row_count + 1, 0
+        except psycopg.errors.DiskFull:
+            refusal_count += 1
+            time.sleep(1.5)
+    wait_until(lambda: not capture_error(connection, "TABLE sales"), 70)
+    assert fetch_value(connection, "SELECT count(*) FROM blobs") == row_count
+
+
+def test_session_reads_other_tables_after_a_refusal_of_a_discarded_one(
+    start_cluster_with_small_disks,
+):
+    cluster = start_cluster_with_small_disks(4, [1, 2, 3])
+    cluster.run_statements(
+        "CREATE TABLE staging (id int PRIMARY KEY)",
+        "INSERT INTO staging SELECT generate_series(1, 100)",
+    )
+    writer, reader = connect_session(cluster), connect_session(cluster, 1)
+    insert_blobs(writer, range(1600))
+    writer.execute("TRUNCATE staging")
+    wait_until(lambda: capture_error(reader, "TABLE staging"), 150, "the table is discarded")
+    for statement in ("BEGIN; TABLE sales; TABLE staging", "TABLE system.conflicts"):
+        capture_error(reader, statement)
+        reader.execute("ROLLBACK")
+        assert not capture_error(reader, "TABLE sales")

@@ -146,6 +146,11 @@ pub fn is_discarded_cut_error(error: &SqlError) -> bool {
             .any(|phrase| error.message.contains(phrase))
 }
 
+/// Returns whether it says that of a `DROP`.
+pub fn is_discarded_table_error(error: &SqlError) -> bool {
+    is_discarded_cut_error(error) && error.message.contains(DISCARDED_TABLE_PHRASE)
+}
+
 /// Decodes the last field of an entry, which is the first version if the entry lacks it.
 fn deserialize_optional_rule<'a, D: Deserializer<'a>>(input: D) -> Result<ExpiryRule, D::Error> {
     Ok(ExpiryRule::deserialize(input).unwrap_or(ExpiryRule::Version1))
