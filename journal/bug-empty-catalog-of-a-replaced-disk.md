@@ -8,7 +8,8 @@ and after the heal its empty table could take the name of the live one.
 **Cause.** A fetch of the catalog that no peer answered counted as done. Only a failed name lookup checked for the recovery.
 
 **Fix.** Until the node is ready or has fetched a catalog, DDL and queries of the tables in `pg_catalog` fail with `58R01`. A first version failed only when all
-peers were `down`, and missed the first seconds. The statement now waits up to 5 s while a peer may answer.
+peers were `down`, and missed the first seconds. The statement now waits up to 5 s while a peer may answer. The next version refused DDL in a new cluster
+with one node that had never started, as an independent, model-run test noted. So an empty catalog counts if a majority of the nodes is reachable.
 
 **Cost.** Such a node refuses DDL in a partition. It cannot know whether the name exists. Writes to tables that a token describes are still accepted.
 

@@ -180,7 +180,11 @@ impl Session {
 
     /// Fails if the catalog is empty only because the disk is. Call it after [`Self::refresh_catalog`].
     pub(super) fn check_catalog_is_received(&self) -> SqlResult<()> {
-        if !self.lacks_catalog() {
+        // A new cluster is not ready until all its nodes have started.
+        let states = self.lacks_catalog().then(|| self.node.replication.list_node_states());
+        if states.is_none_or(|states| {
+            2 * states.iter().filter(|&&(_, state)| state != NodeState::Down).count() > states.len()
+        }) {
             return Ok(());
         }
         let own_node = self.node.replication.get_network().get_node_id();
