@@ -13,7 +13,7 @@ To bound its size, a token omits those entries. The receiver could not tell, and
 
 ## Fix
 
-A token carries the latest 32 KiB of entries on views, indexes, comments and dropped tables, and as much on roles and privileges, without password verifiers.
+A token carries the latest 32 KiB of entries on views, indexes, comments and dropped tables, as much on privileges, and as much on roles, without password verifiers.
 It marks the last omitted entry of each origin. While its node lacks a marked entry, each catalog query that depends on that kind of entry fails with `58R01`.
 The exception is a driver's query of types, which joins `pg_range`: no DDL creates a type, and asyncpg sends it before a write.
 
@@ -29,7 +29,11 @@ refused SQLAlchemy and asyncpg. The second failed only `pg_views` and the like, 
 | `CREATE INDEX`, `DROP INDEX` | its version is the timestamp of the token |
 | `GRANT` | a new kind of entry names the omitted commits, and overrides their revocations |
 
-A statement still fails if it needs the id of an object that may be omitted: an unknown role, view or index, or `ON ALL TABLES`.
+A statement still fails if it needs the id of an object that may be omitted: an unknown view or index, also after `OR REPLACE`, or `ON ALL TABLES`.
+
+An independent, model-run test of this fix showed that a known role is not safe either. Omitted entries had dropped and created it again, so a `REVOKE` or
+`DROP ROLE` named the former id and had no effect. The creations, drops and passwords of roles now have their own 32 KiB, so grants do not displace them.
+If one of them is omitted, each statement that names a role fails with `58R01`. Carrying all of them would leave the token without a bound.
 
 A model's reading of the code found two more refusals. `DROP`, `TRUNCATE` and `DROP COLUMN` required a replica with all commits of the token, only to check
 for DDL that the token carries anyway. And a role could not use the schema that it had just created. The token's privileges now count for a schema
@@ -40,6 +44,14 @@ Failing whenever the node lacks any commit of the token was rejected: drivers qu
 ## Cost
 
 Longer tokens while a node is unreachable. Earlier releases do not accept a token with the new entries.
+
+The same test found two costs that remain, each with an expected failure. No fix was run for them.
+
+- DDL depends on the commits of its token, and a write on the DDL of its table. So after a `TRUNCATE` or `DROP COLUMN` with a token from the other side, a
+  local client that writes that table cannot read until the heal, as after `ADD COLUMN` in earlier releases. Without the first dependency the DDL could be
+  visible before its client's earlier writes. Without the second, the local rows would go to the truncated generation. Refusing the DDL, as
+  before, would let a partition refuse a write.
+- A session that inherits a commit from the other side in this way lacks its DDL, so its `DROP` and `TRUNCATE` still fail with `58R01`.
 
 ## Tests
 

@@ -22,6 +22,11 @@ Equal statements create one object. The `DROP` named that object, and its cut he
 
 After `IF NOT EXISTS`, the transaction uses a table that another commits in its cut, and its `DROP` then applies to that table.
 
+An independent, model-run test of this fix found a lost update. The private generation hid another client's row from an upsert, although the cut of
+the commit held that row, so the upsert overwrote it without a conflict. If its cut has another's creation of the table, the commit now reads the keys that it
+writes. It fails with `40001` if one has a row or cannot be read, and without that read if it has bulk blocks. PostgreSQL fails one of the two as well.
+Failing without any read also refused writes of other keys.
+
 ## Cost
 
 A second resolution of the transaction's catalog for each `CREATE TABLE`. No format changes.
@@ -29,4 +34,5 @@ A second resolution of the transaction's catalog for each `CREATE TABLE`. No for
 ## Tests
 
 `test_drop_of_an_uncommitted_table_keeps_or_lists_the_row_of_an_equal_one`, `test_transaction_neither_reads_nor_removes_the_rows_of_an_equal_table`
-and `test_transaction_does_not_discard_an_equal_column_index_or_schema`.
+and `test_transaction_does_not_discard_an_equal_column_index_or_schema`. For the hidden row,
+`test_write_to_a_new_table_does_not_overwrite_a_hidden_row_of_an_equal_one` and `test_new_table_merges_with_an_equal_one_outside_the_cut`.

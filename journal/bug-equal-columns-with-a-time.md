@@ -18,6 +18,9 @@ Two columns remain if neither node has the other commit, or if the transaction h
 One id with two values is not possible: a replica resolves and exports rows with the value that it has first seen, so replicas would differ. Dropping the
 losing column would turn each row that its side has written into a conflict, whereas the second column keeps those values.
 
+An independent, model-run test of rolling upgrades found that the merge removed the duplicate column from each kind of row except the copy of a refreshed one.
+No replica applied that commit, nor the later ones of its origin. The match is now exhaustive (`test_refreshed_row_applies_beside_an_equal_column`).
+
 ## Cost
 
 None.

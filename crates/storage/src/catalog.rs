@@ -91,6 +91,11 @@ pub struct Catalog {
     original_ids: OrdMap<TableId, TableId>,
     /// For each privilege id that views have inherited, the last of them.
     privilege_heirs: OrdMap<TableId, TableId>,
+    /// The last commit with an [`Entry::DropTable`], which only earlier releases write.
+    last_legacy_drop: Option<CommitId>,
+    /// The views that such commits have created. They keep an inherited privilege id beside later
+    /// heirs, because stored grants and views name them by it.
+    legacy_heirs: OrdSet<TableId>,
     unseen_changes: overridden_changes::UnseenChanges,
     name_versions: NameVersions,
     version: VersionVector,

@@ -25,7 +25,6 @@ impl Session {
         match statement {
             AccessStatement::CreateRole(name, options) => {
                 if self.find_role(access, name)?.is_some() {
-                    self.check_catalog_is_complete(DdlKind::Access)?;
                     let message = format!("role \"{name}\" already exists");
                     return Err(SqlError::new(SqlState::DUPLICATE_OBJECT, message));
                 }
@@ -192,14 +191,13 @@ impl Session {
     }
 
     pub(super) fn get_role(&self, access: &AccessControl, name: &str) -> SqlResult<RoleId> {
-        if let Some(role) = self.find_role(access, name)? {
-            return Ok(role);
-        }
-        self.check_catalog_is_complete(DdlKind::Access)?;
-        Err(SqlError::new(SqlState::UNDEFINED_OBJECT, format!("role \"{name}\" does not exist")))
+        self.find_role(access, name)?.ok_or_else(|| {
+            SqlError::new(SqlState::UNDEFINED_OBJECT, format!("role \"{name}\" does not exist"))
+        })
     }
 
-    /// Fails for a name that no statement can create or change.
+    /// Fails for a name that no statement can create or change, and if DDL that the session token omits
+    /// may have replaced the role or its password.
     fn find_role(&self, access: &AccessControl, name: &str) -> SqlResult<Option<RoleId>> {
         if [&self.node.administrator, PUBLIC, ""].contains(&name)
             || CURRENT_ROLE_NAMES.contains(&name)
@@ -209,6 +207,7 @@ impl Session {
                 format!("role name \"{name}\" is reserved"),
             ));
         }
+        self.check_catalog_is_complete(DdlKind::Role)?;
         Ok(access.find_role(name))
     }
 }

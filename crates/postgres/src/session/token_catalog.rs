@@ -17,6 +17,8 @@ pub(super) enum DdlKind {
     Access,
     /// Views, indexes and dropped tables.
     Relation,
+    /// The creations, drops and passwords of roles, which are part of `Access`.
+    Role,
 }
 
 #[derive(Default)]
@@ -50,9 +52,12 @@ impl Session {
     pub(super) fn list_omitted_commits(&self, kind: DdlKind) -> VersionVector {
         let replication = &self.node.replication;
         let (catalog, view) = (replication.get_storage().get_catalog(), replication.get_view());
-        let commits =
-            self.token_catalog.changes.list_omitted_commits(&catalog, kind == DdlKind::Access);
-        let commits = commits.filter(|&commit| !view.get_seals().is_void(commit));
+        let changes = &self.token_catalog.changes;
+        let commits = match kind {
+            DdlKind::Role => changes.list_omitted_role_commits(&catalog),
+            _ => changes.list_omitted_commits(&catalog, kind == DdlKind::Access),
+        };
+        let commits = commits.into_iter().filter(|&commit| !view.get_seals().is_void(commit));
         commits.map(|commit| (commit.origin, commit.sequence)).collect()
     }
 

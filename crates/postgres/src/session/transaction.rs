@@ -270,6 +270,8 @@ impl Session {
             let time = self.token.timestamp.compute_successor(Utc::now().timestamp_micros() as u64);
             let first_loads =
                 catalog.finish_transaction(&mut mutations, &dropped_names, rand::random(), time)?;
+            Box::pin(self.check_keys_are_new_at_cut(&first_loads, &mutations, cut.as_ref()))
+                .await?;
             _registration = Some(self.register_first_loads(&first_loads)?);
             let entries =
                 mutations.iter().filter(|mutation| mutation.schema.id == CATALOG_TABLE_ID);

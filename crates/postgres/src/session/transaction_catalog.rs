@@ -20,8 +20,11 @@ use rumordb_types::{
 use super::Session;
 use super::catalog::CatalogSource;
 use super::cut::ReadKind;
+use super::key_list::KEYS_PER_READ;
+use super::memory::RowReservation;
 use crate::node::Node;
 use crate::plan::build_undefined_table_error;
+use crate::values::Row;
 
 /// DDL that is not readable after this long depends on a node that is unreachable or lags.
 const VISIBILITY_TIMEOUT: Duration = Duration::from_millis(350);
@@ -69,21 +72,65 @@ impl Session {
             .map_or(Ok(()), |name| Err(build_replacement_error(name)))
     }
 
-    /// Fails if another transaction has created one of the `tables`, or is committing its first load
-    /// at this node. Without a key, the rows of two runs of one load would add up.
+    /// Fails if `mutations` may write a row that another transaction has committed in `cut` to one of the new
+    /// `tables`. A private generation has hidden that row, but the commit would count as having read it.
+    pub(super) async fn check_keys_are_new_at_cut(
+        &mut self,
+        tables: &[Arc<CatalogTable>],
+        mutations: &[Mutation],
+        cut: Option<&Cut>,
+    ) -> SqlResult<()> {
+        let newest = self.get_committed_catalog();
+        let Some(cut) = cut.filter(|_| tables.iter().any(|table| newest.has_creation(table)))
+        else {
+            return Ok(());
+        };
+        let storage = self.node.replication.get_storage().clone();
+        let (vector, changes) = (cut.vector.clone(), self.token_catalog.get_changes().clone());
+        let catalog =
+            self.node.run_planning(move || Ok(storage.restrict_catalog(&vector, &changes))).await?;
+        let read_plan = self.build_fixed_read_plan(cut);
+        let executor = self.node.engine.get_executor();
+        let (node, reservation) = (&self.node, RowReservation::default());
+        let reserve_row = |_: &Row, row: &mut Row| reservation.add_row(node, row);
+        for Mutation { schema, body } in mutations {
+            let table = tables.iter().find(|table| table.privilege_id == schema.id);
+            let Some(table) = table.filter(|table| catalog.has_creation(table)) else { continue };
+            let MutationBody::Operations(operations) = body else {
+                return Err(build_replacement_error(&table.name));
+            };
+            for chunk in operations.chunks(KEYS_PER_READ) {
+                let extract_key =
+                    |operation: &Operation| operation.iter_key(schema).cloned().collect();
+                let keys: Vec<Row> = chunk.iter().map(extract_key).collect();
+                let rows =
+                    executor.read_reachable_rows(schema, &keys, &read_plan, &reserve_row).await;
+                if !rows.is_ok_and(|rows| rows.iter().all(Option::is_none)) {
+                    return Err(build_replacement_error(&table.name));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Fails if another transaction has created one of the `tables` without a declared key, or is
+    /// committing its first load at this node. The rows of two runs of one load would add up.
     pub(super) fn register_first_loads(
         &self,
         tables: &[Arc<CatalogTable>],
     ) -> SqlResult<FirstLoadRegistration> {
+        let tables = tables.iter().filter(|table| {
+            table.schema.primary_key.iter().any(|&index| table.schema.columns[index].is_hidden)
+        });
         let mut first_loads = self.node.first_loads.lock();
         let catalog = self.node.replication.get_storage().get_catalog();
         let is_created = |table: &&Arc<CatalogTable>| {
             first_loads.contains(&table.privilege_id) || catalog.has_creation(table)
         };
-        if let Some(table) = tables.iter().find(is_created) {
+        if let Some(table) = tables.clone().find(is_created) {
             return Err(build_replacement_error(&table.name));
         }
-        let tables = Vec::from_iter(tables.iter().map(|table| table.privilege_id));
+        let tables = Vec::from_iter(tables.map(|table| table.privilege_id));
         first_loads.extend(&tables);
         Ok(FirstLoadRegistration { node: self.node.clone(), tables })
     }

@@ -13,6 +13,7 @@ use rumordb_types::{ColumnType, Distribution, SqlError, SqlResult, SqlState};
 
 use super::Session;
 use super::ddl::check_kind;
+use super::token_catalog::DdlKind;
 use crate::parser::{self, Persistence, syntax};
 use crate::plan::ddl::{CreateViewPlan, build_result_columns};
 use crate::plan::query::rename_query_columns;
@@ -50,6 +51,8 @@ impl Session {
             self.require_ownership(replaced)?;
             check_view_columns(&replaced.definition.columns, &columns)?;
             self.change_catalog(|catalog| Ok(catalog.build_drop_mutation(replaced)))?;
+        } else if plan.may_replace && persistence == Persistence::Permanent {
+            self.check_catalog_is_complete(DdlKind::Relation)?;
         }
         // The replacement keeps the grants, so it must not start to use its owner's privileges unasked.
         let replaced_view = replaced.as_ref().and_then(|replaced| replaced.view.as_ref());

@@ -207,3 +207,36 @@ def test_equal_columns_with_a_default_of_now_count_once_across_a_partition(start
         connection.execute("ALTER TABLE sales ADD sold_at timestamptz DEFAULT now()")
     heal_partition(cluster, first, second)
     assert [column.name for column in first.execute("TABLE sales").description] == ["id", "sold_at"]
+
+
+@pytest.mark.parametrize(
+    "write",
+    [
+        "INSERT INTO counters VALUES (1, 1) ON CONFLICT (id) DO UPDATE SET hits = greatest(counters.hits, 1)",
+        "SELECT count(*) FROM counters; INSERT INTO counters VALUES (1, 1)",
+    ],
+    ids=["upsert", "insert"],
+)
+def test_write_to_a_new_table_does_not_overwrite_a_hidden_row_of_an_equal_one(start_cluster, write):
+    cluster = start_cluster(node_count=1)
+    creation = "CREATE TABLE counters (id int PRIMARY KEY, hits int)"
+    writer = cluster.connect()
+    writer.execute(f"BEGIN; {creation}")
+    cluster.run_statements(creation, "INSERT INTO counters VALUES (1, 10)")
+    writer.execute(write)
+    # Later DDL on the table is outside the cut of the transaction.
+    cluster.run_statements("COMMENT ON TABLE counters IS 'visits'")
+    with pytest.raises(psycopg.errors.SerializationFailure):
+        writer.execute("COMMIT")
+    assert fetch_rows(writer, "TABLE counters") == [(1, 10)]
+
+
+def test_new_table_merges_with_an_equal_one_outside_the_cut(start_cluster):
+    cluster = start_cluster(node_count=1)
+    creation = "CREATE TABLE counters (id int PRIMARY KEY, hits int)"
+    writer = cluster.connect()
+    writer.execute(f"BEGIN; {creation}; SELECT count(*) FROM counters")
+    cluster.run_statements(creation, "INSERT INTO counters VALUES (1, 10)")
+    writer.execute("INSERT INTO counters VALUES (1, 1); COMMIT")
+    assert fetch_rows(writer, "TABLE counters") == [(1, 1)]
+    assert fetch_lost_values(writer) == [("duplicate_key", {"id": 1, "hits": 10})]

@@ -3,8 +3,10 @@
 import os
 
 import pytest
-from conftest import fetch_rows, fetch_value
+from conftest import ROLE_PASSWORD, fetch_rows, fetch_value
 from test_backup import back_up_and_restore
+from test_membership import connect_with_token
+from test_upgrade import start_previous_cluster
 
 
 def test_backup_with_a_catalog_above_the_message_limit_restores(start_cluster, tmp_path):
@@ -78,3 +80,25 @@ def test_definition_of_an_earlier_view_has_its_permuted_column_list(start_cluste
             connection, query.format(name)
         )
     assert definition == " SELECT * FROM items;"
+
+
+@pytest.mark.skipif("PREVIOUS_RUMORDB" not in os.environ, reason="needs the previous release")
+@pytest.mark.parametrize(
+    "removal", ["DROP VIEW report", "ALTER VIEW report RENAME TO unused"], ids=["drop", "rename"]
+)
+def test_upgrade_keeps_the_grants_of_a_losing_replacement_of_a_view(start_cluster, removal):
+    cluster = start_previous_cluster(
+        start_cluster, "CREATE VIEW report AS SELECT 0 AS x", node_count=1
+    )
+    first, second = connect_with_token(cluster, 0), connect_with_token(cluster, 0)
+    first.execute("BEGIN; CREATE OR REPLACE VIEW report AS SELECT 1 AS x")
+    second.execute("CREATE OR REPLACE VIEW report AS SELECT 2 AS x")
+    first.execute("COMMIT")
+    loser = fetch_value(first, "SELECT viewname FROM pg_views WHERE viewname ~ '_conflict_'")
+    first.execute(f"{removal}; ALTER VIEW {loser} RENAME TO report")
+    first.execute(f"CREATE USER analyst PASSWORD '{ROLE_PASSWORD}'")
+    first.execute("GRANT SELECT ON report TO analyst; CREATE VIEW summary AS TABLE report")
+    summary_rows = fetch_rows(first, "TABLE summary")
+    cluster.restart_nodes()
+    assert fetch_rows(cluster.connect(), "TABLE summary") == summary_rows
+    assert fetch_rows(cluster.connect(role="analyst"), "TABLE report") == [(2,)]

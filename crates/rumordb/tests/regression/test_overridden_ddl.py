@@ -1,5 +1,7 @@
 """DDL that loses to a concurrent statement is listed in system.conflicts."""
 
+import json
+
 import psycopg
 import pytest
 from conftest import ROLE_PASSWORD, fetch_rows, fetch_value
@@ -110,3 +112,51 @@ def test_conflict_stays_after_a_change_of_the_column_type(start_cluster):
         "ALTER TABLE items DROP note; ALTER TABLE items RENAME new_note TO note"
     )
     assert fetch_rows(first, query) == [conflict]
+
+
+@pytest.mark.parametrize("is_added_before_conflict", [False, True])
+def test_lost_row_has_each_column_name_once_after_a_change_of_the_type(
+    start_cluster, is_added_before_conflict
+):
+    first, second = connect_two_clients(
+        start_cluster, "CREATE TABLE items (id int PRIMARY KEY, note text)"
+    )
+    addition = "ALTER TABLE items ADD new_note int DEFAULT 0"
+    if is_added_before_conflict:
+        run_until_visible(first, addition)
+    first.execute("BEGIN; INSERT INTO items VALUES (2, '7')")
+    run_until_visible(
+        second, f"INSERT INTO items VALUES (2, '6'{', 6' if is_added_before_conflict else ''})"
+    )
+    run_until_visible(first, "COMMIT")
+    if not is_added_before_conflict:
+        first.execute(addition)
+    first.execute(
+        "UPDATE items SET new_note = note::int; ALTER TABLE items DROP note; ALTER TABLE items RENAME new_note TO note"
+    )
+    text = fetch_value(first, "SELECT lost_values FROM system.conflicts")
+    pairs = [
+        (name.rsplit("_", 1)[0], value) for name, value in json.loads(text, object_pairs_hook=list)
+    ]
+    expected_pairs = (
+        [("note_dropped", "6"), ("note", 6)] if is_added_before_conflict else [("note", "6")]
+    )
+    assert pairs == [("id", 2), *expected_pairs]
+
+
+@pytest.mark.parametrize(
+    "reload",
+    [
+        "TRUNCATE items; INSERT INTO items (id, note) VALUES (1, '7')",
+        "CREATE TABLE copied AS TABLE items; DROP TABLE items CASCADE; ALTER TABLE copied RENAME TO items",
+    ],
+    ids=["truncate", "swap"],
+)
+def test_conflict_stays_after_a_reload(start_cluster, reload):
+    first, second = connect_two_clients(start_cluster, SETUP)
+    first.execute("BEGIN; UPDATE items SET note = '7' WHERE id = 1")
+    run_until_visible(second, "UPDATE items SET note = '6' WHERE id = 1")
+    run_until_visible(first, "COMMIT")
+    [conflict] = fetch_lost_values(first)
+    first.execute(reload)
+    assert fetch_lost_values(first) == [conflict]

@@ -3,6 +3,7 @@
 import psycopg
 import pytest
 from conftest import ROLE_PASSWORD, fetch_rows, fetch_value, wait_until
+from test_clients import connect_as_own_client
 from test_definitions import connect_across_partition, fetch_lost_values, heal_partition, pass_token
 
 SETUP = (
@@ -95,3 +96,67 @@ def test_catalog_omits_a_table_that_the_token_has_replaced_while_a_node_is_down(
     first.execute("DROP TABLE report; CREATE TABLE report (id int)")
     pass_token(first, second)
     assert fetch_rows(second, query) == [("report",)]
+
+
+@pytest.mark.parametrize(
+    "role_count", [pytest.param(0, id="carried"), pytest.param(1000, id="omitted")]
+)
+def test_role_ddl_follows_the_replaced_roles_of_the_token_or_fails(start_cluster, role_count):
+    setup = f"{SETUP}; CREATE ROLE auditor; CREATE ROLE clerk"
+    cluster, first, second = connect_across_partition(start_cluster, setup)
+    for statement in [
+        "DROP ROLE analyst, auditor",
+        "CREATE ROLE analyst; CREATE ROLE auditor; GRANT SELECT ON sales TO analyst",
+        "ALTER ROLE clerk PASSWORD 'first'",
+        LARGE_DDL + "".join(f"; CREATE ROLE cashier_{index}" for index in range(role_count)),
+    ]:
+        first.execute(statement)
+    pass_token(first, second)
+    statements = [
+        "REVOKE SELECT ON sales FROM analyst",
+        "DROP ROLE auditor",
+        "ALTER ROLE clerk PASSWORD 'second'",
+    ]
+    if role_count:
+        for statement in statements:
+            with pytest.raises(psycopg.Error) as error:
+                second.execute(statement)
+            assert error.value.sqlstate == "58R01"
+        return
+    second.execute("; ".join(statements))
+    heal_partition(cluster, first, second)
+    assert fetch_rows(first, SELECT_GRANTEES) == []
+    assert fetch_rows(first, "SELECT 1 FROM pg_roles WHERE rolname = 'auditor'") == []
+    assert fetch_lost_values(first) == []
+
+
+def test_replacement_of_an_omitted_view_fails(start_cluster):
+    _, first, second = connect_across_partition(start_cluster, SETUP)
+    first.execute(LARGE_DDL)
+    pass_token(first, second)
+    with pytest.raises(psycopg.Error) as error:
+        second.execute("CREATE OR REPLACE VIEW large AS SELECT 'y' AS text")
+    assert error.value.sqlstate == "58R01"
+
+
+def test_local_client_keeps_reading_after_a_truncate_with_a_token_from_the_other_side(
+    start_cluster,
+):
+    cluster, first, second = connect_across_partition(start_cluster, SETUP)
+    first.execute("INSERT INTO scratch VALUES (1)")
+    pass_token(first, second)
+    second.execute("TRUNCATE sales")
+    local_client = connect_as_own_client(cluster, 2)[0]
+    local_client.execute("INSERT INTO sales (id) VALUES (1)")
+    assert fetch_value(local_client, "SELECT count(*) FROM feed") == 1
+
+
+def test_cut_off_node_accepts_a_drop_after_the_grants_of_two_tokens(start_cluster):
+    cluster, first, second = connect_across_partition(start_cluster, SETUP)
+    other_first, other_second = [connect_as_own_client(cluster, index)[0] for index in (0, 2)]
+    for source, target in [(first, second), (other_first, other_second)]:
+        source.execute("INSERT INTO sales (id) VALUES (1)")
+        pass_token(source, target)
+    for connection in (other_second, second):
+        connection.execute("GRANT SELECT ON sales TO analyst")
+    second.execute("DROP TABLE scratch")

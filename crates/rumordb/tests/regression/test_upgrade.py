@@ -219,3 +219,15 @@ def test_refreshed_rows_return_after_the_upgrade(start_cluster, case):
     time.sleep(5)
     query = SELECT_CARTS.replace("carts", "baskets") if case == "rename" else SELECT_CARTS
     assert fetch_rows(connect_with_token(cluster, 1), query) == [(1, 10), (2, 21)]
+
+
+def test_refreshed_row_applies_beside_an_equal_column(start_cluster):
+    migration = "ALTER TABLE carts ADD created_at timestamptz DEFAULT now()"
+    cluster = start_previous_cluster(start_cluster, *CREATE_CARTS)
+    upgrade_nodes(cluster, 0)
+    first, second = connect_with_token(cluster, 0), connect_with_token(cluster, 0)
+    first.execute(f"BEGIN; {migration}")
+    second.execute(migration)
+    first.execute("UPDATE carts SET used_at = now(), item_count = 11 WHERE id = 1; COMMIT")
+    upgrade_nodes(cluster, 1, 2)
+    assert_rows_at_all_nodes(cluster, "SELECT item_count FROM carts WHERE id = 1", [(11,)])

@@ -18,7 +18,7 @@ impl Catalog {
     /// The rows of a new table get a generation with `nonce` if the table replaces another, or has one
     /// of the `dropped_names`. So they do not merge with those of an equal concurrent transaction.
     ///
-    /// Returns the *first loads*: the other tables with a private generation and rows, but no declared key.
+    /// Returns the *first loads*: the other tables with a private generation and rows.
     pub fn finish_transaction(
         &self,
         mutations: &mut Vec<Mutation>,
@@ -63,12 +63,7 @@ impl Catalog {
             let is_replacement = dropped_names.contains(&table.name)
                 || self.names.list_objects(&table.name).any(|other| replaced.contains(&other));
             if !is_replacement {
-                let schema = &table.schema;
-                let has_hidden_key =
-                    schema.primary_key.iter().any(|&index| schema.columns[index].is_hidden);
-                first_loads.extend(
-                    (has_hidden_key && private_tables.contains(&id)).then(|| table.clone()),
-                );
+                first_loads.extend(private_tables.contains(&id).then(|| table.clone()));
                 continue;
             }
             let (timestamp, read_cut) = (commit_time, Some(VersionVector::default()));

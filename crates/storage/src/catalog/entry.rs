@@ -10,6 +10,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::access::AccessChange;
+use super::table_changes::OptionalKind;
 use super::view::BoundView;
 use super::{
     Alteration, CATALOG_TABLE_ID, ColumnSpecification, IndexDefinition, PUBLIC_SCHEMA,
@@ -117,7 +118,7 @@ pub(super) enum Entry {
     },
     /// Stands for an entry that a session token does not carry. No commit has it.
     Omitted {
-        is_access_change: bool,
+        kind: OptionalKind,
     },
     /// Sets or removes the retention policy, in place of those of `replaced_commits`. `version` only
     /// distinguishes equal statements of one transaction.

@@ -95,12 +95,13 @@ fn replace_column(
         (new_id, missing_value.clone());
     duplicate_index.map(|index| schema.columns.remove(index));
     for operation in operations {
-        if let Operation::Insert { row }
-        | Operation::InsertNew { row }
-        | Operation::InsertIfAbsent { row }
-        | Operation::Upsert { row, .. } = operation
-        {
-            duplicate_index.map(|index| row.remove(index));
+        match operation {
+            Operation::Insert { row }
+            | Operation::InsertNew { row }
+            | Operation::InsertIfAbsent { row }
+            | Operation::InsertIfExpired { row }
+            | Operation::Upsert { row, .. } => _ = duplicate_index.map(|index| row.remove(index)),
+            Operation::Update { .. } | Operation::Delete { .. } | Operation::ChangeKey { .. } => {}
         }
         if let Operation::Upsert { assignments, .. } | Operation::Update { assignments, .. } =
             operation

@@ -78,6 +78,13 @@ impl Catalog {
         };
         if let Some(commit) = commit.id {
             self.track_change(entry, commit, seen);
+            if matches!(**entry, Entry::DropTable { .. }) {
+                self.last_legacy_drop = Some(commit);
+            } else if self.last_legacy_drop == Some(commit)
+                && entry.get_inherited_privilege_id().is_some()
+            {
+                self.legacy_heirs.insert(id);
+            }
         }
         if let Some(generation) = entry.find_ended_generation() {
             self.end_generation(generation, seen);
@@ -189,7 +196,8 @@ impl Catalog {
     pub(super) fn resolve_tables(&mut self) {
         let tables =
             self.existing_ids.iter().filter_map(|id| self.resolve_table(*id, &self.creations[id]));
-        let tables = tables.collect_vec();
+        // Of the `legacy_heirs` that share a privilege id, the one that has the name is last.
+        let tables = tables.sorted_by_key(|table| table.successor.is_none()).collect_vec();
         let tables_by_id = tables.iter().map(|table| (table.privilege_id, table)).collect();
         let resolve_view = |table: &CatalogTable| {
             self.resolve_view(&self.creations[&table.original_id], &tables_by_id)

@@ -210,7 +210,10 @@ impl Catalog {
             comments: BTreeMap::new(),
             // Of concurrent replacements of a view, only the last has its privileges.
             privilege_id: (creation.entry.get_inherited_privilege_id())
-                .filter(|inherited| self.privilege_heirs.get(inherited) == Some(&id))
+                .filter(|inherited| {
+                    self.privilege_heirs.get(inherited) == Some(&id)
+                        || self.legacy_heirs.contains(&id)
+                })
                 .unwrap_or(id),
             original_id: id,
             successor: None,

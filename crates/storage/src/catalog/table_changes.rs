@@ -14,9 +14,19 @@ use super::entry::{CatalogRecord, Entry};
 use super::{Alteration, Catalog, TEMPORARY_SCHEMA_PREFIX};
 use crate::encoding::encode_value;
 
-/// The size of the latest entries on views, indexes, comments and dropped tables that a token carries, and that of
-/// the latest ones on roles and privileges. No write needs them.
+/// The size of the latest entries of each [`OptionalKind`] that a token carries.
 const MAX_OPTIONAL_BYTES: usize = 32 << 10;
+
+/// The kinds of DDL that a token may omit, because no write needs them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum OptionalKind {
+    /// Views, indexes, comments and dropped tables.
+    Relation,
+    /// Privileges and the options of roles.
+    Access,
+    /// Creations, drops and passwords of roles. Later statements on a role name their ids.
+    Role,
+}
 
 /// Committed catalog entries, without their commits' dependencies.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -56,7 +66,7 @@ impl TableChanges {
         let last_generations = truncations.into_grouping_map().max();
 
         let (mut changes, mut omissions) = (Vec::new(), BTreeMap::new());
-        let mut optional_byte_counts = [0; 2];
+        let mut optional_byte_counts = [0; 3];
         for record in records.into_iter().rev() {
             let (table, generation) =
                 (record.entry.get_table_id(), record.entry.find_started_generation());
@@ -75,25 +85,27 @@ impl TableChanges {
             let optional_kind = match entry {
                 Entry::ChangeAccess(change) => {
                     change.remove_verifier();
-                    Some(true)
+                    Some(
+                        change
+                            .find_permission()
+                            .map_or(OptionalKind::Role, |_| OptionalKind::Access),
+                    )
                 }
-                Entry::Omitted { is_access_change } => Some(*is_access_change),
+                Entry::Omitted { kind } => Some(*kind),
                 Entry::CreateRelation { view: Some(_), .. }
                 | Entry::CreateView { .. }
                 | Entry::AlterTable { alteration: Alteration::SetComment(..), .. }
-                | Entry::SetIndex { .. } => Some(false),
-                _ => dropped.contains(&table).then_some(false),
+                | Entry::SetIndex { .. } => Some(OptionalKind::Relation),
+                _ => dropped.contains(&table).then_some(OptionalKind::Relation),
             };
-            let is_omitted = |&is_access_change: &bool| {
-                let byte_count = &mut optional_byte_counts[usize::from(is_access_change)];
+            let is_omitted = |&kind: &OptionalKind| {
+                let byte_count = &mut optional_byte_counts[kind as usize];
                 *byte_count += encode_value(&record).len();
                 *byte_count > MAX_OPTIONAL_BYTES || matches!(*record.entry, Entry::Omitted { .. })
             };
-            if let Some(is_access_change) = optional_kind.filter(is_omitted) {
-                record.entry = Entry::Omitted { is_access_change }.into();
-                omissions
-                    .entry((record.provenance.commit.id.origin, is_access_change))
-                    .or_insert(record);
+            if let Some(kind) = optional_kind.filter(is_omitted) {
+                record.entry = Entry::Omitted { kind }.into();
+                omissions.entry((record.provenance.commit.id.origin, kind)).or_insert(record);
             } else {
                 changes.push(record);
             }
@@ -102,19 +114,27 @@ impl TableChanges {
         Self(changes)
     }
 
-    /// Iterates over commits with entries that neither these changes nor `catalog` have: those on roles
+    /// Returns commits with entries that neither these changes nor `catalog` have: those on roles
     /// and privileges if `is_access_change`, or else the others.
-    pub fn list_omitted_commits(
+    pub fn list_omitted_commits(&self, catalog: &Catalog, is_access_change: bool) -> Vec<CommitId> {
+        self.filter_omissions(catalog, |kind| (kind != OptionalKind::Relation) == is_access_change)
+    }
+
+    /// Does the same for the creations, drops and passwords of roles.
+    pub fn list_omitted_role_commits(&self, catalog: &Catalog) -> Vec<CommitId> {
+        self.filter_omissions(catalog, |kind| kind == OptionalKind::Role)
+    }
+
+    fn filter_omissions(
         &self,
         catalog: &Catalog,
-        is_access_change: bool,
-    ) -> impl Iterator<Item = CommitId> {
-        let omissions = self
-            .0
-            .iter()
-            .filter(move |record| *record.entry == Entry::Omitted { is_access_change });
-        (omissions.filter(|record| !catalog.contains_record(record)))
-            .map(|record| record.provenance.commit.id)
+        is_selected: impl Fn(OptionalKind) -> bool,
+    ) -> Vec<CommitId> {
+        let omissions = self.0.iter().filter(|record| {
+            matches!(*record.entry, Entry::Omitted { kind } if is_selected(kind))
+                && !catalog.contains_record(record)
+        });
+        omissions.map(|record| record.provenance.commit.id).collect()
     }
 
     /// Returns whether there is no change.

@@ -4,8 +4,10 @@
 //! A value that the `DROP COLUMN` has not seen is a conflict. The conflicts that it has seen stay as they
 //! were, and no other shows the column.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use itertools::{Itertools, chain};
 use roaring::RoaringBitmap;
 use rumordb_types::{CommitId, SqlResult, TableSchema, Value};
 
@@ -99,5 +101,43 @@ impl TableAlterations {
         conflict.lost_values.retain(|&(index, _)| !is_dropped(index));
         conflict.winning_values.retain(|&(index, _)| !is_dropped(index));
         had_equal_values || conflict.lost_values != conflict.winning_values
+    }
+
+    /// Returns `schema` with names that are unique among the columns of `conflict`.
+    ///
+    /// Of the columns with one name, `conflict` loses those in which it has only missing values. If
+    /// several remain, the dropped ones get a suffix.
+    pub(super) fn resolve_duplicate_names(
+        &self,
+        mut schema: Arc<TableSchema>,
+        conflict: &mut ReplayConflict,
+    ) -> Arc<TableSchema> {
+        if self.dropped_columns.is_empty() {
+            return schema;
+        }
+        let values = chain(&conflict.lost_values, &conflict.winning_values);
+        let written_indexes: BTreeSet<_> = (values.clone())
+            .filter(|(index, value)| *value != schema.columns[*index].missing_value)
+            .map(|(index, _)| *index)
+            .collect();
+        let indexes = values.map(|(index, _)| *index).sorted().dedup();
+        let groups = indexes.into_group_map_by(|&index| schema.columns[index].name.clone());
+        for group in groups.into_values().filter(|group| group.len() > 1) {
+            let mut kept = group.clone();
+            kept.retain(|index| written_indexes.contains(index));
+            if kept.is_empty() {
+                kept.push(group[0]);
+            }
+            for values in [&mut conflict.lost_values, &mut conflict.winning_values] {
+                values.retain(|(index, _)| !group.contains(index) || kept.contains(index));
+            }
+            for &index in kept.iter().filter(|_| kept.len() > 1) {
+                let column = &mut Arc::make_mut(&mut schema).columns[index];
+                if self.dropped_columns.contains_key(&column.id) {
+                    column.name = format!("{}_dropped_{}", column.name, column.id);
+                }
+            }
+        }
+        schema
     }
 }

@@ -276,13 +276,14 @@ impl<'a> ConflictSearch<'a> {
         (commit, index_in_commit): OperationId,
         mut conflict: ReplayConflict,
     ) -> Option<Conflict> {
-        let schema = &*self.renamed_schema;
-        if self
-            .alterations
-            .is_some_and(|all| !all.remove_dropped_values(schema, commit, &mut conflict))
-        {
-            return None;
+        let mut schema = self.renamed_schema.clone();
+        if let Some(alterations) = self.alterations {
+            if !alterations.remove_dropped_values(&schema, commit, &mut conflict) {
+                return None;
+            }
+            schema = alterations.resolve_duplicate_names(schema, &mut conflict);
         }
+        let schema = &*schema;
         let identity = (schema.id, key, commit, index_in_commit, conflict.kind, &conflict.losers);
         Some(Conflict {
             id: format_id(hash_distribution_key(schema, key), hash_to_integer(&identity)),
