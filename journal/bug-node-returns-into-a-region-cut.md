@@ -8,6 +8,7 @@
 
 **Fix.** A node keeps the last frontier that each lagging node held. If a partition has reachable replicas and none holds the readable frontier, a query reads that
 earlier one joined with its token, with notices. A lookup then also asks the dormant writers of a client without a token, whose stable writes the frontier may lack.
+An independent, model-run test found that a mirror has forgotten those after two minutes. So such a client uses that frontier only if its writers themselves answer, and for 50 minutes.
 
 **Cost.** A new session can see less than an earlier one did. That frontier stands still until the heal, and does not survive a restart.
 A session that has read or depends on the missed write still fails, and so does one that has written at n4: the write has no reachable copy.

@@ -7,7 +7,8 @@
 **Cause.** Two silent nodes may be cut off together, and one is then the other's mirror. So every node counted as a possible mirror.
 
 **Fix.** A node that was healthy until its machine refused a connection has *exited*, for as long as it keeps refusing. It takes no further writes. Each node reports its
-mirrors to all others before they get a batch, so a lookup needs only the answers of those. It unites the reports of all nodes that answer.
+mirrors to all others before they get a batch, so a lookup needs only the answers of those. It unites the reports of all nodes that answer, so a node that has
+restarted since uses their evidence. If no running node has seen the exit, the client's reads fail and its commits stay deferred until the nodes return or are removed as dead.
 
 **No fix is possible** for two machines that stop answering. A reader receives the same as if they were cut off together and took writes, which it must not omit.
 Two paused processes are treated in the same way.

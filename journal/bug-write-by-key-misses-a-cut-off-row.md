@@ -1,19 +1,17 @@
-# An `UPDATE` of a row at a single cut-off node did nothing
+# Open: an `UPDATE` of a row at a single cut-off node does nothing
 
 **Found by.** An independent, model-run test of histories under faults.
 
-**Symptom.** A client without a token inserted a row at a node that was cut off alone. Its `UPDATE` or `DELETE` of that key at another node reported 0 rows, and
-after the heal the row was unchanged, with no conflict.
+**Symptom.** A client without a token inserts a row at a node that is cut off alone. Its `UPDATE` or `DELETE` of that key at another node reports 0 rows, with a notice.
+After the heal the row is unchanged, with no conflict.
 
-**Cause.** The mirror answered for the node, which looks like a failed one, so the read succeeded without the row. A key without a row got no operation.
+**Cause.** The mirror answers for the node, which looks like a failed one, so the read succeeds without the row. A key without a row gets no operation.
 
-**Fix.** While only mirrors answer for a node at which the client writes, such a key is written too, unless that node's process is known to have exited. The row count
-stays that of the read, with a notice. A value that is invalid for a row is still no error if the key has none.
+**Failed attempt.** While only mirrors answered for a node of the client, such a key was written too, and not counted. The write then applied after the heal. An independent,
+model-run test showed that this is worse: the application repeats an increment that has reported 0 rows, so it counted twice, with no conflict. A `DELETE` removed another
+client's new row, and each update of a key that exists nowhere was listed as `missing_row`. It was undone. To count the key instead would be wrong whenever a node has only failed.
 
-**Cost.** If the row exists nowhere, an `UPDATE` is listed as `missing_row`. If another client has just inserted it, the write applies although it reported 0 rows,
-and what it overwrites is listed. A rule that applies only to the client's own rows would need the client in every stored commit.
+**Left to try.** An operation that never applies, and is listed only if its key has a row that the commit has not seen. That needs a new stored action in the replay, the
+summaries, erasure and expiry.
 
-**Not covered.** A statement with a condition on other columns runs a query, which cannot know the row. `ON CONFLICT DO NOTHING` still yields to a row that the client has deleted there.
-A client's first write at that node is unknown to all others.
-
-**Test.** `test_write_by_key_applies_to_a_row_of_its_client_at_a_single_cut_off_node`.
+**Tests.** `test_update_of_own_row_at_a_single_cut_off_node_applies_or_is_listed`, which is expected to fail, and `test_update_of_zero_rows_and_its_fallback_upsert_count_once`.

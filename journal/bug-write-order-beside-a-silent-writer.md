@@ -33,14 +33,23 @@ Three cases give up the order, because the alternative hides other clients' writ
 
 The writes at a single cut-off node, and a first write behind a partition, still need a token: no reachable node can know of them.
 
+An independent, model-run test of the first version found that deferred commits harmed other clients:
+
+| symptom | fix |
+| --- | --- |
+| DDL after `SET rumordb.session_token = ''` depended on a deferred commit, and hid all later writes to its table | All DDL waives the order while a node is down |
+| 63 deferred clients took all origins of a node, so that other sessions followed them | They share 16 origins. A client can then wait for another's writers too |
+| Every expiry and `VACUUM` waited for the deferred commit | They wait only if it writes a table with retention, where it may keep a row alive |
+
 ## Cost
 
 - While a client has a silent writer, other clients do not see its new writes, for a whole region cut if need be. Their answers have a notice, and its own
   `wait_until_visible` fails. A client with a token is not affected.
+- A deferred write to a table with retention stops all expiries until the heal, and makes `VACUUM` wait 30 s. Beside any other, `VACUUM` took 17 s: the log file stays.
 - A commit also asks all nodes about a dormant writer that is down together with a possible mirror.
 - A new kind of log record, which earlier releases do not read. They already refuse the directory, for its manifest. Two messages in peer protocol 4.
 
 ## Tests
 
 `test_write_is_not_visible_before_an_earlier_one_beyond_a_region_cut`, `test_writes_on_both_sides_of_a_region_cut_become_visible_in_order`,
-`test_ddl_after_a_deferred_write_does_not_hide_the_writes_of_other_clients`. The simulator's random runs defer 3 of 101 commits.
+`test_ddl_after_a_deferred_write_does_not_hide_the_writes_of_other_clients`. `test_outage_side_effects.py`. The simulator's random runs defer 3 of 101 commits.

@@ -12,4 +12,4 @@ A model's reading of the history of `docs/guarantees.md` found these sentences t
 Two others were fixed. A node that cannot write its disk now names each region, and the simulator's check has no exemption for it.
 
 The history checker now applies the 10 s to the failed statement of a transaction. Finding AS, with 12 and 15 s, was measured over three queries, and its record has no times of statements, so it
-cannot be judged again. The checker also records the cut of a failed query, so a later write without a read is no longer exempt from its checks.
+cannot be judged again, and its seed was not run again. Three runs of `check_history.py`, which times each statement, had 490 failed reads, and none took 10 s. The checker also records the cut of a failed query, so a later write without a read is no longer exempt from its checks.

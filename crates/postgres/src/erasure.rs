@@ -96,7 +96,9 @@ pub async fn erase_deleted_values(node: &Node, token: &Cut) -> SqlResult<Option<
             "nothing was erased, because this session's writes have not reached all replicas";
         return Ok(Some(message.into()));
     }
-    let omission_warning = (!has_all_deletions || acknowledged.current_disk_count < node_count)
+    let omission_warning = (!has_all_deletions
+        || acknowledged.has_omissions
+        || acknowledged.current_disk_count < node_count)
         .then(|| "deletions that have not reached all replicas were not erased".to_owned());
     let cut = replication.get_stable_cut();
     let mut commits = replication.get_storage().list_erasures(&cut.vector);

@@ -6,7 +6,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use rumordb_types::{
-    ClientId, CommitId, Cut, HybridTimestamp, Layout, Mutation, NodeId, PartitionId, VersionVector,
+    ClientId, CommitId, Cut, HybridTimestamp, Layout, Mutation, NodeId, PartitionId, TableId,
+    VersionVector,
 };
 use serde::{Deserialize, Serialize};
 
@@ -39,6 +40,15 @@ pub enum WriteOrder {
     /// The client has silent writers, and other clients' commits may depend on this one. It is published
     /// without their answers, and so are its deferred dependencies.
     Waived,
+}
+
+/// The deferred commits of one origin in a node's log, and those that follow them.
+#[derive(Clone, Debug)]
+pub struct DeferredCommits {
+    /// The commit before the first of them.
+    pub predecessor: CommitId,
+    /// The tables that they may write.
+    pub tables: BTreeSet<TableId>,
 }
 
 /// The acknowledgement of a durable commit.
@@ -138,9 +148,6 @@ pub struct ClientToken {
     /// Those of them at which the client is known to write, and whose mirror may not have answered
     /// either. `token` may then lack a write with two copies, so no read may use it.
     pub silent_writers: Vec<NodeId>,
-    /// Whether only mirrors have answered for a node at which the client writes, and which may still run.
-    /// `token` then lacks the writes that it has acknowledged alone.
-    pub has_mirrored_writer: bool,
     /// Whether `token` also has the writes that are in the stable frontier, and that some node lacks.
     pub has_stable_writes: bool,
 }

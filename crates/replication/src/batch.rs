@@ -13,7 +13,7 @@ use rumordb_types::shared_bytes::{deserialize_bytes, share_input};
 use rumordb_types::{
     ClientId, Commit, CommitId, ConflictRule, Cut, Dependencies, Distribution, HybridTimestamp,
     Mutation, MutationBody, Operation, OriginId, RuleContext, SqlError, SqlResult, SqlState,
-    TableSchema, VersionVector,
+    TableId, TableSchema, VersionVector,
 };
 use serde::{Deserialize, Serialize};
 
@@ -365,6 +365,11 @@ impl Batch {
             .filter_map(|(sequence, record)| Some((record.client?, sequence)))
             .collect();
         last_sequences.into_iter().map(|(client, sequence)| (client, self.build_token(sequence)))
+    }
+
+    /// Iterates over the tables that the commits write.
+    pub(crate) fn list_tables(&self) -> impl Iterator<Item = TableId> {
+        self.schemas.iter().map(|schema| schema.id)
     }
 
     /// Iterates over the sequences of the deferred commits with their clients, and of the waiving ones.

@@ -11,7 +11,9 @@ use std::time::{Duration, Instant};
 use chrono::Utc;
 use itertools::Itertools;
 use rumordb_replication::protocol::{Access, WriterLease};
-use rumordb_replication::{CommitReceipt, CommitRequest, ReadDeadline, ReadPlan, WriteOrder};
+use rumordb_replication::{
+    CommitReceipt, CommitRequest, NodeState, ReadDeadline, ReadPlan, WriteOrder,
+};
 use rumordb_storage::{CATALOG_TABLE_ID, Catalog, CatalogTable};
 use rumordb_types::{ClientId, Cut, NodeId, SqlError, SqlResult, SqlState};
 
@@ -36,9 +38,7 @@ pub(super) struct Freshness {
     /// The silent writers in the latest answer about the client's writes. In a transaction with a
     /// cut, that answer has preceded the cut.
     silent_writers: Vec<NodeId>,
-    /// Whether that answer may lack writes which a single unreachable node has acknowledged alone.
-    has_mirrored_writer: bool,
-    /// Whether it has the client's stable writes too.
+    /// Whether that answer has the client's stable writes too.
     has_stable_writes: bool,
     /// The silent writers in the latest answer about the writes that precede a commit.
     silent_commit_writers: Vec<NodeId>,
@@ -250,12 +250,20 @@ impl Session {
         &mut self,
         request: CommitRequest,
     ) -> SqlResult<CommitReceipt> {
-        let writers = std::mem::take(&mut self.freshness.silent_commit_writers);
-        let order = if writers.is_empty() || request.client.is_none() {
-            WriteOrder::Known
-        } else if request.mutations.iter().any(|mutation| mutation.schema.id == CATALOG_TABLE_ID) {
+        let mut writers = std::mem::take(&mut self.freshness.silent_commit_writers);
+        writers.retain(|_| request.client.is_some());
+        // During an outage, the token of any session may hold deferred commits.
+        let has_outage = || {
+            let states = self.node.replication.list_node_states();
+            !writers.is_empty() || states.iter().any(|(_, state)| *state == NodeState::Down)
+        };
+        let is_ddl =
+            request.mutations.iter().any(|mutation| mutation.schema.id == CATALOG_TABLE_ID);
+        let order = if is_ddl && has_outage() {
             self.report_unordered_writes(&writers);
             WriteOrder::Waived
+        } else if writers.is_empty() {
+            WriteOrder::Known
         } else {
             self.add_notice(format!(
                 "other clients will see the write only after this client's writes at nodes that did \
@@ -267,12 +275,6 @@ impl Session {
         self.node.replication.commit_in_order(request, order).await
     }
 
-    /// Returns whether the transaction's cut may lack rows that its client has written at a single node
-    /// which is cut off. No read fails for that, because such a node looks like a failed one.
-    pub(super) fn may_lack_client_rows(&self) -> bool {
-        self.freshness.has_mirrored_writer && self.client.is_some()
-    }
-
     /// Joins the client's writes at all nodes into the token before a read, with a notice if some
     /// may be missing. Returns whether another node has reported a new one.
     pub(super) async fn fetch_client_token(&mut self) -> bool {
@@ -282,7 +284,7 @@ impl Session {
             self.get_joinable_client().filter(|_| !self.freshness.has_fetched_in_statement);
         let Some(client) = client else { return false };
         self.freshness.silent_writers.clear();
-        (self.freshness.has_mirrored_writer, self.freshness.has_stable_writes) = (false, false);
+        self.freshness.has_stable_writes = false;
         if !replication.may_have_remote_writes(client, Access::Read) {
             return false;
         }
@@ -296,7 +298,6 @@ impl Session {
             ));
         }
         self.freshness.silent_writers = answer.silent_writers;
-        self.freshness.has_mirrored_writer = answer.has_mirrored_writer;
         self.freshness.has_stable_writes = answer.has_stable_writes;
         self.join_token(&answer.token)
     }

@@ -33,20 +33,18 @@ impl Session {
     }
 
     /// Returns the rows of `keys`, in which only the `read_columns` of `plan` have values. A key
-    /// that cannot be read counts as a row whose other columns are NULL. The second result has such
-    /// rows for the keys without a row, if the client may have inserted them at an unreachable node.
+    /// that cannot be read counts as a row whose other columns are NULL.
     pub(super) async fn read_listed_rows(
         &mut self,
         plan: &ModifyPlan,
         keys: &[Row],
-    ) -> SqlResult<(Vec<Row>, Vec<Row>)> {
+    ) -> SqlResult<Vec<Row>> {
         let schema = &plan.table.schema;
-        let expand_key = |key: &Row| expand_row(schema, &schema.primary_key, key.iter().cloned());
         let is_determined =
             |column| AssignmentPlan::determines_column(plan.get_assignments(), schema, column);
         let is_required = !Returning::lists_only(plan.returning.as_ref(), is_determined);
         let (mut reservation, mut byte_count) = (Reservation::default(), 0);
-        let (mut rows, mut assumed_rows, mut unread_keys) = (Vec::new(), Vec::new(), keys);
+        let (mut rows, mut unread_keys) = (Vec::new(), keys);
         for chunk in keys.chunks(KEYS_PER_READ) {
             let found_rows = self
                 .read_columns_before_write(
@@ -58,11 +56,6 @@ impl Session {
                 .await?;
             let Some(found_rows) = found_rows else { break };
             unread_keys = &unread_keys[chunk.len()..];
-            if self.may_lack_client_rows() {
-                for (key, _) in chunk.iter().zip(&found_rows).filter(|(_, row)| row.is_none()) {
-                    byte_count += measure_values(assumed_rows.push_mut(expand_key(key)));
-                }
-            }
             for mut row in found_rows.into_iter().flatten() {
                 let take_value = |&column: &usize| std::mem::replace(&mut row[column], Value::Null);
                 let values = plan.read_columns.iter().map(take_value);
@@ -72,8 +65,9 @@ impl Session {
             }
             self.reserve_statement_memory(&mut reservation, byte_count)?;
         }
+        let expand_key = |key: &Row| expand_row(schema, &schema.primary_key, key.iter().cloned());
         rows.extend(unread_keys.iter().map(expand_key));
-        Ok((rows, assumed_rows))
+        Ok(rows)
     }
 
     /// Returns the result of `query`, row after row, unless it fails or is too large.

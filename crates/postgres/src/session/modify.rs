@@ -3,8 +3,7 @@
 //! A statement that lists full primary keys reads their rows only to report what PostgreSQL would,
 //! and is accepted if that read fails. If its predicate or an assignment needs stored values, it
 //! runs a query, and writes one operation for each row. Either way an increment is written as an
-//! increment. A listed key without a row is written too, and not counted, while its row may exist at a
-//! cut-off node where the client writes.
+//! increment.
 
 use std::collections::HashSet;
 use std::sync::Arc;
@@ -20,7 +19,7 @@ use rumordb_types::{
     Assignment, MutationBody, Operation, SqlError, SqlResult, SqlState, TableSchema, Value,
 };
 
-use super::insert::{Writes, is_caused_by_values, yield_periodically};
+use super::insert::{Writes, yield_periodically};
 use super::memory::Reservation;
 use super::write_buffer::{check_transaction_size, measure_operations, measure_values};
 use super::{Arguments, BatchStream, Outcome, Session};
@@ -36,8 +35,6 @@ struct Modification {
     writes: Writes,
     /// The rows whose key changes. They are inserted after all old keys are deleted.
     moved_rows: Vec<Operation>,
-    /// The writes to rows that the client may have inserted at an unreachable node.
-    assumed_writes: Vec<Operation>,
 }
 
 impl Session {
@@ -50,7 +47,7 @@ impl Session {
         self.check_transaction_is_writable(command)?;
         let arguments = &self.append_constants(plan.constant_query.as_ref(), arguments).await?;
         let schema = &plan.table.schema;
-        let (Modification { mut writes, moved_rows, assumed_writes }, returned_schema) =
+        let (Modification { mut writes, moved_rows }, returned_schema) =
             match self.modify_by_key(plan, arguments).await? {
                 Some(result) => result,
                 None => self.modify_by_query(plan, &plan.query, arguments, Vec::new()).await?,
@@ -61,14 +58,7 @@ impl Session {
         let outcome = self
             .report_writes(command, &writes, &returned_schema, plan.returning.as_ref(), arguments)
             .await?;
-        if !assumed_writes.is_empty() {
-            self.add_notice(
-                "the write also applies to the keys without a row, in case this client has inserted \
-                 them at a node that did not answer, so the reported row count may be too low"
-                    .to_owned(),
-            );
-        }
-        writes.operations.extend(moved_rows.into_iter().chain(assumed_writes));
+        writes.operations.extend(moved_rows);
         self.buffer_writes(&plan.table, MutationBody::Operations(writes.operations))?;
         Ok(outcome)
     }
@@ -140,57 +130,28 @@ impl Session {
             true => AssignmentPlan::bind_list_directly(plan.get_assignments(), schema, &bindings),
             false => Ok(None),
         };
-        let (rows, assumed_rows) = self.read_listed_rows(plan, &keys).await?;
-        drop(keys);
+        let rows = self.read_listed_rows(plan, &keys).await?;
         // PostgreSQL checks `NOT NULL` only in a row that it writes.
         let assignments = match assignments {
             Err(error) if error.state == SqlState::NOT_NULL_VIOLATION && rows.is_empty() => None,
             result => result?,
         };
-        let (mut modification, returned_schema) =
-            self.modify_rows(plan, &by_key.query, arguments, rows, assignments.as_deref()).await?;
-        if !assumed_rows.is_empty() {
-            let write_assumed_rows = async {
-                let (query, assignments) = (&by_key.query, assignments.as_deref());
-                let (Modification { writes, .. }, _) =
-                    self.modify_rows(plan, query, arguments, assumed_rows, assignments).await?;
-                self.check_operations(schema, &plan.conditions, &writes.operations).await?;
-                Ok(writes.operations)
-            };
-            // A value that is invalid for a row is an error only if that row exists.
-            match Box::pin(write_assumed_rows).await {
-                Err(error) if is_caused_by_values(&error) => {}
-                result => modification.assumed_writes = result?,
-            }
-        }
-        Ok(Some((modification, returned_schema)))
-    }
-
-    /// Returns the writes to `rows`: `assignments`, or else those that `query` computes from the rows.
-    async fn modify_rows(
-        &mut self,
-        plan: &Arc<ModifyPlan>,
-        query: &Arc<ast::Statement>,
-        arguments: &Arguments,
-        rows: Vec<Row>,
-        assignments: Option<&[Assignment]>,
-    ) -> SqlResult<(Modification, Arc<TableSchema>)> {
-        let schema = &plan.table.schema;
         let Some(assignments) = assignments else {
             let columns = describe_columns(schema, &plan.read_columns);
             let input = build_projected_batch(&columns, plan.read_columns.iter().copied(), &rows)?;
-            drop(rows);
-            return Box::pin(self.modify_by_query(plan, query, arguments, vec![input])).await;
+            drop((keys, rows));
+            let modification = self.modify_by_query(plan, &by_key.query, arguments, vec![input]);
+            return Box::pin(modification).await.map(Some);
         };
         let mut modification = Modification::default();
         let (mut reservation, mut byte_count) = (Reservation::default(), 0);
         for (index, row) in rows.into_iter().enumerate() {
-            modification.add_row(plan, row, assignments.to_vec())?;
+            modification.add_row(plan, row, assignments.clone())?;
             byte_count += measure_operations(&modification.writes.operations[index..]);
             self.reserve_statement_memory(&mut reservation, byte_count)?;
             yield_periodically(index).await;
         }
-        Ok((modification, schema.clone()))
+        Ok(Some((modification, schema.clone())))
     }
 
     /// Reserves `byte_count` bytes for rows that the statement has not yet added to its transaction.
@@ -260,7 +221,7 @@ impl Session {
         let mut parts = self.node.convert_stream(batches, convert_batch);
         let mut modification = Modification::default();
         let (mut reservation, mut byte_count) = (Reservation::default(), 0);
-        while let Some((size, Modification { writes, moved_rows, .. })) = parts.try_next().await? {
+        while let Some((size, Modification { writes, moved_rows })) = parts.try_next().await? {
             byte_count += size;
             self.reserve_statement_memory(&mut reservation, byte_count)?;
             modification.writes.operations.extend(writes.operations);

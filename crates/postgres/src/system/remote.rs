@@ -205,17 +205,21 @@ pub struct AcknowledgedCommits {
     pub answer_count: usize,
     /// The number of answers of nodes that have no sign of an old or empty disk.
     pub current_disk_count: usize,
+    /// Whether `commits` lacks deferred commits.
+    pub has_omissions: bool,
 }
 
 /// Returns the commits that the nodes which answer have acknowledged, mirrored or seen published.
+/// During an outage it omits the deferred ones, unless they write a table with a retention policy.
 pub async fn fetch_acknowledged_commits(replication: &Replication) -> AcknowledgedCommits {
     let responses =
-        call_all_nodes::<(_, bool, bool)>(replication, Request::ListAcknowledgedCommits);
+        call_all_nodes::<(_, bool, bool, bool)>(replication, Request::ListAcknowledgedCommits);
     let (mut acknowledged, mut hung_nodes) = (AcknowledgedCommits::default(), Vec::new());
-    for (node, (cut, is_disk_current, is_disk_hung)) in responses.await {
+    for (node, (cut, is_disk_current, is_disk_hung, has_omissions)) in responses.await {
         let Ok(cut) = replication.expand_cut(&cut) else { continue };
         acknowledged.commits.join(&cut.vector);
         acknowledged.answer_count += 1;
+        acknowledged.has_omissions |= has_omissions;
         acknowledged.current_disk_count += usize::from(is_disk_current);
         hung_nodes.extend((is_disk_current && is_disk_hung).then_some((node, cut.vector)));
     }
@@ -232,12 +236,22 @@ pub async fn fetch_acknowledged_commits(replication: &Replication) -> Acknowledg
 
 async fn list_acknowledged_commits(
     replication: &Replication,
-) -> SqlResult<(CompactCut, bool, bool)> {
+) -> SqlResult<(CompactCut, bool, bool, bool)> {
     // A commit leaves the log only after it has entered the frontier, so the log is read first.
     let ranges = replication.list_log_ranges().await?;
+    let mut deferred = replication.list_deferred_commits().await?;
+    let catalog = replication.get_storage().get_catalog();
+    let has_outage =
+        replication.list_node_states().iter().any(|(_, state)| *state == NodeState::Down);
+    deferred.retain(|commits| {
+        let mut tables = catalog.list_tables().filter(|table| table.retention.is_some());
+        has_outage && !tables.any(|table| commits.tables.contains(&table.schema.id))
+    });
     let view = replication.get_view();
     let mut cut = view.build_newest_cut();
     for (origin, from, to) in ranges {
+        let commits = deferred.iter().find(|commits| commits.predecessor.origin == origin);
+        let to = commits.map_or(to, |commits| commits.predecessor.sequence.min(to));
         // A mirror confirms no batch after a gap.
         if from <= cut.vector.get_sequence(origin) {
             cut.vector.advance_origin(origin, to);
@@ -247,6 +261,7 @@ async fn list_acknowledged_commits(
         replication.compact_cut(&cut),
         view.describe_outdated_catalog().is_none(),
         view.is_disk_hung,
+        !deferred.is_empty(),
     ))
 }
 

@@ -34,8 +34,8 @@ use crate::protocol::{
 };
 use crate::worker::Workers;
 use crate::{
-    ClientToken, CommitReceipt, CommitRequest, LayoutRequest, LayoutState, NodeState, ReadPlan,
-    ReplicationHealth, ReplicationOptions, WriteOrder,
+    ClientToken, CommitReceipt, CommitRequest, DeferredCommits, LayoutRequest, LayoutState,
+    NodeState, ReadPlan, ReplicationHealth, ReplicationOptions, WriteOrder,
 };
 
 /// How long a query waits for a node that is starting or recovering.
@@ -388,6 +388,14 @@ impl Replication {
         match self.send_request(Request::ListLogRanges).await? {
             Response::LogRanges(ranges) => Ok(ranges),
             response => unreachable!("expected log ranges, got {response:?}"),
+        }
+    }
+
+    /// Returns the commits in this node's log that wait for silent writers of their clients.
+    pub async fn list_deferred_commits(&self) -> SqlResult<Vec<DeferredCommits>> {
+        match self.send_request(Request::ListDeferredCommits).await? {
+            Response::DeferredCommits(commits) => Ok(commits),
+            response => unreachable!("expected deferred commits, got {response:?}"),
         }
     }
 

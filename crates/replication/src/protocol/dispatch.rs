@@ -65,6 +65,13 @@ impl Protocol {
                 });
                 context.send_response(id, Ok(Response::LogRanges(ranges.collect())));
             }
+            Request::ListDeferredCommits => {
+                let commits = self.holders.iter().filter_map(|(&origin, holder)| {
+                    let published = self.gossiper.get_frontier().get_sequence(origin);
+                    holder.held.describe_deferred_commits(origin, published)
+                });
+                context.send_response(id, Ok(Response::DeferredCommits(commits.collect())));
+            }
             Request::CatchUpToCut { partition, vector, timeout } => {
                 self.cut_waiters.add_waiter(context, id, (partition, &vector), timeout, true);
             }

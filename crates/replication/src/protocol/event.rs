@@ -12,7 +12,7 @@ use super::{Lane, LogRange, ScrubResult, SetId, Topology, View, WriterLease};
 use crate::batch::{Batch, PreparedCommit};
 use crate::codec::CompressedDeltas;
 use crate::worker::{DeltaResults, Job};
-use crate::{ClientToken, CommitReceipt, LayoutRequest};
+use crate::{ClientToken, CommitReceipt, DeferredCommits, LayoutRequest};
 
 /// The two clocks of a node at one moment.
 #[derive(Clone, Copy, Debug, Default)]
@@ -68,6 +68,7 @@ pub enum Action {
 #[expect(missing_docs, reason = "those methods describe the variants and their fields")]
 pub enum Request {
     ListLogRanges,
+    ListDeferredCommits,
     TruncateLogs,
     Commit(PreparedCommit),
     CatchUpToCut { partition: PartitionId, vector: VersionVector, timeout: Duration },
@@ -87,6 +88,8 @@ pub enum Response {
     Committed(CommitReceipt),
     /// The sequences `(from, to]` of each origin that the local log holds.
     LogRanges(Vec<(OriginId, u64, u64)>),
+    /// The deferred commits in the local log.
+    DeferredCommits(Vec<DeferredCommits>),
     /// The awaited condition holds.
     Finished,
     /// The other nodes know that the client writes here.

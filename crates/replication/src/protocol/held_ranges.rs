@@ -1,11 +1,12 @@
 //! What the local log holds of one origin, and what publishing it requires.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use rumordb_types::{ClientId, CommitId, HybridTimestamp, OriginId, VersionVector};
+use rumordb_types::{ClientId, CommitId, HybridTimestamp, OriginId, TableId, VersionVector};
 
 use super::frontier::Frontier;
+use crate::DeferredCommits;
 use crate::batch::Batch;
 
 /// The unreleased commits of an origin. A mirror's copy may have gaps.
@@ -23,6 +24,8 @@ pub(super) struct HeldRanges {
     /// The deferred commits by client, or without one the waiving commits (`deferrals`). The second
     /// part of a key is the sequence before the run.
     deferred_runs: BTreeMap<(Option<ClientId>, u64), DeferredRun>,
+    /// The tables of the batches that were added while there were such runs.
+    deferred_tables: BTreeSet<TableId>,
 }
 
 /// Consecutive commits of one client that are deferred, or consecutive waiving commits.
@@ -77,6 +80,23 @@ impl HeldRanges {
             let run = DeferredRun { end: sequence, closure: batch.closure.clone() };
             self.deferred_runs.insert((client, from), run);
         }
+        match self.deferred_runs.is_empty() {
+            true => self.deferred_tables.clear(),
+            false => self.deferred_tables.extend(batch.list_tables()),
+        }
+    }
+
+    /// Returns the commits of `origin` from its first deferred one after `published` on, if it has one.
+    pub fn describe_deferred_commits(
+        &self,
+        origin: OriginId,
+        published: u64,
+    ) -> Option<DeferredCommits> {
+        let sequence = self.find_undeferred_end(published);
+        (sequence < self.find_contiguous_end(published)).then(|| DeferredCommits {
+            predecessor: CommitId { origin, sequence },
+            tables: self.deferred_tables.clone(),
+        })
     }
 
     /// Forgets the runs that end at `published` or before.
@@ -170,8 +190,6 @@ impl HeldRanges {
 
 #[cfg(test)]
 mod tests {
-    use std::collections::BTreeSet;
-
     use proptest::prelude::*;
 
     use super::*;

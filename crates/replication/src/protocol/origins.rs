@@ -31,6 +31,8 @@ use crate::batch::{Batch, PreparedCommit};
 const ORIGIN_COUNT: u8 = 64;
 const MAIN_INDEX: usize = 0;
 const OVERFLOW_INDEX: usize = ORIGIN_COUNT as usize - 1;
+/// Further clients with deferred commits share these origins, and leave the others free.
+const MAX_DEFERRED_ORIGIN_COUNT: usize = 16;
 
 pub(super) struct OriginPool {
     origins: Vec<OpenOrigin>,
@@ -204,10 +206,13 @@ impl OriginPool {
         origin.requests.push(request);
     }
 
-    /// Returns the index of an origin whose deferred commits begin with one of `client`.
+    /// Returns the index of an origin whose deferred commits begin with one of `client`, or that it must share.
     fn find_deferred_origin(&self, client: ClientId) -> Option<usize> {
-        let mut origins = self.classifier.deferred_commits.iter();
-        let (&id, _) = origins.find(|(_, (_, first_client))| *first_client == client)?;
+        let origins = self.classifier.deferred_commits.iter();
+        let shared_origin = (origins.len() >= MAX_DEFERRED_ORIGIN_COUNT)
+            .then(|| origins.clone().nth(client.0 as usize % MAX_DEFERRED_ORIGIN_COUNT));
+        let own_origin = origins.clone().find(|(_, (_, first_client))| *first_client == client);
+        let (&id, _) = own_origin.or(shared_origin.flatten())?;
         self.origins.iter().position(|origin| origin.id == id)
     }
 

@@ -207,12 +207,12 @@ mod tests {
         assert!(BTreeSet::from_iter(receivers).len() > 280);
     }
 
-    /// Each of 100 nodes has seen all others return, and handles 150 questions or replies a second, in
-    /// the order of their arrival. A queue of 3 s would delay its pushes until it reports a stall, after
+    /// Each of 300 nodes has seen all others return, and handles 150 questions or replies a second, in
+    /// the order of their arrival. A lasting queue would delay its pushes until it reports a stall, after
     /// which all nodes ask it again.
     #[test]
-    fn overloaded_nodes_answer_all_questions_without_a_growing_queue() {
-        const NODE_COUNT: u16 = 100;
+    fn overloaded_nodes_answer_all_questions_within_20_seconds() {
+        const NODE_COUNT: u16 = 300;
         const MESSAGES_PER_TICK: usize = 15;
         const TICK: Duration = Duration::from_millis(100);
         let state = LayoutState::new(Arc::new(Layout::build_uniform(NODE_COUNT, 3)));
@@ -229,7 +229,7 @@ mod tests {
         let mut nodes: Vec<_> = (0..NODE_COUNT).map(start_node).collect();
         // The sender of each queued message, and whether that is a question.
         let mut queues = vec![VecDeque::<(NodeId, bool)>::new(); nodes.len()];
-        for tick in 0..100 {
+        for tick in 0..200 {
             for (index, (context, returns)) in nodes.iter_mut().enumerate() {
                 context.now = tick * TICK;
                 for _ in 0..MESSAGES_PER_TICK {
@@ -250,9 +250,8 @@ mod tests {
                     queues[usize::from(receiver.0)].push_back((context.node, true));
                 }
             }
-            let length = queues.iter().map(VecDeque::len).max().unwrap();
-            assert!(length < 30 * MESSAGES_PER_TICK, "{length} queued messages in tick {tick}");
         }
+        assert_eq!(queues.iter().map(VecDeque::len).max(), Some(0));
         assert!(nodes.iter().all(|(_, returns)| returns.nodes.is_empty()));
     }
 }

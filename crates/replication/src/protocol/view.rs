@@ -3,6 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use chrono::DateTime;
 use rumordb_types::{
@@ -241,8 +242,10 @@ impl View {
         ReadPlan { notices, ..plan }
     }
 
-    pub(super) fn has_earlier_frontier(&self) -> bool {
-        self.earlier.is_some()
+    /// Returns the age of the frontier of [`Self::choose_earlier_cut`], if there is one.
+    pub(super) fn measure_earlier_frontier_age(&self) -> Option<Duration> {
+        let time = self.earlier.as_ref()?.superseded_time?;
+        Some(Duration::from_micros(self.build_time.saturating_sub(time)))
     }
 
     /// Does what [`Self::choose_cut`] does with a frontier before the stable one, if reachable replicas can read only that.

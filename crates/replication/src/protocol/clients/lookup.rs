@@ -17,6 +17,9 @@ use crate::ClientToken;
 use crate::protocol::context::Context;
 use crate::protocol::{RequestId, View};
 
+/// The directory has forgotten some of the writes after an older frontier.
+const MAX_EARLIER_FRONTIER_AGE: Duration = Duration::from_secs(3000);
+
 pub(super) struct Lookup {
     pub request: RequestId,
     client: ClientId,
@@ -36,6 +39,8 @@ struct WriterRequests {
     /// The possible mirrors that have not replied. It is `None` if the request went to the writer itself.
     unanswered_mirrors: Option<BTreeSet<NodeId>>,
     answered_nodes: BTreeSet<NodeId>,
+    /// Whether the possible mirrors are those that the writer has reported before its exit.
+    has_exit_report: bool,
     has_writes: bool,
     /// Whether a reply could not be used, or omits writes that a query at this node lacks.
     is_incomplete: bool,
@@ -47,7 +52,10 @@ struct WriterRequests {
 
 impl Lookup {
     pub fn new(request: RequestId, client: ClientId, access: Access, view: &View) -> Self {
-        let includes_dormant = access == Access::Read && view.has_earlier_frontier();
+        let includes_dormant = access == Access::Read
+            && view
+                .measure_earlier_frontier_age()
+                .is_some_and(|age| age < MAX_EARLIER_FRONTIER_AGE);
         Self { request, client, access, includes_dormant, writers: BTreeMap::new() }
     }
 
@@ -94,6 +102,7 @@ impl Lookup {
                         None => context.suspect_node(writer),
                     }
                     let mirrors = directory.outages.list_possible_mirrors(context, writer);
+                    requests.has_exit_report = directory.outages.find_exit_report(writer).is_some();
                     requests.unanswered_mirrors = Some(mirrors.into_iter().collect());
                     nodes.extend(context.topology.list_neighbors(writer));
                 }
@@ -128,7 +137,13 @@ impl Lookup {
         }
         requests.answered_nodes.insert(sender);
         if let Some(mirrors) = &mut requests.unanswered_mirrors {
-            mirrors.extend(&writes.reported_mirrors);
+            if let Some(reported_mirrors) = &writes.reported_mirrors {
+                // This node has not seen the exit if it has started since.
+                if !std::mem::replace(&mut requests.has_exit_report, true) {
+                    mirrors.clear();
+                }
+                mirrors.extend(reported_mirrors);
+            }
             mirrors.retain(|&node| {
                 !requests.answered_nodes.contains(&node)
                     && !context.peers.states.removed.contains(node)
@@ -157,11 +172,11 @@ impl Lookup {
         directory: &mut Directory,
         (table, is_table_partial): (&ClientTable, bool),
     ) -> ClientToken {
-        let Self { client, writers, includes_dormant: has_stable_writes, .. } = self;
+        let Self { client, writers, includes_dormant: mut has_stable_writes, .. } = self;
         let mut token = table.get_token(client);
         let mut unanswered_nodes: BTreeSet<_> = directory.list_incomplete_nodes(context).collect();
         unanswered_nodes.extend(is_table_partial.then_some(context.node));
-        let (mut silent_writers, mut has_mirrored_writer) = (Vec::new(), false);
+        let mut silent_writers = Vec::new();
         for (writer, requests) in writers {
             token.join(&requests.token);
             let is_complete = !requests.is_incomplete
@@ -172,10 +187,8 @@ impl Lookup {
             if !is_complete && !context.peers.states.removed.contains(writer) {
                 silent_writers.push(writer);
             }
-            has_mirrored_writer |= requests.unanswered_mirrors.is_some()
-                && !requests.has_lost_writes
-                && !context.peers.states.removed.contains(writer)
-                && !directory.outages.has_exited(writer);
+            // A mirror forgets the stable writes.
+            has_stable_writes &= requests.unanswered_mirrors.is_none();
             // The replies say nothing about an announcement that has arrived after the requests.
             let entry = directory.get_entry(client, writer);
             let Some(entry) = entry.filter(|entry| entry.update_time < requests.send_time) else {
@@ -193,12 +206,6 @@ impl Lookup {
         });
         view.get_seals().remove_void_commits(&mut token.vector);
         let unanswered_nodes = Vec::from_iter(unanswered_nodes);
-        ClientToken {
-            token,
-            unanswered_nodes,
-            silent_writers,
-            has_mirrored_writer,
-            has_stable_writes,
-        }
+        ClientToken { token, unanswered_nodes, silent_writers, has_stable_writes }
     }
 }

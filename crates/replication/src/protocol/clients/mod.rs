@@ -117,7 +117,7 @@ pub struct LastWrites {
     /// Commits that `token` lacks, and that may be the client's.
     unattributed: VersionVector,
     /// The mirrors in the last report that the sender has from that node, if it has exited.
-    reported_mirrors: Vec<NodeId>,
+    reported_mirrors: Option<Vec<NodeId>>,
 }
 
 /// The nodes that have missed a deadline and sent no [`ClientMessage`] since. They differ from the
@@ -339,8 +339,8 @@ impl Clients {
             LastWrites { token: bases.compact_cut(&token), is_active, ..LastWrites::default() };
         if writer == context.node {
             writes.unattributed = self.table.get_unattributed_commits();
-        } else if self.directory.outages.has_exited(writer) {
-            writes.reported_mirrors = self.directory.outages.list_reported_mirrors(writer);
+        } else if let Some(report) = self.directory.outages.find_exit_report(writer) {
+            writes.reported_mirrors = Some(report.mirrors.clone());
         }
         writes
     }

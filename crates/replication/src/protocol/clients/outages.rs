@@ -63,7 +63,7 @@ impl Outages {
     }
 
     /// Returns whether `node` has taken no write since its last message.
-    pub fn has_exited(&self, node: NodeId) -> bool {
+    fn has_exited(&self, node: NodeId) -> bool {
         self.exited_nodes.contains(&node)
     }
 
@@ -74,9 +74,9 @@ impl Outages {
         }
     }
 
-    /// Returns the mirrors in the latest report of `node`.
-    pub fn list_reported_mirrors(&self, node: NodeId) -> Vec<NodeId> {
-        self.mirror_reports.get(&node).map(|report| report.mirrors.clone()).unwrap_or_default()
+    /// Returns the last report of `node`, if that has exited and the report has all its mirrors.
+    pub fn find_exit_report(&self, node: NodeId) -> Option<&MirrorReport> {
+        self.mirror_reports.get(&node).filter(|report| report.is_complete && self.has_exited(node))
     }
 
     /// Returns the nodes that may have the second copy of a write at `writer`, which is silent.
@@ -85,8 +85,7 @@ impl Outages {
     /// with an earlier outage are excluded, unless `writer` would prefer them to all running ones.
     /// If `writer` has exited, it was behind no partition, and its report names its mirrors.
     pub fn list_possible_mirrors(&self, context: &Context, writer: NodeId) -> Vec<NodeId> {
-        let report = self.mirror_reports.get(&writer);
-        let report = report.filter(|report| report.is_complete && self.has_exited(writer));
+        let report = self.find_exit_report(writer);
         let age_limit = self.get_age(context, writer).saturating_add(EARLIER_OUTAGE_MARGIN);
         let mut is_preferred = true;
         let mut nodes = context.topology.list_neighbors(writer);
