@@ -18,7 +18,8 @@ Rejected by reasoning:
 | Commit the intact frames again under new ids | Their originals are listed as lost, and apply too if an old copy of the disk returns. The damaged commit is lost anyway. |
 
 **Cost.** An isolated node's log grows twice as fast, and needs a second fsync, for which no commit waits. It writes no copy while less than
-four times the disk's reserve is free. If both copies are damaged, the later commits are void as before, and stay in the log after `VACUUM`.
+four times the disk's reserve is free, and then removes the files that hold only copies of small commits, because a model-run test found writes refused 20% earlier
+(`test_cut_off_node_accepts_130_mb_on_a_disk_of_300_mib`). That disk now takes 127 to 130 MB, against 139 MB without copies. The copies of large commits share files with their originals, and stay. If both copies are damaged, the later commits are void as before, and stay in the log after `VACUUM`.
 
 **Tests.** `test_damaged_frame_of_a_cut_off_node_loses_no_commit`, `a_damaged_frame_of_an_unmirrored_log_loses_no_commit`.
 `a_notice_ends_if_a_damaged_frame_leaves_a_gap_in_an_unmirrored_log` now also removes the second copy, to reach the same state.

@@ -86,6 +86,10 @@ impl Index {
         found
     }
 
+    pub fn list_origins(&self) -> impl Iterator<Item = OriginId> {
+        self.files.values().flat_map(|origins| origins.keys().copied())
+    }
+
     /// Returns the files all of whose commits are in `released`.
     pub fn list_released_files(&self, released: &VersionVector) -> Vec<FileName> {
         let is_released = |(&origin, extents): (&OriginId, &Vec<Extent>)| {

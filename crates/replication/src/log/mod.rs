@@ -212,7 +212,20 @@ impl CommitLog {
     /// Drops the full files that hold only commits in `checkpoint.released` (I8). It first writes
     /// `checkpoint`, which replaces the checkpoints and the client records in those files.
     pub fn truncate_files(&self, checkpoint: Arc<Checkpoint>) -> io::Result<()> {
-        let mut names = self.list_droppable_files(checkpoint.get_released());
+        self.truncate_files_and_copies(checkpoint, |_| false)
+    }
+
+    /// Does the same, and counts the origins that satisfy `is_copy` as released.
+    pub fn truncate_files_and_copies(
+        &self,
+        checkpoint: Arc<Checkpoint>,
+        is_copy: impl Fn(OriginId) -> bool,
+    ) -> io::Result<()> {
+        let mut released = checkpoint.get_released().clone();
+        for origin in self.index.lock().list_origins().filter(|&origin| is_copy(origin)) {
+            released.advance_origin(origin, u64::MAX);
+        }
+        let mut names = self.list_droppable_files(&released);
         if let Err(error) = self.copy_void_batches(&checkpoint, &mut names) {
             tracing::warn!(%error, "cannot copy the void commits of a retired log file");
         }
@@ -272,6 +285,12 @@ impl CommitLog {
         let writer = &mut *self.writer.lock();
         (writer.active, writer.first_reusable_number) = (None, writer.next_number);
         writer.spare_files.drain(..).for_each(|name| _ = self.dropped_files.0.send(name));
+    }
+
+    /// Removes the files that are kept for reuse.
+    pub fn drop_spare_files(&self) {
+        let names = std::mem::take(&mut self.writer.lock().spare_files);
+        names.into_iter().for_each(|name| _ = self.dropped_files.0.send(name));
     }
 
     /// Returns whether a file from before the last [`Self::retire_files`] still exists.

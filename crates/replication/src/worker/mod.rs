@@ -32,7 +32,7 @@ use crate::protocol::{
 use crate::{CommitRequest, LayoutState, PreparedCommit};
 
 const WRITERS_FILE_NAME: &str = "writers";
-/// With less free space than this multiple of the reserve, a node writes no second copies of batches.
+/// With less free space than this multiple of the reserve, a node gives up the second copies of batches.
 const LOW_SPACE_RESERVE_COUNT: u64 = 4;
 
 /// A piece of blocking work.
@@ -223,8 +223,15 @@ impl Workers {
         if let Some((checkpoint, earlier_write_count)) = truncation {
             let later_writes = writes.split_off(earlier_write_count);
             self.write_log(lane, std::mem::replace(&mut writes, later_writes), &mut emit_result);
-            let result = self.get_log(lane).truncate_files(checkpoint).map_err(SqlError::from);
-            report_failure("truncating the commit log", result);
+            let result = match lane == Lane::Bulk && self.is_disk_space_low() {
+                true => {
+                    let is_copy = |origin| Lane::of_origin(origin) != lane;
+                    let result = self.bulk_log.truncate_files_and_copies(checkpoint, is_copy);
+                    result.map(|()| self.bulk_log.drop_spare_files())
+                }
+                false => self.get_log(lane).truncate_files(checkpoint),
+            };
+            report_failure("truncating the commit log", result.map_err(SqlError::from));
         }
         self.write_log(lane, writes, &mut emit_result);
         if !copies.is_empty() && !self.is_disk_space_low() {

@@ -7,6 +7,7 @@ import subprocess
 import time
 from pathlib import Path
 
+import psycopg
 import pytest
 from conftest import fetch_rows, fetch_value, run_rumordb, wait_until
 from test_lost_commits import fetch_rows_or_sqlstate, isolate_last_node
@@ -276,3 +277,39 @@ def test_sequential_disk_replacements_lose_no_commit(start_cluster, has_dependen
         connect_with_token(cluster, 1), "SELECT kind, count(*) FROM system.conflicts GROUP BY 1"
     )
     assert (row_count, conflicts) == (11, [])
+
+
+@pytest.mark.parametrize("subject", ["copies", "row_count"])
+def test_cut_off_node_accepts_130_mb_on_a_disk_of_300_mib(start_cluster, subject):
+    cluster = start_cluster(3, memory_mib=256)
+    cluster.run_statements("CREATE TABLE sales (id int PRIMARY KEY, payload bytea)")
+    cluster.kill_nodes(0)
+    directory = cluster.nodes[0]["data_directory"]
+    shutil.move(directory, f"{directory}.saved")
+    os.mkdir(directory)
+    mount = ["mount", "-t", "tmpfs", "-o", "size=300m", "tmpfs", directory]
+    if subprocess.run(mount, check=False).returncode != 0:
+        pytest.skip("mounting a tmpfs needs root")
+    try:
+        shutil.copytree(f"{directory}.saved", directory, dirs_exist_ok=True)
+        cluster.start_nodes()
+        time.sleep(2)
+        cluster.partition_nodes(0)
+        time.sleep(4)
+        writer, row_count, error_count = connect_with_token(cluster, 0), 0, 0
+        while row_count < 130_000 and error_count < 8:
+            try:
+                with writer.cursor().copy("COPY sales FROM STDIN (FORMAT binary)") as copy:
+                    copy.set_types(["int4", "bytea"])
+                    for key in range(row_count, row_count + 200):
+                        copy.write_row((key, os.urandom(1000)))
+                row_count += 200
+            except psycopg.errors.DiskFull:
+                error_count += 1
+                time.sleep(1)
+        copies = Path(directory, "log/bulk")
+        wait_until(lambda: len(list(copies.iterdir())) <= 2, description="the copies are removed")
+        assert subject == "copies" or row_count == 130_000
+    finally:
+        cluster.kill_nodes()
+        subprocess.run(["umount", directory], check=True)
