@@ -168,6 +168,11 @@ impl Selections {
         }
     }
 
+    /// Records that the transaction has discarded its last mutations.
+    pub fn record_savepoint_rollback(&mut self) {
+        self.examined_mutation_counts.clear();
+    }
+
     /// Makes the writes of `buffer` to `table` keep their sources, whatever queries follow.
     fn record_earlier_writes(&mut self, table: TableId, buffer: &WriteBuffer) {
         let mutations = buffer.list_mutations(table).collect_vec();

@@ -351,6 +351,7 @@ impl Session {
         transaction.cursors.roll_back_to_savepoint(index);
         let savepoint = &transaction.savepoints[index];
         transaction.writes.truncate_mutations(savepoint.mutation_count);
+        self.selections.record_savepoint_rollback();
         transaction.deleted_conflicts.retain(|_, index| *index < savepoint.mutation_count);
         transaction.catalog = savepoint.catalog.clone();
         transaction.catalog_base = Weak::new();

@@ -63,3 +63,35 @@ def test_lost_update_of_a_row_selected_in_its_inserting_transaction_is_listed(
     assert fetch_rows(connection, "SELECT kind, lost_values FROM system.conflicts") == [
         ("concurrent_update", '{"quantity": 50}')
     ]
+
+
+SAVEPOINT = (
+    "SAVEPOINT attempt; UPDATE stock SET quantity = 9 WHERE id = 1;"
+    "SELECT * FROM stock WHERE id = 1; ROLLBACK TO attempt"
+)
+
+
+@pytest.mark.parametrize(
+    "statements",
+    [
+        pytest.param(SAVEPOINT, id="savepoint"),
+        pytest.param("SELECT 1", id="control"),
+    ],
+)
+def test_lost_update_is_listed_after_other_statements(start_cluster, statements):
+    cluster = start_cluster(node_count=1, memory_mib=256)
+    cluster.run_statements(
+        "CREATE TABLE orders (id int PRIMARY KEY, status text); INSERT INTO orders VALUES (1, 'new')",
+        "CREATE TABLE stock (id int PRIMARY KEY, quantity int); INSERT INTO stock VALUES (1, 10), (2, 10)",
+    )
+    connection = cluster.connect()
+    for table, key in (("orders", 1), ("stock", 1), ("stock", 2)):
+        connection.execute(f"SELECT * FROM {table} WHERE id = {key}")
+    cluster.run_statements("UPDATE stock SET quantity = 50 WHERE id = 2")
+    connection.execute("BEGIN; UPDATE orders SET status = 'paid' WHERE id = 1")
+    connection.execute(statements)
+    connection.execute("UPDATE stock SET quantity = 9 WHERE id = 2")
+    connection.execute("SELECT * FROM stock WHERE id = 2; COMMIT")
+    assert fetch_rows(connection, "SELECT lost_values FROM system.conflicts") == [
+        ('{"quantity": 50}',)
+    ]
