@@ -45,9 +45,8 @@ Found by an independent, model-run test of these fixes.
 | symptom | cause | fix |
 | --- | --- | --- |
 | A transaction wrote one selected row, then read and wrote another, and conflicted with the value that it had read | The later query was no source until the commit, and the whole commit took the oldest cut | Such a query is the source of the writes that follow it. A commit with sources at several cuts compares their values first, at two lookups for each cut |
-| `INSERT`, a `SELECT` of that key and `COMMIT`, then a lost update of the row that was not listed | That query reads no cut, so it was not recorded | It counts as a query at the token of the commit. A scan still does not |
+| `INSERT`, a `SELECT` of that key and `COMMIT`, then a lost update of the row that was not listed | That query reads no cut, so it was not recorded | It counts as a query at the cut that is visible at the commit. A scan still does not |
 
 A further test found that `ROLLBACK TO` made the first fix skip the next write, whose lost update was then not listed. The writes are now examined again after it.
-One cost stays: any scan of the table before a write counts as its source, also a `count(*)`.
 
 The tests are in `test_queries_after_writes.py`.

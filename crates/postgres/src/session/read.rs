@@ -20,6 +20,7 @@ use rumordb_types::{
 
 use super::cut::{LATE_REPLY_TIME, ReadKind};
 use super::memory::RowReservation;
+use super::selections::Access;
 use super::write_buffer::TableIndex;
 use super::{Arguments, Outcome, RowSource, Rows, Session};
 use crate::plan::KeyLookup;
@@ -59,7 +60,7 @@ impl Session {
             let rows = self
                 .read_keys(table, std::slice::from_ref(&key), None, ReadKind::KeyLookup)
                 .await?;
-            self.record_selection(table, Some(&key));
+            self.record_selection(table, Access::Lookup(hash_key(&key)));
             let batch = projection.project_rows(&Vec::from_iter(rows.into_iter().flatten()))?;
             let (columns, source) = (projection.columns.clone(), RowSource::Batch(batch));
             self.last_usage = None;
@@ -120,6 +121,7 @@ impl Session {
             }
             let request = self.build_query_request(&bound).await?;
             let names = bound.list_relation_names();
+            let access = Access::classify_plan(&bound.plan);
             let output =
                 registration.run_step(self.node.engine.execute_plan(bound.plan, request)).await?;
             self.check_query_names(&names, output.cut.as_ref()).await?;
@@ -138,7 +140,7 @@ impl Session {
             if let Some(cut) = output.cut {
                 self.record_read(cut, output.notices);
                 for table in &bound.stored_tables {
-                    self.record_selection(table, None);
+                    self.record_selection(table, access);
                 }
                 self.activity.add_usage(output.usage.clone());
                 self.last_usage = Some(output.usage);

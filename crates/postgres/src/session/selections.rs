@@ -22,6 +22,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use datafusion::logical_expr::LogicalPlan;
 use itertools::Itertools;
 use rumordb_storage::CatalogTable;
 use rumordb_types::hash::hash_key;
@@ -67,7 +68,7 @@ pub(super) struct Selections {
     replaced_tables: HashMap<TableId, TableId>,
     /// The queries of the open transaction that have followed its write of a selected row. They must
     /// not replace the source of that write before its commit.
-    deferred_queries: VecDeque<(TableId, Option<u64>, Arc<VersionVector>)>,
+    deferred_queries: VecDeque<(TableId, Access, Arc<VersionVector>)>,
     /// The tables and key hashes of those queries. They are the source of the writes that follow them.
     deferred_keys: HashSet<(TableId, Option<u64>)>,
     /// The selected rows that the open transaction has written before such a query of them.
@@ -111,6 +112,39 @@ struct OwnWrites {
 struct Selection {
     time: Instant,
     cut: Arc<VersionVector>,
+    is_aggregated: bool,
+}
+
+/// What a query has returned of a table.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Access {
+    /// The row with this key hash.
+    Lookup(u64),
+    /// Any rows.
+    Scan,
+    /// Only aggregates. Such a query is the source of a write only if no other query is.
+    Aggregation,
+}
+
+impl Access {
+    pub fn classify_plan(plan: &LogicalPlan) -> Access {
+        let mut plans = vec![plan];
+        while let Some(plan) = plans.pop() {
+            match plan {
+                LogicalPlan::Aggregate(aggregate) if !aggregate.aggr_expr.is_empty() => {}
+                _ if plan.inputs().is_empty() => return Access::Scan,
+                _ => plans.extend(plan.inputs()),
+            }
+        }
+        Access::Aggregation
+    }
+
+    fn get_key_hash(self) -> Option<u64> {
+        match self {
+            Access::Lookup(key_hash) => Some(key_hash),
+            Access::Scan | Access::Aggregation => None,
+        }
+    }
 }
 
 impl Selections {
@@ -144,7 +178,7 @@ impl Selections {
     /// Records a query at `cut` of a transaction with `buffer`.
     fn add_query(
         &mut self,
-        (table, key_hash): (TableId, Option<u64>),
+        (table, access): (TableId, Access),
         cut: &VersionVector,
         buffer: &WriteBuffer,
     ) {
@@ -158,10 +192,12 @@ impl Selections {
         {
             Some(cut) => {
                 self.record_earlier_writes(table, buffer);
-                self.deferred_keys.insert((table, key_hash));
-                self.deferred_queries.push_back((table, key_hash, cut));
+                if access != Access::Aggregation {
+                    self.deferred_keys.insert((table, access.get_key_hash()));
+                }
+                self.deferred_queries.push_back((table, access, cut));
             }
-            None => self.add_selection(table, key_hash, cut),
+            None => self.add_selection(table, access, cut),
         }
         if self.deferred_queries.len() > MAX_SELECTION_COUNT + MAX_EARLIER_ROW_COUNT {
             self.deferred_queries.pop_front();
@@ -219,19 +255,17 @@ impl Selections {
         self.selected_tables.insert(table.name.clone(), table.schema.id);
     }
 
-    /// Records the rows that `mutations` insert, and that a query by key has returned since. `token` is
-    /// that of their commit.
-    fn record_reselected_rows(&mut self, mutations: &[Mutation], token: &VersionVector) {
+    /// Records the rows that `mutations` insert, and that a query by key has returned since. `cut` is
+    /// visible to the session at their commit.
+    fn record_reselected_rows(&mut self, mutations: &[Mutation], cut: VersionVector) {
         let trailing_rows = std::mem::take(&mut self.trailing_rows);
-        if trailing_rows.is_empty() {
-            return;
-        }
         let inserts = list_operations(mutations).filter(|(_, operation)| {
             matches!(operation, Operation::Insert { .. } | Operation::InsertNew { .. })
         });
         let rows = inserts.map(|(schema, operation)| identify_row(schema, operation));
         let rows = rows.filter(|row| trailing_rows.contains(row)).collect_vec();
-        let selection = Selection { time: Instant::now(), cut: Arc::new(token.clone()) };
+        let selection =
+            Selection { time: Instant::now(), cut: Arc::new(cut), is_aggregated: false };
         self.reselection = Some((rows, selection));
     }
 
@@ -252,16 +286,22 @@ impl Selections {
     fn add_deferred_queries(&mut self) {
         (self.deferred_keys, self.earlier_written_rows, self.examined_mutation_counts) =
             Default::default();
-        for (table, key_hash, cut) in std::mem::take(&mut self.deferred_queries) {
-            self.add_selection(table, key_hash, &cut);
+        for (table, access, cut) in std::mem::take(&mut self.deferred_queries) {
+            self.add_selection(table, access, &cut);
         }
     }
 
-    fn add_selection(&mut self, table: TableId, key_hash: Option<u64>, cut: &VersionVector) {
+    fn add_selection(&mut self, table: TableId, access: Access, cut: &VersionVector) {
         if self.writes.start_time.is_some() {
             (self.selections, self.earlier_rows, self.writes) = Default::default();
         }
-        if key_hash.is_none() {
+        let is_aggregated = access == Access::Aggregation;
+        if is_aggregated
+            && self.selections.get(&(table, None)).is_some_and(|scan| !scan.is_aggregated)
+        {
+            return;
+        }
+        if access == Access::Scan {
             // These must not apply again once the scan is forgotten.
             self.selections.retain(|&(selected, _), _| selected != table);
             self.earlier_rows.retain(|&(selected, _), _| selected != table);
@@ -272,7 +312,8 @@ impl Selections {
             Some(latest) if *latest.cut == *cut => latest.cut.clone(),
             _ => Arc::new(cut.clone()),
         };
-        self.selections.insert((table, key_hash), Selection { time: Instant::now(), cut });
+        let selection = Selection { time: Instant::now(), cut, is_aggregated };
+        self.selections.insert((table, access.get_key_hash()), selection);
     }
 
     /// Makes room for one query if `selections` is full.
@@ -337,7 +378,7 @@ impl Selections {
             let selections = [Some(key_hash), None].map(|key| self.selections.get(&(table, key)));
             let selections =
                 selections.into_iter().flatten().chain(self.earlier_rows.get(&(table, key_hash)));
-            selections.max_by_key(|selection| selection.time)
+            selections.max_by_key(|selection| (!selection.is_aggregated, selection.time))
         };
         let latest = find_latest(table).or_else(|| find_latest(*self.replaced_tables.get(&table)?));
         latest.filter(|_| {
@@ -354,6 +395,8 @@ impl Selections {
             || list_operations(mutations).any(|(schema, operation)| {
                 self.writes.unlisted_tables.contains(&schema.id)
                     || self.writes.rows.contains_key(&identify_row(schema, operation))
+                    || (overwrites_values(operation)
+                        && self.find_selection(schema, operation).is_none())
                     || matches!(
                         operation,
                         Operation::InsertIfAbsent { .. } | Operation::Delete { .. }
@@ -430,19 +473,19 @@ impl OwnWrites {
 }
 
 impl Session {
-    /// Records that a query at the transaction's cut has read the row of `key` in `table`, or
-    /// without a key any of its rows.
-    pub(super) fn record_selection(&mut self, table: &CatalogTable, key: Option<&Row>) {
+    /// Records that a query at the transaction's cut has read `table`.
+    pub(super) fn record_selection(&mut self, table: &CatalogTable, access: Access) {
         self.selections.add_reselected_rows(self.last_commit);
         // A query of a row that its transaction has inserted reads no cut.
-        if let Some(key) = key.filter(|_| self.transaction.writes.get_mutation_count() > 0)
+        if let Access::Lookup(key_hash) = access
+            && self.transaction.writes.get_mutation_count() > 0
             && self.selections.trailing_rows.len() < MAX_EARLIER_ROW_COUNT
         {
-            self.selections.trailing_rows.insert((table.schema.id, hash_key(key)));
+            self.selections.trailing_rows.insert((table.schema.id, key_hash));
         }
         if let Some(cut) = &self.transaction.cut {
             self.selections.record_table_name(table);
-            let query = (table.schema.id, key.map(hash_key));
+            let query = (table.schema.id, access);
             self.selections.add_query(query, &cut.vector, &self.transaction.writes);
         }
     }
@@ -465,7 +508,10 @@ impl Session {
         if self.selections.remove_old_selections() {
             self.selections.writes.record_commit(mutations);
         }
-        self.selections.record_reselected_rows(mutations, &self.token.vector);
+        if !self.selections.trailing_rows.is_empty() {
+            let cut = self.follow_visible_cut();
+            self.selections.record_reselected_rows(mutations, cut);
+        }
         let read_cut = selection_cut.or(transaction_cut.map(|cut| cut.vector));
         if read_cut.is_some()
             || self.last_commit.is_some()
@@ -474,10 +520,15 @@ impl Session {
             return read_cut;
         }
         // The inserts of a new connection follow every deletion that is visible at its node.
+        Some(self.follow_visible_cut())
+    }
+
+    /// Returns the cut that the session could read now, and orders its next commit after that cut.
+    fn follow_visible_cut(&mut self) -> VersionVector {
         let mut visible = self.node.replication.get_view().get_readable_cut().clone();
         visible.join(&self.token);
         self.token.timestamp = visible.timestamp;
-        Some(visible.vector)
+        visible.vector
     }
 
     /// Returns the cut of the earliest query that has selected a value which `mutations` overwrite,

@@ -75,6 +75,7 @@ SAVEPOINT = (
     "statements",
     [
         pytest.param(SAVEPOINT, id="savepoint"),
+        pytest.param("SELECT count(*) FROM stock", id="count"),
         pytest.param("SELECT 1", id="control"),
     ],
 )
@@ -95,3 +96,59 @@ def test_lost_update_is_listed_after_other_statements(start_cluster, statements)
     assert fetch_rows(connection, "SELECT lost_values FROM system.conflicts") == [
         ('{"quantity": 50}',)
     ]
+
+
+@pytest.mark.parametrize("source", ["SELECT * FROM stock WHERE id = 1", "SELECT * FROM stock"])
+@pytest.mark.parametrize(
+    ("query", "expected"),
+    [
+        pytest.param("SELECT count(*) FROM stock", [('{"quantity": 50}',)], id="count"),
+        pytest.param(
+            "SELECT id / 10, sum(quantity) FROM stock GROUP BY 1 ORDER BY 2 LIMIT 5",
+            [('{"quantity": 50}',)],
+            id="groups",
+        ),
+        pytest.param("SELECT *, count(*) OVER () FROM stock", [], id="control"),
+    ],
+)
+def test_aggregate_does_not_replace_the_source_of_a_write(start_cluster, source, query, expected):
+    cluster = start_cluster(node_count=1, memory_mib=256)
+    cluster.run_statements(
+        "CREATE TABLE stock (id int PRIMARY KEY, quantity int); INSERT INTO stock VALUES (1, 10), (2, 10)"
+    )
+    connection = cluster.connect()
+    connection.execute(source)
+    cluster.run_statements("UPDATE stock SET quantity = 50 WHERE id = 1")
+    connection.execute(query)
+    connection.execute("UPDATE stock SET quantity = 9 WHERE id = 1")
+    assert fetch_rows(connection, "SELECT lost_values FROM system.conflicts") == expected
+
+
+@pytest.mark.parametrize(
+    "statements",
+    [
+        pytest.param(
+            "BEGIN; INSERT INTO stock VALUES (1, 10); SELECT * FROM stock WHERE id = 1; COMMIT",
+            id="inserting_transaction",
+        ),
+        pytest.param(
+            "BEGIN; INSERT INTO stock VALUES (1, 10); COMMIT; SELECT * FROM stock WHERE id = 1",
+            id="lookup",
+        ),
+    ],
+)
+def test_unselected_rows_do_not_conflict_beside_a_selected_row(start_cluster, statements):
+    cluster = start_cluster(node_count=1, memory_mib=256)
+    cluster.run_statements(
+        "CREATE TABLE stock (id int PRIMARY KEY, quantity int)",
+        "INSERT INTO stock VALUES (2, 10), (3, 10), (4, 10)",
+        "DELETE FROM stock WHERE id = 4",
+    )
+    connection = cluster.connect()
+    connection.execute("SET rumordb.session_token = ''")
+    connection.execute(statements)
+    cluster.run_statements("UPDATE stock SET quantity = 50 WHERE id = 3")
+    with connection.transaction():
+        connection.execute("UPDATE stock SET quantity = 0 WHERE id IN (1, 2, 3)")
+        connection.execute("INSERT INTO stock VALUES (4, 0)")
+    assert fetch_rows(connection, "SELECT kind, lost_values FROM system.conflicts") == []
