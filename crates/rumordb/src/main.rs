@@ -1,6 +1,7 @@
 //! The `rumordb` command: a database node, and the tools around it.
 
 mod admin;
+mod catalog_marker;
 mod cluster;
 mod config;
 mod config_directory;

@@ -155,6 +155,7 @@ impl Session {
             let message = format!("this node is still recovering its catalog, in which {cause}");
             return Err(SqlError::new(SqlState::DATA_UNAVAILABLE, message));
         }
+        self.check_catalog_is_received()?;
         if self.transaction.cut.is_none() {
             replication.check_token(&mut self.token)?;
         }

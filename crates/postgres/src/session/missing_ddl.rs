@@ -125,7 +125,7 @@ impl Session {
         self.fetch_client_token().await;
         let commits = self.list_missing_commits(true);
         let missing = Box::pin(self.fetch_missing_ddl(commits)).await?;
-        if !missing.is_empty() || !self.node.replication.is_ready() {
+        if !missing.is_empty() || !self.node.replication.is_ready() || self.lacks_catalog() {
             // A mirror may have the commits of a node that has not answered.
             self.synchronize_catalog().await;
             Box::pin(self.wait_for_first_catalog()).await;
@@ -159,8 +159,10 @@ impl Session {
     /// Returns whether this node is on an empty disk, and has not fetched the catalog of a peer.
     fn lacks_catalog(&self) -> bool {
         let replication = &self.node.replication;
-        !replication.is_ready()
-            && replication.get_storage().get_catalog().get_version().is_empty()
+        // A node is also ready if all replicas of its partitions are empty.
+        replication.get_storage().get_catalog().get_version().is_empty()
+            && (!replication.is_ready()
+                || self.node.has_had_catalog && !replication.get_view().is_disk_verified())
             && replication.list_node_states().len() > 1
     }
 
@@ -183,7 +185,8 @@ impl Session {
         // A new cluster is not ready until all its nodes have started.
         let states = self.lacks_catalog().then(|| self.node.replication.list_node_states());
         if states.is_none_or(|states| {
-            2 * states.iter().filter(|&&(_, state)| state != NodeState::Down).count() > states.len()
+            let live_count = states.iter().filter(|&&(_, state)| state != NodeState::Down).count();
+            !self.node.has_had_catalog && 2 * live_count > states.len()
         }) {
             return Ok(());
         }

@@ -262,6 +262,11 @@ impl View {
         Some(view.choose_cut(token, unix_microseconds))
     }
 
+    /// Returns whether every member has answered since this node started.
+    pub fn is_disk_verified(&self) -> bool {
+        self.unverified_disk.is_none()
+    }
+
     /// Returns why the catalog of this node may lack DDL of any age, if it may.
     pub fn describe_outdated_catalog(&self) -> Option<String> {
         match &self.unverified_disk {
