@@ -67,6 +67,9 @@ pub use catalog::{
     TableDump, ViewQuery, ViewSource, bind_ddl_to_statement,
 };
 pub use changed_rows::{ChangedRows, CutRange};
+pub use conflicts::archive::{
+    ARCHIVE_SCHEMA, ConflictCopies, build_archive_deletion, build_archive_key,
+};
 pub use conflicts::{
     Conflict, ConflictFilter, ConflictValue, build_conflict_deletion, parse_conflict_id,
 };

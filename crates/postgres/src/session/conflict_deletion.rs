@@ -37,27 +37,32 @@ impl Session {
             if ids.len() > PART_CONFLICT_COUNT {
                 match commits_parts {
                     true => self.commit_conflict_deletion(&ids).await?,
-                    false => self.buffer_conflict_deletion(&ids)?,
+                    false => self.buffer_conflict_deletion(&ids).await?,
                 }
                 ids.clear();
             }
         }
         if !ids.is_empty() {
-            self.buffer_conflict_deletion(&ids)?;
+            self.buffer_conflict_deletion(&ids).await?;
         }
         Ok(Outcome::Completed(format!("DELETE {row_count}")))
     }
 
-    fn buffer_conflict_deletion(&mut self, ids: &[u128]) -> SqlResult<()> {
+    async fn buffer_conflict_deletion(&mut self, ids: &[u128]) -> SqlResult<()> {
         let mutation_index = self.transaction.writes.get_mutation_count();
         self.transaction.writes.add_mutation(&self.node, build_conflict_deletion(ids))?;
+        if let Some(mutation) = self.build_copy_deletion(ids).await {
+            self.transaction.writes.add_mutation(&self.node, mutation)?;
+        }
         self.transaction.deleted_conflicts.extend(ids.iter().map(|&id| (id, mutation_index)));
         Ok(())
     }
 
     async fn commit_conflict_deletion(&mut self, ids: &[u128]) -> SqlResult<()> {
+        let mut mutations = vec![build_conflict_deletion(ids)];
+        mutations.extend(self.build_copy_deletion(ids).await);
         self.prepare_client_commit(false).await;
-        let (token, mutations) = (self.token.clone(), vec![build_conflict_deletion(ids)]);
+        let token = self.token.clone();
         let request = CommitRequest { client: self.client, token, read_cut: None, mutations };
         let receipt = self.commit_after_client_writes(request).await?;
         (self.token, self.last_commit) = (receipt.token, Some(receipt.id));

@@ -8,6 +8,7 @@ mod bulk;
 mod catalog;
 mod catalog_limits;
 mod check;
+mod conflict_archive;
 mod conflict_deletion;
 mod control;
 mod copy_update;

@@ -259,6 +259,8 @@ impl Session {
             has_joined_client_writes,
             dropped_names,
             created_schemas,
+            deleted_conflicts,
+            cut_pin,
             block,
             ..
         } = std::mem::take(&mut self.transaction);
@@ -272,11 +274,13 @@ impl Session {
                 catalog.finish_transaction(&mut mutations, &dropped_names, rand::random(), time)?;
             Box::pin(self.check_keys_are_new_at_cut(&first_loads, &mutations, cut.as_ref()))
                 .await?;
+            Box::pin(self.archive_conflicts(&catalog, &mut mutations, &deleted_conflicts)).await?;
             _registration = Some(self.register_first_loads(&first_loads)?);
             let entries =
                 mutations.iter().filter(|mutation| mutation.schema.id == CATALOG_TABLE_ID);
             ddl = Some(Vec::from_iter(entries.cloned())).filter(|entries| !entries.is_empty());
         }
+        drop(cut_pin);
         if !mutations.is_empty() {
             let has_client_writes = has_joined_client_writes && block == BlockState::Implicit;
             self.prepare_client_commit(has_client_writes).await;

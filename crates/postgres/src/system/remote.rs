@@ -12,7 +12,7 @@ use rumordb_network::{NetworkError, ServiceId, TrafficClass};
 use rumordb_replication::{
     CATCH_UP_CALL_TIMEOUT, CompactCut, NodeState, ReadPlan, Replication, ReplicationHealth,
 };
-use rumordb_storage::{ReplicaSummary, Storage, TableSize, TimeProbe, TimeReport};
+use rumordb_storage::{ConflictCopies, ReplicaSummary, Storage, TableSize, TimeProbe, TimeReport};
 use rumordb_types::{
     Cut, Layout, NodeId, OriginId, PartitionId, SqlError, SqlResult, SqlState, TableId, Value,
     VersionVector,
@@ -61,8 +61,18 @@ enum Request {
     NeedsErasure(CompactCut),
     ExpediteErasure(VersionVector),
     ListAcknowledgedCommits,
-    ReadCatalogEntries { commits: VersionVector, version: VersionVector },
+    ReadCatalogEntries {
+        commits: VersionVector,
+        version: VersionVector,
+    },
     ConfirmDdl(VersionVector),
+    CopyConflicts {
+        partition: PartitionId,
+        cut: CompactCut,
+        generations: Vec<TableId>,
+        byte_limit: usize,
+        cut_timeout: Duration,
+    },
 }
 
 /// Answers the requests of this module at `node`.
@@ -338,6 +348,22 @@ pub(super) async fn fetch_conflict_page(
     call_replica(replication, node, &Request::ReadConflicts(request)).await
 }
 
+/// Returns up to `byte_limit` bytes of the conflicts of `generations` in `partition`, or the message
+/// of any error. A replica waits up to `cut_timeout` for the cut of `read_plan`.
+pub async fn fetch_conflict_copies(
+    replication: &Replication,
+    read_plan: &ReadPlan,
+    partition: PartitionId,
+    generations: &[TableId],
+    byte_limit: usize,
+    cut_timeout: Duration,
+) -> Result<ConflictCopies, String> {
+    const SEARCH_TIMEOUT: Duration = Duration::from_secs(10);
+    let (cut, generations) = (replication.compact_cut(&read_plan.cut), generations.to_vec());
+    let request = Request::CopyConflicts { partition, cut, generations, byte_limit, cut_timeout };
+    call_any_node(replication, read_plan.get_replicas(partition), &request, SEARCH_TIMEOUT).await
+}
+
 /// Returns the version of the catalog at the cut of `read_plan`: the part that concerns `names`, or
 /// all of it without any. Unless a local replica covers the cut, one of `partition` answers.
 pub async fn fetch_catalog_version(
@@ -581,6 +607,14 @@ async fn answer_request(node: Weak<Node>, request: Bytes) -> SqlResult<Bytes> {
                 Ok((storage.encode_catalog_entries(&commits, &version), known))
             };
             read_storage(&replication, read_entries).await
+        }
+        Request::CopyConflicts { partition, cut, generations, byte_limit, cut_timeout } => {
+            let cut = replication.expand_cut(&cut)?.vector;
+            replication.catch_up_to_cut(partition, &cut, cut_timeout).await?;
+            let copy_conflicts = move |storage: &Storage| {
+                storage.copy_conflicts(partition, &cut, &generations, byte_limit)
+            };
+            read_storage(&replication, copy_conflicts).await
         }
         Request::ReadConflicts(request) => {
             Ok(encode_message(&node.conflict_cursors.answer_request(&replication, request).await))

@@ -10,7 +10,10 @@ use itertools::Itertools;
 use rumordb_types::{HybridTimestamp, Mutation, SqlResult, TableId, VersionVector};
 
 use super::entry::Entry;
-use super::{Alteration, CATALOG_TABLE_ID, Catalog, CatalogTable, Permission, SchemaId};
+use super::{
+    Alteration, CATALOG_TABLE_ID, Catalog, CatalogTable, Permission, SchemaId,
+    TEMPORARY_SCHEMA_PREFIX,
+};
 
 impl Catalog {
     /// Completes the `mutations` of the transaction with this catalog, which commits at `commit_time`.
@@ -86,6 +89,29 @@ impl Catalog {
             mutations.insert(0, Entry::build_batch_mutation(&entries));
         }
         Ok(first_loads)
+    }
+
+    /// Returns the generations of permanent tables whose rows `mutations` discard, and the cut of those rows.
+    pub fn list_discarded_generations(
+        &self,
+        mutations: &[Mutation],
+    ) -> SqlResult<(Vec<TableId>, VersionVector)> {
+        let (mut generations, mut cut) = (Vec::new(), VersionVector::default());
+        for entry in mutations.iter().flat_map(Entry::parse_mutation) {
+            if let Entry::DropGeneration { table, generation, read_cut: Some(read_cut) }
+            | Entry::ReplaceGeneration { table, generation, read_cut: Some(read_cut), .. } =
+                entry?
+                && let Some(creation) = self.creations.get(&table)
+                && let Some((_, schema_name)) = creation.entry.get_definition()
+                && !(read_cut.is_empty()
+                    || self.is_view(table)
+                    || schema_name.starts_with(TEMPORARY_SCHEMA_PREFIX))
+            {
+                generations.push(generation);
+                cut.join(&read_cut);
+            }
+        }
+        Ok((generations, cut))
     }
 
     /// Returns whether an entry has created `table`, also if another has dropped it.

@@ -6,6 +6,7 @@
 //! internal table that is stored in the partition of that key.
 
 mod altered_columns;
+pub(crate) mod archive;
 mod operation_id;
 mod search;
 
@@ -81,6 +82,8 @@ pub struct ConflictFilter<'a> {
     pub ids: Option<&'a BTreeSet<String>>,
     /// Selects only the primary keys for which this returns true.
     pub selects_key: Option<&'a KeyPredicate<'a>>,
+    /// Selects only the rows of these generations, unless they have ended.
+    pub generations: Option<&'a [TableId]>,
 }
 
 type KeyPredicate<'a> = dyn Fn(&[ConflictValue]) -> bool + 'a;
@@ -137,8 +140,15 @@ pub(crate) fn visit_conflicts(
         let schemas = replica.tables.values().map(|table| &*table.schema);
         Arc::make_mut(&mut catalog).drop_undeclared_objects(schemas);
     }
-    visit_batch(catalog.list_conflicts(&replica.partition.hash_range))?;
-    for table in replica.tables.values() {
+    if filter.generations.is_none() {
+        visit_batch(catalog.list_conflicts(&replica.partition.hash_range))?;
+        archive::visit_archived_conflicts(replica, cut, filter, &mut visit_batch)?;
+    }
+    let is_selected = |id: TableId| match filter.generations {
+        Some(ids) => ids.contains(&id) && catalog.find_drop(id).is_none(),
+        None => id != archive::ARCHIVE_TABLE_ID,
+    };
+    for table in replica.tables.values().filter(|table| is_selected(table.schema.id)) {
         let new_name =
             catalog.find_alterations(table.schema.id).and_then(|all| all.find_new_name(None));
         if filter

@@ -1,0 +1,120 @@
+"""The conflicts of a table stay in system.conflicts after its TRUNCATE or DROP."""
+
+import secrets
+from pathlib import Path
+
+import pytest
+from conftest import fetch_rows, fetch_value, wait_until
+from test_definitions import connect_across_partition, heal_partition, run_until_visible
+
+CONFLICT_QUERY = "SELECT * FROM system.conflicts ORDER BY conflict_id"
+CREATION = "CREATE TABLE {} (id int PRIMARY KEY, note text)"
+
+
+def add_conflicts(connection, table_name, conflict_count, lost_note="lost"):
+    for note in (lost_note, "kept"):
+        run_until_visible(
+            connection,
+            f"INSERT INTO {table_name} SELECT generate_series(1, {conflict_count}), '{note}'",
+        )
+
+
+def record_warnings(connection):
+    warnings = []
+    connection.add_notice_handler(
+        lambda notice: notice.severity == "WARNING" and warnings.append(notice.message_primary)
+    )
+    return warnings
+
+
+@pytest.mark.parametrize("distribution", ["", "DISTRIBUTED REPLICATED"], ids=["hash", "replicated"])
+def test_each_conflict_is_listed_once_after_reloads_and_a_restart(start_cluster, distribution):
+    cluster = start_cluster(node_count=5, memory_mib=256)
+    cluster.run_statements(
+        "CREATE SCHEMA shop",
+        f"{CREATION.format('shop.items')} {distribution}",
+        CREATION.format("other"),
+    )
+    connection = cluster.connect()
+    add_conflicts(connection, "other", 3)
+    removals = [
+        "TRUNCATE shop.items",
+        "BEGIN; TRUNCATE other; ROLLBACK; TRUNCATE shop.items; TRUNCATE shop.items",
+        "DROP SCHEMA shop CASCADE",
+    ]
+    for load_count, removal in enumerate(removals, 1):
+        add_conflicts(connection, "shop.items", 50)
+        expected = fetch_rows(connection, CONFLICT_QUERY)
+        assert len(expected) == 3 + 50 * load_count
+        run_until_visible(connection, removal)
+        assert fetch_rows(connection, CONFLICT_QUERY) == expected
+    cluster.restart_nodes()
+    connection = cluster.connect()
+    assert fetch_rows(connection, CONFLICT_QUERY) == expected
+    query = "SELECT * FROM system.conflicts WHERE conflict_id = %s"
+    assert all(fetch_rows(connection, query, row[:1]) == [row] for row in expected[:10])
+    deletion = connection.execute("DELETE FROM system.conflicts WHERE table_name = 'shop.items'")
+    assert deletion.rowcount == 150
+    assert fetch_value(connection, "SELECT count(*) FROM system.conflicts") == 3
+
+
+def test_conflict_is_listed_once_after_a_truncate_on_both_sides(start_cluster):
+    setup = f"{CREATION.format('items')}; INSERT INTO items VALUES (1, 'lost'), (1, 'kept')"
+    cluster, first, second = connect_across_partition(start_cluster, setup)
+    [conflict] = fetch_rows(first, CONFLICT_QUERY)
+    for connection in (first, second):
+        connection.execute("TRUNCATE items")
+        assert fetch_rows(connection, CONFLICT_QUERY) == [conflict]
+    heal_partition(cluster, first, second)
+    assert fetch_rows(first, CONFLICT_QUERY) == [conflict]
+
+
+def test_conflict_outlasts_the_files_of_its_table_until_it_is_erased(start_cluster):
+    cluster = start_cluster(node_count=1)
+    connection = cluster.connect()
+    lost_note, other_note = secrets.token_hex(8), secrets.token_hex(8)
+    connection.execute(f"{CREATION.format('items')}; INSERT INTO items VALUES (0, '{other_note}')")
+    add_conflicts(connection, "items", 1, lost_note)
+    [conflict] = fetch_rows(connection, CONFLICT_QUERY)
+    connection.execute("DROP TABLE items")
+
+    def is_stored(note):
+        paths = Path(cluster.nodes[0]["data_directory"]).rglob("*")
+        try:
+            return any(path.is_file() and note.encode() in path.read_bytes() for path in paths)
+        except FileNotFoundError:
+            return is_stored(note)
+
+    def has_discarded_table():
+        # Only a VACUUM after a deletion removes the logs.
+        connection.execute("INSERT INTO other VALUES (1)")
+        connection.execute("DELETE FROM other")
+        connection.execute("VACUUM")
+        return not is_stored(other_note)
+
+    connection.execute(CREATION.format("other"))
+    wait_until(has_discarded_table, timeout_seconds=180)
+    assert fetch_rows(connection, CONFLICT_QUERY) == [conflict]
+    assert is_stored(lost_note)
+    connection.execute("DELETE FROM system.conflicts")
+    connection.execute("VACUUM")
+    wait_until(lambda: not is_stored(lost_note), timeout_seconds=120)
+
+
+def test_truncate_warns_about_conflicts_beyond_the_size_limit(start_cluster):
+    connection = start_cluster(node_count=1).connect()
+    connection.execute(CREATION.format("items"))
+    add_conflicts(connection, "items", 1000, "x" * 10_000)
+    warnings = record_warnings(connection)
+    connection.execute("TRUNCATE items")
+    [warning] = warnings
+    assert "size limit" in warning
+    assert fetch_value(connection, "SELECT count(*) FROM system.conflicts") > 700
+
+
+def test_conflicts_beyond_the_size_limit_stay_after_a_truncate(start_cluster):
+    connection = start_cluster(node_count=1).connect()
+    connection.execute(CREATION.format("items"))
+    add_conflicts(connection, "items", 1000, "x" * 10_000)
+    connection.execute("TRUNCATE items")
+    assert fetch_value(connection, "SELECT count(*) FROM system.conflicts") == 1000
