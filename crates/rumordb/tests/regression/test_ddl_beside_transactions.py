@@ -156,6 +156,26 @@ def test_first_loads_on_both_sides_of_a_partition_count_once(start_cluster, remo
     assert fetch_lost_values(first)[0][0] == "dropped_table"
 
 
+def test_first_loads_whose_rows_add_up_are_a_conflict(start_cluster):
+    cluster, first, second = connect_across_partition(start_cluster, "SELECT 1")
+    for connection in (first, second):
+        connection.execute(
+            "CREATE TABLE report (total int); INSERT INTO report VALUES (30); "
+            "CREATE TABLE IF NOT EXISTS events (id int); INSERT INTO events VALUES (1); "
+            "CREATE TABLE items (id int PRIMARY KEY); INSERT INTO items VALUES (1); "
+            "CREATE TABLE unfilled (id int)"
+        )
+        assert fetch_lost_values(connection) == []
+    heal_partition(cluster, first, second)
+    query = "SELECT table_name, kind FROM system.conflicts"
+    assert fetch_rows(first, query) == [("report", "duplicate_table")]
+    [(_, values)] = fetch_lost_values(first)
+    query = "SELECT now() - %s::timestamptz BETWEEN '-1 minute' AND '10 minutes'"
+    assert fetch_value(first, query, [values["committed_at"]])
+    first.execute("TRUNCATE report")
+    assert fetch_lost_values(first) == []
+
+
 def test_transaction_updates_and_reads_beside_the_drop_of_an_unused_column(start_cluster):
     cluster, writer = connect_two_clients(start_cluster)
     cluster.run_statements(

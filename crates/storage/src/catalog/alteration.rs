@@ -7,7 +7,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use rumordb_types::{ColumnId, ColumnType, CommitId, Cut, VersionVector};
+use rumordb_types::{ColumnId, ColumnType, CommitId, Cut, HybridTimestamp, VersionVector};
 use serde::{Deserialize, Serialize};
 
 use super::generations::Generation;
@@ -67,6 +67,8 @@ pub(crate) struct TableAlterations {
     pub(super) generation: Option<Generation>,
     /// The highest [`Generation::number`].
     pub(super) last_generation_number: u64,
+    /// The commits that have both created and filled the table, if it has no declared key.
+    pub(super) first_loads: Vec<(CommitId, HybridTimestamp)>,
     /// The altering commits and their dependencies.
     pub cut: Cut,
 }

@@ -66,7 +66,10 @@ impl Catalog {
             let is_replacement = dropped_names.contains(&table.name)
                 || self.names.list_objects(&table.name).any(|other| replaced.contains(&other));
             if !is_replacement {
-                first_loads.extend(private_tables.contains(&id).then(|| table.clone()));
+                if private_tables.contains(&id) {
+                    first_loads.push(table.clone());
+                    entries.extend(table.has_hidden_key().then_some(Entry::LoadTable { table: id }));
+                }
                 continue;
             }
             let (timestamp, read_cut) = (commit_time, Some(VersionVector::default()));

@@ -1,7 +1,7 @@
 //! The statements that have lost to concurrent ones, as rows of `system.conflicts`.
 
 use itertools::Itertools;
-use rumordb_types::{ColumnId, ColumnType, HashRange, TableId, Value};
+use rumordb_types::{ColumnId, ColumnType, HashRange, HybridTimestamp, TableId, Value};
 
 use super::alteration::{Alteration, Change, Property};
 use super::entry::Entry;
@@ -46,6 +46,16 @@ impl Catalog {
                 let (name, kind) =
                     (strip_conflict_suffix(&table.name), ConflictKind::DuplicateTable);
                 add_conflict(table.original_id.0, name, kind, lost, winning.unwrap_or_default());
+            }
+            // The rows of all first loads stay, because they may be appends.
+            let alterations = self.alterations.get(&table.original_id);
+            let loads = alterations.filter(|all| all.generation.is_none()).map(|all| &all.first_loads);
+            if let Some(((_, first_time), later_loads)) = loads.and_then(|loads| loads.split_first()) {
+                for (commit, time) in later_loads {
+                    let [lost, winning] = [time, first_time].map(|&time| describe_load(time));
+                    let hash = hash_to_integer(&("load", commit, table.original_id));
+                    add_conflict(hash, &table.name, ConflictKind::DuplicateTable, lost, winning);
+                }
             }
             for &(index, successor) in &table.losing_columns {
                 let (columns, id) = (&table.definition.columns, table.schema.columns[index].id);
@@ -291,6 +301,17 @@ fn describe_table(name: &str, definition: &TableDefinition) -> Vec<ConflictValue
     let columns = definition.columns.iter().filter(|column| !column.is_hidden);
     let mut columns = columns.map(|column| format!("{} {}", column.name, column.column_type));
     build_values([("name", name.to_owned()), ("columns", columns.join(", "))])
+}
+
+fn describe_load(commit_time: HybridTimestamp) -> Vec<ConflictValue> {
+    let mut values = build_values([("statement", "CREATE TABLE and INSERT".to_owned())]);
+    values.push(ConflictValue {
+        is_missing_value: false,
+        column_name: "committed_at".to_owned(),
+        column_type: ColumnType::TimestampTz,
+        value: Value::Integer(commit_time.0 as i64),
+    });
+    values
 }
 
 fn describe_column(name: &str, column: &ColumnSpecification) -> Vec<ConflictValue> {

@@ -128,6 +128,10 @@ pub(super) enum Entry {
         version: u64,
         replaced_commits: Vec<CommitId>,
     },
+    /// Records that its commit has created and filled a table without a declared key.
+    LoadTable {
+        table: TableId,
+    },
 }
 
 /// An entry with a commit that inserted it.
@@ -159,6 +163,7 @@ impl Entry {
             | Self::ReplaceGeneration { table, .. }
             | Self::DropColumn { table, .. }
             | Self::ReplaceRetention { table, .. }
+            | Self::LoadTable { table }
             | Self::TruncateTable { table, .. } => *table,
             Self::ChangeAccess(_) | Self::SetSchema { .. } | Self::Omitted { .. } => {
                 CATALOG_TABLE_ID

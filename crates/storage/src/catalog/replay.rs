@@ -147,6 +147,10 @@ impl Catalog {
                 Arc::make_mut(&mut self.access).apply_change(change.clone(), commit.id);
                 self.access_cut.join(cut);
             }
+            Entry::LoadTable { .. } => {
+                let load = commit.id.map(|commit| (commit, cut.timestamp));
+                self.edit_alterations(id).first_loads.extend(load);
+            }
             Entry::TruncateTable { .. }
             | Entry::ReplaceGeneration { .. }
             | Entry::Omitted { .. } => {}

@@ -70,6 +70,11 @@ impl CatalogTable {
         self.sql_name.schema.starts_with(TEMPORARY_SCHEMA_PREFIX)
     }
 
+    /// Returns whether it was declared without a primary key.
+    pub fn has_hidden_key(&self) -> bool {
+        self.schema.primary_key.iter().any(|&index| self.schema.columns[index].is_hidden)
+    }
+
     /// Returns whether the column with `index` is the placeholder of a dropped one.
     pub fn is_column_dropped(&self, index: usize) -> bool {
         is_placeholder(&self.schema, index)

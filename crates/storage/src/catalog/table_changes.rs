@@ -71,6 +71,7 @@ impl TableChanges {
             let (table, generation) =
                 (record.entry.get_table_id(), record.entry.find_started_generation());
             if temporary.contains(&table)
+                || matches!(*record.entry, Entry::LoadTable { .. })
                 || superseded.contains(&table) && !record.entry.is_drop()
                 || generation.is_some_and(|generation| {
                     generation != last_generations[&(table, generation.number > 0)]
