@@ -129,6 +129,9 @@ impl Session {
             // A mirror may have the commits of a node that has not answered.
             self.synchronize_catalog().await;
             Box::pin(self.wait_for_first_catalog()).await;
+            if self.lacks_catalog() && self.check_catalog_is_received().is_ok() {
+                self.add_notice("the cluster counts as new, but not all nodes have answered");
+            }
             let missing = self.node.replication.get_storage().list_missing_commits(&missing);
             self.report_missing_ddl(&subtract_vector(&missing, &self.missing_ddl.known_commits));
         }

@@ -68,7 +68,8 @@ impl Catalog {
             if !is_replacement {
                 if private_tables.contains(&id) {
                     first_loads.push(table.clone());
-                    entries.extend(table.has_hidden_key().then_some(Entry::LoadTable { table: id }));
+                    entries
+                        .extend(table.has_hidden_key().then_some(Entry::LoadTable { table: id }));
                 }
                 continue;
             }

@@ -49,8 +49,11 @@ impl Catalog {
             }
             // The rows of all first loads stay, because they may be appends.
             let alterations = self.alterations.get(&table.original_id);
-            let loads = alterations.filter(|all| all.generation.is_none()).map(|all| &all.first_loads);
-            if let Some(((_, first_time), later_loads)) = loads.and_then(|loads| loads.split_first()) {
+            let loads =
+                alterations.filter(|all| all.generation.is_none()).map(|all| &all.first_loads);
+            if let Some(((_, first_time), later_loads)) =
+                loads.and_then(|loads| loads.split_first())
+            {
                 for (commit, time) in later_loads {
                     let [lost, winning] = [time, first_time].map(|&time| describe_load(time));
                     let hash = hash_to_integer(&("load", commit, table.original_id));
