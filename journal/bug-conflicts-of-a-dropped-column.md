@@ -18,8 +18,7 @@ A conflict keeps a dropped column if the `DROP COLUMN` has seen the write that c
 An independent, model-run test of this fix found a whole row with the name twice, for the dropped column and its successor, so JSON parsers read NULL. Of the
 columns with one name, a conflict now omits those with only missing values. If several remain, a dropped one is `<name>_dropped_<id>`.
 
-`TRUNCATE` and `DROP TABLE` still remove the conflicts that they have seen, and the documents now say so. They are the statements that take a table's values off the disks.
-A conflict that outlived its table could never be erased, because an erasure needs the deletion of its key.
+For `TRUNCATE` and `DROP TABLE`, see [bug-conflicts-removed-by-a-reload.md](bug-conflicts-removed-by-a-reload.md).
 
 ## Cost
 
@@ -28,4 +27,3 @@ A superuser can read those values of a dropped column until the conflict is dele
 ## Tests
 
 `test_conflict_stays_after_a_change_of_the_column_type` and `test_lost_row_has_each_column_name_once_after_a_change_of_the_type`.
-`test_conflict_stays_after_a_reload` is an expected failure.

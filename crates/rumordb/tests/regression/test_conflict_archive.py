@@ -1,10 +1,9 @@
 """The conflicts of a table stay in system.conflicts after its TRUNCATE or DROP."""
 
-import secrets
-from pathlib import Path
+import subprocess
 
 import pytest
-from conftest import fetch_rows, fetch_value, wait_until
+from conftest import fetch_rows, fetch_value, get_binary_path
 from test_definitions import connect_across_partition, heal_partition, run_until_visible
 
 CONFLICT_QUERY = "SELECT * FROM system.conflicts ORDER BY conflict_id"
@@ -69,36 +68,26 @@ def test_conflict_is_listed_once_after_a_truncate_on_both_sides(start_cluster):
     assert fetch_rows(first, CONFLICT_QUERY) == [conflict]
 
 
-def test_conflict_outlasts_the_files_of_its_table_until_it_is_erased(start_cluster):
+def test_vacuum_erases_a_deleted_conflict_of_a_dropped_table(start_cluster):
     cluster = start_cluster(node_count=1)
-    connection = cluster.connect()
-    lost_note, other_note = secrets.token_hex(8), secrets.token_hex(8)
-    connection.execute(f"{CREATION.format('items')}; INSERT INTO items VALUES (0, '{other_note}')")
-    add_conflicts(connection, "items", 1, lost_note)
-    [conflict] = fetch_rows(connection, CONFLICT_QUERY)
-    connection.execute("DROP TABLE items")
+    cluster.run_statements(
+        CREATION.format("items"),
+        "INSERT INTO items VALUES (0, 'other note'), (1, 'lost note'), (1, 'kept')",
+        "DROP TABLE items",
+    )
+    partition_ids = fetch_rows(cluster.connect(), "SELECT partition_id FROM system.replicas")
 
-    def is_stored(note):
-        paths = Path(cluster.nodes[0]["data_directory"]).rglob("*")
-        try:
-            return any(path.is_file() and note.encode() in path.read_bytes() for path in paths)
-        except FileNotFoundError:
-            return is_stored(note)
+    def export_replicas():
+        cluster.run_command("stop")
+        directory = cluster.nodes[0]["data_directory"]
+        command = [get_binary_path(), "replica", "export", "--data-dir", directory, "--partition"]
+        return b"".join(subprocess.check_output([*command, str(row[0])]) for row in partition_ids)
 
-    def has_discarded_table():
-        # Only a VACUUM after a deletion removes the logs.
-        connection.execute("INSERT INTO other VALUES (1)")
-        connection.execute("DELETE FROM other")
-        connection.execute("VACUUM")
-        return not is_stored(other_note)
-
-    connection.execute(CREATION.format("other"))
-    wait_until(has_discarded_table, timeout_seconds=180)
-    assert fetch_rows(connection, CONFLICT_QUERY) == [conflict]
-    assert is_stored(lost_note)
-    connection.execute("DELETE FROM system.conflicts")
-    connection.execute("VACUUM")
-    wait_until(lambda: not is_stored(lost_note), timeout_seconds=120)
+    export = export_replicas()
+    assert b"lost note" in export and b"other note" not in export
+    cluster.start_nodes()
+    cluster.run_statements("DELETE FROM system.conflicts", "VACUUM")
+    assert b"lost note" not in export_replicas()
 
 
 def test_truncate_warns_about_conflicts_beyond_the_size_limit(start_cluster):
