@@ -72,6 +72,7 @@ impl Session {
             ControlStatement::Show(name) => {
                 if name == SESSION_TOKEN {
                     self.fetch_client_token().await;
+                    self.join_listed_definitions();
                     self.fetch_ddl_of_token().await?;
                 }
                 return build_show_result(Some(name), &[vec![self.show_setting(name)?]]);

@@ -97,6 +97,7 @@ impl Session {
                 }
             }
             if bound.describes_catalog {
+                self.token_catalog.has_listed_definitions = true;
                 self.select_described_catalog().await?;
                 self.check_catalog_tables(&bound.catalog_table_names)?;
                 if bound.uses_table_sizes
@@ -446,6 +447,7 @@ impl Session {
             SystemTable::Resources => system::list_resources(&self.node.replication).await,
             SystemTable::Columns => {
                 self.refresh_catalog().await?;
+                self.token_catalog.has_listed_definitions = true;
                 system::list_columns(&self.get_catalog())
             }
             SystemTable::Expiries => {

@@ -26,6 +26,8 @@ pub(super) struct TokenCatalog {
     changes: TableChanges,
     /// A catalog of the node, and that catalog with `changes`.
     catalogs: Option<(Arc<Catalog>, Arc<Catalog>)>,
+    /// Whether a query has returned definitions whose DDL the token may lack.
+    pub has_listed_definitions: bool,
 }
 
 impl TokenCatalog {
@@ -68,7 +70,7 @@ impl Session {
     }
 
     async fn update_committed_catalog(&mut self) -> SqlResult<()> {
-        let TokenCatalog { changes, catalogs } = &mut self.token_catalog;
+        let TokenCatalog { changes, catalogs, .. } = &mut self.token_catalog;
         if changes.is_empty() {
             return Ok(());
         }
@@ -83,6 +85,16 @@ impl Session {
             *catalogs = Some((newest, Box::pin(extension).await?));
         }
         Ok(())
+    }
+
+    /// Makes the token include the visible DDL that queries of the catalog have shown. They read no cut.
+    pub(super) fn join_listed_definitions(&mut self) {
+        if self.transaction.cut.is_none()
+            && std::mem::take(&mut self.token_catalog.has_listed_definitions)
+        {
+            let view = self.node.replication.get_view();
+            self.join_token(view.get_readable_cut());
+        }
     }
 
     /// Returns the DDL in the session's token that some node may lack.

@@ -1,0 +1,27 @@
+# A load sent rows to the table that a lagging node still knew
+
+## Found by
+
+An independent, model-run test of the operator's tools.
+
+## Symptom
+
+A node missed another role's table swap, `TRUNCATE` or new default, and was still reconciling. `rumordb load` through a healthy node reported 600,000 rows, of which up to
+289,262 were in the old table or had the old default.
+
+## Cause
+
+The loader reads `system.columns`, and passes its session token to the other nodes. A query of the catalog reads no cut, so that token did not cover the definition.
+
+## Fix
+
+After a query of `system.columns`, `pg_catalog` or `information_schema`, `SHOW rumordb.session_token` adds the node's readable cut. This also serves other clients with a token.
+A query of the table in the loader would need `SELECT`, and would fail in a partition.
+
+## Cost
+
+Such a token depends on that cut, as it does after any other query.
+
+## Test
+
+`test_load_uses_the_table_definition_of_the_node_in_its_dsn`.
