@@ -40,6 +40,8 @@ const ROWS_PER_YIELD: usize = 256;
 const CONFLICT_BYTES_PER_ROW: usize = 384;
 /// A transaction of up to 128 KiB has at most this many rows, and must need no memory of the pool.
 const UNRESERVED_ROW_COUNT: usize = 2048;
+/// How often an upsert bisects its new rows to find those whose assignments fail, at two queries each.
+const MAX_SPLIT_COUNT: usize = 64;
 
 /// One operation for each row that a statement affects, and the rows of its `RETURNING` clause.
 #[derive(Default)]
@@ -302,38 +304,45 @@ impl Session {
         if absent_indices.is_empty() {
             return Ok(assignments);
         }
-        let mut assumed_rows = vec![None; rows.len()];
-        for &index in &absent_indices {
-            assumed_rows[index] = Some(build_assumed_row(schema, plans, &rows[index])?);
-        }
         let query = (plans, &update.absent_row_query);
-        match self
-            .run_conflict_query(schema, query, &assumed_rows, rows, arguments, &dependent)
-            .await
-        {
-            // An assignment that is invalid for a row is an error only if that row conflicts.
-            Err(error) if has_read && is_caused_by_values(&error) => {
-                for index in absent_indices {
-                    let bindings =
-                        Bindings { excluded_row: &rows[index], ..self.build_bindings(arguments) };
-                    let bind_plan = |plan: &AssignmentPlan| {
-                        plan.bind_directly(schema, &bindings).ok().flatten().unwrap_or_else(|| {
-                            Assignment {
-                                column: schema.columns[plan.column].id,
-                                action: AssignmentAction::Set(rows[index][plan.column].clone()),
-                            }
-                        })
-                    };
-                    assignments.insert(index, plans.iter().map(bind_plan).collect());
-                }
+        let (mut groups, mut split_count) = (vec![&absent_indices[..]], 0);
+        while let Some(group) = groups.pop() {
+            let mut assumed_rows = vec![None; rows.len()];
+            for &index in group {
+                assumed_rows[index] = Some(build_assumed_row(schema, plans, &rows[index])?);
             }
-            result => {
-                for (index, mut row_assignments) in result? {
-                    // These sums have read the assumed row.
-                    let pairs = row_assignments.iter_mut().zip(plans);
-                    let sums = pairs.filter(|(_, plan)| dependent.contains(&plan.column));
-                    assign_inserted_values(schema, &rows[index], sums.map(|(sum, _)| sum));
-                    assignments.insert(index, row_assignments);
+            match self
+                .run_conflict_query(schema, query, &assumed_rows, rows, arguments, &dependent)
+                .await
+            {
+                // An assignment that is invalid for a row is an error only if that row conflicts.
+                Err(error) if !has_read || !is_caused_by_values(&error) => return Err(error),
+                Err(_)
+                    if group.len() > 1
+                        && split_count < MAX_SPLIT_COUNT
+                        && plans.iter().any(|plan| plan.get_increment().is_some()) =>
+                {
+                    split_count += 1;
+                    groups.extend(group.chunks(group.len().div_ceil(2)));
+                }
+                Err(_) => {
+                    for &index in group {
+                        let bindings = Bindings {
+                            excluded_row: &rows[index],
+                            ..self.build_bindings(arguments)
+                        };
+                        let bind_plan = |plan| bind_without_query(plan, schema, &bindings);
+                        assignments.insert(index, plans.iter().map(bind_plan).collect());
+                    }
+                }
+                Ok(result) => {
+                    for (index, mut row_assignments) in result {
+                        // These sums have read the assumed row.
+                        let pairs = row_assignments.iter_mut().zip(plans);
+                        let sums = pairs.filter(|(_, plan)| dependent.contains(&plan.column));
+                        assign_inserted_values(schema, &rows[index], sums.map(|(sum, _)| sum));
+                        assignments.insert(index, row_assignments);
+                    }
                 }
             }
         }
@@ -435,6 +444,19 @@ fn build_assumed_row(schema: &TableSchema, plans: &[AssignmentPlan], row: &Row) 
         assumed_row[plan.column] = parse_text(schema.columns[plan.column].column_type, "0")?;
     }
     Ok(assumed_row)
+}
+
+/// Binds `plan` for a new row whose query has failed. A computed assignment takes the inserted value,
+/// so that it is a conflict if a concurrent statement inserts the key.
+fn bind_without_query(
+    plan: &AssignmentPlan,
+    schema: &TableSchema,
+    bindings: &Bindings,
+) -> Assignment {
+    plan.bind_directly(schema, bindings).ok().flatten().unwrap_or_else(|| Assignment {
+        column: schema.columns[plan.column].id,
+        action: AssignmentAction::SetInserted(bindings.excluded_row[plan.column].clone()),
+    })
 }
 
 /// Replaces each value that `assignments` set with the value of its column in `row`.

@@ -35,9 +35,9 @@ use rumordb_types::{
 use super::Session;
 use super::key_list::KEYS_PER_READ;
 use super::memory::RowReservation;
-use super::write_buffer::WriteBuffer;
+use super::write_buffer::{WriteBuffer, measure_values};
 use crate::plan::PlanKind;
-use crate::values::Row;
+use crate::values::{Row, apply_assignments};
 
 /// An older scan is unrelated to a write: a pool lends one connection to many requests. A query of one
 /// key ages only from the next write on, because a user can take any time to edit the row.
@@ -51,6 +51,10 @@ const MAX_EARLIER_ENTRY_COUNT: usize = 8192;
 const MAX_WRITTEN_KEY_COUNT: usize = 16_384;
 /// The number of those commits. A row of an earlier one can conflict with the session's own write.
 const MAX_UNLISTED_COMMIT_COUNT: usize = 256;
+/// The number of computed assignments that it remembers for one row. Further ones count as constants.
+const MAX_COMPUTED_ASSIGNMENT_COUNT: usize = 16;
+/// So do those with a larger value.
+const MAX_COMPUTED_VALUE_BYTES: usize = 256;
 
 /// A table and the hash of a primary key.
 type RowId = (TableId, u64);
@@ -98,6 +102,8 @@ struct OwnWrites {
     rows: HashMap<RowId, Vec<Option<ColumnId>>>,
     /// The sums of the exact increments, after which the session still does not know the value.
     amounts: HashMap<(RowId, ColumnId), i128>,
+    /// The other assignments whose results the session does not know, in order.
+    computed_assignments: HashMap<RowId, Vec<Assignment>>,
     /// The tables with rows that `rows` has no room for.
     unlisted_tables: HashSet<TableId>,
     /// The commits with such rows, newest first.
@@ -113,6 +119,16 @@ struct Selection {
     time: Instant,
     cut: Arc<VersionVector>,
     is_aggregated: bool,
+}
+
+/// What the values that a commit sets in one table were computed from.
+#[derive(Clone, Copy, PartialEq)]
+enum ValueSource {
+    Client,
+    /// The stored rows, which had the values that the session had selected.
+    SelectedRow,
+    /// The stored rows, one of which another session had changed since.
+    ChangedRow,
 }
 
 /// What a query has returned of a table.
@@ -387,6 +403,17 @@ impl Selections {
         })
     }
 
+    /// Returns the queries that have selected values which `mutations` overwrite, one for each cut, oldest first.
+    fn list_selections(&self, mutations: &[Mutation]) -> Vec<Selection> {
+        list_operations(mutations)
+            .filter_map(|(schema, operation)| self.find_selection(schema, operation))
+            .unique_by(|selection| selection.time)
+            .cloned()
+            .sorted_by_key(|selection| selection.time)
+            .dedup_by(|left, right| Arc::ptr_eq(&left.cut, &right.cut))
+            .collect_vec()
+    }
+
     /// Returns whether `mutations` may conflict at the cut of a query with writes that they have seen.
     /// The conflict of a deletion would also keep a row that was inserted since from being erased.
     fn has_seen_later_writes(&self, mutations: &[Mutation]) -> bool {
@@ -406,13 +433,14 @@ impl Selections {
 }
 
 impl OwnWrites {
-    fn record_commit(&mut self, mutations: &[Mutation]) {
+    fn record_commit(&mut self, mutations: &[Mutation], sources: &HashMap<TableId, ValueSource>) {
         for Mutation { schema, body } in mutations {
             match body {
                 MutationBody::Operations(operations)
                     if self.rows.len() + operations.len() <= MAX_WRITTEN_KEY_COUNT =>
                 {
-                    operations.iter().for_each(|operation| self.add_row(schema, operation));
+                    let source = sources.get(&schema.id).copied().unwrap_or(ValueSource::Client);
+                    operations.iter().for_each(|operation| self.add_row(schema, operation, source));
                 }
                 _ => {
                     self.unlisted_tables.insert(schema.id);
@@ -425,17 +453,33 @@ impl OwnWrites {
         }
     }
 
-    fn add_row(&mut self, schema: &TableSchema, operation: &Operation) {
+    fn add_row(&mut self, schema: &TableSchema, operation: &Operation, source: ValueSource) {
         let row = identify_row(schema, operation);
         let columns = self.rows.entry(row).or_default();
         match operation {
             Operation::Upsert { assignments, .. } | Operation::Update { assignments, .. } => {
-                for Assignment { column, action } in assignments {
+                for assignment @ Assignment { column, action } in assignments {
                     match convert_to_exact(action.get_operand()) {
                         Some(amount) if action.is_increment() => {
                             let sum = self.amounts.entry((row, *column)).or_default();
                             *sum = sum.saturating_add(amount);
                         }
+                        _ if action.is_increment() || source == ValueSource::SelectedRow => {
+                            self.amounts.remove(&(row, *column));
+                            let computed = self.computed_assignments.entry(row).or_default();
+                            computed.retain(|earlier| {
+                                action.is_increment() || earlier.column != *column
+                            });
+                            let is_small =
+                                measure_values(std::slice::from_ref(action.get_operand()))
+                                    <= MAX_COMPUTED_VALUE_BYTES;
+                            if is_small && computed.len() < MAX_COMPUTED_ASSIGNMENT_COUNT {
+                                computed.push(assignment.clone());
+                            } else {
+                                columns.push(Some(*column));
+                            }
+                        }
+                        _ if source == ValueSource::ChangedRow => {}
                         _ => columns.push(Some(*column)),
                     }
                 }
@@ -497,16 +541,19 @@ impl Session {
         transaction_cut: Option<Cut>,
         mutations: &[Mutation],
     ) -> Option<VersionVector> {
-        let mut selection_cut = None;
+        let (mut selection_cut, mut sources) = (None, HashMap::new());
         self.selections.add_reselected_rows(self.last_commit);
         if self.selections.remove_old_selections() {
             self.selections.writes.record_commit_id(self.last_commit);
             selection_cut =
                 Box::pin(self.find_selection_cut(transaction_cut.as_ref(), mutations)).await;
+            if let Some(cut) = &transaction_cut {
+                sources = Box::pin(self.find_value_sources(cut, mutations)).await;
+            }
         }
         self.selections.add_deferred_queries();
         if self.selections.remove_old_selections() {
-            self.selections.writes.record_commit(mutations);
+            self.selections.writes.record_commit(mutations, &sources);
         }
         if !self.selections.trailing_rows.is_empty() {
             let cut = self.follow_visible_cut();
@@ -538,13 +585,7 @@ impl Session {
         transaction_cut: Option<&Cut>,
         mutations: &[Mutation],
     ) -> Option<VersionVector> {
-        let selections = list_operations(mutations)
-            .filter_map(|(schema, operation)| self.selections.find_selection(schema, operation))
-            .unique_by(|selection| selection.time)
-            .cloned()
-            .sorted_by_key(|selection| selection.time)
-            .dedup_by(|left, right| Arc::ptr_eq(&left.cut, &right.cut))
-            .collect_vec();
+        let selections = self.selections.list_selections(mutations);
         // A write that was accepted without reading has seen the token.
         let current_cut = (selections.len() > 1
             || self.selections.has_seen_later_writes(mutations))
@@ -563,6 +604,41 @@ impl Session {
         None
     }
 
+    /// Returns the sources for the tables whose values `mutations` compute from their rows at `cut`.
+    async fn find_value_sources(
+        &mut self,
+        cut: &Cut,
+        mutations: &[Mutation],
+    ) -> HashMap<TableId, ValueSource> {
+        let tables = std::mem::take(&mut self.selections.recomputed_tables).into_iter();
+        let mut sources: HashMap<_, _> = tables
+            .filter_map(|(table, is_recomputed)| {
+                is_recomputed.then_some((table, ValueSource::SelectedRow))
+            })
+            .collect();
+        // A later query of the transaction replaces the earlier ones.
+        if !self.selections.deferred_queries.is_empty() {
+            return sources;
+        }
+        if list_operations(mutations).nth(MAX_WRITTEN_KEY_COUNT).is_some() {
+            return HashMap::new();
+        }
+        for mutation in mutations.chunks(1) {
+            let Some(source) = sources.get_mut(&mutation[0].schema.id) else { continue };
+            for selection in self.selections.list_selections(mutation) {
+                if *source == ValueSource::SelectedRow
+                    && self
+                        .has_changed_value(&selection.cut, &cut.vector, mutation)
+                        .await
+                        .unwrap_or(true)
+                {
+                    *source = ValueSource::ChangedRow;
+                }
+            }
+        }
+        sources
+    }
+
     /// Returns whether another session has changed, up to `current_cut`, a value that was selected at
     /// `selection_cut` and that `mutations` overwrite.
     async fn has_changed_value(
@@ -576,7 +652,9 @@ impl Session {
         }
         for Mutation { schema, body } in mutations {
             let MutationBody::Operations(operations) = body else { continue };
+            let is_upsert = |operation: &Operation| matches!(operation, Operation::Upsert { .. });
             for chunk in operations.chunks(KEYS_PER_READ) {
+                let has_upsert = chunk.iter().any(is_upsert);
                 let is_selected = |operation: &&Operation| {
                     let selection = self.selections.find_selection(schema, operation);
                     selection.is_some_and(|selection| Arc::ptr_eq(&selection.cut, selection_cut))
@@ -589,13 +667,17 @@ impl Session {
                 };
                 let mut values = chunk.iter().filter(is_selected).map(list_values).collect_vec();
                 let cuts = [VersionVector::clone(selection_cut), current_cut.clone()];
-                // The query has not selected a row that was inserted later.
-                self.retain_values(schema, &mut values, cuts, |old, new, own_amount| {
-                    match old.and_then(convert_to_exact) {
+                // The query has not selected a row that was inserted later, but an upsert can rely on its absence.
+                self.retain_values(
+                    schema,
+                    &mut values,
+                    cuts,
+                    true,
+                    |old, new, own_amount| match old.and_then(convert_to_exact) {
                         Some(old) => old.checked_add(own_amount) != new.and_then(convert_to_exact),
-                        None => old.is_some() && old != new,
-                    }
-                })
+                        None => (old.is_some() || has_upsert) && old != new,
+                    },
+                )
                 .await?;
                 for CommitId { origin, sequence } in self.selections.writes.unlisted_commits.clone()
                 {
@@ -605,7 +687,8 @@ impl Session {
                         cut.advance_origin(origin, end);
                         cut
                     });
-                    self.retain_values(schema, &mut values, cuts, |old, new, _| old == new).await?;
+                    self.retain_values(schema, &mut values, cuts, false, |old, new, _| old == new)
+                        .await?;
                 }
                 if !values.is_empty() {
                     return Ok(true);
@@ -617,12 +700,14 @@ impl Session {
 
     /// Keeps those of `values`, which are keys with column indices, that satisfy `predicate` at the
     /// two `cuts`. A key without a row has no value. The third argument is the session's own amount.
+    /// With `applies_own_writes`, the first value includes the session's computed assignments.
     async fn retain_values(
         &mut self,
         schema: &Arc<TableSchema>,
         values: &mut Vec<(Row, Vec<usize>)>,
         cuts: [VersionVector; 2],
-        predicate: fn(Option<&Value>, Option<&Value>, i128) -> bool,
+        applies_own_writes: bool,
+        predicate: impl Fn(Option<&Value>, Option<&Value>, i128) -> bool,
     ) -> SqlResult<()> {
         let keys = values.iter().map(|(key, _)| key.clone()).collect_vec();
         let [old_plan, new_plan] =
@@ -636,6 +721,12 @@ impl Session {
         )?;
         for ((key, columns), old_row, new_row) in itertools::izip!(&mut *values, old_rows, new_rows)
         {
+            let computed =
+                self.selections.writes.computed_assignments.get(&(schema.id, hash_key(&*key)));
+            let old_row = old_row.map(|row| match computed.filter(|_| applies_own_writes) {
+                Some(computed) => apply_assignments(schema, row.clone(), computed).unwrap_or(row),
+                None => row,
+            });
             columns.retain(|&index| {
                 let [old, new] =
                     [&old_row, &new_row].map(|row| row.as_ref().map(|row| &row[index]));

@@ -1,0 +1,26 @@
+# A lost update was not listed after the connection's own computed write
+
+## Found by
+
+An independent, model-run test of clients.
+
+## Symptom
+
+A connection selected a balance, ran `SET balance = greatest(balance - 1, 0)` or a floating-point increment, and later set a constant. Another client's write in between was in no conflict.
+
+## Cause
+
+Only after an exact increment did the session treat the value as unknown to its client.
+
+## Fix
+
+The session remembers such assignments, applies them to the selected row, and compares the result with the current row. A computed write can itself include another client's
+write, so its commit first makes the same comparison, and is remembered only if nothing had changed.
+
+## Cost
+
+A computed write of a selected row reads it twice more. Beyond 16 such assignments of one row, or 256 bytes in one, the value counts as known, as before.
+
+## Test
+
+`test_lost_update_is_listed_after_an_own_computed_write`.
