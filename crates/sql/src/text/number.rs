@@ -149,20 +149,58 @@ pub(super) fn write_quotient(unscaled: i256, scale: i8, output: &mut String) -> 
 }
 
 /// Writes the shortest text that parses to `value`, with an exponent from `10^exponent_limit` up.
-pub(super) fn write_float<T: Display + LowerExp + Into<f64> + Copy>(
+pub(super) fn write_float<T: Display + LowerExp + FromStr + PartialEq + Into<f64> + Copy>(
     value: T,
     exponent_limit: i32,
     output: &mut String,
 ) -> fmt::Result {
-    let scientific = format!("{value:e}");
+    let shortest = format!("{value:e}");
+    let corrected = correct_ties(value, &shortest).filter(|text| *text != shortest);
+    let scientific = corrected.as_ref().unwrap_or(&shortest);
     match scientific
         .split_once('e')
         .and_then(|(mantissa, exponent)| Some((mantissa, exponent.parse().ok()?)))
     {
         Some((_, exponent)) if (-4..exponent_limit).contains(&exponent) => {
-            write!(output, "{value}")
+            match corrected.and_then(|text| text.parse::<BigDecimal>().ok()) {
+                Some(decimal) => decimal.write_plain_string(output),
+                None => write!(output, "{value}"),
+            }
         }
         Some((mantissa, exponent)) => write!(output, "{mantissa}e{exponent:+03}"),
         None => output.write_str(&scientific.replace("inf", "Infinity")),
     }
+}
+
+/// Returns PostgreSQL's form of the `shortest` scientific notation of `value`, where they can differ.
+/// Of two equally near texts it takes the even one, and it takes none that is halfway between two floats.
+fn correct_ties<T: LowerExp + FromStr + PartialEq + Into<f64> + Copy>(
+    value: T,
+    shortest: &str,
+) -> Option<String> {
+    // A value with more fractional bits has too many decimal digits for a tie.
+    const MAX_FRACTION_BIT_COUNT: i32 = 26;
+    let magnitude = value.into().abs();
+    let is_large = magnitude >= 2f64.powi(f32::MANTISSA_DIGITS as i32);
+    let fraction = magnitude.fract() * 2f64.powi(MAX_FRACTION_BIT_COUNT);
+    if fraction.fract() != 0.0 || fraction == 0.0 && !is_large {
+        return None;
+    }
+    let parses_to_value = |text: &str| text.parse().ok() == Some(value);
+    // Only an integer can be both halfway between two floats and shorter than they are.
+    let is_halfway = |text: &str| {
+        text.parse::<BigDecimal>().is_ok_and(|decimal| {
+            let neighbors = [-1, 1].map(|tenths| &decimal + BigDecimal::new(tenths.into(), 1));
+            let [lower, upper] = neighbors.map(|neighbor| parses_to_value(&neighbor.to_string()));
+            decimal.is_integer()
+                && lower != upper
+                && BigDecimal::try_from(value.into()) != Ok(decimal)
+        })
+    };
+    let round_value = |precision: usize| format!("{value:.precision$e}");
+    let digit_count = shortest.split_once('e')?.0.bytes().filter(u8::is_ascii_digit).count();
+    [round_value(digit_count - 1), shortest.into()]
+        .into_iter()
+        .chain((digit_count..=f64::DIGITS as usize + 1).map(round_value))
+        .find(|text| parses_to_value(text) && !(is_large && is_halfway(text)))
 }
