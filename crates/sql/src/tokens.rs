@@ -16,6 +16,9 @@ use crate::PG_TYPES;
 const QUERY_CONTINUATIONS: [&str; 7] =
     ["union", "intersect", "except", "order", "limit", "offset", "fetch"];
 
+/// The words that begin a list of expressions after a list of tables.
+const TABLE_LIST_ENDS: [&str; 5] = ["group", "order", "returning", "values", "window"];
+
 /// The first words of valid clauses that `sqlparser` does not know.
 #[rustfmt::skip]
 const UNSUPPORTED_CLAUSES: &[&str] = &[
@@ -211,6 +214,17 @@ impl Rewriter<'_> {
         {
             return;
         }
+        let starts_statement = index == 0 || self.tokens[previous] == Token::RParen;
+        if self.has_word(index, &["join", "table"])
+            || starts_statement && self.has_phrase(index, "update")
+        {
+            self.remove_descendant_marker(next);
+        }
+        if self.has_phrase(index, "select")
+            || starts_statement && self.has_word(index, &["delete", "truncate", "update"])
+        {
+            self.remove_descendant_markers(index);
+        }
         if self.has_phrase(index, "isnull") && index > 0 && !self.has_phrase(previous, "as") {
             self.replace_range(index..next, ["IS", "NULL"].map(Token::make_keyword));
         } else if let Some(string_index) = self.find_typed_string(index) {
@@ -250,6 +264,47 @@ impl Rewriter<'_> {
             && self.has_word(index, &["symmetric", "asymmetric"])
         {
             self.wrap_lower_bound(next);
+        }
+    }
+
+    /// Removes the `*` after each table in the lists of the query or statement that begins at `start`.
+    fn remove_descendant_markers(&mut self, start: usize) {
+        let mut is_table_list = start == 0 && self.has_phrase(start, "truncate");
+        let mut index = start;
+        loop {
+            let previous = index.wrapping_sub(1);
+            let starts_list = self.has_phrase(index, "from")
+                && !self.has_word(previous, &["as", "distinct"])
+                && self.tokens[previous] != Token::Period;
+            is_table_list = starts_list || is_table_list && !self.has_word(index, &TABLE_LIST_ENDS);
+            if is_table_list
+                && (starts_list
+                    || index == 0
+                    || self.tokens[index] == Token::Comma
+                    || self.has_phrase(index, "using"))
+            {
+                self.remove_descendant_marker(index + 1);
+            }
+            index = self.group_ends[index] + 1;
+            if matches!(self.tokens.get(index), None | Some(Token::RParen | Token::SemiColon))
+                || self.has_word(index, &["delete", "select", "truncate", "update"])
+            {
+                return;
+            }
+        }
+    }
+
+    /// Removes the `*` after the table name at `start`. It has no effect without inheritance.
+    fn remove_descendant_marker(&mut self, start: usize) {
+        let mut end = start + 1;
+        while self.tokens.get(end) == Some(&Token::Period) {
+            end += 2;
+        }
+        if self.tokens.get(end) == Some(&Token::Mul)
+            && matches!(self.tokens[start], Token::Word(_))
+            && !self.has_word(start, &["returning", "select"])
+        {
+            self.deletions.insert(end);
         }
     }
 
