@@ -39,7 +39,7 @@ impl AssignmentPlan {
         constants: &mut Constants,
     ) -> SqlResult<Vec<Self>> {
         check_row_expressions(&assignments, "UPDATE")?;
-        let mut plans: Vec<Self> = Vec::new();
+        let (mut plans, mut unchanged_columns) = (Vec::<Self>::new(), Vec::new());
         for assignment in assignments {
             for (name, mut expression) in split_assignment(assignment)? {
                 let name = syntax::normalize_object_name(&name).join(".");
@@ -51,6 +51,8 @@ impl AssignmentPlan {
                 if syntax::is_default_keyword(&expression) {
                     expression = get_default_expression(&scope.table, column)?;
                 }
+                unchanged_columns
+                    .extend(scope.match_column(&expression).filter(|&source| source == column));
                 let value = classify_value(
                     scope,
                     column,
@@ -62,6 +64,11 @@ impl AssignmentPlan {
                 plans.push(Self { column, value });
             }
         }
+        // `SET id = id` changes no key, so it needs no stored row.
+        plans.retain(|plan| {
+            !scope.table.schema.primary_key.contains(&plan.column)
+                || !unchanged_columns.contains(&plan.column)
+        });
         constrain_assignments(scope, &mut plans)?;
         Ok(plans)
     }

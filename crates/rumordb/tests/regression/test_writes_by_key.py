@@ -3,6 +3,7 @@
 from datetime import datetime
 from decimal import Decimal
 
+import pytest
 from conftest import fetch_rows, fetch_value, wait_until
 
 INCREMENTS = [
@@ -135,6 +136,32 @@ def test_key_of_another_type_finds_its_row_and_is_accepted_by_an_isolated_node(s
     wait_until(lambda: fetch_value(connection, query) == 1, description="n0 is isolated")
     for statement, value, row_count in writes:
         assert connection.execute(statement, [value]).rowcount >= row_count, (statement, value)
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "UPDATE items SET id = id, quantity = quantity + 1 WHERE id = %s",
+        "INSERT INTO items VALUES (%s, 0) ON CONFLICT (id) DO UPDATE SET id = items.id, quantity = items.quantity + 1",
+    ],
+    ids=["update", "upsert"],
+)
+def test_isolated_node_accepts_the_assignment_of_a_key_to_itself(start_cluster, statement):
+    cluster = start_cluster(node_count=6)
+    cluster.run_statements(
+        "CREATE TABLE items (id int PRIMARY KEY, quantity int)",
+        "INSERT INTO items SELECT generate_series(0, 9), 5",
+    )
+    connection = cluster.connect()
+    cluster.partition_nodes(0)
+    query = "SELECT count(*) FROM system.nodes WHERE state = 'up'"
+    wait_until(lambda: fetch_value(connection, query) == 1, description="n0 is isolated")
+    for key in range(10):
+        assert connection.execute(statement, [key]).rowcount == 1
+    cluster.heal_partition()
+    wait_until(lambda: fetch_value(connection, query) == 6, description="all nodes are up")
+    rows = fetch_rows(connection, "SELECT * FROM items ORDER BY id")
+    assert rows == [(key, 6) for key in range(10)]
 
 
 def test_write_of_a_selected_row_is_a_conflict_only_if_another_connection_has_changed_it(
