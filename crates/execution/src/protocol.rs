@@ -26,7 +26,7 @@ pub const AWAIT_SERVICE: ServiceId = ServiceId(41);
 pub const SLOW_NODE_SERVICE: ServiceId = ServiceId(42);
 
 /// The first byte of each message. It also covers the batches and plans inside.
-const PROTOCOL_VERSION: u8 = 2;
+const PROTOCOL_VERSION: u8 = 3;
 
 pub fn encode_message(message: &impl Serialize) -> Bytes {
     let message = (PROTOCOL_VERSION, message);

@@ -200,6 +200,12 @@ def test_cursor_continues_after_node_loss_beyond_the_memory_of_its_sent_rows(sta
             id="stored_quotient",
         ),
         pytest.param(
+            "CREATE TABLE rates (rate numeric); INSERT INTO rates VALUES (100000.00000000000000);"
+            "SELECT rate / 3 = 33333.33333333333333 FROM rates",
+            True,
+            id="stored_trailing_zeros",
+        ),
+        pytest.param(
             "SELECT count(*) FROM pg_namespace * WHERE nspname = 'public'", 1, id="descendants"
         ),
     ],

@@ -16,6 +16,7 @@ use rumordb_types::schema::MAX_NUMERIC_PRECISION;
 
 use super::call::fail_undefined_function;
 use super::comparison::{build_comparison_key, select_by_order};
+use super::display_scale::derive_extreme_scale;
 use super::typed::{BIGINT, BOOLEAN, DOUBLE_PRECISION, INTEGER, INTERVAL, SqlType, TEXT, Typed};
 use super::{Binder, refuse};
 use crate::functions::decimal::{MAX_EXACT_PRODUCT_SCALE, find_decimal_size};
@@ -129,10 +130,14 @@ impl Binder<'_> {
             ("min" | "max", [value]) if types[0] != BOOLEAN => {
                 let value = self.resolve_unknown(value.clone(), TEXT)?;
                 let aggregate = |values| self.build_aggregate(name, values, &unordered);
-                (
-                    select_by_order(vec![value.expression], value.sql_type, aggregate)?,
-                    value.sql_type,
-                )
+                let extreme =
+                    select_by_order(vec![value.expression.clone()], value.sql_type, aggregate)?;
+                if value.sql_type == SqlType::RoundedNumeric {
+                    return Ok(Typed::new(extreme, value.sql_type).select_scale(&value, |scale| {
+                        derive_extreme_scale(&value.expression, scale, aggregate)
+                    }));
+                }
+                (extreme, value.sql_type)
             }
             ("bool_and" | "bool_or" | "every", [_]) if types[0] == BOOLEAN => (
                 self.build_aggregate(
@@ -282,11 +287,12 @@ impl Binder<'_> {
             _ => (value.clone(), value.sql_type),
         };
         let sum = self.build_aggregate("sum", vec![value.expression.clone()], options)?;
-        Ok(Typed::new(sum, sql_type).attach_scale(|| {
-            let scale = value.find_display_scale().filter(|_| !options.is_distinct)?;
-            let scale = when(value.expression.is_not_null(), scale).end().ok()?;
-            self.build_aggregate("max", vec![scale], options).ok()
-        }))
+        let all_rows = AggregateOptions { is_distinct: false, ..options.clone() };
+        let mut sum = Typed::new(sum, sql_type)
+            .select_scale(&value, |scale| self.build_aggregate("max", vec![scale], &all_rows));
+        // `DISTINCT` keeps any one of the equal values, whose scales can differ.
+        sum.is_scale_estimated |= options.is_distinct;
+        Ok(sum)
     }
 
     /// Returns the count as a NUMERIC, so that a quotient of integers keeps its fraction.
@@ -321,8 +327,13 @@ impl Binder<'_> {
             .filter(|size| size.0 <= MAX_SQUARED_PRECISION);
         let is_volatile = options.filter.iter().chain([&value.expression]).any(Expr::is_volatile);
         let Some((precision, scale)) = size.filter(|_| !is_volatile && !options.is_distinct) else {
-            let aggregate = self.build_aggregate(name, vec![number.expression], options)?;
-            return Ok(Typed::new(aggregate, SqlType::RoundedNumeric));
+            let aggregate = self.build_aggregate(name, vec![number.expression.clone()], options)?;
+            let all_rows = AggregateOptions { is_distinct: false, ..options.clone() };
+            let variance = Typed::new(aggregate, SqlType::RoundedNumeric)
+                .select_scale(&number, |scale| self.build_aggregate("max", vec![scale], &all_rows));
+            // It has at least the scale of the squares.
+            let display_scale = variance.display_scale.map(|scale| Box::new(*scale * lit(2)));
+            return Ok(Typed { display_scale, is_scale_estimated: true, ..variance });
         };
         let square_sum = if precision <= MAX_NARROW_PRECISION
             && 2 * scale <= MAX_EXACT_PRODUCT_SCALE

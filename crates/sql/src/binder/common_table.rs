@@ -53,7 +53,7 @@ impl Binder<'_> {
     }
 
     fn rename_columns(&self, relation: &Relation, table: &ast::Cte) -> Result<Relation> {
-        self.project_items(relation.plan.clone(), relation.list_items())?
+        self.project_items_with_scales(relation.plan.clone(), relation.list_items())?
             .apply_alias(Some(&table.alias))
     }
 }

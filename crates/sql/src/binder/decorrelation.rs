@@ -414,8 +414,9 @@ pub(super) fn has_fallible_output(plan: &LogicalPlan) -> bool {
 /// Returns whether `expression` divides a sum of the aggregate `input` by the count of the same values.
 /// That cannot fail, because the sum is NULL if the count is 0.
 fn is_average(expression: &Expr, input: &LogicalPlan) -> bool {
-    let (Some((dividend, Operator::Divide, divisor)), LogicalPlan::Aggregate(aggregate)) =
-        (match_arithmetic(expression), input)
+    let LogicalPlan::Aggregate(aggregate) = input else { return false };
+    let ((Some((dividend, Operator::Divide, divisor)), _) | (_, Some([dividend, divisor, ..]))) =
+        (match_arithmetic(expression), InternalFunction::Quotient.match_call(expression))
     else {
         return false;
     };

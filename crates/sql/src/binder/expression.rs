@@ -302,11 +302,16 @@ impl Binder<'_> {
         let (mut values, sql_type) = self.unify_values(candidates, "CASE")?;
         values.rotate_left(default_count);
         let sql_type = if default.is_some() { sql_type } else { sql_type.to_computed_type() };
-        let mut case = build_case(conditions.clone(), values, sql_type);
-        match (operand, &mut case.expression) {
-            (Some(operand), Expr::Case(case)) => case.expr = Some(operand.into()),
-            _ => case = case.attach_scale(|| derive_case_scale(conditions, &results)),
+        let mut case = build_case(conditions.clone(), values, sql_type)
+            .attach_scale(&results, |scales| Some(derive_case_scale(conditions, scales)));
+        for expression in
+            [&mut case.expression].into_iter().chain(case.display_scale.as_deref_mut())
+        {
+            if let (Some(operand), Expr::Case(case)) = (&operand, expression) {
+                case.expr = Some(operand.clone().into());
+            }
         }
+        case.display_scale.take_if(|scale| scale.is_volatile());
         reject_set_calls(&case.expression, "CASE")?;
         Ok(case)
     }

@@ -111,13 +111,15 @@ impl Binder<'_> {
                 Operator::Eq,
                 right_value.clone(),
             )?);
-            let (mut values, sql_type) =
-                self.unify_values(vec![left_value, right_value], "JOIN/USING")?;
+            let sides = [left_value, right_value];
+            let (mut values, sql_type) = self.unify_values(sides.to_vec(), "JOIN/USING")?;
+            let index = usize::from(join_type == JoinType::Right);
             let value = match join_type {
-                JoinType::Full => self.call_datafusion("coalesce", values)?,
-                _ => values.remove(usize::from(join_type == JoinType::Right)),
+                JoinType::Full => self.call_function("coalesce", sides.into())?,
+                _ if sides[index].sql_type == sql_type => sides[index].clone(),
+                _ => Typed::new(values.remove(index), sql_type).copy_scale(&sides[index]),
             };
-            let column = ScopeColumn::new(name, Typed::new(value, sql_type));
+            let column = ScopeColumn::new(name, value);
             columns.push(ScopeColumn { qualifier: alias.clone(), ..column });
         }
         columns.extend(left.columns.into_iter().chain(right.columns));

@@ -132,7 +132,8 @@ impl Binder<'_> {
             ("abs", [value]) if value.sql_type.to_arrow().is_numeric() => Ok(Typed::new(
                 self.call_datafusion(name, vec![value.expression.clone()])?,
                 value.sql_type.to_computed_type(),
-            )),
+            )
+            .copy_scale(value)),
             ("mod", [left, right]) => {
                 self.compute_arithmetic(left.clone(), Operator::Modulo, right.clone())
             }
@@ -222,8 +223,7 @@ impl Binder<'_> {
         let is_equal = self.compare_values(value.clone(), Operator::Eq, other)?;
         let results =
             vec![lit(ScalarValue::try_from(value.sql_type.to_arrow())?), value.expression.clone()];
-        Ok(build_case(vec![is_equal], results, value.sql_type)
-            .attach_scale(|| value.find_display_scale()))
+        Ok(build_case(vec![is_equal], results, value.sql_type).copy_scale(&value))
     }
 
     /// Binds `coalesce`, `greatest` or `least`.
@@ -243,8 +243,8 @@ impl Binder<'_> {
         let is_selected = |value: Expr| {
             if name == "coalesce" { value.is_not_null() } else { value.eq(selected.clone()) }
         };
-        Ok(Typed::new(selected.clone(), sql_type).attach_scale(|| {
-            derive_case_scale(values.into_iter().map(is_selected).collect(), arguments)
+        Ok(Typed::new(selected.clone(), sql_type).attach_scale(arguments, |scales| {
+            Some(derive_case_scale(values.into_iter().map(is_selected).collect(), scales))
         }))
     }
 
@@ -306,16 +306,15 @@ impl Binder<'_> {
         let result_type = DataType::Decimal128(precision, scale);
         let expression = InternalFunction::RoundNumeric
             .build_call(vec![value.expression, lit(name), lit(digits)], &result_type)?;
-        Ok(Typed::new(expression, SqlType::from_arrow(&result_type)))
+        Ok(Typed::new(expression, SqlType::from_arrow(&result_type).to_numeric_type(true)))
     }
 
     pub(super) fn call_numeric_function(&self, name: &str, arguments: Vec<Typed>) -> Result<Typed> {
-        let mut expressions = vec![lit(name)];
-        for argument in arguments {
-            expressions.push(self.convert_to_numeric(argument)?.expression);
-        }
-        let expression = InternalFunction::NumericFunction
-            .build_call(expressions, &SqlType::RoundedNumeric.to_arrow())?;
-        Ok(Typed::new(expression, SqlType::RoundedNumeric))
+        let operands: Vec<_> = arguments
+            .into_iter()
+            .map(|argument| self.convert_to_numeric(argument))
+            .try_collect()?;
+        let functions = [InternalFunction::NumericFunction, InternalFunction::NumericFunctionScale];
+        self.call_scaled_function(functions, vec![lit(name)], &operands)
     }
 }

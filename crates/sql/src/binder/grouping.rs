@@ -6,7 +6,7 @@ use arrow::datatypes::Field;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{Column, DFSchema, Result, ScalarValue};
 use datafusion::execution::FunctionRegistry;
-use datafusion::functions_aggregate::expr_fn::first_value;
+use datafusion::functions_aggregate::expr_fn::{first_value, max};
 use datafusion::logical_expr::utils::{find_aggregate_exprs, grouping_set_to_exprlist};
 use datafusion::logical_expr::{
     Aggregate, Expr, ExprSchemable, GroupingSet, LogicalPlan, LogicalPlanBuilder, ident, lit, when,
@@ -109,6 +109,11 @@ impl Binder<'_> {
         let mut columns =
             keys.filter_map(|key| key.expression.try_as_col()).unique().cloned().collect_vec();
         let mut values = columns.iter().cloned().map(Expr::Column).collect_vec();
+        let scales = grouping.iter().flatten().filter_map(|key| key.display_scale.as_deref());
+        for scale in scales.filter(|_| has_subquery).filter_map(Expr::try_as_col).unique() {
+            columns.push(scale.clone());
+            values.push(max(Expr::Column(scale.clone())));
+        }
         for (column, call) in self.take_outer_aggregates(&input) {
             columns.push(column);
             values.push(call);

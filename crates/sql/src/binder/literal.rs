@@ -42,7 +42,8 @@ pub(super) fn build_numeric_literal(text: &str) -> Result<Typed> {
     if value.normalized().fractional_digit_count() > ROUNDED_NUMERIC_SCALE.into() {
         check_significance(&round_to_scale(&value, ROUNDED_NUMERIC_SCALE)).map_err(wrap_error)?;
     }
-    Ok(Typed::from_scalar(cast_literal(&text.into(), &ROUNDED_NUMERIC, TimeZone::UTC)?))
+    let literal = Typed::from_scalar(cast_literal(&text.into(), &ROUNDED_NUMERIC, TimeZone::UTC)?);
+    Ok(literal.attach_scale([], |_| i32::try_from(scale).ok().map(lit)))
 }
 
 /// Returns `text` as an INTEGER, a BIGINT or a NUMERIC, whichever holds it first.

@@ -82,8 +82,10 @@ pub(crate) struct Binder<'a> {
     instant_literals: RefCell<HashSet<String>>,
     shared_tables: RefCell<Vec<common_table::SharedTable>>,
     outer_aggregates: RefCell<Vec<grouping::OuterAggregate>>,
-    /// Whether a conversion to text has lacked a scale, so that subqueries must return theirs.
+    /// Whether the scale of an operand was unknown, so that subqueries must return theirs.
     needs_scales: Cell<bool>,
+    /// Whether they do, because this is the second binding of the statement.
+    returns_scales: bool,
     name_count: Cell<usize>,
     relation_count: Cell<usize>,
 }
@@ -106,20 +108,19 @@ impl<'a> Binder<'a> {
             shared_tables: RefCell::default(),
             outer_aggregates: RefCell::default(),
             needs_scales: Cell::default(),
+            returns_scales: false,
             name_count: Cell::default(),
             relation_count: Cell::default(),
         }
     }
 
     pub(crate) fn bind_statement(&self, query: &ast::Query) -> Result<PlannedQuery> {
-        self.plan_statement(query).or_else(|error| {
-            if !self.needs_scales.get() {
-                return Err(error);
-            }
-            let binder =
-                Self { needs_scales: true.into(), ..Self::new(self.state, self.resolver, None) };
-            binder.plan_statement(query).map_err(|_| error)
-        })
+        let result = self.plan_statement(query);
+        if !self.needs_scales.get() || self.parameter_types.is_some() {
+            return result;
+        }
+        let binder = Self { returns_scales: true, ..Self::new(self.state, self.resolver, None) };
+        binder.plan_statement(query).or(result)
     }
 
     fn plan_statement(&self, query: &ast::Query) -> Result<PlannedQuery> {
@@ -187,9 +188,13 @@ impl<'a> Binder<'a> {
     }
 }
 
+fn exceeds_size(expression: &Expr, max_node_count: usize) -> bool {
+    let mut node_counts = 0..max_node_count;
+    expression.exists(|_| Ok(node_counts.next().is_none())).unwrap_or(true)
+}
+
 fn check_expression_size(expression: &Expr) -> Result<()> {
-    let mut node_counts = 0..MAX_EXPRESSION_SIZE;
-    if !expression.exists(|_| Ok(node_counts.next().is_none()))? {
+    if !exceeds_size(expression, MAX_EXPRESSION_SIZE) {
         return Ok(());
     }
     let message = format!("an expression expands to more than {MAX_EXPRESSION_SIZE} operations");

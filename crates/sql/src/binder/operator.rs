@@ -14,6 +14,7 @@ use super::scope::Scope;
 use super::typed::{BOOLEAN, DOUBLE_PRECISION, INTERVAL, SqlType, TEXT, Typed};
 use super::{Binder, fail, refuse};
 use crate::build_arithmetic;
+use crate::functions::internal::InternalFunction;
 
 impl Binder<'_> {
     pub(super) fn bind_unary_operator(
@@ -184,10 +185,18 @@ impl Binder<'_> {
         let is_uniform =
             !left.sql_type.has_variable_scale() && !right.sql_type.has_variable_scale();
         let sql_type = SqlType::from_arrow(&result_type).to_numeric_type(is_uniform);
-        let scale =
-            sql_type.has_variable_scale().then(|| derive_arithmetic_scale(&left, operator, &right));
+        if (operator, sql_type) == (Operator::Divide, SqlType::RoundedNumeric)
+            && (left.needs_scaled_division() || right.needs_scaled_division())
+        {
+            let functions = [InternalFunction::Quotient, InternalFunction::QuotientScale];
+            return self.call_scaled_function(functions, Vec::new(), &[left, right]);
+        }
+        let result = Typed::new(Expr::default(), sql_type)
+            .attach_scale([&left, &right], |scales| {
+                derive_arithmetic_scale(&left, operator, &right, scales)
+            });
         let expression = build_arithmetic(left.expression, operator, right.expression);
-        Ok(Typed::new(fold_constant(expression), sql_type).attach_scale(|| scale?))
+        Ok(Typed { expression: fold_constant(expression), ..result })
     }
 
     pub(super) fn build_like(

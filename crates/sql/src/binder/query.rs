@@ -10,10 +10,11 @@ use rumordb_types::SqlState;
 
 use super::comparison::build_order_key;
 use super::decorrelation::has_subquery;
+use super::display_scale::attach_scale_columns;
 use super::naming::normalize_identifier;
 use super::scope::{Relation, Scope};
 use super::set_function::reject_set_calls;
-use super::typed::Typed;
+use super::typed::{INTEGER, Typed};
 use super::{Binder, build_error, fail, refuse};
 
 impl Binder<'_> {
@@ -23,7 +24,7 @@ impl Binder<'_> {
 
     /// Binds a query in `FROM` or `WITH`, whose plan can have more columns than its result.
     pub(super) fn bind_table_query(&self, query: &ast::Query, parent: &Scope) -> Result<Relation> {
-        self.bind_query_with_scales(query, parent, self.needs_scales.get())
+        self.bind_query_with_scales(query, parent, self.returns_scales)
     }
 
     #[recursive::recursive]
@@ -75,7 +76,9 @@ impl Binder<'_> {
     pub(super) fn bind_query_body(&self, body: &SetExpr, scope: &Scope) -> Result<Relation> {
         match body {
             SetExpr::Select(select) => self.bind_select(select, &[], scope),
-            SetExpr::Query(query) => self.bind_query(query, scope),
+            SetExpr::Query(query) => {
+                self.bind_query_with_scales(query, scope, scope.returns_scales)
+            }
             SetExpr::Values(values) => self.bind_values(values, scope),
             SetExpr::SetOperation { left, op, set_quantifier, right } => self.combine_relations(
                 self.bind_query_body(left, scope)?,
@@ -92,12 +95,22 @@ impl Binder<'_> {
             return fail(SqlState::SYNTAX_ERROR, "VALUES lists must all be the same length");
         };
         let (mut rows, mut types) = (vec![Vec::new(); values.rows.len()], Vec::new());
+        let (mut scale_rows, mut scale_sources) = (rows.clone(), Vec::new());
         for index in 0..column_count {
             let cells = self.bind_expressions(values.rows.iter().map(|row| &row[index]), scope)?;
-            let (cells, sql_type) = self.unify_values(cells, "VALUES")?;
-            rows.iter_mut().zip(cells).for_each(|(row, cell)| row.push(cell));
+            let (expressions, sql_type) = self.unify_values(cells.clone(), "VALUES")?;
+            rows.iter_mut().zip(expressions).for_each(|(row, cell)| row.push(cell));
             types.push(sql_type);
+            if scope.returns_scales && sql_type.has_variable_scale() {
+                scale_rows
+                    .iter_mut()
+                    .zip(&cells)
+                    .for_each(|(row, cell)| row.push(cell.estimate_scale()));
+                scale_sources.push((index, !cells.iter().all(Typed::has_exact_scale)));
+            }
         }
+        rows.iter_mut().zip(scale_rows).for_each(|(row, scales)| row.extend(scales));
+        types.resize(column_count + scale_sources.len(), INTEGER);
         rows.iter().flatten().try_for_each(|cell| reject_set_calls(cell, "VALUES"))?;
         let plan =
             match rows.iter().flatten().any(|cell| cell.contains_outer() || has_subquery(cell)) {
@@ -105,7 +118,7 @@ impl Binder<'_> {
                 false => LogicalPlanBuilder::values(rows)?.build()?,
             };
         let columns = plan.schema().columns().into_iter().zip(types);
-        self.project_items(
+        let mut relation = self.project_items(
             plan,
             columns
                 .zip(1..)
@@ -113,7 +126,9 @@ impl Binder<'_> {
                     (format!("column{position}"), Typed::new(Expr::Column(column), sql_type))
                 })
                 .collect(),
-        )
+        )?;
+        attach_scale_columns(&mut relation.columns, column_count, scale_sources);
+        Ok(relation)
     }
 
     /// Returns a query for each of `rows`, whose cells can then have outer columns and subqueries.

@@ -215,7 +215,7 @@ impl<'a> Scope<'a> {
     }
 
     fn build_outer_reference(&self, column: &ScopeColumn) -> Result<Typed> {
-        let expression = column.value.expression.clone().transform(|expression| {
+        let refer_to_column = |expression| {
             match (expression, self.schema) {
                 (Expr::Column(column), Some(schema)) => {
                     // Grouping sets can make any column NULL before a subquery reads it.
@@ -230,8 +230,16 @@ impl<'a> Scope<'a> {
                 }
                 (other, _) => Ok(Transformed::no(other)),
             }
-        })?;
-        Ok(Typed::new(expression.data, column.value.sql_type))
+        };
+        let mut value = column.value.clone();
+        // A grouping returns only those scales of its keys that are columns.
+        value.display_scale.take_if(|scale| scale.try_as_col().is_none());
+        for expression in
+            [&mut value.expression].into_iter().chain(value.display_scale.as_deref_mut())
+        {
+            *expression = std::mem::take(expression).transform(refer_to_column)?.data;
+        }
+        Ok(value)
     }
 }
 

@@ -8,7 +8,7 @@ use datafusion::sql::sqlparser::ast::{
 use rumordb_types::SqlState;
 
 use super::comparison::build_order_key;
-use super::display_scale::add_scale_items;
+use super::display_scale::{add_scale_items, aggregate_key_scales, attach_scale_columns};
 use super::group_keys::has_grouping_sets;
 use super::grouping::{contains_aggregate, reject_aggregates};
 use super::inherited_order::{expose_order, order_calls};
@@ -49,9 +49,10 @@ impl Binder<'_> {
         let mut items = self.bind_select_list(&select.projection, &scope)?;
         let mut grouping = self.bind_grouping(&select.group_by, &mut items, &scope)?;
         let visible_count = items.len();
-        let returns_scales = parent.returns_scales && select.distinct != Some(Distinct::Distinct);
-        let scaled_indices =
-            if returns_scales { add_scale_items(&mut items, &grouping) } else { Vec::new() };
+        let scale_sources = match parent.returns_scales {
+            true => add_scale_items(&mut items, &grouping)?,
+            false => Vec::new(),
+        };
         let mut having = select
             .having
             .as_ref()
@@ -89,6 +90,9 @@ impl Binder<'_> {
         let mut expressions: Vec<_> =
             items.iter_mut().map(|item| &mut item.1.expression).chain(&mut having).collect();
         unify_volatile_keys(&grouping, &mut expressions)?;
+        for expression in &mut expressions {
+            aggregate_key_scales(expression, &grouping, false)?;
+        }
         let list_expressions = || expressions.iter().map(|expression| &**expression);
         let is_grouped = !grouping.is_empty()
             || select.having.is_some()
@@ -148,25 +152,22 @@ impl Binder<'_> {
             .zip(&output.columns[inherited_start..])
             .map(|(key, column)| Ok(key.with_expr(column.value.expression.clone())));
         let sort_keys = sort_keys.chain(inherited_keys).collect::<Result<Vec<_>>>()?;
+        let distinct_keys = distinct_indices
+            .into_iter()
+            .map(|index| build_order_key(output.columns[index].value.clone()))
+            .collect::<Result<Vec<_>>>()?;
+        let has_key_items = output.columns.len() > result_count;
+        attach_scale_columns(&mut output.columns, visible_count, scale_sources);
         if select.distinct == Some(Distinct::Distinct) {
-            if output.columns.len() > result_count {
+            if has_key_items {
                 return fail(
                     SqlState::INVALID_COLUMN_REFERENCE,
                     "for SELECT DISTINCT, ORDER BY expressions must appear in select list",
                 );
             }
             output = self.remove_duplicates(output)?;
-        } else if !distinct_indices.is_empty() {
-            let keys = distinct_indices
-                .into_iter()
-                .map(|index| build_order_key(output.columns[index].value.clone()));
-            output.plan =
-                self.keep_first_rows(output.plan, keys.collect::<Result<_>>()?, sort_keys.clone())?;
-        }
-        for (index, scale) in
-            scaled_indices.into_iter().zip(output.columns.split_off(visible_count))
-        {
-            output.columns[index].value.display_scale = Some(scale.value.expression.into());
+        } else if !distinct_keys.is_empty() {
+            output.plan = self.keep_first_rows(output.plan, distinct_keys, sort_keys.clone())?;
         }
         Ok(Relation {
             plan: sort_and_trim(output.plan, sort_keys, result_count)?,

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use datafusion::common::{Column, NullEquality, Result};
+use datafusion::functions_aggregate::expr_fn::max;
 use datafusion::functions_window::row_number::row_number;
 use datafusion::logical_expr::{
     Expr, ExprFunctionExt, JoinType, LogicalPlan, LogicalPlanBuilder, SortExpr, Union,
@@ -11,8 +12,9 @@ use datafusion::sql::sqlparser::ast::{SetOperator, SetQuantifier};
 use rumordb_types::SqlState;
 
 use super::comparison::build_order_key;
+use super::display_scale::attach_scale_columns;
 use super::scope::Relation;
-use super::typed::Typed;
+use super::typed::{INTEGER, Typed};
 use super::{Binder, fail, refuse};
 
 impl Binder<'_> {
@@ -61,21 +63,38 @@ impl Binder<'_> {
             );
         }
         let (mut left_items, mut right_items) = (Vec::new(), Vec::new());
+        let (mut scale_sources, mut scale_items) = (Vec::new(), [Vec::new(), Vec::new()]);
         for (left_column, right_column) in left.columns.into_iter().zip(right.columns) {
             let values = vec![
                 inline_untyped_literal(left_column.value, &left.plan),
                 inline_untyped_literal(right_column.value, &right.plan),
             ];
-            let (expressions, sql_type) = self.unify_values(values, &operator.to_string())?;
+            let (expressions, sql_type) =
+                self.unify_values(values.clone(), &operator.to_string())?;
+            if sql_type.has_variable_scale()
+                && values.iter().any(|value| value.display_scale.is_some())
+            {
+                scale_sources.push((left_items.len(), !values.iter().all(Typed::has_exact_scale)));
+                for (items, value) in scale_items.iter_mut().zip(&values) {
+                    items.push((String::new(), Typed::new(value.estimate_scale(), INTEGER)));
+                }
+            }
             for (items, expression) in
                 [&mut left_items, &mut right_items].into_iter().zip(expressions)
             {
                 items.push((left_column.name.clone(), Typed::new(expression, sql_type)));
             }
         }
+        let project_side = |plan, items: Vec<_>, scale_items| {
+            let visible_count = items.len();
+            let mut relation = self.project_items(plan, [items, scale_items].concat())?;
+            attach_scale_columns(&mut relation.columns, visible_count, scale_sources.clone());
+            Result::<_>::Ok(relation)
+        };
+        let [left_scales, right_scales] = scale_items;
         Ok((
-            self.project_items(left.plan, left_items)?,
-            self.project_items(right.plan, right_items)?,
+            project_side(left.plan, left_items, left_scales)?,
+            project_side(right.plan, right_items, right_scales)?,
         ))
     }
 
@@ -106,7 +125,7 @@ impl Binder<'_> {
                 .collect();
             let key_columns: Vec<_> =
                 aliased_keys.iter().map(|(_, name)| Column::new_unqualified(name)).collect();
-            let outputs = relation.columns.iter().map(|column| column.value.expression.clone());
+            let outputs = relation.plan.schema().columns().into_iter().map(Expr::Column);
             let builder = LogicalPlanBuilder::new(plan).project(
                 outputs.chain(aliased_keys.into_iter().map(|(key, name)| key.alias(name))),
             )?;
@@ -121,10 +140,14 @@ impl Binder<'_> {
             None,
             NullEquality::NullEqualsNull,
         )?;
-        self.project_items(joined.build()?, left.list_items())
+        self.project_items_with_scales(joined.build()?, left.list_items())
     }
 
     pub(super) fn remove_duplicates(&self, relation: Relation) -> Result<Relation> {
+        let values = relation.columns.iter().map(|column| column.value.expression.clone());
+        let scales: Vec<_> = (relation.columns.iter())
+            .filter_map(|column| column.value.display_scale.as_deref().cloned())
+            .collect();
         let plan = if relation.columns.iter().any(|column| column.value.sql_type.needs_group_key())
         {
             let first_rows = self.keep_first_rows(
@@ -132,15 +155,13 @@ impl Binder<'_> {
                 list_order_keys(&relation)?,
                 Vec::new(),
             )?;
-            LogicalPlanBuilder::new(first_rows)
-                .project(relation.columns.iter().map(|column| column.value.expression.clone()))?
-        } else if relation
-            .columns
-            .iter()
-            .any(|column| column.value.sql_type.to_arrow().is_floating())
+            LogicalPlanBuilder::new(first_rows).project(values.chain(scales))?
+        } else if !scales.is_empty()
+            || relation.columns.iter().any(|column| column.value.sql_type.to_arrow().is_floating())
         {
-            let keys = relation.plan.schema().columns().into_iter().map(Expr::Column).collect();
-            self.aggregate_with_signed_zeros(relation.plan, keys, Vec::new())?.into()
+            let select_scale = |scale: Expr| max(scale.clone()).alias(scale.qualified_name().1);
+            let calls = scales.into_iter().map(select_scale).collect();
+            self.aggregate_with_signed_zeros(relation.plan, values.collect(), calls)?.into()
         } else {
             LogicalPlanBuilder::new(relation.plan).distinct()?
         };

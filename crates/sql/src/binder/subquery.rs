@@ -19,7 +19,7 @@ use super::expression::build_case;
 use super::grouping::contains_aggregate;
 use super::inherited_order::limit_rows;
 use super::scope::{Relation, Scope};
-use super::typed::{BOOLEAN, Typed};
+use super::typed::{BOOLEAN, INTEGER, SqlType, Typed};
 use super::{Binder, fail, refuse};
 use crate::functions::internal::InternalFunction;
 
@@ -57,7 +57,22 @@ impl Binder<'_> {
         let [column] = &columns[..] else {
             return fail(SqlState::SYNTAX_ERROR, "subquery must return only one column");
         };
-        let Typed { expression: value, sql_type, .. } = column.value.clone();
+        let result = self.select_scalar(plan, column.value.clone())?;
+        if !self.returns_scales || result.sql_type != SqlType::RoundedNumeric {
+            return Ok(result);
+        }
+        // A subquery has one column, so a second one returns the scale.
+        let Relation { plan, columns } = self.bind_table_query(query, scope)?;
+        Ok(result.select_scale(&columns[0].value, |scale| {
+            let Relation { plan, columns } =
+                self.project_items(plan, vec![("scale".into(), Typed::new(scale, INTEGER))])?;
+            Ok(self.select_scalar(plan, columns[0].value.clone())?.expression)
+        }))
+    }
+
+    /// Returns the subquery of `column`, the only one of `plan`.
+    fn select_scalar(&self, plan: LogicalPlan, column: Typed) -> Result<Typed> {
+        let Typed { expression: value, sql_type, .. } = column;
         let is_correlated = !is_uncorrelated(&plan);
         // DataFusion turns a correlated subquery into a join only if it ends in an aggregate.
         let expression = match split_first_row(&plan)? {

@@ -200,11 +200,13 @@ pub(super) struct Typed {
     pub(super) sql_type: SqlType,
     /// If the type has a variable scale: the INTEGER scale of each value, where that is known.
     pub(super) display_scale: Option<Box<Expr>>,
+    /// Whether `display_scale` is derived from an operand whose scale is unknown.
+    pub(super) is_scale_estimated: bool,
 }
 
 impl Typed {
     pub(super) fn new(expression: Expr, sql_type: SqlType) -> Self {
-        Self { expression, sql_type, display_scale: None }
+        Self { expression, sql_type, display_scale: None, is_scale_estimated: false }
     }
 
     pub(super) fn from_scalar(value: impl Into<ScalarValue>) -> Self {

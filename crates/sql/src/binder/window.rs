@@ -74,6 +74,23 @@ impl Binder<'_> {
     pub(super) fn call_window_function(
         &self,
         name: &str,
+        arguments: Vec<Typed>,
+        window: WindowFunctionParams,
+    ) -> Result<Typed> {
+        let call = self.build_window_call(name, arguments.clone(), window.clone())?;
+        // The second argument is an offset. The first and the third are values.
+        Ok(call.attach_scale(arguments.iter().step_by(2), |scales| {
+            let mut arguments = arguments.clone();
+            for (argument, scale) in arguments.iter_mut().step_by(2).zip(scales) {
+                *argument = Typed::new(scale, INTEGER);
+            }
+            Some(self.build_window_call(name, arguments, window).ok()?.expression)
+        }))
+    }
+
+    fn build_window_call(
+        &self,
+        name: &str,
         mut arguments: Vec<Typed>,
         window: WindowFunctionParams,
     ) -> Result<Typed> {
@@ -125,7 +142,7 @@ impl Binder<'_> {
                 {
                     let shift_value = |value| {
                         let arguments = vec![value, Typed::new(offset.clone(), BIGINT)];
-                        self.call_window_function(name, arguments, window.clone())
+                        self.build_window_call(name, arguments, window.clone())
                             .map(|shifted| shifted.expression)
                     };
                     let is_outside = shift_value(Typed::from_scalar(true))?.is_null();

@@ -2,22 +2,23 @@
 //!
 //! Sums, differences, products and remainders are exact in 38 digits, with PostgreSQL's scales.
 //! A quotient, a product with a very large scale, and whatever is computed from them have the type
-//! [`ROUNDED_NUMERIC`]. The quotient of two exact values is rounded at the digit where PostgreSQL
-//! rounds it, and any other result at the scale of that type.
+//! [`ROUNDED_NUMERIC`]. A quotient is rounded at the digit where PostgreSQL rounds it, and
+//! any other result at the scale of that type.
 
 use std::sync::{Arc, LazyLock};
 
 use arrow::array::{Array, ArrayRef, AsArray, Decimal128Array, Decimal256Array, Int32Array};
-use arrow::compute::{binary, cast, try_binary};
+use arrow::compute::{cast, try_binary};
 use arrow::datatypes::{DataType, Decimal128Type, Decimal256Type, DecimalType, i256};
 use arrow::error::ArrowError;
 use bigdecimal::num_bigint::BigInt;
-use bigdecimal::{Signed, ToPrimitive};
+use bigdecimal::{BigDecimal, Signed, ToPrimitive};
 use datafusion::logical_expr::Operator;
 use rumordb_kernels::{DecimalVector, LeadingDigit, get_power_of_ten};
 use rumordb_types::schema::MAX_NUMERIC_PRECISION;
 use rumordb_types::{SqlError, SqlResult, SqlState};
 
+use super::arithmetic::describe_overflow;
 use crate::cast::fit_big_integer;
 use crate::sql_type::{ROUNDED_NUMERIC, ROUNDED_NUMERIC_SCALE};
 use crate::text::number::convert_to_big_integer;
@@ -27,6 +28,8 @@ pub(crate) const MAX_EXACT_PRODUCT_SCALE: i8 = 20;
 /// Exceeds the magnitude of every unscaled Decimal128.
 pub(super) const DECIMAL128_LIMIT: u128 = 10u128.pow(MAX_NUMERIC_PRECISION as u32);
 
+/// The highest scale that PostgreSQL chooses for an inexact result.
+const MAX_DISPLAY_SCALE: i32 = 1000;
 /// The least unscaled [`ROUNDED_NUMERIC`] that has 16 significant digits.
 const MIN_SIGNIFICANT_VALUE: i64 = 10i64.pow(15);
 
@@ -181,14 +184,88 @@ fn find_quotient_scale(unscaled: [i128; 2], scales: [i8; 2]) -> i32 {
     dividend.find_quotient_scale(divisor)
 }
 
+/// NUMERIC values with the scales that they have in PostgreSQL.
+pub(super) struct ScaledValues<'a> {
+    values: Decimal256Array,
+    scales: &'a Int32Array,
+}
+
+impl<'a> ScaledValues<'a> {
+    /// Pairs the first half of `arguments`, the values, with the second half, their scales.
+    pub(super) fn pair_arguments(arguments: &'a [ArrayRef]) -> SqlResult<Vec<Self>> {
+        let (values, scales) = arguments.split_at(arguments.len() / 2);
+        let build_pair = |(values, scales): (_, &'a ArrayRef)| {
+            Ok(Self { values: remove_trailing_zeros(values)?, scales: scales.as_primitive() })
+        };
+        values.iter().zip(scales).map(build_pair).collect()
+    }
+
+    /// Returns the value of `row` with its scale.
+    pub(super) fn read_value(&self, row: usize) -> Option<BigDecimal> {
+        self.values.is_valid(row).then(|| {
+            let digits = convert_to_big_integer(self.values.value(row));
+            BigDecimal::new(digits, self.values.scale().into())
+                .with_scale(self.find_scale(row, 0).into())
+        })
+    }
+
+    /// Returns the scale of `row`, or `min_scale` if that is higher. An estimate is raised until it
+    /// covers all digits of the value.
+    fn find_scale(&self, row: usize, min_scale: i32) -> i32 {
+        let estimate = if self.scales.is_valid(row) { self.scales.value(row) } else { 0 };
+        let (lowest, array_scale) =
+            (estimate.max(min_scale).clamp(0, MAX_DISPLAY_SCALE), i32::from(self.values.scale()));
+        let covers_digits = |scale: &i32| {
+            let unit = get_power_of_ten((array_scale - scale) as u32);
+            unit.is_some_and(|unit| self.values.value(row).wrapping_rem(unit) == i256::ZERO)
+        };
+        (lowest..array_scale).find(covers_digits).unwrap_or(lowest.max(array_scale))
+    }
+
+    fn find_leading_digit(&self, row: usize) -> LeadingDigit {
+        let (mut value, mut scale) = (self.values.value(row), i32::from(self.values.scale()));
+        while value.to_i128().is_none() {
+            (value, scale) = (value / i256::from_i128(10i128.pow(32)), scale - 32);
+        }
+        LeadingDigit::from_unscaled(value.as_i128().unsigned_abs(), scale)
+    }
+
+    /// Returns the scale of the quotient in `row`, unless that is NULL.
+    fn find_quotient_scale(&self, divisors: &Self, row: usize) -> Option<i32> {
+        (self.values.is_valid(row) && divisors.values.is_valid(row)).then(|| {
+            let scale =
+                self.find_leading_digit(row).find_quotient_scale(divisors.find_leading_digit(row));
+            self.find_scale(row, divisors.find_scale(row, scale))
+        })
+    }
+}
+
+/// Computes [`super::internal::InternalFunction::Quotient`].
+pub(super) fn compute_quotients(arguments: &[ArrayRef]) -> SqlResult<ArrayRef> {
+    let operands = ScaledValues::pair_arguments(arguments)?;
+    let (dividends, divisors) = (&operands[0], &operands[1]);
+    let operation = RoundedOperation {
+        operator: Operator::Divide,
+        scales: [dividends.values.scale(), divisors.values.scale()],
+        is_rounded: [0, 1].map(|index| *arguments[index].data_type() == ROUNDED_NUMERIC),
+    };
+    let divide_row = |row| {
+        let quotient = dividends.find_quotient_scale(divisors, row).map(|scale| {
+            let scale = scale.min(ROUNDED_NUMERIC_SCALE.into()) as i8;
+            operation.compute_value(dividends.values.value(row), divisors.values.value(row), scale)
+        });
+        quotient.transpose().map_err(|error| describe_overflow(error, &ROUNDED_NUMERIC))
+    };
+    let results =
+        (0..arguments[0].len()).map(divide_row).collect::<SqlResult<Decimal256Array>>()?;
+    Ok(Arc::new(results.with_data_type(ROUNDED_NUMERIC)))
+}
+
 /// Computes [`super::internal::InternalFunction::QuotientScale`].
 pub(super) fn compute_quotient_scales(arguments: &[ArrayRef]) -> SqlResult<ArrayRef> {
-    let (left, right) =
-        (convert_to_decimal128(&arguments[0])?, convert_to_decimal128(&arguments[1])?);
-    let scales = [left.scale(), right.scale()];
-    let results: Int32Array =
-        binary(&left, &right, |left, right| find_quotient_scale([left, right], scales))?;
-    Ok(Arc::new(results))
+    let operands = ScaledValues::pair_arguments(arguments)?;
+    let find_scale = |row| operands[0].find_quotient_scale(&operands[1], row);
+    Ok(Arc::new((0..arguments[0].len()).map(find_scale).collect::<Int32Array>()))
 }
 
 /// Computes [`super::internal::InternalFunction::Square`].
@@ -221,13 +298,7 @@ fn compute_rounded(
     let operation =
         RoundedOperation { operator, scales: [left.scale(), right.scale()], is_rounded };
     try_binary(&left, &right, |left, right| {
-        if right == i256::ZERO && matches!(operator, Operator::Divide | Operator::Modulo) {
-            return Err(ArrowError::DivideByZero);
-        }
-        let scale = operation.find_rounding_scale(left, right);
-        operation
-            .compute_in_256_bits(left, right, scale)
-            .map_or_else(|| operation.compute_unbounded(left, right, scale), Ok)
+        operation.compute_value(left, right, operation.find_rounding_scale(left, right))
     })
 }
 
@@ -240,6 +311,20 @@ struct RoundedOperation {
 }
 
 impl RoundedOperation {
+    #[inline]
+    fn compute_value(
+        &self,
+        left: i256,
+        right: i256,
+        rounding_scale: i8,
+    ) -> Result<i256, ArrowError> {
+        if right == i256::ZERO && matches!(self.operator, Operator::Divide | Operator::Modulo) {
+            return Err(ArrowError::DivideByZero);
+        }
+        self.compute_in_256_bits(left, right, rounding_scale)
+            .map_or_else(|| self.compute_unbounded(left, right, rounding_scale), Ok)
+    }
+
     fn find_rounding_scale(&self, left: i256, right: i256) -> i8 {
         match (self.operator, self.is_rounded, left.to_i128().zip(right.to_i128())) {
             (Operator::Divide, [false, false], Some((left, right))) => {
@@ -275,8 +360,10 @@ impl RoundedOperation {
             },
             Operator::Divide => {
                 let scale = i32::from(rounding_scale);
-                let dividend = append_zeros(left, scale - left_scale + right_scale)?;
-                append_zeros(divide_significant(dividend, right)?, result_scale - scale)?
+                let shift = scale - left_scale + right_scale;
+                let (dividend, divisor) =
+                    (append_zeros(left, shift.max(0))?, append_zeros(right, (-shift).max(0))?);
+                append_zeros(divide_significant(dividend, divisor)?, result_scale - scale)?
             }
             _ => align_operands().and_then(|(left, right)| left.checked_rem(right))?,
         };

@@ -47,8 +47,10 @@ pub(crate) enum InternalFunction {
     InSortedList,
     /// `(value, function name, digits)`: `round`, `trunc`, `ceil`, `floor` or `sign` of a NUMERIC.
     RoundNumeric,
-    /// `(function name, value, ...)`: a root, power, logarithm or variance of NUMERIC values.
+    /// `(function name, value, ..., scale, ...)`: a root, power, logarithm or variance of NUMERIC values.
     NumericFunction,
+    /// The scale of `NumericFunction` with the same arguments.
+    NumericFunctionScale,
     /// `(list)`: the value of a scalar subquery. A second element is an error.
     OnlyElement,
     /// `(list, is ascending)`.
@@ -65,7 +67,9 @@ pub(crate) enum InternalFunction {
     FormatNumeric,
     /// `(value)`: the function `min_scale`.
     MinScale,
-    /// `(dividend, divisor)`: the scale of their quotient, unless an operand has a higher one.
+    /// `(dividend, divisor, scale, scale)`: the quotient of values that have those scales in PostgreSQL.
+    Quotient,
+    /// The scale of `Quotient` with the same arguments.
     QuotientScale,
     /// `(value)`: the exact square of a NUMERIC, in 256 bits.
     Square,
@@ -86,7 +90,7 @@ pub(crate) enum InternalFunction {
 }
 
 /// The functions with their names, in the order of their declaration.
-const FUNCTION_NAMES: [(InternalFunction, &str); 29] = [
+const FUNCTION_NAMES: [(InternalFunction, &str); 31] = [
     (InternalFunction::ArrayFunction, "array_function"),
     (InternalFunction::Cast, "cast_value"),
     (InternalFunction::OrderKey, "order_key"),
@@ -99,6 +103,7 @@ const FUNCTION_NAMES: [(InternalFunction, &str); 29] = [
     (InternalFunction::InSortedList, "in_sorted_list"),
     (InternalFunction::RoundNumeric, "round_numeric"),
     (InternalFunction::NumericFunction, "numeric_function"),
+    (InternalFunction::NumericFunctionScale, "numeric_function_scale"),
     (InternalFunction::OnlyElement, "only_element"),
     (InternalFunction::Mode, "list_mode"),
     (InternalFunction::DiscretePercentile, "list_percentile_disc"),
@@ -107,6 +112,7 @@ const FUNCTION_NAMES: [(InternalFunction, &str); 29] = [
     (InternalFunction::RegexFunction, "regex_function"),
     (InternalFunction::FormatNumeric, "format_numeric"),
     (InternalFunction::MinScale, "min_scale"),
+    (InternalFunction::Quotient, "quotient"),
     (InternalFunction::QuotientScale, "quotient_scale"),
     (InternalFunction::Square, "square"),
     (InternalFunction::ZonePeriod, "zone_period"),
@@ -173,6 +179,7 @@ impl InternalFunction {
                 super::local_time::compute_zone_periods(&arguments[0], read_zone(1)?)
             }
             Self::MinScale => numeric::compute_min_scales(&arguments[0]),
+            Self::Quotient => decimal::compute_quotients(arguments),
             Self::QuotientScale => decimal::compute_quotient_scales(arguments),
             Self::OrderKey => ordering::compute_order_keys(&arguments[0]),
             Self::PackInterval => Ok(ordering::pack_intervals(&arguments[0])),
@@ -185,6 +192,7 @@ impl InternalFunction {
             }
             Self::RoundNumeric => numeric::round_values(arguments, result_type),
             Self::NumericFunction => numeric::apply_function(arguments),
+            Self::NumericFunctionScale => numeric::compute_function_scales(arguments),
             Self::OnlyElement => ordered_set::take_only_elements(arguments[0].as_list()),
             Self::KeyPrefix => ranges::compute_key_prefixes(arguments),
             Self::RangeBounds => Ok(ranges::compute_range_bounds(arguments)),

@@ -24,6 +24,7 @@ pub(crate) mod ordering;
 mod pattern;
 pub(crate) mod ranges;
 pub(crate) mod regex;
+mod result_scale;
 pub(crate) mod result_size;
 mod series;
 pub(crate) mod statistics;

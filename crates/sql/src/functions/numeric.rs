@@ -15,11 +15,12 @@ use rumordb_types::{SqlError, SqlResult, SqlState};
 
 use super::arithmetic::describe_overflow;
 use super::decimal::{
-    DECIMAL128_LIMIT, build_overflow_error, check_significance, convert_to_decimal256,
-    is_significant,
+    DECIMAL128_LIMIT, ScaledValues, build_overflow_error, check_significance,
+    convert_to_decimal256, is_significant,
 };
 use super::internal::InternalFunction;
 use super::math::{INVALID_LOGARITHM_ARGUMENT, INVALID_POWER_ARGUMENT};
+use super::result_scale::find_result_scale;
 use super::statistics::exact::compute_variance;
 use crate::cast::fit_big_integer;
 use crate::sql_type::{ROUNDED_NUMERIC, ROUNDED_NUMERIC_SCALE};
@@ -126,21 +127,40 @@ pub(super) fn compute_min_scales(array: &ArrayRef) -> SqlResult<ArrayRef> {
     Ok(Arc::new((0..values.len()).map(find_scale).collect::<Int32Array>()))
 }
 
+fn read_operands(columns: &[ScaledValues], row: usize) -> Option<Vec<BigDecimal>> {
+    columns.iter().map(|column| column.read_value(row)).collect()
+}
+
+/// Computes [`super::internal::InternalFunction::NumericFunctionScale`].
+pub(super) fn compute_function_scales(arguments: &[ArrayRef]) -> SqlResult<ArrayRef> {
+    let columns = ScaledValues::pair_arguments(&arguments[1..])?;
+    let find_scale = |row| {
+        let name = arguments[0].as_string::<i32>().value(row);
+        let scale = match &read_operands(&columns, row)?[..] {
+            [count, sum, square_sum] => {
+                compute_variance(name, count.to_u64()?, sum, square_sum)?.fractional_digit_count()
+            }
+            operands => find_result_scale(name, operands),
+        };
+        scale.to_i32()
+    };
+    Ok(Arc::new((0..arguments[0].len()).map(find_scale).collect::<Int32Array>()))
+}
+
 /// Computes [`super::internal::InternalFunction::NumericFunction`].
 pub(super) fn apply_function(arguments: &[ArrayRef]) -> SqlResult<ArrayRef> {
-    let columns =
-        arguments[1..].iter().map(convert_to_decimal256).collect::<Result<Vec<_>, _>>()?;
+    let columns = ScaledValues::pair_arguments(&arguments[1..])?;
     let compute_row = |row| {
-        let read_operand = |column| read_decimal(column, row);
-        let Some(operands) = columns.iter().map(read_operand).collect::<Option<Vec<_>>>() else {
-            return Ok(None);
-        };
+        let Some(operands) = read_operands(&columns, row) else { return Ok(None) };
         let name = arguments[0].as_string::<i32>().value(row);
         let result = match &operands[..] {
             [count, sum, square_sum] => {
                 compute_variance(name, count.to_u64().unwrap_or(0), sum, square_sum)
             }
-            _ => Some(compute_function(name, &operands)?),
+            _ => Some(
+                compute_function(name, &operands)?
+                    .with_scale_round(find_result_scale(name, &operands), RoundingMode::HalfUp),
+            ),
         };
         let Some(result) = result else { return Ok(None) };
         let round_value = |value| round_to_scale(value, ROUNDED_NUMERIC_SCALE);
@@ -171,9 +191,7 @@ fn compute_function(name: &str, operands: &[BigDecimal]) -> SqlResult<BigDecimal
         }
         ("exp", [value]) => compute_exponential(value),
         ("ln", [value]) => compute_logarithm(value),
-        ("power", [base, exponent]) => {
-            Ok(compute_power(base, exponent)?.with_prec(RESULT_PRECISION))
-        }
+        ("power", [base, exponent]) => compute_power(base, exponent),
         (_, [value]) => compute_function(name, &[10.into(), value.clone()]),
         (_, [base, _]) if base.is_one() => Err(arrow::error::ArrowError::DivideByZero.into()),
         _ => {
@@ -206,7 +224,8 @@ fn compute_power(base: &BigDecimal, exponent: &BigDecimal) -> SqlResult<BigDecim
         let (digits, scale) = base.as_bigint_and_scale();
         return Ok(BigDecimal::new(digits.pow(count), scale * i64::from(count)));
     }
-    let magnitude = compute_exponential(&(compute_logarithm(&base.abs())? * exponent))?;
+    let magnitude = compute_exponential(&(compute_logarithm(&base.abs())? * exponent))?
+        .with_prec(RESULT_PRECISION);
     Ok(if base.is_negative() && !exponent.half().is_integer() { -magnitude } else { magnitude })
 }
 

@@ -142,7 +142,7 @@ INSERT INTO marks VALUES (1, 1) ON CONFLICT (id) WHERE id > 0 DO NOTHING
 --> error 0A000 an index predicate in ON CONFLICT
 UPDATE marks SET n = 1 FROM (SELECT ARRAY[1, 2] AS list) AS s RETURNING s.list
 --> error 0A000 RETURNING of an array column of a joined table
-UPDATE marks SET n = 1 FROM (SELECT sqrt(n::numeric) / 3 AS share FROM marks) AS s RETURNING s.share
+UPDATE marks SET n = 1 FROM (SELECT sqrt(n::numeric) / 11 AS share FROM marks) AS s RETURNING s.share
 --> error 0A000 RETURNING of a joined table's NUMERIC
 SELECT '300000-01-01'::date
 --> error 0A000 the date value "300000-01-01"

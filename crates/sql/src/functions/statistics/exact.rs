@@ -166,7 +166,7 @@ pub(crate) fn compute_variance(
     let (sum, sum_scale) = sum.as_bigint_and_scale();
     let numerator = square_sum * BigInt::from(count) - BigDecimal::new(sum.pow(2), 2 * sum_scale);
     if numerator.is_zero() {
-        return Some(numerator);
+        return Some(BigDecimal::zero());
     }
     let digits = [&numerator, &denominator.clone().into()].map(find_leading_digit);
     let scale = i64::from(digits[0].find_quotient_scale(digits[1])).max(input_scale);
