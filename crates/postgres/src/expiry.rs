@@ -1,8 +1,9 @@
 //! The task that commits expiries, and lets storage discard expired rows.
 //!
 //! One node commits the expiries of all tables (`scheduler`). Each node discards rows once no node
-//! that answers has a transaction whose cut may lack the expiry, or the `DROP` of their table.
+//! reports a transaction whose cut may lack the expiry, or the `DROP` of their table (`holds`).
 
+mod holds;
 mod scheduler;
 
 use std::sync::{Arc, Weak};
@@ -14,6 +15,7 @@ use rumordb_storage::CatalogTable;
 use rumordb_types::{ColumnType, Value, VersionVector};
 use tokio::time::Instant;
 
+use self::holds::CutHolds;
 use self::scheduler::ExpiryScheduler;
 use crate::erasure::retire_log_files;
 use crate::node::Node;
@@ -70,21 +72,28 @@ impl CutPins {
 pub async fn run_expiry_rounds(node: Arc<Node>) {
     let (replication, mut scheduler) = (&node.replication, ExpiryScheduler::default());
     replication.get_storage().set_confirmed_ddl(VersionVector::default());
+    let (mut ddl_holds, mut expiry_holds) = (CutHolds::default(), CutHolds::default());
     loop {
         let node_count = replication.list_node_states().len();
-        tokio::time::sleep(compute_round_interval(node_count)).await;
+        let (storage, interval) = (replication.get_storage(), compute_round_interval(node_count));
+        tokio::time::sleep(interval).await;
         let cut = replication.get_stable_cut();
         let readable = replication.get_view().get_readable_cut().vector.clone();
         node.cut_pins.set_frontiers(cut.vector.clone(), readable);
-        if let Some(commits) = replication.get_storage().list_unconfirmed_ddl()
-            && let Some(confirmed) = confirm_ddl(replication, commits).await
-        {
-            replication.get_storage().set_confirmed_ddl(confirmed);
+        // The nodes are asked until the rows are discarded, because one that was unreachable can return.
+        if let Some(commits) = storage.list_ddl_before_discard() {
+            let answers = confirm_ddl(replication, commits.clone()).await;
+            if !answers.is_empty() {
+                storage.set_confirmed_ddl(ddl_holds.record_answers(commits, &answers, interval));
+            }
         }
-        let unreleased = replication.get_storage().list_unreleased_expiries(&cut.vector);
-        if !unreleased.is_empty() {
-            let confirmations = confirm_expiries(replication, unreleased).await;
-            replication.get_storage().release_expiries(&confirmations, node_count);
+        let commits = storage.list_unapplied_expiries(&cut.vector);
+        if !commits.is_empty() {
+            let answers = confirm_expiries(replication, commits.clone()).await;
+            let confirmed = expiry_holds.record_answers(commits, &answers, interval);
+            let confirmations = Vec::from_iter(answers.into_iter().map(|(_, held)| held));
+            storage.release_expiries(&confirmations, node_count);
+            storage.set_confirmed_expiries(&confirmed);
         }
         if let Err(error) = retire_log_files(&node).await {
             tracing::warn!(%error, "cannot remove the log files from before an erasure");

@@ -343,8 +343,8 @@ impl Storage {
         }
     }
 
-    /// Returns the commits of the catalog, if a dropped table has rows and some of them are unconfirmed.
-    pub fn list_unconfirmed_ddl(&self) -> Option<VersionVector> {
+    /// Returns the commits of the catalog, if a dropped table has rows.
+    pub fn list_ddl_before_discard(&self) -> Option<VersionVector> {
         let state = self.state.load();
         let has_dropped_rows = state.list_tables().any(|(_, table)| {
             state.catalog.find_drop(table.schema.id).is_some_and(|seen| {
@@ -352,10 +352,7 @@ impl Storage {
                     && table.discarded.as_ref().is_none_or(|discarded| !discarded.covers(seen))
             })
         });
-        let commits = state.catalog.get_version();
-        let is_confirmed =
-            state.confirmed_ddl.as_ref().is_some_and(|confirmed| confirmed.covers(commits));
-        (has_dropped_rows && !is_confirmed).then(|| commits.clone())
+        has_dropped_rows.then(|| state.catalog.get_version().clone())
     }
 
     /// Sets the DDL that all cuts in use hold. From the first call on, only that or a full disk discards a table.

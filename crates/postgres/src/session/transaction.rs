@@ -174,6 +174,10 @@ impl Session {
     pub fn fail_transaction(&mut self) {
         if self.is_in_transaction_block() {
             self.transaction.block = BlockState::Failed;
+            // Only `ROLLBACK TO` lets a failed transaction read again.
+            if self.transaction.savepoints.is_empty() {
+                (self.transaction.cut_pin, self.transaction.cursors) = Default::default();
+            }
         } else {
             self.roll_back_transaction();
         }

@@ -280,22 +280,16 @@ async fn list_acknowledged_commits(
 pub async fn confirm_expiries(
     replication: &Replication,
     commits: VersionVector,
-) -> Vec<VersionVector> {
-    let responses = call_all_nodes(replication, Request::ConfirmExpiries(commits)).await;
-    responses.into_iter().map(|(_, confirmed)| confirmed).collect()
+) -> Vec<(NodeId, VersionVector)> {
+    call_all_nodes(replication, Request::ConfirmExpiries(commits)).await
 }
 
-/// Returns the part of `commits` that the cuts in use hold at all nodes that answer, if any does.
+/// Returns, for each node that answers, the part of `commits` that its cuts in use hold.
 pub async fn confirm_ddl(
     replication: &Replication,
     commits: VersionVector,
-) -> Option<VersionVector> {
-    let responses =
-        call_all_nodes::<VersionVector>(replication, Request::ConfirmDdl(commits)).await;
-    responses.into_iter().map(|(_, confirmed)| confirmed).reduce(|mut common, confirmed| {
-        common.meet(&confirmed);
-        common
-    })
+) -> Vec<(NodeId, VersionVector)> {
+    call_all_nodes(replication, Request::ConfirmDdl(commits)).await
 }
 
 /// Returns, for each node that answers, whether it holds a deletion in `cut` that awaits an erasure.

@@ -19,8 +19,22 @@ use crate::stored_segment::{SegmentKind, StoredSegment};
 /// A segment is rewritten once one row in this many is erased.
 const ERASED_SHARE_DIVISOR: u64 = 4;
 
-/// When each expiry was released, in microseconds since the Unix epoch, until its delay has passed.
-pub(crate) type ReleaseTimes = BTreeMap<CommitId, u64>;
+/// The released expiries that are not yet due.
+pub(crate) type ReleaseTimes = BTreeMap<CommitId, Release>;
+
+#[derive(Debug)]
+pub(crate) struct Release {
+    /// In microseconds since the Unix epoch.
+    time: u64,
+    /// Whether a node that did not answer at `time` reads a cut without the expiry.
+    is_withheld: bool,
+}
+
+impl Release {
+    pub fn new(time: u64) -> Self {
+        Self { time, is_withheld: false }
+    }
+}
 
 /// What a replica may lack of one table. It travels with the ranges that the replica supplies (I3).
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -63,6 +77,22 @@ impl Storage {
         commits.map(|commit| (commit.origin, commit.sequence)).collect()
     }
 
+    /// Returns the same, and the released commits that are not yet due.
+    pub fn list_unapplied_expiries(&self, cut: &VersionVector) -> VersionVector {
+        let mut commits = self.list_unreleased_expiries(cut);
+        for commit in self.release_times.lock().keys() {
+            commits.advance_origin(commit.origin, commit.sequence);
+        }
+        commits
+    }
+
+    /// Keeps the released expiries outside `confirmed` from becoming due, until the next call.
+    pub fn set_confirmed_expiries(&self, confirmed: &VersionVector) {
+        for (&commit, release) in self.release_times.lock().iter_mut() {
+            release.is_withheld = !confirmed.contains_commit(commit);
+        }
+    }
+
     fn list_unreleased_commits(&self, cut: &VersionVector) -> Vec<CommitId> {
         let (state, release_times) = (self.state.load(), self.release_times.lock());
         let expiries = state.list_tables().flat_map(|(replica, table)| {
@@ -86,7 +116,7 @@ impl Storage {
         let now = self.clock.get_unix_microseconds();
         for commit in self.list_unreleased_commits(&confirmations[0]) {
             if confirmations.iter().all(|held| held.contains_commit(commit)) {
-                self.release_times.lock().entry(commit).or_insert(now);
+                self.release_times.lock().entry(commit).or_insert(Release::new(now));
             }
         }
     }
@@ -94,7 +124,7 @@ impl Storage {
     /// Removes and returns the released commits whose delay has passed.
     pub(crate) fn take_due_commits(&self, now: u64) -> VersionVector {
         let is_due =
-            |_: &_, time: &mut u64| now.abs_diff(*time) >= self.options.discard_delay_microseconds;
+            |_: &_, release: &mut Release| !release.is_withheld && now.abs_diff(release.time) >= self.options.discard_delay_microseconds;
         let due = self.release_times.lock().extract_if(.., is_due).collect_vec();
         due.iter().map(|(commit, _)| (commit.origin, commit.sequence)).collect()
     }
