@@ -5,6 +5,7 @@ mod lifecycle;
 mod membership;
 mod network;
 
+use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -43,6 +44,9 @@ pub struct Cluster {
     pub traffic: Traffic,
     /// The commits whose node has heard from a mirror that they have a second copy.
     pub mirrored_commits: VersionVector,
+    /// The commits that were stable and replicated at a majority, and at all nodes that one node
+    /// has reached. No other expiry or erasure may make a replica refuse a cut.
+    pub confirmed_commits: RefCell<VersionVector>,
     /// The seals that any node has made visible.
     pub seals: Seals,
     /// When the disk of each node was last erased or restored from an old copy.
@@ -112,6 +116,7 @@ impl Cluster {
             worker_delays: BTreeMap::new(),
             traffic: Traffic::default(),
             mirrored_commits: VersionVector::default(),
+            confirmed_commits: RefCell::default(),
             seals: Seals::default(),
             replaced_nodes: BTreeMap::new(),
             dead_nodes: BTreeMap::new(),

@@ -165,6 +165,7 @@ pub fn read_rows(
         });
         commits.any(|commit| {
             !plan.cut.vector.contains_commit(commit)
+                && cluster.confirmed_commits.borrow().contains_commit(commit)
                 && message.contains(&format!("expired in commit {commit} "))
         })
     };

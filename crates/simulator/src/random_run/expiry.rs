@@ -157,7 +157,13 @@ pub(super) fn release_commits(cluster: &Cluster, node: NodeId) -> Option<Vec<&Pr
         confirmed.meet(&view.replicated_commits);
         confirmed
     });
-    process.storage.release_expiries(&stable_cuts.collect::<Vec<_>>(), nodes.len());
+    let confirmations: Vec<_> = stable_cuts.collect();
+    if confirmations.len() > nodes.len() / 2 {
+        let mut common = confirmations[0].clone();
+        confirmations.iter().for_each(|confirmed| common.meet(confirmed));
+        cluster.confirmed_commits.borrow_mut().join(&common);
+    }
+    process.storage.release_expiries(&confirmations, nodes.len());
     Some(peers.collect())
 }
 
