@@ -2,7 +2,7 @@
 //!
 //! Every read verifies checksums, and a failure raises a flag, whoever the reader is. The caller then
 //! verifies whole replicas. It sets one aside only once another node has shown an intact copy: until
-//! then the undamaged pages may be the only ones. Nothing that is set aside is ever removed.
+//! then the undamaged pages may be the only ones (`repair`). Nothing that is set aside is ever removed.
 //!
 //! Damage to a page that no query reads is found by the background verification. It reads one
 //! segment after another at a limited rate: quickly those of earlier boots, and then all, repeatedly.
@@ -58,12 +58,25 @@ impl Storage {
 
     /// Reads every page of the replica of `partition`, and fails if one is damaged.
     pub fn verify_replica(&self, partition: PartitionId) -> SqlResult<()> {
-        let replica = self.get_replica(partition)?;
-        let segments = replica.tables.values().flat_map(|table| &table.segments);
         // Each segment is released after its turn, so that merged files do not stay open.
-        let segments: Vec<_> = segments.cloned().collect();
-        drop(replica);
-        segments.into_iter().try_for_each(|segment| self.verify_segment(&segment))
+        let mut segments = self.list_replica_segments(partition)?.into_iter();
+        segments.try_for_each(|segment| self.verify_segment(&segment))
+    }
+
+    /// Returns the damaged segments of `partition` among those that satisfy `is_selected`.
+    pub(crate) fn list_damaged_segments(
+        &self,
+        partition: PartitionId,
+        is_selected: fn(&StoredSegment) -> bool,
+    ) -> SqlResult<Vec<Arc<StoredSegment>>> {
+        let mut segments = self.list_replica_segments(partition)?;
+        segments.retain(|segment| is_selected(segment) && self.verify_segment(segment).is_err());
+        Ok(segments)
+    }
+
+    fn list_replica_segments(&self, partition: PartitionId) -> SqlResult<Vec<Arc<StoredSegment>>> {
+        let replica = self.get_replica(partition)?;
+        Ok(replica.tables.values().flat_map(|table| &table.segments).cloned().collect())
     }
 
     /// Continues the background verification. Call it a few times per second. Damage is reported

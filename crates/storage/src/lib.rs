@@ -44,6 +44,7 @@ mod operation;
 mod parallel;
 mod partitions;
 mod recovery;
+mod repair;
 mod replay;
 mod replica;
 mod resolution;
@@ -82,6 +83,7 @@ pub use expiry::{
 pub use parallel::map_on_threads;
 pub use partitions::split_blocks;
 pub use recovery::export_stored_replica;
+pub use repair::{RepairStep, ReplicaRepair, ValueReply, ValueRequest};
 pub use replay::ConflictKind;
 pub use replica::is_internal_table;
 pub use segment_delta::SegmentDelta;

@@ -235,7 +235,7 @@ impl StoredSegment {
     }
 
     /// Returns fewer rows once the texts and byte strings of those that it has read exceed `byte_limit`.
-    fn read_columns<'a>(
+    pub fn read_columns<'a>(
         &self,
         columns: impl ExactSizeIterator<Item = &'a ColumnDefinition>,
         row_indices: &[u32],

@@ -354,6 +354,12 @@ impl Protocol {
             }
             Message::Scrub(request) => self.scrubber.handle_request(context, sender, request),
             Message::ScrubReply { id, result } => self.scrubber.handle_reply(sender, id, result),
+            Message::ValueRequest { id, request } => {
+                self.scrubber.handle_value_request(context, (sender, id), request)
+            }
+            Message::ValueReply { id, reply } => {
+                self.scrubber.handle_values(context, (sender, id), reply)
+            }
             Message::Pull(request) => {
                 context.run_job(request.lane, Job::ReadDeltas { requester: sender, request });
             }
@@ -516,6 +522,10 @@ impl Protocol {
             }
             JobResult::ReplicaScrubbed { requester, id, result } => {
                 self.scrubber.send_reply(context, requester, id, result)
+            }
+            JobResult::RepairAdvanced(step) => self.scrubber.handle_repair_step(context, step),
+            JobResult::ValuesRead { requester, id, reply } => {
+                self.scrubber.send_values(context, (requester, id), reply)
             }
             JobResult::ReplicaSetAside { partition, result } => {
                 self.scrubber.finish_repair(result.is_ok());

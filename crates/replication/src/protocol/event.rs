@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rumordb_network::TrafficClass;
+use rumordb_storage::{RepairStep, ValueReply};
 use rumordb_types::{ClientId, NodeId, OriginId, Partition, PartitionId, SqlResult, VersionVector};
 
 use super::message::{Message, PullRequest};
@@ -124,6 +125,10 @@ pub enum JobResult {
     ReplicaScrubbed { requester: NodeId, id: u64, result: ScrubResult },
     /// The state of `topology` is durable, and `result` has all stored replicas, unless it is an error.
     LayoutStored { topology: Arc<Topology>, result: SqlResult<Vec<(Partition, VersionVector)>> },
+    /// The repair of a replica has taken a step, or has failed.
+    RepairAdvanced(Option<RepairStep>),
+    /// The answer to the value request `id` of `requester`.
+    ValuesRead { requester: NodeId, id: u64, reply: Option<ValueReply> },
     /// The replica of `partition` is now empty, unless `result` is an error.
     ReplicaSetAside { partition: PartitionId, result: SqlResult<()> },
 }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use rumordb_storage::{ValueReply, ValueRequest};
 use rumordb_types::{CommitId, HashRange, NodeId, OriginId, PartitionId, SqlResult, VersionVector};
 use serde::{Deserialize, Serialize};
 
@@ -169,6 +170,11 @@ pub enum Message {
     DeferralQuestion { id: u64, ends: Vec<CommitId> },
     /// What the sender holds of them, and its frontier.
     DeferralReply { id: u64, held: BTreeMap<OriginId, HeldCommits>, gossip: Gossip },
+
+    /// Asks a replica for values that the sender's replica cannot read.
+    ValueRequest { id: u64, request: Box<ValueRequest> },
+    /// The first of those values, or `None` if the sender cannot read any.
+    ValueReply { id: u64, reply: Option<ValueReply> },
 }
 
 impl Message {

@@ -3,19 +3,25 @@
 //! One partition at a time, the node verifies all checksums and computes a digest at a published
 //! cut. The other replicas compute theirs at the same cut. The replica is set aside if both of them
 //! agree on another digest, or if it is damaged and one of them has verified its own checksums. So
-//! the last copy of a page is never given up. The node then recovers as from an empty disk.
+//! the last copy of a page is never given up. The node then recovers as from an empty disk. Without
+//! an intact peer, it fetches only the values that it cannot read (`repair`).
 //!
 //! A replica that has discarded rows for void DDL counts as damaged. Only if all have is that DDL repeated.
 //!
 //! All partitions are scrubbed once per interval, and after any read has failed.
 
+mod repair;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use rand::RngExt;
+use rumordb_network::TrafficClass;
+use rumordb_storage::{RepairStep, ValueReply, ValueRequest};
 use rumordb_types::{NodeId, PartitionId, VersionVector};
 use serde::{Deserialize, Serialize};
 
+use self::repair::Repair;
 use super::context::Context;
 use super::frontier::Frontier;
 use super::replicas::Replicas;
@@ -72,6 +78,7 @@ struct Round {
     results: BTreeMap<NodeId, ScrubResult>,
     send_time: Duration,
     is_setting_aside: bool,
+    repair: Option<Repair>,
 }
 
 impl Scrubber {
@@ -105,11 +112,54 @@ impl Scrubber {
         requester: NodeId,
         request: ScrubRequest,
     ) {
-        const MAX_RUNNING_REQUEST_COUNT: usize = 256;
-        if self.running_requests.len() < MAX_RUNNING_REQUEST_COUNT
-            && self.running_requests.insert((requester, request.id))
-        {
+        if self.admit_request(requester, request.id) {
             context.run_job(Lane::Bulk, Job::ScrubReplica { requester, request });
+        }
+    }
+
+    /// Does the same for the `request` of a peer that repairs its replica.
+    pub fn handle_value_request(
+        &mut self,
+        context: &mut Context,
+        (requester, id): (NodeId, u64),
+        request: Box<ValueRequest>,
+    ) {
+        if self.admit_request(requester, id) {
+            context.run_job(Lane::Bulk, Job::ReadValues { requester, id, request });
+        }
+    }
+
+    fn admit_request(&mut self, requester: NodeId, id: u64) -> bool {
+        const MAX_RUNNING_REQUEST_COUNT: usize = 256;
+        self.running_requests.len() < MAX_RUNNING_REQUEST_COUNT
+            && self.running_requests.insert((requester, id))
+    }
+
+    pub fn send_values(
+        &mut self,
+        context: &mut Context,
+        (requester, id): (NodeId, u64),
+        reply: Option<ValueReply>,
+    ) {
+        self.running_requests.remove(&(requester, id));
+        let message = Message::ValueReply { id, reply };
+        context.send_message(requester, TrafficClass::Reconciliation, message);
+    }
+
+    pub fn handle_values(
+        &mut self,
+        context: &mut Context,
+        (sender, id): (NodeId, u64),
+        reply: Option<ValueReply>,
+    ) {
+        if let Some(Round { repair: Some(repair), .. }) = &mut self.round {
+            repair.handle_reply(context, (sender, id), reply);
+        }
+    }
+
+    pub fn handle_repair_step(&mut self, context: &mut Context, step: Option<RepairStep>) {
+        if let Some(Round { repair: Some(repair), .. }) = &mut self.round {
+            repair.handle_step(context, step);
         }
     }
 
@@ -163,7 +213,8 @@ impl Scrubber {
                 ScrubRequest { id: context.generate_id(), partition, cut, is_thorough: true };
             self.handle_request(context, context.node, request.clone());
             let (results, send_time) = Default::default();
-            self.round = Some(Round { request, results, send_time, is_setting_aside: false });
+            self.round =
+                Some(Round { request, results, send_time, is_setting_aside: false, repair: None });
         }
     }
 
@@ -182,9 +233,12 @@ impl Scrubber {
 }
 
 impl Round {
-    /// Asks the peers once the own result is known. When the round is over without a repair, it
-    /// returns whether the replica is damaged.
+    /// Asks the peers once the own result is known. When the round is over without setting the
+    /// replica aside, it returns whether that was damaged.
     fn advance_round(&mut self, context: &mut Context) -> Option<bool> {
+        if let Some(repair) = &mut self.repair {
+            return (!repair.advance_repair(context)).then_some(true);
+        }
         let own_result = *self.results.get(&context.node).filter(|_| !self.is_setting_aside)?;
         let (partition, is_damaged) = (
             self.request.partition,
@@ -213,6 +267,10 @@ impl Round {
                 tracing::error!(%partition, "a replica is damaged, and no peer has an intact copy");
             } else if self.results.values().any(differs) {
                 tracing::error!(%partition, results = ?self.results, "the replicas' digests differ");
+            }
+            if own_result == ScrubResult::Damaged {
+                self.repair = Some(Repair::new(context, partition));
+                return None;
             }
             return Some(is_damaged);
         }

@@ -10,8 +10,9 @@ use std::path::Path;
 use std::sync::Arc;
 
 use arc_swap::ArcSwap;
+use parking_lot::Mutex;
 use rumordb_filesystem::FileSystem;
-use rumordb_storage::{CatalogChange, Storage};
+use rumordb_storage::{CatalogChange, ReplicaRepair, Storage, ValueReply, ValueRequest};
 use rumordb_types::{
     ClientId, NodeId, OriginId, PartitionId, Seals, SqlError, SqlResult, SqlState, VersionVector,
 };
@@ -63,6 +64,14 @@ pub enum Job {
     ScrubReplica { requester: NodeId, request: ScrubRequest },
     /// Replaces a damaged replica by an empty one.
     SetAsideReplica(PartitionId),
+    /// Starts to repair a damaged replica in place.
+    StartRepair(PartitionId),
+    /// Continues that repair with the reply of a peer.
+    ContinueRepair(ValueReply),
+    /// Frees the state of that repair.
+    EndRepair,
+    /// Reads the values that the repair at `requester` needs.
+    ReadValues { requester: NodeId, id: u64, request: Box<ValueRequest> },
     /// Repeats the void statements whose rows all replicas of the partition have discarded.
     RepeatVoidDrops(PartitionId),
     /// Creates the replicas that `state` assigns to this node, makes `state` durable, and removes
@@ -103,9 +112,13 @@ impl Job {
             Self::ApplyDeltas { .. } | Self::ApplySeals(_) | Self::SetStableCut { .. } => {
                 Role::Apply
             }
-            Self::ScrubReplica { .. } | Self::SetAsideReplica(_) | Self::RepeatVoidDrops(_) => {
-                Role::Scrub
-            }
+            Self::ScrubReplica { .. }
+            | Self::SetAsideReplica(_)
+            | Self::RepeatVoidDrops(_)
+            | Self::StartRepair(_)
+            | Self::ContinueRepair(_)
+            | Self::EndRepair
+            | Self::ReadValues { .. } => Role::Scrub,
             Self::StoreLayout { .. } | Self::StoreWriters(_) => Role::Layout,
         }
     }
@@ -121,6 +134,7 @@ pub struct Workers {
     bulk_log: CommitLog,
     sent_prefixes: PushPrefixes,
     received_prefixes: PushPrefixes,
+    repair: Mutex<Option<ReplicaRepair>>,
 }
 
 impl Workers {
@@ -156,6 +170,7 @@ impl Workers {
             bulk_log,
             sent_prefixes,
             received_prefixes,
+            repair: Mutex::default(),
         })
     }
 
@@ -196,6 +211,18 @@ impl Workers {
                 Job::ScrubReplica { requester, request } => {
                     let result = self.scrub_replica(&request);
                     emit_result(JobResult::ReplicaScrubbed { requester, id: request.id, result });
+                }
+                Job::StartRepair(partition) => {
+                    let repair = self.storage.start_repair(partition);
+                    *self.repair.lock() = report_failure("starting a repair", repair);
+                    emit_result(self.advance_repair(None));
+                }
+                Job::ContinueRepair(reply) => emit_result(self.advance_repair(Some(reply))),
+                Job::EndRepair => *self.repair.lock() = None,
+                Job::ReadValues { requester, id, request } => {
+                    let result = self.storage.read_requested_values(&request);
+                    let reply = report_failure("reading values for a repair", result).flatten();
+                    emit_result(JobResult::ValuesRead { requester, id, reply });
                 }
                 Job::RepeatVoidDrops(partition) => {
                     emit_repairs(self.storage.list_irreversible_drops(partition), &mut emit_result)
@@ -329,6 +356,12 @@ impl Workers {
             }
             Err(_) => ScrubResult::Unavailable,
         }
+    }
+
+    fn advance_repair(&self, reply: Option<ValueReply>) -> JobResult {
+        JobResult::RepairAdvanced(self.repair.lock().as_mut().and_then(|repair| {
+            report_failure("repairing a replica", self.storage.advance_repair(repair, reply))
+        }))
     }
 
     fn write_log(

@@ -43,7 +43,9 @@ impl Storage {
             let now = self.clock.get_unix_microseconds();
             let release_time = now.wrapping_sub(self.options.discard_delay_microseconds);
             let commits = commits.iter().map(|(origin, sequence)| CommitId { origin, sequence });
-            self.release_times.lock().extend(commits.map(|commit| (commit, Release::new(release_time))));
+            self.release_times
+                .lock()
+                .extend(commits.map(|commit| (commit, Release::new(release_time))));
             return Ok(false);
         }
         // A log outlives its checkpoint while it holds a block of any table that is not yet merged.

@@ -123,8 +123,10 @@ impl Storage {
 
     /// Removes and returns the released commits whose delay has passed.
     pub(crate) fn take_due_commits(&self, now: u64) -> VersionVector {
-        let is_due =
-            |_: &_, release: &mut Release| !release.is_withheld && now.abs_diff(release.time) >= self.options.discard_delay_microseconds;
+        let is_due = |_: &_, release: &mut Release| {
+            !release.is_withheld
+                && now.abs_diff(release.time) >= self.options.discard_delay_microseconds
+        };
         let due = self.release_times.lock().extract_if(.., is_due).collect_vec();
         due.iter().map(|(commit, _)| (commit.origin, commit.sequence)).collect()
     }

@@ -13,4 +13,5 @@ mod model;
 mod random_expiries;
 mod random_histories;
 mod random_migrations;
+mod repair;
 mod support;

@@ -1,0 +1,65 @@
+"""Partitions of which every replica is damaged."""
+
+import random
+import time
+
+import pytest
+from conftest import fetch_rows
+from test_lost_commits import fetch_rows_or_sqlstate
+from test_lost_disks import replace_in_files
+from test_membership import connect_with_token, poll_until
+from test_retention_model import wait_for_equal_digests
+
+ROW_COUNT = 30_000
+QUERY = "SELECT name, payload, version FROM files ORDER BY name"
+
+
+def start_with_files(start_cluster):
+    """Return a stopped cluster and its rows in insertion order. Every fifth row was updated."""
+    cluster, generator = start_cluster(memory_mib=384), random.Random(1)
+    cluster.run_statements(
+        "CREATE TABLE files (owner int DEFAULT 0, name bytea, payload bytea, version int,"
+        " PRIMARY KEY (owner, name)) DISTRIBUTED BY (owner)"
+    )
+    rows = [(generator.randbytes(32), generator.randbytes(96), i) for i in range(ROW_COUNT)]
+    writers = [connect_with_token(cluster, index) for index in range(3)]
+    for start in range(0, ROW_COUNT, 5000):
+        writer = writers[start % 3]
+        with writer.cursor().copy("COPY files (name, payload, version) FROM STDIN") as copy:
+            for row in rows[start : start + 5000]:
+                copy.write_row(row)
+        writer.execute("CALL rumordb.wait_until_visible()")
+    cluster.run_statements("UPDATE files SET version = version + 1 WHERE version % 5 = 0")
+    time.sleep(35)  # A checkpoint writes the segments.
+    cluster.kill_nodes()
+    return cluster, [(name, payload, i + (i % 5 == 0)) for name, payload, i in rows]
+
+
+@pytest.mark.parametrize("damaged_copy_count", [1, 2])
+def test_damaged_keys_values_and_updated_rows_are_repaired(start_cluster, damaged_copy_count):
+    cluster, rows = start_with_files(start_cluster)
+    for index in range(3):
+        start = 10_000 * index
+        for marker in (rows[start + 1001][0], rows[start + 3001][1], rows[start + 6000][1]):
+            for offset in range(damaged_copy_count):
+                replace_in_files(cluster, (index + offset) % 3, marker)
+    cluster.start_nodes()
+    reader, expected = connect_with_token(cluster, 0), sorted(rows)
+    assert poll_until(lambda: fetch_rows_or_sqlstate(reader, QUERY) == expected, True, 60)
+    wait_for_equal_digests(reader)
+    cluster.restart_nodes()
+    reader = connect_with_token(cluster, 1)
+    wait_for_equal_digests(reader)
+    assert fetch_rows(reader, QUERY) == expected
+
+
+def test_value_that_no_replica_can_read_fails_its_queries(start_cluster):
+    cluster, rows = start_with_files(start_cluster)
+    for index in range(3):
+        replace_in_files(cluster, index, rows[1][1])
+    cluster.start_nodes()
+    reader = connect_with_token(cluster, 0)
+    for _ in range(10):
+        assert fetch_rows_or_sqlstate(reader, QUERY) == "XX001"
+        time.sleep(1)
+    assert fetch_rows(reader, "SELECT count(DISTINCT name) FROM files") == [(ROW_COUNT,)]
