@@ -112,7 +112,8 @@ pub async fn erase_deleted_values(node: &Node, token: &Cut) -> SqlResult<Option<
     }
     let is_released = || async {
         let confirmations = confirm_expiries(replication, commits.clone()).await;
-        confirmations.len() > node_count / 2 && confirmations.iter().all(|(_, held)| *held == commits)
+        confirmations.len() > node_count / 2
+            && confirmations.iter().all(|(_, held)| *held == commits)
     };
     if !poll_condition(timeout, is_released).await {
         let message = "the deleted values stay on disk until earlier transactions and backups have \
