@@ -26,3 +26,12 @@ node down, the majority kept all 9 MB of an expired table after 85 s, where it o
 Every fix has that cost in some form. A majority that keeps nothing of an expired key is in the same state as one that never had the key. There the insert must apply,
 because it is acknowledged and live. So the insert stays lost only if something is kept for each expired key, for as long as any node can return. We kept the rule: its result
 is that of an insert just after the expiry, and loses no row. The test is expected to fail.
+
+Deciding at the insert, by a lookup of its key, was rejected by reasoning. It would pass this test, in which the cut-off node stores every partition. It does nothing where the replicas
+are unreachable or get the winner later, and it adds a read to each insert of a store.
+
+## Overwritten values and dropped columns stay until their row is deleted
+
+Not tried. A node that was cut off can bring an operation that sorts into the middle of a key's history. Its row and its conflict then depend on the overwritten values.
+Removing a dropped column is possible in principle, but needs a new version of the erasure rule, because digests and exports cover all stored values.
+`test_vacuum_erases_the_unreadable_values_of_a_live_row` is expected to fail.

@@ -17,6 +17,5 @@
 
 | limit | status |
 | --- | --- |
-| The values of void commits stay in a log after `VACUUM`, which warns | That log may have the only copy of acknowledged rows, which no conflict lists. Removing only the deleted keys needs a lookup of each, and was not tried. It now takes damage to [both copies](bug-damaged-frame-voids-its-successors.md), or a gap at a mirror. `test_vacuum_erases_the_values_of_void_commits_from_the_log` |
-| Replicas that are all damaged in different pages are not combined | Not tried. Queries fail, and no page is removed. `test_replicas_that_are_damaged_in_different_pages_are_combined` |
+| The values of void commits stay in a log after `VACUUM`, which warns | That log may have the only copy of acknowledged rows, which no conflict lists. Removing only the deleted keys was rejected by reasoning: the `DELETE` has not seen the void write, so the erasure rule keeps it, and a returning disk can make its commit valid again. An edited copy would then differ from the others. It now takes damage to [both copies](bug-damaged-frame-voids-its-successors.md), or a gap at a mirror. `test_vacuum_erases_the_values_of_void_commits_from_the_log` |
 | One refill during a layout change took 125 s | Not run again. |

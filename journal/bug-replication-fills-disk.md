@@ -45,7 +45,14 @@ of expiry. A commit is refused once twice its size no longer fits above the rese
 ## Still open
 
 The size of a commit in the replicas is an estimate: an update of a wide row also stores that row. If it is too low by half of the reserve, the commit waits for space.
-An expiry waits until every acknowledged commit is visible, so it frees nothing while all replicas of a partition refuse rows.
+An expiry waits until every acknowledged commit is visible, so it frees nothing while all replicas of a partition refuse rows. And `system.conflicts` fails from
+the discarding of a table until its `DROP` is visible. Both cases of `test_full_partitions.py` are expected to fail. These fixes were rejected by reasoning:
+
+| option | why not |
+| --- | --- |
+| Expire without the refused commits | One of them may raise the time of a row, or lengthen the period. The expiry would destroy live rows. |
+| Do so only if the logs show neither | It is safe, but the expiry needs an origin without refused commits, and a shorter period can itself be behind them. Not built. |
+| Omit the discarded table from `system.conflicts` | At that cut the table exists, so the answer would be silently partial. |
 
 ## Tests
 

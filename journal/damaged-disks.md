@@ -55,7 +55,7 @@ monotonic reads across a restart. While a node that is up cannot apply deltas, t
 ## Not built
 
 The scrub has a low priority but no rate limit, and reads through the operating system's cache. Replicas that are all
-damaged in different pages are not combined.
+damaged in different pages were [combined later](bug-replicas-damaged-in-different-pages.md).
 
 ## Unreadable blocks and full disks
 

@@ -63,3 +63,22 @@ def test_value_that_no_replica_can_read_fails_its_queries(start_cluster):
         assert fetch_rows_or_sqlstate(reader, QUERY) == "XX001"
         time.sleep(1)
     assert fetch_rows(reader, "SELECT count(DISTINCT name) FROM files") == [(ROW_COUNT,)]
+
+
+def test_replicas_with_damaged_footers_of_different_segments_are_combined(start_cluster):
+    cluster = start_cluster(memory_mib=256)
+    payloads = [random.randbytes(1 << 20) for _ in range(3)]
+    for index, payload in enumerate(payloads):
+        cluster.run_statements(f"CREATE TABLE files{index} (payload bytea)")
+        cluster.connect().execute(f"INSERT INTO files{index} VALUES (%b)", [payload])
+    time.sleep(35)  # A checkpoint writes the segments.
+    cluster.kill_nodes()
+    for index, payload in enumerate(payloads):
+        paths = cluster.directory.glob(f"n{index}/storage/*.segment")
+        [path] = [path for path in paths if payload in path.read_bytes()]
+        contents = path.read_bytes()
+        path.write_bytes(contents[: contents.index(payload) + len(payload)].ljust(len(contents)))
+    cluster.start_nodes(timeout_seconds=20)
+    reader = connect_with_token(cluster, 0)
+    query = "SELECT count(*) FROM (TABLE files0 UNION TABLE files1 UNION TABLE files2) files"
+    assert poll_until(lambda: fetch_rows_or_sqlstate(reader, query), [(3,)], 15) == [(3,)]

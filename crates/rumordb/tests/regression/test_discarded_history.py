@@ -1,9 +1,12 @@
 """What an old disk or a late write does once the replicas have discarded the history of its key."""
 
+import os
 import shutil
 
+import pytest
 from conftest import ROLE_PASSWORD, fetch_rows, fetch_value, wait_until
 from test_retention import count_down_nodes
+from test_retention_faults import find_files
 from test_retention_model import wait_for_equal_digests
 from test_storage import connect_session
 
@@ -59,3 +62,20 @@ def test_skipped_insert_stays_skipped_when_the_other_side_expires_the_row(start_
     )
     wait_for_equal_digests(owner)
     assert fetch_rows(store, "SELECT id FROM carts") == []
+
+
+@pytest.mark.parametrize(
+    "statement",
+    ["UPDATE customers SET secret = NULL", "ALTER TABLE customers DROP secret"],
+    ids=["overwritten", "dropped_column"],
+)
+def test_vacuum_erases_the_unreadable_values_of_a_live_row(start_cluster, statement):
+    cluster, secret = start_cluster(node_count=1), os.urandom(32)
+    cluster.run_statements(
+        "CREATE TABLE customers (id int PRIMARY KEY, secret bytea)",
+        f"INSERT INTO customers VALUES (1, '\\x{secret.hex()}')",
+        statement,
+        "VACUUM",
+    )
+    cluster.kill_nodes()
+    assert find_files(cluster, secret) == []
