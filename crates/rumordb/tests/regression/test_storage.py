@@ -339,7 +339,7 @@ def test_vacuum_returns_after_commits_have_become_void(start_cluster, is_log_dam
     cluster.kill_nodes(0)
     if is_log_damaged:
         data_directory = Path(cluster.nodes[0]["data_directory"])
-        for path in [*data_directory.glob("log/live/*.log"), *data_directory.glob("storage/*.log")]:
+        for path in [*data_directory.glob("log/*/*.log"), *data_directory.glob("storage/*.log")]:
             path.write_bytes(path.read_bytes().replace(b"unmirrored-2", b"UNMIRRORED-2"))
     cluster.heal_partition()
     cluster.start_nodes()
