@@ -17,8 +17,8 @@ use crate::segment_delta::SegmentDelta;
 
 /// The format version, the lengths of the deltas and of the segments, and a checksum of all the rest.
 const HEADER_LENGTH: u64 = 4 + 8 + 8 + 4;
-/// Version 3 adds kinds of operations, catalog entries and expiries.
-const FORMAT_VERSION: u32 = 3;
+/// Version 3 adds kinds of operations, catalog entries and expiries, and version 4 skipped writes.
+const FORMAT_VERSION: u32 = 4;
 const MIN_FORMAT_VERSION: u32 = 2;
 /// Up to this length, copying a record into one buffer costs less than a write for each segment.
 const MAX_COPIED_LENGTH: u64 = 256 << 10;
@@ -147,9 +147,11 @@ pub(crate) fn verify_log(id: FileId, files: &FileStore) -> SqlResult<()> {
     let (description, length) = (describe_log(id), file.get_length()?);
     let mut rest = vec![0; (length - valid_length) as usize];
     file.read_exact_at(&mut rest, valid_length)?;
-    let version = FORMAT_VERSION.to_le_bytes();
-    for (offset, bytes) in (valid_length..).zip(rest.windows(version.len())) {
-        if bytes == version && read_record(&*file, offset, length, &description)?.is_some() {
+    let is_version = |bytes: &[u8]| {
+        (MIN_FORMAT_VERSION..=FORMAT_VERSION).any(|version| bytes == version.to_le_bytes())
+    };
+    for (offset, bytes) in (valid_length..).zip(rest.windows(size_of::<u32>())) {
+        if is_version(bytes) && read_record(&*file, offset, length, &description)?.is_some() {
             let reason = format!("the record at offset {valid_length} is damaged");
             return Err(build_corruption_error(&description, reason));
         }

@@ -1,8 +1,10 @@
 //! Operations in their stored form: a row of a segment, and the action that a commit did with it.
 
+use std::sync::Arc;
+
 use rumordb_types::{
-    Assignment, ColumnId, Commit, CommitId, Dependencies, HybridTimestamp, Operation, SqlError,
-    SqlResult, TableSchema, Value,
+    Assignment, ColumnId, Commit, CommitId, Dependencies, HybridTimestamp, Operation, SkippedWrite,
+    SqlError, SqlResult, TableSchema, Value,
 };
 use serde::{Deserialize, Serialize};
 
@@ -33,6 +35,7 @@ pub(crate) enum Action {
     /// The removal of a row that the commit inserts with this key.
     ChangeKey(Key),
     InsertIfExpired,
+    Skip(Arc<SkippedWrite>),
 }
 
 /// The origin of a stored row: which commit did what with it.
@@ -83,6 +86,7 @@ impl Action {
             Operation::Update { key, assignments } => (Self::Update(assignments.clone()), key),
             Operation::Delete { key } => (Self::Delete, key),
             Operation::ChangeKey { key, new_key } => (Self::ChangeKey(new_key.clone()), key),
+            Operation::Skip { key, write } => (Self::Skip(write.clone()), key),
         };
         let expected_count =
             if action.has_row() { schema.columns.len() } else { schema.primary_key.len() };
@@ -104,7 +108,11 @@ impl Action {
 
     /// Returns the size of the assignments in memory.
     pub fn measure_assignments(&self) -> usize {
-        let assignments = self.get_assignments().unwrap_or_default();
+        let assignments = match self {
+            Self::Skip(write) => write.assignments.as_deref(),
+            _ => self.get_assignments(),
+        };
+        let assignments = assignments.unwrap_or_default();
         let value_sizes =
             assignments.iter().map(|assignment| match assignment.action.get_set_value() {
                 Some(value) => measure_heap_size(value),
@@ -121,7 +129,7 @@ impl Action {
     /// Returns whether the action writes its stored row to a key that has none. Otherwise only the
     /// key columns of the stored row have values.
     pub fn has_row(&self) -> bool {
-        !matches!(self, Self::Update(_) | Self::Delete | Self::ChangeKey(_))
+        !matches!(self, Self::Update(_) | Self::Delete | Self::ChangeKey(_) | Self::Skip(_))
     }
 }
 

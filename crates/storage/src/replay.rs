@@ -52,6 +52,10 @@ pub enum ConflictKind {
     ConcurrentAlteration,
     /// The column was dropped by a commit that had not seen the operation.
     DroppedColumn,
+    /// An update reported 0 rows, because its row was at a node that did not answer.
+    SkippedUpdate,
+    /// The same for a deletion.
+    SkippedDelete,
 }
 
 /// Values with the indices of their columns.
@@ -117,7 +121,7 @@ impl KeyState {
                 let lost_values = list_assigned_values(schema, assignments);
                 Some(ReplayConflict::new(ConflictKind::MissingRow, vec![], lost_values, vec![]))
             }
-            (Action::InsertIfExpired, Some(_)) => None,
+            (Action::Skip(_), _) | (Action::InsertIfExpired, Some(_)) => None,
             (Action::InsertIfExpired, None) if self.has_unseen_deletion(commit) => None,
             // The expired row may have had writes that the copy lacks, and those are erased.
             (Action::InsertIfExpired, None) => self.insert_absent_row(commit, row).or_else(|| {
@@ -203,6 +207,11 @@ impl KeyState {
     /// Returns whether `commit` has not seen one of the deletions since there last was a row.
     pub fn has_unseen_deletion(&self, commit: &CommitHeader) -> bool {
         self.deleters.iter().any(|&(deleter, _)| !commit.has_seen(deleter))
+    }
+
+    /// Returns the commit that has inserted the row, if there is a row.
+    pub fn get_inserter(&self) -> Option<CommitId> {
+        self.row.as_ref().and(self.inserter)
     }
 
     fn get_writers(&self, column: ColumnId) -> &[CommitId] {
@@ -336,7 +345,7 @@ impl ReplayConflict {
     ) -> Self {
         let lost_values = match action {
             Action::Update(assignments) => list_assigned_values(schema, assignments),
-            Action::Delete => Vec::new(),
+            Action::Delete | Action::Skip(_) => Vec::new(),
             Action::ChangeKey(new_key) => list_key_values(schema, new_key),
             _ => list_values(row),
         };
@@ -363,6 +372,8 @@ impl fmt::Display for ConflictKind {
             Self::LostCommit => "lost_commit",
             Self::ExpiredRow => "expired_row",
             Self::ConcurrentKeyChange => "concurrent_key_change",
+            Self::SkippedUpdate => "skipped_update",
+            Self::SkippedDelete => "skipped_delete",
         })
     }
 }

@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::hash::hash_key;
 use crate::{
-    ColumnId, CommitId, ConflictRule, Distribution, HashRange, HybridTimestamp, Layout, OriginId,
-    PartitionId, TableSchema, Value, VersionVector,
+    ColumnId, CommitId, ConflictRule, Distribution, HashRange, HybridTimestamp, Layout, NodeId,
+    OriginId, PartitionId, TableSchema, Value, VersionVector,
 };
 
 /// One transaction, or the part of one that belongs to a partition.
@@ -91,6 +91,17 @@ pub enum Operation {
     ChangeKey { key: Vec<Value>, new_key: Vec<Value> },
     /// Writes back a stored row whose time the same commit assigns, if a concurrent expiry has removed it.
     InsertIfExpired { row: Vec<Value> },
+    /// An `UPDATE` or a `DELETE` that has found no row, and may have missed one. It changes nothing.
+    Skip { key: Vec<Value>, write: Arc<SkippedWrite> },
+}
+
+/// What an [`Operation::Skip`] would have written.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SkippedWrite {
+    /// The assignments of an `UPDATE` that do not depend on the row, or `None` for a `DELETE`.
+    pub assignments: Option<Vec<Assignment>>,
+    /// The operation is a conflict if one of these nodes has inserted the row concurrently.
+    pub unanswered_nodes: Vec<NodeId>,
 }
 
 /// A change of one column that is not part of the primary key.
@@ -241,7 +252,10 @@ impl Operation {
             | Self::InsertIfAbsent { row }
             | Self::InsertIfExpired { row }
             | Self::Upsert { row, .. } => row.get(column),
-            Self::Update { key, .. } | Self::Delete { key } | Self::ChangeKey { key, .. } => {
+            Self::Update { key, .. }
+            | Self::Delete { key }
+            | Self::ChangeKey { key, .. }
+            | Self::Skip { key, .. } => {
                 let position = schema.primary_key.iter().position(|&index| index == column);
                 position.and_then(|position| key.get(position))
             }

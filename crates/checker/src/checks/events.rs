@@ -75,6 +75,12 @@ pub(super) fn check_events(history: &History, report: &mut Report) {
     }
 }
 
+/// Returns whether a row of `system.conflicts` is a write that has missed its event at a silent node.
+pub(super) fn is_skipped_event_write(conflict: &Row) -> bool {
+    let [table, kind] = [0, 2].map(|index| conflict.get(index).and_then(Option::as_deref));
+    table == Some("events") && matches!(kind, Some("skipped_update" | "skipped_delete"))
+}
+
 /// Returns whether a row of `system.conflicts` is an event or an update that an expiry had not seen.
 pub(super) fn is_caused_by_expiry(conflict: &Row) -> bool {
     let [table, kind] = [0, 2].map(|index| conflict.get(index).and_then(Option::as_deref));

@@ -10,7 +10,7 @@ use itertools::Itertools;
 use serde_json::Value;
 
 use super::causality::visit_dependencies;
-use super::events::is_caused_by_expiry;
+use super::events::{is_caused_by_expiry, is_skipped_event_write};
 use super::feed::is_feed_conflict;
 use super::{
     Observation, Promise, Report, Visibility, describe_operation, list_observations,
@@ -218,6 +218,7 @@ fn parse_conflicts(observation: &Observation, report: &mut Report) -> Conflicts 
     let mut conflicts = Conflicts::default();
     let has_other_cause = |row: &Row| {
         is_caused_by_expiry(row)
+            || is_skipped_event_write(row)
             || is_feed_conflict(row)
             || matches!(row[0].as_deref(), Some("stock" | "prices"))
     };

@@ -114,7 +114,8 @@ fn get_written_values(
         Operation::InsertIfAbsent { .. }
         | Operation::InsertIfExpired { .. }
         | Operation::Delete { .. }
-        | Operation::ChangeKey { .. } => return None,
+        | Operation::ChangeKey { .. }
+        | Operation::Skip { .. } => return None,
     };
     let get_value = |&column: &usize| {
         if let Some(position) = schema.primary_key.iter().position(|&index| index == column) {

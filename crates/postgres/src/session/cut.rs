@@ -15,7 +15,9 @@ use rumordb_replication::{
     CommitReceipt, CommitRequest, NodeState, ReadDeadline, ReadPlan, WriteOrder,
 };
 use rumordb_storage::{CATALOG_TABLE_ID, Catalog, CatalogTable};
-use rumordb_types::{ClientId, Cut, NodeId, SqlError, SqlResult, SqlState};
+use rumordb_types::{
+    ClientId, Cut, NodeId, OriginId, SqlError, SqlResult, SqlState, VersionVector,
+};
 
 use super::Session;
 use super::catalog::CatalogSource;
@@ -38,6 +40,8 @@ pub(super) struct Freshness {
     /// The silent writers in the latest answer about the client's writes. In a transaction with a
     /// cut, that answer has preceded the cut.
     silent_writers: Vec<NodeId>,
+    /// All nodes whose writes that answer may lack.
+    pub unanswered_nodes: Vec<NodeId>,
     /// Whether that answer has the client's stable writes too.
     has_stable_writes: bool,
     /// The silent writers in the latest answer about the writes that precede a commit.
@@ -245,21 +249,27 @@ impl Session {
     }
 
     /// Commits `request` after [`Self::prepare_client_commit`]. If the client has silent writers, other
-    /// clients see the commit only with its writes there, unless it changes the catalog.
+    /// clients see the commit only with its writes there, unless it `replaces_definitions`: their
+    /// statements on those could be planned neither with the commit nor without it.
     pub(super) async fn commit_after_client_writes(
         &mut self,
         request: CommitRequest,
+        replaces_definitions: bool,
     ) -> SqlResult<CommitReceipt> {
         let mut writers = std::mem::take(&mut self.freshness.silent_commit_writers);
         writers.retain(|_| request.client.is_some());
         // During an outage, the token of any session may hold deferred commits.
         let has_outage = || {
             let states = self.node.replication.list_node_states();
-            !writers.is_empty() || states.iter().any(|(_, state)| *state == NodeState::Down)
+            states.iter().any(|(_, state)| *state == NodeState::Down)
         };
         let is_ddl =
             request.mutations.iter().any(|mutation| mutation.schema.id == CATALOG_TABLE_ID);
-        let order = if is_ddl && has_outage() {
+        let is_waived = match writers.is_empty() {
+            true => (is_ddl && has_outage()) || self.may_follow_deferred_ddl(),
+            false => replaces_definitions,
+        };
+        let order = if is_waived {
             self.report_unordered_writes(&writers);
             WriteOrder::Waived
         } else if writers.is_empty() {
@@ -275,6 +285,28 @@ impl Session {
         self.node.replication.commit_in_order(request, order).await
     }
 
+    /// Returns whether the token has unpublished DDL that this side of a partition could publish.
+    fn may_follow_deferred_ddl(&self) -> bool {
+        let view = self.node.replication.get_view();
+        let catalog = self.get_committed_catalog();
+        if catalog.is_within_cut(&view.get_readable_cut().vector) {
+            return false;
+        }
+        let mut commits = view.get_seals().select_valid_commits(catalog.get_commits());
+        commits.meet(&self.token.vector);
+        !view.build_newest_cut().vector.covers(&commits)
+            && self.list_unreachable_commits().is_empty()
+    }
+
+    /// Returns the commits of the token that this node lacks, and whose nodes are down.
+    pub(super) fn list_unreachable_commits(&self) -> VersionVector {
+        let view = self.node.replication.get_view();
+        let is_down = |&(origin, _): &(OriginId, u64)| {
+            view.get_node_state(origin.get_node()) == NodeState::Down
+        };
+        self.list_missing_commits(false).iter().filter(is_down).collect()
+    }
+
     /// Joins the client's writes at all nodes into the token before a read, with a notice if some
     /// may be missing. Returns whether another node has reported a new one.
     pub(super) async fn fetch_client_token(&mut self) -> bool {
@@ -284,6 +316,7 @@ impl Session {
             self.get_joinable_client().filter(|_| !self.freshness.has_fetched_in_statement);
         let Some(client) = client else { return false };
         self.freshness.silent_writers.clear();
+        self.freshness.unanswered_nodes.clear();
         self.freshness.has_stable_writes = false;
         if !replication.may_have_remote_writes(client, Access::Read) {
             return false;
@@ -298,6 +331,7 @@ impl Session {
             ));
         }
         self.freshness.silent_writers = answer.silent_writers;
+        self.freshness.unanswered_nodes = answer.unanswered_nodes;
         self.freshness.has_stable_writes = answer.has_stable_writes;
         self.join_token(&answer.token)
     }

@@ -16,7 +16,8 @@ use futures::{StreamExt, TryStreamExt};
 use itertools::Itertools;
 use rumordb_sql::assign_array_in_zone;
 use rumordb_types::{
-    Assignment, MutationBody, Operation, SqlError, SqlResult, SqlState, TableSchema, Value,
+    Assignment, MutationBody, Operation, SkippedWrite, SqlError, SqlResult, SqlState, TableSchema,
+    Value,
 };
 
 use super::insert::{Writes, yield_periodically};
@@ -35,6 +36,8 @@ struct Modification {
     writes: Writes,
     /// The rows whose key changes. They are inserted after all old keys are deleted.
     moved_rows: Vec<Operation>,
+    /// The listed keys whose rows the statement may have missed. They do not count as rows.
+    skipped_keys: Vec<Operation>,
 }
 
 impl Session {
@@ -47,7 +50,7 @@ impl Session {
         self.check_transaction_is_writable(command)?;
         let arguments = &self.append_constants(plan.constant_query.as_ref(), arguments).await?;
         let schema = &plan.table.schema;
-        let (Modification { mut writes, moved_rows }, returned_schema) =
+        let (Modification { mut writes, moved_rows, skipped_keys }, returned_schema) =
             match self.modify_by_key(plan, arguments).await? {
                 Some(result) => result,
                 None => self.modify_by_query(plan, &plan.query, arguments, Vec::new()).await?,
@@ -58,7 +61,7 @@ impl Session {
         let outcome = self
             .report_writes(command, &writes, &returned_schema, plan.returning.as_ref(), arguments)
             .await?;
-        writes.operations.extend(moved_rows);
+        writes.operations.extend(moved_rows.into_iter().chain(skipped_keys));
         self.buffer_writes(&plan.table, MutationBody::Operations(writes.operations))?;
         Ok(outcome)
     }
@@ -131,6 +134,7 @@ impl Session {
             false => Ok(None),
         };
         let rows = self.read_listed_rows(plan, &keys).await?;
+        let skipped_keys = self.list_skipped_keys(plan, &bindings, &keys, &rows);
         // PostgreSQL checks `NOT NULL` only in a row that it writes.
         let assignments = match assignments {
             Err(error) if error.state == SqlState::NOT_NULL_VIOLATION && rows.is_empty() => None,
@@ -141,7 +145,8 @@ impl Session {
             let input = build_projected_batch(&columns, plan.read_columns.iter().copied(), &rows)?;
             drop((keys, rows));
             let modification = self.modify_by_query(plan, &by_key.query, arguments, vec![input]);
-            return Box::pin(modification).await.map(Some);
+            let (modification, schema) = Box::pin(modification).await?;
+            return Ok(Some((Modification { skipped_keys, ..modification }, schema)));
         };
         let mut modification = Modification::default();
         let (mut reservation, mut byte_count) = (Reservation::default(), 0);
@@ -151,7 +156,30 @@ impl Session {
             self.reserve_statement_memory(&mut reservation, byte_count)?;
             yield_periodically(index).await;
         }
-        Ok(Some((modification, schema.clone())))
+        Ok(Some((Modification { skipped_keys, ..modification }, schema.clone())))
+    }
+
+    /// Returns an [`Operation::Skip`] for each of `keys` that `rows` lacks, if the client may have
+    /// inserted it at a node that did not answer.
+    fn list_skipped_keys(
+        &self,
+        plan: &ModifyPlan,
+        bindings: &Bindings,
+        keys: &[Row],
+        rows: &[Row],
+    ) -> Vec<Operation> {
+        let (schema, nodes) = (&plan.table.schema, &self.freshness.unanswered_nodes);
+        if self.client.is_none() || nodes.is_empty() || plan.table.is_temporary() {
+            return Vec::new();
+        }
+        let assignments = plan.assignments.as_ref().map(|plans| {
+            let plans = plans.iter().filter(|plan| !schema.primary_key.contains(&plan.column));
+            plans.filter_map(|plan| plan.bind_directly(schema, bindings).ok()?).collect()
+        });
+        let write = Arc::new(SkippedWrite { assignments, unanswered_nodes: nodes.clone() });
+        let found_keys: HashSet<_> = rows.iter().map(|row| extract_key(schema, row)).collect();
+        let missing_keys = keys.iter().filter(|key| !found_keys.contains(*key));
+        missing_keys.map(|key| Operation::Skip { key: key.clone(), write: write.clone() }).collect()
     }
 
     /// Reserves `byte_count` bytes for rows that the statement has not yet added to its transaction.
@@ -221,7 +249,7 @@ impl Session {
         let mut parts = self.node.convert_stream(batches, convert_batch);
         let mut modification = Modification::default();
         let (mut reservation, mut byte_count) = (Reservation::default(), 0);
-        while let Some((size, Modification { writes, moved_rows })) = parts.try_next().await? {
+        while let Some((size, Modification { writes, moved_rows, .. })) = parts.try_next().await? {
             byte_count += size;
             self.reserve_statement_memory(&mut reservation, byte_count)?;
             modification.writes.operations.extend(writes.operations);

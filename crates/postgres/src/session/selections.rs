@@ -454,6 +454,9 @@ impl OwnWrites {
     }
 
     fn add_row(&mut self, schema: &TableSchema, operation: &Operation, source: ValueSource) {
+        if matches!(operation, Operation::Skip { .. }) {
+            return;
+        }
         let row = identify_row(schema, operation);
         let columns = self.rows.entry(row).or_default();
         match operation {

@@ -365,7 +365,8 @@ impl Session {
                 Operation::Update { assignments, .. } => assignments.iter().any(is_assigned),
                 Operation::Delete { .. }
                 | Operation::ChangeKey { .. }
-                | Operation::InsertIfExpired { .. } => false,
+                | Operation::InsertIfExpired { .. }
+                | Operation::Skip { .. } => false,
             })
         })
     }

@@ -226,6 +226,9 @@ impl TableIndex {
     }
 
     fn add_operation(&mut self, schema: &TableSchema, operation: Operation) -> SqlResult<()> {
+        if matches!(operation, Operation::Skip { .. }) {
+            return Ok(());
+        }
         let key = operation.iter_key(schema).cloned().collect();
         let state = self.keys.entry(key).or_insert(KeyState::Relative(Vec::new()));
         match (&mut *state, operation) {
@@ -305,6 +308,12 @@ pub(super) fn measure_operations(operations: &[Operation]) -> usize {
         | Operation::InsertIfExpired { row }
         | Operation::Delete { key: row } => measure_values(row),
         Operation::ChangeKey { key, new_key } => measure_values(key) + measure_values(new_key),
+        Operation::Skip { key, write } => {
+            let assignment_sizes = write.assignments.iter().flatten().map(measure_assignment);
+            measure_values(key)
+                + size_of_val(&write.unanswered_nodes[..])
+                + assignment_sizes.sum::<usize>()
+        }
         Operation::Upsert { row, assignments } | Operation::Update { key: row, assignments } => {
             measure_values(row) + assignments.iter().map(measure_assignment).sum::<usize>()
         }

@@ -147,7 +147,8 @@ pub fn apply_operation(
         (
             Operation::InsertNew { .. }
             | Operation::InsertIfAbsent { .. }
-            | Operation::InsertIfExpired { .. },
+            | Operation::InsertIfExpired { .. }
+            | Operation::Skip { .. },
             old_row,
         ) => Ok(old_row),
         (Operation::Delete { .. } | Operation::ChangeKey { .. }, _)

@@ -140,6 +140,46 @@ def test_update_of_own_row_at_a_single_cut_off_node_applies_or_is_listed(start_c
     assert quantity == 5 or fetch_rows(connection, "SELECT kind FROM system.conflicts")
 
 
+@pytest.mark.parametrize("is_insert_first", [True, False], ids=["insert_first", "insert_last"])
+def test_write_that_misses_a_row_at_a_cut_off_node_is_listed(start_cluster, is_insert_first):
+    """With "insert_last", the timestamps have the order that a fast clock at n0 gives them."""
+    cluster = start_cluster()
+    cluster.run_statements(
+        "CREATE TABLE stock (id int PRIMARY KEY, quantity int)", "INSERT INTO stock VALUES (0, 0)"
+    )
+    cluster.partition_nodes(0)
+    insert = "INSERT INTO stock VALUES (1, 0), (2, 0), (3, 0)"
+    if is_insert_first:
+        cluster.connect(0).execute(insert)
+    connection = cluster.connect(1)
+    with connection.transaction():
+        update = "UPDATE stock SET quantity = quantity + 5 WHERE id IN (0, 1, 8)"
+        assert connection.execute(update).rowcount == 1
+        assert connection.execute("DELETE FROM stock WHERE id IN (2, 9)").rowcount == 0
+        with connection.transaction(force_rollback=True):
+            connection.execute("DELETE FROM stock WHERE id = 3")
+        assert fetch_rows(connection, "TABLE stock") == [(0, 5)]
+    if not is_insert_first:
+        cluster.connect(0).execute(insert)
+    cluster.heal_partition()
+    rows = [(0, 5), (1, 0), (2, 0), (3, 0)]
+    query = "SELECT kind, primary_key, lost_values FROM system.conflicts ORDER BY 1"
+    conflicts = [
+        ("skipped_delete", '{"id": 2}', "{}"),
+        ("skipped_update", '{"id": 1}', '{"quantity": 5}'),
+    ]
+    wait_until(lambda: fetch_rows(connection, "TABLE stock ORDER BY id") == rows)
+    assert fetch_rows(connection, query) == conflicts
+    cluster.kill_nodes(0, 1, 2)
+    cluster.start_nodes()
+    connection = cluster.connect(0)
+    connection.execute("INSERT INTO stock VALUES (8, 0)")
+    assert fetch_rows(connection, "TABLE stock ORDER BY id") == [*rows, (8, 0)]
+    assert fetch_rows(connection, query) == conflicts
+    connection.execute("DELETE FROM system.conflicts")
+    assert fetch_rows(connection, query) == []
+
+
 def test_write_without_a_read_does_not_conflict_with_an_increment_of_its_connection(start_cluster):
     cluster = start_cluster(node_count=6)
     cluster.run_statements(
@@ -197,5 +237,48 @@ def test_write_is_not_visible_before_an_earlier_one_after_ddl_of_its_client(star
     cluster.connect(0).execute("INSERT INTO orders VALUES (2)")
     connection.execute("INSERT INTO orders VALUES (3)")
     connection.execute("CREATE TABLE markers (id int)")
-    wait_for_other_write(cluster, 1)
+    other = connect_observer(cluster, 1)
+    other.execute("INSERT INTO markers DEFAULT VALUES")
+    other.execute("SET statement_timeout = '30s'; CALL rumordb.wait_until_visible()")
     assert fetch_order_ids(connect_observer(cluster, 1)) == [1]
+
+
+def test_reload_beside_a_silent_writer_becomes_visible_with_the_earlier_writes(start_cluster):
+    cluster = start_cluster(node_count=6)
+    cluster.run_statements(
+        "CREATE TABLE orders (id int PRIMARY KEY); CREATE TABLE markers (id int)",
+        "INSERT INTO orders VALUES (1)",
+    )
+    cluster.partition_nodes(0, 3)
+    connection = cluster.connect(1)
+    connection.execute("TRUNCATE orders; ALTER TABLE orders ADD note text")
+    connection.execute("INSERT INTO orders VALUES (2, 'reloaded')")
+    wait_for_other_write(cluster, 1)
+    observers = [connect_observer(cluster, index) for index in (1, 2)]
+    assert [fetch_rows(observer, "TABLE orders") for observer in observers] == [[(1,)]] * 2
+    cluster.heal_partition()
+    wait_until(lambda: fetch_order_ids(observers[1]) == [2])
+
+
+def test_renamed_table_stays_readable_beside_a_silent_writer(start_cluster):
+    cluster, connection = start_with_unreachable_writer(start_cluster, 0, 3)
+    connection.execute("INSERT INTO orders VALUES (2)")
+    connection.execute("ALTER TABLE orders RENAME id TO order_id")
+    observer = connect_observer(cluster, 2)
+    wait_until(
+        lambda: observer.execute("TABLE orders", prepare=False).description[0].name == "order_id"
+    )
+
+
+def test_ddl_that_no_other_client_uses_keeps_the_write_order(start_cluster):
+    cluster, connection = start_with_unreachable_writer(start_cluster, 0, 3)
+    connect_observer(cluster, 1).execute("CREATE TABLE markers (id int)")
+    cluster.connect(0).execute("INSERT INTO orders VALUES (2)")
+    connection.execute("INSERT INTO orders VALUES (3)")
+    connection.execute("CREATE TABLE returns (id int); CREATE TEMP TABLE scratch (id int)")
+    connection.execute("DROP TABLE scratch")
+    wait_for_other_write(cluster, 1)
+    observer = connect_observer(cluster, 1)
+    assert fetch_order_ids(observer) == [1]
+    cluster.heal_partition()
+    wait_until(lambda: fetch_order_ids(observer) == [1, 2, 3])

@@ -101,7 +101,10 @@ fn replace_column(
             | Operation::InsertIfAbsent { row }
             | Operation::InsertIfExpired { row }
             | Operation::Upsert { row, .. } => _ = duplicate_index.map(|index| row.remove(index)),
-            Operation::Update { .. } | Operation::Delete { .. } | Operation::ChangeKey { .. } => {}
+            Operation::Update { .. }
+            | Operation::Delete { .. }
+            | Operation::ChangeKey { .. }
+            | Operation::Skip { .. } => {}
         }
         if let Operation::Upsert { assignments, .. } | Operation::Update { assignments, .. } =
             operation

@@ -9,6 +9,7 @@ mod altered_columns;
 pub(crate) mod archive;
 mod operation_id;
 mod search;
+mod skipped_writes;
 
 use std::collections::BTreeSet;
 use std::sync::{Arc, LazyLock};

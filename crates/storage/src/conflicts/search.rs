@@ -7,13 +7,14 @@ use roaring::RoaringBitmap;
 use rumordb_types::{CommitId, Seals, SqlResult, TableSchema, VersionVector};
 
 use super::operation_id::{OperationId, OperationNumbering, load_numberings};
+use super::skipped_writes::SkippedWrites;
 use super::{Conflict, ConflictFilter, format_id, hash_distribution_key, name_values};
 use crate::catalog::{Catalog, TableAlterations};
 use crate::encoding::hash_to_integer;
 use crate::expiry::{ExpiryState, KeyExpiries};
 use crate::keys::{BatchSizer, KeyBatch, MAX_KEY_BATCH_SIZE, StoredOperation, visit_histories};
 use crate::lookup::compute_summaries;
-use crate::operation::{Key, measure_heap_size};
+use crate::operation::{Action, Key, measure_heap_size};
 use crate::replay::{ConflictKind, KeyState, ReplayConflict, list_key_values};
 use crate::replica::{Replica, Table};
 use crate::stored_segment::StoredSegment;
@@ -34,6 +35,7 @@ struct KeyReplay {
     last_applied: Option<OperationId>,
     /// The last deletion of the key that erases operations.
     erasing_deletion: Option<CommitId>,
+    skipped_writes: SkippedWrites,
 }
 
 /// The search for the conflicts of one table, in batches of rows.
@@ -181,6 +183,7 @@ impl<'a> ConflictSearch<'a> {
             let (key, replay) =
                 (&batch.keys[operation.key_index], &mut replays[operation.key_index]);
             batch.charge_bytes(operation.row.iter().map(measure_heap_size).sum())?;
+            let pending_byte_count = replay.skipped_writes.byte_count;
             for (id, conflict) in self.replay_operation(replay, operation, key_expiries) {
                 let values = conflict.lost_values.iter().chain(&conflict.winning_values);
                 let heap_size: usize = values.map(|(_, value)| measure_heap_size(value)).sum();
@@ -188,6 +191,9 @@ impl<'a> ConflictSearch<'a> {
                 byte_count += CONFLICT_BYTE_COUNT + heap_size;
                 conflicts.extend(self.build_conflict(key, id, conflict));
             }
+            batch.charge_bytes(
+                replay.skipped_writes.byte_count.saturating_sub(pending_byte_count),
+            )?;
             // A batch that may be repeated in parts must not report anything yet.
             if !batch.is_divisible && byte_count >= KEY_CONFLICT_BYTE_COUNT {
                 byte_count = 0;
@@ -253,8 +259,11 @@ impl<'a> ConflictSearch<'a> {
             {
                 conflicts.push((id, conflict));
             }
+            let KeyReplay { skipped_writes, state, .. } = replay;
+            conflicts.extend(skipped_writes.add_operation(&table.schema, id, provenance, state));
         }
         let kind = match self.seen_by_drop {
+            _ if matches!(provenance.action, Action::Skip(_)) => return conflicts,
             Some(seen) if seen.contains_commit(commit) => return conflicts,
             _ if self.seals.is_void(commit) => ConflictKind::LostCommit,
             Some(_) if self.cut.contains_commit(commit) => ConflictKind::DroppedTable,

@@ -102,7 +102,7 @@ impl KeySummary {
         self.add_late_update(table, operation).is_some()
     }
 
-    /// Adds `operation`, which follows all others. Returns whether it records a conflict.
+    /// Adds `operation`, which follows all others. Returns whether it may record a conflict.
     fn append_operation(
         &mut self,
         table: &Table,
@@ -123,7 +123,10 @@ impl KeySummary {
             _ => self.order.append_barrier(position),
         }
         self.operation_count += 1;
-        let has_conflict = kind.is_some() || expiry_conflict.is_some();
+        // A later insert can make a skipped write a conflict.
+        let has_conflict = kind.is_some()
+            || expiry_conflict.is_some()
+            || matches!(provenance.action, Action::Skip(_));
         self.record_effect(address, has_conflict);
         has_conflict
     }

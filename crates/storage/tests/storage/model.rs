@@ -64,7 +64,9 @@ impl KeyModel {
     ) -> Outcome {
         use Operation::*;
         match (operation, self.row.clone()) {
-            (InsertIfExpired { .. }, _) => unreachable!("no history generates InsertIfExpired"),
+            (InsertIfExpired { .. } | Operation::Skip { .. }, _) => {
+                unreachable!("no history generates {operation:?}")
+            }
             (
                 Insert { row } | InsertNew { row } | InsertIfAbsent { row } | Upsert { row, .. },
                 None,

@@ -144,9 +144,10 @@ impl History {
             | Operation::InsertIfAbsent { row }
             | Operation::InsertIfExpired { row }
             | Operation::Upsert { row, .. } => Some(row),
-            Operation::Update { .. } | Operation::Delete { .. } | Operation::ChangeKey { .. } => {
-                None
-            }
+            Operation::Update { .. }
+            | Operation::Delete { .. }
+            | Operation::ChangeKey { .. }
+            | Operation::Skip { .. } => None,
         };
         let row_time = row.map(|row| get_integer(&row[TIME]));
         (row_time, row_time.max(get_assigned_time(operation)).unwrap_or(i64::MIN))
