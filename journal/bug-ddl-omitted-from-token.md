@@ -45,13 +45,14 @@ Failing whenever the node lacks any commit of the token was rejected: drivers qu
 
 Longer tokens while a node is unreachable. Earlier releases do not accept a token with the new entries.
 
-The same test found two costs that remain, each with an expected failure. No fix was run for them.
+The same test found two costs. The first remains, with an expected failure.
 
 - DDL depends on the commits of its token, and a write on the DDL of its table. So after a `TRUNCATE` or `DROP COLUMN` with a token from the other side, a
   local client that writes that table cannot read until the heal, as after `ADD COLUMN` in earlier releases. Without the first dependency the DDL could be
   visible before its client's earlier writes. Without the second, the local rows would go to the truncated generation. Refusing the DDL, as
-  before, would let a partition refuse a write.
-- A session that inherits a commit from the other side in this way lacks its DDL, so its `DROP` and `TRUNCATE` still fail with `58R01`.
+  before, would let a partition refuse a write. A query of another table could use a cut without the local write, but clients verify
+  that `rumordb.last_cut` holds their commits, and a token does not say which tables they wrote.
+- A session that inherits a commit from the other side in this way lacks its DDL, so its `DROP` and `TRUNCATE` failed with `58R01`. That is [fixed](bug-drop-after-an-inherited-commit.md).
 
 ## Tests
 

@@ -27,7 +27,7 @@ That needs no clock, and no order between the sides. A deferred commit is a slow
 
 Three cases give up the order, because the alternative hides other clients' writes or blocks for ever:
 
-- **DDL.** The catalog shows DDL before it is published, and each write to an altered table depends on it. So DDL publishes its client's deferred commits.
+- **DDL.** The catalog shows DDL before it is published, and each write to an altered table depends on it. So DDL published its client's deferred commits. [Most no longer does](bug-ddl-ends-the-write-order.md).
 - **A lost log.** If all nodes answer and none has a commit of the cut, the others are published without it. Its origin is sealed only after that.
 - **A sealed origin** whose disk returns.
 
@@ -45,7 +45,7 @@ An independent, model-run test of the first version found that deferred commits 
 
 - While a client has a silent writer, other clients do not see its new writes, for a whole region cut if need be. Their answers have a notice, and its own
   `wait_until_visible` fails. A client with a token is not affected.
-- A deferred write to a table with retention stops all expiries until the heal, and makes `VACUUM` wait 30 s. Beside any other, `VACUUM` took 17 s: the log file stays.
+- A deferred write to a table with retention stops [its expiry](bug-deferred-commits-delay-maintenance.md) until the heal.
 - A commit also asks all nodes about a dormant writer that is down together with a possible mirror.
 - A new kind of log record, which earlier releases do not read. They already refuse the directory, for its manifest. Two messages in peer protocol 4.
 

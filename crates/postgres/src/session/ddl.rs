@@ -3,13 +3,12 @@
 use std::sync::Arc;
 
 use itertools::Itertools;
-use rumordb_replication::NodeState;
 use rumordb_sql::ResultColumn;
 use rumordb_storage::{
     Catalog, CatalogChange, CatalogTable, ColumnSpecification, NewRelation, Privilege,
     RelationName, SchemaPrivilege, TableDefinition, bind_ddl_to_statement,
 };
-use rumordb_types::{OriginId, SqlError, SqlResult, SqlState};
+use rumordb_types::{CommitId, SqlError, SqlResult, SqlState};
 
 use super::cut::ReadKind;
 use super::token_catalog::DdlKind;
@@ -263,16 +262,22 @@ impl Session {
             Ok(read_plan) => read_plan,
             Err(_) => self.choose_read_plan(ReadKind::BeforeWrite).await?,
         };
-        let has_ddl_of_token = self.has_ddl_of_token();
+        let mut has_ddl_of_token = self.has_ddl_of_token();
         // A token carries its DDL, so the check need not wait for the commits of unreachable nodes.
         let (view, mut checked_cut) = (self.node.replication.get_view(), read_plan.cut.clone());
-        let is_down = |(origin, _): (OriginId, u64)| {
-            view.get_node_state(origin.get_node()) == NodeState::Down
-        };
-        if has_ddl_of_token && self.list_missing_commits(false).iter().any(is_down) {
+        if has_ddl_of_token && !self.list_unreachable_commits().is_empty() {
             checked_cut.vector.meet(&view.get_readable_cut().vector);
         }
-        match self.check_query_names(names, Some(&checked_cut)).await {
+        let mut result = self.check_query_names(names, Some(&checked_cut)).await;
+        if !has_ddl_of_token
+            && result.as_ref().is_err_and(|error| error.state == SqlState::DATA_UNAVAILABLE)
+            && let Some(commits) = self.find_commits_before_inherited()
+        {
+            (self.transaction.last_seen_commits, has_ddl_of_token) = (commits, true);
+            checked_cut.vector.meet(&view.get_readable_cut().vector);
+            result = self.check_query_names(names, Some(&checked_cut)).await;
+        }
+        match result {
             Ok(()) => _ = self.join_token(&read_plan.cut),
             // The statement is then concurrent with the commits outside its token.
             Err(error) if error.state == SqlState::DATA_UNAVAILABLE && has_ddl_of_token => {}
@@ -281,14 +286,36 @@ impl Session {
         Ok(())
     }
 
+    /// Returns the last commit with known DDL of each origin of which the token has later ones, if those are
+    /// unreachable and not the client's own. The session has then inherited them from other DDL.
+    fn find_commits_before_inherited(&self) -> Option<Vec<CommitId>> {
+        self.check_client_writes_are_known().ok()?;
+        let (view, known) = (self.node.replication.get_view(), &self.missing_ddl.known_commits);
+        let (missing, unreachable) =
+            (self.list_missing_commits(false), self.list_unreachable_commits());
+        let unknown = missing.iter().filter(|&(origin, end)| known.get_sequence(origin) < end);
+        let find_predecessor = |(origin, end)| {
+            let readable_sequence = view.get_readable_cut().vector.get_sequence(origin);
+            let sequence = known.get_sequence(origin).max(readable_sequence);
+            (view.is_ready() && sequence < end && unreachable.get_sequence(origin) == end)
+                .then_some(CommitId { origin, sequence })
+        };
+        unknown.map(find_predecessor).collect()
+    }
+
     /// Adds the change that `build_change` derives from the statement's catalog to the transaction.
     pub(super) fn change_catalog(
         &mut self,
         build_change: impl FnOnce(&Catalog) -> SqlResult<CatalogChange>,
     ) -> SqlResult<()> {
         let (mut mutation, dependencies) = build_change(&self.statement_catalog)?;
-        let read_cut = self.transaction.cut.as_ref().unwrap_or(&self.token);
-        bind_ddl_to_statement(&mut mutation, &read_cut.vector, rand::random())?;
+        let mut read_cut = self.transaction.cut.as_ref().unwrap_or(&self.token).vector.clone();
+        for &CommitId { origin, sequence } in &self.transaction.last_seen_commits {
+            let sequence = sequence.min(read_cut.get_sequence(origin));
+            read_cut.remove_origin(origin);
+            read_cut.advance_origin(origin, sequence);
+        }
+        bind_ddl_to_statement(&mut mutation, &read_cut, rand::random())?;
         let catalog = Arc::new(self.statement_catalog.apply_uncommitted(&mutation)?);
         self.check_catalog_size(&catalog)?;
         self.transaction.writes.add_mutation(&self.node, mutation)?;

@@ -12,8 +12,8 @@ use pgwire::messages::response::TransactionStatus;
 use rumordb_replication::CommitRequest;
 use rumordb_storage::{CATALOG_TABLE_ID, Catalog, CatalogTable, Privilege};
 use rumordb_types::{
-    ColumnId, Cut, Mutation, MutationBody, SqlError, SqlResult, SqlState, TableId, TableSchema,
-    VersionVector,
+    ColumnId, CommitId, Cut, Mutation, MutationBody, SqlError, SqlResult, SqlState, TableId,
+    TableSchema, VersionVector,
 };
 
 use super::cursor::Cursors;
@@ -44,6 +44,8 @@ pub(super) struct Transaction {
     pub catalog_at_cut: Option<(Arc<Catalog>, Arc<Catalog>)>,
     /// The commits whose DDL its writes have tried to fetch. `None` before the first write.
     pub checked_commits: Option<VersionVector>,
+    /// For some origins, the last sequence that its DDL has seen. The token has inherited later ones.
+    pub last_seen_commits: Vec<CommitId>,
     /// Whether its first write has joined the writes of the client into the token.
     pub has_joined_client_writes: bool,
     /// A table that it has created, and that another has created too and then dropped or renamed.
@@ -271,6 +273,8 @@ impl Session {
         validity.and(self.check_schemas_are_new(&created_schemas))?;
         let (mut mutations, mut ddl) = (writes.take_mutations(), None);
         let mut _registration = None;
+        let replaces_definitions = (catalog.as_ref())
+            .is_some_and(|catalog| !catalog.keeps_definitions(&self.get_committed_catalog()));
         mutations.splice(..0, refreshed_rows.take_mutations());
         if let Some(catalog) = catalog {
             let time = self.token.timestamp.compute_successor(Utc::now().timestamp_micros() as u64);
@@ -295,7 +299,7 @@ impl Session {
                 read_cut,
                 mutations,
             };
-            let receipt = self.commit_after_client_writes(request).await?;
+            let receipt = self.commit_after_client_writes(request, replaces_definitions).await?;
             self.token = receipt.token;
             self.last_commit = Some(receipt.id);
         }

@@ -160,3 +160,26 @@ def test_cut_off_node_accepts_a_drop_after_the_grants_of_two_tokens(start_cluste
     for connection in (other_second, second):
         connection.execute("GRANT SELECT ON sales TO analyst")
     second.execute("DROP TABLE scratch")
+
+
+@pytest.mark.parametrize("has_token", [True, False], ids=["token", "no_token"])
+def test_truncate_lists_the_rows_of_a_commit_that_its_session_has_only_inherited(
+    start_cluster, has_token
+):
+    setup = (
+        f"{SETUP}; CREATE USER store PASSWORD '{ROLE_PASSWORD}'; GRANT ALL ON sales, feed TO store"
+    )
+    cluster, first, second = connect_across_partition(start_cluster, setup)
+    first.execute("INSERT INTO feed VALUES (2)")
+    pass_token(first, second)
+    second.execute("ALTER TABLE sales ADD price int")
+    store = cluster.connect(2, "store")
+    if has_token:
+        store.execute("SET rumordb.session_token = ''")
+    store.execute("INSERT INTO sales VALUES (1)")
+    store.execute("TRUNCATE feed; INSERT INTO feed VALUES (3)")
+    heal_partition(cluster, first, second)
+    pass_token(store, first)
+    assert fetch_rows(first, "TABLE feed") == [(3,)]
+    query = "SELECT kind, primary_key FROM system.conflicts"
+    assert fetch_rows(first, query) == [("dropped_table", '{"id": 2}')]
