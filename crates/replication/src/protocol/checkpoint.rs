@@ -27,6 +27,8 @@ const WRITE_RETRY_INTERVAL: Duration = Duration::from_millis(500);
 /// A write of the frontier may take this long before queries carry a notice.
 const NOTICE_DELAY: Duration = Duration::from_secs(2);
 const DISK_HANG_TIMEOUT: Duration = Duration::from_secs(5);
+/// A disk that is only slow must not end a wait for visibility, so this exceeds [`DISK_HANG_TIMEOUT`].
+const UNUSABLE_DISK_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// The protocol state that survives a restart.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -159,6 +161,12 @@ impl Checkpointer {
         let has_changed = (self.freeze_time, self.is_disk_hung) != (freeze_time, is_disk_hung);
         (self.freeze_time, self.is_disk_hung) = (freeze_time, is_disk_hung);
         has_changed
+    }
+
+    /// Returns whether `visible` stands still because the disk fails its writes, or has long answered none.
+    pub fn is_disk_unusable(&self, context: &Context) -> bool {
+        (self.is_failing && self.freeze_time.is_some())
+            || self.write_start.is_some_and(|(time, _)| context.now >= time + UNUSABLE_DISK_TIMEOUT)
     }
 
     /// Starts the writes that are due. With `is_urgent` a request waits for the frontier.

@@ -346,3 +346,19 @@ def test_pool_updates_own_insert_at_a_distant_node_that_has_just_resumed(
             time.sleep(6)
             writer.execute("INSERT INTO sales VALUES (1, 'tea')")
         assert updater.execute("UPDATE sales SET note = 'chai' WHERE id = 1").rowcount == 1
+
+
+def test_wait_until_visible_returns_beside_a_hung_disk(start_cluster, mount_disk):
+    cluster = start_cluster(node_count=6, memory_mib=256)
+    directory = mount_disk(cluster, 0)
+    cluster.run_statements(CREATE_SALES)
+    writer, notices = connect_with_token(cluster, 1), []
+    writer.execute("SET statement_timeout = '90s'")
+    readers = [connect_with_token(cluster, index) for index in range(6)]
+    readers[0].add_notice_handler(lambda notice: notices.append(notice.message_primary))
+    with freeze_disk(directory):
+        writer.execute("INSERT INTO sales SELECT generate_series(1, 100)")
+        writer.execute("CALL rumordb.wait_until_visible()")
+        row_counts = [fetch_value(reader, "SELECT count(*) FROM sales") for reader in readers]
+    assert row_counts[1:] == [100] * 5
+    assert row_counts[0] == 100 or any("n0 cannot write its disk" in text for text in notices)
