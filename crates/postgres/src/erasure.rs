@@ -19,6 +19,7 @@ use crate::expiry::{compute_round_interval, find_node_rank, poll_condition};
 use crate::node::{Node, convert_join_error};
 use crate::system::{
     confirm_expiries, expedite_erasure, fetch_acknowledged_commits, fetch_erasure_needs,
+    list_blocked_commits,
 };
 
 /// The number of times in each interval at which the first node checks whether an erasure is due.
@@ -35,6 +36,8 @@ pub enum RemovalState {
     Rewriting { step_count: u64 },
     /// Only the commit log may still hold values.
     AwaitingLog,
+    /// The same, and deferred commits keep its files until an outage has ended.
+    AwaitingHeal,
     /// Void commits stay in the log, and may hold the same values as a deleted row.
     Finished { has_void_commits: bool },
 }
@@ -97,7 +100,7 @@ pub async fn erase_deleted_values(node: &Node, token: &Cut) -> SqlResult<Option<
         return Ok(Some(message.into()));
     }
     let omission_warning = (!has_all_deletions
-        || acknowledged.has_omissions
+        || !acknowledged.omitted_tables.is_empty()
         || acknowledged.current_disk_count < node_count)
         .then(|| "deletions that have not reached all replicas were not erased".to_owned());
     let cut = replication.get_stable_cut();
@@ -135,12 +138,17 @@ async fn wait_for_removal(
     let (mut known_states, mut progress_time) = (HashSet::new(), Instant::now());
     loop {
         let answers = expedite_erasure(replication, commits.clone()).await;
-        let (absent_count, mut unfinished_count) = (node_count.saturating_sub(answers.len()), 0);
+        let (mut blocked_count, mut unfinished_count) =
+            (node_count.saturating_sub(answers.len()), 0);
         let (mut progress_timeout, mut void_log_nodes) = (timeout, Vec::new());
         for (node, state) in answers {
             let state = state?;
             if known_states.insert((node, state)) {
                 progress_time = Instant::now();
+            }
+            if state == RemovalState::AwaitingHeal {
+                blocked_count += 1;
+                continue;
             }
             if matches!(state, RemovalState::Rewriting { .. }) {
                 progress_timeout = timeout.max(REWRITE_TIMEOUT);
@@ -150,20 +158,23 @@ async fn wait_for_removal(
                 void_log_nodes.extend(layout.get_node(node).map(|found| found.name.as_str()));
             }
         }
-        if unfinished_count + absent_count == 0 {
+        if unfinished_count + blocked_count == 0 {
             return Ok((!void_log_nodes.is_empty()).then(|| {
                 let names = void_log_nodes.join(", ");
                 format!("the values of void commits stay in the commit logs of nodes {names}")
             }));
         } else if unfinished_count == 0 {
+            let has_deferrals =
+                known_states.iter().any(|(_, state)| *state == RemovalState::AwaitingHeal);
+            let subject = if has_deferrals { "all nodes" } else { "they" };
             return Ok(Some(format!(
-                "{absent_count} of {node_count} nodes keep the deleted values until they are reachable"
+                "{blocked_count} of {node_count} nodes keep the deleted values until {subject} are reachable"
             )));
         } else if progress_time.elapsed() >= progress_timeout {
             return Ok(Some(format!(
                 "{} of {node_count} nodes keep the deleted values until they have rewritten their \
                  files, and each partition has two reachable replicas",
-                absent_count + unfinished_count
+                blocked_count + unfinished_count
             )));
         }
         sleep(compute_round_interval(node_count) / 4).await;
@@ -178,10 +189,12 @@ pub async fn remove_erased_values(node: &Node, commits: VersionVector) -> SqlRes
     let (ranges, view) = (node.replication.list_log_ranges().await?, node.replication.get_view());
     let has_void_commits = (ranges.into_iter())
         .any(|(origin, _, sequence)| view.get_seals().is_void(CommitId { origin, sequence }));
+    let has_deferrals = !list_blocked_commits(&node.replication).await?.is_empty();
     let storage = node.replication.get_storage().clone();
     let state = tokio::task::spawn_blocking(move || {
         Ok(match storage.expedite_erasures(&commits)? {
             false => RemovalState::Rewriting { step_count: storage.count_erasure_steps() },
+            true if is_stable && has_log_files && has_deferrals => RemovalState::AwaitingHeal,
             true if !is_stable || has_log_files => RemovalState::AwaitingLog,
             true => RemovalState::Finished { has_void_commits },
         })

@@ -3,7 +3,8 @@
 //! An expiry destroys rows, so its bound, its policy and the commits that it has seen must describe
 //! one moment. The node first reads the clocks, then asks which commits have been acknowledged, and
 //! commits only at a cut that holds those. So an expiry has seen each update and each change of the
-//! policy that a reachable node acknowledged before the expiry's time.
+//! policy that a reachable node acknowledged before the expiry's time. During an outage, a table with
+//! deferred commits gets no expiry, and the others do not wait for those.
 //!
 //! The first node that is up does this in each round. Another one takes over when an expiry has been
 //! due in its own replicas for a number of rounds that grows with its rank.
@@ -13,12 +14,12 @@ use std::time::Duration;
 
 use rumordb_replication::{CommitRequest, NodeState, Replication};
 use rumordb_storage::{ExpiryRound, TimeProbe, TimeReport};
-use rumordb_types::{NodeId, VersionVector};
+use rumordb_types::NodeId;
 use tokio::time::Instant;
 
 use super::{compute_round_interval, find_node_rank, poll_condition};
 use crate::node::is_upgrading;
-use crate::system::{fetch_acknowledged_commits, fetch_time_reports};
+use crate::system::{AcknowledgedCommits, fetch_acknowledged_commits, fetch_time_reports};
 
 const TAKEOVER_ROUNDS_PER_RANK: usize = 5;
 /// The time after which a node stops waiting for the commits of a [`DueExpiry`], and asks again.
@@ -37,7 +38,7 @@ pub(super) struct ExpiryScheduler {
 struct DueExpiry {
     probes: Vec<TimeProbe>,
     reports: Vec<TimeReport>,
-    acknowledged_commits: VersionVector,
+    acknowledged_commits: AcknowledgedCommits,
     /// A node that returns may have further commits, and those of one that fails may never arrive.
     node_states: Vec<(NodeId, NodeState)>,
     deadline: Instant,
@@ -51,7 +52,8 @@ impl ExpiryScheduler {
         let Some(mut expiry) = self.due_expiry.take() else { return };
         let is_readable = || async {
             let view = replication.get_view();
-            let required = view.get_seals().select_valid_commits(&expiry.acknowledged_commits);
+            let required =
+                view.get_seals().select_valid_commits(&expiry.acknowledged_commits.commits);
             view.get_readable_cut().vector.covers(&required)
         };
         let is_readable = poll_condition(compute_round_interval(node_count), is_readable).await;
@@ -61,8 +63,9 @@ impl ExpiryScheduler {
         }
         if !is_readable {
             // A node whose disk has been found to hang reports which commits it has not acknowledged.
-            if let Some(commits) = fetch_all_commits(replication, &expiry.node_states).await {
-                expiry.acknowledged_commits.meet(&commits);
+            if let Some(latest) = fetch_all_commits(replication, &expiry.node_states).await {
+                expiry.acknowledged_commits.commits.meet(&latest.commits);
+                expiry.acknowledged_commits.omitted_tables.extend(latest.omitted_tables);
             }
             self.due_expiry = Some(expiry);
         } else if let Some(request) = expiry.build_request(replication, node_count)
@@ -126,12 +129,12 @@ impl ExpiryScheduler {
 async fn fetch_all_commits(
     replication: &Replication,
     node_states: &[(NodeId, NodeState)],
-) -> Option<VersionVector> {
+) -> Option<AcknowledgedCommits> {
     let acknowledged = fetch_acknowledged_commits(replication).await;
     let reachable_nodes = node_states.iter().filter(|(_, state)| *state != NodeState::Down);
     let is_complete = acknowledged.answer_count >= reachable_nodes.count()
         && acknowledged.current_disk_count > node_states.len() / 2;
-    is_complete.then_some(acknowledged.commits)
+    is_complete.then_some(acknowledged)
 }
 
 impl DueExpiry {
@@ -140,7 +143,8 @@ impl DueExpiry {
         let (storage, view) = (replication.get_storage(), replication.get_view());
         let token = view.get_readable_cut().clone();
         let round = storage.start_expiry_round(&token.vector);
-        let round = round.filter(|round| round.probes == self.probes)?;
+        let mut round = round.filter(|round| round.probes == self.probes)?;
+        round.omitted_tables.clone_from(&self.acknowledged_commits.omitted_tables);
         let mutations = vec![storage.finish_expiry_round(&round, &self.reports, node_count)?];
         Some(CommitRequest { client: None, token, read_cut: None, mutations })
     }

@@ -1,6 +1,6 @@
 //! Reads the summaries, conflicts and catalogs of other nodes' replicas, and their running queries.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -10,7 +10,8 @@ use itertools::Itertools;
 use rumordb_execution::ask_replicas;
 use rumordb_network::{NetworkError, ServiceId, TrafficClass};
 use rumordb_replication::{
-    CATCH_UP_CALL_TIMEOUT, CompactCut, NodeState, ReadPlan, Replication, ReplicationHealth,
+    CATCH_UP_CALL_TIMEOUT, CompactCut, DeferredCommits, NodeState, ReadPlan, Replication,
+    ReplicationHealth,
 };
 use rumordb_storage::{ConflictCopies, ReplicaSummary, Storage, TableSize, TimeProbe, TimeReport};
 use rumordb_types::{
@@ -215,21 +216,23 @@ pub struct AcknowledgedCommits {
     pub answer_count: usize,
     /// The number of answers of nodes that have no sign of an old or empty disk.
     pub current_disk_count: usize,
-    /// Whether `commits` lacks deferred commits.
-    pub has_omissions: bool,
+    /// The tables of the deferred commits that `commits` lacks.
+    pub omitted_tables: BTreeSet<TableId>,
 }
 
 /// Returns the commits that the nodes which answer have acknowledged, mirrored or seen published.
-/// During an outage it omits the deferred ones, unless they write a table with a retention policy.
+/// During an outage it omits the deferred ones.
 pub async fn fetch_acknowledged_commits(replication: &Replication) -> AcknowledgedCommits {
-    let responses =
-        call_all_nodes::<(_, bool, bool, bool)>(replication, Request::ListAcknowledgedCommits);
+    let responses = call_all_nodes::<(_, bool, bool, BTreeSet<TableId>)>(
+        replication,
+        Request::ListAcknowledgedCommits,
+    );
     let (mut acknowledged, mut hung_nodes) = (AcknowledgedCommits::default(), Vec::new());
-    for (node, (cut, is_disk_current, is_disk_hung, has_omissions)) in responses.await {
+    for (node, (cut, is_disk_current, is_disk_hung, omitted_tables)) in responses.await {
         let Ok(cut) = replication.expand_cut(&cut) else { continue };
         acknowledged.commits.join(&cut.vector);
         acknowledged.answer_count += 1;
-        acknowledged.has_omissions |= has_omissions;
+        acknowledged.omitted_tables.extend(omitted_tables);
         acknowledged.current_disk_count += usize::from(is_disk_current);
         hung_nodes.extend((is_disk_current && is_disk_hung).then_some((node, cut.vector)));
     }
@@ -246,17 +249,10 @@ pub async fn fetch_acknowledged_commits(replication: &Replication) -> Acknowledg
 
 async fn list_acknowledged_commits(
     replication: &Replication,
-) -> SqlResult<(CompactCut, bool, bool, bool)> {
+) -> SqlResult<(CompactCut, bool, bool, BTreeSet<TableId>)> {
     // A commit leaves the log only after it has entered the frontier, so the log is read first.
     let ranges = replication.list_log_ranges().await?;
-    let mut deferred = replication.list_deferred_commits().await?;
-    let catalog = replication.get_storage().get_catalog();
-    let has_outage =
-        replication.list_node_states().iter().any(|(_, state)| *state == NodeState::Down);
-    deferred.retain(|commits| {
-        let mut tables = catalog.list_tables().filter(|table| table.retention.is_some());
-        has_outage && !tables.any(|table| commits.tables.contains(&table.schema.id))
-    });
+    let deferred = list_blocked_commits(replication).await?;
     let view = replication.get_view();
     let mut cut = view.build_newest_cut();
     for (origin, from, to) in ranges {
@@ -271,8 +267,16 @@ async fn list_acknowledged_commits(
         replication.compact_cut(&cut),
         view.describe_outdated_catalog().is_none(),
         view.is_disk_hung,
-        !deferred.is_empty(),
+        deferred.into_iter().flat_map(|commits| commits.tables).collect(),
     ))
+}
+
+/// Returns the deferred commits in this node's log during an outage, which they may outlast.
+pub async fn list_blocked_commits(replication: &Replication) -> SqlResult<Vec<DeferredCommits>> {
+    match replication.list_node_states().iter().any(|(_, state)| *state == NodeState::Down) {
+        true => replication.list_deferred_commits().await,
+        false => Ok(Vec::new()),
+    }
 }
 
 /// Returns, for each node that answers, the part of `commits` that all its cuts in use hold, and that

@@ -175,3 +175,59 @@ def test_majority_expires_rows_beside_a_deferred_write(start_cluster, has_deferr
     wait_until(
         lambda: fetch_value(observer, "SELECT count(*) FROM events") == 0, 45, "the row expires"
     )
+
+
+def test_deferred_write_delays_only_the_expiry_of_its_table(start_cluster):
+    cluster = start_cluster(node_count=6, memory_mib=384, thread_count=1)
+    definition = (
+        "(id int PRIMARY KEY, created_at timestamptz NOT NULL) "
+        "WITH (retention_column = 'created_at', retention_period = '5 seconds')"
+    )
+    cluster.run_statements(f"CREATE TABLE carts {definition}", f"CREATE TABLE events {definition}")
+    cluster.partition_nodes(0, 3)
+    wait_for_down_nodes(cluster, 1, 2)
+    deferring, observer = cluster.connect(1), connect_observer(cluster, 2)
+    deferring.execute("INSERT INTO carts VALUES (1, now() + interval '1 day')")
+    observer.execute(
+        "INSERT INTO carts VALUES (2, now()), (3, now()); INSERT INTO events VALUES (1, now())"
+    )
+    deferring.execute("UPDATE carts SET created_at = now() + interval '1 day' WHERE id = 2")
+    wait_until(lambda: fetch_rows(observer, "TABLE events") == [], 45, "the event expires")
+    cluster.heal_partition()
+    query = "SELECT id FROM carts ORDER BY id"
+    wait_until(lambda: fetch_rows(observer, query) == [(1,), (2,)], 90, "only cart 3 expires")
+
+
+@pytest.mark.parametrize(
+    ("writer_index", "kind"),
+    [(4, "insert"), (0, "update"), (0, "insert")],
+    ids=["same_node", "update", "control"],
+)
+def test_session_reads_own_write_in_a_region_whose_node_has_missed_another(
+    start_cluster, writer_index, kind
+):
+    """n1 and n4 are up and store every partition."""
+    cluster = start_cluster(node_count=6, memory_mib=384, thread_count=1)
+    cluster.create_roles("store")
+    cluster.run_statements(
+        "CREATE TABLE stock (id int PRIMARY KEY, quantity int); CREATE TABLE sales (id int)",
+        "INSERT INTO stock SELECT generate_series(1, 20), 0",
+    )
+    cluster.kill_nodes(1)
+    wait_for_down_nodes(cluster, 4, 1)
+    writer = connect_observer(cluster, writer_index)
+    writer.execute("INSERT INTO sales SELECT generate_series(1, 20)")
+    writer.execute("CALL rumordb.wait_until_visible()")
+    time.sleep(2)
+    cluster.partition_nodes(1, 4)
+    cluster.start_nodes(check=False)
+    observer = connect_observer(cluster, 4)
+    query = "SELECT node, state FROM system.nodes WHERE state <> 'down' ORDER BY node"
+    wait_until(lambda: fetch_rows(observer, query) == [("n1", "up"), ("n4", "up")])
+    store = cluster.connect(4, "store")
+    if kind == "insert":
+        store.execute("INSERT INTO stock VALUES (21, 20)")
+    else:
+        for key in range(1, 21):
+            store.execute("UPDATE stock SET quantity = 1 WHERE id = %s", [key])
+    assert fetch_value(store, "SELECT sum(quantity) FROM stock") == 20

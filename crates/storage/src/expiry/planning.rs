@@ -4,6 +4,7 @@
 //! cluster is the latest that a majority of the clocks has reached, so a minority cannot expire a row
 //! early. An expiry is committed only if its bound passes a stored row. Concurrent ones are harmless.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use itertools::Itertools;
@@ -32,6 +33,8 @@ pub struct ExpiryRound {
     tables: Vec<(Arc<CatalogTable>, Vec<Arc<Expiry>>)>,
     /// The argument of [`Storage::report_times`] at each node: one for each table.
     pub probes: Vec<TimeProbe>,
+    /// The tables that get no expiry, because the cut lacks acknowledged writes to them.
+    pub omitted_tables: BTreeSet<TableId>,
 }
 
 /// Asks for the lowest time of a column that is not below a bound.
@@ -78,7 +81,12 @@ impl Storage {
         };
         let (tables, probes): (_, Vec<_>) =
             replica.build_catalog(cut).list_tables().filter_map(prepare_table).unzip();
-        (!probes.is_empty()).then(|| ExpiryRound { cut: cut.clone(), tables, probes })
+        (!probes.is_empty()).then(|| ExpiryRound {
+            cut: cut.clone(),
+            tables,
+            probes,
+            omitted_tables: BTreeSet::new(),
+        })
     }
 
     /// Returns this node's clock, and the answer of its replicas to each of `probes`.
@@ -116,7 +124,8 @@ impl Storage {
             let lowest_times = reports.iter().filter_map(|report| report.lowest_times.get(index));
             round.build_entry(index, issue_time, *lowest_times.min()?)
         });
-        let entries = entries.collect_vec();
+        let entries =
+            entries.filter(|entry| !round.omitted_tables.contains(&entry.table)).collect_vec();
         (!entries.is_empty()).then(|| build_entry_mutation(&EXPIRY_SCHEMA, &entries))
     }
 
