@@ -7,6 +7,7 @@ use rumordb_types::{SqlError, SqlResult, SqlState, Value};
 
 use super::Session;
 use super::ddl::check_kind;
+use super::replaced_tables::TableUse;
 use super::token_catalog::DdlKind;
 use crate::limits::MAX_MISSING_VALUE_BYTES;
 use crate::parser::Persistence;
@@ -128,6 +129,11 @@ impl Session {
             self.set_index(table, index.clone(), false)?;
             self.set_index(table, moved, true)?;
         }
+        let is_replacement = self.get_committed_catalog().find_table(&name.to_string()).is_some();
+        self.record_ddl_target(
+            table,
+            if is_replacement { TableUse::Replacement } else { TableUse::Rename },
+        );
         self.apply_alteration(table, Alteration::Rename(name))
     }
 

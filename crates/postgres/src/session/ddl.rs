@@ -11,6 +11,7 @@ use rumordb_storage::{
 use rumordb_types::{CommitId, SqlError, SqlResult, SqlState};
 
 use super::cut::ReadKind;
+use super::replaced_tables::TableUse;
 use super::token_catalog::DdlKind;
 use super::{Arguments, Outcome, Session};
 use crate::parser::syntax::TableName;
@@ -216,6 +217,10 @@ impl Session {
                 Err(_) => return Err(SqlError::new(SqlState::UNDEFINED_TABLE, message)),
             }
         }
+        for table in relations.iter().filter(|table| !plan.is_view && !table.is_temporary()) {
+            self.record_ddl_target(table, TableUse::Removal);
+            self.transaction.dropped_names.push(table.name.clone());
+        }
         self.drop_with_dependents(relations, plan.is_cascading)
     }
 
@@ -227,6 +232,7 @@ impl Session {
         self.join_visible_rows(&tables.iter().map(|table| table.name.clone()).collect_vec())
             .await?;
         tables.iter().try_for_each(|table| {
+            self.record_ddl_target(table, TableUse::Removal);
             self.change_catalog(|catalog| Ok(catalog.build_truncate_mutation(table)))
         })
     }
@@ -314,6 +320,11 @@ impl Session {
             let sequence = sequence.min(read_cut.get_sequence(origin));
             read_cut.remove_origin(origin);
             read_cut.advance_origin(origin, sequence);
+        }
+        if self.transaction.cut.is_none()
+            && let Some(cut) = self.script_steps.find_copy_cut(&self.statement_catalog, &mutation)
+        {
+            read_cut.meet(cut);
         }
         bind_ddl_to_statement(&mut mutation, &read_cut, rand::random())?;
         let catalog = Arc::new(self.statement_catalog.apply_uncommitted(&mutation)?);

@@ -27,6 +27,7 @@ mod parquet_export;
 mod preparation;
 mod read;
 mod refreshed_rows;
+mod replaced_tables;
 mod restore;
 mod retention;
 mod roles;
@@ -64,6 +65,7 @@ pub use temporary::{TemporarySchemas, run_temporary_table_cleanup};
 use self::activity::ActivityReporter;
 use self::cut::Freshness;
 use self::missing_ddl::MissingDdl;
+use self::replaced_tables::ScriptSteps;
 use self::search_path::CachedSearchPath;
 use self::selections::Selections;
 use self::token_catalog::TokenCatalog;
@@ -90,6 +92,7 @@ pub struct Session {
     token: Cut,
     token_catalog: TokenCatalog,
     missing_ddl: MissingDdl,
+    script_steps: ScriptSteps,
     freshness: Freshness,
     /// The catalog that the current statement was planned on.
     statement_catalog: Arc<Catalog>,
@@ -130,6 +133,7 @@ impl Session {
             token: Cut::default(),
             token_catalog: TokenCatalog::default(),
             missing_ddl: MissingDdl::default(),
+            script_steps: ScriptSteps::default(),
             freshness: Freshness::default(),
             statement_catalog: Arc::default(),
             cached_search_path: CachedSearchPath::default(),

@@ -17,6 +17,7 @@ use rumordb_types::{
 };
 
 use super::cursor::Cursors;
+use super::replaced_tables::NameAssumptions;
 use super::write_buffer::WriteBuffer;
 use super::{Session, Settings};
 use crate::node::convert_join_error;
@@ -56,7 +57,8 @@ pub(super) struct Transaction {
     pub replaced_names: Vec<String>,
     /// The columns for which its inserts have supplied values.
     pub supplied_columns: HashSet<ColumnId>,
-    /// The full names for which `DROP TABLE IF EXISTS` has found no table.
+    pub assumptions: NameAssumptions,
+    /// The full names in its `DROP TABLE` statements, also those without a table.
     pub dropped_names: Vec<String>,
     /// The schemas that it has created.
     pub created_schemas: Vec<String>,
@@ -252,6 +254,7 @@ impl Session {
     async fn commit_transaction(&mut self) -> SqlResult<()> {
         let validity = (self.rebase_transaction_catalog())
             .and(self.check_new_tables_are_unchanged())
+            .and(self.check_ddl_targets())
             .and_then(|()| self.drop_transaction_tables());
         let mut refreshed_rows = WriteBuffer::default();
         if validity.is_ok() && self.may_race_with_expiry() {
@@ -267,6 +270,7 @@ impl Session {
             created_schemas,
             deleted_conflicts,
             cut_pin,
+            assumptions,
             block,
             ..
         } = std::mem::take(&mut self.transaction);
@@ -276,13 +280,15 @@ impl Session {
         let replaces_definitions = (catalog.as_ref())
             .is_some_and(|catalog| !catalog.keeps_definitions(&self.get_committed_catalog()));
         mutations.splice(..0, refreshed_rows.take_mutations());
-        if let Some(catalog) = catalog {
+        if let Some(catalog) = &catalog {
+            let names = self.script_steps.dropped_names.iter().chain(&dropped_names);
+            let dropped_names = Vec::from_iter(names.map(String::as_str));
             let time = self.token.timestamp.compute_successor(Utc::now().timestamp_micros() as u64);
             let first_loads =
                 catalog.finish_transaction(&mut mutations, &dropped_names, rand::random(), time)?;
             Box::pin(self.check_keys_are_new_at_cut(&first_loads, &mutations, cut.as_ref()))
                 .await?;
-            Box::pin(self.archive_conflicts(&catalog, &mut mutations, &deleted_conflicts)).await?;
+            Box::pin(self.archive_conflicts(catalog, &mut mutations, &deleted_conflicts)).await?;
             _registration = Some(self.register_first_loads(&first_loads)?);
             let entries =
                 mutations.iter().filter(|mutation| mutation.schema.id == CATALOG_TABLE_ID);
@@ -290,6 +296,11 @@ impl Session {
         }
         drop(cut_pin);
         if !mutations.is_empty() {
+            self.script_steps.record_copy(
+                assumptions,
+                &mutations,
+                cut.as_ref().map(|cut| &cut.vector),
+            );
             let has_client_writes = has_joined_client_writes && block == BlockState::Implicit;
             self.prepare_client_commit(has_client_writes).await;
             let read_cut = self.choose_conflict_cut(cut, &mutations).await;
@@ -304,6 +315,7 @@ impl Session {
             self.last_commit = Some(receipt.id);
         }
         drop(writes);
+        self.script_steps.record_drops(dropped_names, catalog.as_deref());
         self.settings = ScopedSettings::new(self.settings.on_commit.clone());
         if let Some(mutations) = ddl {
             Box::pin(self.publish_ddl(mutations)).await;
@@ -363,6 +375,7 @@ impl Session {
         transaction.cursors.roll_back_to_savepoint(index);
         let savepoint = &transaction.savepoints[index];
         transaction.writes.truncate_mutations(savepoint.mutation_count);
+        transaction.assumptions.truncate_mutations(savepoint.mutation_count);
         self.selections.record_savepoint_rollback();
         transaction.deleted_conflicts.retain(|_, index| *index < savepoint.mutation_count);
         transaction.catalog = savepoint.catalog.clone();

@@ -119,9 +119,7 @@ impl Session {
         &self,
         tables: &[Arc<CatalogTable>],
     ) -> SqlResult<FirstLoadRegistration> {
-        let tables = tables.iter().filter(|table| {
-            table.schema.primary_key.iter().any(|&index| table.schema.columns[index].is_hidden)
-        });
+        let tables = tables.iter().filter(|table| table.has_hidden_key());
         let mut first_loads = self.node.first_loads.lock();
         let catalog = self.node.replication.get_storage().get_catalog();
         let is_created = |table: &&Arc<CatalogTable>| {
@@ -145,6 +143,7 @@ impl Session {
         &mut self,
         relations: &[Arc<CatalogTable>],
     ) -> SqlResult<()> {
+        self.record_rotated_tables(relations);
         if self.freshness.restricted_catalog.is_some() {
             return relations
                 .iter()
@@ -219,6 +218,7 @@ impl Session {
             return Err(build_replacement_error(&table.name));
         }
         self.check_write_target_at_cut(table).await?;
+        self.check_written_tables_match(table)?;
         self.check_earlier_writes_apply(table)
     }
 
@@ -437,7 +437,7 @@ fn redirects_writes(newest: &TableSchema, former: &TableSchema) -> bool {
             || newest.columns.iter().filter(|column| !column.is_hidden).any(has_other_id))
 }
 
-fn build_replacement_error(table_name: &str) -> SqlError {
+pub(super) fn build_replacement_error(table_name: &str) -> SqlError {
     let message = format!(
         "could not serialize access to table \"{table_name}\": during this transaction, \
          another has created, truncated or replaced it, or changed its columns"

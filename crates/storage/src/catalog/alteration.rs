@@ -69,6 +69,12 @@ pub(crate) struct TableAlterations {
     pub(super) last_generation_number: u64,
     /// The commits that have both created and filled the table, if it has no declared key.
     pub(super) first_loads: Vec<(CommitId, HybridTimestamp)>,
+    /// The commits that have renamed the table.
+    pub(super) renames: VersionVector,
+    /// The last `TRUNCATE` that has discarded rows and started the current generation.
+    pub(super) last_truncation: Option<CommitId>,
+    /// The commits of such statements that are concurrent with a rename.
+    pub(super) redirected_truncations: BTreeSet<CommitId>,
     /// The altering commits and their dependencies.
     pub cut: Cut,
 }

@@ -25,7 +25,7 @@ impl Catalog {
     pub fn finish_transaction(
         &self,
         mutations: &mut Vec<Mutation>,
-        dropped_names: &[String],
+        dropped_names: &[&str],
         nonce: u64,
         mut commit_time: HybridTimestamp,
     ) -> SqlResult<Vec<Arc<CatalogTable>>> {
@@ -60,10 +60,14 @@ impl Catalog {
         let mut first_loads = Vec::new();
         for table in self.list_tables().filter(|table| created.contains(&table.original_id)) {
             let id = table.original_id;
-            if mutations.iter().all(|mutation| mutation.schema.id != id) {
+            let follows_drop = dropped_names.contains(&table.name.as_str());
+            // A script fills the table in later commits, and no key would merge the rows of two runs.
+            let starts_reload =
+                follows_drop && table.has_hidden_key() && private_tables.contains(&id);
+            if !starts_reload && mutations.iter().all(|mutation| mutation.schema.id != id) {
                 continue;
             }
-            let is_replacement = dropped_names.contains(&table.name)
+            let is_replacement = follows_drop
                 || self.names.list_objects(&table.name).any(|other| replaced.contains(&other));
             if !is_replacement {
                 if private_tables.contains(&id) {

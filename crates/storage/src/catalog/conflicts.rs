@@ -60,6 +60,15 @@ impl Catalog {
                     add_conflict(hash, &table.name, ConflictKind::DuplicateTable, lost, winning);
                 }
             }
+            for commit in alterations.into_iter().flat_map(|all| &all.redirected_truncations) {
+                add_conflict(
+                    hash_to_integer(&("truncation", commit, table.original_id)),
+                    &table.name,
+                    ConflictKind::ConcurrentAlteration,
+                    build_values([("name", table.name.clone())]),
+                    build_values([("statement", "TRUNCATE".to_owned())]),
+                );
+            }
             for &(index, successor) in &table.losing_columns {
                 let (columns, id) = (&table.definition.columns, table.schema.columns[index].id);
                 let name = &columns[index].name;

@@ -93,6 +93,12 @@ impl Catalog {
         }
         if let Some(generation) = entry.find_started_generation() {
             self.start_generation(id, generation, commit);
+            if !seen.is_empty() && self.get_generation(id).id == generation.id {
+                let alterations = self.edit_alterations(id);
+                alterations.last_truncation = commit.id;
+                let redirected = commit.id.filter(|_| !cut.vector.covers(&alterations.renames));
+                alterations.redirected_truncations.extend(redirected);
+            }
         }
         match &**entry {
             Entry::CreateTable { definition, .. }
@@ -114,6 +120,14 @@ impl Catalog {
                     && let Alteration::Rename(name) = alteration
                 {
                     self.claim_for_table(name.to_string(), change_id, id);
+                    let alterations = self.edit_alterations(id);
+                    if let Some(CommitId { origin, sequence }) = commit.id {
+                        alterations.renames.advance_origin(origin, sequence);
+                    }
+                    let redirected = alterations
+                        .last_truncation
+                        .filter(|&last| !cut.vector.contains_commit(last));
+                    alterations.redirected_truncations.extend(redirected);
                 }
             }
             Entry::DropColumn { column, .. } => {

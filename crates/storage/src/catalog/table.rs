@@ -15,7 +15,7 @@ use std::sync::Arc;
 use rumordb_types::{ColumnDefinition, ColumnId, Cut, Distribution, TableId, TableSchema, Value};
 
 use super::alteration::{Alteration, Property, TableAlterations};
-use super::names::format_conflict_name;
+use super::names::{format_conflict_name, strip_conflict_suffix};
 use super::retention::can_be_retention_column;
 use super::{
     Catalog, CatalogView, ColumnSpecification, Creation, IndexDefinition, RelationName,
@@ -68,6 +68,11 @@ impl CatalogTable {
     /// Returns whether it belongs to one session.
     pub fn is_temporary(&self) -> bool {
         self.sql_name.schema.starts_with(TEMPORARY_SCHEMA_PREFIX)
+    }
+
+    /// Returns the full name from its last `CREATE` or `RENAME`, also if it has lost that.
+    pub fn get_claimed_name(&self) -> &str {
+        if self.successor.is_some() { strip_conflict_suffix(&self.name) } else { &self.name }
     }
 
     /// Returns whether it was declared without a primary key.

@@ -15,6 +15,7 @@ use crate::catalog::{TableAlterations, is_placeholder};
 use crate::keys::StoredOperation;
 use crate::operation::Action;
 use crate::replay::{ConflictKind, ReplayConflict, list_assigned_values};
+use crate::replica::Table;
 use crate::stored_segment::StoredSegment;
 
 impl TableAlterations {
@@ -47,9 +48,11 @@ impl TableAlterations {
     /// Returns the values that `operation` writes to columns whose drops have not seen it.
     pub(super) fn find_dropped_values(
         &self,
-        schema: &TableSchema,
+        table: &Table,
         operation: &StoredOperation,
     ) -> Option<ReplayConflict> {
+        let (schema, written) =
+            (&table.schema, &table.segments[operation.address.segment_index].schema);
         let (action, commit) = (&operation.provenance.action, operation.provenance.commit.id);
         let mut conflict = ReplayConflict::from_ignored_operation(
             ConflictKind::DroppedColumn,
@@ -60,8 +63,10 @@ impl TableAlterations {
         let values = &mut conflict.lost_values;
         // A row from after the drop reads as having the missing value.
         values.retain(|(index, value)| {
+            let written_index = written.find_column_by_id(schema.columns[*index].id);
             !action.has_row()
-                || ![&Value::Null, &schema.columns[*index].missing_value].contains(&value)
+                || *value != Value::Null
+                    && written_index.is_some_and(|index| !is_placeholder(written, index))
         });
         if let Action::Upsert(assignments) = action {
             let assigned = list_assigned_values(schema, assignments);

@@ -233,7 +233,7 @@ impl<'a> ConflictSearch<'a> {
             let expired = replay.state.remove_expired_row(table, Some((provenance, key_expiries)));
             conflicts.extend(replay.last_applied.replace(id).zip(expired));
             let dropped =
-                self.alterations.and_then(|all| all.find_dropped_values(&table.schema, operation));
+                self.alterations.and_then(|all| all.find_dropped_values(table, operation));
             conflicts.extend(dropped.map(|conflict| (id, conflict)));
             // Such a change of a key finds no row only because it has erased that itself.
             let has_erased_row = replay.state.row.is_none()
@@ -270,7 +270,7 @@ impl<'a> ConflictSearch<'a> {
             _ => return conflicts,
         };
         let alterations = self.alterations.filter(|_| kind == ConflictKind::DroppedTable);
-        let dropped = alterations.and_then(|all| all.find_dropped_values(&table.schema, operation));
+        let dropped = alterations.and_then(|all| all.find_dropped_values(table, operation));
         conflicts.extend(dropped.map(|conflict| (id, conflict)));
         conflicts.push((
             id,
