@@ -2,11 +2,14 @@
 //!
 //! A silent writer may still be running, and choose any node as its mirror at any time. So each lookup
 //! asks all nodes in its place. It also does that if the writer replies that its disk has lost commits.
+//!
+//! A node forgets the clients of old commits, and a former mirror need not answer. The cut of a node
+//! that is catching up may lack those commits. Its lookups are then incomplete.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use rumordb_types::{ClientId, Cut, NodeId};
+use rumordb_types::{ClientId, Cut, NodeId, VersionVector};
 
 use super::directory::Directory;
 use super::{
@@ -42,12 +45,41 @@ struct WriterRequests {
     /// Whether the possible mirrors are those that the writer has reported before its exit.
     has_exit_report: bool,
     has_writes: bool,
+    /// The joins of the fields of [`LastWrites`] with these names.
+    unattributed: VersionVector,
+    stable_commits: VersionVector,
     /// Whether a reply could not be used, or omits writes that a query at this node lacks.
     is_incomplete: bool,
     /// Whether the writer has replied that its disk lacks some of its commits.
     has_lost_writes: bool,
     /// Whether a reply shows that the client is active, or has writes that are not stable.
     has_recent_writes: bool,
+}
+
+impl WriterRequests {
+    /// Makes the token or the stable cut cover the commits of `writer` that may be the client's although
+    /// no reply has them. If the readable cut lacks any, it sets `is_incomplete` instead.
+    fn include_omitted_commits(&mut self, context: &Context, view: &View, writer: NodeId) {
+        let mut omitted = std::mem::take(&mut self.unattributed);
+        let is_unanswered = |node: NodeId| {
+            !self.answered_nodes.contains(&node) && !context.peers.states.removed.contains(node)
+        };
+        if self.unanswered_mirrors.is_some()
+            && context.topology.list_neighbors(writer).into_iter().any(is_unanswered)
+        {
+            omitted.join(&self.stable_commits);
+        }
+        let omitted =
+            omitted.iter().filter(|&(origin, end)| self.token.vector.get_sequence(origin) < end);
+        let omitted = view.get_seals().select_valid_commits(&omitted.collect());
+        if !view.get_readable_cut().vector.covers(&omitted) {
+            self.is_incomplete = true;
+        } else if !is_stable(view, &omitted) {
+            // The key lookup of a write reads the stable cut.
+            self.token.join(view.get_readable_cut());
+            self.has_recent_writes = true;
+        }
+    }
 }
 
 impl Lookup {
@@ -154,10 +186,8 @@ impl Lookup {
             requests.is_incomplete = true;
             return;
         };
-        let omitted = writes.unattributed.iter();
-        let omitted = omitted.filter(|&(origin, end)| token.vector.get_sequence(origin) < end);
-        let omitted = view.get_seals().select_valid_commits(&omitted.collect());
-        requests.is_incomplete |= !view.get_readable_cut().vector.covers(&omitted);
+        requests.unattributed.join(&writes.unattributed);
+        requests.stable_commits.join(&writes.stable_commits);
         requests.has_writes |= !token.vector.is_empty();
         requests.has_recent_writes |= writes.is_active || !is_stable(view, &token.vector);
         requests.token.join(&token);
@@ -177,7 +207,8 @@ impl Lookup {
         let mut unanswered_nodes: BTreeSet<_> = directory.list_incomplete_nodes(context).collect();
         unanswered_nodes.extend(is_table_partial.then_some(context.node));
         let mut silent_writers = Vec::new();
-        for (writer, requests) in writers {
+        for (writer, mut requests) in writers {
+            requests.include_omitted_commits(context, view, writer);
             token.join(&requests.token);
             let is_complete = !requests.is_incomplete
                 && requests.unanswered_mirrors.as_ref().is_none_or(BTreeSet::is_empty);

@@ -1,9 +1,13 @@
 //! The last writes of each client in the batches that this node mirrors.
+//!
+//! The stable frontier passes a node that is down, so an entry stays until all nodes hold its writes.
+//! A restart loses the entries of the batches that the log has released. As in `table`, the ends of
+//! the forgotten writes remain, and the node of a lookup compares them with its cut.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use rumordb_types::{ClientId, CommitId, Cut, NodeId, OriginId};
+use rumordb_types::{ClientId, CommitId, Cut, NodeId, OriginId, VersionVector};
 
 use super::table::RETENTION_TIME;
 use super::{ACTIVITY_DURATION, is_stable};
@@ -18,6 +22,10 @@ pub struct MirroredClients {
     /// become void if the gap is lost, so no read may wait for them.
     unconfirmed_writes: BTreeMap<(OriginId, u64), (ClientId, Cut, Duration)>,
     next_expiry_time: Duration,
+    /// It covers the commits that this node may have mirrored, and whose clients it has forgotten.
+    pub(super) unattributed_commits: VersionVector,
+    /// Whether `unattributed_commits` covers those of earlier boots.
+    has_earlier_boots: bool,
     /// The clients and nodes of the other writes that the disk knows of, until the directory takes them.
     pub stored_writers: Vec<(ClientId, NodeId)>,
 }
@@ -63,14 +71,29 @@ impl MirroredClients {
         self.last_writes.keys().copied()
     }
 
+    /// Records the commits that earlier boots may have mirrored and released. They are in the first
+    /// `view` of an intact disk, or else in the first one after `is_refilling` has ended.
+    pub(super) fn record_earlier_boots(&mut self, view: &View, is_refilling: bool) {
+        if !std::mem::replace(&mut self.has_earlier_boots, !is_refilling) {
+            self.unattributed_commits.join(&view.replicated_commits);
+            self.unattributed_commits.join(&view.get_stable_cut().vector);
+        }
+    }
+
     pub(super) fn remove_expired_writes(&mut self, now: Duration, view: &View) {
         if now < self.next_expiry_time {
             return;
         }
         self.next_expiry_time = now + RETENTION_TIME;
-        self.last_writes.retain(|_, (token, time)| {
-            now < *time + RETENTION_TIME || !is_stable(view, &token.vector)
-        });
+        let is_expired = |_: &_, (token, time): &mut (Cut, Duration)| {
+            *time + RETENTION_TIME <= now
+                && is_stable(view, &token.vector)
+                && (view.get_seals().select_valid_commits(&token.vector).iter())
+                    .all(|(origin, sequence)| view.is_on_every_node(CommitId { origin, sequence }))
+        };
+        for (_, (token, _)) in self.last_writes.extract_if(.., is_expired) {
+            self.unattributed_commits.join(&token.vector);
+        }
         self.unconfirmed_writes.retain(|_, (_, token, _)| !is_stable(view, &token.vector));
     }
 }

@@ -30,7 +30,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use rumordb_types::{ClientId, Cut, NodeId, VersionVector};
+use rumordb_types::{ClientId, CommitId, Cut, NodeId, VersionVector};
 use serde::{Deserialize, Serialize};
 
 use self::announcer::Announcer;
@@ -116,6 +116,8 @@ pub struct LastWrites {
     is_partial: bool,
     /// Commits that `token` lacks, and that may be the client's.
     unattributed: VersionVector,
+    /// The commits of that node in the sender's stable frontier, unless the sender is that node.
+    stable_commits: VersionVector,
     /// The mirrors in the last report that the sender has from that node, if it has exited.
     reported_mirrors: Option<Vec<NodeId>>,
 }
@@ -141,13 +143,24 @@ pub(super) struct Clients {
     lookups: BTreeMap<u64, Lookup>,
     /// The requests of other nodes. They wait until this node knows whether its disk is old.
     queued_requests: VecDeque<(NodeId, ClientMessage)>,
+    /// The view of the last call of [`Self::advance_requests`].
+    view: Option<Arc<View>>,
 }
 
 impl Clients {
     pub fn new(table: ClientTable, mirrored: MirroredClients) -> Self {
         let (announcer, directory, overdue_nodes, lookups, queued_requests) = Default::default();
         let table = Arc::new(table);
-        Self { table, mirrored, announcer, directory, overdue_nodes, lookups, queued_requests }
+        Self {
+            table,
+            mirrored,
+            announcer,
+            directory,
+            overdue_nodes,
+            lookups,
+            queued_requests,
+            view: None,
+        }
     }
 
     pub fn get_remote_writers(&self) -> &Arc<RemoteWriters> {
@@ -291,6 +304,12 @@ impl Clients {
                     let clients = clients.chain(self.announcer.list_clients());
                     let mut writers: BTreeSet<_> = self.mirrored.list_writers().collect();
                     writers.extend(clients.map(|client| (client, context.node)));
+                    // A commit skips dormant entries, whose writes the sender may lack.
+                    let known_writers = self.directory.list_known_writers(context, sender);
+                    let unattributed_nodes = self.list_unattributed_nodes();
+                    writers.extend(
+                        known_writers.iter().filter(|(_, node)| unattributed_nodes.contains(node)),
+                    );
                     let mut unattributed = self.table.get_unattributed_commits();
                     unattributed.join(forgotten);
                     let writers = writers.into_iter().collect();
@@ -301,7 +320,7 @@ impl Clients {
                     ClientMessage::DirectoryReply {
                         id,
                         writers,
-                        known_writers: self.directory.list_known_writers(context, sender),
+                        known_writers,
                         outage_ages: self.directory.outages.list_ages(context),
                         unattributed,
                         mirrored_tokens,
@@ -324,6 +343,16 @@ impl Clients {
         }
     }
 
+    /// Returns the nodes with commits whose clients this mirror has forgotten, and that a node may lack.
+    fn list_unattributed_nodes(&self) -> BTreeSet<NodeId> {
+        let commits = self.mirrored.unattributed_commits.iter().filter(|&(origin, sequence)| {
+            self.view
+                .as_ref()
+                .is_some_and(|view| !view.is_on_every_node(CommitId { origin, sequence }))
+        });
+        commits.map(|(origin, _)| origin.get_node()).collect()
+    }
+
     fn find_last_writes(
         &self,
         context: &Context,
@@ -339,9 +368,17 @@ impl Clients {
             LastWrites { token: bases.compact_cut(&token), is_active, ..LastWrites::default() };
         if writer == context.node {
             writes.unattributed = self.table.get_unattributed_commits();
-        } else if let Some(report) = self.directory.outages.find_exit_report(writer) {
-            writes.reported_mirrors = Some(report.mirrors.clone());
+            return writes;
         }
+        let select_writer_commits = |commits: &VersionVector| {
+            commits.iter().filter(|(origin, _)| origin.get_node() == writer).collect()
+        };
+        writes.unattributed = select_writer_commits(&self.mirrored.unattributed_commits);
+        if let Some(view) = &self.view {
+            writes.stable_commits = select_writer_commits(&view.get_stable_cut().vector);
+        }
+        writes.reported_mirrors =
+            self.directory.outages.find_exit_report(writer).map(|report| report.mirrors.clone());
         writes
     }
 
@@ -351,9 +388,11 @@ impl Clients {
     pub fn advance_requests(
         &mut self,
         context: &mut Context,
-        view: &View,
+        view: &Arc<View>,
         may_have_lost_writes: bool,
     ) -> Vec<(u64, ClientToken)> {
+        self.view = Some(view.clone());
+        self.mirrored.record_earlier_boots(view, may_have_lost_writes && !view.is_recovered());
         let Self { directory, overdue_nodes, .. } = self;
         directory.add_dormant_writers(context, std::mem::take(&mut self.mirrored.stored_writers));
         self.announcer.advance_rounds(context, overdue_nodes);
