@@ -3,20 +3,25 @@
 //! Such a replica takes no more deltas. It is dropped once every node that stores any of its hashes
 //! has confirmed, for the same layout state, that it holds the replica's whole vector. A node that
 //! lacks commits pulls them from the replica first.
+//!
+//! No frontier has the void commits, and a dead node hands nothing over. So the replicas that stay
+//! hand their void commits over in the same way.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use rumordb_types::{HashRange, NodeId, Partition, PartitionId, VersionVector};
+use rumordb_types::{HashRange, NodeId, OriginId, Partition, PartitionId, VersionVector};
 use serde::{Deserialize, Serialize};
 
 use crate::protocol::context::Context;
+use crate::protocol::frontier::Frontier;
 use crate::protocol::replicas::Replicas;
 use crate::protocol::{Message, Protocol, Topology};
 
 const RESEND_INTERVAL: Duration = Duration::from_millis(500);
 
-/// A replica that its node would drop under the layout state with `layout_digest`.
+/// A replica that its node would drop under the layout state with `layout_digest`, or the void commits
+/// of one that it keeps.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Handover {
     layout_digest: u64,
@@ -28,6 +33,9 @@ pub(in crate::protocol) struct Handovers {
     /// Each with the nodes that have yet to confirm it.
     handovers: Vec<(Handover, BTreeSet<NodeId>)>,
     send_time: Duration,
+    /// The last reply of each node about each partition.
+    replies: BTreeMap<(NodeId, PartitionId), Handover>,
+    void_send_time: Duration,
 }
 
 impl Handovers {
@@ -43,7 +51,12 @@ impl Handovers {
             let nodes = successors.flat_map(|successor| successor.replicas.clone()).collect();
             (Handover { layout_digest: context.topology.digest, partition, vector }, nodes)
         };
-        Self { handovers: stored.into_iter().map(build_handover).collect(), send_time: context.now }
+        Self {
+            handovers: stored.into_iter().map(build_handover).collect(),
+            send_time: context.now,
+            replies: BTreeMap::new(),
+            void_send_time: context.now,
+        }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -65,6 +78,44 @@ impl Handovers {
         for (_, nodes) in self.handovers.iter_mut().filter(|(handover, _)| handover == confirmed) {
             nodes.remove(&sender);
         }
+        self.replies.insert((sender, confirmed.partition.id), confirmed.clone());
+    }
+
+    /// Asks the peers of the local `replicas` to store their void commits, and returns whether all have
+    /// confirmed that. The unpublished commits of a removed node count too: its seal may follow.
+    pub fn replicate_void_commits(
+        &mut self,
+        context: &mut Context,
+        replicas: &Replicas,
+        frontier: &Frontier,
+    ) -> bool {
+        let topology = context.topology.clone();
+        let may_be_void = |&(origin, sequence): &(OriginId, u64)| {
+            frontier.get_sequence(origin) < sequence
+                && (topology.state.is_removed(origin.get_node())
+                    || frontier.get_entry(origin).is_some_and(|entry| entry.is_sealed))
+        };
+        let mut questions = Vec::new();
+        for partition in topology.state.current.list_node_partitions(context.node) {
+            let Some(replica) = replicas.get_replica(partition.id) else { continue };
+            let vector: VersionVector = replica.vector.iter().filter(may_be_void).collect();
+            if vector.is_empty() {
+                continue;
+            }
+            let handover =
+                Handover { layout_digest: topology.digest, partition: partition.clone(), vector };
+            let unconfirmed_nodes = partition.replicas.iter().filter(|&&node| {
+                node != context.node
+                    && !topology.state.is_removed(node)
+                    && self.replies.get(&(node, partition.id)) != Some(&handover)
+            });
+            questions.extend(unconfirmed_nodes.map(|&node| (node, handover.clone())));
+        }
+        if !questions.is_empty() && context.is_due(self.void_send_time) {
+            self.void_send_time = context.start_timer(RESEND_INTERVAL);
+            questions.iter().for_each(|(node, handover)| send_question(context, *node, handover));
+        }
+        questions.is_empty()
     }
 
     /// Asks for the missing confirmations, and returns the replicas that have all.
@@ -80,13 +131,7 @@ impl Handovers {
         }
         self.send_time = context.start_timer(RESEND_INTERVAL);
         for (handover, nodes) in &self.handovers {
-            let question = Message::HandoverQuestion(handover.clone());
-            for &node in nodes {
-                context.send_control_message(node, question.clone());
-                if context.peers.states.down.contains(node) {
-                    context.search_proxies(&[node], &question);
-                }
-            }
+            nodes.iter().for_each(|&node| send_question(context, node, handover));
         }
         let confirmed = self.handovers.iter().filter(|(_, nodes)| nodes.is_empty());
         confirmed.map(|(handover, _)| (handover.partition.id, handover.vector.clone())).collect()
@@ -116,6 +161,14 @@ impl Protocol {
         if is_held {
             self.context.send_control_message(sender, Message::HandoverReply(handover));
         }
+    }
+}
+
+fn send_question(context: &mut Context, node: NodeId, handover: &Handover) {
+    let question = Message::HandoverQuestion(handover.clone());
+    context.send_control_message(node, question.clone());
+    if context.peers.states.down.contains(node) {
+        context.search_proxies(&[node], &question);
     }
 }
 

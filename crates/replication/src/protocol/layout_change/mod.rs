@@ -12,7 +12,7 @@
 //! | duplicating | it has adopted the phase, and so pushes to both layouts |
 //! | synchronizing | those hold the frontier that came with all confirmations of duplicating |
 //! | switching | its queries of the old layout have ended, and the commits of leaving nodes are published |
-//! | dropping | its old replicas are dropped (`handover`), and its queries include those commits |
+//! | dropping | its old replicas are dropped, its void commits are replicated (`handover`), and its queries include those commits |
 //!
 //! A recovering node confirms switching once it has refilled its new replicas. It confirms the earlier
 //! phases only if no node can refill its old ones.
@@ -307,6 +307,7 @@ impl Protocol {
             LayoutPhase::Dropping => {
                 self.handovers.is_finished(context)
                     && self.checkpointer.visible.readable.frontier.covers(goal)
+                    && self.handovers.replicate_void_commits(context, &self.replicas, frontier)
             }
         }
     }
