@@ -1,19 +1,23 @@
 //! The `SET` list of `UPDATE` and of `ON CONFLICT DO UPDATE`.
 
+use arrow::array::ArrayRef;
 use datafusion::sql::sqlparser::ast::{self, AssignmentTarget, Expr};
+use rumordb_sql::TimeZone;
 use rumordb_types::{
     Assignment, AssignmentAction, SqlError, SqlResult, SqlState, TableSchema, Value,
 };
 
 use super::check::constrain_assignments;
 use super::constants::Constants;
-use super::increment::Increment;
+use super::increment::{Increment, get_amount_type};
 use super::key::TableScope;
 use super::operand::get_default_expression;
 use super::row_expressions::check_row_expressions;
 use super::{Bindings, Operand};
 use crate::parser::syntax;
-use crate::values::find_visible_column;
+use crate::values::{
+    check_column_value, check_range, convert_computed_columns, find_visible_column,
+};
 
 /// The assignment of one column.
 pub struct AssignmentPlan {
@@ -191,7 +195,11 @@ impl AssignmentPlan {
                     action
                 }
                 Some(_) if *old_value == Value::Null => AssignmentAction::Set(Value::Null),
-                _ => AssignmentAction::Set(value),
+                Some(_) => {
+                    let sum = check_range(column.column_type, value);
+                    AssignmentAction::Set(check_column_value(schema, plan.column, sum)?)
+                }
+                None => AssignmentAction::Set(value),
             };
             Ok(Assignment { column: column.id, action })
         };
@@ -201,6 +209,26 @@ impl AssignmentPlan {
             assignments.push(assignment?);
         }
         Ok(assignments)
+    }
+
+    /// Converts `arrays`, the computed values of `columns`, for [`Self::bind_list`]. The sum of an
+    /// increment in `plans` may exceed its column's type: without an old value, it is only the amount.
+    pub fn convert_computed_arrays(
+        plans: &[Self],
+        schema: &TableSchema,
+        columns: &[usize],
+        arrays: &[ArrayRef],
+        zone: TimeZone,
+    ) -> SqlResult<Vec<ArrayRef>> {
+        convert_computed_columns(schema, columns, arrays, zone).or_else(|error| {
+            let mut schema = schema.clone();
+            for plan in plans.iter().filter(|plan| plan.get_increment().is_some()) {
+                let column = &mut schema.columns[plan.column];
+                column.column_type = get_amount_type(column.column_type);
+            }
+            // The first error names the declared type.
+            convert_computed_columns(&schema, columns, arrays, zone).or(Err(error))
+        })
     }
 
     /// Returns the column of each expression of `plans`.

@@ -13,6 +13,7 @@ use std::sync::Arc;
 use datafusion::sql::sqlparser::ast::{self, BinaryOperator, Expr, UnaryOperator};
 use itertools::Itertools;
 use rumordb_sql::convert_sql_type;
+use rumordb_types::schema::MAX_NUMERIC_PRECISION;
 use rumordb_types::{AssignmentAction, ColumnType, SqlResult, Value};
 
 use super::check::Bounds;
@@ -93,14 +94,18 @@ impl Increment {
         Ok(Some(Self { operand, expression, sum, independence_query, bounds: None }))
     }
 
-    /// Returns the action if the operand is exactly a value of `column_type`.
+    /// Returns the action if the operand is an exact amount for a column of `column_type`.
     pub fn bind_operand(
         &self,
         column_type: ColumnType,
         bindings: &Bindings,
     ) -> Option<AssignmentAction> {
         let (operand, is_negated) = self.operand.as_ref()?;
-        let amount = operand.evaluate_amount(bindings, column_type)?;
+        let amount_type = match column_type {
+            ColumnType::Numeric { .. } => get_amount_type(column_type),
+            _ => column_type,
+        };
+        let amount = operand.evaluate_amount(bindings, amount_type)?;
         self.build_action(column_type, if *is_negated { negate_number(amount)? } else { amount })
     }
 
@@ -117,12 +122,25 @@ impl Increment {
     fn build_action(&self, column_type: ColumnType, amount: Value) -> Option<AssignmentAction> {
         let amount = match amount {
             Value::Integer(_) => amount,
-            _ => check_range(column_type, amount).ok()?,
+            _ => check_range(get_amount_type(column_type), amount).ok()?,
         };
         Some(match self.bounds.clone() {
             Some(bounds) => AssignmentAction::BoundedIncrement { amount, bounds: bounds.into() },
             None => AssignmentAction::Increment(amount),
         })
+    }
+}
+
+/// Returns the exact type that holds the difference of any two values of `column_type`, or
+/// `column_type` if there is none.
+pub(super) fn get_amount_type(column_type: ColumnType) -> ColumnType {
+    match column_type {
+        ColumnType::SmallInt => ColumnType::Integer,
+        ColumnType::Integer => ColumnType::BigInt,
+        ColumnType::Numeric { precision: precision @ ..MAX_NUMERIC_PRECISION, scale } => {
+            ColumnType::Numeric { precision: precision + 1, scale }
+        }
+        _ => column_type,
     }
 }
 

@@ -30,8 +30,7 @@ use crate::plan::{
     Returning,
 };
 use crate::values::{
-    Row, add_location, apply_operation, check_assigned_columns, check_column_value,
-    convert_computed_columns, extract_key,
+    Row, add_location, apply_operation, check_assigned_columns, check_column_value, extract_key,
 };
 
 /// The rows that a statement processes before it lets other connections run.
@@ -406,7 +405,9 @@ impl Session {
         let batches: Vec<_> =
             self.node.run_stream(result.source.into_stream()).try_collect().await?;
         for batch in batches {
-            let computed = convert_computed_columns(schema, &columns, &batch.columns()[1..], zone)?;
+            let arrays = &batch.columns()[1..];
+            let computed =
+                AssignmentPlan::convert_computed_arrays(plans, schema, &columns, arrays, zone)?;
             for (position, &index) in
                 batch.column(0).as_primitive::<Int64Type>().values().iter().enumerate()
             {

@@ -27,7 +27,7 @@ use super::{Arguments, BatchStream, Outcome, Session};
 use crate::plan::{AssignmentPlan, Bindings, ModifyPlan};
 use crate::values::{
     Argument, Row, apply_assignments, build_projected_batch, check_assigned_columns,
-    convert_computed_columns, describe_columns, extract_key, read_rows,
+    describe_columns, extract_key, read_rows,
 };
 
 /// The writes of a statement so far.
@@ -295,8 +295,13 @@ impl Modification {
         let mut modification = Self::default();
         // The old values are not checked: those of a row that could not be read are NULL.
         let (old_arrays, new_arrays) = batch.columns().split_at(plan.read_columns.len());
-        let new_arrays =
-            convert_computed_columns(schema, &columns, new_arrays, bindings.time_zone)?;
+        let new_arrays = AssignmentPlan::convert_computed_arrays(
+            plans,
+            schema,
+            &columns,
+            new_arrays,
+            bindings.time_zone,
+        )?;
         let old_arrays = old_arrays.iter().zip(&plan.read_columns).map(|(array, &column)| {
             assign_array_in_zone(array, schema.columns[column].column_type, bindings.time_zone)
         });
