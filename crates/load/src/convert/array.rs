@@ -10,6 +10,7 @@ use arrow::array::{Array, ArrayRef, AsArray};
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, Decimal128Type, Float64Type, TimestampMicrosecondType};
 use arrow::util::display::{ArrayFormatter, FormatOptions as DisplayOptions};
+use bigdecimal::BigDecimal;
 use rumordb_sql::{
     TimeZone, assign_array_in_zone, cast_array, find_column_type, find_invalid_value, format_value,
 };
@@ -181,6 +182,18 @@ fn cast_losslessly(array: &ArrayRef, column_type: ColumnType) -> Option<ArrayRef
     (is_exact && is_in_range).then_some(converted)
 }
 
+/// Returns `shortest_text`, or the exact digits of `float` if that text has rounded a tie. The REAL
+/// 2097152.25 prints as 2097152.2, but is also the REAL of 2097152.3.
+fn restore_tied_digit(float: f64, shortest_text: String) -> String {
+    match shortest_text.parse().map(|number: BigDecimal| number.fractional_digit_count()) {
+        // A fraction has as many decimal digits as binary digits, and the last one is a 5.
+        Ok(scale @ 0..) if (float * 2f64.powi(scale as i32)).fract().abs() == 0.5 => {
+            format!("{float:.*}", scale as usize + 1)
+        }
+        _ => shortest_text,
+    }
+}
+
 fn convert_through_text(
     array: &ArrayRef,
     infinite_rows: &HashMap<usize, &str>,
@@ -215,7 +228,8 @@ fn convert_through_text(
             match floats.as_ref().map(|floats| floats.as_primitive::<Float64Type>().value(row)) {
                 // The shortest text of a large float ends in zeros that are not its digits.
                 Some(float) if float.fract() == 0.0 => format!("{float:.0}"),
-                _ => formatter.value(row).try_to_string()?,
+                Some(float) => restore_tied_digit(float, formatter.value(row).try_to_string()?),
+                None => formatter.value(row).try_to_string()?,
             };
         builder.append_text(Some(&if has_years { standardize_year(text) } else { text }))
     };

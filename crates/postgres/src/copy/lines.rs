@@ -44,8 +44,9 @@ impl CopyDecoder for LineDecoder {
             None => data.push(self.terminator.unwrap_or(b'\n')),
         }
         let mut rows = Vec::new();
-        let consumed_length =
-            self.decode_records(&data, &mut rows).map_err(|error| self.locate_error(error))?;
+        let consumed_length = self
+            .decode_records(&data, chunk.is_none(), &mut rows)
+            .map_err(|error| self.locate_error(error))?;
         if chunk.is_none() && consumed_length < data.len() {
             let message = if self.is_in_quotes {
                 UNTERMINATED_QUOTE
@@ -82,16 +83,27 @@ impl LineDecoder {
         )
     }
 
-    /// Appends the complete records of `data` to `rows`, and returns their length.
-    fn decode_records(&mut self, data: &[u8], rows: &mut Vec<Row>) -> SqlResult<usize> {
+    /// Appends the complete records of `data` to `rows`, and returns their length. With
+    /// `is_unterminated`, the line ending of `data` is not part of the input.
+    fn decode_records(
+        &mut self,
+        data: &[u8],
+        is_unterminated: bool,
+        rows: &mut Vec<Row>,
+    ) -> SqlResult<usize> {
         let (mut rest, mut buffer) = (data, Vec::new());
         while !self.has_ended {
             let Some(end) = self.find_record_end(rest) else {
                 check_pending_size("line", rest.len(), MAX_MESSAGE_BYTES)?;
                 return Ok(data.len() - rest.len());
             };
-            let record = rest[..end].strip_suffix(b"\r").unwrap_or(&rest[..end]);
-            self.has_ended = record == b"\\.";
+            let is_csv = self.format.encoding == Encoding::Csv;
+            let record = match &rest[..end] {
+                [record @ .., b'\r'] if is_csv || !ends_with_escape(record) => record,
+                record => record,
+            };
+            let has_line_ending = !is_unterminated || record.len() < end;
+            self.has_ended = record == b"\\." && (has_line_ending || !is_csv);
             if std::mem::take(&mut self.format.is_header_checked) {
                 self.check_header(record, &mut buffer)?;
             }
@@ -230,6 +242,10 @@ impl LineDecoder {
             rest = &rest[length + 1..];
             match encoding {
                 Encoding::Csv => self.read_quoted_part(&mut rest, buffer)?,
+                // PostgreSQL 15 discards all further lines if the marker ends this one.
+                _ if rest.starts_with(b".") => {
+                    return Err(build_format_error("the end marker \"\\.\" needs its own line"));
+                }
                 _ => buffer.extend(read_escape(&mut rest)),
             }
         }
@@ -253,6 +269,11 @@ impl LineDecoder {
             }
         }
     }
+}
+
+/// Returns whether `data`, in the text format, ends with a backslash that escapes the next byte.
+fn ends_with_escape(data: &[u8]) -> bool {
+    data.iter().rev().take_while(|&&byte| byte == b'\\').count() % 2 == 1
 }
 
 /// Consumes what follows a backslash in the text format, and returns the byte that it stands for.
