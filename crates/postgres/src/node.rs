@@ -16,7 +16,7 @@ use itertools::Itertools;
 use parking_lot::Mutex;
 use rumordb_query::QueryEngine;
 use rumordb_replication::Replication;
-use rumordb_types::{NodeId, SqlError, SqlResult, SqlState, TableId};
+use rumordb_types::{NodeId, SqlError, SqlResult, SqlState, TableId, VersionVector};
 use tokio::sync::Semaphore;
 use tokio::task::JoinError;
 use tokio_util::sync::CancellationToken;
@@ -45,6 +45,8 @@ const PLANNING_STACK_BYTES: usize = 64 << 20;
 const INLINE_DATA_BYTES: usize = 32 << 10;
 /// More threads would encode a result faster than a client reads it.
 const MAX_CONVERSION_THREAD_COUNT: usize = 4;
+/// The memory that the export of one backup file reserves: a row group and its encoding.
+pub const EXPORT_BYTES: usize = 32 << 20;
 
 /// The layers below the SQL endpoint, and its caches.
 pub struct Node {
@@ -63,11 +65,15 @@ pub struct Node {
     /// The tables whose first loads are in `COMMIT`.
     pub first_loads: Mutex<HashSet<TableId>>,
     pub log_retirement: LogRetirement,
+    /// One for each export of a backup file. Together they reserve at most half of the memory pool.
+    pub export_permits: Arc<Semaphore>,
     pub token_key: [u8; 32],
     /// The name of the role in the configuration.
     pub administrator: Arc<str>,
     /// See [`PostgresConfig::has_had_catalog`].
     pub has_had_catalog: bool,
+    /// The commits in the catalog at the start of the process.
+    pub initial_catalog_version: VersionVector,
     client_addresses: BTreeMap<NodeId, (String, u16)>,
     planning_permits: Semaphore,
     slow_planning_permits: Semaphore,
@@ -83,6 +89,7 @@ impl Node {
         let memory_limit = engine.get_executor().get_resource_usage().memory_limit;
         let node = Arc::new(Self {
             running_queries: RunningQueries::new(memory_limit),
+            initial_catalog_version: replication.get_storage().get_catalog().get_version().clone(),
             replication,
             engine,
             session_state: Arc::new(rumordb_sql::build_session_state()),
@@ -96,6 +103,7 @@ impl Node {
             temporary_schemas: TemporarySchemas::default(),
             first_loads: Mutex::default(),
             log_retirement: LogRetirement::default(),
+            export_permits: Semaphore::new((memory_limit / 2 / EXPORT_BYTES).max(1)).into(),
             token_key: config.token_key,
             administrator: config.user.into(),
             has_had_catalog: config.has_had_catalog,

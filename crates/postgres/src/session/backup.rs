@@ -8,14 +8,16 @@ use itertools::Itertools;
 use rumordb_replication::NodeState;
 use rumordb_sql::ResultColumn;
 use rumordb_storage::Storage;
-use rumordb_types::{ColumnType, PartitionId, SqlError, SqlResult, Value, VersionVector};
+use rumordb_types::{ColumnType, PartitionId, SqlError, SqlResult, SqlState, Value, VersionVector};
 use serde_json::json;
+use tokio::sync::OwnedSemaphorePermit;
 
 use super::cut::ReadKind;
 use super::memory::Reservation;
 use super::parquet_export::{FileChunks, ROW_GROUP_BYTES, encode_parquet, read_snapshot_batches};
 use super::token::{decode_token, encode_token};
 use super::{Outcome, RowSource, Rows, Session};
+use crate::node::{EXPORT_BYTES, Node};
 use crate::parser::{BackupCall, ExportSubject};
 use crate::plan::check::list_current_checks;
 use crate::plan::find_table;
@@ -24,6 +26,8 @@ use crate::values::{build_batch, describe_columns};
 
 /// How long a replica waits for the commits of the cut.
 const CUT_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long an export waits for other exports. `rumordb backup` then asks the next replica.
+const PERMIT_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Returns the columns of the result of any [`BackupCall`].
 pub fn describe_backup_call() -> Arc<[ResultColumn]> {
@@ -32,7 +36,7 @@ pub fn describe_backup_call() -> Arc<[ResultColumn]> {
 
 impl Session {
     pub(super) async fn execute_backup_call(&mut self, call: &BackupCall) -> SqlResult<Outcome> {
-        let mut reservation = Reservation::default();
+        let (mut reservation, mut permit) = (Reservation::default(), None);
         let chunks = match call.clone() {
             BackupCall::Start => encode_json(&self.plan_backup().await?),
             BackupCall::Export { token, partition, subject } => {
@@ -41,14 +45,17 @@ impl Session {
                 let mut cut = replication.expand_cut(&cut)?;
                 replication.check_token(&mut cut)?;
                 replication.catch_up_to_cut(partition, &cut.vector, CUT_TIMEOUT).await?;
-                reservation.resize_buffer(&self.node, 2 * ROW_GROUP_BYTES)?;
+                permit = Some(acquire_export_permit(&self.node).await?);
+                reservation.resize_buffer(&self.node, EXPORT_BYTES)?;
                 let open =
                     move || open_export(replication.get_storage(), partition, &cut.vector, subject);
                 self.node.run_conversion(ROW_GROUP_BYTES, open).await?
             }
         };
+        // The reservation is dropped first, so that the next export finds its memory free.
+        let resources = (reservation, permit);
         let batches = chunks.map(move |chunk| {
-            let _reservation = &reservation;
+            let _resources = &resources;
             build_batch(&describe_backup_call(), &[vec![Value::Bytes(chunk?)]])
         });
         let source = RowSource::Stream(batches.boxed());
@@ -81,6 +88,14 @@ impl Session {
             "replicas": replicas.collect_vec(),
         }))
     }
+}
+
+async fn acquire_export_permit(node: &Node) -> SqlResult<OwnedSemaphorePermit> {
+    let permit = node.export_permits.clone().acquire_owned();
+    tokio::time::timeout(PERMIT_TIMEOUT, permit).await.ok().and_then(Result::ok).ok_or_else(|| {
+        let message = "out of memory: other exports hold the share of memory_limit_mib for backups";
+        SqlError::new(SqlState::OUT_OF_MEMORY, message)
+    })
 }
 
 fn open_export(
