@@ -36,6 +36,7 @@ pub(crate) enum Action {
     ChangeKey(Key),
     InsertIfExpired,
     Skip(Arc<SkippedWrite>),
+    InsertMoved,
 }
 
 /// The origin of a stored row: which commit did what with it.
@@ -79,6 +80,7 @@ impl Action {
     ) -> SqlResult<(Self, &'a [Value])> {
         let (action, values) = match operation {
             Operation::Insert { row } => (Self::Insert, row),
+            Operation::InsertMoved { row } => (Self::InsertMoved, row),
             Operation::InsertNew { row } => (Self::InsertNew, row),
             Operation::InsertIfAbsent { row } => (Self::InsertIfAbsent, row),
             Operation::InsertIfExpired { row } => (Self::InsertIfExpired, row),

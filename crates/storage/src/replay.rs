@@ -145,7 +145,7 @@ impl KeyState {
             (Action::Update(assignments) | Action::Upsert(assignments), Some(_)) => {
                 self.update_row(schema, commit, assignments)
             }
-            (_, Some(current)) if current == row => None,
+            (_, Some(current)) if current == row && *action != Action::InsertMoved => None,
             (Action::InsertNew | Action::InsertIfAbsent, Some(current)) => {
                 let differing = (0..row.len()).filter(|&index| row[index] != current[index]);
                 let mut writers =
@@ -156,7 +156,7 @@ impl KeyState {
                     ReplayConflict::new(ConflictKind::SkippedInsert, vec![], lost, winning)
                 })
             }
-            (Action::Insert | Action::BulkInsert, Some(current)) => {
+            (Action::Insert | Action::BulkInsert | Action::InsertMoved, Some(current)) => {
                 let losers = self.list_writers().copied().collect();
                 let (lost, winning) = (list_values(current), list_values(row));
                 self.write_row(commit, row);

@@ -151,7 +151,10 @@ impl<'a> TableEncoder<'a> {
         self.schema = &mutation.schema;
         let is_insert = |operation: &Operation| {
             use Operation::*;
-            matches!(operation, Insert { .. } | InsertNew { .. } | InsertIfAbsent { .. })
+            matches!(
+                operation,
+                Insert { .. } | InsertMoved { .. } | InsertNew { .. } | InsertIfAbsent { .. }
+            )
         };
         match &mutation.body {
             MutationBody::Operations(operations)

@@ -93,6 +93,8 @@ pub enum Operation {
     InsertIfExpired { row: Vec<Value> },
     /// An `UPDATE` or a `DELETE` that has found no row, and may have missed one. It changes nothing.
     Skip { key: Vec<Value>, write: Arc<SkippedWrite> },
+    /// The row of a [`Self::ChangeKey`] with its new key. It is an insert that also conflicts with an equal row.
+    InsertMoved { row: Vec<Value> },
 }
 
 /// What an [`Operation::Skip`] would have written.
@@ -248,6 +250,7 @@ impl Operation {
     fn get_key_value(&self, schema: &TableSchema, column: usize) -> &Value {
         let value = match self {
             Self::Insert { row }
+            | Self::InsertMoved { row }
             | Self::InsertNew { row }
             | Self::InsertIfAbsent { row }
             | Self::InsertIfExpired { row }

@@ -105,7 +105,9 @@ fn get_written_values(
     operation: &Operation,
 ) -> Option<Row> {
     let assignments = match operation {
-        Operation::Insert { row } | Operation::InsertNew { row } => {
+        Operation::Insert { row }
+        | Operation::InsertMoved { row }
+        | Operation::InsertNew { row } => {
             return Some(project_columns(row, condition));
         }
         Operation::Upsert { assignments, .. } | Operation::Update { assignments, .. } => {

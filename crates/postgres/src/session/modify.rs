@@ -344,7 +344,7 @@ impl Modification {
             Operation::Update { key, assignments }
         } else {
             let new_key = extract_key(schema, &row);
-            self.moved_rows.push(Operation::Insert { row });
+            self.moved_rows.push(Operation::InsertMoved { row });
             Operation::ChangeKey { key, new_key }
         });
         Ok(())

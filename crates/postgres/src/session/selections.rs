@@ -276,7 +276,12 @@ impl Selections {
     fn record_reselected_rows(&mut self, mutations: &[Mutation], cut: VersionVector) {
         let trailing_rows = std::mem::take(&mut self.trailing_rows);
         let inserts = list_operations(mutations).filter(|(_, operation)| {
-            matches!(operation, Operation::Insert { .. } | Operation::InsertNew { .. })
+            matches!(
+                operation,
+                Operation::Insert { .. }
+                    | Operation::InsertMoved { .. }
+                    | Operation::InsertNew { .. }
+            )
         });
         let rows = inserts.map(|(schema, operation)| identify_row(schema, operation));
         let rows = rows.filter(|row| trailing_rows.contains(row)).collect_vec();

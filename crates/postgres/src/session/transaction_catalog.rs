@@ -357,6 +357,7 @@ impl Session {
             let is_assigned = |assignment: &Assignment| assignment.column == column.id;
             operations.iter().any(|operation| match operation {
                 Operation::Insert { row }
+                | Operation::InsertMoved { row }
                 | Operation::InsertNew { row }
                 | Operation::InsertIfAbsent { row } => has_value(row),
                 Operation::Upsert { row, assignments } => {

@@ -232,7 +232,9 @@ impl TableIndex {
         let key = operation.iter_key(schema).cloned().collect();
         let state = self.keys.entry(key).or_insert(KeyState::Relative(Vec::new()));
         match (&mut *state, operation) {
-            (_, Operation::Insert { row }) => *state = KeyState::Known(Some(row)),
+            (_, Operation::Insert { row } | Operation::InsertMoved { row }) => {
+                *state = KeyState::Known(Some(row))
+            }
             (_, Operation::Delete { .. } | Operation::ChangeKey { .. }) => {
                 *state = KeyState::Known(None)
             }
@@ -272,6 +274,7 @@ fn convert_rows(operations: &mut [Operation], source: &TableSchema, target: &Tab
     let convert_row = target.build_row_converter(source);
     for operation in operations {
         if let Operation::Insert { row }
+        | Operation::InsertMoved { row }
         | Operation::InsertNew { row }
         | Operation::InsertIfAbsent { row }
         | Operation::Upsert { row, .. } = operation
@@ -303,6 +306,7 @@ pub(super) fn measure_operations(operations: &[Operation]) -> usize {
     };
     let measure_operation = |operation: &Operation| match operation {
         Operation::Insert { row }
+        | Operation::InsertMoved { row }
         | Operation::InsertNew { row }
         | Operation::InsertIfAbsent { row }
         | Operation::InsertIfExpired { row }

@@ -137,7 +137,7 @@ pub fn apply_operation(
     operation: &Operation,
 ) -> SqlResult<Option<Row>> {
     match (operation, old_row) {
-        (Operation::Insert { row }, _)
+        (Operation::Insert { row } | Operation::InsertMoved { row }, _)
         | (
             Operation::InsertNew { row }
             | Operation::InsertIfAbsent { row }

@@ -21,6 +21,19 @@ def list_conflicts(connection):
     return fetch_rows(connection, "SELECT kind, primary_key, lost_values FROM system.conflicts")
 
 
+@pytest.mark.parametrize("quantity", [1, 2], ids=["equal_values", "control"])
+def test_key_change_onto_an_existing_key_lists_the_replaced_row(connections, quantity):
+    connection, _ = connections
+    run_until_visible(
+        connection,
+        "CREATE TABLE stock (store int, item int, quantity int, PRIMARY KEY (store, item))",
+        f"INSERT INTO stock VALUES (1, 7, 1), (2, 7, {quantity})",
+        "UPDATE stock SET store = 2 WHERE store = 1",
+    )
+    total = fetch_value(connection, "SELECT sum(quantity) FROM stock")
+    assert total == 1 + quantity or list_conflicts(connection)
+
+
 @pytest.mark.parametrize("other_quantity", [0, 1], ids=["zero_divisor", "control"])
 def test_upsert_increment_counts_beside_a_new_row_whose_assignment_would_fail(
     connections, other_quantity
@@ -81,3 +94,40 @@ def test_upsert_of_a_key_that_was_selected_as_absent_lists_the_concurrent_row(co
         "COMMIT",
     )
     assert list_conflicts(first)
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "INSERT INTO totals VALUES (1, 0) ON CONFLICT (id) DO UPDATE SET quantity = 55",
+        "UPDATE totals SET quantity = 55 WHERE id = 1",
+    ],
+    ids=["upsert", "control"],
+)
+def test_write_beside_a_truncate_is_listed_with_its_assigned_value(connections, statement):
+    job, writer = connections
+    run_until_visible(
+        job,
+        "CREATE TABLE totals (id int PRIMARY KEY, quantity int)",
+        "INSERT INTO totals VALUES (1, 9)",
+    )
+    with writer.transaction():
+        writer.execute(statement)
+        run_until_visible(job, "TRUNCATE totals")
+    assert '"quantity": 55' in str(list_conflicts(writer))
+
+
+def test_concurrent_key_changes_onto_one_key_list_the_replaced_row(connections):
+    first, second = connections
+    run_until_visible(
+        first,
+        "CREATE TABLE stock (store int PRIMARY KEY, quantity int)",
+        "INSERT INTO stock VALUES (0, 5), (1, 5)",
+        "UPDATE stock SET store = store + 1",
+    )
+    assert list_conflicts(first) == []
+    first.execute("BEGIN; UPDATE stock SET store = 3 WHERE store = 1")
+    run_until_visible(second, "UPDATE stock SET store = 3 WHERE store = 2")
+    run_until_visible(first, "COMMIT")
+    assert fetch_rows(first, "SELECT * FROM stock") == [(3, 5)]
+    assert [kind for kind, *_ in list_conflicts(first)] == ["duplicate_key"]

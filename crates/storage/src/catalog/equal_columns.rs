@@ -97,6 +97,7 @@ fn replace_column(
     for operation in operations {
         match operation {
             Operation::Insert { row }
+            | Operation::InsertMoved { row }
             | Operation::InsertNew { row }
             | Operation::InsertIfAbsent { row }
             | Operation::InsertIfExpired { row }

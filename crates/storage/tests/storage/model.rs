@@ -64,7 +64,7 @@ impl KeyModel {
     ) -> Outcome {
         use Operation::*;
         match (operation, self.row.clone()) {
-            (InsertIfExpired { .. } | Operation::Skip { .. }, _) => {
+            (InsertIfExpired { .. } | InsertMoved { .. } | Operation::Skip { .. }, _) => {
                 unreachable!("no history generates {operation:?}")
             }
             (

@@ -143,6 +143,7 @@ impl History {
             | Operation::InsertNew { row }
             | Operation::InsertIfAbsent { row }
             | Operation::InsertIfExpired { row }
+            | Operation::InsertMoved { row }
             | Operation::Upsert { row, .. } => Some(row),
             Operation::Update { .. }
             | Operation::Delete { .. }
