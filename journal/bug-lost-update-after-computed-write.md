@@ -23,4 +23,4 @@ A computed write of a selected row reads it twice more. Beyond 16 such assignmen
 
 ## Test
 
-`test_lost_update_is_listed_after_an_own_computed_write`.
+`test_lost_update_is_listed_after_an_own_computed_write`. The last step of `sequential_writes_of_one_pool_record_no_conflict` was this very sequence, and expected no conflict. It now expects the lost value.

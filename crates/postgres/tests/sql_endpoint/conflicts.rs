@@ -81,8 +81,11 @@ async fn sequential_writes_of_one_pool_record_no_conflict() {
     run_on_each(&clients, UPDATE).await;
     run_on_each(&clients, SELECT).await;
     run_on_each(&clients, "UPDATE stock SET quantity = quantity * 2").await;
-    run_on_each(&clients, UPDATE).await;
     take_conflicts(&clients, &[]).await;
+
+    // The first connection has selected 9, and no query has shown it the product of the second.
+    run_on_each(&clients, UPDATE).await;
+    take_conflicts(&clients, &[r#"concurrent_update|{"quantity": 36}"#]).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
