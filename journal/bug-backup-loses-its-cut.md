@@ -8,6 +8,6 @@
 
 **Fix.** Transactions at two other nodes start just before it, and stay open too.
 
-**Limit.** If all three nodes restart during one backup, it can still fail. It then has no manifest.
+**Limit.** If all three nodes restart during one backup, it [may start again](bug-backup-after-three-restarts.md).
 
 **Tests.** `test_backup_keeps_its_cut_after_a_restart_of_the_node_in_its_dsn`.

@@ -52,7 +52,7 @@ impl PartitionReader {
         let replicas = &backup.plan.replicas[self.partition];
         let context = || format!("cannot write {}", backup.directory.join(&export.path).display());
         let (mut failures, mut round) = (Vec::new(), 0);
-        while round < ROUND_COUNT {
+        while round < ROUND_COUNT && !backup.is_cut_lost.load(Ordering::Relaxed) {
             let part_count = backup.received_part_count.load(Ordering::Relaxed);
             tokio::time::sleep(ROUND_DELAY * round as u32).await;
             failures.clear();

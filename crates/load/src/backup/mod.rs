@@ -2,6 +2,9 @@
 //!
 //! One node chooses the cut. A replica of each partition then encodes its rows at that cut as
 //! Parquet, so this process only writes and hashes bytes. The manifest is written last.
+//!
+//! Open transactions at three nodes keep the cut readable. If all of them end and a file then fails, the
+//! replicas may have discarded the cut, so the backup starts again at a new one.
 
 mod catalog_calls;
 mod download;
@@ -14,11 +17,11 @@ use std::num::NonZeroUsize;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, stream};
 use indicatif::{ProgressBar, ProgressFinish};
 use rumordb_storage::CatalogDump;
 use rumordb_types::Distribution;
@@ -29,7 +32,7 @@ use self::download::{Export, PartitionReader};
 use self::manifest::{CATALOG_FILE, Manifest, read_catalog};
 pub use self::restore::{RestoreOptions, restore_backup};
 use crate::LoadError;
-use crate::cluster::{Cluster, await_response};
+use crate::cluster::{Cluster, await_response, print_warning};
 
 const TABLE_DIRECTORY: &str = "tables";
 const CONFLICT_DIRECTORY: &str = "conflicts";
@@ -37,6 +40,11 @@ const MAX_DIRECTORY_NAME_LENGTH: usize = 100;
 /// The number of nodes that keep the cut readable if the one that chose it restarts.
 const STANDBY_COUNT: usize = 2;
 const STANDBY_TIMEOUT: Duration = Duration::from_secs(2);
+/// The number of cuts that one backup tries.
+const MAX_CUT_COUNT: usize = 3;
+/// How long a backup that has lost its cut waits for a node to choose the next one.
+const RESTART_TIMEOUT: Duration = Duration::from_secs(120);
+const RESTART_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The command line of `rumordb backup`.
 #[derive(clap::Args)]
@@ -77,8 +85,13 @@ struct BackupPlan {
 
 /// The state that the readers of all partitions share.
 struct Backup {
-    cluster: Cluster,
+    cluster: Arc<Cluster>,
     plan: BackupPlan,
+    started_at: chrono::DateTime<chrono::Utc>,
+    /// The connections whose transactions keep the cut readable.
+    holders: Vec<Client>,
+    /// Whether a file has failed after all of those had ended. The other readers then stop.
+    is_cut_lost: AtomicBool,
     directory: PathBuf,
     /// The number of parts of files that all readers have received.
     received_part_count: AtomicU64,
@@ -90,26 +103,36 @@ pub async fn write_backup(options: BackupOptions) -> Result<BackupSummary> {
     let is_empty = directory.read_dir().map_or(true, |mut entries| entries.next().is_none());
     ensure!(is_empty, "{} is not empty; name a new directory for each backup", directory.display());
     let (cluster, client) = Cluster::connect(&dsn).await.map_err(LoadError)?;
-    let started_at = chrono::Utc::now();
-    // These transactions start first, so that their cuts are not later than the backup's.
-    let start_standby = async |index| {
-        let client = cluster.connect_client(index).await.ok()?;
-        start_backup(&client).await.ok().map(|_| client)
-    };
-    let standbys = (1..cluster.get_node_count()).take(STANDBY_COUNT);
-    let standbys =
-        standbys.map(|index| tokio::time::timeout(STANDBY_TIMEOUT, start_standby(index)));
-    let _standby_clients = futures::future::join_all(standbys).await;
-    let plan = start_backup(&client).await?;
-    let backup =
-        Arc::new(Backup { cluster, plan, directory, received_part_count: AtomicU64::new(0) });
+    let mut backup = Backup::choose_cut(Arc::new(cluster), client, directory.clone()).await?;
 
-    let result = DirBuilder::new().recursive(true).mode(0o700).create(&backup.directory);
-    result.with_context(|| format!("cannot create {}", backup.directory.display()))?;
+    let result = DirBuilder::new().recursive(true).mode(0o700).create(&directory);
+    result.with_context(|| format!("cannot create {}", directory.display()))?;
     // Of two concurrent backups to one directory, one fails here.
-    create_directory(&backup.directory.join(TABLE_DIRECTORY))?;
+    create_directory(&directory.join(TABLE_DIRECTORY))?;
+    for _ in 1..MAX_CUT_COUNT {
+        let error = match write_files(&backup, connections).await {
+            Err(error) if backup.is_cut_lost.load(Ordering::Relaxed) => error,
+            result => return result,
+        };
+        print_warning(&format!(
+            "all nodes that held the cut of {} have stopped; starting again at a later cut: {error:#}",
+            backup.started_at
+        ));
+        let result = remove_files(&directory);
+        result.with_context(|| format!("cannot remove the files in {}", directory.display()))?;
+        backup = backup.choose_next_cut().await?;
+    }
+    write_files(&backup, connections).await
+}
+
+/// Writes all files of the cut of `backup`, and then the manifest.
+async fn write_files(backup: &Arc<Backup>, connections: NonZeroUsize) -> Result<BackupSummary> {
     let export = Export { procedure: "export_catalog", table: None, path: CATALOG_FILE.into() };
-    let mut files = vec![PartitionReader::new(backup.clone(), 0).download_file(export).await?];
+    let result = PartitionReader::new(backup.clone(), 0).download_file(export).await;
+    if result.is_err() {
+        backup.detect_lost_cut().await;
+    }
+    let mut files = vec![result?];
     let catalog = read_catalog(&backup.directory)?;
     let exports = backup.prepare_exports(&catalog)?;
 
@@ -128,12 +151,17 @@ pub async fn write_backup(options: BackupOptions) -> Result<BackupSummary> {
         })
     });
     let mut results = stream::iter(tasks).buffer_unordered(connections.get());
-    while let Some(partition_files) = results.try_next().await? {
-        files.extend(partition_files?);
+    while let Some(result) = results.next().await {
+        let result = result?;
+        if result.is_err() && backup.detect_lost_cut().await {
+            // No reader of this cut may write a file of the next one.
+            while results.next().await.is_some() {}
+        }
+        files.extend(result?);
     }
     files.sort_by(|left, right| left.path.cmp(&right.path));
     let (cut, notices) = (backup.plan.cut.clone(), backup.plan.notices.clone());
-    let manifest = Manifest { started_at, cut, notices, files };
+    let manifest = Manifest { started_at: backup.started_at, cut, notices, files };
     manifest.write_file(&backup.directory)?;
     Ok(manifest.build_summary(&catalog))
 }
@@ -146,6 +174,61 @@ async fn start_backup(client: &Client) -> Result<BackupPlan> {
 }
 
 impl Backup {
+    /// Starts a backup at the cut that the node of `client` chooses.
+    async fn choose_cut(
+        cluster: Arc<Cluster>,
+        client: Client,
+        directory: PathBuf,
+    ) -> Result<Arc<Self>> {
+        let started_at = chrono::Utc::now();
+        // These transactions start first, so that their cuts are not later than the backup's.
+        let start_standby = async |index| {
+            let client = cluster.connect_client(index).await.ok()?;
+            start_backup(&client).await.ok().map(|_| client)
+        };
+        let standbys = (1..cluster.get_node_count()).take(STANDBY_COUNT);
+        let standbys =
+            standbys.map(|index| tokio::time::timeout(STANDBY_TIMEOUT, start_standby(index)));
+        let standby_clients =
+            futures::future::join_all(standbys).await.into_iter().flatten().flatten();
+        let plan = start_backup(&client).await?;
+        let holders = standby_clients.chain([client]).collect();
+        let (is_cut_lost, received_part_count) = Default::default();
+        Ok(Arc::new(Self {
+            cluster,
+            plan,
+            started_at,
+            holders,
+            is_cut_lost,
+            directory,
+            received_part_count,
+        }))
+    }
+
+    /// Starts another backup at the first node that can choose a cut.
+    async fn choose_next_cut(&self) -> Result<Arc<Self>> {
+        let (deadline, mut index) = (tokio::time::Instant::now() + RESTART_TIMEOUT, 0);
+        loop {
+            let result = async {
+                let client = self.cluster.connect_client(index).await.map_err(LoadError)?;
+                Self::choose_cut(self.cluster.clone(), client, self.directory.clone()).await
+            };
+            match result.await {
+                Err(_) if tokio::time::Instant::now() < deadline => index += 1,
+                result => return result,
+            }
+            tokio::time::sleep(RESTART_INTERVAL).await;
+        }
+    }
+
+    /// Sets and returns `is_cut_lost`, after a file has failed.
+    async fn detect_lost_cut(&self) -> bool {
+        let probes = self.holders.iter().map(|client| await_response(client.batch_execute("")));
+        let is_lost = futures::future::select_ok(probes.map(Box::pin)).await.is_err();
+        self.is_cut_lost.store(is_lost, Ordering::Relaxed);
+        is_lost
+    }
+
     /// Creates the subdirectories, and returns the work of each connection: a partition and files.
     ///
     /// The conflicts come first. They are unreadable once a replica has discarded any table that was
@@ -187,6 +270,15 @@ fn derive_file_name(table_name: &str, table_index: usize) -> String {
     let is_portable = (1..=MAX_DIRECTORY_NAME_LENGTH).contains(&table_name.len())
         && table_name.bytes().all(|byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'_'));
     if is_portable { table_name.to_owned() } else { format!("table-{table_index}") }
+}
+
+/// Removes the subdirectories that [`Backup::prepare_exports`] has created in `directory`.
+fn remove_files(directory: &Path) -> std::io::Result<()> {
+    for entry in directory.join(TABLE_DIRECTORY).read_dir()? {
+        std::fs::remove_dir_all(entry?.path())?;
+    }
+    let conflict_directory = directory.join(CONFLICT_DIRECTORY);
+    if conflict_directory.exists() { std::fs::remove_dir_all(conflict_directory) } else { Ok(()) }
 }
 
 /// Durably creates a directory that only its owner can read. Fails if it exists.
