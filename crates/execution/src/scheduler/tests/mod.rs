@@ -356,3 +356,17 @@ fn run_seeded_faults(uses_relays: bool) -> usize {
     );
     rejected_batch_count
 }
+
+#[test]
+fn last_replica_whose_link_keeps_failing_is_named_within_ten_seconds() {
+    let layout = Layout::build_uniform(12, 3);
+    let nodes = &layout.partitions[3].replicas;
+    let mut faults = nodes[1..].iter().map(|&node| (0, node, Condition::Killed)).collect_vec();
+    for time in (0..60_000).step_by(1500) {
+        faults.push((time, nodes[0], Condition::Running { slowdown: 1000 }));
+        faults.push((time + 1490, nodes[0], Condition::Killed));
+    }
+    let mut simulation = Simulation::new(build_join_stages(12));
+    assert!(matches!(simulation.run_query(&faults), Err(QueryFailure::Unavailable { .. })));
+    assert!(simulation.now < Duration::from_secs(10), "the query took {:?}", simulation.now);
+}
