@@ -90,6 +90,10 @@ impl Index {
         self.files.values().flat_map(|origins| origins.keys().copied())
     }
 
+    pub fn list_file_origins(&self, name: FileName) -> impl Iterator<Item = OriginId> {
+        self.files.get(&name).into_iter().flat_map(|origins| origins.keys().copied())
+    }
+
     /// Returns the files all of whose commits are in `released`.
     pub fn list_released_files(&self, released: &VersionVector) -> Vec<FileName> {
         let is_released = |(&origin, extents): (&OriginId, &Vec<Extent>)| {

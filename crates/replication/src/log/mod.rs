@@ -225,6 +225,10 @@ impl CommitLog {
         for origin in self.index.lock().list_origins().filter(|&origin| is_copy(origin)) {
             released.advance_origin(origin, u64::MAX);
         }
+        let has_copies = |active: &mut ActiveFile| {
+            self.index.lock().list_file_origins(active.name).any(&is_copy)
+        };
+        self.writer.lock().active.take_if(has_copies);
         let mut names = self.list_droppable_files(&released);
         if let Err(error) = self.copy_void_batches(&checkpoint, &mut names) {
             tracing::warn!(%error, "cannot copy the void commits of a retired log file");

@@ -124,3 +124,16 @@ fn released_backlog_is_removed_gradually_and_not_by_the_writer() {
     (0..40).for_each(|_| log.remove_dropped_files().unwrap());
     assert!(list_paths(&file_system).len() <= 1 + MAX_SPARE_FILE_COUNT);
 }
+
+#[test]
+fn truncation_drops_the_copies_in_the_active_file() {
+    for (has_original, expected_ranges) in [(false, vec![]), (true, vec![(0, 1)])] {
+        let (log, _) = open_log(&Arc::default(), 4096);
+        log.append_entries(&[build_entry(ORIGIN, 0, 1)]).unwrap();
+        if has_original {
+            log.append_entries(&[build_entry(OTHER_ORIGIN, 0, 1)]).unwrap();
+        }
+        log.truncate_files_and_copies(Arc::default(), |origin| origin == ORIGIN).unwrap();
+        assert_eq!(read_ranges(&log, 0, 1), expected_ranges);
+    }
+}
