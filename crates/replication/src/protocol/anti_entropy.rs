@@ -310,8 +310,8 @@ impl Puller {
             self.in_flight
         {
             // No failure detector watches a dead node that hands over its replicas.
-            let is_reachable =
-                context.can_fetch_from(source, self.lane) || context.topology.state.is_dead(source);
+            let is_reachable = context.can_fetch_from(source, self.lane)
+                || context.topology.state.is_removed(source);
             if is_reachable && !context.is_due(deadline) {
                 return context.watch_transfer(source, id, start_time, question_time);
             }
@@ -437,7 +437,7 @@ impl Puller {
             });
         // The bulk lane and a paced reply use calls, which a member cannot make to a dead node.
         let transport_lane =
-            if context.topology.state.is_dead(source) { Lane::Live } else { self.lane };
+            if context.topology.state.is_removed(source) { Lane::Live } else { self.lane };
         let link_share =
             context.compute_link_share(source).filter(|_| transport_lane == Lane::Bulk);
         let request = PullRequest {

@@ -1,4 +1,4 @@
-//! Imports the commit log of a node that was removed as dead, and has returned with its disk.
+//! Imports the commit log of a removed node that has returned: a dead one, or a drained one on an earlier disk.
 //!
 //! That node may have acknowledged commits that no member has. It *offers* the unreleased ranges of
 //! its log to one member, the *importer*, and sends the batches that the importer lacks. The importer
@@ -166,7 +166,7 @@ impl Protocol {
         sender: NodeId,
         message: Message,
     ) -> Option<Message> {
-        let can_import = || self.context.topology.state.is_dead(sender) && self.view.is_ready();
+        let can_import = || self.context.topology.state.is_removed(sender) && self.view.is_ready();
         match message {
             Message::LogOffer(ref ranges) if can_import() => {
                 self.answer_offer(sender, ranges);
@@ -193,7 +193,7 @@ impl Protocol {
         let previous = self.log_offers.0.insert(sender, offer);
         if previous.is_none_or(|(_, expiry_time)| expiry_time <= self.context.now) {
             let node = self.context.topology.get_node_name(sender);
-            tracing::info!(node, "importing the commit log of a node that was removed as dead");
+            tracing::info!(node, "importing the commit log of a removed node");
             // The inventories so far lack the offered ranges.
             ranges.iter().for_each(|range| self.sealer.cancel_round(range.origin));
         }

@@ -1,4 +1,4 @@
-//! Imports the replicas of a node that was removed as dead, and has returned with its disk.
+//! Imports the replicas of a removed node that has returned with its disk (`log_import`).
 //!
 //! A log releases a commit once two replicas of each partition hold it, and both may have been
 //! removed. So the node *offers* its replicas to the members that store their hashes, which pull what
@@ -178,17 +178,17 @@ impl Protocol {
         sender: NodeId,
         message: Message,
     ) -> Option<Message> {
-        let is_dead = self.context.topology.state.is_dead(sender);
+        let is_removed = self.context.topology.state.is_removed(sender);
         match message {
-            Message::ReplicaOffer(ref replicas) if is_dead => {
+            Message::ReplicaOffer(ref replicas) if is_removed => {
                 self.answer_replica_offer(sender, replicas);
                 // The sender also gets the current layout, in which it finds the successors.
                 return Some(message);
             }
-            Message::PullReply { .. } if is_dead => {
+            Message::PullReply { .. } if is_removed => {
                 return self.handle_delta_message(sender, message);
             }
-            Message::StoredCut(cut) if is_dead => self.publish_stored_cut(&cut),
+            Message::StoredCut(cut) if is_removed => self.publish_stored_cut(&cut),
             Message::ReplicaOfferReply { vectors, published } => {
                 self.replica_exporter.vectors.insert(sender, vectors);
                 self.replica_exporter.published.join(&published);
@@ -225,8 +225,8 @@ impl Protocol {
         let (mut entries, mut is_closed) = (Vec::new(), self.recovery.is_ready());
         for (origin, sequence) in cut.vector.iter() {
             let entry = frontier.get_entry(origin).cloned().unwrap_or_default();
-            let is_dead = topology.state.is_dead(origin.get_node());
-            let end = if is_dead { stored.get_sequence(origin) } else { 0 };
+            let is_removed = topology.state.is_removed(origin.get_node());
+            let end = if is_removed { stored.get_sequence(origin) } else { 0 };
             if end > entry.sequence {
                 let lagging = topology.list_nodes().collect();
                 entries.push((origin, entry.build_successor(end, cut.timestamp, lagging)));
