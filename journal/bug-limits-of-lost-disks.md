@@ -6,7 +6,8 @@
 
 | limit | why |
 | --- | --- |
-| A node whose peers are all slow, hung or full acknowledges with one copy after about a second | To that node they are a partition, which never refuses a write. Any timeout has such a case. The batch is still sent to the mirrors. |
+| A node whose reachable peers all have hung or full disks acknowledges with one copy after 10 s | No second copy can be made, and a partition never refuses a write. Any timeout has such a case. Slow disks [were fixed](bug-single-copy-beside-slow-mirrors.md). |
+| Intact frames behind a commit whose two copies are both damaged are void | Each later commit of the origin depends on the damaged one, so no causally consistent cut has it. |
 | A node that was removed as dead and still runs is in no notice | No member can tell it from a destroyed one, so that notice could never end. `--dead` is the operator's statement that it is destroyed. The simulator's exemption covers only its unmirrored writes. |
 | A write without an acknowledgement can be read, and then be lost with its mirror | A mirror must answer for a killed writer, and cannot know whether that writer's own fsync and acknowledgement took place. If it reaches no third node, it must either show a commit with one copy, or hide an acknowledged one. |
 | A seal waits for every node | The silent node may be the mirror. A seal without it shows dependents before a commit that is not lost. `remove-node --dead` ends the wait. |

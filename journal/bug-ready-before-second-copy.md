@@ -20,5 +20,4 @@ replaced one does, for as long as they are stalled, because it may have been the
 
 **A third fix, undone.** That keeps `/ready` at 503 for a whole partition. The fix counted a stalled commit as replicated once all reachable replicas held it. A
 model-run test then lost such commits by replacing the mirror's disk and then the writer's: an unpublished commit survives only in a log
-(`test_sequential_disk_replacements_lose_no_commit`). So the 503 is true. A further attempt must first copy the stalled batches into the log of the new disk.
-`test_replaced_disk_is_ready_while_a_commit_waits_for_a_cut_off_node` is an expected failure.
+(`test_sequential_disk_replacements_lose_no_commit`). So the 503 was true. [The next fix](bug-replaced-mirror-stays-unready.md) first copies the stalled batches into the log of the new disk.

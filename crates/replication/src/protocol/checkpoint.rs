@@ -61,7 +61,7 @@ impl Checkpoint {
 }
 
 pub(super) struct Checkpointer {
-    retained: RetainedFrontiers,
+    pub retained: RetainedFrontiers,
     /// The layouts to which the newest retained frontier refers.
     layout_versions: LayoutVersions,
     /// The frontiers that queries see.

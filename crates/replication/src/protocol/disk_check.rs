@@ -9,7 +9,8 @@
 //! While the node was away, the others may have kept commits without a second copy, and a lost disk
 //! takes the copies that it mirrored with it. So the answers also name the commits in the members'
 //! logs. The next node may be stopped or replaced only once the replicas hold those, and the void
-//! commits of their peers, which are in no frontier and are listed as conflicts.
+//! commits of their peers, which are in no frontier and are listed as conflicts. An unpublished commit
+//! must also be in two logs (`mirror_refill`).
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -20,6 +21,7 @@ use rumordb_types::{CommitId, HybridTimestamp, NodeId, PartitionId, VersionVecto
 use super::anti_entropy::AntiEntropy;
 use super::checkpoint::Checkpointer;
 use super::context::Context;
+use super::mirror_refill::MirrorRefill;
 use super::replicas::Replicas;
 use super::{Message, Topology};
 
@@ -46,6 +48,7 @@ pub(super) struct DiskCheck {
     peer_commits: BTreeMap<NodeId, VersionVector>,
     /// The same for the void commits of each replica.
     void_commits: BTreeMap<(NodeId, PartitionId), VersionVector>,
+    pub mirror_refill: MirrorRefill,
     has_established_peer: bool,
     last_commit_time: HybridTimestamp,
     send_time: Duration,
@@ -58,6 +61,7 @@ impl DiskCheck {
             unanswered_nodes,
             peer_commits: BTreeMap::new(),
             void_commits: BTreeMap::new(),
+            mirror_refill: MirrorRefill::default(),
             has_established_peer: false,
             last_commit_time,
             send_time: Duration::ZERO,
@@ -81,6 +85,7 @@ impl DiskCheck {
     ) {
         self.has_established_peer |= is_established;
         if self.unanswered_nodes.remove(&node) {
+            self.mirror_refill.add_log_ends(node, &held);
             self.peer_commits.insert(node, held);
             self.void_commits.extend(void_commits.into_iter().map(|(id, void)| ((node, id), void)));
             context.peers.is_changed = true;
@@ -126,11 +131,17 @@ impl DiskCheck {
                 && (checkpointer.visible.stable.frontier.covers_commit(commit)
                     || checkpointer.release.get_replicated_sequence(origin) >= sequence)
         };
+        let is_mirrored = |(origin, sequence)| {
+            let published = checkpointer.visible.newest.frontier.get_sequence(origin);
+            self.mirror_refill.stalled_commits.get_sequence(origin) >= sequence
+                && is_replicated((origin, published))
+        };
         self.peer_commits.retain(|node, commits| {
             checkpointer.visible.newest.frontier.build_seals().remove_void_commits(commits);
             // A commit that waits for an unreachable dependency has not lost a copy with an intact disk.
             let is_stalled = !has_lost_disk && context.peers.states.stall_starts.contains_key(node);
-            !(commits.iter().all(is_replicated) || (is_stalled && stored.covers(commits)))
+            !(commits.iter().all(|end| is_replicated(end) || is_mirrored(end))
+                || (is_stalled && stored.covers(commits)))
         });
         let mut awaited_nodes = self
             .unanswered_nodes

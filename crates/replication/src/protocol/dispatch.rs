@@ -8,6 +8,7 @@ use rumordb_types::{CommitId, NodeId, OriginId, PartitionId, SqlResult, VersionV
 
 use super::context::INTERNAL_REQUEST;
 use super::event::ApplyReason;
+use super::log_import::TRANSFER_WEIGHT;
 use super::message::PushReply;
 use super::sealing::Inventory;
 use super::{
@@ -196,7 +197,9 @@ impl Protocol {
 
     /// Handles a message about mirrors, or returns it.
     fn handle_log_message(&mut self, sender: NodeId, message: Message) -> Option<Message> {
-        if matches!(message, Message::Mirror { .. } | Message::Probe) && self.has_left_layout() {
+        if matches!(message, Message::Mirror { .. } | Message::BatchReply(_) | Message::Probe)
+            && self.has_left_layout()
+        {
             return None;
         }
         let context = &mut self.context;
@@ -207,6 +210,16 @@ impl Protocol {
             Message::MirrorReply(end) => {
                 let writer = &mut self.writers[Lane::of_origin(end.origin) as usize];
                 writer.get_mirrors().handle_reply(context, sender, end);
+            }
+            Message::BatchRequest(range) => {
+                let (requester, weight_limit) = (Some(sender), TRANSFER_WEIGHT);
+                context.run_job(Lane::Bulk, Job::ReadBatches { requester, range, weight_limit });
+            }
+            Message::BatchReply(batches) => {
+                let last = batches.last()?;
+                let end = CommitId { origin: last.origin, sequence: last.get_end() };
+                self.disk_check.mirror_refill.handle_reply(context, end);
+                batches.into_iter().for_each(|batch| self.mirror_batch(batch, 0));
             }
             Message::Probe => {
                 let job =
@@ -390,6 +403,10 @@ impl Protocol {
         let Self { context, gossiper, .. } = self;
         match message {
             Message::Gossip(gossip) => gossiper.merge_state(context, sender, &gossip),
+            Message::PartialFrontier { frontier, gossip } => {
+                gossiper.merge_state(context, sender, &gossip);
+                self.partial_frontiers.add_frontier(sender, frontier);
+            }
             Message::GossipQuestion => gossiper.send_state(context, sender),
             Message::FrontierQuestion(commit) => gossiper.add_question(sender, commit),
             Message::ChainQuestion => self.answer_chain_question(sender),
@@ -409,7 +426,12 @@ impl Protocol {
                 self.returns.handle_reply(context, sender, commits, &log_ends)
             }
             Message::Ping => context.send_control_message(sender, Message::PingReply),
-            Message::PingReply => self.lag_reports.handle_ping_reply(sender),
+            Message::PingReply => {
+                self.lag_reports.handle_ping_reply(sender);
+                self.writers
+                    .iter_mut()
+                    .for_each(|writer| writer.get_mirrors().handle_ping_reply(context, sender));
+            }
             Message::Hello { is_reaction } => {
                 self.answer_hello(sender);
                 if !is_reaction {
@@ -498,7 +520,12 @@ impl Protocol {
                         .and_modify(|holder| holder.handle_built_deltas(context, results));
                 }
             }
-            JobResult::BatchesRead { range, batches } => {
+            JobResult::BatchesRead { requester: Some(node), batches, .. } => context.send_message(
+                node,
+                TrafficClass::Reconciliation,
+                Message::BatchReply(batches),
+            ),
+            JobResult::BatchesRead { requester: None, range, batches } => {
                 self.log_exporter.send_batches(context, range, batches)
             }
             JobResult::DeltasRead { requester, request, payload } => {

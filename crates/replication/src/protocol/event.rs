@@ -108,7 +108,7 @@ pub enum JobResult {
     /// The deltas of each requested origin.
     DeltasBuilt(Vec<(OriginId, DeltaResults)>),
     /// The first batches of `range`, or none if the log cannot supply them.
-    BatchesRead { range: LogRange, batches: Vec<Arc<Batch>> },
+    BatchesRead { requester: Option<NodeId>, range: LogRange, batches: Vec<Arc<Batch>> },
     /// What the local replica has for the `request` of `requester`.
     DeltasRead { requester: NodeId, request: PullRequest, payload: Option<CompressedDeltas> },
     /// The durable vectors of the set's partitions, whether or not the deltas could be applied.

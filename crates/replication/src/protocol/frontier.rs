@@ -106,6 +106,13 @@ impl Frontier {
         vector.iter().all(|(origin, sequence)| self.covers_commit(CommitId { origin, sequence }))
     }
 
+    /// Returns whether no entry of `other` would replace one of this frontier in a merge.
+    pub(crate) fn includes_frontier(&self, other: &Self) -> bool {
+        other.iter().all(|(origin, entry)| {
+            self.get_entry(origin).is_some_and(|own| own.get_rank() >= entry.get_rank())
+        })
+    }
+
     pub(crate) fn build_seals(&self) -> Seals {
         let sealed = self.iter().filter(|(_, entry)| entry.is_sealed);
         sealed.map(|(origin, entry)| (origin, entry.sequence)).collect()

@@ -30,7 +30,7 @@ const IMPORTER_TIMEOUT: Duration = Duration::from_secs(10);
 /// An offer that was not repeated for this long no longer prevents a seal.
 const OFFER_EXPIRY: Duration = Duration::from_secs(30);
 /// The weight of the batches in one message. The importer's own commits wait while it writes them.
-const TRANSFER_WEIGHT: u64 = 1 << 20;
+pub(super) const TRANSFER_WEIGHT: u64 = 1 << 20;
 
 /// The commits of `origin` in `(from, to]`.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -139,7 +139,10 @@ impl LogExporter {
         self.transfer = next;
         if let Some(range) = next {
             self.transfer_time = Some(context.now);
-            context.run_job(Lane::Bulk, Job::ReadBatches { range, weight_limit: TRANSFER_WEIGHT });
+            context.run_job(
+                Lane::Bulk,
+                Job::ReadBatches { requester: None, range, weight_limit: TRANSFER_WEIGHT },
+            );
         }
     }
 

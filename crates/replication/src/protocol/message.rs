@@ -175,6 +175,14 @@ pub enum Message {
     ValueRequest { id: u64, request: Box<ValueRequest> },
     /// The first of those values, or `None` if the sender cannot read any.
     ValueReply { id: u64, reply: Option<ValueReply> },
+
+    /// The sender has lost its disk, and asks for the first batches of this range to mirror them.
+    BatchRequest(LogRange),
+    /// Those batches.
+    BatchReply(Vec<Arc<Batch>>),
+
+    /// The sender's readable frontier, which is overdue, and its newest one.
+    PartialFrontier { frontier: Arc<Frontier>, gossip: Gossip },
 }
 
 impl Message {
@@ -213,6 +221,7 @@ impl Message {
         match self {
             Self::Gossip(gossip)
             | Self::HelloReply { gossip, .. }
+            | Self::PartialFrontier { gossip, .. }
             | Self::ChainReply { gossip, .. }
             | Self::DeferralReply { gossip, .. }
             | Self::VisibilityQuestion { gossip, .. }

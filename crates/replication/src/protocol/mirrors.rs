@@ -7,6 +7,9 @@
 //! and the first to answer take the waiting batches. Only if none answers is the node isolated: it
 //! then acknowledges alone until any node answers again.
 //!
+//! A probe waits for the receiver's disk, and for the batches before it on the link. So a search also
+//! sends pings, which wait for neither. While those are answered, the node is connected and keeps waiting.
+//!
 //! A seal voids everything after the first lost commit of an origin, so a copy counts only if all
 //! earlier batches have one. A mirror therefore confirms a prefix of the origin, and gets the earlier
 //! batches that it lacks for that. These include the batches that were acknowledged alone, up to the
@@ -41,6 +44,12 @@ const EARLY_SEARCH_INTERVAL: Duration = Duration::from_secs(2);
 
 /// Nodes may answer probes and still lose every batch. A batch waits for this many searches.
 const MAX_SEARCH_COUNT: u32 = 8;
+
+/// How long a batch waits for a mirror while other nodes answer pings. A write takes at most 5 s on a
+/// disk that does not count as hung, and the batch may arrive during another one.
+const CONNECTED_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long the answer to a ping counts. A saturated link can lose or delay the next few.
+const PING_VALIDITY: Duration = Duration::from_secs(2);
 
 /// An isolation with more batches abandons their origins, whatever their weight.
 const MAX_BACKLOG_BATCH_COUNT: usize = 4096;
@@ -78,6 +87,8 @@ struct Wait {
     search_count: u32,
     /// The number of answers to the current search that still get the waiting batches.
     vacancy_count: usize,
+    /// The last node that has answered a ping, and until when that shows that this node is connected.
+    ping_reply: Option<(NodeId, Duration)>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -215,6 +226,12 @@ impl Mirrors {
         self.search = self.search.map(|(time, _)| (time, false));
     }
 
+    pub fn handle_ping_reply(&mut self, context: &Context, node: NodeId) {
+        if let Some(wait) = self.wait.as_mut().filter(|wait| wait.search_count > 0) {
+            wait.ping_reply = Some((node, context.now + PING_VALIDITY));
+        }
+    }
+
     pub fn handle_probe_reply(&mut self, context: &mut Context, node: NodeId) {
         self.record_answer();
         let Some(wait) = self.wait.as_mut().filter(|wait| wait.vacancy_count > 0) else { return };
@@ -260,6 +277,7 @@ impl Mirrors {
                 deadline: context.now + self.lane.get_mirror_timeout(weight),
                 search_count: 0,
                 vacancy_count: 0,
+                ping_reply: None,
             }
         });
         if context.is_due(wait.start_time + self.hedge_delay) {
@@ -281,6 +299,14 @@ impl Mirrors {
         }
         let nodes: Vec<_> = context.peers.list_live_neighbors().collect();
         if wait.phase == Phase::AllNodes || wait.search_count == MAX_SEARCH_COUNT {
+            if let Some((node, expiry_time)) = wait.ping_reply
+                && context.now < expiry_time.min(wait.start_time + CONNECTED_TIMEOUT)
+            {
+                (wait.phase, wait.deadline) =
+                    (Phase::AllNodes, context.start_timer(SAMPLE_TIMEOUT));
+                context.send_control_message(node, Message::Ping);
+                return false;
+            }
             tracing::warn!("no node responds; acknowledging commits with one copy");
             nodes.into_iter().for_each(|node| context.suspect_node(node));
             context.peers.is_isolated = true;
@@ -313,6 +339,7 @@ fn send_probes(context: &mut Context, phase: Phase) {
     }
     for node in nodes {
         context.send_message(node, TrafficClass::Commit, Message::Probe);
+        context.send_control_message(node, Message::Ping);
     }
 }
 

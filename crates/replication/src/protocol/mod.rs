@@ -12,6 +12,7 @@
 //! 3. `frontier` and `gossip` publish it; `checkpoint`, `retained` and `view` make it visible.
 //!    Until then, `completeness` and `returns` name its node in the notices if it is overdue.
 //!    `deferrals` publishes it instead if its client's earlier writes were unknown.
+//!    `partial_frontiers` makes it visible if unreadable commits were published before it.
 //! 4. `anti_entropy` and `cut_waiters` fetch it for the replicas that it has not reached.
 //! 5. `release` lets the log drop it. If the log is lost before that, `sealing` ends its origin.
 //! 6. `scrub` replaces a replica whose files are damaged.
@@ -42,9 +43,11 @@ mod lane;
 mod layout_change;
 mod log_import;
 mod message;
+mod mirror_refill;
 mod mirrors;
 mod node_set;
 mod origins;
+mod partial_frontiers;
 mod peers;
 mod proxies;
 mod push_rounds;
@@ -99,6 +102,7 @@ pub use self::log_import::LogRange;
 use self::log_import::{LogExporter, LogOffers};
 use self::message::Gossip;
 pub use self::message::{Message, PullRequest};
+use self::partial_frontiers::PartialFrontiers;
 use self::push_routes::Router;
 pub use self::recovery::RecoveredState;
 use self::recovery::{Progress, Recovery};
@@ -140,6 +144,7 @@ pub struct Protocol {
     /// The frontier version that the replicas were last compared with, or 0 after they changed.
     compared_version: u64,
     checkpointer: Checkpointer,
+    partial_frontiers: PartialFrontiers,
     recovery: Recovery,
     disk_check: DiskCheck,
     log_exporter: LogExporter,
@@ -219,6 +224,7 @@ impl Protocol {
             view: Arc::new(View::new(&context, &checkpointer, &Gossip::default(), false)),
             is_view_stale: true,
             checkpointer,
+            partial_frontiers: PartialFrontiers::default(),
             recovery,
             disk_check: DiskCheck::new(&context, last_timestamp),
             log_exporter: LogExporter::default(),
@@ -296,6 +302,7 @@ impl Protocol {
                 self.clients.table.add_batch(&batch, self.context.now);
                 acknowledge_batch(&mut self.context, &batch, requests);
                 self.hold_batch(&batch);
+                self.partial_frontiers.add_batch(&batch, &self.view.get_stable_cut().vector);
             }
         }
         Lane::ALL.into_iter().for_each(|lane| self.advance_transfers(lane));
@@ -315,6 +322,7 @@ impl Protocol {
             self.gossiper.get_frontier(),
             self.disk_check.has_unanswered_nodes(),
         ));
+        stall_starts.extend(self.partial_frontiers.stall_start);
         self.gossiper.set_stall_start(&mut self.context, stall_starts.into_iter().min());
         self.gossiper.advance_reports(&mut self.context);
         for lane in Lane::ALL {
@@ -399,9 +407,11 @@ impl Protocol {
         self.advance_seals();
         self.advance_recovery();
         self.disk_check.advance_check(&mut self.context);
+        self.advance_mirror_refill();
         self.advance_layout();
         self.log_exporter.advance_export(&mut self.context, &self.holders);
         self.advance_replica_export();
+        self.advance_partial_frontiers();
         if self.checkpointer.release.advance_delays(&mut self.context) {
             self.release_held_commits();
         }

@@ -3,7 +3,8 @@
 //! The oldest is the stable frontier: the newest in which no node that is up lags. Only a seal
 //! lowers it. Queries use the newest *readable* one, in which each reachable replica set has a node
 //! that is up and does not lag. After a heal the joint frontier is unreadable until reconciliation
-//! ends, so each side keeps reading its own last frontier, and no query waits for the backlog.
+//! ends, so each side keeps reading its own last frontier, which `partial_frontiers` extends, and no query
+//! waits for the backlog.
 //!
 //! A session that has read a cut cannot go back. So copies in other regions suffice only if there are
 //! two, and the replica in this region has a backlog: a failed link would end the sessions' queries.
@@ -14,13 +15,16 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use rumordb_types::NodeId;
+use itertools::Itertools;
+use rumordb_types::{NodeId, OriginId};
 
 use super::context::Context;
-use super::frontier::Frontier;
+use super::frontier::{Entry, Frontier};
 use super::node_set::NodeSet;
 
 const MAX_RETAINED_COUNT: usize = 12;
+/// From this index on, an extension replaces the readable frontier, so that it evicts no later one.
+const MAX_EXTENSION_INDEX: usize = 3;
 
 pub(super) struct RetainedFrontiers {
     /// Oldest first. It is never empty.
@@ -37,6 +41,16 @@ pub(super) struct Snapshot {
     pub lagging: NodeSet,
     /// The wall-clock time at which a newer frontier was retained.
     pub superseded_time: Option<u64>,
+}
+
+impl Snapshot {
+    /// Merges `addition`, with the seals and the confirmations that `newest` has of its commits.
+    fn merge_frontier(&mut self, addition: &Frontier, newest: &Frontier) {
+        Arc::make_mut(&mut self.frontier).merge(addition);
+        self.frontier.adopt_seals(newest);
+        Arc::make_mut(&mut self.frontier).refine_lagging(newest);
+        self.lagging = self.frontier.collect_lagging_nodes();
+    }
 }
 
 /// The retained frontiers that matter at one moment.
@@ -107,13 +121,55 @@ impl RetainedFrontiers {
             }
             snapshot.lagging = snapshot.frontier.collect_lagging_nodes();
         }
+        self.evict_snapshot();
+        let lagging = frontier.collect_lagging_nodes();
+        self.snapshots.push(Snapshot { frontier, lagging, superseded_time: None });
+    }
+
+    /// Removes one snapshot if no further one fits.
+    fn evict_snapshot(&mut self) {
         if self.snapshots.len() == MAX_RETAINED_COUNT {
             // The oldest become readable first, and the newest replace them then.
             let index = MAX_RETAINED_COUNT / 2;
             self.snapshots.remove(index + usize::from(index == self.readable_index));
         }
-        let lagging = frontier.collect_lagging_nodes();
-        self.snapshots.push(Snapshot { frontier, lagging, superseded_time: None });
+    }
+
+    /// Returns the entries of `origin` in the frontiers after the readable one, newest first.
+    pub fn list_unreadable_entries(&self, origin: OriginId) -> Vec<Entry> {
+        let snapshots = self.snapshots[self.readable_index + 1..].iter().rev();
+        snapshots
+            .filter_map(|snapshot| snapshot.frontier.get_entry(origin))
+            .dedup()
+            .cloned()
+            .collect()
+    }
+
+    /// Merges `addition` into the readable frontier if that adds commits and stays readable, and returns
+    /// whether it did. The result must be causally closed, and the newest frontier must include it.
+    pub fn extend_readable_frontier(&mut self, context: &Context, addition: &Frontier) -> bool {
+        let [readable, later_snapshots @ .., newest] = &mut self.snapshots[self.readable_index..]
+        else {
+            return false;
+        };
+        let mut extended = readable.clone();
+        extended.merge_frontier(addition, &newest.frontier);
+        if !can_read_without(context, &extended.lagging)
+            || extended.frontier.build_vector() == readable.frontier.build_vector()
+        {
+            return false;
+        }
+        later_snapshots
+            .iter_mut()
+            .for_each(|later| later.merge_frontier(addition, &newest.frontier));
+        if self.readable_index < MAX_EXTENSION_INDEX {
+            self.evict_snapshot();
+            self.readable_index += 1;
+            self.snapshots.insert(self.readable_index, extended);
+        } else {
+            self.snapshots[self.readable_index] = extended;
+        }
+        true
     }
 
     /// Makes the newest frontier the stable one. The older ones may come from an old disk.
@@ -138,20 +194,23 @@ impl RetainedFrontiers {
             let nodes = topology.list_nodes().filter(is_last_holder);
             self.earlier.extend(nodes.map(|node| (node, snapshot.clone())));
         }
-        let is_readable = |snapshot: &Snapshot| {
-            topology.list_read_sets().all(|(_, set)| {
-                let up_nodes = || set.nodes.iter().copied().filter(|&node| states.is_up(node));
-                let is_lagging = |node| snapshot.lagging.contains(node);
-                let is_nearby = |node| topology.get_distance(context.node, node) < 2;
-                let is_holder =
-                    |&node: &NodeId| !is_lagging(node) && !states.unconfirmed.contains(node);
-                let is_awaited =
-                    |node| is_lagging(node) && is_nearby(node) && !states.backlogged.contains(node);
-                !up_nodes().any(is_lagging)
-                    || up_nodes().filter(is_holder).any(is_nearby)
-                    || (up_nodes().filter(is_holder).count() > 1 && !up_nodes().any(is_awaited))
-            })
-        };
+        let is_readable = |snapshot: &Snapshot| can_read_without(context, &snapshot.lagging);
         self.readable_index = self.snapshots.iter().rposition(is_readable).unwrap_or(0);
     }
+}
+
+/// Returns whether a frontier is readable in which the nodes of `lagging` lag.
+fn can_read_without(context: &Context, lagging: &NodeSet) -> bool {
+    let (topology, states) = (&context.topology, &context.peers.states);
+    topology.list_read_sets().all(|(_, set)| {
+        let up_nodes = || set.nodes.iter().copied().filter(|&node| states.is_up(node));
+        let is_lagging = |node| lagging.contains(node);
+        let is_nearby = |node| topology.get_distance(context.node, node) < 2;
+        let is_holder = |&node: &NodeId| !is_lagging(node) && !states.unconfirmed.contains(node);
+        let is_awaited =
+            |node| is_lagging(node) && is_nearby(node) && !states.backlogged.contains(node);
+        !up_nodes().any(is_lagging)
+            || up_nodes().filter(is_holder).any(is_nearby)
+            || (up_nodes().filter(is_holder).count() > 1 && !up_nodes().any(is_awaited))
+    })
 }

@@ -48,8 +48,9 @@ pub enum Job {
     TruncateLog { checkpoint: Arc<Checkpoint> },
     /// Builds the deltas of `requests` from the log. Each ends early at commits of `weight_limit`.
     BuildDeltas { requests: Vec<DeltaRequest>, weight_limit: u64 },
-    /// Reads the first batches of `range` from the log, up to `weight_limit`.
-    ReadBatches { range: LogRange, weight_limit: u64 },
+    /// Reads the first batches of `range` from the log, up to `weight_limit`. They are for
+    /// `requester`, or else for the importer of this removed node.
+    ReadBatches { requester: Option<NodeId>, range: LogRange, weight_limit: u64 },
     /// Reads what a peer's `request` asks for from the local replica.
     ReadDeltas { requester: NodeId, request: PullRequest },
     /// Applies `payloads` to the local replicas of `set`.
@@ -100,7 +101,12 @@ impl Job {
     /// Returns whether a peer has asked for this job, and asks again if it is dropped. The protocol
     /// itself limits the number of the other jobs.
     pub fn is_droppable(&self) -> bool {
-        matches!(self, Self::WriteLog { ticket: LogTicket::Probe(_), .. } | Self::ReadDeltas { .. })
+        matches!(
+            self,
+            Self::WriteLog { ticket: LogTicket::Probe(_), .. }
+                | Self::ReadDeltas { .. }
+                | Self::ReadBatches { requester: Some(_), .. }
+        )
     }
 
     /// Returns the role of the worker that runs this job. One worker runs its jobs in order.
@@ -193,12 +199,12 @@ impl Workers {
                         requests.into_iter().map(build_request).collect(),
                     ));
                 }
-                Job::ReadBatches { range, weight_limit } => {
+                Job::ReadBatches { requester, range, weight_limit } => {
                     let result =
                         self.read_batches(range.origin, range.from, range.to, weight_limit);
                     let batches =
                         report_failure("reading the commit log", result).unwrap_or_default();
-                    emit_result(JobResult::BatchesRead { range, batches });
+                    emit_result(JobResult::BatchesRead { requester, range, batches });
                 }
                 Job::ReadDeltas { requester, request } => {
                     let result = self.read_deltas(&request);
