@@ -19,4 +19,4 @@
 | limit | status |
 | --- | --- |
 | The values of void commits stay in a log after `VACUUM`, which warns | That log may have the only copy of acknowledged rows, which no conflict lists. Removing only the deleted keys was rejected by reasoning: the `DELETE` has not seen the void write, so the erasure rule keeps it, and a returning disk can make its commit valid again. An edited copy would then differ from the others. It now takes damage to [both copies](bug-damaged-frame-voids-its-successors.md), or a gap at a mirror. `test_vacuum_erases_the_values_of_void_commits_from_the_log` |
-| One refill during a layout change took 125 s | Not run again. |
+| One refill during a layout change took 125 s | Not reproduced in one run of its seed, for 300 s at 10,000 rows/s. That is a sixth of its load. |
