@@ -1,4 +1,4 @@
-# Resident memory that no query holds (open)
+# Resident memory that no query held
 
 ## Symptom
 
@@ -10,22 +10,30 @@ Found by an independent, model-run test of distributed joins. After joins beside
 Fragmentation in the allocator, and no leak. In a build that counted its allocations, nodes with 215 MiB resident had 25 to 77 MiB
 live, nearly all in blocks under 64 KiB. One run reached 246 MiB. No query failed in five runs of this load.
 
+mimalloc has pages for each thread and size class, and one live block keeps its page resident.
+
 ## Fix
 
-None. A restart of the node frees the memory, and a higher `memory_limit_mib` leaves room for it. Two settings of mimalloc were tried
-for 100 s each, against 222 MiB with the defaults:
+Blocks from 1 KiB to 128 KiB come from glibc's allocator, which reuses a gap for any size. The monitor returns its free pages with `malloc_trim`
+at the purge delay, and more often near the limit. The size alone selects the allocator, so no lookup decides who frees a block.
 
-| setting | largest node |
+Three nodes of 384 MiB, 30 s after 120 s of joins, updates, deletions and expiry, with 33 to 47 MiB live in the first node (one run each, on a shared machine):
+
+| allocator | resident MiB |
 | --- | --- |
-| no retained pages, frequent collection, and reclaiming across threads | 215 MiB |
-| freed pages return to the system at once | 158 MiB, and still growing |
+| mimalloc | 172 to 180 |
+| glibc, trimmed each second | 84 to 119 |
+| glibc for 1 KiB to 128 KiB, trimmed each second | 86 to 90 |
 
-The second only delays the growth, and makes every large allocation fault its pages in again, so it was not adopted.
+Two settings of mimalloc had failed earlier, against 222 MiB with its defaults. No retained pages with frequent collection gave 215 MiB.
+Returning freed pages at once gave 158 MiB, still growing.
+
+The failed queries did not reproduce before or after the fix, and the load with a layout change was not repeated.
 
 ## Cost
 
-None.
+In three alternating runs on 3 million rows, the CPU time of a load, a join and a text scan was unchanged. That of `count(DISTINCT)` and of a window rose by about 6%.
 
 ## Tests
 
-None, because the failed queries did not reproduce.
+`test_memory_returns_after_joins_beside_writes`. After its load the largest node had 142 MiB, and now has 69.

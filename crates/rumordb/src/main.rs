@@ -1,6 +1,7 @@
 //! The `rumordb` command: a database node, and the tools around it.
 
 mod admin;
+mod allocator;
 mod catalog_marker;
 mod cluster;
 mod config;
@@ -28,9 +29,6 @@ use rumordb_load::backup::{self, BackupOptions, BackupSummary, RestoreOptions};
 use rumordb_types::PartitionId;
 
 use crate::data_directory::DataDirectory;
-
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// A shared-nothing SQL database with gossip replication.
 #[derive(Parser)]

@@ -2,22 +2,28 @@
 
 use std::fs::File;
 use std::os::unix::fs::FileExt;
-use std::sync::{Arc, LazyLock};
-use std::time::Duration;
+use std::sync::{Arc, LazyLock, Mutex};
+use std::time::{Duration, Instant};
 
 use libmimalloc_sys::{
     mi_collect, mi_option_arena_purge_min_size, mi_option_arena_purge_mult, mi_option_set,
 };
 use rumordb_execution::ProcessMemory;
 
+use crate::allocator::trim_system_heap;
+
 /// Transparent huge pages speed up queries, but would add 20 MiB to an idle node. They are off until
 /// the process has this size.
 const MIN_HUGE_PAGE_SIZE: usize = 32 << 20;
 /// Under a lower limit they stay off, because their unused parts would leave queries no memory.
 const MIN_HUGE_PAGE_LIMIT: usize = 1 << 30;
-/// With huge pages, the allocator keeps freed memory for this long instead of 4 s, so that the next
+const DEFAULT_PURGE_DELAY: Duration = Duration::from_secs(4);
+/// With huge pages, the allocator keeps freed memory for this long instead, so that the next
 /// query reuses it. The kernel takes up to half of a large query's CPU time to supply new pages.
 const PURGE_DELAY_SECONDS: std::ffi::c_long = 60;
+/// A trim locks each arena of the system allocator, so query threads must not run one at each measurement.
+const PRESSURE_TRIM_INTERVAL: Duration = Duration::from_millis(100);
+const CRITICAL_TRIM_INTERVAL: Duration = Duration::from_millis(5);
 const MAX_MONITOR_INTERVAL: Duration = Duration::from_millis(100);
 /// The monitor measures once for each growth by a sixteenth of the limit, at this speed.
 const MAX_GROWTH_BYTES_PER_SECOND: f64 = 1e9;
@@ -29,6 +35,7 @@ const MIN_RESERVE_SIZE: usize = 56 << 20;
 #[derive(Debug)]
 pub struct ResidentMemory {
     limit: usize,
+    last_trim_time: Mutex<Instant>,
 }
 
 impl ResidentMemory {
@@ -43,7 +50,7 @@ impl ResidentMemory {
             unsafe { mi_option_set(mi_option_arena_purge_mult, PURGE_DELAY_SECONDS) };
         }
         set_huge_pages(false);
-        let memory = Arc::new(Self { limit });
+        let memory = Arc::new(Self { limit, last_trim_time: Mutex::new(Instant::now()) });
         let monitored = memory.clone();
         std::thread::spawn(move || monitored.run_monitor());
         memory
@@ -55,9 +62,14 @@ impl ResidentMemory {
         }
         set_huge_pages(self.limit >= MIN_HUGE_PAGE_LIMIT);
         let seconds = (self.limit / 16) as f64 / MAX_GROWTH_BYTES_PER_SECOND;
+        let purge_delay = match self.limit >= MIN_HUGE_PAGE_LIMIT {
+            true => Duration::from_secs(PURGE_DELAY_SECONDS as u64),
+            false => DEFAULT_PURGE_DELAY,
+        };
         loop {
             // The allocator returns expired memory only during a call, and an idle node makes none.
             release_free_memory(false);
+            self.trim_heap(purge_delay);
             self.measure_size();
             std::thread::sleep(MAX_MONITOR_INTERVAL.min(Duration::from_secs_f64(seconds)));
         }
@@ -74,9 +86,26 @@ impl ResidentMemory {
             // The allocator otherwise keeps freed memory for up to a minute, and an operator that has
             // reserved memory can fill it between two measurements.
             release_free_memory(true);
+            // Within a reserve of the size at which queries fail, free memory must not count.
+            let is_critical = read_resident_size() > Some(self.limit - 2 * self.get_reserve_size());
+            self.trim_heap(if is_critical {
+                CRITICAL_TRIM_INTERVAL
+            } else {
+                PRESSURE_TRIM_INTERVAL
+            });
             size = read_resident_size();
         }
         size.unwrap_or(0)
+    }
+
+    /// Trims the heap of the system allocator, unless that happened within `interval`.
+    fn trim_heap(&self, interval: Duration) {
+        if let Ok(mut last_time) = self.last_trim_time.try_lock()
+            && last_time.elapsed() >= interval
+        {
+            trim_system_heap();
+            *last_time = Instant::now();
+        }
     }
 }
 
