@@ -45,6 +45,22 @@ pub fn find_root_aggregate(plan: &LogicalPlan) -> Option<&Aggregate> {
     }
 }
 
+/// Returns whether two runs of `plan` on the same rows can return different rows.
+pub fn is_nondeterministic(plan: &LogicalPlan) -> bool {
+    let lists_values = |part: &Expr| {
+        Ok(
+            matches!(part, Expr::AggregateFunction(call) if matches!(call.func.name(), "array_agg" | "string_agg")),
+        )
+    };
+    let search = plan.apply_with_subqueries(|node| {
+        let is_unstable = must_run_once(node)
+            || projects_windows(node)
+            || node.expressions().iter().any(|output| output.exists(lists_values).unwrap_or(true));
+        Ok(if is_unstable { TreeNodeRecursion::Stop } else { TreeNodeRecursion::Continue })
+    });
+    !matches!(search, Ok(TreeNodeRecursion::Continue))
+}
+
 /// Counts the copies of each operator that can compute different results from the same rows.
 pub(crate) fn count_unstable_nodes(plan: &LogicalPlan) -> HashMap<LogicalPlan, usize> {
     let mut counts = HashMap::new();

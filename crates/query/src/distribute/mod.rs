@@ -136,7 +136,7 @@ pub(crate) fn distribute_plan(
     let root = distributor.gather_on_coordinator(root)?;
     distributor.close_stage(root, Routing::Gather)?;
     distributor.choose_regions();
-    Ok(StageGraph { stages: distributor.stages })
+    Ok(StageGraph::from(distributor.stages))
 }
 
 struct Distributor<'a> {

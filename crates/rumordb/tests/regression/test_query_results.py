@@ -191,6 +191,36 @@ def test_cursor_continues_after_node_loss_beyond_the_memory_of_its_sent_rows(sta
 
 
 @pytest.mark.parametrize(
+    "columns",
+    [
+        pytest.param("repeat(md5(item_id::text), 4), sum(weight)", id="float_sum"),
+        pytest.param("string_agg(md5(id::text), '')", id="string_agg"),
+        pytest.param("repeat(md5(item_id::text), 150), min(random())", id="over_1_gib"),
+    ],
+)
+def test_nondeterministic_groups_continue_after_node_loss(start_cluster, columns):
+    cluster = start_cluster(3)
+    cluster.run_statements(
+        "CREATE TABLE sales (id int PRIMARY KEY, item_id int, weight float8)",
+        *(
+            f"""INSERT INTO sales SELECT n, n % 300000, 1.0 / (n + 1)
+                FROM generate_series({start}, {start + 299_999}) n"""
+            for start in range(0, 1_200_000, 300_000)
+        ),
+    )
+    connection = cluster.connect()
+    connection.execute(
+        f"BEGIN; DECLARE totals CURSOR FOR SELECT item_id, {columns} FROM sales GROUP BY 1"
+    )
+    item_ids = [row[0] for row in fetch_rows(connection, "FETCH 10000 FROM totals")]
+    cluster.restart_nodes(1)
+    cluster.restart_nodes(2)
+    while rows := fetch_rows(connection, "FETCH 10000 FROM totals"):
+        item_ids += [row[0] for row in rows]
+    assert sorted(item_ids) == list(range(300_000))
+
+
+@pytest.mark.parametrize(
     ("statements", "expected"),
     [
         pytest.param("SELECT floor(1 / 3.0 / 2 * 6)", 1, id="quotient_of_a_quotient"),
@@ -205,6 +235,12 @@ def test_cursor_continues_after_node_loss_beyond_the_memory_of_its_sent_rows(sta
             True,
             id="stored_trailing_zeros",
         ),
+        pytest.param(f"SELECT 1 AS {'a' * 70} ORDER BY {'a' * 63}", 1, id="long_name"),
+        pytest.param(
+            "SELECT (n, row_number() OVER ()) IN (SELECT 1, 1) FROM generate_series(1, 1) n",
+            True,
+            id="window_before_in",
+        ),
         pytest.param(
             "SELECT count(*) FROM pg_namespace * WHERE nspname = 'public'", 1, id="descendants"
         ),
@@ -215,3 +251,15 @@ def test_rare_statement_has_the_result_of_postgresql(start_cluster, statements, 
     while cursor.nextset():
         pass
     assert cursor.fetchall() == [(expected,)]
+
+
+def test_constant_that_no_row_evaluates_raises_its_error(start_cluster):
+    with pytest.raises(psycopg.errors.DivisionByZero):
+        start_cluster(1).connect().execute("SELECT 1 / 0 FROM generate_series(1, 2) n WHERE n > 2")
+
+
+def test_mode_of_many_distinct_texts_spills(start_cluster):
+    cluster = start_cluster(1, memory_mib=256)
+    cluster.run_statements("CREATE TABLE sales AS SELECT generate_series(1, 300000) AS id")
+    query = "SELECT length(mode() WITHIN GROUP (ORDER BY repeat(md5(id::text), 30))) FROM sales"
+    assert fetch_value(cluster.connect(), query) == 960

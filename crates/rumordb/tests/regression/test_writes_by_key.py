@@ -164,6 +164,24 @@ def test_isolated_node_accepts_the_assignment_of_a_key_to_itself(start_cluster, 
     assert rows == [(key, 6) for key in range(10)]
 
 
+def test_isolated_node_rounds_the_sum_of_an_increment_and_not_its_amount(start_cluster):
+    cluster = start_cluster(node_count=6)
+    cluster.run_statements(
+        "CREATE TABLE items (id int PRIMARY KEY, price numeric(10, 2))",
+        "INSERT INTO items SELECT generate_series(0, 9), 1",
+    )
+    connection = cluster.connect()
+    cluster.partition_nodes(0)
+    query = "SELECT count(*) FROM system.nodes WHERE state = 'up'"
+    wait_until(lambda: fetch_value(connection, query) == 1, description="n0 is isolated")
+    connection.execute(
+        "UPDATE items SET price = price - 0.125 WHERE id = ANY (%s)", [list(range(10))]
+    )
+    cluster.heal_partition()
+    wait_until(lambda: fetch_value(connection, query) == 6, description="all nodes are up")
+    assert fetch_rows(connection, "SELECT DISTINCT price FROM items") == [(Decimal("0.88"),)]
+
+
 def test_write_of_a_selected_row_is_a_conflict_only_if_another_connection_has_changed_it(
     start_cluster,
 ):
