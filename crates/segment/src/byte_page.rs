@@ -169,6 +169,27 @@ impl BytePageReader {
     }
 }
 
+/// Returns the total length of the ascending `row_indices` of `pages`. It decompresses no value.
+pub fn measure_rows(
+    mut reader: PageReader,
+    pages: &[BytePage],
+    mut row_indices: &[u32],
+) -> SqlResult<usize> {
+    let mut size = 0;
+    while let Some(&first_row) = row_indices.first() {
+        let page_index = pages.partition_point(|page| page.end_row <= first_row);
+        let rows = get_page_rows(pages, page_index);
+        let (length_codes, _) =
+            unpack_lengths(&mut reader.read_page(pages[page_index].page)?, rows.len())?;
+        let count = row_indices.partition_point(|&row| (row as usize) < rows.end);
+        for &row in &row_indices[..count] {
+            size += length_codes[row as usize - rows.start].saturating_sub(1) as usize;
+        }
+        row_indices = &row_indices[count..];
+    }
+    Ok(size)
+}
+
 pub fn concatenate_parts(parts: &[BinaryArray]) -> SqlResult<BinaryArray> {
     if parts.is_empty() {
         return Ok(BinaryArray::new_null(0));

@@ -61,8 +61,8 @@ impl Column {
         })
     }
 
-    /// Only short byte strings have bounds.
-    fn may_have_long_values(&self) -> bool {
+    /// Returns whether this may be a column of long byte strings. Only short ones have bounds.
+    pub fn may_have_long_values(&self) -> bool {
         has_byte_values(self.get_type())
             && self.get_bounds().is_none()
             && self.get_null_count() < self.get_row_count()

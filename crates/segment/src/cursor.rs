@@ -9,12 +9,12 @@ use arrow::compute::{concat, take};
 use rumordb_types::{SqlError, SqlResult};
 
 use crate::bit_packing::PackedValues;
-use crate::byte_page::BytePageReader;
+use crate::byte_page::{BytePageReader, measure_rows};
 use crate::dictionary::DictionaryEntries;
 use crate::footer::{Encoding, VectorDescriptor, compute_code_width};
 use crate::integer_vector::OffsetPage;
 use crate::page::PageReader;
-use crate::physical::{build_byte_array, build_integer_array};
+use crate::physical::{build_byte_array, build_integer_array, convert_to_bytes};
 use crate::vector_pages::VectorPages;
 use crate::{Column, Dictionary, VECTOR_SIZE, check_integrity};
 
@@ -241,6 +241,24 @@ impl ColumnCursor {
             return Ok(row_indices.len().min(max_size / max_length.max(1)));
         }
         Ok(row_indices.len())
+    }
+
+    /// Returns the total length of the byte strings at the strictly ascending `row_indices`, without
+    /// decoding them. It returns 0 for a column whose values are all short.
+    pub fn measure_long_values(&mut self, row_indices: &[u32]) -> SqlResult<usize> {
+        let Some(&last_row) = row_indices.last().filter(|_| self.column.may_have_long_values())
+        else {
+            return Ok(0);
+        };
+        self.check_row_index(last_row as usize)?;
+        if let Encoding::Bytes { pages } = self.column.get_encoding() {
+            return measure_rows(PageReader::new(self.column.get_source()), pages, row_indices);
+        }
+        let entries = self.load_dictionary_entries()?;
+        let DictionaryEntries::Bytes { values, .. } = entries.as_ref() else { return Ok(0) };
+        let values = convert_to_bytes(values)?;
+        let codes = self.take_codes(row_indices)?.into_iter().map(|code| code as usize);
+        Ok(codes.filter(|&code| code < values.len()).map(|code| values.value(code).len()).sum())
     }
 
     /// Returns the codes of a dictionary column at the strictly ascending `row_indices`.

@@ -20,6 +20,8 @@ const MAX_USEFUL_FRACTION: f64 = 0.7;
 /// The calls for which an optional filter is skipped after it kept most rows.
 const FILTER_SKIP_COUNT: usize = 15;
 const MAX_BATCH_SIZE: usize = 4 << 20;
+/// A batch of values that are longer than their column's mean is divided if it exceeds this size.
+const MAX_MEASURED_BATCH_SIZE: usize = 2 * MAX_BATCH_SIZE;
 
 /// What a scan does with each row.
 #[derive(Clone, Debug)]
@@ -88,7 +90,8 @@ impl<'a> SegmentReader<'a> {
             let (filter, codes) = &filters.0[step.filter_index];
             let columns = if codes.is_some() { &[] } else { &filter.columns[..] };
             let batch_row_count = self.choose_batch_row_count(columns, 2 * VECTOR_SIZE)?;
-            rows = select_rows(&rows, batch_row_count, |rows| match codes {
+            let batches = self.split_into_batches(columns, &rows, batch_row_count)?;
+            rows = select_rows(&batches, |rows| match codes {
                 Some(codes) => {
                     let cursor = self.open_cursor(filter.columns[0]).expect("it has a dictionary");
                     Ok(take_bits(codes, &cursor.take_codes(rows)?))
@@ -117,6 +120,32 @@ impl<'a> SegmentReader<'a> {
             }
         }
         Ok((MAX_BATCH_SIZE / row_size).clamp(1, limit))
+    }
+
+    /// Divides the ascending `rows` into batches of about `row_count`, and of fewer where `columns`
+    /// have long values.
+    pub fn split_into_batches<'r>(
+        &mut self,
+        columns: &[usize],
+        rows: &'r [u32],
+        row_count: usize,
+    ) -> SqlResult<Vec<&'r [u32]>> {
+        let mut batches = Vec::new();
+        for rows in split_rows(rows, row_count) {
+            let mut size = 0;
+            for &column in columns.iter().filter(|_| rows.len() > 1) {
+                size += self
+                    .open_cursor(column)
+                    .map_or(Ok(0), |cursor| cursor.measure_long_values(rows))?;
+            }
+            if size <= MAX_MEASURED_BATCH_SIZE {
+                batches.push(rows);
+                continue;
+            }
+            let row_count = (rows.len() * MAX_BATCH_SIZE / size).clamp(1, VECTOR_SIZE - 1);
+            batches.extend(self.split_into_batches(columns, rows, row_count)?);
+        }
+        Ok(batches)
     }
 
     /// Returns the output for the ascending `rows`.
@@ -149,7 +178,7 @@ impl<'a> SegmentReader<'a> {
 }
 
 /// Divides the ascending `rows` into batches of about `row_count`. Large ones end with a vector.
-pub fn split_rows(mut rows: &[u32], row_count: usize) -> impl Iterator<Item = &[u32]> {
+fn split_rows(mut rows: &[u32], row_count: usize) -> impl Iterator<Item = &[u32]> {
     std::iter::from_fn(move || {
         if row_count < VECTOR_SIZE && row_count < rows.len() {
             return rows.split_off(..row_count);
@@ -160,12 +189,11 @@ pub fn split_rows(mut rows: &[u32], row_count: usize) -> impl Iterator<Item = &[
 }
 
 fn select_rows(
-    rows: &[u32],
-    batch_row_count: usize,
+    batches: &[&[u32]],
     mut test_rows: impl FnMut(&[u32]) -> SqlResult<BooleanBuffer>,
 ) -> SqlResult<Vec<u32>> {
-    let mut selected_rows = Vec::with_capacity(rows.len());
-    for rows in split_rows(rows, batch_row_count) {
+    let mut selected_rows = Vec::with_capacity(batches.iter().map(|rows| rows.len()).sum());
+    for rows in batches {
         selected_rows.extend_from_slice(&filter_values(rows, &test_rows(rows)?));
     }
     Ok(selected_rows)

@@ -13,7 +13,7 @@ use tokio::sync::OnceCell;
 
 use super::filter::SegmentFilters;
 use super::pruning::ScanRange;
-use super::reader::{ScanProgram, SegmentReader, split_rows};
+use super::reader::{ScanProgram, SegmentReader};
 use crate::TaskEnvironment;
 use crate::runtime::TimeSlice;
 
@@ -70,7 +70,10 @@ impl ScanWork {
             while let Some(morsel) = next_morsel.take_if(|morsel| morsel.part_index == part_index) {
                 let rows = reader.list_rows(&morsel.vector_indices);
                 environment.add_rows_scanned(rows.len() as u64);
-                for rows in split_rows(&reader.filter_rows(rows)?, batch_row_count) {
+                let rows = reader.filter_rows(rows)?;
+                for rows in
+                    reader.split_into_batches(&program.projection, &rows, batch_row_count)?
+                {
                     emitter.emit(reader.read_batch(rows)?).await;
                     time_slice.yield_if_expired().await;
                 }

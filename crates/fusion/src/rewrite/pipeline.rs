@@ -17,6 +17,9 @@ use super::pushdown::move_expressions_to_owners;
 use crate::FusedScanNode;
 use crate::specification::{Dimension, Expression, Reduction, ScanSpecification, Step};
 
+/// A fused scan decodes whole vectors, which would take over 16 MiB of longer values.
+const MAX_MEAN_VALUE_BYTES: f64 = 4096.0;
+
 /// The highest number of nodes of an expression. Inlining nested projections can grow exponentially.
 const MAX_EXPRESSION_SIZE: usize = 2000;
 
@@ -66,6 +69,16 @@ impl Rewriter<'_> {
     fn extract_scan(&self, scan: &TableScan) -> Option<Pipeline> {
         let table =
             self.context.get_table_schema(scan).filter(|_| scan.fetch.or(scan.skip).is_none())?;
+        let filter_columns = Vec::from_iter(scan.filters.iter().flat_map(Expr::column_refs));
+        let reads_long_values = table.columns.iter().enumerate().any(|(index, column)| {
+            (scan.projected_schema.has_column_with_unqualified_name(&column.name)
+                || filter_columns.iter().any(|read| read.name == column.name))
+                && self.context.estimate_stored_values(&table, index).1 > MAX_MEAN_VALUE_BYTES
+                && column.column_type.to_arrow().primitive_width().is_none()
+        });
+        if reads_long_values {
+            return None;
+        }
         let list_columns = |schema: &DFSchema| -> Vec<Expr> {
             schema
                 .fields()

@@ -23,6 +23,9 @@ use super::batches::{DeferredRows, MAX_SPARSE_ROW_COUNT};
 use super::program::CompiledStep;
 use super::{Domain, SegmentScan, ValueRange};
 
+/// The values of a batch are decoded without a check of the free memory up to this size.
+const MAX_UNCHECKED_SIZE: usize = 20 << 20;
+
 pub(crate) struct VectorReader<'a> {
     scan: &'a SegmentScan,
     /// If set, the rows outside it are not visible.
@@ -248,6 +251,9 @@ impl<'a> VectorReader<'a> {
             (Some(column), _) if column.has_integer_values() => {
                 self.read_vector(index)?.to_array(&data_type)
             }
+            (Some(column), Some(_)) if column.may_have_long_values() => {
+                self.read_long_values(index)
+            }
             (_, Some(cursor)) => match selection {
                 Selection::Vector(vector_index, None) => cursor.read_array(vector_index),
                 Selection::Vector(vector_index, Some(bits)) => {
@@ -257,6 +263,16 @@ impl<'a> VectorReader<'a> {
             },
             (_, None) => Ok(new_null_array(&data_type, self.get_row_count())),
         }
+    }
+
+    /// Reads the stored column `index`, or fails with SQLSTATE 53200 if its selected values do not fit.
+    fn read_long_values(&mut self, index: usize) -> SqlResult<ArrayRef> {
+        let rows = self.list_rows();
+        let cursor = self.open_cursor(index).expect("the segment has the column");
+        let size = cursor.measure_long_values(&rows)?;
+        let _allocation =
+            (size > MAX_UNCHECKED_SIZE).then(|| rumordb_sql::check_allocation(size)).transpose()?;
+        cursor.take_distinct_rows(&rows)
     }
 
     fn remove_excluded_rows(&mut self, vector_index: usize) {

@@ -1,7 +1,9 @@
 """Rare inputs of queries. Each expected result is that of PostgreSQL 15."""
 
 import asyncio
+import time
 from collections import Counter
+from contextlib import suppress
 
 import asyncpg
 import psycopg
@@ -263,3 +265,48 @@ def test_mode_of_many_distinct_texts_spills(start_cluster):
     cluster.run_statements("CREATE TABLE sales AS SELECT generate_series(1, 300000) AS id")
     query = "SELECT length(mode() WITHIN GROUP (ORDER BY repeat(md5(id::text), 30))) FROM sales"
     assert fetch_value(cluster.connect(), query) == 960
+
+
+def load_large_notes(start_cluster, short_row_count):
+    """Return a node of 256 MiB with 1,200 adjacent notes of 256 KiB, and `short_row_count` empty ones."""
+    cluster = start_cluster(1, memory_mib=256)
+    cluster.run_statements(
+        "CREATE TABLE notes (store int, id int, note text, PRIMARY KEY (store, id)) DISTRIBUTED BY (store)",
+        f"INSERT INTO notes SELECT n, n, '' FROM generate_series(1, {short_row_count}) n",
+        *(
+            f"""INSERT INTO notes SELECT 0, n, repeat(md5(n::text), 8192)
+                FROM generate_series({start}, {start + 9}) n"""
+            for start in range(0, 1200, 10)
+        ),
+    )
+    return cluster
+
+
+def check_note_lengths(cluster, source):
+    """Repeat the query while compaction merges the segments."""
+    for _ in range(4):
+        query = f"SELECT sum(length(note)) FROM {source}"
+        assert fetch_value(cluster.connect(), query) == 1200 << 18
+        time.sleep(1)
+    assert cluster.peak_memory_mib <= 256
+
+
+@pytest.mark.parametrize("short_row_count", [20_000, 300_000], ids=["large_mean", "small_mean"])
+def test_aggregate_of_large_values_reads_all_of_them(start_cluster, short_row_count):
+    check_note_lengths(load_large_notes(start_cluster, short_row_count), "notes")
+
+
+def test_plain_scan_divides_a_batch_of_adjacent_large_values(start_cluster):
+    cluster = start_cluster(1, memory_mib=256)
+    cluster.run_statements("CREATE TABLE notes (id int PRIMARY KEY, note text)")
+    with cluster.connect().cursor().copy("COPY notes FROM STDIN") as copy:
+        for key in range(100_000):
+            copy.write_row((key, f"{key:08}" * 32768 if key < 1200 else ""))
+    check_note_lengths(cluster, "(SELECT note FROM notes LIMIT 999999) t")
+
+
+def test_fused_scan_of_adjacent_large_values_stays_within_memory_limit(start_cluster):
+    cluster = load_large_notes(start_cluster, 300_000)
+    with suppress(psycopg.errors.OutOfMemory):
+        assert fetch_value(cluster.connect(), "SELECT sum(length(note)) FROM notes") == 1200 << 18
+    assert cluster.peak_memory_mib <= 256

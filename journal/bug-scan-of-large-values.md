@@ -1,0 +1,30 @@
+# A scan of large values took a node past its memory limit
+
+## Symptom
+
+A model-run review of the journal inferred it, and a case written for that reproduced it. With 1,200 texts of 256 KiB, `SELECT sum(length(note))` took a node
+of 256 MiB past 512 MiB, where a cgroup would end it.
+
+## Cause
+
+A fused scan decodes 4,096 rows at a time, whatever their size. A plain scan sized its batches by the mean value of the segment, which adjacent large values exceed.
+
+## Fix
+
+The lengths in a page, or in a dictionary, give the size of a batch before it is decoded.
+
+- A plain scan divides a batch of over 8 MiB.
+- The planner does not fuse a scan that reads a column whose mean value exceeds 4 KiB.
+- A fused scan checks the free memory for a batch of over 20 MiB.
+
+Still open: if large values are adjacent in a column of mostly short ones, that check fails the query with `53200`. Dividing a fused batch would have to
+keep the state of its lookups, and was not attempted. A scan also still decodes a dictionary of up to 32 MiB without a reservation.
+
+## Cost
+
+The pages of a column with values over 128 bytes are read twice, and decompressed once. That was not timed.
+
+## Tests
+
+`test_fused_scan_of_adjacent_large_values_stays_within_memory_limit`, `test_plain_scan_divides_a_batch_of_adjacent_large_values`, and
+`test_aggregate_of_large_values_reads_all_of_them`, whose case `small_mean` is expected to fail.
