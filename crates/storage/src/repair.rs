@@ -128,6 +128,7 @@ impl Storage {
                 None => table.reset_resolution(),
             });
         }
+        self.write_checkpoint(|writer| writer.merge_count > 0)?;
         Ok(RepairStep::Finished)
     }
 

@@ -49,8 +49,9 @@ def test_damaged_keys_values_and_updated_rows_are_repaired(start_cluster, damage
     wait_for_equal_digests(reader)
     cluster.restart_nodes()
     reader = connect_with_token(cluster, 1)
+    # A repair that was killed before its checkpoint is repeated.
+    assert poll_until(lambda: fetch_rows_or_sqlstate(reader, QUERY) == expected, True, 60)
     wait_for_equal_digests(reader)
-    assert fetch_rows(reader, QUERY) == expected
 
 
 def test_value_that_no_replica_can_read_fails_its_queries(start_cluster):
