@@ -15,7 +15,8 @@ The loader reads `system.columns`, and passes its session token to the other nod
 
 ## Fix
 
-After a query of `system.columns`, `pg_catalog` or `information_schema`, `SHOW rumordb.session_token` adds the node's readable cut. This also serves other clients with a token.
+After a query of `system.columns`, `SHOW rumordb.session_token` adds the node's readable cut. The first fix did so for `pg_catalog` too, which drivers query by themselves.
+An independent, model-run test showed that such a session could then no longer read in a cut-off region.
 A query of the table in the loader would need `SELECT`, and would fail in a partition.
 
 ## Cost

@@ -15,11 +15,13 @@ Only after an exact increment did the session treat the value as unknown to its 
 ## Fix
 
 The session remembers such assignments, applies them to the selected row, and compares the result with the current row. A computed write can itself include another client's
-write, so its commit first makes the same comparison, and is remembered only if nothing had changed.
+write, so its commit first makes the same comparison, and is remembered only if its row had not changed. Deciding that for a whole table listed the
+connection's own values, as an independent, model-run test of the fix showed.
 
 ## Cost
 
 A computed write of a selected row reads it twice more. Beyond 16 such assignments of one row, or 256 bytes in one, the value counts as known, as before.
+A commit has one cut, so beside a true lost update it can list false conflicts for its other rows. `test_session_history.py` has two such cases as expected failures.
 
 ## Test
 

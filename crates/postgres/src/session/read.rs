@@ -97,7 +97,6 @@ impl Session {
                 }
             }
             if bound.describes_catalog {
-                self.token_catalog.has_listed_definitions = true;
                 self.select_described_catalog().await?;
                 self.check_catalog_tables(&bound.catalog_table_names)?;
                 if bound.uses_table_sizes

@@ -121,14 +121,13 @@ struct Selection {
     is_aggregated: bool,
 }
 
-/// What the values that a commit sets in one table were computed from.
-#[derive(Clone, Copy, PartialEq)]
-enum ValueSource {
-    Client,
-    /// The stored rows, which had the values that the session had selected.
-    SelectedRow,
-    /// The stored rows, one of which another session had changed since.
-    ChangedRow,
+/// What the values of a commit were computed from.
+#[derive(Default)]
+struct ValueSources {
+    /// The tables whose values it computes from their stored rows.
+    recomputed_tables: HashSet<TableId>,
+    /// Those of the rows that another session has changed since their query.
+    changed_rows: HashSet<RowId>,
 }
 
 /// What a query has returned of a table.
@@ -438,14 +437,15 @@ impl Selections {
 }
 
 impl OwnWrites {
-    fn record_commit(&mut self, mutations: &[Mutation], sources: &HashMap<TableId, ValueSource>) {
+    fn record_commit(&mut self, mutations: &[Mutation], sources: &ValueSources) {
         for Mutation { schema, body } in mutations {
             match body {
                 MutationBody::Operations(operations)
                     if self.rows.len() + operations.len() <= MAX_WRITTEN_KEY_COUNT =>
                 {
-                    let source = sources.get(&schema.id).copied().unwrap_or(ValueSource::Client);
-                    operations.iter().for_each(|operation| self.add_row(schema, operation, source));
+                    operations
+                        .iter()
+                        .for_each(|operation| self.add_row(schema, operation, sources));
                 }
                 _ => {
                     self.unlisted_tables.insert(schema.id);
@@ -458,11 +458,12 @@ impl OwnWrites {
         }
     }
 
-    fn add_row(&mut self, schema: &TableSchema, operation: &Operation, source: ValueSource) {
+    fn add_row(&mut self, schema: &TableSchema, operation: &Operation, sources: &ValueSources) {
         if matches!(operation, Operation::Skip { .. }) {
             return;
         }
         let row = identify_row(schema, operation);
+        let is_computed = sources.recomputed_tables.contains(&schema.id);
         let columns = self.rows.entry(row).or_default();
         match operation {
             Operation::Upsert { assignments, .. } | Operation::Update { assignments, .. } => {
@@ -472,7 +473,9 @@ impl OwnWrites {
                             let sum = self.amounts.entry((row, *column)).or_default();
                             *sum = sum.saturating_add(amount);
                         }
-                        _ if action.is_increment() || source == ValueSource::SelectedRow => {
+                        _ if action.is_increment()
+                            || (is_computed && !sources.changed_rows.contains(&row)) =>
+                        {
                             self.amounts.remove(&(row, *column));
                             let computed = self.computed_assignments.entry(row).or_default();
                             computed.retain(|earlier| {
@@ -487,7 +490,7 @@ impl OwnWrites {
                                 columns.push(Some(*column));
                             }
                         }
-                        _ if source == ValueSource::ChangedRow => {}
+                        _ if is_computed => {}
                         _ => columns.push(Some(*column)),
                     }
                 }
@@ -549,7 +552,7 @@ impl Session {
         transaction_cut: Option<Cut>,
         mutations: &[Mutation],
     ) -> Option<VersionVector> {
-        let (mut selection_cut, mut sources) = (None, HashMap::new());
+        let (mut selection_cut, mut sources) = (None, ValueSources::default());
         self.selections.add_reselected_rows(self.last_commit);
         if self.selections.remove_old_selections() {
             self.selections.writes.record_commit_id(self.last_commit);
@@ -600,9 +603,10 @@ impl Session {
         .then(|| transaction_cut.unwrap_or(&self.token).vector.clone());
         for Selection { cut, .. } in selections {
             let is_needed = match &current_cut {
-                Some(current_cut) => {
-                    self.has_changed_value(&cut, current_cut, mutations).await.unwrap_or(true)
-                }
+                Some(current_cut) => !self
+                    .list_changed_rows(&cut, current_cut, mutations, 1)
+                    .await
+                    .is_ok_and(|rows| rows.is_empty()),
                 None => true,
             };
             if is_needed {
@@ -612,51 +616,50 @@ impl Session {
         None
     }
 
-    /// Returns the sources for the tables whose values `mutations` compute from their rows at `cut`.
-    async fn find_value_sources(
-        &mut self,
-        cut: &Cut,
-        mutations: &[Mutation],
-    ) -> HashMap<TableId, ValueSource> {
+    /// Returns the sources of `mutations`, whose transaction has read `cut`.
+    async fn find_value_sources(&mut self, cut: &Cut, mutations: &[Mutation]) -> ValueSources {
+        let mut sources = ValueSources::default();
+        if list_operations(mutations).nth(MAX_WRITTEN_KEY_COUNT).is_some() {
+            return sources;
+        }
         let tables = std::mem::take(&mut self.selections.recomputed_tables).into_iter();
-        let mut sources: HashMap<_, _> = tables
-            .filter_map(|(table, is_recomputed)| {
-                is_recomputed.then_some((table, ValueSource::SelectedRow))
-            })
-            .collect();
+        sources
+            .recomputed_tables
+            .extend(tables.filter_map(|(table, is_recomputed)| is_recomputed.then_some(table)));
         // A later query of the transaction replaces the earlier ones.
         if !self.selections.deferred_queries.is_empty() {
             return sources;
         }
-        if list_operations(mutations).nth(MAX_WRITTEN_KEY_COUNT).is_some() {
-            return HashMap::new();
-        }
-        for mutation in mutations.chunks(1) {
-            let Some(source) = sources.get_mut(&mutation[0].schema.id) else { continue };
+        let is_recomputed =
+            |mutation: &&Mutation| sources.recomputed_tables.contains(&mutation.schema.id);
+        for mutation in
+            mutations.iter().filter(is_recomputed).map(std::slice::from_ref).collect_vec()
+        {
             for selection in self.selections.list_selections(mutation) {
-                if *source == ValueSource::SelectedRow
-                    && self
-                        .has_changed_value(&selection.cut, &cut.vector, mutation)
-                        .await
-                        .unwrap_or(true)
+                match self
+                    .list_changed_rows(&selection.cut, &cut.vector, mutation, usize::MAX)
+                    .await
                 {
-                    *source = ValueSource::ChangedRow;
+                    Ok(rows) => sources.changed_rows.extend(rows),
+                    Err(_) => return ValueSources::default(),
                 }
             }
         }
         sources
     }
 
-    /// Returns whether another session has changed, up to `current_cut`, a value that was selected at
-    /// `selection_cut` and that `mutations` overwrite.
-    async fn has_changed_value(
+    /// Returns the rows in which another session has changed, up to `current_cut`, a value that was selected at
+    /// `selection_cut` and that `mutations` overwrite. The search ends once it has `row_count` rows.
+    async fn list_changed_rows(
         &mut self,
         selection_cut: &Arc<VersionVector>,
         current_cut: &VersionVector,
         mutations: &[Mutation],
-    ) -> SqlResult<bool> {
+        row_count: usize,
+    ) -> SqlResult<Vec<RowId>> {
+        let mut rows = Vec::new();
         if selection_cut.covers(current_cut) {
-            return Ok(false);
+            return Ok(rows);
         }
         for Mutation { schema, body } in mutations {
             let MutationBody::Operations(operations) = body else { continue };
@@ -698,12 +701,13 @@ impl Session {
                     self.retain_values(schema, &mut values, cuts, false, |old, new, _| old == new)
                         .await?;
                 }
-                if !values.is_empty() {
-                    return Ok(true);
+                rows.extend(values.iter().map(|(key, _)| (schema.id, hash_key(key))));
+                if rows.len() >= row_count {
+                    return Ok(rows);
                 }
             }
         }
-        Ok(false)
+        Ok(rows)
     }
 
     /// Keeps those of `values`, which are keys with column indices, that satisfy `predicate` at the

@@ -88,7 +88,7 @@ impl Session {
         Ok(())
     }
 
-    /// Makes the token include the visible DDL that queries of the catalog have shown. They read no cut.
+    /// Makes the token include the visible DDL that `system.columns` has shown, which reads no cut.
     pub(super) fn join_listed_definitions(&mut self) {
         if self.transaction.cut.is_none()
             && std::mem::take(&mut self.token_catalog.has_listed_definitions)
