@@ -605,15 +605,13 @@ fn a_push_omits_what_the_previous_one_had_and_still_reaches_a_restarted_replica(
 
 #[test]
 fn a_log_answers_a_demand_through_a_proxy_while_all_replicas_of_the_set_are_down() {
-    let (mut cluster, mut history) = start_with_failure_detector(6, 1);
-    for node in [3, 4, 5].map(NodeId) {
-        cluster.faults.broken_links.extend([(FIRST, node), (node, FIRST)]);
-    }
-    history.execute_write(&mut cluster, FIRST, &Cut::default()).unwrap();
+    let (mut cluster, mut history) = start_cluster(6, 3);
+    // All other nodes are down before the write, so it has no mirror and no failed push.
+    cluster.partition_nodes(&[FIRST]);
     cluster.run_for(30 * SECOND);
-    // The stream of another origin has had no failed push.
-    let index = history.start_write(&mut cluster, FIRST, &Cut::default(), LOAD);
-    let vector = history.wait_for_outcome(&mut cluster, index).unwrap().token.vector;
+    let vector = history.execute_write(&mut cluster, FIRST, &Cut::default()).unwrap().token.vector;
+    cluster.faults.broken_links.retain(|link| link.0.max(link.1) >= NodeId(3));
+    cluster.run_for(3 * SECOND);
     let partition = cluster.layout.list_node_partitions(NodeId(3)).next().unwrap().id;
     let request = Request::CatchUpToCut { partition, vector, timeout: 3 * SECOND };
     cluster.execute_request(NodeId(3), request).unwrap();
