@@ -13,5 +13,6 @@ No fix was built. These were considered:
 | List it while the expired row is still stored | The conflict would depend on which replica has rewritten its segments. |
 | List each upsert that an expiry has not seen and that inserts | Each new row of a cut-off store would be a conflict. |
 | Start the commit with a copy of the row, as [during an upgrade](bug-expiry-during-an-upgrade.md) | This is the most promising. But a node does not know at once that it is cut off, so each upsert of a table with retention would need a lookup and a copy. Expired values would also return. |
+| Precede an upsert that has read its row with an `Update` of the time alone | That lists `missing_row` without a new format. It would also split other conflicts in two, and is untested. |
 
 **Test.** `test_upserts_beside_expiry.py`, of which the upsert is expected to fail.

@@ -143,8 +143,6 @@ impl Checkpointer {
         self.has_garbage[lane as usize] = true;
         // That log has the second copies of unmirrored batches of both lanes.
         self.has_garbage[Lane::Bulk as usize] = true;
-        // That log has the second copies of unmirrored batches of both lanes.
-        self.has_garbage[Lane::Bulk as usize] = true;
     }
 
     /// Returns whether [`Self::freeze_time`] or [`Self::is_disk_hung`] has changed.

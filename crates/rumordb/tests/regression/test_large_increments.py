@@ -83,3 +83,15 @@ def test_concurrent_increment_counts_beside_one_with_a_large_amount(start_cluste
         connection.execute("UPDATE t0 SET n = n - 1000 WHERE id = 1")
         cluster.run_statements("UPDATE t0 SET n = n + 1 WHERE id = 1")
     assert fetch_rows(connection, "SELECT n FROM t0 WHERE id = 1") == [(-99,)]
+
+
+def test_cut_off_node_accepts_integer_terms_whose_sum_overflows(start_cluster):
+    cluster = start_cluster(6, memory_mib=256)
+    cluster.run_statements(
+        "CREATE TABLE counters (id int PRIMARY KEY, n int)",
+        "INSERT INTO counters SELECT generate_series(1, 8), 2000000000",
+    )
+    cluster.partition_nodes(0)
+    connect_with_token(cluster, 0).execute(
+        "UPDATE counters SET n = n - 2000000000 - 2000000000 WHERE id IN (1, 2, 3, 4, 5, 6, 7, 8)"
+    )

@@ -131,3 +131,35 @@ def test_concurrent_key_changes_onto_one_key_list_the_replaced_row(connections):
     run_until_visible(first, "COMMIT")
     assert fetch_rows(first, "SELECT * FROM stock") == [(3, 5)]
     assert [kind for kind, *_ in list_conflicts(first)] == ["duplicate_key"]
+
+
+@pytest.mark.parametrize(
+    "query", ["SELECT * FROM stock WHERE id > 1", "SELECT 1"], ids=["other_rows", "control"]
+)
+def test_lost_update_is_listed_after_a_scan_that_omits_its_row(connections, query):
+    first, second = connections
+    run_until_visible(
+        second,
+        "CREATE TABLE stock (id int PRIMARY KEY, quantity int)",
+        "INSERT INTO stock VALUES (1, 10), (2, 10)",
+    )
+    first.execute("SELECT * FROM stock WHERE id = 1")
+    run_until_visible(second, "UPDATE stock SET quantity = 50 WHERE id = 1")
+    run_until_visible(first, query, "UPDATE stock SET quantity = 9 WHERE id = 1")
+    assert list_conflicts(first)
+
+
+@pytest.mark.parametrize(
+    "statement", ["INSERT INTO archive VALUES (9)", "SELECT 1"], ids=["other_commit", "control"]
+)
+def test_row_that_a_copy_has_missed_is_listed_by_a_later_drop(connections, statement):
+    job, writer = connections
+    run_until_visible(
+        job, "CREATE TABLE inbox (id int PRIMARY KEY)", "CREATE TABLE archive (id int PRIMARY KEY)"
+    )
+    writer.execute("BEGIN; INSERT INTO inbox VALUES (1)")
+    run_until_visible(job, "ALTER TABLE inbox RENAME TO old_inbox; CREATE TABLE inbox (id int)")
+    job.execute("INSERT INTO archive SELECT * FROM old_inbox")
+    run_until_visible(writer, "COMMIT")
+    run_until_visible(job, statement, "DROP TABLE old_inbox")
+    assert list_conflicts(job)
