@@ -5,6 +5,7 @@ import time
 import psycopg
 import pytest
 from conftest import fetch_rows, fetch_value, run_rumordb, wait_until
+from test_storage import restart_with_clock_offset
 
 
 def start_with_unreachable_writer(start_cluster, *indexes):
@@ -152,10 +153,10 @@ def test_write_that_misses_a_row_at_a_cut_off_node_is_listed(start_cluster, is_i
     if is_insert_first:
         cluster.connect(0).execute(insert)
     connection = cluster.connect(1)
-    with connection.transaction():
-        update = "UPDATE stock SET quantity = quantity + 5 WHERE id IN (0, 1, 8)"
+    with connection.transaction():  # With RETURNING, a slow read is not omitted.
+        update = "UPDATE stock SET quantity = quantity + 5 WHERE id IN (0, 1, 8) RETURNING *"
         assert connection.execute(update).rowcount == 1
-        assert connection.execute("DELETE FROM stock WHERE id IN (2, 9)").rowcount == 0
+        assert connection.execute("DELETE FROM stock WHERE id IN (2, 9) RETURNING *").rowcount == 0
         with connection.transaction(force_rollback=True):
             connection.execute("DELETE FROM stock WHERE id = 3")
         assert fetch_rows(connection, "TABLE stock") == [(0, 5)]
@@ -173,6 +174,7 @@ def test_write_that_misses_a_row_at_a_cut_off_node_is_listed(start_cluster, is_i
     cluster.kill_nodes(0, 1, 2)
     cluster.start_nodes()
     connection = cluster.connect(0)
+    wait_until(lambda: fetch_rows(connection, "TABLE stock ORDER BY id") == rows)
     connection.execute("INSERT INTO stock VALUES (8, 0)")
     assert fetch_rows(connection, "TABLE stock ORDER BY id") == [*rows, (8, 0)]
     assert fetch_rows(connection, query) == conflicts
@@ -282,3 +284,24 @@ def test_ddl_that_no_other_client_uses_keeps_the_write_order(start_cluster):
     assert fetch_order_ids(observer) == [1]
     cluster.heal_partition()
     wait_until(lambda: fetch_order_ids(observer) == [1, 2, 3])
+
+
+@pytest.mark.parametrize(
+    "offset_seconds", [3, -3, 0], ids=["clock_ahead", "clock_behind", "control_correct_clock"]
+)
+def test_deferred_delete_applies_after_the_insert_of_its_client(start_cluster, offset_seconds):
+    """The DELETE at n1 starts after n0 has acknowledged the INSERT."""
+    cluster = start_cluster(node_count=6)
+    restart_with_clock_offset(cluster, 0, offset_seconds)
+    cluster.run_statements("CREATE TABLE orders (id int PRIMARY KEY)")
+    inserter, deleter = cluster.connect(0), cluster.connect(1)
+    deleter.execute("INSERT INTO orders VALUES (0)")
+    deleter.execute("CALL rumordb.wait_until_visible()")
+    cluster.partition_nodes(0, 3)
+    time.sleep(5)  # Each side reports the other as down.
+    inserter.execute("INSERT INTO orders VALUES (1)")
+    assert deleter.execute("DELETE FROM orders WHERE id = 1").rowcount == 1
+    cluster.heal_partition()
+    deleter.execute("CALL rumordb.wait_until_visible()")
+    conflicts = fetch_rows(deleter, "SELECT kind FROM system.conflicts")
+    assert fetch_rows(deleter, "SELECT * FROM orders WHERE id = 1") == [], f"conflicts={conflicts}"

@@ -236,7 +236,11 @@ impl Announcer {
     ) {
         if !context.peers.is_down(node) {
             let (id, clients) = (self.round_id, clients.collect());
-            send_message(context, node, ClientMessage::Announcement { id, clients });
+            send_message(
+                context,
+                node,
+                ClientMessage::Announcement { id, clients, clock_time: context.unix_microseconds },
+            );
         }
     }
 }

@@ -18,6 +18,7 @@
 //! lease has ended (`read_leases`).
 
 mod announcer;
+mod clocks;
 mod directory;
 mod lookup;
 mod mirror_reports;
@@ -35,6 +36,7 @@ use serde::{Deserialize, Serialize};
 
 use self::announcer::Announcer;
 pub use self::announcer::WriterLease;
+use self::clocks::WriterClocks;
 use self::directory::Directory;
 pub use self::directory::RemoteWriters;
 use self::lookup::Lookup;
@@ -69,8 +71,8 @@ pub enum Access {
 /// A message about clients without a token. An `id` pairs a reply with its request.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ClientMessage {
-    /// `clients` are active at the sender.
-    Announcement { id: u64, clients: Vec<ClientId> },
+    /// `clients` are active at the sender, whose wall clock shows `clock_time`.
+    Announcement { id: u64, clients: Vec<ClientId>, clock_time: u64 },
     /// The sender has recorded the announcement.
     AnnouncementReply { id: u64 },
     /// `clients` are active at `writer`. The receiver passes that on to `targets`, which have not
@@ -101,7 +103,7 @@ pub enum ClientMessage {
     /// Asks for the last writes of `client` at `writer`: the receiver, or a node that it mirrors.
     TokenRequest { id: u64, client: ClientId, writer: NodeId },
     /// Those writes.
-    TokenReply { id: u64, writer: NodeId, writes: LastWrites },
+    TokenReply { id: u64, writer: NodeId, writes: LastWrites, clock_time: u64 },
     /// The mirrors of the sender have changed, or the receiver may not know them.
     MirrorReport(MirrorReport),
 }
@@ -138,6 +140,7 @@ pub(super) struct Clients {
     pub table: Arc<ClientTable>,
     pub mirrored: MirroredClients,
     announcer: Announcer,
+    clocks: WriterClocks,
     directory: Directory,
     overdue_nodes: OverdueNodes,
     lookups: BTreeMap<u64, Lookup>,
@@ -149,12 +152,14 @@ pub(super) struct Clients {
 
 impl Clients {
     pub fn new(table: ClientTable, mirrored: MirroredClients) -> Self {
-        let (announcer, directory, overdue_nodes, lookups, queued_requests) = Default::default();
+        let (announcer, clocks, directory, overdue_nodes, lookups, queued_requests) =
+            Default::default();
         let table = Arc::new(table);
         Self {
             table,
             mirrored,
             announcer,
+            clocks,
             directory,
             overdue_nodes,
             lookups,
@@ -219,7 +224,8 @@ impl Clients {
         self.overdue_nodes.0.remove(&sender);
         self.directory.outages.record_contact(sender);
         match message {
-            ClientMessage::Announcement { id, clients } => {
+            ClientMessage::Announcement { id, clients, clock_time } => {
+                self.clocks.record_time(context, sender, clock_time);
                 let writers = clients.into_iter().map(|client| (client, sender));
                 self.directory.add_writers(context, writers);
                 send_message(context, sender, ClientMessage::AnnouncementReply { id });
@@ -272,7 +278,10 @@ impl Clients {
                     leases.extend_lease(sender, id, end_time);
                 }
             }
-            ClientMessage::TokenReply { id, writer, writes } => {
+            ClientMessage::TokenReply { id, writer, writes, clock_time } => {
+                if sender == writer {
+                    self.clocks.record_time(context, sender, clock_time);
+                }
                 if let Some(lookup) = self.lookups.get_mut(&id) {
                     lookup.handle_reply(context, view, sender, writer, &writes);
                 }
@@ -335,7 +344,12 @@ impl Clients {
                     if writer == context.node && writes.is_active {
                         context.add_follower(sender);
                     }
-                    ClientMessage::TokenReply { id, writer, writes }
+                    ClientMessage::TokenReply {
+                        id,
+                        writer,
+                        writes,
+                        clock_time: context.unix_microseconds,
+                    }
                 }
                 _ => continue,
             };
@@ -410,9 +424,14 @@ impl Clients {
         for (id, lookup) in self.lookups.extract_if(.., is_finished).collect::<Vec<_>>() {
             // A node that has not answered this boot may mirror the only copy of a lost write.
             let is_table_partial = may_have_lost_writes && !directory.has_all_mirrored_tokens();
-            let request = lookup.request;
-            let answer =
+            let (request, access) = (lookup.request, lookup.access);
+            let mut answer =
                 lookup.build_answer(context, view, directory, (&self.table, is_table_partial));
+            if access == Access::Commit
+                && let Some(time) = self.clocks.estimate_later_time(context, &answer.silent_writers)
+            {
+                answer.token.timestamp = time.max(answer.token.timestamp);
+            }
             match request {
                 INTERNAL_REQUEST => answers.push((id, answer)),
                 _ => context.send_response(request, Ok(Response::ClientToken(answer))),
