@@ -14,3 +14,10 @@ An independent, model-run test found that a mirror has forgotten those after two
 A session that has read or depends on the missed write still fails, and so does one that has written at n4: the write has no reachable copy.
 
 **Test.** `test_new_session_reads_in_a_region_whose_node_died_before_the_region_cut`.
+
+**Open.** `test_session_reads_own_write_in_a_region_whose_node_has_missed_another` has two expected failures. Neither fix was built:
+
+| a new session depends on the missed write because | possible fix | why not |
+| --- | --- | --- |
+| its `UPDATE` reads the stable frontier | read the earlier one | it would miss a row of that write and do nothing, which is worse than the error |
+| its commit follows that write in an origin of n4 | new origins, with the earlier frontier as the stable one | all commits of other nodes would be slow dependencies until the heal, and use up the origins |

@@ -49,7 +49,7 @@ use imbl::{OrdMap, OrdSet};
 pub use mutations::NewRelation;
 pub use names::{PUBLIC_SCHEMA, RelationName};
 pub use retention::{RetentionPeriod, RetentionPolicy};
-use rumordb_types::{ColumnDefinition, CommitId, Cut, Mutation, TableId, VersionVector};
+use rumordb_types::{CommitId, Cut, Mutation, TableId, VersionVector};
 pub use schemas::{SchemaId, TEMPORARY_SCHEMA_PREFIX};
 pub use table::CatalogTable;
 pub(crate) use table::is_placeholder;
@@ -182,24 +182,6 @@ impl Catalog {
     /// Returns whether `cut` holds all committed entries.
     pub fn is_within_cut(&self, cut: &VersionVector) -> bool {
         cut.covers(&self.commits)
-    }
-
-    /// Returns the last commit of each origin with an entry, also one that no replica holds yet.
-    pub fn get_commits(&self) -> &VersionVector {
-        &self.commits
-    }
-
-    /// Returns whether each permanent relation of `former` still has its name, its columns and its
-    /// retention policy.
-    pub fn keeps_definitions(&self, former: &Self) -> bool {
-        former.list_tables().filter(|table| !table.is_temporary()).all(|table| {
-            self.find_relation(&table.name).is_some_and(|current| {
-                let is_kept = |column: &ColumnDefinition| current.schema.columns.contains(column);
-                current.original_id == table.original_id
-                    && current.retention == table.retention
-                    && table.schema.columns.iter().all(is_kept)
-            })
-        })
     }
 
     fn contains_record(&self, record: &CatalogRecord) -> bool {

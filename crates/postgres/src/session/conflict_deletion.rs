@@ -64,7 +64,7 @@ impl Session {
         self.prepare_client_commit(false).await;
         let token = self.token.clone();
         let request = CommitRequest { client: self.client, token, read_cut: None, mutations };
-        let receipt = self.commit_after_client_writes(request, false).await?;
+        let receipt = self.commit_after_client_writes(request).await?;
         (self.token, self.last_commit) = (receipt.token, Some(receipt.id));
         Ok(())
     }

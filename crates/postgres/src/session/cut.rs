@@ -249,27 +249,21 @@ impl Session {
     }
 
     /// Commits `request` after [`Self::prepare_client_commit`]. If the client has silent writers, other
-    /// clients see the commit only with its writes there, unless it `replaces_definitions`: their
-    /// statements on those could be planned neither with the commit nor without it.
+    /// clients see the commit only with its writes there, unless it changes the catalog.
     pub(super) async fn commit_after_client_writes(
         &mut self,
         request: CommitRequest,
-        replaces_definitions: bool,
     ) -> SqlResult<CommitReceipt> {
         let mut writers = std::mem::take(&mut self.freshness.silent_commit_writers);
         writers.retain(|_| request.client.is_some());
         // During an outage, the token of any session may hold deferred commits.
         let has_outage = || {
             let states = self.node.replication.list_node_states();
-            states.iter().any(|(_, state)| *state == NodeState::Down)
+            !writers.is_empty() || states.iter().any(|(_, state)| *state == NodeState::Down)
         };
         let is_ddl =
             request.mutations.iter().any(|mutation| mutation.schema.id == CATALOG_TABLE_ID);
-        let is_waived = match writers.is_empty() {
-            true => (is_ddl && has_outage()) || self.may_follow_deferred_ddl(),
-            false => replaces_definitions,
-        };
-        let order = if is_waived {
+        let order = if is_ddl && has_outage() {
             self.report_unordered_writes(&writers);
             WriteOrder::Waived
         } else if writers.is_empty() {
@@ -283,19 +277,6 @@ impl Session {
             WriteOrder::Deferred
         };
         self.node.replication.commit_in_order(request, order).await
-    }
-
-    /// Returns whether the token has unpublished DDL that this side of a partition could publish.
-    fn may_follow_deferred_ddl(&self) -> bool {
-        let view = self.node.replication.get_view();
-        let catalog = self.get_committed_catalog();
-        if catalog.is_within_cut(&view.get_readable_cut().vector) {
-            return false;
-        }
-        let mut commits = view.get_seals().select_valid_commits(catalog.get_commits());
-        commits.meet(&self.token.vector);
-        !view.build_newest_cut().vector.covers(&commits)
-            && self.list_unreachable_commits().is_empty()
     }
 
     /// Returns the commits of the token that this node lacks, and whose nodes are down.

@@ -436,6 +436,7 @@ impl Session {
             }
             SystemTable::Tables => {
                 self.refresh_catalog().await?;
+                self.check_catalog_is_received()?;
                 let sizes = TableSizes::fetch_sizes(&self.node.replication).await?;
                 let catalog = self.get_catalog();
                 let tables = catalog.list_tables().filter(|table| {
@@ -446,11 +447,13 @@ impl Session {
             SystemTable::Resources => system::list_resources(&self.node.replication).await,
             SystemTable::Columns => {
                 self.refresh_catalog().await?;
+                self.check_catalog_is_received()?;
                 self.token_catalog.has_listed_definitions = true;
                 system::list_columns(&self.get_catalog())
             }
             SystemTable::Expiries => {
                 self.refresh_catalog().await?;
+                self.check_catalog_is_received()?;
                 system::list_expiries(&self.node.replication)
             }
             SystemTable::Conflicts => Vec::new(),

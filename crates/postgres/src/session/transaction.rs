@@ -277,8 +277,6 @@ impl Session {
         validity.and(self.check_schemas_are_new(&created_schemas))?;
         let (mut mutations, mut ddl) = (writes.take_mutations(), None);
         let mut _registration = None;
-        let replaces_definitions = (catalog.as_ref())
-            .is_some_and(|catalog| !catalog.keeps_definitions(&self.get_committed_catalog()));
         mutations.splice(..0, refreshed_rows.take_mutations());
         if let Some(catalog) = &catalog {
             let names = self.script_steps.dropped_names.iter().chain(&dropped_names);
@@ -310,7 +308,7 @@ impl Session {
                 read_cut,
                 mutations,
             };
-            let receipt = self.commit_after_client_writes(request, replaces_definitions).await?;
+            let receipt = self.commit_after_client_writes(request).await?;
             self.token = receipt.token;
             self.last_commit = Some(receipt.id);
         }

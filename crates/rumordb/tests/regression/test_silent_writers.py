@@ -245,23 +245,6 @@ def test_write_is_not_visible_before_an_earlier_one_after_ddl_of_its_client(star
     assert fetch_order_ids(connect_observer(cluster, 1)) == [1]
 
 
-def test_reload_beside_a_silent_writer_becomes_visible_with_the_earlier_writes(start_cluster):
-    cluster = start_cluster(node_count=6)
-    cluster.run_statements(
-        "CREATE TABLE orders (id int PRIMARY KEY); CREATE TABLE markers (id int)",
-        "INSERT INTO orders VALUES (1)",
-    )
-    cluster.partition_nodes(0, 3)
-    connection = cluster.connect(1)
-    connection.execute("TRUNCATE orders; ALTER TABLE orders ADD note text")
-    connection.execute("INSERT INTO orders VALUES (2, 'reloaded')")
-    wait_for_other_write(cluster, 1)
-    observers = [connect_observer(cluster, index) for index in (1, 2)]
-    assert [fetch_rows(observer, "TABLE orders") for observer in observers] == [[(1,)]] * 2
-    cluster.heal_partition()
-    wait_until(lambda: fetch_order_ids(observers[1]) == [2])
-
-
 def test_renamed_table_stays_readable_beside_a_silent_writer(start_cluster):
     cluster, connection = start_with_unreachable_writer(start_cluster, 0, 3)
     connection.execute("INSERT INTO orders VALUES (2)")
