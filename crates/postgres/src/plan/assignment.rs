@@ -55,8 +55,12 @@ impl AssignmentPlan {
                 if syntax::is_default_keyword(&expression) {
                     expression = get_default_expression(&scope.table, column)?;
                 }
-                unchanged_columns
-                    .extend(scope.match_column(&expression).filter(|&source| source == column));
+                // An unqualified name may also be a column of `other_tables`.
+                let is_unambiguous = other_tables.is_empty()
+                    || matches!(syntax::match_column_reference(&expression), Some((Some(_), _)));
+                if is_unambiguous && scope.match_column(&expression) == Some(column) {
+                    unchanged_columns.push(column);
+                }
                 let value = classify_value(
                     scope,
                     column,
