@@ -122,11 +122,18 @@ impl Frontier {
         self.0.iter().map(|(origin, entry)| (*origin, entry))
     }
 
-    /// Returns the timestamp of the last commit of `node`. Its origins are adjacent.
-    pub(crate) fn find_last_timestamp(&self, node: NodeId) -> HybridTimestamp {
+    /// Returns the entries of the origins of `node`, which are adjacent.
+    pub(crate) fn list_node_entries(
+        &self,
+        node: NodeId,
+    ) -> impl Iterator<Item = &(OriginId, Entry)> {
         let entries = &self.0[self.0.partition_point(|entry| entry.0.get_node() < node)..];
-        let entries = entries.iter().take_while(|entry| entry.0.get_node() == node);
-        entries.map(|(_, entry)| entry.timestamp).max().unwrap_or_default()
+        entries.iter().take_while(move |entry| entry.0.get_node() == node)
+    }
+
+    /// Returns the timestamp of the last commit of `node`.
+    pub(crate) fn find_last_timestamp(&self, node: NodeId) -> HybridTimestamp {
+        self.list_node_entries(node).map(|(_, entry)| entry.timestamp).max().unwrap_or_default()
     }
 
     pub(crate) fn build_vector(&self) -> VersionVector {

@@ -490,9 +490,22 @@ impl View {
             // A commit of another origin of the node can precede the last one and be published later.
             let last_commit_time = self.readable.1.frontier.find_last_timestamp(node).0;
             let stall_start = self.states.stall_starts.get(&node).copied().unwrap_or(u64::MAX);
-            let time = last_commit_time.min(stall_start).min(self.build_time);
+            let gap_start = self.find_gap_start(node, last_commit_time).unwrap_or(u64::MAX);
+            let time = last_commit_time.min(stall_start).min(gap_start).min(self.build_time);
             time.saturating_sub(DETECTION_DELAY_MICROSECONDS).min(known_time.unwrap_or(u64::MAX))
         })
+    }
+
+    /// Returns a time before the unreadable commits of those origins of `node` that end well before
+    /// `last_commit_time`. A partial frontier omits such origins, and no stall reports them after a restart.
+    fn find_gap_start(&self, node: NodeId, last_commit_time: u64) -> Option<u64> {
+        let readable = &self.readable.1.frontier;
+        let end_time = last_commit_time.saturating_sub(NOTICE_DELAY_MICROSECONDS);
+        (self.newest.frontier.list_node_entries(node))
+            .filter(|(_, entry)| entry.timestamp.0 < end_time)
+            .filter(|(origin, entry)| readable.get_sequence(*origin) < entry.sequence)
+            .map(|(origin, _)| readable.get_entry(*origin).map_or(0, |entry| entry.timestamp.0))
+            .min()
     }
 }
 
