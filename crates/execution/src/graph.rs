@@ -16,15 +16,6 @@ pub struct StageGraph {
     /// produces the result. At least one [`crate::ExchangeReadExec`] reads each other stage. Except for
     /// a broadcast, the readers of one stage have equal numbers of tasks and of partitions.
     pub stages: Vec<Stage>,
-    /// Whether another attempt may return other rows. The coordinator then stores a large result
-    /// before it sends the first row.
-    pub is_nondeterministic: bool,
-}
-
-impl From<Vec<Stage>> for StageGraph {
-    fn from(stages: Vec<Stage>) -> Self {
-        Self { stages, is_nondeterministic: false }
-    }
 }
 
 /// A plan fragment that runs as one or more tasks.

@@ -18,9 +18,7 @@ use datafusion::physical_plan::ExecutionPlan;
 use futures::TryStreamExt;
 use rumordb_execution::{Executor, MetricsHandle, Placement, Routing, Stage, StageGraph};
 use rumordb_replication::ReadPlan;
-use rumordb_sql::{
-    build_session_state, is_barrier, is_nondeterministic, stabilize_shared_plans, wrap_error,
-};
+use rumordb_sql::{build_session_state, is_barrier, stabilize_shared_plans, wrap_error};
 use rumordb_types::{SqlError, SqlState, TableId, TableSchema};
 use tokio_util::sync::CancellationToken;
 
@@ -103,9 +101,7 @@ impl QueryPlanner {
             materialize_plan(shared, &run_plan)
         })?;
         let plan = materialize_shared_groups(plan, &self, &run_plan)?;
-        let plan = self.remove_subqueries(plan)?;
-        let is_nondeterministic = reads_stored_table(&plan) && is_nondeterministic(&plan);
-        let graph = StageGraph { is_nondeterministic, ..self.build_graph(plan)? };
+        let graph = self.build_graph(self.remove_subqueries(plan)?)?;
         let subqueries = self.subqueries.into_inner();
         Ok(PlannedStages { graph, subqueries, planning_time: start_time.elapsed(), has_barrier })
     }
@@ -133,7 +129,7 @@ impl QueryPlanner {
                 combiner: None,
                 description: String::new(),
             };
-            return Ok(StageGraph::from(vec![stage]));
+            return Ok(StageGraph { stages: vec![stage] });
         }
         let plan = materialize_recursion_inputs(plan, &|input| {
             self.run_graph(self.distribute_optimized_plan(input)?)

@@ -95,7 +95,6 @@ pub fn start_query(
         metrics: metrics.clone(),
         sender,
         sent_rows: SharedSentRows::default(),
-        is_nondeterministic: graph.is_nondeterministic,
         started_at,
     };
     let coordination =
@@ -118,7 +117,6 @@ struct Coordinator {
     metrics: MetricsHandle,
     sender: mpsc::Sender<SqlResult<ResultPart>>,
     sent_rows: SharedSentRows,
-    is_nondeterministic: bool,
     started_at: Instant,
     stage_start_times: Vec<Option<Instant>>,
 }
@@ -403,15 +401,9 @@ impl Coordinator {
             metrics,
         );
         if task.stage == self.stages.len() - 1 {
-            let stores_result = self.is_nondeterministic;
             return Box::pin(async move {
-                let start_task = || {
-                    HeldResult::collect_start(
-                        environment.clone(),
-                        fragment.plan.clone(),
-                        stores_result,
-                    )
-                };
+                let start_task =
+                    || HeldResult::collect_start(environment.clone(), fragment.plan.clone());
                 let result = environment.run_restartable(start_task).await;
                 Event::LastStageEnded(attempt, environment, result)
             });

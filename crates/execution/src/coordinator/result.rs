@@ -2,8 +2,7 @@
 //!
 //! Rows that the client has received cannot be taken back, so the last stage holds back the start
 //! of its result. Until then it can run again like any task. A larger result streams from there on,
-//! and after the loss of an input the next attempt omits the [`SentRows`]. It cannot reproduce those of
-//! a nondeterministic query, so that result is held back on disk.
+//! and after the loss of an input the next attempt omits the [`SentRows`].
 
 use std::collections::VecDeque;
 use std::pin::Pin;
@@ -12,6 +11,7 @@ use std::task::{Context, Poll, ready};
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
+use datafusion::execution::SendableRecordBatchStream;
 use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
 use datafusion::physical_plan::execution_plan::reset_plan_states;
 use datafusion::physical_plan::{ExecutionPlan, execute_stream};
@@ -22,15 +22,12 @@ use tokio::sync::{Mutex, mpsc};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::sent_rows::SentRows;
-use crate::batch::{BatchStream, compute_batch_size};
-use crate::exchange::SpilledRows;
+use crate::batch::compute_batch_size;
 use crate::operators::instantiate_plan;
 use crate::{MetricsHandle, TaskEnvironment};
 
 /// The bytes of a result that are held back, as far as memory allows.
 const HOLDBACK_SIZE: usize = 16 << 20;
-/// The further bytes of a nondeterministic result that are held back. This bounds the delay of its first row.
-const MAX_STORED_SIZE: usize = 1 << 30;
 
 /// The rows of a query. It ends without an error only if the result is complete.
 pub struct ResultStream {
@@ -102,36 +99,28 @@ pub(super) struct HeldResult {
     schema: SchemaRef,
     first_part: ResultPart,
     /// The batches after `first_part`, unless that is the last.
-    remainder: Option<BatchStream>,
+    remainder: Option<SendableRecordBatchStream>,
 }
 
 impl HeldResult {
-    /// Runs `plan` until it ends or has produced [`HOLDBACK_SIZE`] bytes, and with `stores_result`
-    /// up to [`MAX_STORED_SIZE`] more.
+    /// Runs `plan` until it ends or has produced [`HOLDBACK_SIZE`] bytes.
     pub async fn collect_start(
         environment: Arc<TaskEnvironment>,
         plan: Arc<dyn ExecutionPlan>,
-        stores_result: bool,
     ) -> SqlResult<Self> {
         let (context, schema) = (environment.build_context(), plan.schema());
         let reservation = MemoryConsumer::new("result").register(context.memory_pool());
         let stream = reset_plan_states(plan)
             .and_then(instantiate_plan)
             .and_then(|plan| execute_stream(plan, context));
-        let output_environment = environment.clone();
-        let mut stream = (stream.map_err(convert_error)?.map_err(convert_error))
-            .inspect_ok(move |batch| output_environment.add_output(batch.num_rows(), 0))
-            .boxed();
-        let mut batches = VecDeque::new();
+        let (mut stream, mut batches) = (stream.map_err(convert_error)?, VecDeque::new());
         let remainder = loop {
-            let Some(batch) = stream.try_next().await? else { break None };
+            let Some(batch) = stream.try_next().await.map_err(convert_error)? else { break None };
             let size = compute_batch_size(&batch);
+            environment.add_output(batch.num_rows(), 0);
             batches.push_back(batch);
             if reservation.size() + size > HOLDBACK_SIZE || reservation.try_grow(size).is_err() {
-                break Some(match stores_result {
-                    true => store_batches(stream, schema.clone(), &environment).await?,
-                    false => stream,
-                });
+                break Some(stream);
             }
         };
         Ok(Self {
@@ -154,7 +143,11 @@ impl HeldResult {
         }
         let task_environment = environment.clone();
         let send_parts = async move {
-            let mut remainder = stream::iter(self.remainder).flatten().boxed();
+            let output_environment = task_environment.clone();
+            let remainder = stream::iter(self.remainder).flatten().map_err(convert_error);
+            let mut remainder = remainder
+                .inspect_ok(move |batch| output_environment.add_output(batch.num_rows(), 0))
+                .boxed();
             let mut part = self.first_part;
             if let Some(sent_rows) = &mut *sent_rows {
                 let first_batches = stream::iter(std::mem::take(&mut part.batches)).map(Ok);
@@ -175,22 +168,4 @@ impl HeldResult {
         };
         environment.run_metered(send_parts).await
     }
-}
-
-/// Reads `batches` into a temporary file until they end, exceed [`MAX_STORED_SIZE`] or lack disk
-/// space, and returns a stream of the same rows.
-async fn store_batches(
-    mut batches: BatchStream,
-    schema: SchemaRef,
-    environment: &TaskEnvironment,
-) -> SqlResult<BatchStream> {
-    let (mut stored_rows, mut size) = (SpilledRows::new(environment, schema, 0), 0);
-    while let Some(batch) = batches.try_next().await? {
-        size += compute_batch_size(&batch);
-        if size > MAX_STORED_SIZE || !stored_rows.spill_to_part(0, &batch)? {
-            let remainder = stream::iter([Ok(batch)]).chain(batches);
-            return Ok(Arc::new(stored_rows).read_part(0).chain(remainder).boxed());
-        }
-    }
-    Ok(Arc::new(stored_rows).read_part(0))
 }

@@ -70,22 +70,6 @@ impl OutputBuffer {
         Ok(())
     }
 
-    /// Appends all `chunks` to `share` in the temporary file, or none. The file takes at most half of the
-    /// space that queries may use.
-    pub fn spill_chunks(&mut self, share: usize, chunks: &[Chunk]) -> Option<()> {
-        let directory = self.executor.spill_directory.clone()?;
-        directory.check_space(self.byte_count).ok()?;
-        let spill_chunk = |chunk: &Chunk| {
-            Some((chunk.bucket, chunk.input, self.spill_bytes(&directory, &chunk.bytes).ok()?))
-        };
-        let entries: Vec<_> = chunks.iter().map(spill_chunk).collect::<Option<_>>()?;
-        self.shares[share].extend(entries);
-        let size: usize = chunks.iter().map(|chunk| chunk.bytes.len()).sum();
-        self.byte_count += size;
-        self.byte_counts[share] += size as u64;
-        Some(())
-    }
-
     pub fn get_byte_count(&self) -> usize {
         self.byte_count
     }

@@ -57,12 +57,6 @@ impl SpilledRows {
         Ok(())
     }
 
-    /// Adds `rows` to the end of `part` on disk, and returns whether that had room for them.
-    pub fn spill_to_part(&mut self, part: usize, rows: &RecordBatch) -> SqlResult<bool> {
-        let chunks = encode_chunks(rows, 0..rows.num_rows())?.into_iter().map(Chunk::from);
-        Ok(self.buffer.spill_chunks(part, &Vec::from_iter(chunks)).is_some())
-    }
-
     pub fn count_used_parts(&self) -> usize {
         self.buffer.get_share_sizes().iter().filter(|&&size| size > 0).count()
     }

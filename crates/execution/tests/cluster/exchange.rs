@@ -144,7 +144,7 @@ async fn sorted_runs_merge_in_order() {
         build_stage(merge_runs(1, 2), Placement::Coordinator, Routing::Gather),
     ];
     let start_query =
-        |stages| fixture.executors[0].execute(StageGraph::from(stages), fixture.build_read_plan());
+        |stages| fixture.executors[0].execute(StageGraph { stages }, fixture.build_read_plan());
     let (rows, _) = collect_rows(start_query(stages.clone()).unwrap()).await.unwrap();
     assert!(rows == fixture.list_rows(&[NOTE]));
     stages[2].plan = merge_runs(1, 1);

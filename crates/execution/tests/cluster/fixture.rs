@@ -147,7 +147,7 @@ impl Fixture {
             Placement::Coordinator,
             Routing::Gather,
         ));
-        self.executors[0].execute(StageGraph::from(stages), self.build_read_plan())
+        self.executors[0].execute(StageGraph { stages }, self.build_read_plan())
     }
 
     /// Returns the sorted rows of [`Self::start_query`].

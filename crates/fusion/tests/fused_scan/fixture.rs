@@ -279,7 +279,7 @@ impl ExtensionPlanner for LeafRunner {
                 Placement::Coordinator,
             ),
         ];
-        let rows = self.executor.execute(StageGraph::from(stages), self.read_plan.clone());
+        let rows = self.executor.execute(StageGraph { stages }, self.read_plan.clone());
         let batches = rows.map_err(wrap_error)?.try_collect().await.map_err(wrap_error)?;
         Ok(Some(MemorySourceConfig::try_new_exec(&[batches], schema, None)?))
     }

@@ -136,7 +136,7 @@ pub(crate) fn distribute_plan(
     let root = distributor.gather_on_coordinator(root)?;
     distributor.close_stage(root, Routing::Gather)?;
     distributor.choose_regions();
-    Ok(StageGraph::from(distributor.stages))
+    Ok(StageGraph { stages: distributor.stages })
 }
 
 struct Distributor<'a> {
