@@ -205,12 +205,17 @@ impl Backup {
         }))
     }
 
-    /// Starts another backup at the first node that can choose a cut.
+    /// Starts another backup at the first node that can choose a cut which covers this one.
     async fn choose_next_cut(&self) -> Result<Arc<Self>> {
         let (deadline, mut index) = (tokio::time::Instant::now() + RESTART_TIMEOUT, 0);
         loop {
             let result = async {
-                let client = self.cluster.connect_client(index).await.map_err(LoadError)?;
+                let tokens = std::slice::from_ref(&self.plan.token);
+                let client =
+                    self.cluster.connect_session(index, tokens).await.map_err(LoadError)?;
+                // Its transaction stays idle until the backup ends.
+                let reset = client.batch_execute("RESET idle_in_transaction_session_timeout");
+                await_response(reset).await.map_err(LoadError)?;
                 Self::choose_cut(self.cluster.clone(), client, self.directory.clone()).await
             };
             match result.await {
