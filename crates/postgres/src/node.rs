@@ -16,7 +16,7 @@ use itertools::Itertools;
 use parking_lot::Mutex;
 use rumordb_query::QueryEngine;
 use rumordb_replication::Replication;
-use rumordb_types::{NodeId, SqlError, SqlResult, SqlState, TableId, VersionVector};
+use rumordb_types::{NodeId, SqlError, SqlResult, SqlState, TableId};
 use tokio::sync::Semaphore;
 use tokio::task::JoinError;
 use tokio_util::sync::CancellationToken;
@@ -72,8 +72,6 @@ pub struct Node {
     pub administrator: Arc<str>,
     /// See [`PostgresConfig::has_had_catalog`].
     pub has_had_catalog: bool,
-    /// The commits in the catalog at the start of the process.
-    pub initial_catalog_version: VersionVector,
     client_addresses: BTreeMap<NodeId, (String, u16)>,
     planning_permits: Semaphore,
     slow_planning_permits: Semaphore,
@@ -89,7 +87,6 @@ impl Node {
         let memory_limit = engine.get_executor().get_resource_usage().memory_limit;
         let node = Arc::new(Self {
             running_queries: RunningQueries::new(memory_limit),
-            initial_catalog_version: replication.get_storage().get_catalog().get_version().clone(),
             replication,
             engine,
             session_state: Arc::new(rumordb_sql::build_session_state()),

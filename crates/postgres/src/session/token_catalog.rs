@@ -9,7 +9,6 @@ use rumordb_storage::{Catalog, TableChanges};
 use rumordb_types::{SqlResult, VersionVector};
 
 use super::Session;
-use crate::node::is_upgrading;
 
 /// The kinds of DDL that a token may omit.
 #[derive(Clone, Copy, PartialEq)]
@@ -104,12 +103,6 @@ impl Session {
         let is_carried =
             |commit| !view.is_on_every_node(commit) && self.token.vector.contains_commit(commit);
         let storage = self.node.replication.get_storage();
-        let mut changes = storage.select_table_changes(&self.token_catalog.changes, is_carried);
-        // After a restart, DDL of any age can count as missing somewhere until the other nodes report.
-        // Those of an earlier release do not, and they refuse a token with roles or privileges.
-        if !changes.fits_first_token_version() && is_upgrading(&self.node.replication) {
-            changes.remove_access_changes(&self.node.initial_catalog_version);
-        }
-        changes
+        storage.select_table_changes(&self.token_catalog.changes, is_carried)
     }
 }

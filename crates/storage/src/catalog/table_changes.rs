@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use itertools::Itertools;
-use rumordb_types::{CommitId, Dependencies, TableId, VersionVector};
+use rumordb_types::{CommitId, Dependencies, TableId};
 use serde::{Deserialize, Serialize};
 
 use super::entry::{CatalogRecord, Entry};
@@ -171,17 +171,6 @@ impl TableChanges {
     /// Keeps the changes whose commits satisfy `is_kept`.
     pub fn retain_commits(&mut self, is_kept: impl Fn(CommitId) -> bool) {
         self.0.retain(|record| is_kept(record.provenance.commit.id));
-    }
-
-    /// Removes the changes of roles and privileges that `commits` have made.
-    pub fn remove_access_changes(&mut self, commits: &VersionVector) {
-        self.0.retain(|record| match *record.entry {
-            Entry::ChangeAccess(_)
-            | Entry::Omitted { kind: OptionalKind::Access | OptionalKind::Role } => {
-                !commits.contains_commit(record.provenance.commit.id)
-            }
-            _ => true,
-        });
     }
 
     pub(crate) fn list_records(&self) -> impl Iterator<Item = &CatalogRecord> {
