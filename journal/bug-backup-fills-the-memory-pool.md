@@ -12,3 +12,6 @@
 **Cost.** A small node exports half as many files at a time. The effect on the duration was not measured.
 
 **Test.** `test_queries_and_writes_continue_during_a_backup`.
+
+**Still open.** An independent, model-run test of the fix showed that paused backups keep their share, so that another fails with `53200`. The fix stays, because the old bug failed writes.
+`test_backup_succeeds_beside_paused_backups[all_permits]` is expected to fail.

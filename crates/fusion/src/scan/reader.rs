@@ -270,8 +270,10 @@ impl<'a> VectorReader<'a> {
         let rows = self.list_rows();
         let cursor = self.open_cursor(index).expect("the segment has the column");
         let size = cursor.measure_long_values(&rows)?;
-        let _allocation =
-            (size > MAX_UNCHECKED_SIZE).then(|| rumordb_sql::check_allocation(size)).transpose()?;
+        // The check allows for four copies, and a scan makes two: the pages and their concatenation.
+        let _allocation = (size > MAX_UNCHECKED_SIZE)
+            .then(|| rumordb_sql::check_allocation(size / 2))
+            .transpose()?;
         cursor.take_distinct_rows(&rows)
     }
 
