@@ -12,6 +12,3 @@ use, was not enough here: a segment can have all its large values in one vector.
 **Cost.** The export decompresses pages of byte strings twice. That was not measured.
 
 **Tests.** `test_backup_of_large_values_stays_within_memory_limit`.
-
-An independent, model-run test of the fix found that values of 10 KiB now failed with `53200`, because the check allowed for four copies. It now allows for two
-(`test_aggregate_reads_adjacent_values_of_10_kib`).

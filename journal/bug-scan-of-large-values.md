@@ -28,3 +28,6 @@ The pages of a column with values over 128 bytes are read twice, and decompresse
 
 `test_fused_scan_of_adjacent_large_values_stays_within_memory_limit`, `test_plain_scan_divides_a_batch_of_adjacent_large_values`, and
 `test_aggregate_of_large_values_reads_all_of_them`, whose case `small_mean` is expected to fail.
+
+An independent, model-run test of the fix found that values of 10 KiB now failed with `53200`, because the check allowed for four copies. It now allows for two
+(`test_aggregate_reads_adjacent_values_of_10_kib`).

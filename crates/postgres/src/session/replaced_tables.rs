@@ -67,6 +67,10 @@ impl ScriptSteps {
         mutations: &[Mutation],
         cut: Option<&VersionVector>,
     ) {
+        // The copy of an empty table writes nothing. A query after a copy must not replace it.
+        if mutations.is_empty() && !self.copied.0.is_empty() {
+            return;
+        }
         let mut generations = assumptions.rotated_generations;
         generations.retain(|&id| mutations.iter().all(|mutation| mutation.schema.id != id));
         let cut = cut.filter(|_| !generations.is_empty()).cloned();

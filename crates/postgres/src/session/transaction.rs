@@ -279,6 +279,9 @@ impl Session {
         let mut _registration = None;
         mutations.splice(..0, refreshed_rows.take_mutations());
         if let Some(catalog) = &catalog {
+            // Another connection may have used a name again.
+            let committed = self.get_committed_catalog();
+            self.script_steps.record_drops(Vec::new(), Some(&committed));
             let names = self.script_steps.dropped_names.iter().chain(&dropped_names);
             let dropped_names = Vec::from_iter(names.map(String::as_str));
             let time = self.token.timestamp.compute_successor(Utc::now().timestamp_micros() as u64);
@@ -293,12 +296,8 @@ impl Session {
             ddl = Some(Vec::from_iter(entries.cloned())).filter(|entries| !entries.is_empty());
         }
         drop(cut_pin);
+        self.script_steps.record_copy(assumptions, &mutations, cut.as_ref().map(|cut| &cut.vector));
         if !mutations.is_empty() {
-            self.script_steps.record_copy(
-                assumptions,
-                &mutations,
-                cut.as_ref().map(|cut| &cut.vector),
-            );
             let has_client_writes = has_joined_client_writes && block == BlockState::Implicit;
             self.prepare_client_commit(has_client_writes).await;
             let read_cut = self.choose_conflict_cut(cut, &mutations).await;
