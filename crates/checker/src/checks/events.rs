@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, HashMap};
 
 use itertools::Itertools;
+use serde_json::Value;
 
 use super::{Observation, Promise, Report, Visibility, describe_operation, list_observations};
 use crate::history::{
@@ -76,9 +77,27 @@ pub(super) fn check_events(history: &History, report: &mut Report) {
 }
 
 /// Returns whether a row of `system.conflicts` is a write that has missed its event at a silent node.
-pub(super) fn is_skipped_event_write(conflict: &Row) -> bool {
+/// `history` must have a write of that kind and key whose row count is 0 or unknown.
+pub(super) fn is_skipped_event_write(history: &History, conflict: &Row) -> bool {
     let [table, kind] = [0, 2].map(|index| conflict.get(index).and_then(Option::as_deref));
-    table == Some("events") && matches!(kind, Some("skipped_update" | "skipped_delete"))
+    let key = parse_cell::<Value>(conflict, 1).and_then(|key| key.get("id")?.as_u64());
+    let is_cause = |operation: &Operation| {
+        let Some(Write::Event { id, action }) = operation.get_write() else { return false };
+        let expected_kind = match action {
+            EventAction::Insert { .. } => return false,
+            EventAction::Update { .. } => "skipped_update",
+            EventAction::Delete => "skipped_delete",
+        };
+        key == Some(id.into()) && kind == Some(expected_kind) && may_be_skipped(operation)
+    };
+    table == Some("events")
+        && matches!(kind, Some("skipped_update" | "skipped_delete"))
+        && history.operations.iter().any(is_cause)
+}
+
+/// Returns whether `write` has reported 0 rows, or has an unknown outcome.
+pub(super) fn may_be_skipped(write: &Operation) -> bool {
+    write.may_commit() && !write.is_saved()
 }
 
 /// Returns whether a row of `system.conflicts` is an event or an update that an expiry had not seen.

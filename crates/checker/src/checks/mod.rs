@@ -163,7 +163,7 @@ pub fn check_history(history: &History, limits: Limits) -> Vec<Violation> {
     baskets::check_baskets(history, &mut report);
     totals::check_totals(history, &mut report);
     counters::check_counters(history, &mut report);
-    registers::check_registers(history, &mut report);
+    registers::check_registers(history, limits, &mut report);
     stock::check_stock(history, &mut report);
     prices::check_prices(history, &mut report);
     tables::check_tables(history, limits, &mut report);

@@ -10,10 +10,11 @@ use itertools::Itertools;
 use serde_json::Value;
 
 use super::causality::visit_dependencies;
-use super::events::{is_caused_by_expiry, is_skipped_event_write};
+use super::events::{is_caused_by_expiry, is_skipped_event_write, may_be_skipped};
 use super::feed::is_feed_conflict;
+use super::tables::is_concurrently_dropped_row;
 use super::{
-    Observation, Promise, Report, Visibility, describe_operation, list_observations,
+    Limits, Observation, Promise, Report, Visibility, describe_operation, list_observations,
     list_read_observations,
 };
 use crate::history::{Answer, Cut, History, Operation, Outcome, Query, RegisterAction, Row, Write};
@@ -37,7 +38,7 @@ struct Conflicts {
     lost_values: HashSet<(u32, usize, u32)>,
 }
 
-pub(super) fn check_registers(history: &History, report: &mut Report) {
+pub(super) fn check_registers(history: &History, limits: Limits, report: &mut Report) {
     let mut writes = Writes::new();
     visit_dependencies(history, |operation, dependencies| {
         if let Some(Write::Register { key, value, action }) = operation.get_write() {
@@ -60,7 +61,7 @@ pub(super) fn check_registers(history: &History, report: &mut Report) {
         if let [registers, conflicts] = &list_read_observations(read)[..]
             && matches!(read.get_queries(), [Query::Registers { .. }, Query::Conflicts])
         {
-            let conflicts = parse_conflicts(conflicts, report);
+            let conflicts = parse_conflicts(history, limits, conflicts, &writes, report);
             check_conflicts(registers, &conflicts, &writes, report);
         }
     }
@@ -214,11 +215,18 @@ fn is_replaced_knowingly(write: &RegisterWrite, column: usize, writes: &[Registe
     })
 }
 
-fn parse_conflicts(observation: &Observation, report: &mut Report) -> Conflicts {
+fn parse_conflicts(
+    history: &History,
+    limits: Limits,
+    observation: &Observation,
+    writes: &Writes,
+    report: &mut Report,
+) -> Conflicts {
     let mut conflicts = Conflicts::default();
     let has_other_cause = |row: &Row| {
         is_caused_by_expiry(row)
-            || is_skipped_event_write(row)
+            || is_skipped_event_write(history, row)
+            || is_concurrently_dropped_row(history, limits, row)
             || is_feed_conflict(row)
             || matches!(row[0].as_deref(), Some("stock" | "prices"))
     };
@@ -226,7 +234,20 @@ fn parse_conflicts(observation: &Observation, report: &mut Report) -> Conflicts 
         let parse_member =
             |index, name: &str| Some(parse_cell::<Value>(row, index)?.get(name)?.as_u64()? as u32);
         let is_register = parse_cell::<String>(row, 0).is_some_and(|table| table == "registers");
-        let Some(key) = parse_member(1, "id").filter(|_| is_register) else {
+        let has_cause = |key: &u32| {
+            let key_writes = writes.get(key).into_iter().flatten();
+            let mut skipped = key_writes.filter(|write| may_be_skipped(write.operation));
+            match row[2].as_deref() {
+                Some("skipped_update") => {
+                    skipped.any(|write| matches!(write.action, RegisterAction::Update { .. }))
+                }
+                Some("skipped_delete") => {
+                    skipped.any(|write| write.action == RegisterAction::Delete)
+                }
+                _ => true,
+            }
+        };
+        let Some(key) = parse_member(1, "id").filter(|key| is_register && has_cause(key)) else {
             report.add_operation(
                 Promise::Conflicts,
                 observation.read,

@@ -8,7 +8,7 @@ use super::sessions::must_reflect_write;
 use super::{
     Limits, Observation, Promise, Report, Visibility, describe_operation, list_read_observations,
 };
-use crate::history::{ClientKind, History, Operation, Outcome, Query, TableStep, Write};
+use crate::history::{ClientKind, History, Operation, Outcome, Query, Row, TableStep, Write};
 
 pub(super) const UNDEFINED_TABLE: &str = "42P01";
 
@@ -36,6 +36,38 @@ pub(super) fn check_tables(history: &History, limits: Limits, report: &mut Repor
             check_absence(history, limits, operation, steps, is_view, report);
         }
     }
+}
+
+/// Returns whether a row of `system.conflicts` is a row of a temporary table that another session
+/// has removed, and no guarantee required that `DROP` or `TRUNCATE` to see the row's insert.
+pub(super) fn is_concurrently_dropped_row(
+    history: &History,
+    limits: Limits,
+    conflict: &Row,
+) -> bool {
+    let [table, key, kind] = [0, 1, 2].map(|index| conflict.get(index).and_then(Option::as_deref));
+    let table_id = table.and_then(|name| name.strip_prefix("temporary_")?.parse::<u32>().ok());
+    let (Some(table_id), Some("dropped_table")) = (table_id, kind) else { return false };
+    let list_writes = |expected: TableStep| {
+        history.operations.iter().filter(move |operation| {
+            matches!(operation.get_write(), Some(Write::Table { id, step }) if id == table_id && step == expected)
+                && operation.may_commit()
+        })
+    };
+    let insert_step = match key {
+        Some(r#"{"id": 0}"#) => TableStep::Create,
+        Some(r#"{"id": 1}"#) => TableStep::AddColumn,
+        Some(r#"{"id": 2}"#) => TableStep::Truncate,
+        Some(r#"{"id": 3}"#) => TableStep::Insert,
+        _ => return false,
+    };
+    list_writes(insert_step).any(|insert| {
+        list_writes(TableStep::Truncate).chain(list_writes(TableStep::Drop)).any(|removal| {
+            removal.start_time >= insert.end_time
+                && removal.get_session() != insert.get_session()
+                && !(insert.is_saved() && must_reflect_write(history, limits, removal, insert))
+        })
+    })
 }
 
 fn check_rows(

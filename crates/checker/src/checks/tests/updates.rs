@@ -85,3 +85,34 @@ fn finds_write_by_key_that_reads_an_older_cut_than_a_query() {
         );
     });
 }
+
+#[test]
+fn finds_skipped_write_conflict_without_a_write_of_zero_rows() {
+    let event = Write::Event { id: 0, action: EventAction::Delete };
+    let register = Write::Register { key: 0, value: 1, action: RegisterAction::Delete };
+    for (table, write) in [("events", event), ("registers", register)] {
+        let valid = [table, r#"{"id": 0}"#, "skipped_delete", "{}"];
+        for (index, invalid_cell) in [(1, r#"{"id": 1}"#), (2, "skipped_update")] {
+            assert_planted(&[Conflicts], |history, is_bad| {
+                add_write(history, OTHER_CLIENT, 0, write).outcome =
+                    Outcome::Acknowledged { row_count: 0, commit: None, cut: None };
+                let mut conflict = valid;
+                if is_bad {
+                    conflict[index] = invalid_cell;
+                }
+                add_final_registers(history, &[], Some(conflict));
+            });
+        }
+    }
+}
+
+#[test]
+fn finds_dropped_table_conflict_of_a_drop_that_had_to_see_the_row() {
+    assert_planted(&[Conflicts], |history, is_bad| {
+        add_table_steps(history, &[TableStep::Create]);
+        let client = if is_bad { TOKEN_CLIENT } else { OTHER_CLIENT };
+        add_write(history, client, 1, Write::Table { id: 7, step: TableStep::Drop });
+        let conflict = ["temporary_7", r#"{"id": 0}"#, "dropped_table", r#"{"id": 0}"#];
+        add_final_registers(history, &[], Some(conflict));
+    });
+}
