@@ -180,6 +180,8 @@ mod tests {
     use crate::LayoutState;
     use crate::protocol::{Action, Event, Protocol, RecoveredState, Time, Topology};
 
+    const MESSAGES_PER_TICK: usize = 15;
+
     /// The returned nodes are too overloaded to answer, and each reply would carry a whole frontier.
     #[test]
     fn questions_to_returned_nodes_are_rate_limited_and_reach_all() {
@@ -212,10 +214,21 @@ mod tests {
     /// which all nodes ask it again.
     #[test]
     fn overloaded_nodes_answer_all_questions_within_20_seconds() {
-        const NODE_COUNT: u16 = 300;
-        const MESSAGES_PER_TICK: usize = 15;
+        simulate_overload(300, 200);
+    }
+
+    /// A queue of 3 s, which is 30 ticks, would make a node report a stall.
+    #[test]
+    fn overloaded_nodes_answer_all_questions_without_a_growing_queue() {
+        let max_queue_length = simulate_overload(100, 100);
+        assert!(max_queue_length < 30 * MESSAGES_PER_TICK, "{max_queue_length} queued messages");
+    }
+
+    /// Asserts that all questions are answered after `tick_count` ticks, and returns the maximum
+    /// queue length of any tick.
+    fn simulate_overload(node_count: u16, tick_count: u32) -> usize {
         const TICK: Duration = Duration::from_millis(100);
-        let state = LayoutState::new(Arc::new(Layout::build_uniform(NODE_COUNT, 3)));
+        let state = LayoutState::new(Arc::new(Layout::build_uniform(node_count, 3)));
         let topology = Arc::new(Topology::new(state.into()));
         let start_node = |node| {
             let (options, time) = (Default::default(), Time::default());
@@ -226,10 +239,11 @@ mod tests {
             }
             (context, returns)
         };
-        let mut nodes: Vec<_> = (0..NODE_COUNT).map(start_node).collect();
+        let mut nodes: Vec<_> = (0..node_count).map(start_node).collect();
         // The sender of each queued message, and whether that is a question.
         let mut queues = vec![VecDeque::<(NodeId, bool)>::new(); nodes.len()];
-        for tick in 0..200 {
+        let mut max_queue_length = 0;
+        for tick in 0..tick_count {
             for (index, (context, returns)) in nodes.iter_mut().enumerate() {
                 context.now = tick * TICK;
                 for _ in 0..MESSAGES_PER_TICK {
@@ -250,8 +264,10 @@ mod tests {
                     queues[usize::from(receiver.0)].push_back((context.node, true));
                 }
             }
+            max_queue_length = queues.iter().map(VecDeque::len).fold(max_queue_length, usize::max);
         }
         assert_eq!(queues.iter().map(VecDeque::len).max(), Some(0));
         assert!(nodes.iter().all(|(_, returns)| returns.nodes.is_empty()));
+        max_queue_length
     }
 }

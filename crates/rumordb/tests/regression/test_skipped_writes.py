@@ -1,0 +1,32 @@
+"""The exact outcome of writes by key whose rows are at a single cut-off node."""
+
+from conftest import fetch_rows, wait_until
+
+
+def test_skipped_writes_change_no_row_and_have_exact_conflicts(start_cluster):
+    cluster = start_cluster()
+    cluster.run_statements(
+        "CREATE TABLE stock (id int PRIMARY KEY, label text CHECK (label <> ''), quantity int)",
+        "INSERT INTO stock VALUES (1, 'new', 0)",
+    )
+    cluster.partition_nodes(0)
+    cluster.connect(0).execute("INSERT INTO stock SELECT generate_series(2, 6), 'new', 0")
+    connection = cluster.connect(1)
+    for statement, row_count in [
+        ("UPDATE stock SET label = 'sold' WHERE id IN (1, 2)", 1),
+        ("UPDATE stock SET quantity = quantity + 5 WHERE id = 3", 0),
+        ("DELETE FROM stock WHERE id = 4 RETURNING *", 0),
+        ("UPDATE stock SET label = '' WHERE id = 5", 0),
+        ("UPDATE stock SET label = NULL WHERE id = 6 AND label IS NULL", 0),
+    ]:
+        assert connection.execute(statement).rowcount == row_count, statement
+    cluster.heal_partition()
+    expected = [(1, "sold", 0), *((key, "new", 0) for key in range(2, 7))]
+    wait_until(lambda: fetch_rows(connection, "TABLE stock ORDER BY id") == expected)
+    query = "SELECT primary_key, kind, lost_values FROM system.conflicts ORDER BY 1"
+    assert fetch_rows(connection, query) == [
+        ('{"id": 2}', "skipped_update", '{"label": "sold"}'),
+        ('{"id": 3}', "skipped_update", '{"quantity": 5}'),
+        ('{"id": 4}', "skipped_delete", "{}"),
+        ('{"id": 5}', "skipped_update", '{"label": ""}'),
+    ]
