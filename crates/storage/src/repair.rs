@@ -4,14 +4,16 @@
 //! and its commit index stay valid. The values that it cannot read come from the peers, which find them by
 //! commit and ordinal. Resolved rows and summaries are computed again.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use itertools::Itertools;
 use rumordb_segment::{SegmentSchema, SegmentWriter, VECTOR_SIZE};
 use rumordb_types::array::build_array;
 use rumordb_types::error::build_corruption_error;
-use rumordb_types::{ColumnDefinition, CommitId, PartitionId, SqlResult, TableSchema, Value};
+use rumordb_types::{
+    ColumnDefinition, CommitId, PartitionId, SqlError, SqlResult, TableId, TableSchema, Value,
+};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::Xxh3;
 
@@ -69,6 +71,10 @@ pub struct ReplicaRepair {
     /// The next value that `writer` needs.
     column_index: usize,
     row_index: u32,
+    /// The tables in which a segment of operations stays damaged.
+    skipped_tables: BTreeSet<TableId>,
+    /// Why the first of those segments was skipped.
+    first_error: Option<SqlError>,
 }
 
 /// A segment and the index of one of its rows.
@@ -77,15 +83,40 @@ type SegmentRow = (Arc<StoredSegment>, u32);
 /// All runs of some commits in one table, by commit and first ordinal.
 struct CommitRuns(BTreeMap<CommitId, BTreeMap<u64, (Arc<StoredSegment>, Run)>>);
 
-impl Storage {
-    /// Finds the damaged segments of operations of `partition`. Fails if a commit index is damaged.
-    pub fn start_repair(&self, partition: PartitionId) -> SqlResult<ReplicaRepair> {
-        let segments = self.list_damaged_segments(partition, StoredSegment::has_operations)?;
-        segments.iter().try_for_each(|segment| segment.commits.visit_runs(|_| Ok(())))?;
-        Ok(ReplicaRepair { partition, segments, writer: None, column_index: 0, row_index: 0 })
+impl ReplicaRepair {
+    /// Leaves the current segment damaged, because no peer has supplied the requested values.
+    pub fn skip_requested_segment(&mut self) {
+        self.skip_segment(build_corruption_error("a segment", "no peer has supplied its values"));
     }
 
-    /// Continues `repair`, with the `reply` to its last request if it has made one.
+    fn skip_segment(&mut self, error: SqlError) {
+        let segment = self.pop_segment();
+        self.skipped_tables.extend(segment.map(|segment| segment.schema.id));
+        self.first_error.get_or_insert(error);
+    }
+
+    fn pop_segment(&mut self) -> Option<Arc<StoredSegment>> {
+        (self.writer, self.column_index, self.row_index) = (None, 0, 0);
+        self.segments.pop()
+    }
+}
+
+impl Storage {
+    /// Finds the damaged segments of operations of `partition`.
+    pub fn start_repair(&self, partition: PartitionId) -> SqlResult<ReplicaRepair> {
+        Ok(ReplicaRepair {
+            partition,
+            segments: self.list_damaged_segments(partition, StoredSegment::has_operations)?,
+            writer: None,
+            column_index: 0,
+            row_index: 0,
+            skipped_tables: BTreeSet::new(),
+            first_error: None,
+        })
+    }
+
+    /// Continues `repair`, with the `reply` to its last request if it has made one. A segment that
+    /// cannot be rewritten is skipped, and its error is returned after the repair of the others.
     pub fn advance_repair(
         &self,
         repair: &mut ReplicaRepair,
@@ -93,42 +124,67 @@ impl Storage {
     ) -> SqlResult<RepairStep> {
         let partition = repair.partition;
         while let Some(segment) = repair.segments.last().cloned() {
-            let schema = &segment.schema;
-            let create_writer = || SegmentWriter::for_memory(SegmentSchema::from(&**schema));
-            while let Some(column) = schema.columns.get(repair.column_index) {
-                let indices = (repair.row_index..segment.get_row_count()).take(VECTOR_SIZE);
-                let rows = indices.map(|index| (segment.clone(), index)).collect_vec();
-                let values = match reply.take() {
-                    Some(reply) if self.is_reply_valid(partition, &rows, &reply)? => reply.values,
-                    Some(_) => return Ok(RepairStep::ReplyRejected),
-                    None => read_value_prefix(&rows, column),
-                };
-                if values.is_empty() {
-                    let (schema, column) = (schema.clone(), column.clone());
-                    let operations = list_operations(&rows)?;
-                    let request = ValueRequest { partition, schema, column, operations };
-                    return Ok(RepairStep::NeedsValues(request));
+            match self.advance_segment_repair(repair, &segment, reply.take()) {
+                Ok(RepairStep::Finished) => {
+                    repair.pop_segment();
+                    // Only one repaired segment at a time is in memory.
+                    self.write_checkpoint(|_| true)?;
                 }
-                let writer = repair.writer.get_or_insert_with(create_writer);
-                writer.append_array(&build_array(column.column_type, values.iter())?)?;
-                repair.row_index += values.len() as u32;
-                if repair.row_index == segment.get_row_count() {
-                    writer.finish_column()?;
-                    (repair.column_index, repair.row_index) = (repair.column_index + 1, 0);
-                }
+                Ok(step) => return Ok(step),
+                Err(error) => repair.skip_segment(error),
             }
-            let writer = repair.writer.take().unwrap_or_else(create_writer);
-            self.replace_damaged_segment(partition, &segment, writer)?;
-            repair.column_index = 0;
-            repair.segments.pop();
         }
         for segment in self.list_damaged_segments(partition, |found| !found.has_operations())? {
+            // A replay needs the table's operations, and removes its readable resolved rows too.
+            if repair.skipped_tables.contains(&segment.schema.id) {
+                continue;
+            }
             self.change_damaged_table(partition, &segment, |table, index| match table.discarded {
                 Some(_) => drop(table.segments.remove(index)),
                 None => table.reset_resolution(),
             });
         }
         self.write_checkpoint(|writer| writer.merge_count > 0)?;
+        repair.first_error.take().map_or(Ok(RepairStep::Finished), Err)
+    }
+
+    /// Continues with `segment`, the current one of `repair`. Returns `Finished` once it is replaced.
+    fn advance_segment_repair(
+        &self,
+        repair: &mut ReplicaRepair,
+        segment: &Arc<StoredSegment>,
+        mut reply: Option<ValueReply>,
+    ) -> SqlResult<RepairStep> {
+        let (partition, schema) = (repair.partition, &segment.schema);
+        if repair.writer.is_none() {
+            // No peer can replace a damaged commit index.
+            segment.commits.visit_runs(|_| Ok(()))?;
+        }
+        let create_writer = || SegmentWriter::for_memory(SegmentSchema::from(&**schema));
+        while let Some(column) = schema.columns.get(repair.column_index) {
+            let indices = (repair.row_index..segment.get_row_count()).take(VECTOR_SIZE);
+            let rows = indices.map(|index| (segment.clone(), index)).collect_vec();
+            let values = match reply.take() {
+                Some(reply) if self.is_reply_valid(partition, &rows, &reply)? => reply.values,
+                Some(_) => return Ok(RepairStep::ReplyRejected),
+                None => read_value_prefix(&rows, column),
+            };
+            if values.is_empty() {
+                let (schema, column) = (schema.clone(), column.clone());
+                let operations = list_operations(&rows)?;
+                let request = ValueRequest { partition, schema, column, operations };
+                return Ok(RepairStep::NeedsValues(request));
+            }
+            let writer = repair.writer.get_or_insert_with(create_writer);
+            writer.append_array(&build_array(column.column_type, values.iter())?)?;
+            repair.row_index += values.len() as u32;
+            if repair.row_index == segment.get_row_count() {
+                writer.finish_column()?;
+                (repair.column_index, repair.row_index) = (repair.column_index + 1, 0);
+            }
+        }
+        let writer = repair.writer.take().unwrap_or_else(create_writer);
+        self.replace_damaged_segment(partition, segment, writer)?;
         Ok(RepairStep::Finished)
     }
 
@@ -212,8 +268,7 @@ impl Storage {
             let flags = table.segments[index].flags.clone();
             table.segments[index] = Arc::new(StoredSegment { flags, ..segment });
         });
-        // Only one repaired segment at a time is in memory.
-        self.write_checkpoint(|_| true).map(drop)
+        Ok(())
     }
 
     /// Passes the table of `damaged` and that segment's index to `change`, if it still exists.

@@ -69,6 +69,8 @@ pub enum Job {
     StartRepair(PartitionId),
     /// Continues that repair with the reply of a peer.
     ContinueRepair(ValueReply),
+    /// Continues it with the next segment, because no peer has supplied the requested values.
+    SkipRequestedSegment,
     /// Frees the state of that repair.
     EndRepair,
     /// Reads the values that the repair at `requester` needs.
@@ -123,6 +125,7 @@ impl Job {
             | Self::RepeatVoidDrops(_)
             | Self::StartRepair(_)
             | Self::ContinueRepair(_)
+            | Self::SkipRequestedSegment
             | Self::EndRepair
             | Self::ReadValues { .. } => Role::Scrub,
             Self::StoreLayout { .. } | Self::StoreWriters(_) => Role::Layout,
@@ -224,6 +227,10 @@ impl Workers {
                     emit_result(self.advance_repair(None));
                 }
                 Job::ContinueRepair(reply) => emit_result(self.advance_repair(Some(reply))),
+                Job::SkipRequestedSegment => {
+                    self.repair.lock().iter_mut().for_each(ReplicaRepair::skip_requested_segment);
+                    emit_result(self.advance_repair(None));
+                }
                 Job::EndRepair => *self.repair.lock() = None,
                 Job::ReadValues { requester, id, request } => {
                     let result = self.storage.read_requested_values(&request);

@@ -83,3 +83,33 @@ def test_replicas_with_damaged_footers_of_different_segments_are_combined(start_
     reader = connect_with_token(cluster, 0)
     query = "SELECT count(*) FROM (TABLE files0 UNION TABLE files1 UNION TABLE files2) files"
     assert poll_until(lambda: fetch_rows_or_sqlstate(reader, query), [(3,)], 15) == [(3,)]
+
+
+@pytest.mark.parametrize("lost_table", ["first_files", "last_files", None])
+def test_value_that_no_replica_can_read_does_not_stop_other_repairs(start_cluster, lost_table):
+    """Each replica of `files` lacks another payload, and all lack that of `lost_table`."""
+    cluster, generator = start_cluster(memory_mib=256), random.Random(1)
+    row_counts = {"first_files": 1, "files": 3, "last_files": 1}
+    payloads, writer = {}, cluster.connect()
+    for table, row_count in row_counts.items():
+        writer.execute(
+            f"CREATE TABLE {table} (owner int, id int, payload bytea, PRIMARY KEY (owner, id))"
+            " DISTRIBUTED BY (owner)"
+        )
+        payloads[table] = [generator.randbytes(1 << 20) for _ in range(row_count)]
+        for row in enumerate(payloads[table]):
+            writer.execute(f"INSERT INTO {table} VALUES (0, %s, %b)", row)
+    time.sleep(35)  # A checkpoint writes the segments.
+    cluster.kill_nodes()
+    for index in range(3):
+        for payload in [payloads["files"][index], *payloads.get(lost_table, [])]:
+            replace_in_files(cluster, index, payload[1000:1032])
+    cluster.start_nodes()
+    reader = connect_with_token(cluster, 0)
+
+    def is_table_correct(table):
+        expected = "XX001" if table == lost_table else [(value,) for value in payloads[table]]
+        query = f"SELECT payload FROM {table} ORDER BY id"
+        return fetch_rows_or_sqlstate(reader, query) == expected
+
+    assert poll_until(lambda: all(map(is_table_correct, row_counts)), True, 30)

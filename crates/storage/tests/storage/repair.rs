@@ -84,3 +84,34 @@ fn repair_rejects_a_peer_that_numbers_the_operations_differently() {
     assert!(matches!(run_repair(&node, &peer), Ok(RepairStep::ReplyRejected)));
     assert!(node.storage.verify_replica(PARTITION).is_err());
 }
+
+#[test]
+fn repair_continues_after_a_skipped_segment() {
+    let (peer, schema) = start_with_rows(0..6000);
+    let (mut node, _) = start_with_rows(0..6000);
+    node.restart_process();
+    node.list_files(".segment").iter().for_each(|(path, _)| invert_byte(&node, path, 0));
+    let count_requests = |is_first_skipped: bool| {
+        let (mut repair, mut reply) = (node.storage.start_repair(PARTITION).unwrap(), None);
+        let mut request_count = 0;
+        loop {
+            match node.storage.advance_repair(&mut repair, reply.take()) {
+                Ok(RepairStep::NeedsValues(_)) if is_first_skipped && request_count == 0 => {
+                    repair.skip_requested_segment();
+                }
+                Ok(RepairStep::NeedsValues(request)) => {
+                    reply = peer.storage.read_requested_values(&request).unwrap();
+                }
+                result => return (request_count, result.is_ok()),
+            }
+            request_count += 1;
+        }
+    };
+    let (request_count, is_finished) = count_requests(true);
+    assert!(request_count > 1 && !is_finished);
+    assert!(node.storage.verify_replica(PARTITION).is_err());
+    assert_eq!(count_requests(false), (1, true), "only the skipped segment remains");
+    node.finish_maintenance();
+    node.storage.verify_replica(PARTITION).unwrap();
+    assert!(node.read_table(&schema) == peer.read_table(&schema));
+}

@@ -38,7 +38,7 @@ impl Repair {
                 (self.request, self.request_id) = (Some(request), context.generate_id());
             }
             Some(RepairStep::ReplyRejected) => {}
-            Some(RepairStep::Finished) | None => self.peers.clear(),
+            Some(RepairStep::Finished) | None => self.request = None,
         }
     }
 
@@ -64,9 +64,14 @@ impl Repair {
             return true;
         }
         self.peers.retain(|&node| !context.peers.is_down(node));
-        let (Some(&peer), Some(request)) = (self.peers.last(), &self.request) else {
+        let Some(request) = &self.request else {
             context.run_job(Lane::Bulk, Job::EndRepair);
             return false;
+        };
+        let Some(&peer) = self.peers.last() else {
+            self.is_job_running = true;
+            context.run_job(Lane::Bulk, Job::SkipRequestedSegment);
+            return true;
         };
         if context.is_due(self.send_time) {
             self.send_time = context.start_timer(RESEND_INTERVAL);
