@@ -232,7 +232,7 @@ impl Session {
         }
         // The client may have selected its rows again on the connection that issued a newer token.
         if !self.token.vector.covers(&cut.vector) {
-            self.selections = Default::default();
+            (self.selections, self.returned_rows) = Default::default();
         }
         // The token carries all DDL that a node with a current disk may lack.
         self.freshness.is_catalog_due |= self.join_token(&cut) && !self.node.replication.is_ready();

@@ -30,6 +30,7 @@ mod refreshed_rows;
 mod replaced_tables;
 mod restore;
 mod retention;
+mod returned_rows;
 mod roles;
 mod schemas;
 mod search_path;
@@ -66,6 +67,7 @@ use self::activity::ActivityReporter;
 use self::cut::Freshness;
 use self::missing_ddl::MissingDdl;
 use self::replaced_tables::ScriptSteps;
+use self::returned_rows::ReturnedRows;
 use self::search_path::CachedSearchPath;
 use self::selections::Selections;
 use self::token_catalog::TokenCatalog;
@@ -104,6 +106,7 @@ pub struct Session {
     initial_settings: Arc<Settings>,
     transaction: Transaction,
     selections: Selections,
+    returned_rows: ReturnedRows,
     /// The arrival of the latest message from the client.
     message_time: DateTime<Utc>,
     notices: Vec<Notice>,
@@ -142,6 +145,7 @@ impl Session {
             initial_settings: settings,
             transaction: Transaction::default(),
             selections: Selections::default(),
+            returned_rows: ReturnedRows::default(),
             message_time: DateTime::UNIX_EPOCH,
             notices: Vec::new(),
             last_commit: None,
@@ -231,8 +235,9 @@ impl Session {
         }
         self.transaction.has_query |=
             !matches!(plan.kind, PlanKind::Empty | PlanKind::Transaction(_) | PlanKind::Control(_));
-        self.selections
-            .start_statement(&plan.kind, self.transaction.writes.get_mutation_count() > 0);
+        let mutation_count = self.transaction.writes.get_mutation_count();
+        self.selections.start_statement(&plan.kind, mutation_count > 0);
+        self.returned_rows.is_statement_writing = find_write_target(&plan.kind).is_some();
         match &plan.kind {
             PlanKind::Empty | PlanKind::Transaction(_) => Ok(Outcome::Completed(String::new())),
             PlanKind::Control(statement) => Box::pin(self.execute_control(statement)).await,
@@ -240,8 +245,17 @@ impl Session {
             PlanKind::Query(query, lookup) => {
                 Box::pin(self.execute_query(query, lookup.as_ref(), arguments)).await
             }
-            PlanKind::Insert(plan) => self.execute_insert(plan, arguments).await,
-            PlanKind::Modify(plan) => Box::pin(self.execute_modify(plan, arguments)).await,
+            PlanKind::Insert(insert) => {
+                let outcome = self.execute_insert(insert, arguments).await?;
+                self.record_returned_rows(&plan.kind, mutation_count);
+                Ok(outcome)
+            }
+            PlanKind::Modify(modify) => {
+                let outcome = Box::pin(self.execute_modify(modify, arguments)).await?;
+                self.record_returned_rows(&plan.kind, mutation_count);
+                self.record_cleanup(modify, mutation_count);
+                Ok(outcome)
+            }
             PlanKind::DeleteConflicts(query) => {
                 Box::pin(self.delete_conflicts(query, arguments)).await
             }

@@ -60,7 +60,9 @@ impl Session {
             let rows = self
                 .read_keys(table, std::slice::from_ref(&key), None, ReadKind::KeyLookup)
                 .await?;
-            self.record_selection(table, Access::Lookup(hash_key(&key)));
+            let access = Access::Lookup(hash_key(&key));
+            self.record_selection(table, access);
+            self.returned_rows.record_query(table.schema.id, access);
             let batch = projection.project_rows(&Vec::from_iter(rows.into_iter().flatten()))?;
             let (columns, source) = (projection.columns.clone(), RowSource::Batch(batch));
             self.last_usage = None;
@@ -141,6 +143,7 @@ impl Session {
                 self.record_read(cut, output.notices);
                 for table in &bound.stored_tables {
                     self.record_selection(table, access);
+                    self.returned_rows.record_query(table.schema.id, access);
                 }
                 self.activity.add_usage(output.usage.clone());
                 self.last_usage = Some(output.usage);

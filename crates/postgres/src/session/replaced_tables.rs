@@ -5,11 +5,12 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use rumordb_storage::{Catalog, CatalogTable};
+use rumordb_storage::{CATALOG_TABLE_ID, Catalog, CatalogTable};
 use rumordb_types::{Mutation, SqlResult, TableId, VersionVector};
 
 use super::Session;
 use super::transaction_catalog::build_replacement_error;
+use crate::plan::ModifyPlan;
 
 const MAX_DROPPED_NAME_COUNT: usize = 4096;
 
@@ -20,6 +21,8 @@ pub(super) struct NameAssumptions {
     first_write_catalog: Option<Arc<Catalog>>,
     /// The tables that it renames or removes, as then committed, each with the index of its mutation.
     ddl_targets: Vec<(usize, Arc<CatalogTable>, TableUse)>,
+    /// The tables from which it deletes other than by key, each with the index of its first such mutation.
+    cleanup_targets: Vec<(usize, Arc<CatalogTable>)>,
     /// The generations that it has read, of tables whose declared names belong to others.
     rotated_generations: Vec<TableId>,
 }
@@ -44,9 +47,10 @@ pub(super) struct ScriptSteps {
 }
 
 impl NameAssumptions {
-    /// Forgets the DDL after the first `mutation_count` mutations.
+    /// Forgets the statements after the first `mutation_count` mutations.
     pub fn truncate_mutations(&mut self, mutation_count: usize) {
         self.ddl_targets.retain(|(index, ..)| *index < mutation_count);
+        self.cleanup_targets.retain(|(index, _)| *index < mutation_count);
     }
 }
 
@@ -110,6 +114,42 @@ impl Session {
                 Some(newest) => newest.schema.id != table.schema.id,
             };
             if is_changed {
+                return Err(build_replacement_error(&table.name));
+            }
+        }
+        Ok(())
+    }
+
+    /// Records the table of `plan`, if that is a `DELETE` by a query and has added the mutation with `index`.
+    pub(super) fn record_cleanup(&mut self, plan: &ModifyPlan, index: usize) {
+        let (table, writes) = (&plan.table, &self.transaction.writes);
+        if plan.assignments.is_some()
+            || plan.by_key.is_some()
+            || writes.get_mutation_count() == index
+            || (self.transaction.assumptions.cleanup_targets.iter())
+                .any(|(_, target)| target.privilege_id == table.privilege_id)
+        {
+            return;
+        }
+        // The transaction's own rename is not in the committed catalog.
+        let target =
+            match writes.list_mutations(CATALOG_TABLE_ID).any(|ddl| table.is_altered_by(ddl)) {
+                true => find_same_table(&self.get_committed_catalog(), table).cloned(),
+                false => Some(table.clone()),
+            };
+        self.transaction.assumptions.cleanup_targets.extend(target.map(|target| (index, target)));
+    }
+
+    /// Fails if the transaction deletes by a query from a table that another has renamed, as
+    /// [`Self::check_ddl_targets`] does for a `TRUNCATE`. The statement can also follow the rename, at a
+    /// cut that lacks it. If no cut includes the rename yet, a retry would fail too, so the write is accepted.
+    pub(super) async fn check_cleanup_targets(&mut self) -> SqlResult<()> {
+        for (_, table) in std::mem::take(&mut self.transaction.assumptions.cleanup_targets) {
+            let newest = find_same_table(&self.get_committed_catalog(), &table).cloned();
+            if let Some(newest) = newest
+                && newest.get_claimed_name() != table.get_claimed_name()
+                && self.wait_for_definition(&newest).await
+            {
                 return Err(build_replacement_error(&table.name));
             }
         }

@@ -18,6 +18,7 @@ use rumordb_types::{
 
 use super::cursor::Cursors;
 use super::replaced_tables::NameAssumptions;
+use super::returned_rows::ReturnedRowUses;
 use super::write_buffer::WriteBuffer;
 use super::{Session, Settings};
 use crate::node::convert_join_error;
@@ -58,6 +59,7 @@ pub(super) struct Transaction {
     /// The columns for which its inserts have supplied values.
     pub supplied_columns: HashSet<ColumnId>,
     pub assumptions: NameAssumptions,
+    pub returned_row_uses: ReturnedRowUses,
     /// The full names in its `DROP TABLE` statements, also those without a table.
     pub dropped_names: Vec<String>,
     /// The schemas that it has created.
@@ -252,7 +254,9 @@ impl Session {
     }
 
     async fn commit_transaction(&mut self) -> SqlResult<()> {
+        let cleanup_validity = self.check_cleanup_targets().await;
         let validity = (self.rebase_transaction_catalog())
+            .and(cleanup_validity)
             .and(self.check_new_tables_are_unchanged())
             .and(self.check_ddl_targets())
             .and_then(|()| self.drop_transaction_tables());
@@ -271,6 +275,7 @@ impl Session {
             deleted_conflicts,
             cut_pin,
             assumptions,
+            returned_row_uses,
             block,
             ..
         } = std::mem::take(&mut self.transaction);
@@ -300,7 +305,17 @@ impl Session {
         if !mutations.is_empty() {
             let has_client_writes = has_joined_client_writes && block == BlockState::Implicit;
             self.prepare_client_commit(has_client_writes).await;
-            let read_cut = self.choose_conflict_cut(cut, &mutations).await;
+            let returning_cut = match &cut {
+                Some(cut) if returned_row_uses.has_overwrites() => {
+                    Box::pin(self.find_returning_cut(&returned_row_uses, &cut.vector)).await
+                }
+                _ => None,
+            };
+            let mut read_cut = self.choose_conflict_cut(cut, &mutations).await;
+            if let Some((read_cut, returning_cut)) = read_cut.as_mut().zip(returning_cut) {
+                read_cut.meet(&returning_cut);
+            }
+            self.returned_rows.remove_written_values(&mutations);
             let request = CommitRequest {
                 client: self.client,
                 token: self.token.clone(),
@@ -310,6 +325,7 @@ impl Session {
             let receipt = self.commit_after_client_writes(request).await?;
             self.token = receipt.token;
             self.last_commit = Some(receipt.id);
+            self.returned_rows.record_commit(returned_row_uses, &self.token.vector);
         }
         drop(writes);
         self.script_steps.record_drops(dropped_names, catalog.as_deref());
@@ -373,6 +389,7 @@ impl Session {
         let savepoint = &transaction.savepoints[index];
         transaction.writes.truncate_mutations(savepoint.mutation_count);
         transaction.assumptions.truncate_mutations(savepoint.mutation_count);
+        transaction.returned_row_uses.truncate_mutations(savepoint.mutation_count);
         self.selections.record_savepoint_rollback();
         transaction.deleted_conflicts.retain(|_, index| *index < savepoint.mutation_count);
         transaction.catalog = savepoint.catalog.clone();

@@ -113,13 +113,13 @@ impl Session {
         Ok(())
     }
 
-    /// Fails if another transaction has created one of the `tables` without a declared key, or is
+    /// Fails if another transaction has created one of the `tables` with a generated key, or is
     /// committing its first load at this node. The rows of two runs of one load would add up.
     pub(super) fn register_first_loads(
         &self,
         tables: &[Arc<CatalogTable>],
     ) -> SqlResult<FirstLoadRegistration> {
-        let tables = tables.iter().filter(|table| table.has_hidden_key());
+        let tables = tables.iter().filter(|table| table.has_generated_key());
         let mut first_loads = self.node.first_loads.lock();
         let catalog = self.node.replication.get_storage().get_catalog();
         let is_created = |table: &&Arc<CatalogTable>| {
@@ -377,7 +377,7 @@ impl Session {
     }
 
     /// Waits briefly until a new transaction could read `table`, and returns whether it could.
-    async fn wait_for_definition(&mut self, table: &CatalogTable) -> bool {
+    pub(super) async fn wait_for_definition(&mut self, table: &CatalogTable) -> bool {
         let start_time = Instant::now();
         loop {
             let view = self.node.replication.get_view();

@@ -64,6 +64,10 @@ impl WriteBuffer {
         self.mutations.len()
     }
 
+    pub fn get_mutation(&self, index: usize) -> Option<&Mutation> {
+        self.mutations.get(index).map(|(mutation, _)| mutation)
+    }
+
     /// Iterates over the mutations of `table`.
     pub fn list_mutations(&self, table: TableId) -> impl Iterator<Item = &Mutation> {
         let mutations = self.mutations.iter().map(|(mutation, _)| mutation);

@@ -1,10 +1,14 @@
 """Table swaps, rotations and reload scripts beside concurrent statements."""
 
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+
 import pytest
 from conftest import fetch_rows, fetch_value
 from psycopg.errors import SerializationFailure
 from test_definitions import (
     connect_across_partition,
+    connect_as_own_client,
     connect_two_clients,
     fetch_lost_values,
     heal_partition,
@@ -52,6 +56,68 @@ def test_cleanup_that_was_rolled_back_does_not_fail_the_commit(start_cluster):
     assert fetch_lost_values(first) == []
 
 
+@pytest.mark.parametrize(
+    "deletion",
+    ["DELETE FROM staging", "DELETE FROM staging WHERE cents > 0"],
+    ids=["all", "filter"],
+)
+@pytest.mark.parametrize("is_deletion_last", [False, True])
+def test_later_of_a_publication_and_a_deletion_fails(start_cluster, deletion, is_deletion_last):
+    first, second = connect_two_clients(start_cluster, STAGING_SETUP)
+    earlier, later = (PUBLICATION, deletion) if is_deletion_last else (deletion, PUBLICATION)
+    first.execute(f"BEGIN; {later}")
+    run_until_visible(second, earlier)
+    with pytest.raises(SerializationFailure):
+        first.execute("COMMIT")
+    assert fetch_value(first, "TABLE prices") == (200 if is_deletion_last else 100)
+
+
+def test_deletion_just_after_a_publication_keeps_the_published_rows(start_cluster):
+    """The node of the deletion receives the publication before its readable cut includes it."""
+    cluster = start_cluster()
+    cluster.run_statements(STAGING_SETUP)
+    publisher, cleaner = [connect_as_own_client(cluster, 0)[0] for _ in range(2)]
+    with ThreadPoolExecutor(1) as executor:
+        for index in range(20):
+            run_until_visible(publisher, f"INSERT INTO staging VALUES ({1000 + index})")
+            publication = executor.submit(
+                publisher.execute, f"{PUBLICATION}; COMMENT ON TABLE prices IS '{index}'"
+            )
+            while fetch_value(cleaner, "SELECT obj_description('prices'::regclass)") != str(index):
+                pass
+            with suppress(SerializationFailure):
+                run_until_visible(cleaner, "DELETE FROM staging")
+            publication.result()
+            assert (1000 + index,) in fetch_rows(publisher, "TABLE prices")
+
+
+@pytest.mark.parametrize(
+    ("statements", "expected_rows"),
+    [
+        pytest.param("DELETE FROM staging WHERE cents = 200", [], id="by_key"),
+        pytest.param("DELETE FROM staging WHERE cents < 0", [(200,)], id="no_rows"),
+        pytest.param(
+            "SAVEPOINT start; DELETE FROM staging; ROLLBACK TO start", [(200,)], id="savepoint"
+        ),
+    ],
+)
+def test_other_deletions_commit_after_a_rename(start_cluster, statements, expected_rows):
+    first, second = connect_two_clients(start_cluster, STAGING_SETUP)
+    first.execute(f"BEGIN; {statements}")
+    run_until_visible(second, "ALTER TABLE staging RENAME TO renamed")
+    first.execute("COMMIT")
+    assert fetch_rows(first, "TABLE renamed") == expected_rows
+
+
+def test_deletion_commits_with_its_own_rename_and_beside_other_ddl(start_cluster):
+    first, second = connect_two_clients(start_cluster, STAGING_SETUP)
+    first.execute("BEGIN; DELETE FROM prices; ALTER TABLE prices RENAME TO old_prices")
+    first.execute("ALTER TABLE staging RENAME TO prices; DELETE FROM prices")
+    run_until_visible(second, "ALTER TABLE staging ADD note text")
+    first.execute("COMMIT")
+    assert fetch_rows(first, "SELECT cents FROM prices UNION ALL TABLE old_prices") == []
+
+
 def publish_across_partition(start_cluster, cleanup, is_cleanup_last):
     cluster, first, second = connect_across_partition(start_cluster, STAGING_SETUP)
     first.execute(PUBLICATION if is_cleanup_last else cleanup)
@@ -68,6 +134,11 @@ def test_truncate_of_a_concurrently_renamed_table_is_a_conflict(start_cluster, i
 
 def test_cleanup_behind_a_partition_keeps_the_published_rows(start_cluster):
     connection = publish_across_partition(start_cluster, "TRUNCATE staging", True)
+    assert fetch_rows(connection, "TABLE prices") == [(200,)]
+
+
+def test_deletion_behind_a_partition_keeps_the_published_rows(start_cluster):
+    connection = publish_across_partition(start_cluster, "DELETE FROM staging", True)
     assert fetch_rows(connection, "TABLE prices") == [(200,)]
 
 

@@ -63,7 +63,7 @@ impl Catalog {
             let follows_drop = dropped_names.contains(&table.name.as_str());
             // A script fills the table in later commits, and no key would merge the rows of two runs.
             let starts_reload =
-                follows_drop && table.has_hidden_key() && private_tables.contains(&id);
+                follows_drop && table.has_generated_key() && private_tables.contains(&id);
             if !starts_reload && mutations.iter().all(|mutation| mutation.schema.id != id) {
                 continue;
             }
@@ -72,8 +72,9 @@ impl Catalog {
             if !is_replacement {
                 if private_tables.contains(&id) {
                     first_loads.push(table.clone());
-                    entries
-                        .extend(table.has_hidden_key().then_some(Entry::LoadTable { table: id }));
+                    entries.extend(
+                        table.has_generated_key().then_some(Entry::LoadTable { table: id }),
+                    );
                 }
                 continue;
             }

@@ -128,7 +128,7 @@ pub(super) enum Entry {
         version: u64,
         replaced_commits: Vec<CommitId>,
     },
-    /// Records that its commit has created and filled a table without a declared key.
+    /// Records that its commit has created and filled a table with a generated key.
     LoadTable {
         table: TableId,
     },

@@ -75,9 +75,16 @@ impl CatalogTable {
         if self.successor.is_some() { strip_conflict_suffix(&self.name) } else { &self.name }
     }
 
-    /// Returns whether it was declared without a primary key.
-    pub fn has_hidden_key(&self) -> bool {
-        self.schema.primary_key.iter().any(|&index| self.schema.columns[index].is_hidden)
+    /// Returns whether two runs of one `INSERT` can get different keys: the table was declared without
+    /// a primary key, or a key column has a random default.
+    pub fn has_generated_key(&self) -> bool {
+        self.schema.primary_key.iter().any(|&index| {
+            let column = &self.definition.columns[index];
+            // The stored text is normalized, so no space precedes the parenthesis of a call.
+            let default = column.default.as_deref().unwrap_or_default();
+            let default = default.to_ascii_lowercase().replace('"', "");
+            column.is_hidden || default.contains("gen_random_uuid(") || default.contains("random(")
+        })
     }
 
     /// Returns whether the column with `index` is the placeholder of a dropped one.
