@@ -4,6 +4,10 @@
 //! what PostgreSQL would. The operations that it writes do not rely on that read, unless an
 //! assignment or a condition reads the row. `DO UPDATE` writes its assignments also for a key that
 //! has no row, because a concurrent statement may insert one, and its increments must then count.
+//!
+//! If `DO UPDATE` raises the retention time of a row that it has read, it writes an update and then an
+//! upsert without assignments. A concurrent expiry erases that row, so an upsert alone would look like
+//! that of a new key, whereas the update becomes a conflict.
 
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
@@ -17,7 +21,7 @@ use rumordb_sql::{assign_array_in_zone, check_assignment, find_column_type, pars
 use rumordb_types::array::read_value;
 use rumordb_types::{
     Assignment, AssignmentAction, MutationBody, Operation, SqlError, SqlResult, SqlState,
-    TableSchema,
+    TableSchema, Value,
 };
 
 use super::memory::Reservation;
@@ -42,17 +46,20 @@ const UNRESERVED_ROW_COUNT: usize = 2048;
 /// How often an upsert bisects its new rows to find those whose assignments fail, at two queries each.
 const MAX_SPLIT_COUNT: usize = 64;
 
-/// One operation for each row that a statement affects, and the rows of its `RETURNING` clause.
+/// The operations of a statement, and the rows of its `RETURNING` clause.
 #[derive(Default)]
 pub(super) struct Writes {
     pub operations: Vec<Operation>,
     pub returned_rows: Vec<Row>,
+    /// The number of affected rows that have two operations instead of one.
+    refreshed_row_count: usize,
 }
 
 impl Writes {
     fn from_rows(plan: &InsertPlan, rows: Vec<Row>, build_operation: fn(Row) -> Operation) -> Self {
         let returned_rows = if plan.returning.is_some() { rows.clone() } else { Vec::new() };
-        Self { operations: rows.into_iter().map(build_operation).collect(), returned_rows }
+        let operations = rows.into_iter().map(build_operation).collect();
+        Self { operations, returned_rows, refreshed_row_count: 0 }
     }
 }
 
@@ -120,7 +127,8 @@ impl Session {
     ) -> SqlResult<Outcome> {
         let (columns, source) = match returning {
             None => {
-                return Ok(Outcome::Completed(format!("{command} {}", writes.operations.len())));
+                let row_count = writes.operations.len() - writes.refreshed_row_count;
+                return Ok(Outcome::Completed(format!("{command} {row_count}")));
             }
             Some(Returning::Columns(projection)) => (
                 projection.columns.clone(),
@@ -243,19 +251,34 @@ impl Session {
         let mut writes = Writes::default();
         // A key can repeat until a row writes it, because the condition can skip the earlier ones.
         let mut written_keys = HashSet::new();
+        let time_index =
+            plan.table.retention.and_then(|policy| schema.find_column_by_id(policy.column));
+        let get_time = |row: &Option<Row>| match row.as_ref()?[time_index?] {
+            Value::Integer(time) => Some(time),
+            _ => None,
+        };
         for (index, (row, old_row)) in rows.into_iter().zip(old_rows).enumerate() {
             if written_keys.contains(&keys[index]) {
                 let message = "ON CONFLICT DO UPDATE command cannot affect row a second time";
                 return Err(SqlError::new(SqlState::CARDINALITY_VIOLATION, message));
             }
-            let operation = match assignments.remove(&index) {
+            let mut operation = match assignments.remove(&index) {
                 Some(assignments) => Operation::Upsert { row, assignments },
                 None if old_row.is_none() => Operation::InsertIfAbsent { row },
                 None => continue,
             };
             written_keys.insert(&keys[index]);
             let is_absent = has_read && old_row.is_none();
+            let old_time = get_time(&old_row);
             let new_row = apply_operation(schema, old_row, &operation)?;
+            if let Operation::Upsert { assignments, .. } = &mut operation
+                && old_time.is_some()
+                && get_time(&new_row) > old_time
+            {
+                let (key, assignments) = (keys[index].clone(), std::mem::take(assignments));
+                writes.operations.push(Operation::Update { key, assignments });
+                writes.refreshed_row_count += 1;
+            }
             writes.returned_rows.extend(new_row.filter(|_| plan.returning.is_some()));
             if is_absent { &mut absent_row_operations } else { &mut writes.operations }
                 .push(operation);

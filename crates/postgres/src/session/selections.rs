@@ -664,8 +664,9 @@ impl Session {
         for Mutation { schema, body } in mutations {
             let MutationBody::Operations(operations) = body else { continue };
             let is_upsert = |operation: &Operation| matches!(operation, Operation::Upsert { .. });
+            // The update and the upsert of a refreshed row can be in different chunks.
+            let has_upsert = operations.iter().any(is_upsert);
             for chunk in operations.chunks(KEYS_PER_READ) {
-                let has_upsert = chunk.iter().any(is_upsert);
                 let is_selected = |operation: &&Operation| {
                     let selection = self.selections.find_selection(schema, operation);
                     selection.is_some_and(|selection| Arc::ptr_eq(&selection.cut, selection_cut))
