@@ -11,6 +11,7 @@ use itertools::Itertools;
 use rumordb_types::{SqlError, SqlResult};
 
 use crate::PG_TYPES;
+use crate::identifier::list_keywords;
 
 /// The words that can follow a parenthesized query inside a larger one.
 const QUERY_CONTINUATIONS: [&str; 7] =
@@ -215,12 +216,17 @@ impl Rewriter<'_> {
             return;
         }
         let starts_statement = index == 0 || self.tokens[previous] == Token::RParen;
-        if self.has_word(index, &["join", "table"])
+        let accepts_descendants = self.has_phrase(index, "table")
+            && (self.has_word(previous, &["alter", "lock", "truncate"])
+                || self.starts_table_query(index));
+        if accepts_descendants
+            || self.has_phrase(index, "join") && !self.has_phrase(previous, "as")
             || starts_statement && self.has_phrase(index, "update")
         {
             self.remove_descendant_marker(next);
         }
-        if self.has_phrase(index, "select")
+        // The `FROM` of `REVOKE SELECT` precedes roles.
+        if self.has_phrase(index, "select") && !self.has_phrase(0, "revoke")
             || starts_statement && self.has_word(index, &["delete", "truncate", "update"])
         {
             self.remove_descendant_markers(index);
@@ -302,7 +308,9 @@ impl Rewriter<'_> {
         }
         if self.tokens.get(end) == Some(&Token::Mul)
             && matches!(self.tokens[start], Token::Word(_))
-            && !self.has_word(start, &["returning", "select"])
+            && !matches!(self.tokens.get(end + 1), Some(Token::LParen | Token::Period))
+            && !list_keywords()
+                .any(|(word, category)| category == "R" && self.has_phrase(start, word))
         {
             self.deletions.insert(end);
         }
