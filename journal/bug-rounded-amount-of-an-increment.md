@@ -1,24 +1,36 @@
-# An increment that cannot read its row rounds its amount (open)
+# An increment that could not read its row rounded or overflowed its amount
 
 ## Symptom
 
-Found by a model-run review of the journal. At an isolated node, `price = price - 0.125` turns 1.00 into 0.87. PostgreSQL and a connected node store 0.88.
-An exact column differs only if the amount ends in exactly half a unit and the sum has the other sign. By reading, a `REAL` can differ in its last bit
-if the amount is not one constant.
+Found by a model-run review of the journal. At an isolated node, `price = price - 0.125` turned 1.00 into 0.87. PostgreSQL and a connected node store 0.88.
+That node also refused `n = n - 2000000000 - 2000000000` with `22003`, although the result fits an `integer`.
 
 ## Cause
 
-A commit holds the amount in the column's type. Without the row, the amount is computed as the sum with 0, whose tie rounds away from zero.
+Without the row, the amount was computed as the sum with 0, in the column's type. Its tie rounded away from zero, and its terms overflowed.
 
 ## Fix
 
-None, and none was built. The direction of the tie depends on the sign of the stored value, so replicas must round it. That needs a new kind of assignment
-in commits and key summaries. Rounding each tie upward would be right for positive sums and wrong for negative ones, and a refusal would refuse a write in a partition.
+- An amount that ends in exactly half a unit is written as a `TiedIncrement`, and each replica rounds the sum: away from zero, or to even for a float in an integer column.
+  Every other amount rounds in the same way beside any value.
+- The query of unread rows has `smallint` and `integer` columns one size wider. That of read rows keeps PostgreSQL's overflows.
+- An outer cast to the column's own type is left to the assignment.
+
+Both apply also to the assignments that an upsert of a new key holds for a concurrent insert. A first version counted the rounded amount as the session's own
+change, and so listed a false lost update after a `SELECT`. The session now replays the increment, as it does one of a float.
 
 ## Cost
 
-None.
+A new kind of assignment, within log version 4 and protocol version 5. It does not commute, so a late one, or an earlier increment that arrives after it, replays
+its key. An increment that has read its row is written as before, and keeps its rounding beside concurrent ones.
+
+## Open
+
+- A cast inside a larger sum, or to another type, still rounds or limits the amount. By reading, a `REAL` can differ in its last bit if the amount is not one constant.
+- An amount beyond 64 bits is refused, because a commit holds an integer amount in 64 bits.
+- A NULL that was read counts as 0 in the query, so terms whose sum overflows fail instead of leaving it.
 
 ## Tests
 
-`test_isolated_node_rounds_the_sum_of_an_increment_and_not_its_amount`, which is expected to fail.
+`test_isolated_node_rounds_the_sum_of_an_increment_and_not_its_amount`, `test_large_increments.py`, `tied_increment_rounds_its_sum` and
+`counters_with_tied_increments_match_the_model_and_converge`. Two cases of `test_cut_off_node_computes_a_rare_sum`, and `test_terms_whose_sum_overflows_leave_a_null`, are expected to fail.

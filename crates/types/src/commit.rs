@@ -132,6 +132,18 @@ pub enum AssignmentAction {
     /// Replaces the value with the one that its upsert inserts, in place of a different one that the
     /// statement would compute from an equal row. So such an upsert is not the resend of an insert.
     SetInserted(Value),
+    /// An increment of an exact column by an amount that ends in half a unit of its last digit. The
+    /// stored value decides how the sum is rounded, so it does not commute with other increments.
+    TiedIncrement {
+        /// The amount, rounded as its sum with zero.
+        amount: Value,
+        /// Whether the exact amount is below `amount`, and not above it.
+        is_rounded_up: bool,
+        /// Whether the sum is rounded to an even value, and not away from zero.
+        rounds_to_even: bool,
+        /// The bounds of a [`Self::BoundedIncrement`], if the column has any.
+        bounds: Option<Arc<(Value, Value)>>,
+    },
 }
 
 /// All commits of `origin` in `(from, to]` that touch `partition`, reduced to their rows in it.

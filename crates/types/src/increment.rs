@@ -1,6 +1,8 @@
 //! The arithmetic of assignments. A session uses it to report the result of a statement, and a
 //! replica to replay that statement, so both accept the same increments.
 
+use std::sync::Arc;
+
 use crate::schema::MAX_NUMERIC_PRECISION;
 use crate::{Assignment, AssignmentAction, ColumnDefinition, ColumnType, TableSchema, Value};
 
@@ -29,8 +31,24 @@ impl AssignmentAction {
         let (Self::Set(value)
         | Self::SetInserted(value)
         | Self::Increment(value)
-        | Self::BoundedIncrement { amount: value, .. }) = self;
+        | Self::BoundedIncrement { amount: value, .. }
+        | Self::TiedIncrement { amount: value, .. }) = self;
         value
+    }
+
+    /// Returns the amount of an increment that changes every value by exactly that amount.
+    pub fn get_exact_amount(&self) -> Option<i128> {
+        let is_exact = matches!(self, Self::Increment(_) | Self::BoundedIncrement { .. });
+        convert_to_exact(self.get_operand()).filter(|_| is_exact)
+    }
+
+    /// Returns the lowest and the highest result that the `CHECK` constraints allow for an increment.
+    pub fn get_bounds(&self) -> Option<&Arc<(Value, Value)>> {
+        match self {
+            Self::BoundedIncrement { bounds, .. } => Some(bounds),
+            Self::TiedIncrement { bounds, .. } => bounds.as_ref(),
+            _ => None,
+        }
     }
 
     /// Returns the value that the action sets, or None for an increment.
@@ -40,7 +58,7 @@ impl AssignmentAction {
 
     /// Returns whether the action adds to the value, instead of replacing it.
     pub fn is_increment(&self) -> bool {
-        matches!(self, Self::Increment(_) | Self::BoundedIncrement { .. })
+        !matches!(self, Self::Set(_) | Self::SetInserted(_))
     }
 
     /// Returns the value of `column` after the action, if it held `old_value` before.
@@ -52,13 +70,33 @@ impl AssignmentAction {
         if let Some(value) = self.get_set_value() {
             return Ok(value.clone());
         }
-        let sum = add_values(column.column_type, old_value, self.get_operand());
-        match (sum.ok_or(IncrementError::OutOfRange)?, self) {
+        let amount = self.find_alternative_amount(old_value);
+        let amount = amount.as_ref().unwrap_or(self.get_operand());
+        let sum = add_values(column.column_type, old_value, amount);
+        match (sum.ok_or(IncrementError::OutOfRange)?, self.get_bounds()) {
             (Value::Null, _) if !column.is_nullable => Err(IncrementError::NullValue),
-            (sum, Self::BoundedIncrement { bounds, .. }) if !is_within_bounds(&sum, bounds) => {
+            (sum, Some(bounds)) if !is_within_bounds(&sum, bounds) => {
                 Err(IncrementError::OutOfBounds(sum))
             }
             (sum, _) => Ok(sum),
+        }
+    }
+
+    /// Returns the amount of a [`Self::TiedIncrement`] rounded in the other direction, if its sum
+    /// with `old_value` requires that.
+    fn find_alternative_amount(&self, old_value: &Value) -> Option<Value> {
+        let &Self::TiedIncrement { ref amount, is_rounded_up, rounds_to_even, .. } = self else {
+            return None;
+        };
+        let sum = convert_to_exact(old_value)?.checked_add(convert_to_exact(amount)?)?;
+        let step: i8 = if is_rounded_up { -1 } else { 1 };
+        let is_rounded_toward_zero = sum == 0 || (sum < 0) == is_rounded_up;
+        let is_misrounded = if rounds_to_even { sum % 2 != 0 } else { is_rounded_toward_zero };
+        match amount {
+            _ if !is_misrounded => None,
+            Value::Integer(amount) => amount.checked_add(step.into()).map(Value::Integer),
+            Value::Decimal(amount) => amount.checked_add(step.into()).map(Value::Decimal),
+            _ => None,
         }
     }
 }
@@ -96,9 +134,7 @@ pub fn get_valid_results(
     action: &AssignmentAction,
 ) -> Option<(i128, i128)> {
     let (lowest, highest) = get_exact_range(column_type, action.get_operand())?;
-    let AssignmentAction::BoundedIncrement { bounds, .. } = action else {
-        return Some((lowest, highest));
-    };
+    let Some(bounds) = action.get_bounds() else { return Some((lowest, highest)) };
     Some((lowest.max(convert_to_exact(&bounds.0)?), highest.min(convert_to_exact(&bounds.1)?)))
 }
 
@@ -166,6 +202,30 @@ mod tests {
         ];
         for (column_type, left, right, expected) in cases {
             assert_eq!(add_values(column_type, &left, &right), expected, "{left:?} + {right:?}");
+        }
+    }
+
+    #[test]
+    fn tied_increment_rounds_its_sum() {
+        for (old, half_count, rounds_to_even) in (-4..=4).flat_map(|old| {
+            [-3, -1, 1, 3]
+                .into_iter()
+                .flat_map(move |count| [(old, count, false), (old, count, true)])
+        }) {
+            let round = if rounds_to_even { f64::round_ties_even } else { f64::round };
+            let exact_amount = f64::from(half_count) / 2.0;
+            let amount = Value::Integer(round(exact_amount) as i64);
+            let is_rounded_up = round(exact_amount) > exact_amount;
+            let action = AssignmentAction::TiedIncrement {
+                amount,
+                is_rounded_up,
+                rounds_to_even,
+                bounds: None,
+            };
+            let amount = action.find_alternative_amount(&Value::Integer(old));
+            let amount = amount.as_ref().unwrap_or(action.get_operand());
+            let expected = round(old as f64 + exact_amount) as i64 - old;
+            assert_eq!(*amount, Value::Integer(expected), "{old} + {action:?}");
         }
     }
 

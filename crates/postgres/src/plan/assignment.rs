@@ -4,12 +4,12 @@ use arrow::array::ArrayRef;
 use datafusion::sql::sqlparser::ast::{self, AssignmentTarget, Expr};
 use rumordb_sql::TimeZone;
 use rumordb_types::{
-    Assignment, AssignmentAction, SqlError, SqlResult, SqlState, TableSchema, Value,
+    Assignment, AssignmentAction, ColumnType, SqlError, SqlResult, SqlState, TableSchema, Value,
 };
 
 use super::check::constrain_assignments;
 use super::constants::Constants;
-use super::increment::{Increment, get_amount_type};
+use super::increment::{Increment, build_tied_increment, get_amount_type};
 use super::key::TableScope;
 use super::operand::get_default_expression;
 use super::row_expressions::check_row_expressions;
@@ -213,6 +213,42 @@ impl AssignmentPlan {
             assignments.push(assignment?);
         }
         Ok(assignments)
+    }
+
+    /// Leaves the rounding of ties to the replicas, in the increments among `assignments` whose
+    /// column `is_unknown`. Row `row` of `arrays`, the computed values, has their exact amounts.
+    pub fn defer_rounding(
+        plans: &[Self],
+        schema: &TableSchema,
+        assignments: &mut [Assignment],
+        (arrays, row): (&[ArrayRef], usize),
+        is_unknown: impl Fn(usize) -> bool,
+    ) {
+        let pairs = plans.iter().zip(assignments);
+        let computed_pairs = pairs.filter(|(plan, _)| plan.get_expression().is_some());
+        for ((plan, Assignment { action, .. }), amounts) in computed_pairs.zip(arrays) {
+            let column_type = schema.columns[plan.column].column_type;
+            if is_unknown(plan.column)
+                && let Some(tied) = build_tied_increment(action, column_type, amounts, row)
+            {
+                *action = tied;
+            }
+        }
+    }
+
+    /// Returns the schema of a query's input whose stored values are unknown. The sum of an increment
+    /// is then its amount, which may exceed an integer type although the result does not.
+    pub fn widen_incremented_columns(plans: &[Self], schema: &TableSchema) -> TableSchema {
+        let mut schema = schema.clone();
+        for plan in plans {
+            let column_type = &mut schema.columns[plan.column].column_type;
+            if plan.get_increment().is_some_and(|sum| sum.independence_query.is_none())
+                && matches!(column_type, ColumnType::SmallInt | ColumnType::Integer)
+            {
+                *column_type = get_amount_type(*column_type);
+            }
+        }
+        schema
     }
 
     /// Converts `arrays`, the computed values of `columns`, for [`Self::bind_list`]. The sum of an

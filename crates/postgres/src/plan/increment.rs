@@ -10,9 +10,11 @@
 
 use std::sync::Arc;
 
-use datafusion::sql::sqlparser::ast::{self, BinaryOperator, Expr, UnaryOperator};
+use arrow::array::{ArrayRef, AsArray};
+use arrow::datatypes::{DECIMAL256_MAX_PRECISION, DataType, Decimal256Type, i256};
+use datafusion::sql::sqlparser::ast::{self, BinaryOperator, CastKind, Expr, UnaryOperator};
 use itertools::Itertools;
-use rumordb_sql::convert_sql_type;
+use rumordb_sql::{cast_array, convert_sql_type};
 use rumordb_types::schema::MAX_NUMERIC_PRECISION;
 use rumordb_types::{AssignmentAction, ColumnType, SqlResult, Value};
 
@@ -56,7 +58,7 @@ impl Increment {
         if !is_number && column_type != ColumnType::Interval {
             return Ok(None);
         }
-        let mut sum = expression.clone();
+        let mut sum = strip_assignment_cast(expression, column_type).clone();
         let mut terms =
             Terms { scope, column, bases: Vec::new(), others: Vec::new(), has_amount: false };
         if !terms.add_sum(&mut sum) || terms.bases.is_empty() || !terms.has_amount {
@@ -128,6 +130,58 @@ impl Increment {
             Some(bounds) => AssignmentAction::BoundedIncrement { amount, bounds: bounds.into() },
             None => AssignmentAction::Increment(amount),
         })
+    }
+}
+
+/// Returns `action`, an increment of a column of `column_type`, as a tied one if its exact amount
+/// in `amounts[row]` ends in half a unit of the column's last digit.
+pub(super) fn build_tied_increment(
+    action: &AssignmentAction,
+    column_type: ColumnType,
+    amounts: &ArrayRef,
+    row: usize,
+) -> Option<AssignmentAction> {
+    let is_integer = get_type_family(column_type) == TypeFamily::Integer;
+    let column_scale = match column_type {
+        ColumnType::Numeric { scale, .. } => scale,
+        _ if is_integer => 0,
+        _ => return None,
+    };
+    let scale = match *amounts.data_type() {
+        DataType::Decimal128(_, scale) | DataType::Decimal256(_, scale) => scale,
+        // A NUMERIC keeps 15 digits of a float.
+        DataType::Float64 => column_scale.checked_add(f64::DIGITS as i8)?,
+        _ => return None,
+    };
+    let extra_digit_count = scale.checked_sub(column_scale).filter(|&count| count > 0)?;
+    let unit = i256::from_i128(10).checked_pow(extra_digit_count as u32)?;
+    let rounded_amount = i256::from_i128(action.get_exact_amount()?).checked_mul(unit)?;
+    let exact_type = DataType::Decimal256(DECIMAL256_MAX_PRECISION, scale);
+    let exact_amount = cast_array(&amounts.slice(row, 1), &exact_type).ok()?;
+    let exact_amount = exact_amount.as_primitive::<Decimal256Type>().iter().next()??;
+    let rounding_error = rounded_amount.checked_sub(exact_amount)?;
+    (rounding_error.checked_abs()? == unit / i256::from_i128(2)).then(|| {
+        AssignmentAction::TiedIncrement {
+            amount: action.get_operand().clone(),
+            is_rounded_up: rounding_error.is_positive(),
+            rounds_to_even: is_integer && amounts.data_type().is_floating(),
+            bounds: action.get_bounds().cloned(),
+        }
+    })
+}
+
+/// Returns `expression` without an outer cast to the exact type `column_type`. The assignment
+/// converts a sum in the same way, and an amount must be neither rounded nor limited by that cast.
+fn strip_assignment_cast(expression: &Expr, column_type: ColumnType) -> &Expr {
+    let is_exact = matches!(column_type, ColumnType::Numeric { .. })
+        || get_type_family(column_type) == TypeFamily::Integer;
+    match syntax::strip_parentheses(expression) {
+        Expr::Cast { kind: CastKind::Cast | CastKind::DoubleColon, expr, data_type, .. }
+            if is_exact && convert_sql_type(data_type).is_ok_and(|cast| cast == column_type) =>
+        {
+            expr
+        }
+        _ => expression,
     }
 }
 

@@ -316,7 +316,7 @@ impl Session {
             .run_conflict_query(
                 schema,
                 (plans, &update.query),
-                old_rows,
+                (old_rows, false),
                 rows,
                 arguments,
                 &dependent,
@@ -334,7 +334,14 @@ impl Session {
                 assumed_rows[index] = Some(build_assumed_row(schema, plans, &rows[index])?);
             }
             match self
-                .run_conflict_query(schema, query, &assumed_rows, rows, arguments, &dependent)
+                .run_conflict_query(
+                    schema,
+                    query,
+                    (&assumed_rows, true),
+                    rows,
+                    arguments,
+                    &dependent,
+                )
                 .await
             {
                 // An assignment that is invalid for a row is an error only if that row conflicts.
@@ -385,7 +392,7 @@ impl Session {
         }
         let query = (plans, &update.query);
         let results = match self
-            .run_conflict_query(schema, query, &equal_rows, rows, arguments, &dependent)
+            .run_conflict_query(schema, query, (&equal_rows, false), rows, arguments, &dependent)
             .await
         {
             Err(error) if error.state != SqlState::QUERY_CANCELED => None,
@@ -404,11 +411,12 @@ impl Session {
     }
 
     /// Returns, by row index, the assignments of the conflicting rows that satisfy the condition.
+    /// With `is_assumed`, `old_rows` are results of [`build_assumed_row`].
     async fn run_conflict_query(
         &mut self,
         schema: &TableSchema,
         (plans, query): (&[AssignmentPlan], &Arc<ast::Statement>),
-        old_rows: &[Option<Row>],
+        (old_rows, is_assumed): (&[Option<Row>], bool),
         rows: &[Row],
         arguments: &Arguments,
         dependent_columns: &[usize],
@@ -416,8 +424,10 @@ impl Session {
         let indices = old_rows.iter().positions(Option::is_some).collect_vec();
         let existing_rows = old_rows.iter().flatten().collect_vec();
         let excluded_rows = indices.iter().map(|&index| &rows[index]).collect_vec();
+        let wide_schema =
+            is_assumed.then(|| AssignmentPlan::widen_incremented_columns(plans, schema));
         let inputs = vec![
-            build_indexed_input(schema, &existing_rows, &indices)?,
+            build_indexed_input(wide_schema.as_ref().unwrap_or(schema), &existing_rows, &indices)?,
             build_indexed_input(schema, &excluded_rows, &indices)?,
         ];
         let columns = AssignmentPlan::list_computed_columns(plans);
@@ -443,17 +453,17 @@ impl Session {
                     .map(|array| read_value(array, position))
                     .collect::<SqlResult<Row>>()?;
                 let old_row = old_rows[index as usize].as_deref().unwrap_or_default();
-                assignments.insert(
-                    index as usize,
-                    AssignmentPlan::bind_list(
-                        plans,
-                        schema,
-                        &bindings,
-                        old_row,
-                        values,
-                        dependent_columns,
-                    )?,
-                );
+                let mut list = AssignmentPlan::bind_list(
+                    plans,
+                    schema,
+                    &bindings,
+                    old_row,
+                    values,
+                    dependent_columns,
+                )?;
+                let amounts = (arrays, position);
+                AssignmentPlan::defer_rounding(plans, schema, &mut list, amounts, |_| is_assumed);
+                assignments.insert(index as usize, list);
             }
         }
         Ok(assignments)

@@ -33,12 +33,12 @@ impl Session {
     }
 
     /// Returns the rows of `keys`, in which only the `read_columns` of `plan` have values. A key
-    /// that cannot be read counts as a row whose other columns are NULL.
+    /// that cannot be read counts as a row whose other columns are NULL. Also returns whether there is one.
     pub(super) async fn read_listed_rows(
         &mut self,
         plan: &ModifyPlan,
         keys: &[Row],
-    ) -> SqlResult<Vec<Row>> {
+    ) -> SqlResult<(Vec<Row>, bool)> {
         let schema = &plan.table.schema;
         let is_determined =
             |column| AssignmentPlan::determines_column(plan.get_assignments(), schema, column);
@@ -67,7 +67,7 @@ impl Session {
         }
         let expand_key = |key: &Row| expand_row(schema, &schema.primary_key, key.iter().cloned());
         rows.extend(unread_keys.iter().map(expand_key));
-        Ok(rows)
+        Ok((rows, !unread_keys.is_empty()))
     }
 
     /// Returns the result of `query`, row after row, unless it fails or is too large.

@@ -133,7 +133,7 @@ impl Session {
             true => AssignmentPlan::bind_list_directly(plan.get_assignments(), schema, &bindings),
             false => Ok(None),
         };
-        let rows = self.read_listed_rows(plan, &keys).await?;
+        let (rows, has_unread_rows) = self.read_listed_rows(plan, &keys).await?;
         let skipped_keys = self.list_skipped_keys(plan, &bindings, &keys, &rows);
         // PostgreSQL checks `NOT NULL` only in a row that it writes.
         let assignments = match assignments {
@@ -141,7 +141,10 @@ impl Session {
             result => result?,
         };
         let Some(assignments) = assignments else {
-            let columns = describe_columns(schema, &plan.read_columns);
+            let wide_schema = has_unread_rows
+                .then(|| AssignmentPlan::widen_incremented_columns(plan.get_assignments(), schema));
+            let columns =
+                describe_columns(wide_schema.as_ref().unwrap_or(schema), &plan.read_columns);
             let input = build_projected_batch(&columns, plan.read_columns.iter().copied(), &rows)?;
             drop((keys, rows));
             let modification = self.modify_by_query(plan, &by_key.query, arguments, vec![input]);
@@ -294,24 +297,25 @@ impl Modification {
         }
         let mut modification = Self::default();
         // The old values are not checked: those of a row that could not be read are NULL.
-        let (old_arrays, new_arrays) = batch.columns().split_at(plan.read_columns.len());
+        let (old_arrays, computed_arrays) = batch.columns().split_at(plan.read_columns.len());
         let new_arrays = AssignmentPlan::convert_computed_arrays(
             plans,
             schema,
             &columns,
-            new_arrays,
+            computed_arrays,
             bindings.time_zone,
         )?;
         let old_arrays = old_arrays.iter().zip(&plan.read_columns).map(|(array, &column)| {
             assign_array_in_zone(array, schema.columns[column].column_type, bindings.time_zone)
         });
-        for values in read_rows(&[old_arrays.collect::<SqlResult<_>>()?, new_arrays].concat())? {
+        let rows = read_rows(&[old_arrays.collect::<SqlResult<_>>()?, new_arrays].concat())?;
+        for (index, values) in rows.into_iter().enumerate() {
             let mut values = values.into_iter();
             let mut old_row = expand_row(schema, &plan.read_columns, values.by_ref());
             for (column, value) in joined_columns.clone().rev().zip(values.by_ref().rev()) {
                 old_row[column] = value;
             }
-            let assignments = AssignmentPlan::bind_list(
+            let mut assignments = AssignmentPlan::bind_list(
                 plans,
                 schema,
                 bindings,
@@ -319,6 +323,9 @@ impl Modification {
                 values,
                 dependent_columns,
             )?;
+            let (amounts, is_unknown) =
+                ((computed_arrays, index), |column: usize| old_row[column] == Value::Null);
+            AssignmentPlan::defer_rounding(plans, schema, &mut assignments, amounts, is_unknown);
             modification.add_row(plan, old_row, assignments)?;
         }
         Ok(modification)

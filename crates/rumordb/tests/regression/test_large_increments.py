@@ -1,4 +1,6 @@
-"""Increments whose amounts exceed the type of their column."""
+"""Increments whose amounts exceed the range or the scale of their column."""
+
+from decimal import Decimal
 
 import psycopg
 import pytest
@@ -22,6 +24,13 @@ def create_tables(cluster):
             f"CREATE TABLE t{index} (id int PRIMARY KEY, n {column_type})",
             f"INSERT INTO t{index} VALUES (1, {old_value}), (2, {old_value}), (3, NULL)",
         )
+
+
+def wait_until_healed(cluster, connection):
+    cluster.heal_partition()
+    query = "SELECT count(*) FROM system.nodes WHERE state = 'up'"
+    assert poll_until(lambda: fetch_rows(connection, query), [(6,)], 60) == [(6,)]
+    connection.execute("CALL rumordb.wait_until_visible()")
 
 
 def list_increments(index, terms):
@@ -95,3 +104,127 @@ def test_cut_off_node_accepts_integer_terms_whose_sum_overflows(start_cluster):
     connect_with_token(cluster, 0).execute(
         "UPDATE counters SET n = n - 2000000000 - 2000000000 WHERE id IN (1, 2, 3, 4, 5, 6, 7, 8)"
     )
+
+
+def test_cut_off_node_stores_the_sums_of_a_connected_node(start_cluster):
+    """Each table starts as a copy of `expected_<index>`, whose sums are plain assignments."""
+    cases = [
+        ("numeric(10,2)", "t.n - 0.125"),
+        ("numeric(10,2)", "t.n + 0.005"),
+        ("numeric(10,2)", "t.n - 0.1251"),
+        ("numeric(10,2)", "t.n - 0.125::float8"),
+        ("numeric(10,2)", "t.n - 1 / 8.0"),
+        ("numeric(10,2)", "t.n - t.id * 0.005"),
+        ("numeric(10,2)", "CAST(t.n - 0.125 AS numeric(10,2))"),
+        ("integer", "t.n - 0.5"),
+        ("integer CHECK (n > -9)", "t.n + 1.5"),
+        ("integer", "t.n + 0.5::float8"),
+        ("bigint", "t.n - 1.5::float8"),
+        ("smallint", "(t.n - 0.5)::smallint"),
+    ]
+    cluster = start_cluster(6, memory_mib=256)
+    connection = connect_with_token(cluster, 1)
+    for index, (column_type, value) in enumerate(cases):
+        for table in (f"t{index}", f"expected_{index}"):
+            connection.execute(
+                f"CREATE TABLE {table} (id int PRIMARY KEY, n {column_type});"
+                f"INSERT INTO {table} SELECT id, nullif(id % 8 - 3, 4) FROM generate_series(0, 15) id"
+            )
+        for _ in range(2):
+            connection.execute(f"UPDATE expected_{index} t SET n = 1 * ({value})")
+    connection.execute("CALL rumordb.wait_until_visible()")
+    writer = connect_with_token(cluster, 0)
+    cluster.partition_nodes(0)
+    connection.execute("UPDATE expected_0 SET n = n WHERE id = 0")
+    [(token,)] = fetch_rows(connection, "SHOW rumordb.session_token")
+    writer.execute(f"SET rumordb.session_token = '{token}'")
+    upserted_rows = ", ".join(f"({key}, 0)" for key in range(8, 16))
+    with writer.transaction():
+        for index, (_, value) in [*enumerate(cases)] * 2:
+            writer.execute(f"UPDATE t{index} t SET n = {value} WHERE id = ANY (%s)", [[*range(8)]])
+            writer.execute(
+                f"INSERT INTO t{index} AS t VALUES {upserted_rows} ON CONFLICT (id) DO UPDATE SET n = {value}"
+            )
+    wait_until_healed(cluster, writer)
+    for index, case in enumerate(cases):
+        expected_rows = fetch_rows(writer, f"TABLE expected_{index} ORDER BY id")
+        assert fetch_rows(writer, f"TABLE t{index} ORDER BY id") == expected_rows, case
+    assert fetch_rows(writer, "TABLE system.conflicts") == []
+
+
+def test_only_a_node_that_reads_the_row_reports_an_overflow_of_a_partial_sum(start_cluster):
+    cluster = start_cluster(6, memory_mib=256)
+    cluster.run_statements(
+        "CREATE TABLE counters (id int PRIMARY KEY, n int)",
+        "INSERT INTO counters SELECT generate_series(1, 3), 2000000000",
+    )
+    reader, writer = connect_with_token(cluster, 1), connect_with_token(cluster, 0)
+    templates = [
+        "UPDATE counters SET n = {} WHERE id = 1",
+        "UPDATE counters SET n = ({})::int WHERE id = 2",
+        "INSERT INTO counters VALUES (3, 0) ON CONFLICT (id) DO UPDATE SET n = {}",
+    ]
+    for template in templates:
+        with pytest.raises(psycopg.errors.NumericValueOutOfRange):
+            writer.execute(template.format("counters.n + 2000000000 - 2000000000"))
+    cluster.partition_nodes(0)
+    reader.execute("UPDATE counters SET n = n")
+    [(token,)] = fetch_rows(reader, "SHOW rumordb.session_token")
+    writer.execute(f"SET rumordb.session_token = '{token}'")
+    for template in templates:
+        writer.execute(template.format("counters.n - %s - %s"), [2_000_000_000] * 2)
+    cluster.heal_partition()
+    query, expected_rows = "SELECT DISTINCT n FROM counters", [(-2_000_000_000,)]
+    assert poll_until(lambda: fetch_rows(reader, query), expected_rows, 60) == expected_rows
+
+
+@pytest.mark.parametrize(
+    ("column_type", "old_value", "value", "expected"),
+    [
+        pytest.param(
+            "bigint", 5 * 10**18, f"n - {5 * 10**18} - {5 * 10**18}", -5 * 10**18, id="bigint"
+        ),
+        pytest.param(
+            "numeric(10,2)", 1, "(n - 0.25)::numeric(10,2) - 0.125", Decimal("0.63"), id="outer_tie"
+        ),
+        pytest.param(
+            "numeric(10,2)", 1, "(n - 0.125)::numeric(10,2) + 1", Decimal("1.88"), id="inner_tie"
+        ),
+    ],
+)
+def test_cut_off_node_computes_a_rare_sum(start_cluster, column_type, old_value, value, expected):
+    cluster = start_cluster(6, memory_mib=256)
+    cluster.run_statements(
+        f"CREATE TABLE counters (id int PRIMARY KEY, n {column_type})",
+        f"INSERT INTO counters SELECT generate_series(1, 8), {old_value}",
+    )
+    cluster.partition_nodes(0)
+    connection = connect_with_token(cluster, 0)
+    connection.execute(f"UPDATE counters SET n = {value} WHERE id IN (1, 2, 3, 4, 5, 6, 7, 8)")
+    wait_until_healed(cluster, connection)
+    assert fetch_rows(connection, "SELECT DISTINCT n FROM counters") == [(expected,)]
+
+
+def test_terms_whose_sum_overflows_leave_a_null(start_cluster):
+    connection = start_cluster(1).connect()
+    connection.execute("CREATE TABLE counters AS SELECT NULL::int AS n")
+    query = "UPDATE counters SET n = n - 2000000000 - 2000000000 RETURNING n"
+    assert fetch_rows(connection, query) == [(None,)]
+
+
+def test_own_tied_increment_is_no_lost_update(start_cluster):
+    cluster = start_cluster(6, memory_mib=256)
+    cluster.run_statements(
+        "CREATE TABLE items (id int PRIMARY KEY, price numeric(10,2))",
+        "INSERT INTO items SELECT generate_series(1, 8), 1",
+    )
+    connection, predicate = connect_with_token(cluster, 0), "id IN (1, 2, 3, 4, 5, 6, 7, 8)"
+    assert len(fetch_rows(connection, f"SELECT * FROM items WHERE {predicate}")) == 8
+    cluster.partition_nodes(0)
+    connect_with_token(cluster, 0).execute("INSERT INTO items VALUES (9, 1)")
+    connection.execute(f"UPDATE items SET price = price + 1 WHERE {predicate}")
+    connection.execute(f"UPDATE items SET price = price - 0.125 WHERE {predicate}")
+    wait_until_healed(cluster, connection)
+    connection.execute(f"UPDATE items SET price = 5 WHERE {predicate}")
+    connection.execute("CALL rumordb.wait_until_visible()")
+    assert fetch_rows(connection, "TABLE system.conflicts") == []

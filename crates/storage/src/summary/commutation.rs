@@ -147,7 +147,7 @@ impl UpdateOrder {
             } else if is_set {
                 order.skip_overwritten_set(position)?;
             } else {
-                let amount = convert_to_exact(action.get_operand())?;
+                let amount = action.get_exact_amount()?;
                 let results = get_valid_results(definition.column_type, action)?;
                 order.shift_values(position, amount, results, value)?;
             }
@@ -173,7 +173,7 @@ impl UpdateOrder {
                 order.skip_overwritten_set(position)?;
             } else {
                 has_overwrite |= Some(position) < order.last_set;
-                let amount = convert_to_exact(action.get_operand())?.checked_neg()?;
+                let amount = action.get_exact_amount()?.checked_neg()?;
                 order.shift_values(position, amount, (i128::MIN, i128::MAX), &mut row[index])?;
             }
         }
@@ -239,7 +239,7 @@ impl ColumnOrder {
         action: &AssignmentAction,
         value: &Value,
     ) -> Option<()> {
-        let (result, amount) = (convert_to_exact(value)?, convert_to_exact(action.get_operand())?);
+        let (result, amount) = (convert_to_exact(value)?, action.get_exact_amount()?);
         if self.windows.is_empty() {
             let start = self.get_last().map(|last| last.timestamp).unwrap_or_default();
             self.windows = vec![ValueWindow::new(start, result.checked_sub(amount)?)];

@@ -50,7 +50,8 @@ fn list_operands(assignments: &[Assignment]) -> Vec<Value> {
         AssignmentAction::Set(value)
         | AssignmentAction::SetInserted(value)
         | AssignmentAction::Increment(value) => value,
-        AssignmentAction::BoundedIncrement { amount, .. } => amount,
+        AssignmentAction::BoundedIncrement { amount, .. }
+        | AssignmentAction::TiedIncrement { amount, .. } => amount,
     };
     assignments.iter().map(get_operand).collect()
 }
@@ -173,6 +174,10 @@ impl KeyModel {
                     Value::Integer(value),
                 ) if (&bounds.0..=&bounds.1).contains(&&Value::Integer(value + amount)) => {
                     row[index] = Value::Integer(value + amount);
+                }
+                // The only tied amount of the histories is 1.5, as a float.
+                (AssignmentAction::TiedIncrement { .. }, Value::Integer(value)) => {
+                    row[index] = Value::Integer((*value as f64 + 1.5).round_ties_even() as i64);
                 }
                 _ => {
                     let kept = assignments.iter().map(|other| old[get_index(other)].clone());

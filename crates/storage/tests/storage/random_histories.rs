@@ -26,6 +26,8 @@ struct History {
     key_count: i64,
     /// The share of the operations that are small increments, which mostly commute.
     increment_share: f64,
+    /// The share of those increments that are tied, and so do not commute.
+    tied_share: f64,
     /// The commits of each origin.
     origins: Vec<Vec<Commit>>,
     /// The origin and index of a commit, a table's index, and an operation, in statement order.
@@ -43,6 +45,11 @@ impl History {
         Self { key_count, increment_share, ..Self::create_empty(random) }.add_commits(random)
     }
 
+    fn generate_tied_counters(random: &mut StdRng) -> Self {
+        Self { key_count: 2, increment_share: 0.98, tied_share: 0.1, ..Self::create_empty(random) }
+            .add_commits(random)
+    }
+
     fn create_empty(random: &mut StdRng) -> Self {
         let composite =
             TableDefinition { primary_key: vec![NOTE, 0], ..build_definition("composite") };
@@ -55,6 +62,7 @@ impl History {
             schemas: [build_definition("plain"), composite, replicated].map(build_schema).into(),
             key_count: *[1, 2, 10, 100, 2000].choose(random).unwrap(),
             increment_share: 0.0,
+            tied_share: 0.0,
             origins: vec![Vec::new(); ORIGIN_COUNT as usize],
             operations: Vec::new(),
         }
@@ -122,7 +130,20 @@ impl History {
         let row = self.generate_row(random);
         let key = schema.primary_key.iter().map(|&index| row[index].clone()).collect();
         if self.increment_share > 0.0 && random.random_bool(self.increment_share) {
-            let assignments = generate_counter_assignments(schema, &row, random);
+            let mut assignments = generate_counter_assignments(schema, &row, random);
+            for Assignment { action, .. } in &mut assignments {
+                if self.tied_share > 0.0
+                    && action.is_increment()
+                    && random.random_bool(self.tied_share)
+                {
+                    *action = AssignmentAction::TiedIncrement {
+                        amount: Value::Integer(2),
+                        is_rounded_up: true,
+                        rounds_to_even: true,
+                        bounds: None,
+                    };
+                }
+            }
             return match random.random_range(0..4) {
                 0 => Operation::Upsert { row, assignments },
                 _ => Operation::Update { key, assignments },
@@ -323,6 +344,11 @@ fn replicas_match_the_model_and_converge() {
 #[test]
 fn counters_match_the_model_and_converge() {
     check_random_histories(History::generate_counters);
+}
+
+#[test]
+fn counters_with_tied_increments_match_the_model_and_converge() {
+    check_random_histories(History::generate_tied_counters);
 }
 
 fn check_random_histories(generate_history: fn(&mut StdRng) -> History) {
