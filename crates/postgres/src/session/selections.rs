@@ -468,15 +468,17 @@ impl OwnWrites {
         match operation {
             Operation::Upsert { assignments, .. } | Operation::Update { assignments, .. } => {
                 for assignment @ Assignment { column, action } in assignments {
-                    match convert_to_exact(action.get_operand()) {
-                        Some(amount) if action.is_increment() => {
+                    match action.get_exact_amount() {
+                        Some(amount) => {
                             let sum = self.amounts.entry((row, *column)).or_default();
                             *sum = sum.saturating_add(amount);
                         }
                         _ if action.is_increment()
                             || (is_computed && !sources.changed_rows.contains(&row)) =>
                         {
-                            self.amounts.remove(&(row, *column));
+                            if !action.is_increment() {
+                                self.amounts.remove(&(row, *column));
+                            }
                             let computed = self.computed_assignments.entry(row).or_default();
                             computed.retain(|earlier| {
                                 action.is_increment() || earlier.column != *column
