@@ -1,0 +1,11 @@
+# Open: a deferred DELETE precedes the INSERT of its client
+
+**Found by.** An independent, model-run test of recent fixes.
+
+**Symptom.** A client without a token inserts a row behind a partition, and then deletes it on this side. With a clock that is 5 s ahead, the row survives, with an `insert_after_delete` conflict.
+
+**Cause.** The estimate of 20a735a0 is lost when the deleting node restarts. It also covers only the wall clock of the silent node, whose timestamps can follow those of another node.
+
+**Status.** Open.
+
+**Test.** `test_deferred_delete_follows_its_insert_beside_a_fast_clock` in `test_session_state_gaps.py`.
