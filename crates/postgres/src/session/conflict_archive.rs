@@ -12,7 +12,7 @@ use rumordb_replication::NodeState;
 use rumordb_storage::{
     ARCHIVE_SCHEMA, Catalog, ConflictCopies, build_archive_deletion, build_archive_key,
 };
-use rumordb_types::{Cut, Mutation, PartitionId, SqlResult, SqlState, TableId};
+use rumordb_types::{Cut, Mutation, PartitionId, SqlResult, SqlState, TableId, VersionVector};
 
 use super::Session;
 use super::key_list::KEYS_PER_READ;
@@ -27,16 +27,19 @@ const OUTAGE_CUT_TIMEOUT: Duration = Duration::from_millis(250);
 
 impl Session {
     /// Adds to `mutations` the copies of the conflicts that they discard, except for `deleted_conflicts`.
+    /// It reads them at a cut that covers `conflict_cut` and the read cuts of their DDL.
     pub(super) async fn archive_conflicts(
         &mut self,
         catalog: &Catalog,
         mutations: &mut Vec<Mutation>,
         deleted_conflicts: &HashMap<u128, usize>,
+        conflict_cut: &VersionVector,
     ) -> SqlResult<()> {
         let (generations, mut vector) = catalog.list_discarded_generations(mutations)?;
         if generations.is_empty() {
             return Ok(());
         }
+        vector.join(conflict_cut);
         self.node.replication.get_view().get_seals().remove_void_commits(&mut vector);
         let cut = Cut { vector, timestamp: self.token.timestamp };
         let mut causes = Vec::new();

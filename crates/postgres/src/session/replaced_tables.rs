@@ -71,7 +71,7 @@ impl ScriptSteps {
         mutations: &[Mutation],
         cut: Option<&VersionVector>,
     ) {
-        // The copy of an empty table writes nothing. A query after a copy must not replace it.
+        // The copy of an empty table writes nothing. Such a write must not replace an earlier copy.
         if mutations.is_empty() && !self.copied.0.is_empty() {
             return;
         }

@@ -66,6 +66,8 @@ pub(super) struct Transaction {
     pub created_schemas: Vec<String>,
     /// The ids deleted from `system.conflicts`, each with the index of its mutation.
     pub deleted_conflicts: HashMap<u128, usize>,
+    /// The cut that its DDL has seen, if that DDL uses the earlier cut of a copy as its read cut.
+    pub conflict_cut: VersionVector,
     /// The error and the end time of the last read before a write, if that read has timed out.
     pub read_failure: Option<(SqlError, Instant)>,
     pub cursors: Cursors,
@@ -269,7 +271,9 @@ impl Session {
             mut writes,
             catalog,
             cut,
+            checked_commits,
             has_joined_client_writes,
+            conflict_cut,
             dropped_names,
             created_schemas,
             deleted_conflicts,
@@ -284,9 +288,6 @@ impl Session {
         let mut _registration = None;
         mutations.splice(..0, refreshed_rows.take_mutations());
         if let Some(catalog) = &catalog {
-            // Another connection may have used a name again.
-            let committed = self.get_committed_catalog();
-            self.script_steps.record_drops(Vec::new(), Some(&committed));
             let names = self.script_steps.dropped_names.iter().chain(&dropped_names);
             let dropped_names = Vec::from_iter(names.map(String::as_str));
             let time = self.token.timestamp.compute_successor(Utc::now().timestamp_micros() as u64);
@@ -294,14 +295,24 @@ impl Session {
                 catalog.finish_transaction(&mut mutations, &dropped_names, rand::random(), time)?;
             Box::pin(self.check_keys_are_new_at_cut(&first_loads, &mutations, cut.as_ref()))
                 .await?;
-            Box::pin(self.archive_conflicts(catalog, &mut mutations, &deleted_conflicts)).await?;
+            Box::pin(self.archive_conflicts(
+                catalog,
+                &mut mutations,
+                &deleted_conflicts,
+                &conflict_cut,
+            ))
+            .await?;
             _registration = Some(self.register_first_loads(&first_loads)?);
             let entries =
                 mutations.iter().filter(|mutation| mutation.schema.id == CATALOG_TABLE_ID);
             ddl = Some(Vec::from_iter(entries.cloned())).filter(|entries| !entries.is_empty());
         }
         drop(cut_pin);
-        self.script_steps.record_copy(assumptions, &mutations, cut.as_ref().map(|cut| &cut.vector));
+        // A transaction without a write statement has copied nothing.
+        if checked_commits.is_some() || !mutations.is_empty() {
+            let read_cut = cut.as_ref().map(|cut| &cut.vector);
+            self.script_steps.record_copy(assumptions, &mutations, read_cut);
+        }
         if !mutations.is_empty() {
             let has_client_writes = has_joined_client_writes && block == BlockState::Implicit;
             self.prepare_client_commit(has_client_writes).await;

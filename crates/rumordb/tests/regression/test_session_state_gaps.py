@@ -49,6 +49,14 @@ def test_truncate_keeps_the_conflicts_of_a_renamed_table(start_cluster, has_earl
     assert fetch_lost_values(job) == expected
 
 
+def test_truncate_keeps_the_conflicts_that_follow_a_copy(start_cluster):
+    job, other = publish_prices(start_cluster, has_early_query=False)
+    run_until_visible(job, "INSERT INTO staging SELECT * FROM prices")
+    run_until_visible(other, "INSERT INTO prices VALUES (1, 7)")
+    run_until_visible(job, "TRUNCATE prices")
+    assert ("duplicate_key", {"id": 1, "cents": 1}) in fetch_lost_values(job)
+
+
 @with_early_query
 @pytest.mark.parametrize(
     "removal", ["TRUNCATE prices", "ALTER TABLE prices DROP cents"], ids=["truncate", "drop_column"]
