@@ -4,9 +4,9 @@
 
 | symptom | cause | state |
 | --- | --- | --- |
-| A rotation on both sides of a partition removed one side's rows, with conflicts | The session remembered a dropped name that another had used again | Fixed at no cost: a commit first forgets the names that exist |
+| A rotation on both sides of a partition removed one side's rows, with conflicts | The session remembered a dropped name that another had used again | Fixed at no cost: the first DDL of a transaction forgets the names that exist |
 | A late row is not listed in a second swap, after a copy before the rename or with a `DELETE`, or after another statement | The guard infers a rotation from declared names and from the last commit | Open. Making the late writer's commit a conflict would need no inference |
-| The `DROP` removes older conflicts, with a warning, if a `VACUUM` follows the copy | It reads them at the cut of the copy | Open, caused by the guard |
+| The `DROP` removes older conflicts, with a warning, if a `VACUUM` follows the copy | It read them at the cut of the copy | Fixed at no cost: it reads them at the cut that it has seen |
 | A rename and a copy in one commit make the `DROP` a false `concurrent_alteration` | That cut lacks the rename | Open, caused by the guard |
 | A script that drops and creates a table turns the rows of a concurrent `CREATE TABLE IF NOT EXISTS` into conflicts | It counts as a reload | Open, caused by the guard |
 | A rename of a concurrently dropped staging table commits, if the old table was dropped earlier | Only a rename to an existing name is checked | Open |

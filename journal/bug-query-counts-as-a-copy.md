@@ -1,4 +1,4 @@
-# Open: a query of a renamed table counts as its copy
+# A query of a renamed table counted as its copy
 
 **Found by.** An independent, model-run test of recent fixes.
 
@@ -7,6 +7,7 @@
 
 **Cause.** Since efd30471, `record_copy` records the cut of a transaction that writes nothing. Later queries do not replace it, and the removal uses it as its read cut.
 
-**Status.** Open.
+**Fix.** Only a transaction with a write statement counts as a copy. A real copy hid later conflicts in the same way, so a removal now archives the conflicts of the
+cut that it has seen. Only its judgment of late rows uses the cut of the copy. This costs nothing.
 
-**Test.** `test_truncate_keeps_the_conflicts_of_a_renamed_table` and `test_removal_of_selected_rows_is_no_conflict` in `test_session_state_gaps.py`.
+**Test.** `test_truncate_keeps_the_conflicts_of_a_renamed_table`, `test_truncate_keeps_the_conflicts_that_follow_a_copy` and `test_removal_of_selected_rows_is_no_conflict` in `test_session_state_gaps.py`.

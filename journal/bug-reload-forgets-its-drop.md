@@ -1,4 +1,4 @@
-# Open: a reload forgets its DROP
+# A reload forgot its DROP
 
 **Found by.** An independent, model-run test of recent fixes.
 
@@ -6,6 +6,6 @@
 
 **Cause.** Since efd30471, a commit forgets each dropped name that the committed catalog has, also if a concurrent run has created it. Its `CREATE TABLE` then starts no generation.
 
-**Status.** Open.
+**Fix.** A transaction forgets those names at its first DDL statement, not at its commit. This costs nothing.
 
 **Test.** `test_reload_replaces_a_load_that_precedes_its_commit` in `test_session_state_gaps.py`.

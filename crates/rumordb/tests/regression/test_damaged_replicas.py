@@ -35,6 +35,15 @@ def start_with_files(start_cluster):
     return cluster, [(name, payload, i + (i % 5 == 0)) for name, payload, i in rows]
 
 
+def wait_for_repair(reader, expected):
+    """Wait until `QUERY` returns `expected`. Until then, its only allowed result is `XX001`."""
+    deadline = time.monotonic() + 60
+    while (result := fetch_rows_or_sqlstate(reader, QUERY)) == "XX001":
+        assert time.monotonic() < deadline
+        time.sleep(0.5)
+    assert result == expected
+
+
 @pytest.mark.parametrize("damaged_copy_count", [1, 2])
 def test_damaged_keys_values_and_updated_rows_are_repaired(start_cluster, damaged_copy_count):
     cluster, rows = start_with_files(start_cluster)
@@ -50,8 +59,9 @@ def test_damaged_keys_values_and_updated_rows_are_repaired(start_cluster, damage
     cluster.restart_nodes()
     reader = connect_with_token(cluster, 1)
     # A repair that was killed before its checkpoint is repeated.
-    assert poll_until(lambda: fetch_rows_or_sqlstate(reader, QUERY) == expected, True, 60)
+    wait_for_repair(reader, expected)
     wait_for_equal_digests(reader)
+    assert fetch_rows(reader, QUERY) == expected
 
 
 def test_value_that_no_replica_can_read_fails_its_queries(start_cluster):
