@@ -1,0 +1,16 @@
+# A load waits for the heal if its role has a deferred write
+
+**Finder:** an independent, model-run test of the operator's tools.
+
+**How it shows.** A client without a token has written in a region that is then cut off. It writes one row to any table on the other side, and runs
+`rumordb load` there with the same role and address. The load commits its rows, prints "still waiting", and had not ended after 70 s. Other clients
+do not see the rows. Without that one write, the load returns at once. [Loading files](../docs/loading.md) says that a load whose rows a partition
+hides fails after 40 s, but names only a partition that starts during the load.
+
+**Cause** (from reading). `run_load` gives its chunks the token of its first connection, which holds the client's deferred commit. So the chunks are
+not published before the heal. `Cluster::wait_until_visible` in `load/src/cluster.rs` fails only if fewer nodes are up than at the start of the
+load, and these nodes were already down then.
+
+**Open.**
+
+**Test:** `test_load_ends_during_a_region_cut` in `crates/rumordb/tests/regression/test_reloads_during_outages.py`.
