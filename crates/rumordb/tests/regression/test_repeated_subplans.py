@@ -1,0 +1,217 @@
+"""Queries whose plan has several copies of one subplan, on a cluster without faults.
+
+The binder copies a WITH query for each reference, and the outer input of a correlated subquery for
+its domain. It also binds each occurrence of a repeated subquery. Each expected result is that of
+PostgreSQL 15, and holds for every choice among ties.
+"""
+
+import time
+
+import pytest
+from conftest import fetch_rows, fetch_value
+
+STORE_COUNT = 200
+SALE_COUNT = 200_000
+# Each commit is a segment, and the threads of a scan read the segments in a varying order.
+SALES_PER_COMMIT = 50_000
+# The copies differ in the order in which rows arrive from the nodes, so one run can be correct.
+RUN_COUNT = 200
+TIME_LIMIT_SECONDS = 15
+
+TIED_ORDERS = [
+    pytest.param("day DESC, sale_id", id="control"),
+    pytest.param("day DESC", id="ties"),
+]
+
+
+@pytest.fixture
+def connection(start_cluster):
+    """A connection to a cluster in which each store has 250 sales on each of 4 days."""
+    cluster = start_cluster(node_count=4, region_count=2, memory_mib=1024)
+    cluster.run_statements(
+        "CREATE TABLE stores (store_id int PRIMARY KEY, region text)",
+        f"INSERT INTO stores SELECT n, 'r' || n % 7 FROM generate_series(1, {STORE_COUNT}) n",
+        """CREATE TABLE sales (sale_id int PRIMARY KEY, store_id int, day date,
+                               amount numeric(10, 2))""",
+        *(
+            f"""INSERT INTO sales
+                SELECT n, 1 + n % {STORE_COUNT}, date '2024-01-01' + n / {STORE_COUNT} % 4, 1 + n % 997 / 7.0
+                FROM generate_series({start + 1}, {start + SALES_PER_COMMIT}) n"""
+            for start in range(0, SALE_COUNT, SALES_PER_COMMIT)
+        ),
+    )
+    return cluster.connect()
+
+
+def assert_repeated_value(connection, query, expected_value):
+    """Run `query` RUN_COUNT times, or for TIME_LIMIT_SECONDS, and check each result."""
+    deadline = time.monotonic() + TIME_LIMIT_SECONDS
+    for run_index in range(RUN_COUNT):
+        value = fetch_value(connection, query)
+        assert value == expected_value, (
+            f"run {run_index} has returned {value}, expected {expected_value}"
+        )
+        if time.monotonic() > deadline:
+            break
+
+
+@pytest.mark.parametrize("order", TIED_ORDERS)
+def test_references_to_a_distinct_on_query_have_equal_rows(connection, order):
+    query = f"""WITH latest AS (SELECT DISTINCT ON (store_id) store_id, sale_id FROM sales
+                                ORDER BY store_id, {order})
+                SELECT count(*) FROM latest a JOIN latest b USING (sale_id) WHERE a.store_id > 0"""
+    assert_repeated_value(connection, query, STORE_COUNT)
+
+
+@pytest.mark.parametrize("order", TIED_ORDERS)
+def test_lateral_aggregate_keeps_the_rows_of_distinct_on(connection, order):
+    query = f"""SELECT count(*)
+                FROM (SELECT DISTINCT ON (store_id) store_id, sale_id FROM sales
+                      ORDER BY store_id, {order}) latest,
+                     LATERAL (SELECT count(*) FROM stores WHERE store_id < latest.sale_id) counts"""
+    assert_repeated_value(connection, query, STORE_COUNT)
+
+
+@pytest.mark.parametrize("order", TIED_ORDERS)
+def test_lateral_aggregate_keeps_the_rows_of_a_lateral_limit(connection, order):
+    query = f"""SELECT count(*) FROM stores,
+                LATERAL (SELECT sale_id FROM sales WHERE sales.store_id = stores.store_id
+                         ORDER BY {order} LIMIT 1) latest,
+                LATERAL (SELECT count(*) FROM stores s WHERE s.store_id < latest.sale_id) counts"""
+    assert_repeated_value(connection, query, STORE_COUNT)
+
+
+@pytest.mark.parametrize("order", TIED_ORDERS)
+def test_references_to_a_scalar_subquery_with_a_limit_have_equal_values(connection, order):
+    query = f"""WITH latest AS (
+                    SELECT store_id, (SELECT sale_id FROM sales WHERE sales.store_id = stores.store_id
+                                      ORDER BY {order} LIMIT 1) AS sale_id FROM stores)
+                SELECT count(*) FROM latest a JOIN latest b USING (sale_id) WHERE a.store_id > 0"""
+    assert_repeated_value(connection, query, STORE_COUNT)
+
+
+@pytest.mark.parametrize(
+    "other_item",
+    [
+        pytest.param("store_id", id="control"),
+        pytest.param("(SELECT region FROM stores WHERE store_id = sales.store_id)", id="subquery"),
+        pytest.param("generate_series(1, 1)", id="set_returning_function"),
+    ],
+)
+def test_references_to_a_row_number_have_equal_values(connection, other_item):
+    query = f"""WITH numbered AS (SELECT sale_id, {other_item} AS other,
+                                         row_number() OVER (ORDER BY day) AS number FROM sales)
+                SELECT count(*) FROM numbered a JOIN numbered b USING (sale_id, number)
+                WHERE a.sale_id > 0"""
+    assert_repeated_value(connection, query, SALE_COUNT)
+
+
+@pytest.mark.parametrize("order", TIED_ORDERS)
+def test_references_to_the_last_value_of_a_range_frame_have_equal_values(connection, order):
+    query = f"""WITH marked AS (
+                    SELECT sale_id, last_value(sale_id) OVER (PARTITION BY store_id ORDER BY {order}) AS last_id
+                    FROM sales)
+                SELECT count(*) FROM marked a JOIN marked b USING (sale_id, last_id) WHERE a.sale_id > 0"""
+    assert_repeated_value(connection, query, SALE_COUNT)
+
+
+@pytest.mark.parametrize(
+    "order", [pytest.param("ORDER BY sale_id", id="control"), pytest.param("", id="unordered")]
+)
+def test_correlated_subquery_reads_the_result_of_array_agg(connection, order):
+    query = f"""SELECT count(*)
+                FROM (SELECT store_id, array_agg(sale_id {order}) AS ids FROM sales
+                      WHERE sale_id % 9 = 0 GROUP BY store_id) lists
+                WHERE EXISTS (SELECT 1 FROM unnest(ids) id WHERE id > 0)"""
+    assert_repeated_value(connection, query, STORE_COUNT)
+
+
+@pytest.mark.parametrize(
+    "order", [pytest.param("ORDER BY sale_id", id="control"), pytest.param("", id="unordered")]
+)
+def test_references_to_a_string_agg_have_equal_values(connection, order):
+    query = f"""WITH lists AS (SELECT store_id, string_agg(sale_id::text, ',' {order}) AS ids
+                               FROM sales WHERE sale_id % 9 = 0 GROUP BY store_id)
+                SELECT count(*) FROM lists a JOIN lists b USING (ids) WHERE a.store_id > 0"""
+    assert_repeated_value(connection, query, STORE_COUNT)
+
+
+@pytest.mark.parametrize(
+    "value_type", [pytest.param("numeric(10, 2)", id="control"), pytest.param("float8", id="float")]
+)
+def test_correlated_count_over_a_window_sum_is_not_null(connection, value_type):
+    query = f"""SELECT count((SELECT count(*) FROM stores WHERE store_id < total))
+                FROM (SELECT sum(amount::{value_type}) OVER (PARTITION BY store_id) AS total
+                      FROM sales) totals"""
+    assert_repeated_value(connection, query, SALE_COUNT)
+
+
+@pytest.mark.parametrize(
+    "is_repeated", [pytest.param(False, id="control"), pytest.param(True, id="repeated")]
+)
+@pytest.mark.parametrize(
+    "key",
+    [
+        pytest.param(
+            "CASE WHEN amount > (SELECT avg(amount) FROM sales) THEN 'high' ELSE 'low' END",
+            id="uncorrelated",
+        ),
+        pytest.param("(SELECT region FROM stores WHERE store_id = sales.store_id)", id="by_key"),
+        pytest.param(
+            "EXISTS (SELECT 1 FROM stores WHERE store_id = sales.store_id AND region = 'north')",
+            id="exists",
+        ),
+    ],
+)
+def test_group_by_repeats_a_select_item_with_a_subquery(start_cluster, key, is_repeated):
+    cluster = start_cluster(node_count=1)
+    cluster.run_statements(
+        "CREATE TABLE stores (store_id int PRIMARY KEY, region text)",
+        "INSERT INTO stores VALUES (1, 'north'), (2, 'south')",
+        "CREATE TABLE sales (sale_id int PRIMARY KEY, store_id int, amount int)",
+        "INSERT INTO sales VALUES (1, 1, 1), (2, 1, 1), (3, 2, 10)",
+    )
+    query = f"SELECT {key}, count(*) FROM sales GROUP BY {key if is_repeated else 1} ORDER BY 2"
+    assert [row[1] for row in fetch_rows(cluster.connect(), query)] == [1, 2]
+
+
+@pytest.mark.parametrize(
+    "value", [pytest.param("0.5", id="control"), pytest.param("random()", id="volatile")]
+)
+@pytest.mark.parametrize(
+    "query",
+    [
+        pytest.param(
+            """SELECT count(*) FROM generate_series(1, 5) n,
+               LATERAL (WITH sample AS (SELECT {value} AS value, n)
+                        SELECT 1 FROM sample a JOIN sample b USING (value)) pairs""",
+            id="correlated",
+        ),
+        pytest.param(
+            """WITH RECURSIVE sample (n, value) AS (
+                   SELECT 1, 0::float8 UNION ALL SELECT n + 1, {value} FROM sample WHERE n < 5)
+               SELECT count(*) FROM sample a JOIN sample b USING (n, value)""",
+            id="recursive",
+        ),
+    ],
+)
+def test_references_to_a_volatile_query_have_equal_values(start_cluster, query, value):
+    assert fetch_value(start_cluster(node_count=1).connect(), query.format(value=value)) == 5
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        pytest.param("SELECT max(id) FROM lists, unnest(ids) id", id="control"),
+        pytest.param("SELECT (SELECT max(id) FROM unnest(ids) id) FROM lists", id="subquery"),
+        pytest.param(
+            "SELECT max(least(id, cardinality(ids))) FROM lists, unnest(ids) id", id="join"
+        ),
+    ],
+)
+def test_unnest_of_an_outer_array_stays_within_the_memory_limit(start_cluster, query):
+    """The array has 200 KB. PostgreSQL takes about 30 ms for the query with the subquery."""
+    connection = start_cluster(node_count=1, memory_mib=1024).connect()
+    connection.execute("SET statement_timeout = '20s'")
+    lists = "SELECT array_agg(n ORDER BY n) AS ids FROM generate_series(1, 50000) n"
+    assert fetch_value(connection, f"WITH lists AS ({lists}) {query}") == 50_000

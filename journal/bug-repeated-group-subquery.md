@@ -1,0 +1,13 @@
+# GROUP BY cannot repeat a select item that has a subquery
+
+**Finder.** An independent, model-run test of clients.
+
+**How it shows.** `SELECT CASE WHEN amount > (SELECT avg(amount) FROM sales) THEN ... END, count(*) FROM sales GROUP BY` with the
+same expression fails with `42803`. With a correlated subquery it fails with `42703`, or with `42601` and "join condition should
+not be empty". `GROUP BY 1` works. The same repetition in `ORDER BY` of `SELECT DISTINCT` fails with `42P10`.
+
+**Cause.** From reading: each occurrence is bound separately and gets new column names, so the two expressions are not equal.
+
+**Status.** Open.
+
+**Test.** In `crates/rumordb/tests/regression/test_repeated_subplans.py`: `test_group_by_repeats_a_select_item_with_a_subquery`.
