@@ -18,7 +18,9 @@ use datafusion::physical_plan::ExecutionPlan;
 use futures::TryStreamExt;
 use rumordb_execution::{Executor, MetricsHandle, Placement, Routing, Stage, StageGraph};
 use rumordb_replication::ReadPlan;
-use rumordb_sql::{build_session_state, is_barrier, stabilize_shared_plans, wrap_error};
+use rumordb_sql::{
+    break_ties, build_session_state, is_barrier, stabilize_shared_plans, wrap_error,
+};
 use rumordb_types::{SqlError, SqlState, TableId, TableSchema};
 use tokio_util::sync::CancellationToken;
 
@@ -95,11 +97,10 @@ impl QueryPlanner {
         let start_time = Instant::now();
         let has_barrier = contains_node(&plan, is_barrier);
         let options = self.session.config_options();
+        let plan = break_ties(plan, &self.session)?;
         let plan = self.session.analyzer().execute_and_check(plan, options, |_, _| {})?;
         let run_plan = |plan| self.run_graph(self.build_graph(self.remove_subqueries(plan)?)?);
-        let plan = stabilize_shared_plans(plan, &self.session, &|shared| {
-            materialize_plan(shared, &run_plan)
-        })?;
+        let plan = stabilize_shared_plans(plan, &|shared| materialize_plan(shared, &run_plan))?;
         let plan = materialize_shared_groups(plan, &self, &run_plan)?;
         let graph = self.build_graph(self.remove_subqueries(plan)?)?;
         let subqueries = self.subqueries.into_inner();

@@ -22,6 +22,7 @@ mod shared_plans;
 mod signed_zero;
 mod sql_type;
 mod text;
+mod tie_breaking;
 mod time_zone;
 mod tokens;
 mod volatility;
@@ -71,6 +72,7 @@ pub use text::array::{parse_elements, quote_element};
 pub use text::column::TextColumn;
 pub use text::interval::is_interval_exact;
 pub use text::{format_value, normalize_numeric, parse_text, parse_text_in_zone};
+pub use tie_breaking::break_ties;
 pub use time_zone::TimeZone;
 pub use tokens::{disambiguate_tokens, find_unsupported_syntax, remove_whitespace};
 

@@ -2,35 +2,31 @@
 //!
 //! The binder copies a common table expression for each reference, and the outer input of some
 //! correlated subqueries. That is wrong for an operator whose result is random or depends on the
-//! order of its input. A window function gets a total order, and any other runs only once.
+//! order of its input. [`crate::tie_breaking`] gives a total order to window functions and to
+//! positional aggregates. Any other such operator runs only once.
 
 use std::collections::HashMap;
-use std::sync::Arc;
 
 use datafusion::common::Result;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
-use datafusion::execution::SessionState;
-use datafusion::logical_expr::expr::WindowFunction;
-use datafusion::logical_expr::{
-    Aggregate, Expr, ExprSchemable, LogicalPlan, LogicalPlanBuilder, WindowFrameUnits,
-};
+use datafusion::logical_expr::expr::AggregateFunction;
+use datafusion::logical_expr::{Aggregate, Expr, ExprSchemable, LogicalPlan};
 
 use crate::binder::is_uncorrelated;
-use crate::{is_fence, remove_unused_columns};
+use crate::is_fence;
 
 /// `materialize` runs a plan and returns a scan of its rows, or the plan if it cannot run by itself.
 pub fn stabilize_shared_plans(
     plan: LogicalPlan,
-    state: &SessionState,
     materialize: &dyn Fn(LogicalPlan) -> Result<LogicalPlan>,
 ) -> Result<LogicalPlan> {
     let mut counts = count_unstable_nodes(&plan);
-    counts.retain(|_, count| *count > 1);
+    counts.retain(|node, count| *count > 1 && must_run_once(node));
     if counts.is_empty() {
         return Ok(plan);
     }
     let replacements = counts.into_keys().map(|node| (node, None)).collect();
-    Ok(Stabilizer { state, materialize, replacements }.rewrite_node(plan)?.data)
+    Ok(Stabilizer { materialize, replacements }.rewrite_node(plan)?.data)
 }
 
 /// Returns the aggregate that has one group for each row of `plan`, with only projections above it.
@@ -47,25 +43,14 @@ pub fn find_root_aggregate(plan: &LogicalPlan) -> Option<&Aggregate> {
 
 /// Returns whether two runs of `plan` on the same rows can return different rows.
 pub fn is_nondeterministic(plan: &LogicalPlan) -> bool {
-    let lists_values = |part: &Expr| {
-        Ok(
-            matches!(part, Expr::AggregateFunction(call) if matches!(call.func.name(), "array_agg" | "string_agg")),
-        )
-    };
-    let search = plan.apply_with_subqueries(|node| {
-        let is_unstable = must_run_once(node)
-            || projects_windows(node)
-            || node.expressions().iter().any(|output| output.exists(lists_values).unwrap_or(true));
-        Ok(if is_unstable { TreeNodeRecursion::Stop } else { TreeNodeRecursion::Continue })
-    });
-    !matches!(search, Ok(TreeNodeRecursion::Continue))
+    !count_unstable_nodes(plan).is_empty()
 }
 
 /// Counts the copies of each operator that can compute different results from the same rows.
 pub(crate) fn count_unstable_nodes(plan: &LogicalPlan) -> HashMap<LogicalPlan, usize> {
     let mut counts = HashMap::new();
     let _ = plan.apply_with_subqueries(|node| {
-        if must_run_once(node) || projects_windows(node) {
+        if must_run_once(node) || has_positional_call(node) {
             *counts.entry(node.clone()).or_default() += 1;
         }
         Ok(TreeNodeRecursion::Continue)
@@ -74,7 +59,6 @@ pub(crate) fn count_unstable_nodes(plan: &LogicalPlan) -> HashMap<LogicalPlan, u
 }
 
 struct Stabilizer<'a> {
-    state: &'a SessionState,
     materialize: &'a dyn Fn(LogicalPlan) -> Result<LogicalPlan>,
     /// Each unstable node that has copies, with its replacement once that is known.
     replacements: HashMap<LogicalPlan, Option<LogicalPlan>>,
@@ -93,35 +77,26 @@ impl Stabilizer<'_> {
         let Some(original) = original else { return Ok(rewritten) };
         let replacement = match rewritten.data {
             node if !is_uncorrelated(&node) => node,
-            node if must_run_once(&node) => (self.materialize)(node)?,
-            // Pruning merges projections, and would remove a column that only a subquery reads.
-            node if has_outer_reference(&node)? => node.transform_up(break_ties)?.data,
-            node => {
-                let pruned = remove_unused_columns(node, self.state)?;
-                pruned.transform_up(break_ties)?.data
-            }
+            node => (self.materialize)(node)?,
         };
         self.replacements.insert(original, Some(replacement.clone()));
         Ok(Transformed::yes(replacement))
     }
 }
 
-fn has_outer_reference(plan: &LogicalPlan) -> Result<bool> {
-    use TreeNodeRecursion::{Continue, Stop};
-    let search = plan.apply_with_subqueries(|node| {
-        Ok(if node.contains_outer_reference() { Stop } else { Continue })
-    })?;
-    Ok(search == Stop)
+/// Returns whether the aggregate function `name` in `node` rounds floats in the order of its input.
+pub(crate) fn depends_on_float_order(name: &str, arguments: &[Expr], node: &LogicalPlan) -> bool {
+    let is_float = |argument: &Expr| {
+        argument.get_type(node.inputs()[0].schema()).is_ok_and(|found| found.is_floating())
+    };
+    !matches!(name, "array_agg" | "count" | "grouping" | "max" | "min")
+        && arguments.iter().any(is_float)
 }
 
-fn must_run_once(node: &LogicalPlan) -> bool {
+pub(crate) fn must_run_once(node: &LogicalPlan) -> bool {
     let is_unstable = |expression: &Expr| match expression {
         Expr::AggregateFunction(call) => {
-            let is_float = |argument: &Expr| {
-                argument.get_type(node.inputs()[0].schema()).is_ok_and(|found| found.is_floating())
-            };
-            !matches!(call.func.name(), "array_agg" | "count" | "grouping" | "max" | "min")
-                && call.params.args.iter().any(is_float)
+            depends_on_float_order(call.func.name(), &call.params.args, node)
         }
         _ => expression.is_volatile_node(),
     };
@@ -132,52 +107,20 @@ fn must_run_once(node: &LogicalPlan) -> bool {
             .any(|expression| expression.exists(|part| Ok(is_unstable(part))).unwrap_or_default())
 }
 
-fn projects_windows(node: &LogicalPlan) -> bool {
-    matches!(node, LogicalPlan::Projection(projection) if matches!(*projection.input, LogicalPlan::Window(_)))
+/// Returns whether `call` lists its input values, or selects one, by their positions. The binder
+/// sorts the values of a `DISTINCT` call.
+pub(crate) fn is_positional_aggregate(call: &AggregateFunction) -> bool {
+    matches!(call.func.name(), "array_agg" | "first_value" | "string_agg") && !call.params.distinct
 }
 
-/// Adds all input columns to the order of the window functions that tell peers apart.
-fn break_ties(node: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
-    let LogicalPlan::Window(window) = &node else { return Ok(Transformed::no(node)) };
-    let add_keys = |mut part: Expr| {
-        if let Expr::WindowFunction(call) = &mut part
-            && distinguishes_peers(call)
-        {
-            for column in window.input.schema().columns().into_iter().map(Expr::Column) {
-                if !call.params.partition_by.contains(&column)
-                    && call.params.order_by.iter().all(|key| key.expr != column)
-                {
-                    call.params.order_by.push(column.sort(true, false));
-                }
-            }
-        }
-        Ok(Transformed::yes(part))
+fn has_positional_call(node: &LogicalPlan) -> bool {
+    let is_positional = |part: &Expr| {
+        Ok(matches!(part, Expr::AggregateFunction(call) if is_positional_aggregate(call)))
     };
-    let calls =
-        window.window_expr.iter().map(|call| Ok(call.clone().transform_down(add_keys)?.data));
-    let input = Arc::unwrap_or_clone(window.input.clone());
-    LogicalPlanBuilder::new(LogicalPlanBuilder::window_plan(
-        input,
-        calls.collect::<Result<Vec<_>>>()?,
-    )?)
-    .project(window.schema.columns().into_iter().map(Expr::Column))?
-    .build()
-    .map(Transformed::yes)
-}
-
-fn distinguishes_peers(call: &WindowFunction) -> bool {
-    let frame = &call.params.window_frame;
-    match call.fun.name() {
-        "rank" | "dense_rank" | "percent_rank" | "cume_dist" => false,
-        "row_number" | "ntile" | "lag" | "lead" => {
-            frame.units == WindowFrameUnits::Rows || frame.free_range()
+    match node {
+        LogicalPlan::Aggregate(aggregate) => {
+            aggregate.aggr_expr.iter().any(|call| call.exists(is_positional).unwrap_or(true))
         }
-        name if name.starts_with("framed_") => true,
-        "first_value" if frame.start_bound.is_unbounded() && frame.free_range() => true,
-        "first_value" | "last_value" | "nth_value" => frame.units == WindowFrameUnits::Rows,
-        _ => {
-            frame.units == WindowFrameUnits::Rows
-                && !(frame.start_bound.is_unbounded() && frame.end_bound.is_unbounded())
-        }
+        _ => matches!(node, LogicalPlan::Window(_)),
     }
 }

@@ -331,10 +331,11 @@ impl<'a> Parts<'a> {
         };
         let name = aggregate.func.name();
         let WindowFrame { start_bound, end_bound, .. } = &call.params.window_frame;
-        // A running sum of floating-point numbers depends on the order of its additions.
-        let is_running = *end_bound == WindowFrameBound::CurrentRow
-            && !(name == "sum" && result_type.is_floating());
+        let is_running = *end_bound == WindowFrameBound::CurrentRow;
+        let is_ordered = call.params.order_by.iter().any(|key| key.expr.any_column_refs());
         if !matches!(name, "count" | "sum" | "min" | "max")
+            // A sum of floating-point numbers depends on the order of its additions.
+            || name == "sum" && result_type.is_floating() && (is_running || is_ordered)
             // `least` and `greatest` do not order the NULL elements of arrays as the aggregates do.
             || result_type.is_nested()
             || !start_bound.is_unbounded()

@@ -215,3 +215,70 @@ def test_unnest_of_an_outer_array_stays_within_the_memory_limit(start_cluster, q
     connection.execute("SET statement_timeout = '20s'")
     lists = "SELECT array_agg(n ORDER BY n) AS ids FROM generate_series(1, 50000) n"
     assert fetch_value(connection, f"WITH lists AS ({lists}) {query}") == 50_000
+
+
+WINDOW = "PARTITION BY store_id ORDER BY day"
+ORDER_DEPENDENT_ITEMS = {
+    "global_float_sum": "sum(amount::float8) OVER ()",
+    "running_float_sum": "sum(amount::float8) OVER (ORDER BY day)",
+    "moving_float_average": f"avg(amount::float8) OVER ({WINDOW} GROUPS 1 PRECEDING)",
+    "nth_value": f"nth_value(sale_id, 2) OVER ({WINDOW})",
+    "first_peer": f"first_value(sale_id) OVER ({WINDOW} RANGE CURRENT ROW)",
+    "lag_with_range_frame": f"lag(sale_id) OVER ({WINDOW} RANGE interval '1 day' PRECEDING)",
+    "string_agg": f"md5(string_agg(sale_id::text, ',') OVER ({WINDOW}))",
+    "array_agg": "(array_agg(sale_id) OVER (PARTITION BY store_id))[1]",
+}
+
+
+def test_references_to_order_dependent_window_functions_have_equal_values(connection):
+    for name, item in ORDER_DEPENDENT_ITEMS.items():
+        query = f"""WITH marked AS (SELECT sale_id, {item} AS value FROM sales WHERE sale_id % 9 = 0)
+                    SELECT count(*) FROM (SELECT * FROM marked EXCEPT ALL SELECT * FROM marked) d"""
+        assert [fetch_value(connection, query) for _ in range(5)] == [0] * 5, name
+
+
+def test_added_sort_keys_keep_the_results_that_do_not_depend_on_ties(connection):
+    frames = [
+        "",
+        "RANGE CURRENT ROW",
+        "RANGE BETWEEN CURRENT ROW AND UNBOUNDED FOLLOWING",
+        "RANGE BETWEEN UNBOUNDED PRECEDING AND UNBOUNDED FOLLOWING",
+        "RANGE BETWEEN UNBOUNDED PRECEDING AND interval '1 day' PRECEDING",
+        "DESC RANGE BETWEEN interval '1 day' PRECEDING AND interval '1 day' FOLLOWING",
+        "GROUPS BETWEEN 1 FOLLOWING AND 2 FOLLOWING",
+    ]
+    bodies = [
+        f"""SELECT sale_id, sum(sale_id::float8) FILTER (WHERE sale_id % 2 = 0) OVER w,
+                   avg(sale_id::real) OVER w, first_value(day) OVER w, last_value(day) OVER w,
+                   nth_value(day, 3) OVER w, rank() OVER w, cardinality(array_agg(amount) OVER w),
+                   length(string_agg(sale_id::text, ',') OVER w)
+            FROM sales WHERE sale_id < 2000 WINDOW w AS ({WINDOW} {frame})"""
+        for frame in frames
+    ] + [
+        """SELECT store_id, grouping(store_id), length(string_agg(sale_id::text, ',')),
+                  cardinality(array_agg(10 / (sale_id % 3)) FILTER (WHERE sale_id % 3 > 0)),
+                  length(string_agg(day::text, '' ORDER BY amount)), mode() WITHIN GROUP (ORDER BY day)
+           FROM sales WHERE sale_id < 2000 GROUP BY ROLLUP (store_id)""",
+        """SELECT store_id, (SELECT length(string_agg(day::text, ',')) + count(*) FROM sales
+                             WHERE sale_id < 100 AND sales.store_id = stores.store_id) FROM stores""",
+    ]
+    for body in bodies:
+        expected_rows = sorted(fetch_rows(connection, body) * 2, key=str)
+        column_names = ", ".join(f"c{index}" for index in range(len(expected_rows[0])))
+        query = f"WITH d ({column_names}) AS ({body}) SELECT * FROM d UNION ALL SELECT * FROM d"
+        assert sorted(fetch_rows(connection, query), key=str) == expected_rows, body
+
+
+def test_references_to_a_large_global_float_sum_have_equal_values(connection):
+    """The input is large enough for the planner to divide a window without partition keys."""
+    query = """WITH totals AS (SELECT sale_id, n, sum(amount::float8 * n) OVER () AS total
+                               FROM sales, generate_series(1, 5) n)
+               SELECT count(*) FROM totals a JOIN totals b USING (sale_id, n, total)"""
+    assert [fetch_value(connection, query) for _ in range(5)] == [5 * SALE_COUNT] * 5
+
+
+def test_arrays_of_one_aggregate_keep_corresponding_elements(connection):
+    query = """WITH lists AS (SELECT array_agg(sale_id) AS ids, array_agg(-sale_id) AS negated_ids
+                              FROM sales WHERE sale_id % 9 = 0 GROUP BY store_id)
+               SELECT count(*) FROM lists a JOIN lists b USING (ids) WHERE a.ids[1] = -b.negated_ids[1]"""
+    assert fetch_value(connection, query) == STORE_COUNT

@@ -56,7 +56,7 @@ pub fn is_aggregate_name(name: &str) -> bool {
 
 /// Replaces a `string_agg` with `ORDER BY` by the joined elements of an `array_agg`. That sorts its
 /// own input, so the calls of one query can have different orders.
-pub(super) fn sort_string_aggregate(expression: Expr) -> Expr {
+pub(crate) fn sort_string_aggregate(expression: Expr) -> Expr {
     match expression {
         Expr::AggregateFunction(AggregateFunction { func, mut params })
             if func.name() == "string_agg"

@@ -243,12 +243,7 @@ impl Binder<'_> {
     /// its domain, a subquery is evaluated for each row and not for each distinct value.
     fn identify_rows(&self, input: LogicalPlan) -> Result<(LogicalPlan, Option<Column>)> {
         let (numbered, number) = self.number_rows(input, Vec::new(), Vec::new())?;
-        // By this projection, `shared_plans` finds the copies of the window.
-        let columns = numbered.schema().columns().into_iter().map(Expr::Column);
-        Ok((
-            LogicalPlanBuilder::new(numbered).project(columns)?.build()?,
-            number.try_as_col().cloned(),
-        ))
+        Ok((numbered, number.try_as_col().cloned()))
     }
 
     fn rewrite_lateral_join(&self, join: Join) -> Result<LogicalPlan> {
@@ -285,7 +280,7 @@ impl Binder<'_> {
     }
 }
 
-pub(super) fn find_subquery(expression: &Expr) -> Option<&Subquery> {
+pub(crate) fn find_subquery(expression: &Expr) -> Option<&Subquery> {
     match expression {
         Expr::Exists(Exists { subquery, .. })
         | Expr::InSubquery(InSubquery { subquery, .. })

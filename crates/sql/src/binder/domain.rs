@@ -23,7 +23,7 @@ use super::{Binder, refuse};
 use crate::{find_root_aggregate, is_fence};
 
 /// Returns the columns that `plan` and its subqueries refer to and that none of them defines.
-pub(super) fn list_outer_columns(plan: &LogicalPlan) -> Vec<Column> {
+pub(crate) fn list_outer_columns(plan: &LogicalPlan) -> Vec<Column> {
     let (mut referenced, mut defined) = (Vec::new(), Vec::new());
     let _ = plan.apply_with_subqueries(|node| {
         defined.push(node.schema().clone());

@@ -40,7 +40,7 @@ impl OuterAggregate {
 
 /// Returns the columns of an aggregation without the internal one of grouping sets, which the
 /// analyzer removes.
-pub(super) fn list_grouped_columns(schema: &DFSchema) -> Vec<Expr> {
+pub(crate) fn list_grouped_columns(schema: &DFSchema) -> Vec<Expr> {
     let columns = schema.columns().into_iter();
     columns
         .filter(|column| column.name != Aggregate::INTERNAL_GROUPING_ID)

@@ -107,9 +107,7 @@ impl Binder<'_> {
         let position = cast(number, BIGINT.to_arrow()) - coalesce(vec![skip_count, lit(0i64)]);
         let is_selected =
             position.clone().gt(lit(0i64)).and(position.lt_eq(fetch_count).is_not_false());
-        // By this projection, `shared_plans` finds the copies of the window.
-        let columns = numbered.schema().columns().into_iter().map(Expr::Column);
-        let selected = LogicalPlanBuilder::new(numbered).project(columns)?.filter(is_selected)?;
+        let selected = LogicalPlanBuilder::new(numbered).filter(is_selected)?;
         let sorted = if order.is_empty() { selected } else { selected.sort(order)? };
         sorted.project(plan.schema().columns().into_iter().map(Expr::Column))?.build()
     }

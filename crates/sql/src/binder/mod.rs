@@ -56,9 +56,13 @@ use datafusion::sql::sqlparser::ast;
 use rumordb_types::schema::UNCONSTRAINED_NUMERIC_SCALE;
 use rumordb_types::{ColumnType, SqlError, SqlState};
 
-pub(crate) use self::decorrelation::is_uncorrelated;
+pub(crate) use self::aggregate_call::sort_string_aggregate;
+pub(crate) use self::decorrelation::{find_subquery, is_uncorrelated};
+pub(crate) use self::domain::list_outer_columns;
+pub(crate) use self::grouping::list_grouped_columns;
 use self::scope::{Relation, Scope, ScopeColumn};
 use self::typed::{SqlType, Typed};
+pub(crate) use self::window_frame::build_framed_call;
 use crate::optimizer::divide_expanding_chains;
 use crate::sql_type::QUOTIENT_COLUMN_TYPE;
 use crate::{PlannedQuery, ResultColumn, TableResolver, TimeZone, wrap_error};

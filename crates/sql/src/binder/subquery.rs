@@ -3,11 +3,10 @@
 use std::borrow::Cow;
 use std::sync::Arc;
 
-use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::common::{Column, Result, Spans};
 use datafusion::functions_aggregate::expr_fn::{array_agg, bool_or, first_value, max, min};
 use datafusion::logical_expr::expr::{Exists, InSubquery};
-use datafusion::logical_expr::utils::{find_aggregate_exprs, find_window_exprs};
+use datafusion::logical_expr::utils::find_window_exprs;
 use datafusion::logical_expr::{
     Expr, FetchType, LogicalPlan, LogicalPlanBuilder, Operator, SkipType, SortExpr, Subquery,
     binary_expr, lit,
@@ -67,7 +66,7 @@ impl Binder<'_> {
         let Relation { plan, columns } = self.bind_table_query(query, scope)?;
         Ok(result.select_scale(&columns[0].value, |scale| {
             // A second run could select another row. After an error, the scale stays unknown.
-            if is_nondeterministic(&plan) || has_positional_function(&plan) {
+            if is_nondeterministic(&plan) {
                 return refuse("the scale of a nondeterministic subquery");
             }
             let Relation { plan, columns } =
@@ -223,21 +222,6 @@ impl Binder<'_> {
             .map(|result| lit(datafusion::common::ScalarValue::Boolean(result)));
         Ok(build_case(conditions, results.into(), BOOLEAN).expression)
     }
-}
-
-/// Returns whether `plan` has a window function, or the `first_value` of a correlated `LIMIT 1`.
-fn has_positional_function(plan: &LogicalPlan) -> bool {
-    use TreeNodeRecursion::{Continue, Stop};
-    let is_first_value = |aggregate: &Expr| match aggregate {
-        Expr::AggregateFunction(call) => call.func.name() == "first_value",
-        _ => false,
-    };
-    let search = plan.apply_with_subqueries(|node| {
-        let is_positional = matches!(node, LogicalPlan::Window(_))
-            || find_aggregate_exprs(&node.expressions()).iter().any(is_first_value);
-        Ok(if is_positional { Stop } else { Continue })
-    });
-    !matches!(search, Ok(Continue))
 }
 
 /// Returns the input and the order of a plan that ends in `[ORDER BY ...] LIMIT 1`.

@@ -3,7 +3,7 @@
 use arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{DFSchema, Result, ScalarValue};
-use datafusion::execution::FunctionRegistry;
+use datafusion::execution::{FunctionRegistry, SessionState};
 use datafusion::logical_expr::expr::{WindowFunction, WindowFunctionParams};
 use datafusion::logical_expr::{
     self, Expr, ExprSchemable, WindowFrame, WindowFrameBound, WindowFunctionDefinition, lit,
@@ -86,7 +86,8 @@ impl Binder<'_> {
                     || has_inverted_offsets(&call.params.window_frame)
                     || self.has_zoned_frame(&call.params, &schema) =>
             {
-                self.build_framed_call(*call, exclusion).map(|call| Transformed::yes(call.into()))
+                build_framed_call(*call, exclusion, self.time_zone, self.state)
+                    .map(|call| Transformed::yes(call.into()))
             }
             _ => Ok(Transformed::no(part)),
         };
@@ -107,47 +108,6 @@ impl Binder<'_> {
                 .expr
                 .get_type(schema)
                 .is_ok_and(|key_type| key_type == TimestampTz.to_arrow())
-    }
-
-    fn build_framed_call(
-        &self,
-        mut call: WindowFunction,
-        exclusion: Exclusion,
-    ) -> Result<WindowFunction> {
-        if matches!(&call.fun, WindowFunctionDefinition::WindowUDF(function) if !VALUE_FUNCTIONS.contains(&function.name()))
-        {
-            // These functions ignore their frame, but DataFusion rejects an inverted one.
-            if has_inverted_offsets(&call.params.window_frame) {
-                call.params.window_frame = WindowFrame::new(Some(true));
-            }
-            return Ok(call);
-        }
-        let WindowFunctionParams { args, order_by, window_frame, filter, .. } = &mut call.params;
-        let first_key = order_by.first().cloned().unwrap_or_else(|| lit(true).sort(true, false));
-        let [start, end] = split_bounds(window_frame);
-        let frame = Frame {
-            units: match window_frame.units {
-                logical_expr::WindowFrameUnits::Rows => Units::Rows,
-                logical_expr::WindowFrameUnits::Range => Units::Range,
-                logical_expr::WindowFrameUnits::Groups => Units::Groups,
-            },
-            directions: [start.0, end.0],
-            exclusion,
-            is_descending: !first_key.asc,
-            has_nulls_first: first_key.nulls_first,
-            zone: self.time_zone.to_string(),
-        };
-        let keys =
-            [&first_key].into_iter().chain(order_by.iter().skip(1)).map(|key| key.expr.clone());
-        let peer_key = InternalFunction::EncodeRow.build_call(keys.collect(), &DataType::Binary)?;
-        let (filter, frame) = (
-            filter.take().map_or(lit(true), |filter| *filter),
-            serde_json::json!(frame).to_string(),
-        );
-        args.extend([filter, peer_key, first_key.expr, lit(frame), lit(start.1), lit(end.1)]);
-        *window_frame = WindowFrame::new(None);
-        call.fun = self.state.udwf(&format!("framed_{}", call.fun.name()))?.into();
-        Ok(call)
     }
 
     /// Converts `key` and `offsets` to types whose sum cannot overflow. On overflow, DataFusion
@@ -224,6 +184,46 @@ impl Binder<'_> {
             offset.cast_to(&DataType::UInt64)
         }
     }
+}
+
+/// Returns an equivalent of `call` that computes its frame itself, in `zone` and with `exclusion`.
+pub(crate) fn build_framed_call(
+    mut call: WindowFunction,
+    exclusion: Exclusion,
+    zone: TimeZone,
+    state: &SessionState,
+) -> Result<WindowFunction> {
+    if matches!(&call.fun, WindowFunctionDefinition::WindowUDF(function) if !VALUE_FUNCTIONS.contains(&function.name()))
+    {
+        // These functions ignore their frame, but DataFusion rejects an inverted one.
+        if has_inverted_offsets(&call.params.window_frame) {
+            call.params.window_frame = WindowFrame::new(Some(true));
+        }
+        return Ok(call);
+    }
+    let WindowFunctionParams { args, order_by, window_frame, filter, .. } = &mut call.params;
+    let first_key = order_by.first().cloned().unwrap_or_else(|| lit(true).sort(true, false));
+    let [start, end] = split_bounds(window_frame);
+    let frame = Frame {
+        units: match window_frame.units {
+            logical_expr::WindowFrameUnits::Rows => Units::Rows,
+            logical_expr::WindowFrameUnits::Range => Units::Range,
+            logical_expr::WindowFrameUnits::Groups => Units::Groups,
+        },
+        directions: [start.0, end.0],
+        exclusion,
+        is_descending: !first_key.asc,
+        has_nulls_first: first_key.nulls_first,
+        zone: zone.to_string(),
+    };
+    let keys = [&first_key].into_iter().chain(order_by.iter().skip(1)).map(|key| key.expr.clone());
+    let peer_key = InternalFunction::EncodeRow.build_call(keys.collect(), &DataType::Binary)?;
+    let (filter, frame) =
+        (filter.take().map_or(lit(true), |filter| *filter), serde_json::json!(frame).to_string());
+    args.extend([filter, peer_key, first_key.expr, lit(frame), lit(start.1), lit(end.1)]);
+    *window_frame = WindowFrame::new(None);
+    call.fun = state.udwf(&format!("framed_{}", call.fun.name()))?.into();
+    Ok(call)
 }
 
 /// Returns whether `frame` can end before it starts, as `BETWEEN 3 FOLLOWING AND 1 FOLLOWING` does.

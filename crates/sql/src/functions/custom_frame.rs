@@ -159,7 +159,10 @@ impl PartitionEvaluator for Evaluator {
                 }
             }
             Some(factory) if cursor.frame.exclusion == Exclusion::NoOthers => {
-                let (mut accumulator, mut previous) = (factory.create_accumulator(true)?, 0..0);
+                // A sliding accumulator without an inverse reads the whole frame for each row.
+                let is_sliding = cursor.frame.directions[0] == 0 || !cursor.offsets[0].is_null();
+                let mut accumulator = factory.create_accumulator(is_sliding)?;
+                let mut previous = 0..0;
                 for row in 0..row_count {
                     let [rows, ..] = cursor.find_rows(row)?;
                     if previous.end < rows.end {
