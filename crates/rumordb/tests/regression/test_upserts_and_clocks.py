@@ -7,6 +7,7 @@ import time
 from datetime import UTC, datetime
 
 import pytest
+import test_upgrade
 from conftest import fetch_rows, fetch_value, wait_until
 from test_storage import restart_with_clock_offset
 
@@ -159,10 +160,8 @@ def fetch_unequal_partitions(connection):
     return fetch_rows(connection, query)
 
 
-@ASSIGNED_TIMES
-def test_replicas_converge_after_the_expiry_of_an_upsert(start_cluster, assigned_time):
+def upsert_expired_keys_and_refill_node(cluster, assigned_time):
     """n2 is refilled after the first rows have left the disks, so only there the upserts are the first operations."""
-    cluster = start_cluster()
     connection = connect_separate_client(cluster, 0)
     connection.execute("CREATE TABLE devices (id int PRIMARY KEY, seen_at timestamptz NOT NULL)")
     insert = (
@@ -179,6 +178,10 @@ def test_replicas_converge_after_the_expiry_of_an_upsert(start_cluster, assigned
     cluster.start_nodes()
     query = "SELECT count(*) FROM system.nodes WHERE state = 'up'"
     wait_until(lambda: fetch_value(connection, query) == 3, description="n2 is refilled")
+    return connection
+
+
+def expire_upserts_and_compare_digests(connection):
     set_retention_period(connection, 70)
     connection.execute("CALL rumordb.wait_until_visible()")
     wait_until(
@@ -186,6 +189,21 @@ def test_replicas_converge_after_the_expiry_of_an_upsert(start_cluster, assigned
         timeout_seconds=20,
         description="the replicas of each partition have equal digests",
     )
+
+
+@ASSIGNED_TIMES
+def test_replicas_converge_after_the_expiry_of_an_upsert(start_cluster, assigned_time):
+    connection = upsert_expired_keys_and_refill_node(start_cluster(), assigned_time)
+    expire_upserts_and_compare_digests(connection)
+
+
+@test_upgrade.pytestmark
+def test_replicas_converge_after_the_expiry_of_an_upsert_of_the_previous_release(start_cluster):
+    with test_upgrade.use_previous_release():
+        cluster = start_cluster()
+        upsert_expired_keys_and_refill_node(cluster, "now()")
+    test_upgrade.upgrade_nodes(cluster, 0, 1, 2)
+    expire_upserts_and_compare_digests(connect_separate_client(cluster, 0))
 
 
 @ASSIGNED_TIMES

@@ -74,7 +74,8 @@ impl<'a> ConflictSearch<'a> {
             if !segment.has_operations() {
                 return Ok(RoaringBitmap::new());
             }
-            Ok(expiries.find_hidden_rows(segment)? - expiries.find_erasable_rows(segment)?)
+            Ok(expiries.find_hidden_rows(segment)?
+                - expiries.find_individually_erased_rows(segment)?)
         };
         let find_erasing_rows = |segment: &StoredSegment| match &table.erasure_scope {
             Some(scope) => scope.find_deletions(segment),

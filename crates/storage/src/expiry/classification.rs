@@ -39,7 +39,7 @@ impl ExpirySet {
                     if entry.seen.contains_commit(provenance.commit.id) {
                         let is_live = !is_erased && entry.is_live(schema, operation);
                         *are_alive[index].get_or_insert(false) |= is_live;
-                        if is_live && entry.get_assigned_time(provenance) >= entry.times.end {
+                        if is_live && entry.assigns_live_time(provenance) {
                             last_refreshes[index] = Some(provenance.get_position());
                         }
                     }

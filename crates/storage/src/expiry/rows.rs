@@ -1,5 +1,6 @@
 //! The rows of a segment that expiries hide or erase.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::AsArray;
@@ -10,8 +11,9 @@ use rumordb_segment::Cacheable;
 use rumordb_types::{ColumnDefinition, SqlResult, VersionVector};
 
 use super::rule::convert_to_time;
-use super::{ExpirySet, ExpiryState};
+use super::{ExpiryEntry, ExpirySet, ExpiryState};
 use crate::keys::{BatchSizer, MAX_KEY_BATCH_SIZE, StoredOperation, visit_histories};
+use crate::operation::Provenance;
 use crate::replica::Table;
 use crate::stored_segment::{SegmentKind, StoredSegment};
 
@@ -42,7 +44,29 @@ impl ExpirySet {
     }
 
     /// Returns the operations of `segment` for which [`Self::can_erase`] holds.
-    pub fn find_erasable_rows(&self, segment: &StoredSegment) -> SqlResult<RoaringBitmap> {
+    fn find_erasable_rows(&self, segment: &StoredSegment) -> SqlResult<RoaringBitmap> {
+        self.find_rows_in_time_ranges(segment, ExpiryEntry::find_erasable_times)
+    }
+
+    /// Returns the operations of `segment` that are erased if their key has no other operation.
+    /// Unlike [`Self::find_erasable_rows`], it omits those whose assigned time keeps their key live.
+    pub fn find_individually_erased_rows(
+        &self,
+        segment: &StoredSegment,
+    ) -> SqlResult<RoaringBitmap> {
+        self.find_rows_in_time_ranges(segment, |entry, provenance| {
+            let times = entry.find_erasable_times(provenance);
+            times.filter(|_| !entry.assigns_live_time(provenance))
+        })
+    }
+
+    /// Returns the operations of `segment` whose time is in the result of `find_times` for an expiry.
+    /// That result must be within [`ExpiryEntry::find_erasable_times`].
+    fn find_rows_in_time_ranges(
+        &self,
+        segment: &StoredSegment,
+        find_times: impl Fn(&ExpiryEntry, &Provenance) -> Option<Range<i64>>,
+    ) -> SqlResult<RoaringBitmap> {
         let (mut rows, summary) = (RoaringBitmap::new(), segment.commits.get_summary());
         for column in self.latest.iter().map(|expiry| &expiry.entry.column) {
             let is_history = segment.kind == SegmentKind::History;
@@ -58,8 +82,7 @@ impl ExpirySet {
             }
             let times = read_times(segment, column)?;
             segment.commits.visit_runs(|run| {
-                let ranges =
-                    entries.iter().filter_map(|entry| entry.find_erasable_times(&run.first));
+                let ranges = entries.iter().filter_map(|entry| find_times(entry, &run.first));
                 let (ranges, has_row) = (ranges.collect_vec(), run.first.action.has_row());
                 for (row, &time) in run.rows.clone().zip(times.iter().skip(run.rows.start as usize))
                 {
@@ -111,7 +134,7 @@ impl Table {
     /// Returns the erased operations of the segment with `segment_index`.
     pub fn find_erased_rows(&self, segment_index: usize) -> SqlResult<RoaringBitmap> {
         let segment = &self.segments[segment_index];
-        let mut rows = self.expiries.find_erasable_rows(segment)?;
+        let mut rows = self.expiries.find_individually_erased_rows(segment)?;
         // A pending operation may belong to any key, whose other operations are not yet flagged.
         let mut unclassified =
             if self.has_pending_rows() { rows.clone() } else { &rows & &*segment.flags.replayed };

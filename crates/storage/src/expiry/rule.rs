@@ -84,7 +84,7 @@ impl ExpirySet {
         Some(Self { seen_by_pending: Some(seen), ..Self::new(expiries) })
     }
 
-    /// Returns whether `operation` would be erased if it were the only one of its key.
+    /// Returns whether `operation` would be erased if no operation kept its key live.
     pub fn can_erase(&self, schema: &TableSchema, operation: &StoredOperation) -> bool {
         self.expiries.iter().any(|expiry| expiry.entry.can_erase(schema, operation))
     }
@@ -176,12 +176,17 @@ impl ExpiryEntry {
 
     /// Returns whether `operation` may write a time that is not below the bound.
     pub(super) fn is_live(&self, schema: &TableSchema, operation: &StoredOperation) -> bool {
-        let assigned_time = self.get_assigned_time(&operation.provenance);
-        assigned_time.max(self.get_operation_time(schema, operation)) >= self.times.end
+        self.assigns_live_time(&operation.provenance)
+            || self.get_operation_time(schema, operation) >= self.times.end
+    }
+
+    /// Returns whether `operation` may assign a time that is not below the bound to an existing row.
+    pub(super) fn assigns_live_time(&self, operation: &Provenance) -> bool {
+        self.get_assigned_time(operation) >= self.times.end
     }
 
     /// Returns the highest time that `operation` may assign to an existing row, or `i64::MIN`.
-    pub(super) fn get_assigned_time(&self, operation: &Provenance) -> i64 {
+    fn get_assigned_time(&self, operation: &Provenance) -> i64 {
         let assignments = match &operation.action {
             Action::Upsert(assignments) | Action::Update(assignments) => &assignments[..],
             _ => &[],

@@ -40,6 +40,9 @@ struct History {
     has_erasures: bool,
     /// Makes most writes upserts, which an expiry erases at once, and gives key 0 a long history.
     has_frequent_upserts: bool,
+    /// Makes the assigned time of an operation independent of the time of its row, and stores some
+    /// upserts as an update and an upsert without assignments.
+    has_independent_times: bool,
 }
 
 impl History {
@@ -57,6 +60,7 @@ impl History {
             has_expiries: true,
             has_erasures: false,
             has_frequent_upserts: false,
+            has_independent_times: false,
         }
     }
 
@@ -74,6 +78,9 @@ impl History {
         let operations =
             (0..random.random_range(1..6)).map(|_| self.generate_operation(time, random));
         let mut operations = operations.collect_vec();
+        if self.has_independent_times && random.random_ratio(1, 4) {
+            operations = operations.into_iter().flat_map(split_upsert).collect();
+        }
         let mut mutation = build_mutation(&self.schema, operations.clone());
         if is_drop {
             let catalog = self.reference.storage.get_catalog();
@@ -111,12 +118,16 @@ impl History {
     }
 
     fn generate_operation(&self, now: i64, random: &mut StdRng) -> Operation {
-        let time = now + PERIOD * [0, 0, 0, 0, 0, -3, -4, -9, 6].choose(random).unwrap() / 4;
+        let time = generate_time(now, random);
         let key_count =
             if self.has_frequent_upserts && random.random_bool(0.5) { 1 } else { self.key_count };
         let row = build_row(random.random_range(0..key_count), time, &now.to_string());
         let (key, index) = (row[..1].to_vec(), *[TIME, NOTE].choose(random).unwrap());
-        let action = AssignmentAction::Set(row[index].clone());
+        let action = AssignmentAction::Set(if self.has_independent_times && index == TIME {
+            Value::Integer(generate_time(now + PERIOD * random.random_range(0..4), random))
+        } else {
+            row[index].clone()
+        });
         let assignments = vec![Assignment { column: self.schema.columns[index].id, action }];
         if self.has_frequent_upserts && random.random_ratio(3, 4) {
             return Operation::Upsert { row, assignments };
@@ -338,6 +349,17 @@ impl History {
     }
 }
 
+fn generate_time(now: i64, random: &mut StdRng) -> i64 {
+    now + PERIOD * [0, 0, 0, 0, 0, -3, -4, -9, 6].choose(random).unwrap() / 4
+}
+
+/// Returns the two operations of a `DO UPDATE` that raises the time of a row that it has read.
+fn split_upsert(operation: Operation) -> Vec<Operation> {
+    let Operation::Upsert { row, assignments } = operation else { return vec![operation] };
+    let update = Operation::Update { key: row[..1].to_vec(), assignments };
+    vec![update, Operation::Upsert { row, assignments: Vec::new() }]
+}
+
 /// Makes `expiry` the write of commit 629d09a, whose entries end in the byte 1.
 fn set_earlier_rule(expiry: &mut Mutation) {
     let MutationBody::Operations(operations) = &mut expiry.body else {
@@ -388,6 +410,16 @@ fn replicas_with_reused_keys_and_a_long_history_match_the_model_and_converge() {
         has_erasures: true,
         has_frequent_upserts: true,
         key_count: 40,
+        ..history
+    });
+}
+
+#[test]
+fn replicas_with_upserts_that_assign_another_time_match_the_model_and_converge() {
+    check_random_replicas(4, |history| History {
+        has_frequent_upserts: true,
+        has_independent_times: true,
+        key_count: 100,
         ..history
     });
 }
