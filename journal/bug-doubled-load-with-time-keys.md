@@ -1,0 +1,11 @@
+# Two first loads with `DEFAULT now()` in the key add up without a conflict
+
+**Found by:** an independent, model-run test of recent fixes.
+
+**Symptom.** Two overlapping transactions create and fill a table whose primary key has a column with `DEFAULT now()`. Both commit, the table has each row twice, and no conflict is listed.
+
+**Cause.** `CatalogTable::has_generated_key` recognizes only `gen_random_uuid()` and `random()`.
+
+**Status.** Open.
+
+**Test.** `test_first_loads_with_a_generated_key_do_not_add_up_silently` in `test_conflict_and_repair_gaps.py`.
