@@ -6,6 +6,8 @@
 
 **Cause.** A clause with an expression counts for all columns. The cut of `find_returning_cut` is not extended by the later commits of its session, as that of a query is.
 
-**Status.** Open.
+**Fix.** An expression counts for the columns that it names, and a wildcard or a scalar subquery for all. This costs nothing.
+
+**Status.** The connection's own value can still be listed. No fix was tried. The guard stays, because the lost update that it lists was silent.
 
 **Test.** `test_value_that_returning_has_not_shown_is_no_conflict` and `test_own_value_is_not_listed_beside_a_lost_update` in `test_conflict_and_repair_gaps.py`.

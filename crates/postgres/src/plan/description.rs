@@ -114,7 +114,7 @@ impl Inference<'_> {
                     }
                 }
                 let query_columns = match modify.returning {
-                    Some(Returning::Query(_)) => {
+                    Some(Returning::Query(..)) => {
                         self.context
                             .plan_query(&modify.query, &self.list_null_arguments(), Vec::new())?
                             .columns
@@ -211,7 +211,7 @@ impl Inference<'_> {
     ) -> SqlResult<Option<Arc<[ResultColumn]>>> {
         let describe_clause = |returning: &Returning| match returning {
             Returning::Columns(projection) => Ok(projection.columns.clone()),
-            Returning::Query(query) => {
+            Returning::Query(query, _) => {
                 let query = Returning::bind_input(query, schema)?;
                 self.describe_query(&query, vec![build_row_input(schema, &[])?])
             }

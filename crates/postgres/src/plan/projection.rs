@@ -60,8 +60,8 @@ impl ColumnProjection {
 /// A `RETURNING` clause.
 pub enum Returning {
     Columns(ColumnProjection),
-    /// A query whose input 0 has the visible columns of the written rows.
-    Query(Arc<ast::Statement>),
+    /// A query whose input 0 has the visible columns of the written rows, and the columns that it may read.
+    Query(Arc<ast::Statement>, Vec<usize>),
 }
 
 impl Returning {
@@ -73,7 +73,9 @@ impl Returning {
             return Ok(Some(Self::Columns(projection)));
         }
         let from = build_input_clause(&scope.table.schema, &scope.alias)?;
-        Ok(Some(Self::Query(syntax::build_select(items, from, None)?.into())))
+        let mut columns = list_visible_columns(&scope.table.schema);
+        columns.retain(|&column| items.iter().any(|item| may_read_column(scope, item, column)));
+        Ok(Some(Self::Query(syntax::build_select(items, from, None)?.into(), columns)))
     }
 
     /// Returns `query` for rows of `schema`, which also has the types of the joined columns.
@@ -99,9 +101,28 @@ impl Returning {
         match returning {
             None => true,
             Some(Self::Columns(projection)) => projection.indices.iter().copied().all(predicate),
-            Some(Self::Query(_)) => false,
+            Some(Self::Query(..)) => false,
         }
     }
+
+    /// Returns whether the result of the clause may depend on `column`.
+    pub fn may_return_column(&self, column: usize) -> bool {
+        match self {
+            Self::Columns(ColumnProjection { indices, .. }) | Self::Query(_, indices) => {
+                indices.contains(&column)
+            }
+        }
+    }
+}
+
+/// Returns whether `item` may read `column`. Wildcards and subqueries count for all columns.
+fn may_read_column(scope: &TableScope, item: &SelectItem, column: usize) -> bool {
+    let (SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. }) = item else {
+        return true;
+    };
+    syntax::contains_expression(expr, |part| {
+        scope.match_column(part) == Some(column) || matches!(part, ast::Expr::Subquery(_))
+    })
 }
 
 /// Returns the `FROM` clause that reads the visible columns of `schema` from input 0.

@@ -134,7 +134,7 @@ impl Session {
                 projection.columns.clone(),
                 RowSource::Batch(projection.project_rows(&writes.returned_rows)?),
             ),
-            Some(Returning::Query(query)) => {
+            Some(Returning::Query(query, _)) => {
                 let inputs = vec![build_row_input(schema, &writes.returned_rows)?];
                 let query = Returning::bind_input(query, schema)?;
                 let result = self.run_query(&query, arguments, inputs).await?;

@@ -24,7 +24,7 @@ use super::Session;
 use super::key_list::KEYS_PER_READ;
 use super::memory::RowReservation;
 use super::selections::Access;
-use crate::plan::{ConflictAction, PlanKind, Returning};
+use crate::plan::{ConflictAction, PlanKind};
 use crate::values::Row;
 
 /// An older result is unrelated to a write: a pool lends one connection to many requests.
@@ -170,7 +170,7 @@ impl Session {
         // The client has not read a value that the statement itself assigns.
         let returned_columns = (0..schema.columns.len())
             .filter(|column| !schema.primary_key.contains(column) && !constants.contains(column))
-            .filter(|&column| !Returning::lists_only(returning, |other| other != column))
+            .filter(|&column| returning.is_some_and(|clause| clause.may_return_column(column)))
             .map(|column| schema.columns[column].id)
             .collect_vec();
         for operation in operations {

@@ -82,6 +82,15 @@ def test_value_that_returning_has_not_shown_is_no_conflict(start_cluster, expres
     assert fetch_lost_values(editor) == []
 
 
+@pytest.mark.parametrize("items", ["quantity + 0", "1, *", "(SELECT stock.quantity)"])
+def test_value_that_returning_has_shown_in_an_expression_is_listed(start_cluster, items):
+    editor, other = connect_two_clients(start_cluster, SETUP)
+    run_until_visible(editor, f"{DECREMENT} RETURNING {items}")
+    run_until_visible(other, OTHER_WRITE)
+    editor.execute(OVERWRITE)
+    assert fetch_lost_values(editor) == [("concurrent_update", {"quantity": 5})]
+
+
 @with_read_statement
 def test_own_value_is_not_listed_beside_a_lost_update(start_cluster, read_statement):
     editor, other = connect_two_clients(start_cluster, SETUP)

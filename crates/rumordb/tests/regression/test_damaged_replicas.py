@@ -54,7 +54,7 @@ def test_damaged_keys_values_and_updated_rows_are_repaired(start_cluster, damage
                 replace_in_files(cluster, (index + offset) % 3, marker)
     cluster.start_nodes()
     reader, expected = connect_with_token(cluster, 0), sorted(rows)
-    assert poll_until(lambda: fetch_rows_or_sqlstate(reader, QUERY) == expected, True, 60)
+    wait_for_repair(reader, expected)
     wait_for_equal_digests(reader)
     cluster.restart_nodes()
     reader = connect_with_token(cluster, 1)

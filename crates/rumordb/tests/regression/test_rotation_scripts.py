@@ -57,9 +57,17 @@ def test_late_row_is_listed_after_a_copy_of_no_rows(start_cluster, is_empty):
         ([ROTATION, f"{COPY}; DELETE FROM old_orders"], DROP),
         ([ROTATION, COPY], f"BEGIN; SELECT count(*) FROM pg_class; {DROP}; COMMIT"),
         ([ROTATION, COPY, "INSERT INTO job_log VALUES (1)"], DROP),
+        ([ROTATION, "TABLE old_orders"], DROP),
         ([ROTATION, COPY], f"BEGIN; {DROP}; COMMIT"),
     ],
-    ids=["copy_before_rename", "copy_and_delete", "catalog_query", "log_entry", "control"],
+    ids=[
+        "copy_before_rename",
+        "copy_and_delete",
+        "catalog_query",
+        "log_entry",
+        "export",
+        "control",
+    ],
 )
 def test_late_row_is_listed_by_each_form_of_a_rotation(start_cluster, statements, removal):
     job, writer = connect_two_clients(start_cluster, f"{SETUP}; INSERT INTO orders VALUES (1)")
