@@ -18,3 +18,18 @@ rumordb-bench drive --cluster cluster.json --scale 0.01 --seconds 20 --queries-p
 
 The medians are unchanged, and the tail of the commits is longer. One candidate is that a client's first commit now waits for all nodes.
 No fix was timed alone. The `bug-*.md` files have the costs outside this workload.
+
+## Commit c11e30b
+
+The same comparison, on a machine with 32 cores that ran other tests at the same time. All 240 answers were exact.
+
+| at 60,000 rows/s | 629d09a | c11e30b |
+| --- | --- | --- |
+| main query, median, ms | 57.0, 47.0, 52.3 | 46.5, 49.7, 44.9 |
+| main query, maximum, ms | 276, 191, 191 | 208, 156, 331 |
+| commit, median, ms | 6.48, 3.27, 4.82 | 5.27, 4.43, 3.75 |
+| commit, p99, ms | 41.8, 14.9, 20.7 | 23.3, 25.8, 40.9 |
+| commit, maximum, ms | 233, 55, 77 | 91, 161, 261 |
+| `rumordb load` of the sales, s | 3.1, 2.3, 2.3 | 2.6, 2.3, 2.4 |
+
+All ranges overlap. The other tests make these runs too noisy to show a change of less than about 30% in the commit times.
