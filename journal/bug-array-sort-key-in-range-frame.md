@@ -8,4 +8,6 @@ not supported for ORDER BY type List", if the query also reads an array of its i
 **Cause**, by reading. `detach_frame` (`sql/src/tie_breaking.rs`) keeps the default `RANGE` frame. `break_ties` now runs before the analyzer, which
 rejects the added array key in that frame.
 
-**Open.** Tests, in `test_tie_breaking_side_effects.py`: `test_row_number_accepts_an_array_column`.
+**Fix.** `detach_frame` gives those calls, and each call whose frame is the whole partition, the equivalent `ROWS` frame.
+
+**Test.** In `test_tie_breaking_side_effects.py`: `test_row_number_accepts_an_array_column` and `test_window_frames_accept_an_array_column`.

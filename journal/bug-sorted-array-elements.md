@@ -10,5 +10,12 @@ already sorted before it.
 **Cause**, by reading. `order_aggregate_calls` (`sql/src/tie_breaking.rs`) appends the columns of the argument as sort keys, also if the input has a
 deterministic order.
 
-**Open.** Tests, in `test_tie_breaking_side_effects.py`: `test_aggregates_keep_the_order_of_unnest_values_and_series` and
-`test_ordinality_follows_the_order_of_an_array`.
+**Fix.** A call without `ORDER BY` gets no sort keys if `has_ordered_groups` finds that each group comes from `VALUES`, a series, or the arrays of
+one row, without a join. One thread produces such rows, so all copies read them in the same order.
+
+**Test.** In `test_tie_breaking_side_effects.py`: `test_aggregates_keep_the_order_of_unnest_values_and_series`,
+`test_ordinality_follows_the_order_of_an_array` and `test_references_to_many_unnested_arrays_keep_their_order`.
+
+**Open.** The copies are equal but still sorted by value in a window, with a correlated `OFFSET`, and if the aggregate reads a join, as in `FROM
+items, unnest(tags) GROUP BY id`. Those need the element's position as a sort key, which was not attempted. Test:
+`test_joins_and_windows_keep_the_order_of_unnest`.

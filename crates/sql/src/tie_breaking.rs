@@ -7,10 +7,12 @@ use std::collections::{BTreeSet, HashMap};
 
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{DFSchema, Result};
+use datafusion::datasource::source_as_provider;
 use datafusion::execution::SessionState;
+use datafusion::functions_table::generate_series::GenerateSeriesTable;
 use datafusion::logical_expr::expr::WindowFunction;
 use datafusion::logical_expr::{
-    Aggregate, Expr, LogicalPlan, LogicalPlanBuilder, SortExpr, Window, WindowFrame,
+    Aggregate, Distinct, Expr, LogicalPlan, LogicalPlanBuilder, SortExpr, Window, WindowFrame,
     WindowFrameUnits, WindowFunctionDefinition, cast, ident, when,
 };
 use itertools::Itertools;
@@ -18,7 +20,7 @@ use itertools::Itertools;
 use crate::TimeZone;
 use crate::binder::{
     build_framed_call, find_subquery, is_uncorrelated, list_grouped_columns, list_outer_columns,
-    sort_string_aggregate,
+    needs_join, sort_string_aggregate,
 };
 use crate::functions::custom_frame::Exclusion;
 use crate::functions::internal::InternalFunction;
@@ -131,6 +133,11 @@ fn collect_usages(
     for (call, name) in used_outputs {
         let key_names = match call.clone().unalias() {
             Expr::WindowFunction(call) if depends_on_peer_order(&call, node) => input_names.clone(),
+            Expr::AggregateFunction(call)
+                if call.params.order_by.is_empty() && has_ordered_groups(node) =>
+            {
+                continue;
+            }
             // All calls get the same keys, so that the elements of their arrays correspond.
             Expr::AggregateFunction(call) if is_positional_aggregate(&call) => {
                 let mut argument_names = ColumnNames::new();
@@ -180,6 +187,40 @@ fn collect_references(
         Ok(TreeNodeRecursion::Continue)
     })?;
     Ok(())
+}
+
+/// Returns whether `node` is an aggregate that reads the rows of each group in a deterministic order.
+/// One thread produces them from `VALUES`, a series, or the arrays of a single row.
+fn has_ordered_groups(node: &LogicalPlan) -> bool {
+    let LogicalPlan::Aggregate(aggregate) = node else { return false };
+    let mut keys = aggregate.group_expr.iter().filter_map(Expr::try_as_col).cloned().collect_vec();
+    let mut plan = &*aggregate.input;
+    while !plan.expressions().iter().any(needs_join) {
+        match plan {
+            LogicalPlan::Filter(_) | LogicalPlan::Limit(_) => {}
+            LogicalPlan::Projection(projection) => {
+                let find_source = |key| {
+                    let output = &projection.expr[projection.schema.maybe_index_of_column(key)?];
+                    output.clone().unalias().try_as_col().cloned()
+                };
+                keys = keys.iter().filter_map(find_source).collect();
+            }
+            LogicalPlan::Unnest(unnest) => keys.retain(|key| !unnest.exec_columns.contains(key)),
+            LogicalPlan::EmptyRelation(_) | LogicalPlan::Values(_) => return true,
+            LogicalPlan::Aggregate(source) => return source.group_expr.is_empty(),
+            // The domain of a correlated subquery has one row for each group.
+            LogicalPlan::Distinct(Distinct::All(input)) => {
+                return input.schema().columns().iter().all(|column| keys.contains(column));
+            }
+            LogicalPlan::TableScan(scan) => {
+                return source_as_provider(&scan.source)
+                    .is_ok_and(|table| table.downcast_ref::<GenerateSeriesTable>().is_some());
+            }
+            _ => return false,
+        }
+        plan = plan.inputs()[0];
+    }
+    false
 }
 
 fn covers_partition(frame: &WindowFrame) -> bool {
@@ -259,13 +300,15 @@ fn order_window_calls(
 }
 
 /// Returns an equivalent of `call` whose result remains valid with further sort keys. Those would
-/// split the peer groups that bound a `RANGE` or `GROUPS` frame.
+/// split the peer groups that bound a `RANGE` or `GROUPS` frame, and `RANGE` rejects an array key.
 fn detach_frame(mut call: WindowFunction, state: &SessionState) -> Result<WindowFunction> {
     let frame = &call.params.window_frame;
     match call.fun.name() {
-        _ if frame.units == WindowFrameUnits::Rows || covers_partition(frame) => {}
-        "first_value" if frame.start_bound.is_unbounded() && frame.free_range() => {}
-        "row_number" | "ntile" | "lag" | "lead" if frame.free_range() => {}
+        _ if frame.units == WindowFrameUnits::Rows => {}
+        _ if covers_partition(frame) => call.params.window_frame = WindowFrame::new(None),
+        "first_value" if frame.start_bound.is_unbounded() && frame.free_range() => {
+            call.params.window_frame = WindowFrame::new(Some(true));
+        }
         "row_number" | "ntile" | "lag" | "lead" => {
             call.params.window_frame = WindowFrame::new(Some(true));
         }

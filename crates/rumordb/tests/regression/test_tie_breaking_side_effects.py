@@ -84,6 +84,39 @@ def test_row_number_accepts_an_array_column(connection, reference_count):
     assert rows == [(["z", "a", "m"], 1)] * reference_count
 
 
+def test_window_frames_accept_an_array_column(connection):
+    body = """SELECT tag_array, lag(id) OVER (ORDER BY id), first_value(id) OVER (ORDER BY id),
+                     last_value(id) OVER (ORDER BY id RANGE BETWEEN UNBOUNDED PRECEDING AND UNBOUNDED FOLLOWING)
+              FROM (SELECT n AS id, ARRAY[-n] AS tag_array FROM generate_series(1, 2) n) parsed"""
+    rows = fetch_references(connection, body, 2)
+    assert sorted(rows) == [([-2], 1, 1, 2)] * 2 + [([-1], None, 1, 2)] * 2
+
+
+def test_references_to_many_unnested_arrays_keep_their_order(connection):
+    connection.execute(
+        """INSERT INTO items SELECT n, 'z,' || n || repeat(',m,a', 1 + n % 20)
+           FROM generate_series(2, 50000) n"""
+    )
+    query = """WITH joined AS (
+                   SELECT tags, (SELECT string_agg(tag, ',') FROM unnest(string_to_array(tags, ',')) tag) AS list
+                   FROM items)
+               SELECT count(*) FROM joined a JOIN joined b USING (list) WHERE a.tags = list"""
+    assert [fetch_value(connection, query) for _ in range(5)] == [50_000] * 5
+
+
+@REFERENCE_COUNTS
+@pytest.mark.parametrize(
+    "body",
+    [
+        "SELECT string_agg(tag, ' ') FROM items, unnest(string_to_array(tags, ',')) tag GROUP BY id",
+        "SELECT DISTINCT string_agg(tag, ' ') OVER () FROM unnest(ARRAY['z', 'a', 'm']) tag",
+    ],
+    ids=["join", "window"],
+)
+def test_joins_and_windows_keep_the_order_of_unnest(connection, body, reference_count):
+    assert fetch_references(connection, body, reference_count) == [("z a m",)] * reference_count
+
+
 @pytest.mark.parametrize(
     "query",
     [

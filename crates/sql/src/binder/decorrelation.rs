@@ -294,7 +294,7 @@ pub(super) fn has_subquery(expression: &Expr) -> bool {
 }
 
 /// Returns whether `expression` has a subquery other than an uncorrelated scalar one.
-pub(super) fn needs_join(expression: &Expr) -> bool {
+pub(crate) fn needs_join(expression: &Expr) -> bool {
     let is_joined = |part: &Expr| match part {
         Expr::ScalarSubquery(subquery) => !is_uncorrelated(&subquery.subquery),
         _ => find_subquery(part).is_some(),
