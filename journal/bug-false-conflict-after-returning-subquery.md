@@ -7,4 +7,6 @@ another session's earlier value as `concurrent_update`, although the clause has 
 
 **Cause**, by reading. `may_read_column` (`postgres/src/plan/projection.rs`) counts each scalar subquery for all columns.
 
-**Open.** In `test_list_order_and_returning.py`: `test_returning_subquery_of_another_table_causes_no_conflict`.
+**Fix.** A subquery counts only for the columns that it names, or selects with `table.*`. This costs nothing.
+
+**Test.** In `test_list_order_and_returning.py`: `test_returning_subquery_of_another_table_causes_no_conflict`.

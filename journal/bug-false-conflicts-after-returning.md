@@ -6,7 +6,7 @@
 
 **Cause.** A clause with an expression counts for all columns. The cut of `find_returning_cut` is not extended by the later commits of its session, as that of a query is.
 
-**Fix.** An expression counts for the columns that it names, and a wildcard or a scalar subquery for all. This costs nothing.
+**Fix.** An expression counts for the columns that it names, and a wildcard for all. This costs nothing.
 
 **Status.** The connection's own value can still be listed. No fix was tried. The guard stays, because the lost update that it lists was silent.
 

@@ -8,4 +8,6 @@ without a conflict. `EXISTS` is affected too. A regression of commit c11e30b6.
 **Cause**, by reading. `may_read_column` (`postgres/src/plan/projection.rs`) matches column names and `Expr::Subquery`, but no wildcard in another
 kind of subquery. `TableScope::may_read_row` searches for those.
 
-**Open.** In `test_list_order_and_returning.py`: `test_lost_update_is_listed_after_a_row_subquery_in_returning`.
+**Fix.** Both use the same search. This costs nothing.
+
+**Test.** In `test_list_order_and_returning.py`: `test_lost_update_is_listed_after_a_row_subquery_in_returning`.

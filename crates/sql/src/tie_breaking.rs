@@ -193,6 +193,15 @@ fn collect_references(
 /// One thread produces them from `VALUES`, a series, or the arrays of a single row.
 fn has_ordered_groups(node: &LogicalPlan) -> bool {
     let LogicalPlan::Aggregate(aggregate) = node else { return false };
+    // A sorted list reorders the input of all calls, but only in the copies that read it.
+    let sorts_input = |output: &Expr| {
+        matches!(output.clone().unalias(), Expr::AggregateFunction(call)
+            if !call.params.order_by.is_empty()
+                || call.params.distinct && matches!(call.func.name(), "array_agg" | "string_agg"))
+    };
+    if aggregate.aggr_expr.iter().any(sorts_input) {
+        return false;
+    }
     let mut keys = aggregate.group_expr.iter().filter_map(Expr::try_as_col).cloned().collect_vec();
     let mut plan = &*aggregate.input;
     while !plan.expressions().iter().any(needs_join) {

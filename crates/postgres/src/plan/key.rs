@@ -63,7 +63,12 @@ impl TableScope {
         let is_value_column = |column| !self.table.schema.primary_key.contains(&column);
         syntax::contains_expression(expression, |part| {
             self.match_column(part).is_some_and(is_value_column)
-        }) || expression.visit(&mut WildcardSearch(&self.alias)).is_break()
+        }) || self.has_row_wildcard(expression)
+    }
+
+    /// Returns whether a subquery in `expression` selects `table.*` of this table.
+    pub fn has_row_wildcard(&self, expression: &Expr) -> bool {
+        expression.visit(&mut WildcardSearch(&self.alias)).is_break()
     }
 }
 

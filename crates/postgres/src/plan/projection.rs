@@ -115,14 +115,13 @@ impl Returning {
     }
 }
 
-/// Returns whether `item` may read `column`. Wildcards and subqueries count for all columns.
+/// Returns whether `item` may read `column`. A wildcard counts for all columns.
 fn may_read_column(scope: &TableScope, item: &SelectItem, column: usize) -> bool {
     let (SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. }) = item else {
         return true;
     };
-    syntax::contains_expression(expr, |part| {
-        scope.match_column(part) == Some(column) || matches!(part, ast::Expr::Subquery(_))
-    })
+    syntax::contains_expression(expr, |part| scope.match_column(part) == Some(column))
+        || scope.has_row_wildcard(expr)
 }
 
 /// Returns the `FROM` clause that reads the visible columns of `schema` from input 0.
