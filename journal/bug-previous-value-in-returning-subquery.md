@@ -1,0 +1,11 @@
+# A subquery of RETURNING that scans the written table counts for no column
+
+Found by an independent, model-run test of recent fixes.
+
+**How it shows.** After `UPDATE stock ... RETURNING (SELECT previous.quantity FROM stock previous WHERE previous.id = stock.id)`, the connection
+overwrites another session's value without a conflict. A view of the table and an upsert are affected too. A regression of commit 835425a7.
+
+**Cause**, by reading. `may_read_column` (`postgres/src/plan/projection.rs`) no longer counts a scalar subquery for all columns, and
+`TableScope::match_column` accepts only the alias of the target. `IN`, `EXISTS` and `ARRAY` subqueries have had this gap since commit c11e30b6.
+
+**Open.** In `test_returning_previous_values.py`: `test_lost_update_is_listed_after_returning_a_subquery`.
