@@ -27,6 +27,7 @@ mod parquet_export;
 mod preparation;
 mod read;
 mod refreshed_rows;
+mod regressed_rows;
 mod replaced_tables;
 mod restore;
 mod retention;

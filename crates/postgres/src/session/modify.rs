@@ -163,7 +163,7 @@ impl Session {
     }
 
     /// Returns an [`Operation::Skip`] for each of `keys` that `rows` lacks, if the client may have
-    /// inserted it at a node that did not answer.
+    /// inserted it at a node that did not answer, or selected it before the readable frontier fell back.
     fn list_skipped_keys(
         &self,
         plan: &ModifyPlan,
@@ -171,15 +171,15 @@ impl Session {
         keys: &[Row],
         rows: &[Row],
     ) -> Vec<Operation> {
-        let (schema, nodes) = (&plan.table.schema, &self.freshness.unanswered_nodes);
-        if self.client.is_none() || nodes.is_empty() || plan.table.is_temporary() {
+        let (schema, nodes) = (&plan.table.schema, self.list_nodes_with_unseen_rows());
+        if nodes.is_empty() || plan.table.is_temporary() {
             return Vec::new();
         }
         let assignments = plan.assignments.as_ref().map(|plans| {
             let plans = plans.iter().filter(|plan| !schema.primary_key.contains(&plan.column));
             plans.filter_map(|plan| plan.bind_directly(schema, bindings).ok()?).collect()
         });
-        let write = Arc::new(SkippedWrite { assignments, unanswered_nodes: nodes.clone() });
+        let write = Arc::new(SkippedWrite { assignments, unanswered_nodes: nodes });
         let found_keys: HashSet<_> = rows.iter().map(|row| extract_key(schema, row)).collect();
         let missing_keys = keys.iter().filter(|key| !found_keys.contains(*key));
         missing_keys.map(|key| Operation::Skip { key: key.clone(), write: write.clone() }).collect()

@@ -62,6 +62,8 @@ pub struct View {
     universal_vector: VersionVector,
     /// The commits that have been on two replicas of every partition, and so cannot become void.
     pub replicated_commits: VersionVector,
+    /// The commits that have been readable and are not now, if there are any.
+    pub regressed_cut: Option<Cut>,
     /// The nodes with commits that have been readable and are not now, and those that have not
     /// reported to this boot. Their missing commits may be of any age.
     pub(super) regressed_nodes: NodeSet,
@@ -94,8 +96,11 @@ impl View {
             !choice.is_settled()
                 && !choice.readable.frontier.covers_commit(CommitId { origin, sequence })
         });
+        let vector: VersionVector = regressed.collect();
         Self {
-            regressed_nodes: regressed.map(|(origin, _)| origin.get_node()).collect(),
+            regressed_nodes: vector.iter().map(|(origin, _)| origin.get_node()).collect(),
+            regressed_cut: (!vector.is_empty())
+                .then(|| Cut { vector, ..choice.newest.frontier.build_cut() }),
             node: context.node,
             topology: context.topology.clone(),
             is_recovered,
