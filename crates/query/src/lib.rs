@@ -16,5 +16,5 @@ mod usage;
 pub use distribute::Thresholds;
 pub use engine::{QueryEngine, QueryOutput, QueryRequest};
 pub use settings::{JoinStrategy, QuerySettings, ShuffleScope};
-pub use stored_table::StoredTable;
+pub use stored_table::{StoredTable, find_table_schema};
 pub use usage::QueryUsage;

@@ -62,7 +62,7 @@ impl TableProvider for StoredTable {
 }
 
 /// Returns the definition of the table that `scan` reads, if it is a stored table.
-pub(crate) fn find_table_schema(scan: &TableScan) -> Option<Arc<TableSchema>> {
+pub fn find_table_schema(scan: &TableScan) -> Option<Arc<TableSchema>> {
     let provider = source_as_provider(&scan.source).ok()?;
     Some(provider.downcast_ref::<StoredTable>()?.table_schema.clone())
 }

@@ -55,8 +55,9 @@ impl AssignmentPlan {
                 if syntax::is_default_keyword(&expression) {
                     expression = get_default_expression(&scope.table, column)?;
                 }
-                // An unqualified name may also be a column of `other_tables`.
-                let is_unambiguous = other_tables.is_empty()
+                // An unqualified name is also a column of `EXCLUDED`. The query of an `UPDATE`
+                // checks that it is none of `other_tables`.
+                let is_unambiguous = !has_excluded_row
                     || matches!(syntax::match_column_reference(&expression), Some((Some(_), _)));
                 if is_unambiguous && scope.match_column(&expression) == Some(column) {
                     unchanged_columns.push(column);
@@ -117,9 +118,14 @@ impl AssignmentPlan {
         }
     }
 
+    /// Returns the columns of those of `plans` that compute their values from the row.
+    pub(super) fn list_recomputed_columns(plans: &[Self], scope: &TableScope) -> Vec<usize> {
+        plans.iter().filter(|plan| plan.is_recomputed(scope)).map(|plan| plan.column).collect()
+    }
+
     /// Returns whether the written value is computed from the row in every case. That of
     /// `coalesce($1, c)` may come from the client.
-    pub(super) fn is_recomputed(&self, scope: &TableScope) -> bool {
+    fn is_recomputed(&self, scope: &TableScope) -> bool {
         let may_omit_row = |part: &Expr| match part {
             Expr::Case { conditions, else_result, .. } => {
                 let mut results =

@@ -80,6 +80,8 @@ pub enum ConflictAction {
 /// `DO UPDATE SET assignments WHERE condition`.
 pub struct ConflictUpdate {
     pub assignments: Vec<AssignmentPlan>,
+    /// The assigned columns whose values it computes from the existing row.
+    pub recomputed_columns: Vec<usize>,
     pub has_condition: bool,
     /// Whether the condition or an assigned value may depend on the existing row.
     pub reads_existing_row: bool,
@@ -117,7 +119,7 @@ impl InsertPlan {
                 .on
                 .map(|clause| plan_conflict_action(&scope, &source, clause))
                 .transpose()?,
-            returning: Returning::build(&scope, insert.returning)?,
+            returning: Returning::build(&scope, insert.returning, Vec::new(), name_scope)?,
             source,
             table: scope.table,
         })
@@ -379,6 +381,7 @@ fn plan_conflict_action(
         condition.and_then(|condition| build_absent_row_condition(scope, condition, has_increment));
     let expressions = assignments.iter().filter_map(AssignmentPlan::get_expression).cloned();
     Ok(ConflictAction::DoUpdate(ConflictUpdate {
+        recomputed_columns: AssignmentPlan::list_recomputed_columns(&assignments, scope),
         has_condition: update.selection.is_some(),
         reads_existing_row: condition.is_some_and(|condition| scope.may_read_row(condition))
             || assignments.iter().any(|plan| plan.may_read_row(scope) || needs_row(plan)),

@@ -12,6 +12,7 @@ mod constants;
 pub mod ddl;
 mod description;
 mod increment;
+mod indirect_reads;
 mod insert;
 mod joined_columns;
 mod key;

@@ -10,6 +10,7 @@ use rumordb_types::{ColumnDefinition, ColumnId, SqlResult, TableSchema, Value};
 
 use super::check::{Condition, plan_conditions};
 use super::constants::Constants;
+use super::indirect_reads::list_indirect_columns;
 use super::insert::EXPRESSIONS_PER_QUERY;
 use super::joined_columns::{extract_joined_columns, format_joined_name};
 use super::key::TableScope;
@@ -36,8 +37,8 @@ pub struct ModifyPlan {
     pub read_columns: Vec<usize>,
     /// Whether the statement joins other tables, so that its query can return a row several times.
     pub has_join: bool,
-    /// Whether it is an `UPDATE` that computes each value from the row that it reads itself.
-    pub recomputes_values: bool,
+    /// The assigned columns whose values it computes from the row that it reads itself.
+    pub recomputed_columns: Vec<usize>,
     pub returning: Option<Returning>,
 }
 
@@ -81,6 +82,11 @@ impl ModifyPlan {
     /// Returns the assignments, of which a `DELETE` has none.
     pub fn get_assignments(&self) -> &[AssignmentPlan] {
         self.assignments.as_deref().unwrap_or_default()
+    }
+
+    /// Returns whether it is an `UPDATE` that computes each value from the row that it reads itself.
+    pub fn recomputes_values(&self) -> bool {
+        self.assignments.as_ref().is_some_and(|plans| plans.len() == self.recomputed_columns.len())
     }
 
     /// Returns the columns of a returned row, given those of the result of `query`.
@@ -141,6 +147,11 @@ impl ModifyPlan {
             Some(key) => constants.is_single_row = key.is_single_key(),
             None => constants = Constants::default(),
         }
+        let values = assignments.iter().flatten().flat_map(|found| syntax::split_row(&found.value));
+        let unqualified_names: Vec<_> = values
+            .filter_map(syntax::match_column_reference)
+            .filter_map(|(qualifier, name)| qualifier.is_none().then_some(name))
+            .collect();
         let plan_assignments =
             |list| AssignmentPlan::build_list(&scope, list, &joined_tables, false, &mut constants);
         let assignments = assignments.map(plan_assignments).transpose()?;
@@ -161,14 +172,20 @@ impl ModifyPlan {
             let increments = plans.iter().filter(|plan| plan.get_increment().is_some());
             schema.primary_key.iter().copied().chain(increments.map(|plan| plan.column)).collect()
         };
-        let references = read_columns.iter().map(|&column| {
-            syntax::build_column_reference(&scope.alias, &schema.columns[column].name)
+        // `SET id = id` has no plan, but must fail if a joined table has that column too.
+        let references = read_columns.iter().map(|&column| match &schema.columns[column].name {
+            name if unqualified_names.contains(name) && !schema.columns[column].is_hidden => {
+                Expr::Identifier(ast::Ident::with_quote('"', name))
+            }
+            name => syntax::build_column_reference(&scope.alias, name),
         });
         let expressions = plans.iter().filter_map(AssignmentPlan::get_expression).cloned();
         let joined_columns = match returning.as_mut().filter(|_| !joined_tables.is_empty()) {
             Some(items) => extract_joined_columns(items, &scope, &joined_tables, name_scope)?,
             None => Vec::new(),
         };
+        let indirect_columns =
+            list_joined_reads(&scope, &joined_columns, &joined_tables, name_scope)?;
         let projection =
             syntax::build_projection(references.chain(expressions).chain(joined_columns));
         let (name, alias) =
@@ -186,11 +203,10 @@ impl ModifyPlan {
         };
         let by_key = key.map(add_query).transpose()?;
         let query = build_query(&format!("{name} AS {alias}"), selection)?;
-        let returning = Returning::build(&scope, returning)?;
+        let returning = Returning::build(&scope, returning, indirect_columns, name_scope)?;
         let conditions = plan_conditions(&scope.table)?;
         Ok(Self {
-            recomputes_values: assignments.is_some()
-                && plans.iter().all(|plan| plan.is_recomputed(&scope)),
+            recomputed_columns: AssignmentPlan::list_recomputed_columns(plans, &scope),
             has_join: !joined_tables.is_empty(),
             table: scope.table,
             conditions,
@@ -202,6 +218,22 @@ impl ModifyPlan {
             returning,
         })
     }
+}
+
+/// Returns the columns of the table of `scope` that `joined_columns` may read through `joined_tables`.
+fn list_joined_reads(
+    scope: &TableScope,
+    joined_columns: &[Expr],
+    joined_tables: &[ast::TableWithJoins],
+    name_scope: &NameScope,
+) -> SqlResult<Vec<usize>> {
+    let columns = joined_columns.iter().filter(|column| scope.match_column(column).is_none());
+    let projection = syntax::build_projection(columns.cloned());
+    if projection.is_empty() {
+        return Ok(Vec::new());
+    }
+    let query = syntax::build_select(projection, joined_tables.to_vec(), None)?;
+    Ok(list_indirect_columns(scope, &query, name_scope))
 }
 
 /// Returns whether `node` may name a stored table, a view or a system table.

@@ -7,6 +7,8 @@ use datafusion::sql::sqlparser::ast::{self, SelectItem, SelectItemQualifiedWildc
 use rumordb_sql::ResultColumn;
 use rumordb_types::{SqlResult, TableSchema};
 
+use super::NameScope;
+use super::indirect_reads::list_indirect_columns;
 use super::joined_columns::format_joined_name;
 use super::key::TableScope;
 use super::query::format_input_reference;
@@ -65,8 +67,14 @@ pub enum Returning {
 }
 
 impl Returning {
-    /// Plans the clause with `items`, if the statement has one.
-    pub fn build(scope: &TableScope, items: Option<Vec<SelectItem>>) -> SqlResult<Option<Self>> {
+    /// Plans the clause with `items`, if the statement has one. Its joined columns may read
+    /// `indirect_columns` of the table.
+    pub fn build(
+        scope: &TableScope,
+        items: Option<Vec<SelectItem>>,
+        mut indirect_columns: Vec<usize>,
+        name_scope: &NameScope,
+    ) -> SqlResult<Option<Self>> {
         let Some(items) = items else { return Ok(None) };
         check_row_expressions(&items, "RETURNING")?;
         if let Some(projection) = ColumnProjection::match_items(scope, &items) {
@@ -74,7 +82,12 @@ impl Returning {
         }
         let from = build_input_clause(&scope.table.schema, &scope.alias)?;
         let mut columns = list_visible_columns(&scope.table.schema);
-        columns.retain(|&column| items.iter().any(|item| may_read_column(scope, item, column)));
+        indirect_columns
+            .extend(items.iter().flat_map(|item| list_indirect_columns(scope, item, name_scope)));
+        columns.retain(|&column| {
+            indirect_columns.contains(&column)
+                || items.iter().any(|item| may_read_column(scope, item, column))
+        });
         Ok(Some(Self::Query(syntax::build_select(items, from, None)?.into(), columns)))
     }
 

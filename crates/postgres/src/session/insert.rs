@@ -125,6 +125,7 @@ impl Session {
         returning: Option<&Returning>,
         arguments: &Arguments,
     ) -> SqlResult<Outcome> {
+        self.record_statement_rows(schema, returning, &writes.returned_rows);
         let (columns, source) = match returning {
             None => {
                 let row_count = writes.operations.len() - writes.refreshed_row_count;

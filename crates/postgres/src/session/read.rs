@@ -20,7 +20,7 @@ use rumordb_types::{
 
 use super::cut::{LATE_REPLY_TIME, ReadKind};
 use super::memory::RowReservation;
-use super::selections::Access;
+use super::selections::{Access, collect_scanned_keys};
 use super::write_buffer::TableIndex;
 use super::{Arguments, Outcome, RowSource, Rows, Session};
 use crate::plan::KeyLookup;
@@ -62,7 +62,6 @@ impl Session {
                 .await?;
             let access = Access::Lookup(hash_key(&key));
             self.record_selection(table, access);
-            self.returned_rows.record_query(table.schema.id, access);
             let batch = projection.project_rows(&Vec::from_iter(rows.into_iter().flatten()))?;
             let (columns, source) = (projection.columns.clone(), RowSource::Batch(batch));
             self.last_usage = None;
@@ -123,7 +122,7 @@ impl Session {
             }
             let request = self.build_query_request(&bound).await?;
             let names = bound.list_relation_names();
-            let access = Access::classify_plan(&bound.plan);
+            let accesses = self.classify_accesses(&bound);
             let output =
                 registration.run_step(self.node.engine.execute_plan(bound.plan, request)).await?;
             self.check_query_names(&names, output.cut.as_ref()).await?;
@@ -141,9 +140,8 @@ impl Session {
             }
             if let Some(cut) = output.cut {
                 self.record_read(cut, output.notices);
-                for table in &bound.stored_tables {
-                    self.record_selection(table, access);
-                    self.returned_rows.record_query(table.schema.id, access);
+                for (table, access) in bound.stored_tables.iter().zip(&accesses) {
+                    self.record_selection(table, access.clone());
                 }
                 self.activity.add_usage(output.usage.clone());
                 self.last_usage = Some(output.usage);
@@ -152,7 +150,7 @@ impl Session {
             if let Some((index, signal)) = bound.signal_call {
                 batches = self.send_signals(batches, index, signal);
             }
-            let source = RowSource::Stream(batches);
+            let source = RowSource::Stream(collect_scanned_keys(batches, accesses));
             Ok(Rows { columns: bound.columns, source, command })
         }
         .boxed()

@@ -5,66 +5,85 @@
 //! UPDATE stock SET quantity = 8 WHERE id = 1;
 //! ```
 //!
-//! Unlike a query in [`super::selections`], the clause shows the row after the session's own commit,
-//! and only some of its columns. A commit that assigns a constant to such a column compares the value
-//! after that commit with the current one. If they differ, it is judged against the earlier cut.
+//! Unlike a query in [`super::selections`], the clause shows the row after the session's own write,
+//! and only some of its columns. The session remembers those values, and applies its later increments
+//! and computed assignments to them. A commit that overwrites one compares it with the stored value.
+//! If they differ, it is judged against a cut that lacks the other session's write.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use itertools::Itertools;
-use rumordb_types::hash::hash_key;
+use rumordb_types::hash::{hash_key, hash_value};
 use rumordb_types::{
-    ColumnId, Cut, Mutation, MutationBody, Operation, SqlResult, TableId, TableSchema,
+    Assignment, ColumnId, CommitId, Mutation, MutationBody, Operation, TableId, TableSchema, Value,
     VersionVector,
 };
 
 use super::Session;
-use super::key_list::KEYS_PER_READ;
-use super::memory::RowReservation;
-use super::selections::Access;
-use crate::plan::{ConflictAction, PlanKind};
+use super::selections::{Access, RowId, ScannedKeys, identify_row, overwrites_column};
+use super::write_buffer::WriteBuffer;
+use crate::plan::{ConflictAction, PlanKind, Returning};
 use crate::values::Row;
 
 /// An older result is unrelated to a write: a pool lends one connection to many requests.
 const MAX_RESULT_AGE: Duration = Duration::from_secs(60);
 /// The number of commits with `RETURNING` that a session remembers, and of their rows.
-const MAX_COMMIT_COUNT: u64 = 32;
+const MAX_COMMIT_COUNT: usize = 32;
 const MAX_ROW_COUNT: usize = 1024;
+/// The number of later scans that it remembers.
+const MAX_SCAN_COUNT: usize = 32;
 
-/// A table and the hash of a primary key.
-type RowId = (TableId, u64);
+type ValuesByRow = HashMap<RowId, Vec<ReturnedValue>>;
 
-/// The values that a session's commits have returned, and that it has not read or written since.
+/// The values that a session's commits have returned, and that it has not read or overwritten since.
 #[derive(Default)]
 pub(super) struct ReturnedRows {
-    rows: HashMap<RowId, (Arc<ReturningCommit>, Vec<ColumnId>)>,
-    commit_count: u64,
+    rows: ValuesByRow,
+    /// Oldest first. The last one has the number `commit_count - 1`.
+    commits: VecDeque<ReturningCommit>,
+    commit_count: usize,
+    /// The later scans whose keys are not yet removed from `rows`, each with `commit_count` at its time.
+    scans: VecDeque<(TableId, Arc<ScannedKeys>, usize)>,
     /// Whether the current statement writes, so that its queries return no rows to the client.
     pub is_statement_writing: bool,
 }
 
-struct ReturningCommit {
-    number: u64,
-    time: Instant,
-    /// The session token after the commit.
-    cut: VersionVector,
+#[derive(Clone)]
+struct ReturnedValue {
+    column: ColumnId,
+    commit_number: usize,
+    /// The fingerprint of the stored value if no other session has written it. `None` if one has.
+    expected: Option<Value>,
 }
 
-/// The open transaction's uses of `RETURNING`. Each starts with the index of its mutation.
+/// Both cuts include the session's own commits that directly follow them in their origins.
+struct ReturningCommit {
+    time: Instant,
+    /// The cut that its transaction has read.
+    read_cut: VersionVector,
+    /// The session token after the commit. It also has the earlier commits of other sessions in its origin.
+    commit_cut: VersionVector,
+}
+
+/// The open transaction's uses of `RETURNING`.
 #[derive(Default)]
 pub(super) struct ReturnedRowUses {
-    results: Vec<(usize, RowId, Vec<ColumnId>)>,
+    /// The result of the current statement.
+    statement_rows: Vec<(RowId, Vec<ReturnedValue>)>,
+    /// The entries of these two start with the index of their mutation.
+    results: Vec<(usize, RowId, Vec<ReturnedValue>)>,
     overwrites: Vec<(usize, Overwrite)>,
 }
 
-/// An assignment of constants to columns that `commit` has returned.
+/// A write, other than an increment, of values that earlier commits have returned.
 struct Overwrite {
-    commit: Arc<ReturningCommit>,
     schema: Arc<TableSchema>,
     key: Row,
-    column_indexes: Vec<usize>,
+    values: Vec<ReturnedValue>,
+    /// The columns whose new values the statement computes from the stored row.
+    recomputed_columns: Vec<ColumnId>,
 }
 
 impl ReturnedRowUses {
@@ -77,171 +96,351 @@ impl ReturnedRowUses {
         self.results.retain(|(index, ..)| *index < mutation_count);
         self.overwrites.retain(|(index, _)| *index < mutation_count);
     }
+
+    /// Returns the returned values as they are after all mutations of `writes`.
+    pub fn take_results(&mut self, writes: &WriteBuffer) -> Results {
+        let mut rows = ValuesByRow::new();
+        let mut results = std::mem::take(&mut self.results).into_iter().peekable();
+        let Some(&(start, ..)) = results.peek() else { return Results(rows) };
+        for (index, mutation) in (start..).map_while(|at| Some((at, writes.get_mutation(at)?))) {
+            apply_mutation(&mut rows, mutation);
+            for (_, row, values) in results.peeking_take_while(|result| result.0 == index) {
+                add_values(&mut rows, row, values);
+            }
+        }
+        Results(rows)
+    }
+}
+
+/// The values that one transaction has returned.
+pub(super) struct Results(ValuesByRow);
+
+impl Results {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
 }
 
 impl ReturnedRows {
     /// Forgets the rows of `table` that a query with `access` may have returned again.
-    pub fn record_query(&mut self, table: TableId, access: Access) {
+    pub fn record_query(&mut self, table: TableId, access: &Access) {
         match access {
-            _ if self.is_statement_writing => {}
-            Access::Lookup(key_hash) => drop(self.rows.remove(&(table, key_hash))),
-            Access::Scan => self.remove_table(table),
+            _ if self.is_statement_writing || self.rows.is_empty() => {}
+            Access::Lookup(key_hash) => drop(self.rows.remove(&(table, *key_hash))),
+            Access::Scan => self.rows.retain(|row, _| row.0 != table),
+            Access::KeyedScan(keys) => {
+                self.scans.push_back((table, keys.clone(), self.commit_count));
+                if self.scans.len() > MAX_SCAN_COUNT {
+                    for row in self.rows.keys().copied().collect_vec() {
+                        self.remove_outdated_values(row);
+                    }
+                    self.scans.drain(..MAX_SCAN_COUNT);
+                }
+            }
             Access::Aggregation => {}
         }
     }
 
-    /// Forgets the values that the session's own `mutations` change.
-    pub fn remove_written_values(&mut self, mutations: &[Mutation]) {
-        self.rows.retain(|_, (commit, _)| commit.time.elapsed() < MAX_RESULT_AGE);
-        for Mutation { schema, body } in mutations {
-            match body {
-                _ if self.rows.is_empty() => return,
-                MutationBody::Blocks(_) => self.remove_table(schema.id),
-                MutationBody::Operations(operations) => {
-                    for operation in operations {
-                        let row = (schema.id, hash_key(operation.iter_key(schema)));
-                        self.remove_columns(row, |column| match operation {
-                            Operation::Update { assignments, .. }
-                            | Operation::Upsert { assignments, .. } => {
-                                assignments.iter().any(|assigned| assigned.column == column)
-                            }
-                            _ => true,
-                        });
-                    }
+    /// Applies the session's own `mutations`, whose commit follows.
+    pub fn apply_mutations(&mut self, mutations: &[Mutation]) {
+        mutations.iter().for_each(|mutation| apply_mutation(&mut self.rows, mutation));
+    }
+
+    /// Forgets all values, because the commit of applied mutations has failed.
+    pub fn clear_values(&mut self) {
+        self.rows.clear();
+    }
+
+    /// Records the commit `id` with `results`. Its transaction has read `read_cut`, and has left `token`.
+    pub fn record_commit(
+        &mut self,
+        id: CommitId,
+        Results(results): Results,
+        read_cut: Option<VersionVector>,
+        token: &VersionVector,
+    ) {
+        let (old_count, has_results) = (self.commits.len(), !results.is_empty());
+        while self.commits.front().is_some_and(|oldest| oldest.time.elapsed() >= MAX_RESULT_AGE)
+            || (has_results && self.commits.len() >= MAX_COMMIT_COUNT)
+        {
+            self.commits.pop_front();
+        }
+        if self.commits.len() < old_count {
+            let first_number = self.commit_count - self.commits.len();
+            self.rows.retain(|_, values| {
+                values.retain(|value| value.commit_number >= first_number);
+                !values.is_empty()
+            });
+            self.scans.retain(|&(.., commit_count)| commit_count > first_number);
+        }
+        if has_results {
+            if self.rows.len() + results.len() > MAX_ROW_COUNT {
+                self.rows.clear();
+            }
+            results.into_iter().for_each(|(row, values)| add_values(&mut self.rows, row, values));
+            let read_cut = read_cut.unwrap_or_else(|| token.clone());
+            let commit_cut = token.clone();
+            self.commits.push_back(ReturningCommit { time: Instant::now(), read_cut, commit_cut });
+            self.commit_count += 1;
+        }
+        for ReturningCommit { read_cut, commit_cut, .. } in &mut self.commits {
+            for cut in [read_cut, commit_cut] {
+                if cut.get_sequence(id.origin) + 1 == id.sequence {
+                    cut.advance_origin(id.origin, id.sequence);
                 }
             }
         }
     }
 
-    /// Records the results in `uses`, whose transaction has committed and left the session token `cut`.
-    pub fn record_commit(&mut self, uses: ReturnedRowUses, cut: &VersionVector) {
-        if uses.results.is_empty() {
-            return;
-        }
-        self.commit_count += 1;
-        let number = self.commit_count;
-        self.rows.retain(|_, (commit, _)| commit.number + MAX_COMMIT_COUNT > number);
-        if self.rows.len() + uses.results.len() > MAX_ROW_COUNT {
-            self.rows.clear();
-        }
-        let commit = Arc::new(ReturningCommit { number, time: Instant::now(), cut: cut.clone() });
-        for (_, row, columns) in uses.results {
-            self.rows.insert(row, (commit.clone(), columns));
-        }
+    fn get_commit(&self, number: usize) -> &ReturningCommit {
+        &self.commits[number + self.commits.len() - self.commit_count]
     }
 
-    fn remove_table(&mut self, table: TableId) {
-        self.rows.retain(|row, _| row.0 != table);
-    }
-
-    fn remove_columns(&mut self, row: RowId, predicate: impl Fn(ColumnId) -> bool) {
-        if let Some((_, columns)) = self.rows.get_mut(&row) {
-            columns.retain(|&column| !predicate(column));
-        }
+    /// Forgets the values of `row` that are too old, or that a scan has returned again. Returns the others.
+    fn remove_outdated_values(&mut self, row: RowId) -> &[ReturnedValue] {
+        let Some(mut values) = self.rows.remove(&row) else { return &[] };
+        values.retain(|value| {
+            self.get_commit(value.commit_number).time.elapsed() < MAX_RESULT_AGE
+                && !self.scans.iter().any(|(table, keys, commit_count)| {
+                    *table == row.0
+                        && value.commit_number < *commit_count
+                        && keys.may_contain_key(row.1)
+                })
+        });
+        self.rows.entry(row).or_insert(values)
     }
 }
 
 impl Session {
+    /// Records the `rows` of the current statement's `returning` clause, which have the columns of `schema`.
+    pub(super) fn record_statement_rows(
+        &mut self,
+        schema: &TableSchema,
+        returning: Option<&Returning>,
+        rows: &[Row],
+    ) {
+        let columns = (0..schema.columns.len())
+            .filter(|&column| returning.is_some_and(|clause| clause.may_return_column(column)))
+            .filter(|column| !schema.primary_key.contains(column))
+            .collect_vec();
+        let commit_number = self.returned_rows.commit_count;
+        let convert_row = |row: &Row| {
+            let key = schema.primary_key.iter().map(|&column| &row[column]);
+            let values = columns.iter().map(|&column| ReturnedValue {
+                column: schema.columns[column].id,
+                commit_number,
+                expected: Some(compute_fingerprint(&row[column])),
+            });
+            ((schema.id, hash_key(key)), values.collect())
+        };
+        let rows = rows.iter().take(if columns.is_empty() { 0 } else { MAX_ROW_COUNT });
+        self.transaction.returned_row_uses.statement_rows = rows.map(convert_row).collect();
+    }
+
     /// Records the statement `plan`, if it has added the mutation with `index` to the transaction.
     pub(super) fn record_returned_rows(&mut self, plan: &PlanKind, index: usize) {
-        let (assignments, returning) = match plan {
-            PlanKind::Modify(plan) if plan.assignments.is_some() => {
-                (plan.get_assignments(), plan.returning.as_ref())
+        let (assignments, recomputed_columns) = match plan {
+            PlanKind::Modify(plan) => (plan.get_assignments(), &plan.recomputed_columns[..]),
+            PlanKind::Insert(plan)
+                if let Some(ConflictAction::DoUpdate(update)) = &plan.on_conflict =>
+            {
+                (&update.assignments[..], &update.recomputed_columns[..])
             }
-            PlanKind::Insert(plan) => match &plan.on_conflict {
-                Some(ConflictAction::DoUpdate(update)) => {
-                    (&update.assignments[..], plan.returning.as_ref())
-                }
-                _ => (&[][..], plan.returning.as_ref()),
-            },
-            _ => return,
+            _ => Default::default(),
         };
         let (returned, uses) = (&mut self.returned_rows, &mut self.transaction.returned_row_uses);
-        if returning.is_none() && (returned.rows.is_empty() || assignments.is_empty()) {
-            return;
-        }
+        let statement_rows = std::mem::take(&mut uses.statement_rows);
         let Some(Mutation { schema, body: MutationBody::Operations(operations) }) =
             self.transaction.writes.get_mutation(index)
         else {
             return;
         };
-        let constants = assignments.iter().filter(|plan| plan.get_expression().is_none());
-        let constants = constants.map(|plan| plan.column).collect_vec();
-        // The client has not read a value that the statement itself assigns.
-        let returned_columns = (0..schema.columns.len())
-            .filter(|column| !schema.primary_key.contains(column) && !constants.contains(column))
-            .filter(|&column| returning.is_some_and(|clause| clause.may_return_column(column)))
-            .map(|column| schema.columns[column].id)
-            .collect_vec();
         for operation in operations {
-            let row = (schema.id, hash_key(operation.iter_key(schema)));
-            if matches!(operation, Operation::Update { .. } | Operation::Upsert { .. })
-                && let Some((commit, columns)) = returned.rows.get(&row)
-                && commit.time.elapsed() < MAX_RESULT_AGE
-                && uses.overwrites.len() < MAX_ROW_COUNT
-            {
-                let mut column_indexes = constants.clone();
-                column_indexes.retain(|&column| columns.contains(&schema.columns[column].id));
-                if !column_indexes.is_empty() {
-                    let (commit, schema) = (commit.clone(), schema.clone());
-                    let key = operation.iter_key(&schema).cloned().collect();
-                    uses.overwrites
-                        .push((index, Overwrite { commit, schema, key, column_indexes }));
-                }
+            if returned.rows.is_empty() || uses.overwrites.len() >= MAX_ROW_COUNT {
+                break;
             }
-            if !returned_columns.is_empty() && !matches!(operation, Operation::Skip { .. }) {
-                returned.remove_columns(row, |column| returned_columns.contains(&column));
-                if uses.results.len() < MAX_ROW_COUNT {
-                    uses.results.push((index, row, returned_columns.clone()));
-                }
+            let values = returned.remove_outdated_values(identify_row(schema, operation)).iter();
+            let values = values.filter(|value| overwrites_column(operation, value.column));
+            let values = values.cloned().collect_vec();
+            if !values.is_empty() {
+                let overwrite = Overwrite {
+                    schema: schema.clone(),
+                    key: operation.iter_key(schema).cloned().collect(),
+                    values,
+                    recomputed_columns: Vec::from_iter(
+                        recomputed_columns.iter().map(|&column| schema.columns[column].id),
+                    ),
+                };
+                uses.overwrites.push((index, overwrite));
+            }
+        }
+        if matches!(plan, PlanKind::Modify(plan) if plan.assignments.is_none()) {
+            return;
+        }
+        // The client has not read a value that the statement itself assigns.
+        let constants = assignments.iter().filter(|plan| plan.get_expression().is_none());
+        let constants = constants.map(|plan| schema.columns[plan.column].id).collect_vec();
+        for (row, mut values) in statement_rows {
+            values.retain(|value| !constants.contains(&value.column));
+            remove_columns(&mut returned.rows, row, &values);
+            if !values.is_empty() && uses.results.len() < MAX_ROW_COUNT {
+                uses.results.push((index, row, values));
             }
         }
     }
 
-    /// Returns the cut after the earliest commit with a returned value that `uses` overwrites, and that
-    /// another session has changed up to `current_cut`. A failed read ends the search.
+    /// Compares the returned values that `uses` overwrites with those at `current_cut`. Returns a cut
+    /// without the writes of other sessions to them, if there may be any.
     pub(super) async fn find_returning_cut(
         &mut self,
         uses: &ReturnedRowUses,
         current_cut: &VersionVector,
     ) -> Option<VersionVector> {
-        let mut groups = BTreeMap::<_, Vec<_>>::new();
-        for (_, overwrite) in &uses.overwrites {
-            let Overwrite { commit, schema, .. } = overwrite;
-            if !commit.cut.covers(current_cut) {
-                let group = (commit.number, Arc::as_ptr(schema).addr());
-                groups.entry(group).or_default().push(overwrite);
+        let overwrites = uses.overwrites.iter().map(|(_, overwrite)| overwrite);
+        let mut conflict_cut: Option<VersionVector> = None;
+        for group in overwrites.into_group_map_by(|found| found.schema.id).into_values() {
+            for (overwrite, value, change) in self.list_changed_values(&group, current_cut).await {
+                let commit = self.returned_rows.get_commit(value.commit_number);
+                if overwrite.recomputed_columns.contains(&value.column) {
+                    let row = (overwrite.schema.id, hash_key(&overwrite.key));
+                    let values = self.returned_rows.rows.get_mut(&row).into_iter().flatten();
+                    values
+                        .filter(|other| other.column == value.column && change != Change::Unknown)
+                        .for_each(|other| other.expected = None);
+                    continue;
+                }
+                let cut = match change {
+                    Change::BeforeCommit => &commit.read_cut,
+                    Change::AfterCommit | Change::Unknown => &commit.commit_cut,
+                };
+                conflict_cut.get_or_insert_with(|| cut.clone()).meet(cut);
+            }
+            for Overwrite { schema, key, values, recomputed_columns } in group {
+                let mut values = values.clone();
+                values.retain(|value| !recomputed_columns.contains(&value.column));
+                remove_columns(&mut self.returned_rows.rows, (schema.id, hash_key(key)), &values);
             }
         }
-        for chunk in groups.values().flat_map(|group| group.chunks(KEYS_PER_READ)).collect_vec() {
-            if self.has_changed_value(chunk, current_cut).await.ok()? {
-                return Some(chunk[0].commit.cut.clone());
-            }
-        }
-        None
+        conflict_cut
     }
 
-    /// Returns whether a value of `overwrites`, which share their commit and schema, differs at `current_cut`.
-    async fn has_changed_value(
+    /// Returns the values of `overwrites`, which are of one table, that may be others at `current_cut`.
+    async fn list_changed_values<'a>(
         &mut self,
-        overwrites: &[&Overwrite],
+        overwrites: &[&'a Overwrite],
         current_cut: &VersionVector,
-    ) -> SqlResult<bool> {
-        let Overwrite { commit, schema, .. } = overwrites[0];
-        let keys = overwrites.iter().map(|overwrite| overwrite.key.clone()).collect_vec();
-        let [old_plan, new_plan] = [&commit.cut, current_cut]
-            .map(|cut| self.build_fixed_read_plan(&Cut { vector: cut.clone(), ..Cut::default() }));
-        let executor = self.node.engine.get_executor();
-        let (node, reservation) = (&self.node, RowReservation::default());
-        let reserve_row = |_: &Row, row: &mut Row| reservation.add_row(node, row);
-        let (old_rows, new_rows) = futures::try_join!(
-            executor.read_reachable_rows(schema, &keys, &old_plan, &reserve_row),
-            executor.read_reachable_rows(schema, &keys, &new_plan, &reserve_row),
-        )?;
-        Ok(itertools::izip!(overwrites, old_rows, new_rows).any(|(overwrite, old_row, new_row)| {
-            old_row.zip(new_row).is_some_and(|(old_row, new_row)| {
-                overwrite.column_indexes.iter().any(|&index| old_row[index] != new_row[index])
+    ) -> Vec<(&'a Overwrite, &'a ReturnedValue, Change)> {
+        let returned = &self.returned_rows;
+        let values = overwrites
+            .iter()
+            .flat_map(|&overwrite| overwrite.values.iter().map(move |value| (overwrite, value)));
+        let values = values
+            .filter(|(_, value)| {
+                !returned.get_commit(value.commit_number).read_cut.covers(current_cut)
             })
-        }))
+            .collect_vec();
+        let Some(stored) = self.read_fingerprints(&values, current_cut).await else {
+            return Vec::from_iter(
+                values.into_iter().map(|pair| (pair.0, pair.1, Change::Unknown)),
+            );
+        };
+        let changed = values.into_iter().zip(stored);
+        let changed =
+            changed.filter(|((_, value), stored)| stored.is_some() && *stored != value.expected);
+        let mut changes = Vec::new();
+        for (number, group) in changed.into_group_map_by(|((_, value), _)| value.commit_number) {
+            let (values, stored): (Vec<_>, Vec<_>) = group.into_iter().unzip();
+            let commit_cut = self.returned_rows.get_commit(number).commit_cut.clone();
+            let committed = self.read_fingerprints(&values, &commit_cut).await;
+            for (index, (overwrite, value)) in values.into_iter().enumerate() {
+                let change = match &committed {
+                    Some(committed) if committed[index] != stored[index] => Change::AfterCommit,
+                    _ => Change::BeforeCommit,
+                };
+                changes.push((overwrite, value, change));
+            }
+        }
+        changes
+    }
+
+    /// Returns the fingerprint of each of `values` at `cut`, if it has a row. Returns `None` if the read fails.
+    async fn read_fingerprints(
+        &mut self,
+        values: &[(&Overwrite, &ReturnedValue)],
+        cut: &VersionVector,
+    ) -> Option<Vec<Option<Value>>> {
+        let Some((Overwrite { schema, .. }, _)) = values.last() else { return Some(Vec::new()) };
+        let keys =
+            values.iter().map(|(overwrite, _)| &overwrite.key).unique().cloned().collect_vec();
+        let (rows, _reservation) = self.read_rows_at_cut(schema, &keys, cut).await.ok()?;
+        let rows: HashMap<_, _> = keys.iter().zip(rows).collect();
+        let find_fingerprint = |(overwrite, value): &(&Overwrite, &ReturnedValue)| {
+            let row = rows[&overwrite.key].as_ref()?;
+            Some(compute_fingerprint(&row[schema.find_column_by_id(value.column)?]))
+        };
+        Some(values.iter().map(find_fingerprint).collect())
+    }
+}
+
+/// When another session has written a returned value.
+#[derive(Clone, Copy, PartialEq)]
+enum Change {
+    /// Between the read and the commit of the transaction that has returned it.
+    BeforeCommit,
+    AfterCommit,
+    /// The stored value cannot be read.
+    Unknown,
+}
+
+/// Returns `value`, or its hash if it is of any size. No increment applies to such a value.
+fn compute_fingerprint(value: &Value) -> Value {
+    match value {
+        Value::Text(_) | Value::Bytes(_) => Value::Integer(hash_value(value).cast_signed()),
+        _ => value.clone(),
+    }
+}
+
+fn add_values(rows: &mut ValuesByRow, row: RowId, values: Vec<ReturnedValue>) {
+    remove_columns(rows, row, &values);
+    rows.entry(row).or_default().extend(values);
+}
+
+/// Forgets the values of `row` in the columns of `removed`.
+fn remove_columns(rows: &mut ValuesByRow, row: RowId, removed: &[ReturnedValue]) {
+    if let Some(values) = rows.get_mut(&row) {
+        values.retain(|value| removed.iter().all(|other| other.column != value.column));
+    }
+}
+
+/// Applies the assignments of `mutation` to `rows`, and forgets the rows that it replaces or deletes.
+fn apply_mutation(rows: &mut ValuesByRow, Mutation { schema, body }: &Mutation) {
+    let operations = match body {
+        _ if rows.is_empty() => return,
+        MutationBody::Blocks(_) => return rows.retain(|row, _| row.0 != schema.id),
+        MutationBody::Operations(operations) => operations,
+    };
+    for operation in operations {
+        let row = identify_row(schema, operation);
+        match operation {
+            Operation::Update { assignments, .. } | Operation::Upsert { assignments, .. } => {
+                for value in rows.get_mut(&row).into_iter().flatten() {
+                    value.apply_assignments(schema, assignments);
+                }
+            }
+            Operation::Skip { .. } | Operation::InsertIfExpired { .. } => {}
+            _ => drop(rows.remove(&row)),
+        }
+    }
+}
+
+impl ReturnedValue {
+    fn apply_assignments(&mut self, schema: &TableSchema, assignments: &[Assignment]) {
+        if let Some(assignment) = assignments.iter().find(|found| found.column == self.column)
+            && let Some(index) = schema.find_column_by_id(self.column)
+            && let Some(expected) = &mut self.expected
+            && let Ok(value) = assignment.action.compute_value(&schema.columns[index], expected)
+        {
+            *expected = compute_fingerprint(&value);
+        }
     }
 }

@@ -17,12 +17,15 @@
 //! commit first compares the selected values with the current ones, and uses that cut only if they differ.
 //! If that read fails, the cut gains the session's own commits that no other commit precedes in their origin.
 
+mod scanned_keys;
+
 use std::collections::{HashMap, HashSet, VecDeque};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use datafusion::logical_expr::LogicalPlan;
+use futures::{StreamExt, TryStreamExt};
 use itertools::Itertools;
 use rumordb_storage::CatalogTable;
 use rumordb_types::hash::hash_key;
@@ -32,11 +35,13 @@ use rumordb_types::{
     TableId, TableSchema, Value, VersionVector,
 };
 
-use super::Session;
+pub(super) use self::scanned_keys::ScannedKeys;
 use super::key_list::KEYS_PER_READ;
 use super::memory::RowReservation;
 use super::write_buffer::{WriteBuffer, measure_values};
+use super::{BatchStream, Session};
 use crate::plan::PlanKind;
+use crate::plan::query::BoundQuery;
 use crate::values::{Row, apply_assignments};
 
 /// An older scan is unrelated to a write: a pool lends one connection to many requests. A query of one
@@ -57,13 +62,15 @@ const MAX_COMPUTED_ASSIGNMENT_COUNT: usize = 16;
 const MAX_COMPUTED_VALUE_BYTES: usize = 256;
 
 /// A table and the hash of a primary key.
-type RowId = (TableId, u64);
+pub(super) type RowId = (TableId, u64);
 
 /// A session's latest run of queries, and the rows that it has written since.
 #[derive(Default)]
 pub(super) struct Selections {
     /// By table and key hash. A scan has no key, because it may have returned any row.
     selections: HashMap<(TableId, Option<u64>), Selection>,
+    /// The latest scans that have returned the primary key, oldest first.
+    keyed_scans: VecDeque<(TableId, Arc<ScannedKeys>, Selection)>,
     /// The rows that `selections` has no room for.
     earlier_rows: HashMap<RowId, Selection>,
     /// The table that each name stood for in those queries. `TRUNCATE` and a swap give it another.
@@ -75,6 +82,8 @@ pub(super) struct Selections {
     deferred_queries: VecDeque<(TableId, Access, Arc<VersionVector>)>,
     /// The tables and key hashes of those queries. They are the source of the writes that follow them.
     deferred_keys: HashSet<(TableId, Option<u64>)>,
+    /// The same for those that are scans and have returned the primary key.
+    deferred_scans: Vec<(TableId, Arc<ScannedKeys>)>,
     /// The selected rows that the open transaction has written before such a query of them.
     earlier_written_rows: HashSet<RowId>,
     /// The number of mutations of each table that `earlier_written_rows` reflects.
@@ -126,23 +135,25 @@ struct Selection {
 struct ValueSources {
     /// The tables whose values it computes from their stored rows.
     recomputed_tables: HashSet<TableId>,
-    /// Those of the rows that another session has changed since their query.
-    changed_rows: HashSet<RowId>,
+    /// Those of the values that another session has changed since their query.
+    changed_values: HashSet<(RowId, ColumnId)>,
 }
 
 /// What a query has returned of a table.
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone)]
 pub(super) enum Access {
     /// The row with this key hash.
     Lookup(u64),
     /// Any rows.
     Scan,
+    /// The rows with these keys. For all others it counts as an aggregation.
+    KeyedScan(Arc<ScannedKeys>),
     /// Only aggregates. Such a query is the source of a write only if no other query is.
     Aggregation,
 }
 
 impl Access {
-    pub fn classify_plan(plan: &LogicalPlan) -> Access {
+    fn classify_plan(plan: &LogicalPlan) -> Access {
         let mut plans = vec![plan];
         while let Some(plan) = plans.pop() {
             match plan {
@@ -154,12 +165,20 @@ impl Access {
         Access::Aggregation
     }
 
-    fn get_key_hash(self) -> Option<u64> {
+    fn get_key_hash(&self) -> Option<u64> {
         match self {
-            Access::Lookup(key_hash) => Some(key_hash),
-            Access::Scan | Access::Aggregation => None,
+            Access::Lookup(key_hash) => Some(*key_hash),
+            Access::Scan | Access::KeyedScan(_) | Access::Aggregation => None,
         }
     }
+}
+
+/// Returns `batches`, which add their keys to the keyed scans among `accesses` as they are read.
+pub(super) fn collect_scanned_keys(batches: BatchStream, accesses: Vec<Access>) -> BatchStream {
+    accesses.into_iter().fold(batches, |batches, access| match access {
+        Access::KeyedScan(keys) => batches.inspect_ok(move |batch| keys.add_batch(batch)).boxed(),
+        _ => batches,
+    })
 }
 
 impl Selections {
@@ -174,7 +193,7 @@ impl Selections {
         }
         let target = match plan {
             PlanKind::Insert(insert) => Some((&insert.table, false)),
-            PlanKind::Modify(modify) => Some((&modify.table, modify.recomputes_values)),
+            PlanKind::Modify(modify) => Some((&modify.table, modify.recomputes_values())),
             PlanKind::CopyIn(copy) => Some((&copy.mapping.table, false)),
             _ => None,
         };
@@ -207,8 +226,16 @@ impl Selections {
         {
             Some(cut) => {
                 self.record_earlier_writes(table, buffer);
-                if access != Access::Aggregation {
-                    self.deferred_keys.insert((table, access.get_key_hash()));
+                let access = match access {
+                    Access::KeyedScan(_) if self.deferred_scans.len() >= MAX_SELECTION_COUNT => {
+                        Access::Scan
+                    }
+                    access => access,
+                };
+                match &access {
+                    Access::Aggregation => {}
+                    Access::KeyedScan(keys) => self.deferred_scans.push((table, keys.clone())),
+                    _ => drop(self.deferred_keys.insert((table, access.get_key_hash()))),
                 }
                 self.deferred_queries.push_back((table, access, cut));
             }
@@ -244,6 +271,7 @@ impl Selections {
             .selections
             .values()
             .chain(earlier)
+            .chain(self.keyed_scans.iter().map(|(.., selection)| selection))
             .dedup_by(|left, right| Arc::ptr_eq(&left.cut, &right.cut));
         let mutations =
             self.recomputed_tables.keys().flat_map(|&table| buffer.list_mutations(table));
@@ -306,6 +334,7 @@ impl Selections {
     fn add_deferred_queries(&mut self) {
         (self.deferred_keys, self.earlier_written_rows, self.examined_mutation_counts) =
             Default::default();
+        self.deferred_scans.clear();
         for (table, access, cut) in std::mem::take(&mut self.deferred_queries) {
             self.add_selection(table, access, &cut);
         }
@@ -313,27 +342,54 @@ impl Selections {
 
     fn add_selection(&mut self, table: TableId, access: Access, cut: &VersionVector) {
         if self.writes.start_time.is_some() {
-            (self.selections, self.earlier_rows, self.writes) = Default::default();
+            self.clear_selections();
         }
-        let is_aggregated = access == Access::Aggregation;
-        if is_aggregated
-            && self.selections.get(&(table, None)).is_some_and(|scan| !scan.is_aggregated)
-        {
-            return;
-        }
-        if access == Access::Scan {
-            // These must not apply again once the scan is forgotten.
-            self.selections.retain(|&(selected, _), _| selected != table);
-            self.earlier_rows.retain(|&(selected, _), _| selected != table);
-        }
-        self.evict_oldest_selection();
         let latest = self.selections.values().max_by_key(|selection| selection.time);
         let cut = match latest {
             Some(latest) if *latest.cut == *cut => latest.cut.clone(),
             _ => Arc::new(cut.clone()),
         };
-        let selection = Selection { time: Instant::now(), cut, is_aggregated };
+        let mut selection = Selection { time: Instant::now(), cut, is_aggregated: false };
+        match &access {
+            Access::Scan => {
+                // These must not apply again once the scan is forgotten.
+                self.selections.retain(|&(selected, _), _| selected != table);
+                self.earlier_rows.retain(|&(selected, _), _| selected != table);
+                self.keyed_scans.retain(|&(selected, ..)| selected != table);
+            }
+            Access::KeyedScan(keys) => {
+                if self.keyed_scans.len() >= MAX_SELECTION_COUNT {
+                    self.remove_oldest_keyed_scan();
+                }
+                self.keyed_scans.push_back((table, keys.clone(), selection.clone()));
+            }
+            Access::Lookup(_) | Access::Aggregation => {}
+        }
+        selection.is_aggregated = matches!(access, Access::KeyedScan(_) | Access::Aggregation);
+        if selection.is_aggregated
+            && self.selections.get(&(table, None)).is_some_and(|scan| !scan.is_aggregated)
+        {
+            return;
+        }
+        self.evict_oldest_selection();
         self.selections.insert((table, access.get_key_hash()), selection);
+    }
+
+    fn clear_selections(&mut self) {
+        (self.selections, self.keyed_scans, self.earlier_rows, self.writes) = Default::default();
+    }
+
+    /// Also forgets the earlier queries of the rows of that scan, which must not apply again.
+    fn remove_oldest_keyed_scan(&mut self) {
+        let Some((table, keys, scan)) = self.keyed_scans.pop_front() else { return };
+        let is_replaced = |selected: TableId, key_hash: Option<u64>, selection: &Selection| {
+            selected == table
+                && selection.time < scan.time
+                && key_hash.is_none_or(|key_hash| keys.may_contain_key(key_hash))
+        };
+        self.selections.retain(|&(selected, key), found| !is_replaced(selected, key, found));
+        self.earlier_rows
+            .retain(|&(selected, key), found| !is_replaced(selected, Some(key), found));
     }
 
     /// Makes room for one query if `selections` is full.
@@ -362,9 +418,14 @@ impl Selections {
     fn remove_old_selections(&mut self) -> bool {
         let is_old = |time: Instant| time.elapsed() >= MAX_SELECTION_AGE;
         self.selections.retain(|(_, key), selection| key.is_some() || !is_old(selection.time));
-        let is_empty = self.selections.is_empty() && self.earlier_rows.is_empty();
+        while self.keyed_scans.front().is_some_and(|(.., scan)| is_old(scan.time)) {
+            self.remove_oldest_keyed_scan();
+        }
+        let is_empty = self.selections.is_empty()
+            && self.keyed_scans.is_empty()
+            && self.earlier_rows.is_empty();
         if is_empty || self.writes.start_time.is_some_and(is_old) {
-            (self.selections, self.earlier_rows, self.writes) = Default::default();
+            self.clear_selections();
             return false;
         }
         true
@@ -389,22 +450,28 @@ impl Selections {
     /// Returns the latest query that has selected a value which `operation` overwrites.
     fn find_selection(&self, schema: &TableSchema, operation: &Operation) -> Option<&Selection> {
         let (table, key_hash) = identify_row(schema, operation);
-        if [Some(key_hash), None].iter().any(|&key| self.deferred_keys.contains(&(table, key)))
-            && !self.earlier_written_rows.contains(&(table, key_hash))
-        {
-            return None;
-        }
         let find_latest = |table: TableId| {
             let selections = [Some(key_hash), None].map(|key| self.selections.get(&(table, key)));
             let selections =
                 selections.into_iter().flatten().chain(self.earlier_rows.get(&(table, key_hash)));
+            let scan = self
+                .keyed_scans
+                .iter()
+                .rfind(|(scanned, keys, _)| *scanned == table && keys.may_contain_key(key_hash));
+            let selections = selections.chain(scan.map(|(.., selection)| selection));
             selections.max_by_key(|selection| (!selection.is_aggregated, selection.time))
         };
-        let latest = find_latest(table).or_else(|| find_latest(*self.replaced_tables.get(&table)?));
-        latest.filter(|_| {
-            self.recomputed_tables.get(&table) != Some(&true)
-                && !self.list_replaced_columns(schema, operation).is_empty()
-        })
+        let latest =
+            find_latest(table).or_else(|| find_latest(*self.replaced_tables.get(&table)?))?;
+        let has_deferred_query =
+            [Some(key_hash), None].iter().any(|&key| self.deferred_keys.contains(&(table, key)))
+                || self.deferred_scans.iter().any(|(scanned, keys)| {
+                    *scanned == table && (latest.is_aggregated || keys.may_contain_key(key_hash))
+                });
+        ((!has_deferred_query || self.earlier_written_rows.contains(&(table, key_hash)))
+            && self.recomputed_tables.get(&table) != Some(&true)
+            && !self.list_replaced_columns(schema, operation).is_empty())
+        .then_some(latest)
     }
 
     /// Returns the queries that have selected values which `mutations` overwrite, one for each cut, oldest first.
@@ -474,7 +541,8 @@ impl OwnWrites {
                             *sum = sum.saturating_add(amount);
                         }
                         _ if action.is_increment()
-                            || (is_computed && !sources.changed_rows.contains(&row)) =>
+                            || (is_computed
+                                && !sources.changed_values.contains(&(row, *column))) =>
                         {
                             if !action.is_increment() {
                                 self.amounts.remove(&(row, *column));
@@ -530,8 +598,24 @@ impl OwnWrites {
 }
 
 impl Session {
+    /// Returns what `query` returns of each of its stored tables.
+    pub(super) fn classify_accesses(&self, query: &BoundQuery) -> Vec<Access> {
+        let access = Access::classify_plan(&query.plan);
+        let classify_table = |table: &Arc<CatalogTable>| match access {
+            Access::Scan
+                if !self.selections.is_statement_writing
+                    && let Some(keys) = ScannedKeys::match_plan(&query.plan, &table.schema) =>
+            {
+                Access::KeyedScan(keys)
+            }
+            _ => access.clone(),
+        };
+        query.stored_tables.iter().map(classify_table).collect()
+    }
+
     /// Records that a query at the transaction's cut has read `table`.
     pub(super) fn record_selection(&mut self, table: &CatalogTable, access: Access) {
+        self.returned_rows.record_query(table.schema.id, &access);
         self.selections.add_reselected_rows(self.last_commit);
         // A query of a row that its transaction has inserted reads no cut.
         if let Access::Lookup(key_hash) = access
@@ -606,9 +690,9 @@ impl Session {
         for Selection { cut, .. } in selections {
             let is_needed = match &current_cut {
                 Some(current_cut) => !self
-                    .list_changed_rows(&cut, current_cut, mutations, 1)
+                    .list_changed_columns(&cut, current_cut, mutations, 1)
                     .await
-                    .is_ok_and(|rows| rows.is_empty()),
+                    .is_ok_and(|columns| columns.is_empty()),
                 None => true,
             };
             if is_needed {
@@ -639,10 +723,10 @@ impl Session {
         {
             for selection in self.selections.list_selections(mutation) {
                 match self
-                    .list_changed_rows(&selection.cut, &cut.vector, mutation, usize::MAX)
+                    .list_changed_columns(&selection.cut, &cut.vector, mutation, usize::MAX)
                     .await
                 {
-                    Ok(rows) => sources.changed_rows.extend(rows),
+                    Ok(columns) => sources.changed_values.extend(columns),
                     Err(_) => return ValueSources::default(),
                 }
             }
@@ -650,15 +734,15 @@ impl Session {
         sources
     }
 
-    /// Returns the rows in which another session has changed, up to `current_cut`, a value that was selected at
-    /// `selection_cut` and that `mutations` overwrite. The search ends once it has `row_count` rows.
-    async fn list_changed_rows(
+    /// Returns the rows and columns in which another session has changed, up to `current_cut`, a value that was
+    /// selected at `selection_cut` and that `mutations` overwrite. The search ends once it has `row_count` entries.
+    async fn list_changed_columns(
         &mut self,
         selection_cut: &Arc<VersionVector>,
         current_cut: &VersionVector,
         mutations: &[Mutation],
         row_count: usize,
-    ) -> SqlResult<Vec<RowId>> {
+    ) -> SqlResult<Vec<(RowId, ColumnId)>> {
         let mut rows = Vec::new();
         if selection_cut.covers(current_cut) {
             return Ok(rows);
@@ -704,7 +788,10 @@ impl Session {
                     self.retain_values(schema, &mut values, cuts, false, |old, new, _| old == new)
                         .await?;
                 }
-                rows.extend(values.iter().map(|(key, _)| (schema.id, hash_key(key))));
+                for (key, columns) in values {
+                    let row = (schema.id, hash_key(&key));
+                    rows.extend(columns.into_iter().map(|index| (row, schema.columns[index].id)));
+                }
                 if rows.len() >= row_count {
                     return Ok(rows);
                 }
@@ -725,14 +812,9 @@ impl Session {
         predicate: impl Fn(Option<&Value>, Option<&Value>, i128) -> bool,
     ) -> SqlResult<()> {
         let keys = values.iter().map(|(key, _)| key.clone()).collect_vec();
-        let [old_plan, new_plan] =
-            cuts.map(|vector| self.build_fixed_read_plan(&Cut { vector, ..Cut::default() }));
-        let executor = self.node.engine.get_executor();
-        let (node, reservation) = (&self.node, RowReservation::default());
-        let reserve_row = |_: &Row, row: &mut Row| reservation.add_row(node, row);
-        let (old_rows, new_rows) = futures::try_join!(
-            executor.read_reachable_rows(schema, &keys, &old_plan, &reserve_row),
-            executor.read_reachable_rows(schema, &keys, &new_plan, &reserve_row),
+        let ((old_rows, _old_reservation), (new_rows, _new_reservation)) = futures::try_join!(
+            self.read_rows_at_cut(schema, &keys, &cuts[0]),
+            self.read_rows_at_cut(schema, &keys, &cuts[1]),
         )?;
         for ((key, columns), old_row, new_row) in itertools::izip!(&mut *values, old_rows, new_rows)
         {
@@ -752,6 +834,23 @@ impl Session {
         values.retain(|(_, columns)| !columns.is_empty());
         Ok(())
     }
+
+    /// Returns the rows of `keys` at `cut` and their memory, without waiting for unreachable replicas.
+    pub(super) fn read_rows_at_cut<'a>(
+        &self,
+        schema: &'a Arc<TableSchema>,
+        keys: &'a [Row],
+        cut: &VersionVector,
+    ) -> impl Future<Output = SqlResult<(Vec<Option<Row>>, RowReservation)>> + use<'a> {
+        let plan = self.build_fixed_read_plan(&Cut { vector: cut.clone(), ..Cut::default() });
+        let node = self.node.clone();
+        async move {
+            let (executor, reservation) = (node.engine.get_executor(), RowReservation::default());
+            let reserve_row = |_: &Row, row: &mut Row| reservation.add_row(&node, row);
+            let rows = executor.read_reachable_rows(schema, keys, &plan, &reserve_row).await?;
+            Ok((rows, reservation))
+        }
+    }
 }
 
 fn list_operations(mutations: &[Mutation]) -> impl Iterator<Item = (&TableSchema, &Operation)> {
@@ -764,7 +863,7 @@ fn list_operations(mutations: &[Mutation]) -> impl Iterator<Item = (&TableSchema
     })
 }
 
-fn identify_row(schema: &TableSchema, operation: &Operation) -> RowId {
+pub(super) fn identify_row(schema: &TableSchema, operation: &Operation) -> RowId {
     (schema.id, hash_key(operation.iter_key(schema)))
 }
 
@@ -780,7 +879,7 @@ fn overwrites_values(operation: &Operation) -> bool {
 }
 
 /// Returns whether `operation` does that to `column`.
-fn overwrites_column(operation: &Operation, column: ColumnId) -> bool {
+pub(super) fn overwrites_column(operation: &Operation, column: ColumnId) -> bool {
     match operation {
         Operation::Upsert { assignments, .. } | Operation::Update { assignments, .. } => {
             assignments

@@ -279,11 +279,12 @@ impl Session {
             deleted_conflicts,
             cut_pin,
             assumptions,
-            returned_row_uses,
+            mut returned_row_uses,
             block,
             ..
         } = std::mem::take(&mut self.transaction);
         validity.and(self.check_schemas_are_new(&created_schemas))?;
+        let returned_values = returned_row_uses.take_results(&writes);
         let (mut mutations, mut ddl) = (writes.take_mutations(), None);
         let mut _registration = None;
         mutations.splice(..0, refreshed_rows.take_mutations());
@@ -316,27 +317,31 @@ impl Session {
         if !mutations.is_empty() {
             let has_client_writes = has_joined_client_writes && block == BlockState::Implicit;
             self.prepare_client_commit(has_client_writes).await;
-            let returning_cut = match &cut {
-                Some(cut) if returned_row_uses.has_overwrites() => {
-                    Box::pin(self.find_returning_cut(&returned_row_uses, &cut.vector)).await
-                }
-                _ => None,
-            };
-            let mut read_cut = self.choose_conflict_cut(cut, &mutations).await;
-            if let Some((read_cut, returning_cut)) = read_cut.as_mut().zip(returning_cut) {
-                read_cut.meet(&returning_cut);
+            let mut returning_cut = None;
+            if returned_row_uses.has_overwrites() {
+                let current_cut = cut.as_ref().unwrap_or(&self.token).vector.clone();
+                returning_cut =
+                    Box::pin(self.find_returning_cut(&returned_row_uses, &current_cut)).await;
             }
-            self.returned_rows.remove_written_values(&mutations);
+            let returned_cut =
+                cut.as_ref().filter(|_| !returned_values.is_empty()).map(|cut| cut.vector.clone());
+            let mut read_cut = self.choose_conflict_cut(cut, &mutations).await;
+            if let Some(returning_cut) = returning_cut {
+                read_cut.get_or_insert_with(|| self.token.vector.clone()).meet(&returning_cut);
+            }
+            self.returned_rows.apply_mutations(&mutations);
             let request = CommitRequest {
                 client: self.client,
                 token: self.token.clone(),
                 read_cut,
                 mutations,
             };
-            let receipt = self.commit_after_client_writes(request).await?;
+            let receipt = self.commit_after_client_writes(request).await;
+            let receipt = receipt.inspect_err(|_| self.returned_rows.clear_values())?;
             self.token = receipt.token;
             self.last_commit = Some(receipt.id);
-            self.returned_rows.record_commit(returned_row_uses, &self.token.vector);
+            let token = &self.token.vector;
+            self.returned_rows.record_commit(receipt.id, returned_values, returned_cut, token);
         }
         drop(writes);
         self.script_steps.record_drops(dropped_names, catalog.as_deref());
