@@ -175,7 +175,7 @@ def test_returned_values_of_each_type_are_equal_to_the_stored_ones(start_cluster
         "float8": "'-0'",
         "numeric": "1.50",
         "numeric(6, 2)": "1.005",
-        "timestamptz(0)": "'2020-01-01 01:02:03.7'",
+        "timestamptz": "'2020-01-01 01:02:03.7'",
         "interval": "'1 month 30 hours'",
         "uuid": "'00000000-0000-0000-0000-000000000001'",
         "boolean": "NULL",

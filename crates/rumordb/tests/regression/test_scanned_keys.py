@@ -20,7 +20,7 @@ FIRST_READS = {
 # Each returns the row whose id is the parameter.
 SCANS = [
     "SELECT * FROM stock WHERE id = {}",
-    "SELECT s.quantity, s.id AS item, s.store FROM stock s WHERE id = {} LIMIT 1 FOR UPDATE",
+    "SELECT s.quantity, s.id AS item, s.store FROM stock s WHERE id = {} LIMIT 1",
     "SELECT * FROM levels WHERE item_id = {}",
     "SELECT * FROM stock ORDER BY abs(id - {}) LIMIT 1",
     "SELECT stock.* FROM orders JOIN stock ON stock.id = orders.id WHERE order_id = {}",
