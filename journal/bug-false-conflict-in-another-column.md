@@ -1,4 +1,4 @@
-# Open: a connection conflicts with its own computed value
+# A connection conflicts with its own computed value
 
 **Found by.** An independent, model-run test of recent fixes.
 
@@ -6,6 +6,6 @@
 
 **Cause.** `ValueSources::changed_rows` identifies rows, not columns, so `add_row` records neither computed assignment.
 
-**Status.** Open.
+**Fix.** The comparison returns rows with their columns. This costs nothing.
 
 **Test.** `test_connection_does_not_conflict_with_its_computed_value` in `test_session_state_gaps.py`.

@@ -12,8 +12,7 @@ reads it after that commit and at its own cut. If the values differ, it is judge
 Treating the clause as a query of the row was rejected. `RETURNING id` would hide an earlier `SELECT`, and an ORM that adds `RETURNING *` to each write would make the sequential
 writes of a pool conflicts. For that reason a constant that an `UPDATE` itself assigns does not count as read.
 
-**What stays.** Nothing is listed if either read fails, for a `DELETE` or a change of the key, for a value that is passed in `FROM (VALUES ...)` or `CASE`, or if the other write precedes the
-commit of the `RETURNING` statement and is in its session token.
+[A later fix](bug-unlisted-overwrite-of-a-returned-value.md) compares the returned values themselves, and covers all forms of a write.
 
 **Cost.** Such a commit reads its rows twice more, which adds 350 ms if their replicas are unreachable. If a pooled connection has returned a column, another has changed it, and the first then sets it without a query, that is listed, as after a `SELECT`.
 A clause with an expression counts for all columns.

@@ -8,4 +8,8 @@ overwrites another session's value without a conflict. By reading, a regression 
 **Cause**, by reading. `extract_joined_columns` (`postgres/src/plan/joined_columns.rs`) replaces `previous.quantity` with an appended column,
 which `may_read_column` (`postgres/src/plan/projection.rs`) matches with no column of the table.
 
-**Open.** In `test_returning_previous_values.py`: `test_lost_update_is_listed_after_returning_a_self_join`.
+**Fix.** If the clause has a column of a joined table, [the search for indirect reads](bug-previous-value-in-returning-subquery.md) also covers the `FROM` clause.
+
+**Cost.** A column that only the condition of a joined subquery names counts as read too.
+
+**Test.** In `test_returning_previous_values.py`: `test_lost_update_is_listed_after_returning_a_self_join`.

@@ -8,4 +8,9 @@ overwrites another session's value without a conflict. A view of the table and a
 **Cause**, by reading. `may_read_column` (`postgres/src/plan/projection.rs`) no longer counts a scalar subquery for all columns, and
 `TableScope::match_column` accepts only the alias of the target. `IN`, `EXISTS` and `ARRAY` subqueries have had this gap since commit c11e30b6.
 
-**Open.** In `test_returning_previous_values.py`: `test_lost_update_is_listed_after_returning_a_subquery`.
+**Fix.** An item that names the written table counts for each of its columns whose name it has, with any qualifier. With a view of that table, a wildcard
+or a list of column aliases, it counts for all (`postgres/src/plan/indirect_reads.rs`).
+
+**Cost.** In those three cases, a column that the client has not read can be listed if another session changes it and this one then sets it.
+
+**Test.** In `test_returning_previous_values.py`: `test_lost_update_is_listed_after_returning_a_subquery`.

@@ -72,8 +72,10 @@ def test_lost_update_is_listed_after_unrelated_statements_at_another_node(start_
         ),
         pytest.param(
             [
-                "INSERT INTO stock VALUES (1, 1) ON CONFLICT (id) "
-                "DO UPDATE SET quantity = greatest(stock.quantity, excluded.quantity)"
+                (
+                    "INSERT INTO stock VALUES (1, 1) ON CONFLICT (id) "
+                    "DO UPDATE SET quantity = greatest(stock.quantity, excluded.quantity)"
+                )
             ],
             id="computed_upsert",
         ),
@@ -184,7 +186,9 @@ def test_returned_values_of_each_type_are_equal_to_the_stored_ones(start_cluster
     editor, other = connect_two_clients(
         start_cluster, f"CREATE TABLE items (id int PRIMARY KEY, {columns})"
     )
-    run_until_visible(editor, f"INSERT INTO items VALUES (1, {', '.join(values.values())}) RETURNING *")
+    run_until_visible(
+        editor, f"INSERT INTO items VALUES (1, {', '.join(values.values())}) RETURNING *"
+    )
     run_until_visible(other, "UPDATE items SET c0 = c0")
     editor.execute("DELETE FROM items WHERE id = 1")
     assert fetch_lost_values(editor) == []

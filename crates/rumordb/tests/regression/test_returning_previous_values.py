@@ -45,12 +45,18 @@ def test_lost_update_is_listed_after_returning_a_self_join(start_cluster, select
     "statement",
     [
         "UPDATE stock SET quantity = quantity - 1 FROM stock_levels WHERE item_id = id RETURNING units",
-        "UPDATE stock SET quantity = quantity - 1 FROM (SELECT id AS item_id, quantity AS units FROM stock) previous"
-        " WHERE item_id = id RETURNING units",
-        "WITH previous AS (SELECT * FROM stock) UPDATE stock SET quantity = stock.quantity - 1 FROM previous"
-        " WHERE previous.id = stock.id RETURNING previous.quantity",
-        "INSERT INTO stock VALUES (1, 1) ON CONFLICT (id) DO UPDATE SET quantity = stock.quantity - 1"
-        " RETURNING (SELECT b FROM stock previous (a, b) WHERE a = stock.id)",
+        (
+            "UPDATE stock SET quantity = quantity - 1 FROM (SELECT id AS item_id, quantity AS units FROM stock) previous"
+            " WHERE item_id = id RETURNING units"
+        ),
+        (
+            "WITH previous AS (SELECT * FROM stock) UPDATE stock SET quantity = stock.quantity - 1 FROM previous"
+            " WHERE previous.id = stock.id RETURNING previous.quantity"
+        ),
+        (
+            "INSERT INTO stock VALUES (1, 1) ON CONFLICT (id) DO UPDATE SET quantity = stock.quantity - 1"
+            " RETURNING (SELECT b FROM stock previous (a, b) WHERE a = stock.id)"
+        ),
     ],
     ids=["joined_view", "joined_subquery", "common_table", "column_aliases"],
 )

@@ -55,7 +55,9 @@ def test_scan_after_a_write_of_its_transaction_replaces_only_the_reads_of_its_ro
     clients = connect_two_clients(start_cluster, SETUP)
     write = "BEGIN; UPDATE stock SET quantity = 0 WHERE store = 'a' AND id = 3"
     for row_id, expected in [(1, []), (2, LOST_UPDATE)]:
-        assert list_lost_values(clients, "TABLE stock", [write, SCANS[0].format(row_id)]) == expected
+        assert (
+            list_lost_values(clients, "TABLE stock", [write, SCANS[0].format(row_id)]) == expected
+        )
 
 
 @pytest.mark.parametrize("first_read", FIRST_READS.values(), ids=FIRST_READS)
