@@ -1,0 +1,14 @@
+# A cut-off node refuses a write by key that returns an expression
+
+Found by an independent, model-run test of clients and connectors.
+
+**How it shows.** `UPDATE`, `DELETE` by key and `ON CONFLICT DO UPDATE` with `RETURNING 1` or `RETURNING id::text` fail with `58R01` after 5 s at a cut-off node,
+although the clause needs no stored value. `RETURNING id` is accepted.
+
+**Cause**, by reading. `Returning::lists_only` (`postgres/src/plan/projection.rs`) is false for every `Returning::Query`, so `session/key_list.rs` and
+`upsert_rows` require the read.
+
+**Fix.** Open; none was attempted. `Returning::Query` lists the columns that it may read, to which the predicate could apply if the clause reads no table.
+The two `is_direct` functions need the present result.
+
+**Test.** In `test_client_statements.py`: `test_cut_off_node_accepts_returning_without_stored_values`.
