@@ -19,6 +19,11 @@ The new segment must also have the stored digest of the old one, if that has any
 
 **Cost.** Two messages in the peer protocol. A node holds one rewritten segment in memory. A repair that cannot finish is repeated with each scrub, at most every 10 minutes in the end.
 
-**Still open.** A replica with a damaged commit index cannot name its operations. One with a damaged manifest or footer is set aside at its start, and supplies nothing. One of the three must have neither.
+**Damaged footers.** A node that cannot open a segment sets all its replicas aside at its start, so three such nodes left no source. Each now answers pulls from the replicas that it
+last set aside, with their logs, outside the ranges of sequences that the manifest records for the unreadable segments (`storage/src/recovery/salvage.rs`). Until the refill
+ends, those files stay open, and their recent rows in memory.
+
+**Still open.** A replica with a damaged commit index cannot name its operations, and one with a damaged manifest supplies nothing. A commit stays missing if it is in the range of
+a segment with a damaged footer at all three replicas.
 
 **Tests.** `test_replicas_that_are_damaged_in_different_pages_are_combined`, `test_damaged_replicas.py`, and `repair.rs` of the storage tests.

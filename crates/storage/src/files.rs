@@ -56,6 +56,8 @@ pub(crate) struct FileStore {
     pub commit_cache: Arc<CommitCache>,
     embedded_byte_count: u64,
     file_system: Arc<dyn FileSystem>,
+    /// Precedes the paths of reads. It is empty, unless the files were set aside and are only read.
+    root: PathBuf,
     open_files: Mutex<HashMap<FileId, Weak<dyn File>>>,
     next_number: AtomicU64,
 }
@@ -93,9 +95,18 @@ impl FileStore {
             commit_cache: Arc::new(CommitCache::new(options.cache_byte_count as u64 / 8)),
             embedded_byte_count: options.embedded_byte_count,
             file_system,
+            root: PathBuf::new(),
             open_files: Mutex::default(),
             next_number: AtomicU64::new(0),
         }
+    }
+
+    /// Returns the files that were last set aside, with small caches. They must only be read.
+    pub fn open_last_damaged_directory(&self, options: &StorageOptions) -> Option<Self> {
+        let number = self.find_last_damaged_number().ok().flatten()?;
+        let options = StorageOptions { cache_byte_count: options.cache_byte_count / 8, ..*options };
+        let root = Path::new(DAMAGED_DIRECTORY).join(number.to_string());
+        Some(Self { root, ..Self::new(self.file_system.clone(), &options) })
     }
 
     /// Returns whether a segment of `byte_count` bytes is too large to be part of the manifest.
@@ -122,7 +133,7 @@ impl FileStore {
 
     /// Returns the logs in order of creation, followed by the segment files.
     pub fn list_files(&self) -> SqlResult<Vec<FileId>> {
-        let names = self.file_system.list_directory(Path::new(DIRECTORY))?;
+        let names = self.file_system.list_directory(&self.root.join(DIRECTORY))?;
         let mut files: Vec<_> = names.iter().filter_map(|name| FileId::parse_name(name)).collect();
         files.sort();
         Ok(files)
@@ -161,7 +172,7 @@ impl FileStore {
         if let Some(file) = open_files.get(&id).and_then(Weak::upgrade) {
             return Ok(file);
         }
-        let path = id.build_path();
+        let path = self.root.join(id.build_path());
         let file = self.file_system.open_file(&path);
         let file = file.map_err(|error| convert_read_error(&path.display().to_string(), error))?;
         open_files.insert(id, Arc::downgrade(&file));
@@ -180,7 +191,7 @@ impl FileStore {
     }
 
     pub fn read_manifest(&self) -> SqlResult<Option<Vec<u8>>> {
-        match self.file_system.read_file(Path::new(MANIFEST_PATH)) {
+        match self.file_system.read_file(&self.root.join(MANIFEST_PATH)) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
             result => Ok(Some(result?)),
         }
@@ -223,11 +234,15 @@ impl FileStore {
         Ok(root)
     }
 
+    fn find_last_damaged_number(&self) -> SqlResult<Option<u64>> {
+        let names = self.file_system.list_directory(Path::new(DAMAGED_DIRECTORY))?;
+        Ok(names.iter().filter_map(|name| name.parse().ok()).max())
+    }
+
     fn create_damaged_directory(&self) -> SqlResult<PathBuf> {
         let parent = Path::new(DAMAGED_DIRECTORY);
         self.file_system.create_directory(parent)?;
-        let names = self.file_system.list_directory(parent)?;
-        let last_number = names.iter().filter_map(|name| name.parse::<u64>().ok()).max();
+        let last_number = self.find_last_damaged_number()?;
         let root = parent.join(last_number.unwrap_or(0).saturating_add(1).to_string());
         self.file_system.create_directory(&root.join(DIRECTORY))?;
         Ok(root)

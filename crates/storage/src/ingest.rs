@@ -13,7 +13,7 @@ use crate::catalog::validate_schema;
 use crate::files::{FileRange, FileStore};
 use crate::merge::{Destination, write_segment};
 use crate::replica::{Replica, Table};
-use crate::resolution::{Resolver, flag_pending_rows};
+use crate::resolution::{Resolver, flag_pending_rows, is_damage};
 use crate::segment_delta::{NewSegment, SegmentDelta, SequenceRange};
 use crate::stored_segment::{SegmentDescriptor, SegmentKind, StoredSegment};
 
@@ -80,8 +80,13 @@ impl<'a> Ingestion<'a> {
                     let vectors = [&previous.vector, &self.replica.vector];
                     table.add_version(previous_table, vectors, pending_count, now);
                 }
-                resolver.resolve_slice(&mut table, first_new_segment)?;
-                is_resolved &= !table.needs_resolution(first_new_segment);
+                match resolver.resolve_slice(&mut table, first_new_segment) {
+                    Ok(()) => is_resolved &= !table.needs_resolution(first_new_segment),
+                    Err(error) if is_damage(&error) => {
+                        tracing::warn!(%error, table = table.schema.name, "operations stay pending");
+                    }
+                    Err(error) => return Err(error),
+                }
                 table.remove_obsolete_segments();
             }
             self.replica.tables.insert(id, Arc::new(table));
@@ -95,6 +100,13 @@ impl<'a> Ingestion<'a> {
             }
         }
         Ok(self.replica)
+    }
+
+    /// Returns a state that can only supply its operations.
+    pub fn finish_without_resolution(mut self) -> Replica {
+        let tables = self.tables.into_iter().map(|(id, (table, _))| (id, Arc::new(table)));
+        self.replica.tables.extend(tables);
+        self.replica
     }
 
     /// Adds the rows of `new` whose commits are not in `ignored`.

@@ -19,6 +19,7 @@ use crate::manifest::Manifest;
 use crate::merge::{Destination, Merge, Omission};
 use crate::merge_policy::{MergeInputs, MergePolicy};
 use crate::replica::{Replica, Table};
+use crate::resolution::is_damage;
 use crate::state::State;
 use crate::storage::{Storage, Writer};
 use crate::stored_segment::StoredSegment;
@@ -68,6 +69,7 @@ impl Storage {
         }
         self.discard_dropped_tables(&mut maintenance, now);
         self.drop_obsolete_versions(now);
+        self.close_salvaged_replicas();
         let result = self.run_next_task(&mut maintenance, now);
         maintenance.failure =
             result.clone().err().map(|error| (self.clock.get_unix_microseconds(), error));
@@ -169,8 +171,18 @@ impl Storage {
         if self.apply_released_expiries(&due_commits)? || !due_commits.is_empty() {
             maintenance.checked_segment_ids.clear();
         }
-        if self.run_resolution(maintenance, now)?
-            || self.reclaim_segment(&mut maintenance.checked_segment_ids)?
+        match self.run_resolution(maintenance, now) {
+            Ok(true) => Ok(true),
+            Ok(false) => self.run_next_rewrite(maintenance, now),
+            // A damaged table must not stop the merges of the others.
+            Err(error) if is_damage(&error) && self.run_next_rewrite(maintenance, now)? => Ok(true),
+            Err(error) => Err(error),
+        }
+    }
+
+    /// Performs one step of an expiry or an erasure, or one merge, and returns false if none was due.
+    fn run_next_rewrite(&self, maintenance: &mut Maintenance, now: u64) -> SqlResult<bool> {
+        if self.reclaim_segment(&mut maintenance.checked_segment_ids)?
             || (!self.has_merge_backlog() && self.continue_erasures(&mut maintenance.rewrites)?)
         {
             return Ok(true);

@@ -6,13 +6,14 @@ use std::sync::Arc;
 use itertools::Itertools;
 use roaring::RoaringBitmap;
 use rumordb_types::error::build_corruption_error;
-use rumordb_types::{Partition, SqlError, SqlResult, TableSchema, VersionVector};
+use rumordb_types::{Partition, PartitionId, SqlError, SqlResult, TableSchema, VersionVector};
 use serde::{Deserialize, Serialize};
 
 use crate::catalog::validate_schema;
 use crate::encoding::{compress_value, decompress_extended_value, decompress_value};
 use crate::expiry::{ExpirySet, Reclamation};
 use crate::files::{FileId, FileStore};
+use crate::recovery::SalvagedReplica;
 use crate::replica::{Replica, Table};
 use crate::stored_segment::{SegmentDescriptor, SegmentKind, StoredSegment};
 
@@ -160,6 +161,18 @@ impl Manifest {
     pub fn open_replicas(self, files: &FileStore) -> SqlResult<Vec<Replica>> {
         self.replicas.into_iter().map(|replica| replica.open_replica(files)).collect()
     }
+
+    /// Opens the intact segments of the replicas whose partition and vector satisfy `is_selected`.
+    pub fn salvage_replicas(
+        self,
+        files: &FileStore,
+        is_selected: impl Fn(PartitionId, &VersionVector) -> bool,
+    ) -> Vec<SalvagedReplica> {
+        let replicas = self.replicas.into_iter();
+        let replicas =
+            replicas.filter(|replica| is_selected(replica.partition.id, &replica.vector));
+        replicas.map(|replica| replica.salvage_replica(files)).collect()
+    }
 }
 
 impl TableDescriptor {
@@ -185,6 +198,23 @@ impl TableDescriptor {
 }
 
 impl ReplicaDescriptor {
+    fn salvage_replica(self, files: &FileStore) -> SalvagedReplica {
+        let mut replica = Replica { vector: self.vector, ..Replica::new(self.partition) };
+        let mut gaps = Vec::new();
+        for TableDescriptor { schema, segments, discarded, reclamation, .. } in self.tables {
+            let mut table = Table { discarded, reclamation, ..Table::new(schema) };
+            for descriptor in segments {
+                let commits = descriptor.commits.summary.clone();
+                match StoredSegment::open(descriptor, files) {
+                    Ok(segment) => table.segments.push(Arc::new(segment)),
+                    Err(_) => gaps.push(commits),
+                }
+            }
+            replica.tables.insert(table.schema.id, Arc::new(table));
+        }
+        SalvagedReplica { replica, gaps }
+    }
+
     fn open_replica(self, files: &FileStore) -> SqlResult<Replica> {
         let mut replica = Replica { vector: self.vector, ..Replica::new(self.partition) };
         Arc::make_mut(&mut replica.erasures).finished_commits = self.finished_erasures;

@@ -1,5 +1,7 @@
 //! Opens the stored replicas: loads the manifest, and replays the logs that follow it.
 
+mod salvage;
+
 use std::io::Write;
 use std::sync::Arc;
 
@@ -9,6 +11,7 @@ use rumordb_filesystem::FileSystem;
 use rumordb_types::error::build_corruption_error;
 use rumordb_types::{Clock, Partition, PartitionId, SqlError, SqlResult, SqlState, SystemClock};
 
+pub(crate) use self::salvage::SalvagedReplica;
 use crate::damage::Verification;
 use crate::files::{FileId, FileStore};
 use crate::log::{replay_log, verify_log};
@@ -65,6 +68,9 @@ impl Storage {
         storage.state.store(Arc::new(state));
         storage.write_checkpoint(|_| is_new)?;
         storage.finish_resolution();
+        if let Err(error) = storage.open_salvaged_replicas() {
+            tracing::warn!(%error, "cannot read the replicas that were set aside");
+        }
         Ok(Arc::new(storage))
     }
 
@@ -94,6 +100,7 @@ impl Storage {
             checkpoint_lock: Mutex::default(),
             writer: Mutex::default(),
             verification: Mutex::default(),
+            salvaged_replicas: Mutex::default(),
             release_times: Mutex::default(),
             lacks_checkpoint_space: Default::default(),
         };

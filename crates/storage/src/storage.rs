@@ -27,6 +27,7 @@ use crate::log::LogWriter;
 use crate::lookup::look_up_rows;
 use crate::maintenance::Maintenance;
 use crate::parallel::map_on_threads;
+use crate::recovery::SalvagedReplica;
 use crate::replica::Replica;
 use crate::segment_delta::SegmentDelta;
 use crate::snapshot::{TableSnapshot, build_snapshot};
@@ -82,6 +83,7 @@ pub struct Storage {
     pub(crate) checkpoint_lock: Mutex<()>,
     pub(crate) writer: Mutex<Writer>,
     pub(crate) verification: Mutex<Verification>,
+    pub(crate) salvaged_replicas: Mutex<Vec<Arc<SalvagedReplica>>>,
     pub(crate) release_times: Mutex<ReleaseTimes>,
     /// Whether the last checkpoint has failed because the disk was full.
     pub(crate) lacks_checkpoint_space: AtomicBool,
@@ -255,7 +257,12 @@ impl Storage {
                     byte_limit as u64,
                 )
             });
-        deltas.find_map(Result::transpose).transpose()
+        match deltas.find_map(Result::transpose) {
+            Some(result) => result.map(Some),
+            None => {
+                self.read_salvaged_delta((partition, hash_range), after, up_to, byte_limit as u64)
+            }
+        }
     }
 
     /// Returns the rows of a table at `cut`, or fails with 58R01 if the replica cannot reproduce it.

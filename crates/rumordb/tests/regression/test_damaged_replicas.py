@@ -83,6 +83,8 @@ def test_replicas_with_damaged_footers_of_different_segments_are_combined(start_
         cluster.run_statements(f"CREATE TABLE files{index} (payload bytea)")
         cluster.connect().execute(f"INSERT INTO files{index} VALUES (%b)", [payload])
     time.sleep(35)  # A checkpoint writes the segments.
+    cluster.run_statements("INSERT INTO files0 VALUES ('logged')")
+    time.sleep(2)  # The commit logs release it.
     cluster.kill_nodes()
     for index, payload in enumerate(payloads):
         paths = cluster.directory.glob(f"n{index}/storage/*.segment")
@@ -92,7 +94,8 @@ def test_replicas_with_damaged_footers_of_different_segments_are_combined(start_
     cluster.start_nodes(timeout_seconds=20)
     reader = connect_with_token(cluster, 0)
     query = "SELECT count(*) FROM (TABLE files0 UNION TABLE files1 UNION TABLE files2) files"
-    assert poll_until(lambda: fetch_rows_or_sqlstate(reader, query), [(3,)], 15) == [(3,)]
+    assert poll_until(lambda: fetch_rows_or_sqlstate(reader, query), [(4,)], 15) == [(4,)]
+    wait_for_equal_digests(reader)
 
 
 @pytest.mark.parametrize("lost_table", ["first_files", "last_files", None])
@@ -123,3 +126,23 @@ def test_value_that_no_replica_can_read_does_not_stop_other_repairs(start_cluste
         return fetch_rows_or_sqlstate(reader, query) == expected
 
     assert poll_until(lambda: all(map(is_table_correct, row_counts)), True, 30)
+
+
+@pytest.mark.parametrize("column_index", [0, 1], ids=["key", "value"])
+def test_writes_of_an_irreparable_row_fail_only_its_reads(start_cluster, column_index):
+    cluster, rows = start_with_files(start_cluster)
+    for index in range(3):
+        replace_in_files(cluster, index, rows[1][column_index])
+    cluster.start_nodes()
+    writer, name = connect_with_token(cluster, 0), rows[1][0]
+    writer.execute("INSERT INTO files VALUES (0, %s, 'new', 0)", [name])
+    writer.execute("CREATE TABLE sales AS SELECT 1 AS id")
+    writer.execute("UPDATE sales SET id = 2")
+    writer.execute("CALL rumordb.wait_until_visible()")
+    cluster.restart_nodes()  # The replicas replay the insert from their logs.
+    reader = connect_with_token(cluster, 2)
+    assert fetch_rows(reader, "TABLE sales") == [(2,)]
+    assert fetch_rows_or_sqlstate(reader, QUERY) == "XX001"
+    reader.execute("DROP TABLE files")
+    cluster.run_statements("INSERT INTO sales VALUES (3)")
+    assert fetch_rows(reader, "SELECT sum(id) FROM sales") == [(5,)]

@@ -9,6 +9,9 @@
 //! The writer resolves a large commit in *slices* of a few thousand keys, and releases its lock
 //! between them (`schedule`). A key that needs a long replay is *deferred*: it stays pending until
 //! maintenance has replayed it without that lock.
+//!
+//! Operations whose resolution needs a damaged page stay pending until the repair. So their commits
+//! apply, and only the reads that replay them fail.
 
 mod changes;
 mod pending;
@@ -18,7 +21,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use itertools::Itertools;
-use rumordb_types::{HybridTimestamp, SqlResult};
+use rumordb_types::{HybridTimestamp, SqlError, SqlResult, SqlState};
 
 use self::changes::Changes;
 pub(crate) use self::pending::flag_pending_rows;
@@ -211,6 +214,11 @@ impl<'a> Resolver<'a> {
             changes.new_segments.iter().map(StoredSegment::get_byte_count).sum::<u64>();
         changes.apply_to(table, self.now);
     }
+}
+
+/// Returns whether `error` is that of a damaged page.
+pub(crate) fn is_damage(error: &SqlError) -> bool {
+    error.state == SqlState::DATA_CORRUPTED
 }
 
 pub(crate) fn build_pending_filter<'a>() -> OperationFilter<'a> {

@@ -7,6 +7,7 @@ use roaring::RoaringBitmap;
 use rumordb_segment::KeyProbe;
 use rumordb_types::SqlResult;
 
+use super::is_damage;
 use crate::replica::Table;
 use crate::stored_segment::{SegmentKind, StoredSegment, list_key_columns};
 
@@ -87,7 +88,14 @@ fn add_matching_rows(
         None => KeyProbe::from_segment(&segment.data)?,
     };
     for older in older_segments {
-        let matches = older.data.find_keys(&probe)?.into_iter().map(|found| found.key_index);
+        let matches = match older.data.find_keys(&probe) {
+            // The unreadable page may have any key.
+            Err(error) if is_damage(&error) => {
+                *rows = segment.list_all_rows();
+                break;
+            }
+            result => result?.into_iter().map(|found| found.key_index),
+        };
         rows.extend(
             matches.map(|index| probed_rows.as_ref().map_or(index, |rows| rows[index as usize])),
         );

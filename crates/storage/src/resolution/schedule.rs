@@ -5,7 +5,7 @@ use std::sync::Arc;
 use parking_lot::MutexGuard;
 use rumordb_types::{PartitionId, SqlResult};
 
-use super::{Resolver, build_pending_filter, plan_rebuilds};
+use super::{Resolver, build_pending_filter, is_damage, plan_rebuilds};
 use crate::keys::{KeyBatch, OperationFilter};
 use crate::replica::Table;
 use crate::state::State;
@@ -32,21 +32,31 @@ impl Storage {
         self.state.store(Arc::new(state));
     }
 
-    /// Resolves or defers all pending operations, and returns whether there were any.
+    /// Resolves or defers all pending operations, and returns whether there were any. A table with a
+    /// damaged page is skipped, and its error is returned after the resolution of the others.
     pub(crate) fn resolve_pending_rows(&self) -> SqlResult<bool> {
         let (mut resolver, mut has_resolved) = (self.create_resolver(), false);
+        let (mut damaged_tables, mut damage) = (Vec::new(), None);
         loop {
             let mut writer = self.writer.lock();
             let state = self.state.load_full();
-            let Some((replica, table)) =
-                state.list_tables().find(|(_, table)| table.needs_resolution(0))
-            else {
-                return Ok(has_resolved);
+            let Some((replica, table)) = state.list_tables().find(|(replica, table)| {
+                table.needs_resolution(0)
+                    && !damaged_tables.contains(&(replica.partition.id, table.schema.id))
+            }) else {
+                return damage.map_or(Ok(has_resolved), Err);
             };
             let (partition, mut table) = (replica.partition.id, table.clone());
             drop(state);
             resolver.now = self.clock.get_unix_microseconds();
-            resolver.resolve_slice(&mut table, 0)?;
+            match resolver.resolve_slice(&mut table, 0) {
+                Err(error) if is_damage(&error) => {
+                    damaged_tables.push((partition, table.schema.id));
+                    damage = Some(error);
+                    continue;
+                }
+                result => result?,
+            }
             self.publish_table(&mut writer, &mut resolver, partition, table)?;
             MutexGuard::unlock_fair(writer);
             self.write_checkpoint_if_full()?;
