@@ -17,11 +17,16 @@ To do so for every origin with unreadable commits would turn ordinary staleness 
 
 **Test.** `test_notice_time_precedes_a_missing_write`.
 
-## Open: writes that stay hidden until the failed node returns or is removed
+## Fixed: writes stayed hidden until the failed node returned
 
-No fix was attempted for either.
-
-| case | cause | a fix needs |
+| case | cause | fix |
 | --- | --- | --- |
-| `test_continuous_writes_become_visible[pool-fault]` | The commits of a pool without a token alternate between two nodes. A round resolves one dependency, so the requirements reach `MAX_REQUIREMENT_COUNT`. The joined ones then wait for each other. | An exchange of requirements, so that a node can add the commits of several nodes at once. A higher limit only delays the freeze. |
-| `test_writes_become_visible_after_a_restart_of_their_node[fault]` | The requirements are only in memory. The client's later writes depend on the hidden one. | Requirements that are rebuilt from the log. |
+| `test_continuous_writes_become_visible[pool-fault]` | The commits of a pool without a token alternate between two nodes. A round resolved one dependency, so the requirements reached `MAX_REQUIREMENT_COUNT`. The joined ones then waited for each other. | A node adds its commit together with all its dependencies, if the replicas can read them. That is a cut unless one of them is deferred, so `PartialFrontier` also names the commits that are not. |
+| `test_writes_become_visible_after_a_restart_of_their_node`, `test_last_write_before_a_restart_becomes_visible` | The requirements were only in memory. | They are rebuilt from the log, which keeps an own commit until it is readable, for at most 30 s. |
+
+**Cost.** One more version vector in `PartialFrontier` (peer protocol 6). After a heal, a node's log keeps its commits up to 30 s longer.
+
+**Tests.** Those above, and `dependent_commit_does_not_reveal_a_deferred_one_before_the_writes_that_it_follows` in the simulator.
+
+**Limits**, by reasoning. A deferred commit still waits for a readable whole frontier. So do the last commits of a node that stays down, and those of an origin
+whose earlier commits were hidden for over 15 s before a restart.

@@ -1,4 +1,4 @@
-# Open: a deferred DELETE precedes the INSERT of its client
+# A deferred DELETE preceded the INSERT of its client
 
 **Found by.** An independent, model-run test of recent fixes.
 
@@ -6,6 +6,8 @@
 
 **Cause.** The estimate of 20a735a0 is lost when the deleting node restarts. It also covers only the wall clock of the silent node, whose timestamps can follow those of another node.
 
-**Status.** Open.
+**Fix.** A node [estimates all clocks](bug-deferred-write-beside-third-clock.md), and gets the estimates of its peers at each boot.
+
+**Limit**, by reasoning. The estimates are only in memory, so they are lost if all nodes on one side of a partition restart together.
 
 **Test.** `test_deferred_delete_follows_its_insert_beside_a_fast_clock` in `test_session_state_gaps.py`.

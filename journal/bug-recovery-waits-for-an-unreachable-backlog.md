@@ -16,6 +16,7 @@ its confirmation of a commit need not have reached n1 before the disk was lost.
 | rejected by reasoning | why |
 | --- | --- |
 | End the recovery once the replicas hold what the reachable peers hold | The node retains only the newest frontier, which no reachable replica can read. It would report ready, and still fail its queries. |
-| Adopt the readable frontier of a peer | It needs a new message and a notice for the reads that go back. It also changes when `/ready` lets the next disk be replaced, and [such a change](bug-ready-before-second-copy.md) has lost commits. This is the fix left to try. |
+| Adopt the readable frontier of a peer | It needs a new message and a notice for the reads that go back. It also changes when `/ready` lets the next disk be replaced, and [such a change](bug-ready-before-second-copy.md) has lost commits. It lowers the stable frontier, which is the newest one during a recovery, so directory entries that became dormant meanwhile would hide writes. And the retained frontiers of the peers can count the lost disk as a holder of a part of the backlog, so their queries would fail once the node is up. |
+| Stay `recovering`, and coordinate queries at the readable frontier of a peer, as with an earlier frontier | Name resolution, transactions and the token for the forgotten clients all use the newest frontier while the node is not ready. This is the fix left to try. |
 
 **Tests.** `test_replaced_node_answers_while_a_backlog_is_unreachable` is an expected failure. `test_recovery_ends_once_the_node_with_the_backlog_is_back_or_removed` covers the three ways to end the wait.

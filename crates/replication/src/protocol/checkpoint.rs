@@ -253,7 +253,11 @@ impl Checkpointer {
             // The entries that a removed node publishes reach no member, and confirm no copy.
             let is_member = !context.peers.states.removed.contains(context.node);
             if is_member && self.layout_versions.is_compatible(context.topology.versions) {
-                self.release.add_frontier(context, &choice.newest.frontier);
+                self.release.add_frontier(
+                    context,
+                    &choice.newest.frontier,
+                    &choice.readable.frontier,
+                );
                 self.universal_vector.join(&choice.newest.frontier.build_universal_vector());
             }
             self.once_readable.join(&choice.readable.frontier.build_vector());

@@ -5,7 +5,8 @@
 //! is *silent*, whatever its heartbeats say. Rounds pause while the cluster is idle and has no fault.
 //!
 //! The *completeness time* of a node follows the clock for as long as no notice names it. It then
-//! stands still, so it precedes each missing write, whichever faults follow one another.
+//! stands still, so it precedes each missing write, whichever faults follow one another. The clock is
+//! that of this node or of the other one, whichever is behind.
 
 use std::cmp::Ordering;
 use std::collections::BTreeMap;
@@ -103,13 +104,17 @@ impl Completeness {
         is_new_cluster: bool,
         estimate_time: impl Fn(NodeId) -> Option<u64>,
     ) -> BTreeMap<NodeId, u64> {
-        let time = context.unix_microseconds.saturating_sub(DETECTION_DELAY_MICROSECONDS);
+        let latest_time = context.estimate_latest_time();
         for node in context.topology.list_nodes() {
+            let clock_time = context.estimate_clock_time(node).min(context.unix_microseconds);
+            let time = clock_time.saturating_sub(DETECTION_DELAY_MICROSECONDS);
             if self.reported_nodes.contains(node) && !late_nodes.contains(node) {
                 self.times.insert(node, time);
             } else if is_new_cluster || is_joining(context, node) {
                 self.times.entry(node).or_insert(time);
             } else if let Some(time) = estimate_time(node) {
+                // It derives from timestamps, which can follow the fastest clock.
+                let time = time.saturating_sub(latest_time - clock_time);
                 let estimate = self.estimates.entry(node).or_insert(time);
                 *estimate = time.min(*estimate);
             }

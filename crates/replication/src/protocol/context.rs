@@ -10,6 +10,7 @@ use rumordb_network::TrafficClass;
 use rumordb_types::{NodeId, OriginId, PartitionId, SqlResult};
 
 use super::clients::MirrorReporter;
+use super::clocks::Clocks;
 use super::followers::Followers;
 use super::peers::Peers;
 use super::proxies::{Proxies, can_use_proxy};
@@ -31,6 +32,7 @@ pub(super) struct Context {
     pub topology: Arc<Topology>,
     pub now: Duration,
     pub unix_microseconds: u64,
+    pub clocks: Clocks,
     pub peers: Peers,
     pub followers: Followers,
     pub mirror_reporter: MirrorReporter,
@@ -62,6 +64,7 @@ impl Context {
             boot_time: time.monotonic,
             now: time.monotonic,
             unix_microseconds: time.unix_microseconds,
+            clocks: Clocks::default(),
             peers: Peers::new(node, &topology),
             followers: Followers::default(),
             mirror_reporter: MirrorReporter::default(),

@@ -108,7 +108,10 @@ impl Protocol {
     fn handle_membership(&mut self, down_nodes: &BTreeSet<NodeId>) {
         let context = &mut self.context;
         let returned_nodes = context.peers.update_membership(down_nodes);
-        returned_nodes.iter().for_each(|&node| self.returns.add_node(context, node));
+        for &node in &returned_nodes {
+            self.returns.add_node(context, node);
+            context.start_clock_exchange(node, false);
+        }
         self.clients.update_membership(context, &returned_nodes);
         if !returned_nodes.is_empty() {
             self.anti_entropy.reset_backoffs();
@@ -403,11 +406,18 @@ impl Protocol {
         let Self { context, gossiper, .. } = self;
         match message {
             Message::Gossip(gossip) => gossiper.merge_state(context, sender, &gossip),
-            Message::PartialFrontier { frontier, gossip } => {
-                gossiper.merge_state(context, sender, &gossip);
-                self.partial_frontiers.add_frontier(sender, frontier);
+            Message::ClockQuestion { time, estimates } => {
+                context.answer_clock_question(sender, time, &estimates)
             }
-            Message::GossipQuestion => gossiper.send_state(context, sender),
+            Message::ClockReply { time } => context.record_clock_time(sender, time),
+            Message::PartialFrontier { frontier, undeferred, gossip } => {
+                gossiper.merge_state(context, sender, &gossip);
+                self.partial_frontiers.add_frontier(sender, frontier, undeferred);
+            }
+            Message::GossipQuestion { time } => {
+                context.record_clock_time(sender, time);
+                gossiper.send_state(context, sender)
+            }
             Message::FrontierQuestion(commit) => gossiper.add_question(sender, commit),
             Message::ChainQuestion => self.answer_chain_question(sender),
             Message::ChainReply { pushed, gossip } => {
@@ -483,6 +493,7 @@ impl Protocol {
 
     fn answer_hello(&mut self, sender: NodeId) {
         self.retirement.send_layers(&mut self.context, sender);
+        self.context.start_clock_exchange(sender, true);
         let mut mirrored = VersionVector::default();
         for (&origin, holder) in
             self.holders.iter_mut().filter(|(origin, _)| origin.get_node() == sender)

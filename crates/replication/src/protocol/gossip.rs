@@ -294,7 +294,8 @@ impl Gossiper {
             if self.fast_exchange_count > 0 {
                 self.send_state(context, node);
             }
-            context.send_control_message(node, Message::GossipQuestion);
+            let time = context.unix_microseconds;
+            context.send_control_message(node, Message::GossipQuestion { time });
         }
     }
 

@@ -75,8 +75,8 @@ pub enum Message {
     Gossip(Gossip),
     /// The sender's frontier, as its differences from a base.
     CompactGossip(Box<CompactGossip>),
-    /// Asks for the receiver's frontier.
-    GossipQuestion,
+    /// Asks for the receiver's frontier. The sender's wall clock shows `time`.
+    GossipQuestion { time: u64 },
     /// Asks for the receiver's bases.
     LayersQuestion,
     /// The sender's bases.
@@ -181,8 +181,14 @@ pub enum Message {
     /// Those batches.
     BatchReply(Vec<Arc<Batch>>),
 
-    /// The sender's readable frontier, which is overdue, and its newest one.
-    PartialFrontier { frontier: Arc<Frontier>, gossip: Gossip },
+    /// The sender's readable frontier, which is overdue, and its newest one. No commit of `undeferred`
+    /// outside the first is deferred.
+    PartialFrontier { frontier: Arc<Frontier>, undeferred: VersionVector, gossip: Gossip },
+
+    /// The sender's wall-clock time, and its estimates of those of other nodes.
+    ClockQuestion { time: u64, estimates: Vec<(NodeId, u64)> },
+    /// The sender's wall-clock time.
+    ClockReply { time: u64 },
 }
 
 impl Message {

@@ -26,6 +26,7 @@ mod bases;
 mod chains;
 mod checkpoint;
 mod clients;
+mod clocks;
 mod completeness;
 mod context;
 mod cut_waiters;
@@ -224,7 +225,7 @@ impl Protocol {
             view: Arc::new(View::new(&context, &checkpointer, &Gossip::default(), false)),
             is_view_stale: true,
             checkpointer,
-            partial_frontiers: PartialFrontiers::default(),
+            partial_frontiers: recovered.partial_frontiers,
             recovery,
             disk_check: DiskCheck::new(&context, last_timestamp),
             log_exporter: LogExporter::default(),
@@ -302,7 +303,8 @@ impl Protocol {
                 self.clients.table.add_batch(&batch, self.context.now);
                 acknowledge_batch(&mut self.context, &batch, requests);
                 self.hold_batch(&batch);
-                self.partial_frontiers.add_batch(&batch, &self.view.get_stable_cut().vector);
+                let stable = &self.view.get_stable_cut().vector;
+                self.partial_frontiers.add_batch(&batch, |commits| stable.covers(commits));
             }
         }
         Lane::ALL.into_iter().for_each(|lane| self.advance_transfers(lane));
@@ -510,6 +512,7 @@ impl Protocol {
         };
         checkpointer.advance_writes(context, &current, self.visibility.has_questions());
         gossiper.advance_gossip(context);
+        context.detect_clock_step();
         context.probe_suspected_nodes();
     }
 

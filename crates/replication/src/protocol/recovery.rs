@@ -23,7 +23,7 @@ use super::clients::MirroredClients;
 use super::context::Context;
 use super::frontier::{Entry, Frontier};
 use super::held_ranges::HeldRanges;
-
+use super::partial_frontiers::PartialFrontiers;
 use super::retained::Choice;
 use super::{Checkpoint, ClientTable, Lane, Message};
 use crate::log::LogEntry;
@@ -48,6 +48,7 @@ pub struct RecoveredState {
     pub(super) clients: ClientTable,
     pub(super) mirrored_clients: MirroredClients,
     pub(super) layers: Layers,
+    pub(super) partial_frontiers: PartialFrontiers,
     pub(super) has_bulk_log: bool,
 }
 
@@ -63,6 +64,7 @@ impl RecoveredState {
             clients,
             mirrored_clients,
             layers,
+            partial_frontiers: PartialFrontiers::default(),
             has_bulk_log: false,
         }
     }
@@ -94,6 +96,7 @@ impl RecoveredState {
                 self.origins.entry(batch.origin).or_default().add_batch(batch, &frontier);
                 if batch.origin.get_node() == self.node {
                     self.clients.add_batch(batch, Duration::ZERO);
+                    self.partial_frontiers.add_batch(batch, |commits| frontier.covers(commits));
                 } else {
                     self.mirrored_clients.add_batch(batch, Duration::ZERO);
                 }

@@ -4,6 +4,7 @@
 //! the log stays level while a replica is down. Mirrors read that from their own frontiers, so the
 //! release needs no message. If a node that is up lacks the commit, the release waits for a bounded
 //! time: that node may be unable to reach its peers, and can then demand the commit from the log.
+//! So does that of an own commit that is not readable: after a restart, `partial_frontiers` needs its batch.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -61,8 +62,8 @@ impl Release {
         commits.iter().map(count_origin).sum()
     }
 
-    /// Releases what `frontier`, which is durable, allows.
-    pub fn add_frontier(&mut self, context: &Context, frontier: &Frontier) {
+    /// Releases what `frontier`, which is durable, allows. `readable` is the frontier of queries.
+    pub fn add_frontier(&mut self, context: &Context, frontier: &Frontier, readable: &Frontier) {
         let mut decisions = BTreeMap::new();
         for (origin, entry) in frontier.iter() {
             let decision = decisions
@@ -71,6 +72,13 @@ impl Release {
             match decision {
                 Decision::Keep => {}
                 Decision::Delay => self.delayed[0].advance_origin(origin, entry.sequence),
+                Decision::Release
+                    if origin.get_node() == context.node
+                        && readable.get_sequence(origin) < entry.sequence =>
+                {
+                    self.released.advance_origin(origin, readable.get_sequence(origin));
+                    self.delayed[0].advance_origin(origin, entry.sequence);
+                }
                 Decision::Release => self.released.advance_origin(origin, entry.sequence),
             }
         }

@@ -16,7 +16,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use itertools::Itertools;
-use rumordb_types::{NodeId, OriginId};
+use rumordb_types::{CommitId, NodeId, OriginId};
 
 use super::context::Context;
 use super::frontier::{Entry, Frontier};
@@ -143,6 +143,14 @@ impl RetainedFrontiers {
             .dedup()
             .cloned()
             .collect()
+    }
+
+    /// Returns the entry of the first frontier after the readable one that has `commit`.
+    pub fn find_unreadable_entry(&self, commit: CommitId) -> Option<&Entry> {
+        let snapshots = self.snapshots[self.readable_index + 1..].iter();
+        let mut entries =
+            snapshots.filter_map(|snapshot| snapshot.frontier.get_entry(commit.origin));
+        entries.find(|entry| entry.sequence >= commit.sequence)
     }
 
     /// Merges `addition` into the readable frontier if that adds commits and stays readable, and returns

@@ -120,14 +120,17 @@ impl Writer {
         let rule = view.build_conflict_rule(context.unix_microseconds);
         // A write without a read must follow the visible ones too, whatever their nodes' clocks show.
         *last_timestamp = view.get_readable_cut().timestamp.max(*last_timestamp);
+        let time = match context.peers.states.down.is_empty() {
+            true => context.unix_microseconds,
+            false => context.estimate_latest_time(),
+        };
         let mut weight = 0;
         while weight < self.lane.get_transfer_size(context.buffer_size)
             && let Some((id, mut commit, arrival_time)) = self.queue.pop_front()
         {
             weight += commit.weight;
             commit.rule = adapt_rule(context, &rule, arrival_time);
-            let timestamp = (commit.token.timestamp.max(*last_timestamp))
-                .compute_successor(context.unix_microseconds);
+            let timestamp = (commit.token.timestamp.max(*last_timestamp)).compute_successor(time);
             *last_timestamp = timestamp;
             let void_commit = view.get_seals().remove_void_commits(&mut commit.token.vector);
             self.origins.add_commit(Requester { id, void_commit }, timestamp, commit);

@@ -102,6 +102,17 @@ def test_writes_become_visible_after_a_restart_of_their_node(
 
 
 @with_control
+def test_last_write_before_a_restart_becomes_visible(start_cluster, spawn_node, is_interrupted):
+    """No later write depends on it."""
+    cluster = start_cluster()
+    cluster.run_statements(CREATE_EVENTS)
+    fail_node_after_heal(cluster, "kill", is_interrupted)
+    connect_with_token(cluster, 0).execute("INSERT INTO events VALUES (0, 'new')")
+    restart_node(cluster, spawn_node, 0)
+    assert poll_until(lambda: count_events(cluster), [1, 1], 30) == [1, 1]
+
+
+@with_control
 def test_notice_time_precedes_a_missing_write(start_cluster, spawn_node, is_interrupted):
     """n0 restarts just after write 0, and takes write 1 at least 25 s later. Then n1 restarts."""
     cluster = start_cluster()

@@ -310,7 +310,9 @@ fn a_session_at_a_restarted_bridge_does_not_inherit_a_roaming_token() {
     cluster.partition_nodes(&side);
     cluster.faults.broken_links.retain(|&(from, to)| from != bridge && to != bridge);
     history.run_writes(&mut cluster, &[FIRST, side[0]], BASKET, (SECOND / 2, 8 * SECOND));
-    let own = history.execute_write(&mut cluster, bridge, &Cut::default()).unwrap();
+    // An unreadable dependency keeps the commit out of the bridge's partial frontier.
+    let dependency = history.execute_write(&mut cluster, side[0], &Cut::default()).unwrap();
+    let own = history.execute_write(&mut cluster, bridge, &dependency.token).unwrap();
     cluster.crash_node(bridge);
     cluster.start_node(bridge);
     // The log releases the commit within 30 s.

@@ -18,7 +18,6 @@
 //! lease has ended (`read_leases`).
 
 mod announcer;
-mod clocks;
 mod directory;
 mod lookup;
 mod mirror_reports;
@@ -31,12 +30,11 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use rumordb_types::{ClientId, CommitId, Cut, NodeId, VersionVector};
+use rumordb_types::{ClientId, CommitId, Cut, HybridTimestamp, NodeId, VersionVector};
 use serde::{Deserialize, Serialize};
 
 use self::announcer::Announcer;
 pub use self::announcer::WriterLease;
-use self::clocks::WriterClocks;
 use self::directory::Directory;
 pub use self::directory::RemoteWriters;
 use self::lookup::Lookup;
@@ -140,7 +138,6 @@ pub(super) struct Clients {
     pub table: Arc<ClientTable>,
     pub mirrored: MirroredClients,
     announcer: Announcer,
-    clocks: WriterClocks,
     directory: Directory,
     overdue_nodes: OverdueNodes,
     lookups: BTreeMap<u64, Lookup>,
@@ -152,14 +149,12 @@ pub(super) struct Clients {
 
 impl Clients {
     pub fn new(table: ClientTable, mirrored: MirroredClients) -> Self {
-        let (announcer, clocks, directory, overdue_nodes, lookups, queued_requests) =
-            Default::default();
+        let (announcer, directory, overdue_nodes, lookups, queued_requests) = Default::default();
         let table = Arc::new(table);
         Self {
             table,
             mirrored,
             announcer,
-            clocks,
             directory,
             overdue_nodes,
             lookups,
@@ -225,7 +220,7 @@ impl Clients {
         self.directory.outages.record_contact(sender);
         match message {
             ClientMessage::Announcement { id, clients, clock_time } => {
-                self.clocks.record_time(context, sender, clock_time);
+                context.record_clock_time(sender, clock_time);
                 let writers = clients.into_iter().map(|client| (client, sender));
                 self.directory.add_writers(context, writers);
                 send_message(context, sender, ClientMessage::AnnouncementReply { id });
@@ -280,7 +275,7 @@ impl Clients {
             }
             ClientMessage::TokenReply { id, writer, writes, clock_time } => {
                 if sender == writer {
-                    self.clocks.record_time(context, sender, clock_time);
+                    context.record_clock_time(sender, clock_time);
                 }
                 if let Some(lookup) = self.lookups.get_mut(&id) {
                     lookup.handle_reply(context, view, sender, writer, &writes);
@@ -427,9 +422,9 @@ impl Clients {
             let (request, access) = (lookup.request, lookup.access);
             let mut answer =
                 lookup.build_answer(context, view, directory, (&self.table, is_table_partial));
-            if access == Access::Commit
-                && let Some(time) = self.clocks.estimate_later_time(context, &answer.silent_writers)
-            {
+            // A writer is silent before it is down, from when on all commits take this time.
+            if access == Access::Commit && !answer.silent_writers.is_empty() {
+                let time = HybridTimestamp(context.estimate_latest_time());
                 answer.token.timestamp = time.max(answer.token.timestamp);
             }
             match request {
