@@ -11,6 +11,11 @@ hides fails after 40 s, but names only a partition that starts during the load.
 not published before the heal. `Cluster::wait_until_visible` in `load/src/cluster.rs` fails only if fewer nodes are up than at the start of the
 load, and these nodes were already down then.
 
-**Open.**
+**Fix.** After 40 s, the load also checks the token of its first connection. If that is not visible and any node is down, it fails with `58R01` and the hint that
+its rows are committed. The rows must keep that dependency: the earlier write can be the `DELETE` that precedes a reload.
+
+**Failed attempt.** Waiting for that token in every load cost a further connection attempt to a paused node, so `test_abandoned_chunk_is_not_committed_after_the_load` timed out.
+
+**Cost.** That failure takes 43 s.
 
 **Test:** `test_load_ends_during_a_region_cut` in `crates/rumordb/tests/regression/test_reloads_during_outages.py`.

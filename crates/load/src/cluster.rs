@@ -26,6 +26,8 @@ const RESPONSE_TIMEOUT: Duration = Duration::from_secs(120);
 const MIN_MEMORY_PER_CHUNK_WEIGHT: u64 = 10;
 /// The time after which a wait for visibility prints a warning and starts again.
 const VISIBILITY_TIMEOUT: Duration = Duration::from_secs(20);
+/// The wait for commits from before the load, which exceeds that for a lagging replica.
+const INITIAL_TOKEN_TIMEOUT: Duration = Duration::from_secs(3);
 /// A node ends a transaction whose `COMMIT` is this late, before the loader sends its rows again.
 const COMMIT_TIMEOUT: Duration = Duration::from_secs(100);
 
@@ -128,28 +130,20 @@ impl Cluster {
     }
 
     /// Waits until the commits of `tokens` are visible at the node that the user named and at each
-    /// that it reaches, and returns one token for them. Commits behind a partition need its heal:
-    /// without `waits_for_heal`, the wait fails after 40 s if fewer nodes are up than at the start.
+    /// that it reaches, and returns one token for them. They follow those of `initial_token`. Commits behind
+    /// a partition need its heal: without `waits_for_heal`, the wait fails after 40 s if an outage hides them.
     pub async fn wait_until_visible(
         &self,
         tokens: &[String],
+        initial_token: &str,
         waits_for_heal: bool,
     ) -> SqlResult<String> {
-        let query = format!(
-            "SET statement_timeout = {}; CALL rumordb.wait_until_visible(); SHOW rumordb.session_token",
-            VISIBILITY_TIMEOUT.as_millis()
-        );
         let mut may_fail = false;
         loop {
-            match self.query_with_failover(tokens, &query).await {
-                Err(error) if error.state == SqlState::QUERY_CANCELED => {}
-                result => return result,
+            if let Some(token) = self.try_wait_until_visible(tokens, VISIBILITY_TIMEOUT).await? {
+                return Ok(token);
             }
-            let query = format!(
-                "SELECT count(*) < {} FROM system.nodes WHERE state = 'up'",
-                self.get_node_count()
-            );
-            if may_fail && self.query_with_failover(&[String::new()], &query).await? == "t" {
+            if may_fail && self.has_blocking_outage(initial_token).await? {
                 let message = "some rows are not visible yet, because nodes are unreachable";
                 return Err(SqlError::new(SqlState::DATA_UNAVAILABLE, message).with_hint(
                     "All rows are committed, and appear when those nodes return. Do not load them again.",
@@ -160,6 +154,36 @@ impl Cluster {
             );
             may_fail = !waits_for_heal;
         }
+    }
+
+    /// Returns one token for `tokens` once their commits are visible, or None after `timeout`.
+    async fn try_wait_until_visible(
+        &self,
+        tokens: &[String],
+        timeout: Duration,
+    ) -> SqlResult<Option<String>> {
+        let query = format!(
+            "SET statement_timeout = {}; CALL rumordb.wait_until_visible(); SHOW rumordb.session_token",
+            timeout.as_millis()
+        );
+        match self.query_with_failover(tokens, &query).await {
+            Err(error) if error.state == SqlState::QUERY_CANCELED => Ok(None),
+            result => result.map(Some),
+        }
+    }
+
+    /// Returns whether fewer nodes are up than at the start, or any is down and the commits of
+    /// `initial_token` are not visible. An outage from before the start can hide only those.
+    async fn has_blocking_outage(&self, initial_token: &str) -> SqlResult<bool> {
+        let check_count = async |condition: &str, state: &str| {
+            let query =
+                format!("SELECT count(*) {condition} FROM system.nodes WHERE state = '{state}'");
+            self.query_with_failover(&[String::new()], &query).await.map(|value| value == "t")
+        };
+        let tokens = [initial_token.to_owned()];
+        Ok(check_count(&format!("< {}", self.get_node_count()), "up").await?
+            || (check_count("> 0", "down").await?
+                && self.try_wait_until_visible(&tokens, INITIAL_TOKEN_TIMEOUT).await?.is_none()))
     }
 
     /// Returns whether the user's connection string sets `search_path`.
@@ -250,7 +274,7 @@ fn derive_config(template: &Config, host: &str, port: u16) -> Config {
 }
 
 /// Finds the table called `name` as written, or else as SQL reads that name. A name without a
-/// schema means the table in `public`, unless the connection string's `search_path` finds another.
+/// schema means the table in `public`, or the one that the connection string's `search_path` finds.
 pub async fn fetch_table(cluster: &Cluster, client: &Client, name: &str) -> SqlResult<Table> {
     let query = "SELECT table_name, column_name, data_type, is_nullable, has_default, is_primary_key, \
                  schema_name FROM system.columns ORDER BY ordinal";
@@ -267,7 +291,11 @@ pub async fn fetch_table(cluster: &Cluster, client: &Client, name: &str) -> SqlR
                 .extend(table.map(|[schema, name]| RelationName { schema, name }.to_string()));
         }
     }
-    full_names.extend([name.to_owned(), sql_name]);
+    let has_schema =
+        name.contains('.') && parse_name_parts(name).is_none_or(|parts| parts.len() > 1);
+    if has_schema || !cluster.has_search_path() {
+        full_names.extend([name.to_owned(), sql_name]);
+    }
     let Some([table_name, .., schema_name]) =
         full_names.iter().find_map(|name| rows.iter().find(|row| row[0] == *name))
     else {

@@ -9,6 +9,7 @@ mod cluster;
 mod convert;
 mod copy_data;
 mod csv;
+mod duplicate_keys;
 mod options;
 mod parquet_file;
 mod source;
@@ -30,6 +31,7 @@ use rumordb_types::{SqlError, SqlResult};
 
 use crate::cluster::{Cluster, fetch_table, query_value};
 pub use crate::cluster::{connect_node, quote_literal};
+use crate::duplicate_keys::check_duplicate_keys;
 pub use crate::options::{
     DateOrder, DecimalSeparator, EmptyRows, Escape, FormatOptions, LoadOptions, QuotedEmpty,
 };
@@ -72,6 +74,8 @@ async fn run_load(mut options: LoadOptions) -> SqlResult<u64> {
     }
     let sources = sources.into_iter().map(Arc::new).collect_vec();
     let total_weight = validate_sources(&sources).await?;
+    let is_partial = |source: &&Arc<Source>| table.is_partial_row(&source.get_mapping().schema);
+    check_duplicate_keys(&table, &sources.iter().filter(is_partial).cloned().collect_vec()).await?;
     let connection_count = options.connections.map_or_else(get_core_count, usize::from);
     let (pieces, byte_count) = (stream_pieces(&sources).boxed(), count_bytes(&sources));
     let token = query_value(&client, "SHOW rumordb.session_token").await?;

@@ -55,15 +55,22 @@ impl Table {
         })
     }
 
-    /// Matches the fields called `names` to columns. A field without a name is not loaded.
+    /// Matches the fields called `names` to columns. A field without a name is not loaded, nor one
+    /// of `ignored_names`. Those are matched as columns are, unless a field has the exact name.
     pub fn map_fields(
         &self,
         names: &[String],
         ignored_names: &[String],
     ) -> SqlResult<FieldMapping> {
         let mut fields: Vec<(usize, TableColumn)> = Vec::new();
+        let inexact_names = ignored_names.iter().filter(|name| !names.contains(name));
+        let mut inexact_names: Vec<_> = inexact_names.map(|name| normalize_name(name)).collect();
+        inexact_names.retain(|name| !name.is_empty());
         for (index, name) in names.iter().enumerate() {
-            if name.is_empty() || ignored_names.contains(name) {
+            if name.is_empty()
+                || ignored_names.contains(name)
+                || inexact_names.contains(&normalize_name(name))
+            {
                 continue;
             }
             let column =

@@ -106,10 +106,13 @@ pub async fn upload_pieces(
     let tokens: Vec<_> = sessions.into_iter().map(|session| session.token).collect();
     let row_count = upload.committed_row_count.load(Ordering::Relaxed);
     let result = match result {
-        Ok(()) => cluster.wait_until_visible(&tokens, table.is_restored).await,
+        Ok(()) => cluster.wait_until_visible(&tokens, initial_token, table.is_restored).await,
         Err(error) => {
             // The user's next statement, such as a `DELETE`, must find the committed rows.
-            let wait = timeout(STOPPED_LOAD_TIMEOUT, cluster.wait_until_visible(&tokens, false));
+            let wait = timeout(
+                STOPPED_LOAD_TIMEOUT,
+                cluster.wait_until_visible(&tokens, initial_token, false),
+            );
             if row_count > 0 && !matches!(wait.await, Ok(Ok(_))) {
                 print_warning("some of the committed rows are not yet visible at every node");
             }

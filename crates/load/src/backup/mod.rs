@@ -205,7 +205,8 @@ impl Backup {
         }))
     }
 
-    /// Starts another backup at the first node that can choose a cut which covers this one.
+    /// Starts another backup at the first node that can choose a cut which covers this one, except
+    /// for its void commits.
     async fn choose_next_cut(&self) -> Result<Arc<Self>> {
         let (deadline, mut index) = (tokio::time::Instant::now() + RESTART_TIMEOUT, 0);
         loop {
@@ -216,6 +217,11 @@ impl Backup {
                 // Its transaction stays idle until the backup ends.
                 let reset = client.batch_execute("RESET idle_in_transaction_session_timeout");
                 await_response(reset).await.map_err(LoadError)?;
+                // The first read of a session fails if its token has a void commit, and removes that.
+                let read = await_response(client.batch_execute("CALL rumordb.start_backup()"));
+                if let Err(error) = read.await {
+                    print_warning(&error.message);
+                }
                 Self::choose_cut(self.cluster.clone(), client, self.directory.clone()).await
             };
             match result.await {

@@ -123,7 +123,7 @@ async fn create_objects(
         .await
         .map_err(LoadError)?;
     let token = query_value(client, "SHOW rumordb.session_token").await.map_err(LoadError)?;
-    Ok(cluster.wait_until_visible(&[token], true).await.map_err(LoadError)?)
+    Ok(cluster.wait_until_visible(&[token], "", true).await.map_err(LoadError)?)
 }
 
 /// Executes `calls` in one transaction, which ends with the statement `end`. There is no timeout, because
