@@ -47,6 +47,11 @@ struct Identity {
 }
 
 impl DataDirectory {
+    /// Returns whether a node has started on the directory at `path`.
+    pub fn is_initialized(path: &Path) -> io::Result<bool> {
+        Ok(path.join(IDENTITY_FILE).try_exists()? || path.join(IDENTITY_COPY_FILE).try_exists()?)
+    }
+
     /// Opens or creates the data directory of a starting node.
     pub fn open_for_node(config: &NodeConfig, keys: &NodeKeys) -> Result<Self> {
         let path = config.data_directory.clone();

@@ -13,6 +13,7 @@ mod init;
 mod monitoring;
 mod node;
 mod peer_addresses;
+mod removal_marker;
 mod resident_memory;
 mod resources;
 mod sql_client;

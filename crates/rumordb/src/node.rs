@@ -32,6 +32,7 @@ use crate::monitoring::start_monitoring;
 use crate::peer_addresses::{
     choose_listen_address, resolve_startup_addresses, update_peer_addresses, wait_for_free_ports,
 };
+use crate::removal_marker::RemovalMarker;
 use crate::resident_memory::ResidentMemory;
 use crate::resources;
 
@@ -158,9 +159,12 @@ async fn serve_until_signal(
     // Log rotation and a closing terminal send SIGHUP, which must not end the node.
     let _hangup = signal(SignalKind::hangup())?;
     let keys = config.read_keys()?;
+    let removal_marker = RemovalMarker::new(config);
+    removal_marker.check_start(config)?;
     let directory = DataDirectory::open_for_node(config, &keys)?;
     let (replication, server) =
         start_services(config, budget, keys, &directory, transfer_runtime).await?;
+    tokio::spawn(removal_marker.record_removal(replication.subscribe_layout_state()));
     let member = config.get_own_member();
     tracing::info!(node = member.name, region = member.region, address = %server.get_local_address(), "serving SQL");
     // The file may name nodes that were added to the configuration after this process started.

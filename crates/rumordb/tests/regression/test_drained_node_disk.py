@@ -69,3 +69,23 @@ def test_write_that_a_removed_node_acknowledges_on_an_earlier_disk_applies(
     connect_with_token(cluster, 3).execute("INSERT INTO sales VALUES (1)")
     cluster.heal_partition()
     assert poll_until(lambda: count_sales(cluster, 0), 1, 30) == 1
+
+
+def test_drained_nodes_on_erased_disks_do_not_form_an_empty_cluster(start_cluster, spawn_node):
+    """n0, n1 and n2 start with the configuration of the first layout, which lists only them."""
+    cluster = start_cluster(memory_mib=256)
+    cluster.run_statements(CREATE_TABLE)
+    config_texts = [get_node_paths(cluster, index)[0].read_text() for index in range(3)]
+    run_rumordb("admin", "add-node", "--data-dir", cluster.directory, "--count", 3)
+    cluster.run_command("start")
+    run_rumordb("admin", "remove-node", "--dsn", cluster.nodes[3]["dsn"], "n0", "n1", "n2")
+    cluster.kill_nodes(0, 1, 2)
+    processes = []
+    for index, config_text in enumerate(config_texts):
+        shutil.rmtree(cluster.nodes[index]["data_directory"])
+        get_node_paths(cluster, index)[0].write_text(config_text)
+        processes.append(spawn_node(*get_node_paths(cluster, index)))
+    for index, process in enumerate(processes):
+        wait_until(lambda p=process, i=index: p.poll() is not None or is_ready(cluster.nodes[i]))
+        assert process.returncode == 1, f"n{index} serves an empty database"
+        assert "was removed from its cluster" in get_node_paths(cluster, index)[1].read_text()
