@@ -10,7 +10,8 @@ and a node is ready if all replicas of its partitions are empty. The disks and m
 **Fix.** Once its catalog has an entry, a node writes the file `cluster_has_catalog` beside its keys. With that file, an empty catalog counts only after every member has answered.
 
 **What stays.** A replaced machine has no such file either, so it is in the state of a new one. Waiting for all members in every case would close that, but one
-faulty machine would then stop the first DDL of a new cluster. While such a node is not ready, its DDL and catalog queries have a notice.
+faulty machine would then stop the first DDL of a new cluster. No rule can serve both: the two new machines have the same files, and get the same messages, as two nodes of
+a new cluster whose third has not started. While such a node is not ready, its DDL and catalog queries have a notice.
 
 **Cost.** After all disks are erased on purpose, DDL waits for all nodes, unless the file is removed.
 
