@@ -7,6 +7,8 @@
 **Cause.** `Table::map_fields` compares the ignored names exactly, but matches fields to columns without case, spaces and punctuation. An ignored name that matches no
 field is accepted.
 
-**Fix.** Open. None has been tried.
+**Fix.** A name that no field has exactly is compared as a column is.
+
+**Cost.** None.
 
 **Tests.** `test_load_does_not_store_an_ignored_column`.

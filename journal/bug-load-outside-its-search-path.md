@@ -7,6 +7,8 @@ SQL on that connection string gives `42P01`.
 
 **Cause.** `fetch_table` in the loader tries the name in `public` after the names that `search_path` finds.
 
-**Fix.** Open. None has been tried.
+**Fix.** With a `search_path`, it does that only for a name with a schema.
+
+**Cost.** None.
 
 **Tests.** `test_load_does_not_write_a_table_outside_its_search_path`.
