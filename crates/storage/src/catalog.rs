@@ -21,6 +21,7 @@ mod mutations;
 mod names;
 mod node_catalog;
 mod overridden_changes;
+mod removals;
 mod replay;
 mod retention;
 mod schemas;
@@ -37,8 +38,8 @@ pub use access::{
     AccessChange, AccessControl, ChangeId, DatabasePrivilege, PasswordVerifier, Permission,
     Privilege, RoleId, SchemaPrivilege,
 };
-pub use alteration::Alteration;
 pub(crate) use alteration::TableAlterations;
+pub use alteration::{Alteration, TableRename};
 pub use definition::{ColumnSpecification, IndexDefinition, TableDefinition, ViewQuery};
 pub(crate) use definition::{build_internal_schema, validate_schema};
 pub use dump::{
@@ -48,6 +49,7 @@ pub(crate) use entry::{CatalogRecord, build_entry_mutation, build_entry_schema, 
 use imbl::{OrdMap, OrdSet};
 pub use mutations::NewRelation;
 pub use names::{PUBLIC_SCHEMA, RelationName};
+pub use removals::Removal;
 pub use retention::{RetentionPeriod, RetentionPolicy};
 use rumordb_types::{CommitId, Cut, Mutation, TableId, VersionVector};
 pub use schemas::{SchemaId, TEMPORARY_SCHEMA_PREFIX};
@@ -161,6 +163,11 @@ impl Catalog {
     /// Returns the table of the index called `name`.
     pub fn find_indexed_table(&self, name: &str) -> Option<&Arc<CatalogTable>> {
         self.list_tables().find(|table| table.indexes.iter().any(|index| index.name == name))
+    }
+
+    /// Returns the last rename of the table that was created with the id `table`.
+    pub fn find_last_rename(&self, table: TableId) -> Option<TableRename> {
+        self.alterations.get(&table)?.last_rename
     }
 
     /// Returns the encoded size of all entries but those of `DROP`, `TRUNCATE` and privileges, replaced ones included.

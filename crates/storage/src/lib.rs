@@ -34,6 +34,7 @@ mod files;
 mod fuzz_tests;
 mod ingest;
 mod keys;
+mod late_writes;
 mod log;
 mod lookup;
 mod maintenance;
@@ -63,9 +64,9 @@ pub use catalog::{
     AccessChange, AccessControl, Alteration, CATALOG_TABLE_ID, Catalog, CatalogChange, CatalogDump,
     CatalogTable, CatalogView, ChangeId, ColumnSpecification, DatabasePrivilege, GrantDump,
     IndexDefinition, NewRelation, PUBLIC_SCHEMA, PasswordVerifier, Permission, Privilege,
-    RelationDump, RelationName, RetentionDump, RetentionPeriod, RetentionPolicy, RoleDump, RoleId,
-    SchemaDump, SchemaId, SchemaPrivilege, TEMPORARY_SCHEMA_PREFIX, TableChanges, TableDefinition,
-    TableDump, ViewQuery, ViewSource, bind_ddl_to_statement,
+    RelationDump, RelationName, Removal, RetentionDump, RetentionPeriod, RetentionPolicy, RoleDump,
+    RoleId, SchemaDump, SchemaId, SchemaPrivilege, TEMPORARY_SCHEMA_PREFIX, TableChanges,
+    TableDefinition, TableDump, TableRename, ViewQuery, ViewSource, bind_ddl_to_statement,
 };
 pub use changed_rows::{ChangedRows, CutRange};
 pub use conflicts::archive::{
@@ -80,6 +81,7 @@ pub use expiry::{
     ExpiryRound, ExpirySummary, TimeProbe, TimeReport, is_discarded_cut_error,
     is_discarded_table_error,
 };
+pub use late_writes::{WriteFilter, WriteSummary};
 pub use parallel::map_on_threads;
 pub use partitions::split_blocks;
 pub use recovery::export_stored_replica;

@@ -129,11 +129,14 @@ impl Session {
             self.set_index(table, index.clone(), false)?;
             self.set_index(table, moved, true)?;
         }
-        let is_replacement = self.get_committed_catalog().find_table(&name.to_string()).is_some();
+        let is_replacement = self.get_committed_catalog().find_table(&name.to_string()).is_some()
+            || self.script_steps.dropped_names.contains(&name.to_string());
         self.record_ddl_target(
             table,
             if is_replacement { TableUse::Replacement } else { TableUse::Rename },
         );
+        // A visible write must not count as a late one because its node has a fast clock.
+        self.token.timestamp = self.build_visible_cut().timestamp;
         self.apply_alteration(table, Alteration::Rename(name))
     }
 

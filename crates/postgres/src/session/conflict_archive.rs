@@ -8,22 +8,58 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use itertools::Itertools;
-use rumordb_replication::NodeState;
+use rumordb_replication::{NodeState, ReadPlan};
 use rumordb_storage::{
-    ARCHIVE_SCHEMA, Catalog, ConflictCopies, build_archive_deletion, build_archive_key,
+    ARCHIVE_SCHEMA, Catalog, ConflictCopies, WriteFilter, WriteSummary, build_archive_deletion,
+    build_archive_key,
 };
-use rumordb_types::{Cut, Mutation, PartitionId, SqlResult, SqlState, TableId, VersionVector};
+use rumordb_types::{
+    Cut, Mutation, MutationBody, PartitionId, SqlResult, SqlState, TableId, VersionVector,
+};
 
 use super::Session;
 use super::key_list::KEYS_PER_READ;
-use crate::system::fetch_conflict_copies;
+use super::write_buffer::measure_operations;
+use crate::system::{fetch_commit_capacity, fetch_conflict_copies, fetch_write_summary};
 use crate::values::Row;
 
-/// The encoded size of the copies in one commit. A full disk stores them in its reserve.
-const ARCHIVE_BYTE_LIMIT: usize = 8 << 20;
+/// The encoded size of the copies that any commit may have. A full disk stores them in its reserve.
+const MIN_ARCHIVE_BYTE_LIMIT: usize = 8 << 20;
+/// That size if all nodes have the memory and the disk space.
+const MAX_ARCHIVE_BYTE_LIMIT: usize = 256 << 20;
 /// How long a replica waits for the cut, while all nodes are up and otherwise.
 const CUT_TIMEOUT: Duration = Duration::from_secs(3);
 const OUTAGE_CUT_TIMEOUT: Duration = Duration::from_millis(250);
+
+/// A request to one replica of each partition, which tolerates unreachable ones.
+struct ReplicaSearch {
+    plan: ReadPlan,
+    /// The plan for the part of that cut which reachable replicas are known to hold.
+    readable_plan: ReadPlan,
+    /// How long a replica waits for the cut.
+    timeout: Duration,
+}
+
+impl ReplicaSearch {
+    /// Returns each partition with its result of `fetch_result`, and why it cannot read the whole cut.
+    async fn ask_partitions<'a, T: Default, F: Future<Output = Result<T, String>>>(
+        &'a self,
+        fetch_result: impl Fn(&'a ReadPlan, PartitionId) -> F,
+    ) -> Vec<(PartitionId, T, Option<String>)> {
+        let (plan, readable_plan, fetch_result) = (&self.plan, &self.readable_plan, &fetch_result);
+        let ask_partition = |id| async move {
+            match fetch_result(plan, id).await {
+                Ok(result) => (id, result, None),
+                Err(cause) if plan.cut == readable_plan.cut => (id, T::default(), Some(cause)),
+                Err(cause) => {
+                    (id, fetch_result(readable_plan, id).await.unwrap_or_default(), Some(cause))
+                }
+            }
+        };
+        let ids = plan.layout.partitions.iter().map(|partition| partition.id).collect_vec();
+        join_all(ids.into_iter().map(ask_partition)).await
+    }
+}
 
 impl Session {
     /// Adds to `mutations` the copies of the conflicts that they discard, except for `deleted_conflicts`.
@@ -35,15 +71,18 @@ impl Session {
         deleted_conflicts: &HashMap<u128, usize>,
         conflict_cut: &VersionVector,
     ) -> SqlResult<()> {
-        let (generations, mut vector) = catalog.list_discarded_generations(mutations)?;
-        if generations.is_empty() {
+        let removals = catalog.list_removals(mutations)?;
+        if removals.is_empty() {
             return Ok(());
         }
+        let generations = removals.iter().map(|removal| removal.generation).collect_vec();
+        let mut vector = VersionVector::default();
+        removals.iter().for_each(|removal| vector.join(&removal.read_cut));
         vector.join(conflict_cut);
         self.node.replication.get_view().get_seals().remove_void_commits(&mut vector);
         let cut = Cut { vector, timestamp: self.token.timestamp };
         let mut causes = Vec::new();
-        for (partition, copies, cause) in self.copy_conflicts(&generations, &cut).await {
+        for (partition, copies, cause) in self.copy_conflicts(&generations, &cut, mutations).await {
             let excess = copies.has_omissions.then(|| "they exceed the size limit".to_owned());
             causes.extend(cause.or(excess).map(|cause| format!("partition {partition}: {cause}")));
             mutations.extend(copies.into_mutation(|id| !deleted_conflicts.contains_key(id)));
@@ -54,39 +93,68 @@ impl Session {
             );
             self.add_warning(SqlState::WARNING, &message);
         }
-        Ok(())
+        self.exclude_late_writes(catalog, mutations, &removals, &cut).await
     }
 
     /// Returns each partition with its conflicts of `generations`, and why it cannot read all of `cut`.
+    /// The copies share a commit with `mutations`.
     async fn copy_conflicts(
         &mut self,
         generations: &[TableId],
         cut: &Cut,
+        mutations: &[Mutation],
     ) -> Vec<(PartitionId, ConflictCopies, Option<String>)> {
+        let replication = self.node.replication.clone();
+        let search = self.plan_replica_search(cut);
+        let copy_within_limit = |total_byte_limit: usize| {
+            let byte_limit = total_byte_limit / search.plan.layout.partitions.len();
+            let (replication, timeout) = (&replication, search.timeout);
+            search.ask_partitions(move |plan, id| {
+                fetch_conflict_copies(replication, plan, id, generations, byte_limit, timeout)
+            })
+        };
+        let mut results = copy_within_limit(MIN_ARCHIVE_BYTE_LIMIT).await;
+        if results.iter().any(|(_, copies, _)| copies.has_omissions)
+            && let capacity = fetch_commit_capacity(&replication).await
+            && let capacity = capacity.saturating_sub(measure_mutations(mutations))
+            && capacity > MIN_ARCHIVE_BYTE_LIMIT
+        {
+            let larger_results = copy_within_limit(capacity.min(MAX_ARCHIVE_BYTE_LIMIT)).await;
+            for (result, larger) in results.iter_mut().zip(larger_results) {
+                if larger.2.is_none() {
+                    *result = larger;
+                }
+            }
+        }
+        results
+    }
+
+    /// Returns the writes in `cut` that `filter` selects, and whether only some partitions have answered.
+    pub(super) async fn summarize_writes(
+        &mut self,
+        filter: &WriteFilter,
+        cut: &Cut,
+    ) -> (WriteSummary, bool) {
+        let replication = self.node.replication.clone();
+        let search = self.plan_replica_search(cut);
+        let fetch_summary =
+            |plan, id| fetch_write_summary(&replication, plan, id, filter, search.timeout);
+        let results = search.ask_partitions(fetch_summary).await;
+        let is_partial = !results.iter().map(|(_, _, cause)| cause.is_some()).all_equal();
+        let mut summary = WriteSummary::default();
+        results.into_iter().for_each(|(_, part, _)| summary.merge_summary(part));
+        (summary, is_partial)
+    }
+
+    fn plan_replica_search(&self, cut: &Cut) -> ReplicaSearch {
         let replication = &self.node.replication;
         let mut readable_cut = cut.clone();
         readable_cut.vector.meet(&replication.get_view().get_readable_cut().vector);
-        let [plan, readable_plan] =
-            &[cut, &readable_cut].map(|cut| self.build_fixed_read_plan(cut));
+        let [plan, readable_plan] = [cut, &readable_cut].map(|cut| self.build_fixed_read_plan(cut));
         let has_outage =
             replication.list_node_states().iter().any(|(_, state)| *state == NodeState::Down);
         let timeout = if has_outage { OUTAGE_CUT_TIMEOUT } else { CUT_TIMEOUT };
-        let byte_limit = ARCHIVE_BYTE_LIMIT / plan.layout.partitions.len();
-        let copy_partition = |id| async move {
-            let fetch_copies = |plan| {
-                fetch_conflict_copies(replication, plan, id, generations, byte_limit, timeout)
-            };
-            match fetch_copies(plan).await {
-                Ok(copies) => (id, copies, None),
-                Err(cause) if plan.cut == readable_plan.cut => {
-                    (id, Default::default(), Some(cause))
-                }
-                Err(cause) => {
-                    (id, fetch_copies(readable_plan).await.unwrap_or_default(), Some(cause))
-                }
-            }
-        };
-        join_all(plan.layout.partitions.iter().map(|partition| copy_partition(partition.id))).await
+        ReplicaSearch { plan, readable_plan, timeout }
     }
 
     /// Returns the write that deletes the archived copies of the conflicts `ids`, if they may have any.
@@ -110,4 +178,12 @@ impl Session {
         }
         build_archive_deletion(archived_keys)
     }
+}
+
+fn measure_mutations(mutations: &[Mutation]) -> usize {
+    let sizes = mutations.iter().map(|mutation| match &mutation.body {
+        MutationBody::Operations(operations) => measure_operations(operations),
+        MutationBody::Blocks(blocks) => blocks.iter().map(|block| block.segment.len()).sum(),
+    });
+    sizes.sum()
 }

@@ -162,6 +162,7 @@ impl Session {
         }
         self.join_token(&cut);
         self.last_cut = Some(cut.vector.clone());
+        self.script_steps.renamed_table_reads.finish_read(&cut.vector);
         self.transaction.cut = Some(cut);
         self.pin_cuts();
     }

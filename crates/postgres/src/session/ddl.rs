@@ -321,15 +321,9 @@ impl Session {
             read_cut.remove_origin(origin);
             read_cut.advance_origin(origin, sequence);
         }
-        if self.transaction.cut.is_none()
-            && let Some(cut) = self.script_steps.find_copy_cut(&self.statement_catalog, &mutation)
-        {
-            self.transaction.conflict_cut.join(&read_cut);
-            read_cut.meet(cut);
-        }
         if self.transaction.catalog.is_none() {
             // Another connection may have used a dropped name again. A later use is concurrent.
-            self.script_steps.record_drops(Vec::new(), Some(&self.get_committed_catalog()));
+            self.script_steps.record_drops(Vec::new(), Some(&self.statement_catalog));
         }
         bind_ddl_to_statement(&mut mutation, &read_cut, rand::random())?;
         let catalog = Arc::new(self.statement_catalog.apply_uncommitted(&mutation)?);

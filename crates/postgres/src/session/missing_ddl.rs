@@ -156,6 +156,9 @@ impl Session {
                 result => result?,
             }
         }
+        if RELATION_TABLES.iter().any(uses_table) && !uses_table(&"pg_range") {
+            self.record_listed_relations();
+        }
         Ok(())
     }
 

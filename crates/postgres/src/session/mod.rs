@@ -28,6 +28,7 @@ mod preparation;
 mod read;
 mod refreshed_rows;
 mod regressed_rows;
+mod renamed_tables;
 mod replaced_tables;
 mod restore;
 mod retention;

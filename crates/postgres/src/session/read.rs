@@ -439,6 +439,7 @@ impl Session {
                 self.refresh_catalog().await?;
                 self.check_catalog_is_received()?;
                 let sizes = TableSizes::fetch_sizes(&self.node.replication).await?;
+                self.record_listed_relations();
                 let catalog = self.get_catalog();
                 let tables = catalog.list_tables().filter(|table| {
                     table.view.is_none() && self.has_privilege(table, Privilege::Select)

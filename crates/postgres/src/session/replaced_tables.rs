@@ -5,10 +5,12 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use rumordb_storage::{CATALOG_TABLE_ID, Catalog, CatalogTable};
-use rumordb_types::{Mutation, SqlResult, TableId, VersionVector};
+use chrono::Utc;
+use rumordb_storage::{CATALOG_TABLE_ID, Catalog, CatalogTable, TableRename, WriteFilter};
+use rumordb_types::{Cut, Mutation, SqlError, SqlResult, SqlState, TableId};
 
 use super::Session;
+use super::renamed_tables::RenamedTableReads;
 use super::transaction_catalog::build_replacement_error;
 use crate::plan::ModifyPlan;
 
@@ -23,8 +25,11 @@ pub(super) struct NameAssumptions {
     ddl_targets: Vec<(usize, Arc<CatalogTable>, TableUse)>,
     /// The tables from which it deletes other than by key, each with the index of its first such mutation.
     cleanup_targets: Vec<(usize, Arc<CatalogTable>)>,
-    /// The generations that it has read, of tables whose declared names belong to others.
-    rotated_generations: Vec<TableId>,
+    /// The tables that it renames in place of others, each with the index of its mutation, and the
+    /// writes that follow that statement.
+    publications: Vec<(usize, String, WriteFilter)>,
+    /// The privilege id of each table that it writes, and the last rename before its first write of it.
+    pub written_tables: Vec<(TableId, Option<TableRename>)>,
 }
 
 /// What a DDL statement does to a table.
@@ -33,7 +38,7 @@ pub(super) enum TableUse {
     /// `DROP TABLE` or `TRUNCATE`.
     Removal,
     Rename,
-    /// A rename to the name of a committed table.
+    /// A rename to the name of a committed table, or of one that the session has dropped.
     Replacement,
 }
 
@@ -42,8 +47,9 @@ pub(super) enum TableUse {
 pub(super) struct ScriptSteps {
     /// The full names in its `DROP TABLE` statements that it has not used again, oldest first.
     pub dropped_names: VecDeque<String>,
-    /// The rotated generations that its last commit has read and not written, and the cut of that read.
-    copied: (Vec<TableId>, VersionVector),
+    /// The id and the generation of each table that it has dropped and created, and not yet written.
+    unfilled_reloads: VecDeque<(TableId, TableId)>,
+    pub renamed_table_reads: RenamedTableReads,
 }
 
 impl NameAssumptions {
@@ -51,6 +57,7 @@ impl NameAssumptions {
     pub fn truncate_mutations(&mut self, mutation_count: usize) {
         self.ddl_targets.retain(|(index, ..)| *index < mutation_count);
         self.cleanup_targets.retain(|(index, _)| *index < mutation_count);
+        self.publications.retain(|(index, ..)| *index < mutation_count);
     }
 }
 
@@ -64,30 +71,11 @@ impl ScriptSteps {
         self.dropped_names.drain(..self.dropped_names.len().saturating_sub(MAX_DROPPED_NAME_COUNT));
     }
 
-    /// Records a transaction with `assumptions` that writes `mutations` after it has read `cut`.
-    pub fn record_copy(
-        &mut self,
-        assumptions: NameAssumptions,
-        mutations: &[Mutation],
-        cut: Option<&VersionVector>,
-    ) {
-        // The copy of an empty table writes nothing. Such a write must not replace an earlier copy.
-        if mutations.is_empty() && !self.copied.0.is_empty() {
-            return;
-        }
-        let mut generations = assumptions.rotated_generations;
-        generations.retain(|&id| mutations.iter().all(|mutation| mutation.schema.id != id));
-        let cut = cut.filter(|_| !generations.is_empty()).cloned();
-        self.copied = cut.map(|cut| (generations, cut)).unwrap_or_default();
-    }
-
-    /// Returns the cut at which the last commit has copied a table of `catalog` that `mutation` changes.
-    /// A writer from before the rotation can commit later, and a removal must list its rows.
-    pub fn find_copy_cut(&self, catalog: &Catalog, mutation: &Mutation) -> Option<&VersionVector> {
-        let (generations, cut) = &self.copied;
-        let mut tables =
-            catalog.list_tables().filter(|table| generations.contains(&table.schema.id));
-        tables.any(|table| table.is_altered_by(mutation)).then_some(cut)
+    /// Records the tables that the `mutations` of a transaction with DDL create for a reload.
+    pub fn record_reloads(&mut self, mutations: &[Mutation]) {
+        let reloads = &mut self.unfilled_reloads;
+        reloads.extend(Catalog::list_unfilled_reloads(mutations));
+        reloads.drain(..reloads.len().saturating_sub(MAX_DROPPED_NAME_COUNT));
     }
 }
 
@@ -99,6 +87,18 @@ impl Session {
             && let Some(committed) = find_same_table(&self.get_committed_catalog(), table)
         {
             self.transaction.assumptions.ddl_targets.push((index, committed.clone(), table_use));
+            if table_use == TableUse::Replacement {
+                let cut = self.build_visible_cut();
+                let time = Utc::now().timestamp_micros() as u64;
+                let filter = WriteFilter {
+                    generation: table.schema.id,
+                    excluded_commits: cut.vector,
+                    min_timestamp: cut.timestamp.compute_successor(time),
+                    rename: None,
+                    max_timely_row_count: 0,
+                };
+                self.transaction.assumptions.publications.push((index, table.name.clone(), filter));
+            }
         }
     }
 
@@ -153,12 +153,60 @@ impl Session {
                 return Err(build_replacement_error(&table.name));
             }
         }
+        self.check_publications().await
+    }
+
+    /// Fails if others have deleted rows from a table since the transaction has renamed it in place of
+    /// another. A table that also gets other writes is in use, and a retry would fail too.
+    async fn check_publications(&mut self) -> SqlResult<()> {
+        for (_, name, filter) in std::mem::take(&mut self.transaction.assumptions.publications) {
+            let mut cut = self.build_visible_cut();
+            self.node.replication.get_view().get_seals().remove_void_commits(&mut cut.vector);
+            if filter.excluded_commits.covers(&cut.vector) {
+                continue;
+            }
+            let (summary, _) = Box::pin(self.summarize_writes(&filter, &cut)).await;
+            if summary.has_deletion && summary.timely_row_count == 0 {
+                return Err(build_replacement_error(&name));
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the readable cut of this node, joined with the token.
+    pub(super) fn build_visible_cut(&self) -> Cut {
+        let mut cut = self.node.replication.get_view().get_readable_cut().clone();
+        cut.join(&self.token);
+        cut
+    }
+
+    /// Records a write to `target`. Fails if it is the first since the session has dropped and created that
+    /// table, and a concurrent run of the script has replaced it. The rows of both runs would add up.
+    fn record_write_target(&mut self, target: &CatalogTable) -> SqlResult<()> {
+        let tables = &mut self.transaction.assumptions.written_tables;
+        if tables.iter().any(|(table, _)| *table == target.privilege_id) {
+            return Ok(());
+        }
+        tables.push((target.privilege_id, target.last_rename));
+        let reloads = &mut self.script_steps.unfilled_reloads;
+        let index = reloads.iter().position(|(table, _)| *table == target.privilege_id);
+        if let Some((_, generation)) = index.and_then(|index| reloads.remove(index))
+            && self.get_committed_catalog().has_lost_generation(generation)
+        {
+            let message = format!(
+                "relation \"{}\" already exists: another connection has created it at the same time",
+                target.name
+            );
+            return Err(SqlError::new(SqlState::DUPLICATE_TABLE, message)
+                .with_hint("The rows of both would add up. Repeat the load from its DROP TABLE."));
+        }
         Ok(())
     }
 
     /// Fails if other transactions have replaced both `target` and a table that this one has written,
     /// so that a write to `target` would divide it between the old tables and the new ones.
     pub(super) fn check_written_tables_match(&mut self, target: &CatalogTable) -> SqlResult<()> {
+        self.record_write_target(target)?;
         let newest = match self.transaction.catalog {
             Some(_) => self.get_committed_catalog(),
             None => self.statement_catalog.clone(),
@@ -181,13 +229,7 @@ impl Session {
 
     /// Records that the transaction reads `relations`.
     pub(super) fn record_rotated_tables(&mut self, relations: &[Arc<CatalogTable>]) {
-        for table in relations.iter().filter(|table| table.name != table.stored_schema.name) {
-            let has_successor = self.get_catalog().find_table(&table.stored_schema.name).is_some();
-            let generations = &mut self.transaction.assumptions.rotated_generations;
-            if has_successor && table.view.is_none() && !generations.contains(&table.schema.id) {
-                generations.push(table.schema.id);
-            }
-        }
+        self.script_steps.renamed_table_reads.start_read(relations);
     }
 }
 

@@ -28,6 +28,8 @@ pub(super) struct TokenCatalog {
     catalogs: Option<(Arc<Catalog>, Arc<Catalog>)>,
     /// Whether a query has returned definitions whose DDL the token may lack.
     pub has_listed_definitions: bool,
+    /// The versions of the catalogs whose relations queries have listed, since the token was last shown.
+    listed_version: VersionVector,
 }
 
 impl TokenCatalog {
@@ -87,12 +89,31 @@ impl Session {
         Ok(())
     }
 
-    /// Makes the token include the visible DDL that `system.columns` has shown, which reads no cut.
+    /// Records that a query lists the relations of the session's catalog.
+    pub(super) fn record_listed_relations(&mut self) {
+        if self.transaction.cut.is_none() {
+            self.token_catalog.listed_version.join(self.get_committed_catalog().get_version());
+        }
+    }
+
+    /// Makes the token include the visible DDL that queries of the catalog have shown, which read no cut.
+    /// Drivers list relations by themselves, so that counts only if some node may lack their DDL.
     pub(super) fn join_listed_definitions(&mut self) {
-        if self.transaction.cut.is_none()
-            && std::mem::take(&mut self.token_catalog.has_listed_definitions)
+        if self.transaction.cut.is_some() {
+            return;
+        }
+        let (replication, catalog) = (&self.node.replication, &mut self.token_catalog);
+        let (view, version) = (replication.get_view(), std::mem::take(&mut catalog.listed_version));
+        let is_omitted = |commit| {
+            version.contains_commit(commit)
+                && !view.is_on_every_node(commit)
+                && !self.token.vector.contains_commit(commit)
+        };
+        let select_changes =
+            || replication.get_storage().select_table_changes(&TableChanges::default(), is_omitted);
+        if std::mem::take(&mut catalog.has_listed_definitions)
+            || !version.is_empty() && !select_changes().is_empty()
         {
-            let view = self.node.replication.get_view();
             self.join_token(view.get_readable_cut());
         }
     }

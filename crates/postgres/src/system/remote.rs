@@ -13,7 +13,10 @@ use rumordb_replication::{
     CATCH_UP_CALL_TIMEOUT, CompactCut, DeferredCommits, NodeState, ReadPlan, Replication,
     ReplicationHealth,
 };
-use rumordb_storage::{ConflictCopies, ReplicaSummary, Storage, TableSize, TimeProbe, TimeReport};
+use rumordb_storage::{
+    ConflictCopies, ReplicaSummary, Storage, TableSize, TimeProbe, TimeReport, WriteFilter,
+    WriteSummary,
+};
 use rumordb_types::{
     Cut, Layout, NodeId, OriginId, PartitionId, SqlError, SqlResult, SqlState, TableId, Value,
     VersionVector,
@@ -37,6 +40,8 @@ const CONCURRENT_CALL_COUNT: usize = 64;
 const CATALOG_TIMEOUT: Duration = Duration::from_secs(7);
 /// How long a node that is not ready waits for the catalog of a peer.
 const PEER_CATALOG_TIMEOUT: Duration = Duration::from_secs(3);
+/// How long a commit with DDL waits for any replica to search a table.
+const SEARCH_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long a request to all nodes waits for each.
 const NODE_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -74,6 +79,13 @@ enum Request {
         byte_limit: usize,
         cut_timeout: Duration,
     },
+    SummarizeWrites {
+        partition: PartitionId,
+        cut: CompactCut,
+        filter: WriteFilter,
+        cut_timeout: Duration,
+    },
+    MeasureCommitCapacity,
 }
 
 /// Answers the requests of this module at `node`.
@@ -356,9 +368,32 @@ pub async fn fetch_conflict_copies(
     byte_limit: usize,
     cut_timeout: Duration,
 ) -> Result<ConflictCopies, String> {
-    const SEARCH_TIMEOUT: Duration = Duration::from_secs(10);
     let (cut, generations) = (replication.compact_cut(&read_plan.cut), generations.to_vec());
     let request = Request::CopyConflicts { partition, cut, generations, byte_limit, cut_timeout };
+    call_any_node(replication, read_plan.get_replicas(partition), &request, SEARCH_TIMEOUT).await
+}
+
+/// Returns the size of a commit for which every node that is not down has memory and disk space beside
+/// its reserve, or 0 if one does not answer.
+pub async fn fetch_commit_capacity(replication: &Replication) -> usize {
+    let states = replication.list_node_states();
+    let node_count = states.iter().filter(|(_, state)| *state != NodeState::Down).count();
+    let sizes = call_all_nodes::<usize>(replication, Request::MeasureCommitCapacity).await;
+    let min_size = sizes.iter().map(|(_, size)| *size).min();
+    min_size.filter(|_| sizes.len() >= node_count).unwrap_or(0)
+}
+
+/// Returns the summary of the writes that `filter` selects in `partition`, at the cut of `read_plan`.
+/// A replica waits for that cut for `cut_timeout`.
+pub async fn fetch_write_summary(
+    replication: &Replication,
+    read_plan: &ReadPlan,
+    partition: PartitionId,
+    filter: &WriteFilter,
+    cut_timeout: Duration,
+) -> Result<WriteSummary, String> {
+    let (cut, filter) = (replication.compact_cut(&read_plan.cut), filter.clone());
+    let request = Request::SummarizeWrites { partition, cut, filter, cut_timeout };
     call_any_node(replication, read_plan.get_replicas(partition), &request, SEARCH_TIMEOUT).await
 }
 
@@ -538,6 +573,20 @@ async fn answer_request(node: Weak<Node>, request: Bytes) -> SqlResult<Bytes> {
             let usage = node.engine.get_executor().get_resource_usage();
             Ok(encode_message(&SqlResult::Ok(usage.memory_size > usage.memory_limit / 4)))
         }
+        Request::MeasureCommitCapacity => {
+            /// A node holds this many copies of a commit at most, in memory and on disk.
+            const COPY_COUNT: usize = 8;
+            let executor = node.engine.get_executor();
+            let memory_size =
+                executor.measure_free_memory().min(executor.get_resource_usage().memory_limit);
+            let measure_capacity = move |storage: &Storage| {
+                let disk_size = storage.measure_usable_space().map_or(u64::MAX, |space| {
+                    space.free_byte_count.saturating_sub(2 * space.compute_reserve())
+                });
+                Ok(memory_size.min(disk_size as usize) / COPY_COUNT)
+            };
+            read_storage(&replication, measure_capacity).await
+        }
         Request::CancelAbandonedQueries => {
             Ok(encode_message(&SqlResult::Ok(node.running_queries.cancel_abandoned_queries())))
         }
@@ -613,6 +662,13 @@ async fn answer_request(node: Weak<Node>, request: Bytes) -> SqlResult<Bytes> {
                 storage.copy_conflicts(partition, &cut, &generations, byte_limit)
             };
             read_storage(&replication, copy_conflicts).await
+        }
+        Request::SummarizeWrites { partition, cut, filter, cut_timeout } => {
+            let cut = replication.expand_cut(&cut)?.vector;
+            replication.catch_up_to_cut(partition, &cut, cut_timeout).await?;
+            let summarize_writes =
+                move |storage: &Storage| storage.summarize_writes(partition, &cut, &filter);
+            read_storage(&replication, summarize_writes).await
         }
         Request::ReadConflicts(request) => {
             Ok(encode_message(&node.conflict_cursors.answer_request(&replication, request).await))

@@ -91,14 +91,22 @@ def test_vacuum_erases_a_deleted_conflict_of_a_dropped_table(start_cluster):
 
 
 def test_truncate_warns_about_conflicts_beyond_the_size_limit(start_cluster):
-    connection = start_cluster(node_count=1).connect()
+    connection = start_cluster(node_count=1, memory_mib=256).connect()
     connection.execute(CREATION.format("items"))
-    add_conflicts(connection, "items", 1000, "x" * 10_000)
+    add_conflicts(connection, "items", 4000, "x" * 10_000)
     warnings = record_warnings(connection)
     connection.execute("TRUNCATE items")
     [warning] = warnings
     assert "size limit" in warning
     assert fetch_value(connection, "SELECT count(*) FROM system.conflicts") > 700
+
+
+def test_conflicts_beyond_the_memory_of_a_commit_stay_after_a_truncate(start_cluster):
+    connection = start_cluster(node_count=1, memory_mib=256).connect()
+    connection.execute(CREATION.format("items"))
+    add_conflicts(connection, "items", 4000, "x" * 10_000)
+    connection.execute("TRUNCATE items")
+    assert fetch_value(connection, "SELECT count(*) FROM system.conflicts") == 4000
 
 
 def test_conflicts_beyond_the_size_limit_stay_after_a_truncate(start_cluster):

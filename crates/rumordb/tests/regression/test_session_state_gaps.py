@@ -85,7 +85,9 @@ def test_reload_replaces_a_load_that_precedes_its_commit(start_cluster, is_drop_
 
 @pytest.mark.parametrize("is_one_transaction", [False, True], ids=["autocommit", "control"])
 def test_simultaneous_reloads_leave_the_rows_of_one(start_cluster, is_one_transaction):
-    """PostgreSQL fails one of two overlapping CREATE TABLE statements."""
+    """PostgreSQL fails one of two overlapping CREATE TABLE statements. Both DROP statements precede
+    them, because the rows also add up in PostgreSQL if one run drops the empty table of the other.
+    """
     connections, barrier = connect_two_clients(start_cluster, CREATE_SALES), threading.Barrier(2)
     statements = [DROP_SALES, CREATE_SALES, INSERT_SALE]
 
@@ -94,6 +96,8 @@ def test_simultaneous_reloads_leave_the_rows_of_one(start_cluster, is_one_transa
         with suppress(psycopg.ProgrammingError, psycopg.errors.SerializationFailure):
             for statement in ["; ".join(statements)] if is_one_transaction else statements:
                 connection.execute(statement)
+                if statement == DROP_SALES:
+                    barrier.wait()
         connection.execute("CALL rumordb.wait_until_visible()")
 
     for _ in range(20):

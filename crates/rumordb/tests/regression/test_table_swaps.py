@@ -1,5 +1,6 @@
 """Table swaps, rotations and reload scripts beside concurrent statements."""
 
+import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 
@@ -12,6 +13,7 @@ from test_definitions import (
     connect_two_clients,
     fetch_lost_values,
     heal_partition,
+    pass_token,
     run_until_visible,
 )
 
@@ -116,6 +118,45 @@ def test_deletion_commits_with_its_own_rename_and_beside_other_ddl(start_cluster
     run_until_visible(second, "ALTER TABLE staging ADD note text")
     first.execute("COMMIT")
     assert fetch_rows(first, "SELECT cents FROM prices UNION ALL TABLE old_prices") == []
+
+
+def test_deletion_beside_an_unreadable_rename_commits_after_a_timeout(start_cluster):
+    """The rename at the cut-off node depends on a write of the other side, so no cut includes it."""
+    cluster, majority, cleaner = connect_across_partition(start_cluster, STAGING_SETUP)
+    publisher, _ = connect_as_own_client(cluster, 2)
+    cleaner.execute("BEGIN; DELETE FROM staging")
+    majority.execute("INSERT INTO prices VALUES (101)")
+    pass_token(majority, publisher)
+    publisher.execute("ALTER TABLE staging RENAME TO renamed")
+    start_time = time.monotonic()
+    cleaner.execute("COMMIT")
+    assert time.monotonic() - start_time >= 0.35
+    heal_partition(cluster, majority, cleaner)
+    pass_token(publisher, majority)
+    assert fetch_rows(majority, "TABLE renamed") == []
+
+
+@pytest.mark.parametrize(
+    ("write", "expected_rows"),
+    [
+        pytest.param("INSERT INTO staging VALUES (201)", [(200,), (201,)], id="insert"),
+        pytest.param("DELETE FROM staging; INSERT INTO staging VALUES (201)", [(201,)], id="mixed"),
+    ],
+)
+def test_publication_commits_beside_other_writes(start_cluster, write, expected_rows):
+    first, second = connect_two_clients(start_cluster, STAGING_SETUP)
+    first.execute(f"BEGIN; {PUBLICATION}")
+    run_until_visible(second, write)
+    first.execute("COMMIT")
+    assert fetch_rows(first, "TABLE prices ORDER BY 1") == expected_rows
+
+
+def test_publication_commits_after_an_earlier_deletion(start_cluster):
+    first, second = connect_two_clients(start_cluster, STAGING_SETUP)
+    second.execute("DELETE FROM staging WHERE cents > 0")
+    first.execute(f"BEGIN; {PUBLICATION}")
+    run_until_visible(second, "SELECT 1")
+    first.execute("COMMIT")
 
 
 def publish_across_partition(start_cluster, cleanup, is_cleanup_last):

@@ -56,6 +56,17 @@ pub(super) struct Change {
     pub alteration: Alteration,
 }
 
+/// A `RENAME TO` or `SET SCHEMA`.
+#[derive(Clone, Copy, Debug)]
+pub struct TableRename {
+    /// The id of its entry.
+    pub id: u64,
+    /// Its commit, unless it belongs to an open transaction.
+    pub commit: Option<CommitId>,
+    /// The timestamp of `commit`.
+    pub timestamp: HybridTimestamp,
+}
+
 /// All `ALTER TABLE` and `TRUNCATE` statements of one table, in the order of their commits.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct TableAlterations {
@@ -71,6 +82,7 @@ pub(crate) struct TableAlterations {
     pub(super) first_loads: Vec<(CommitId, HybridTimestamp)>,
     /// The commits that have renamed the table.
     pub(super) renames: VersionVector,
+    pub(super) last_rename: Option<TableRename>,
     /// The last `TRUNCATE` that has discarded rows and started the current generation.
     pub(super) last_truncation: Option<CommitId>,
     /// The commits of such statements that are concurrent with a rename.

@@ -10,10 +10,7 @@ use itertools::Itertools;
 use rumordb_types::{HybridTimestamp, Mutation, SqlResult, TableId, VersionVector};
 
 use super::entry::Entry;
-use super::{
-    Alteration, CATALOG_TABLE_ID, Catalog, CatalogTable, Permission, SchemaId,
-    TEMPORARY_SCHEMA_PREFIX,
-};
+use super::{Alteration, CATALOG_TABLE_ID, Catalog, CatalogTable, Permission, SchemaId};
 
 impl Catalog {
     /// Completes the `mutations` of the transaction with this catalog, which commits at `commit_time`.
@@ -100,27 +97,19 @@ impl Catalog {
         Ok(first_loads)
     }
 
-    /// Returns the generations of permanent tables whose rows `mutations` discard, and the cut of those rows.
-    pub fn list_discarded_generations(
-        &self,
-        mutations: &[Mutation],
-    ) -> SqlResult<(Vec<TableId>, VersionVector)> {
-        let (mut generations, mut cut) = (Vec::new(), VersionVector::default());
-        for entry in mutations.iter().flat_map(Entry::parse_mutation) {
-            if let Entry::DropGeneration { table, generation, read_cut: Some(read_cut) }
-            | Entry::ReplaceGeneration { table, generation, read_cut: Some(read_cut), .. } =
-                entry?
-                && let Some(creation) = self.creations.get(&table)
-                && let Some((_, schema_name)) = creation.entry.get_definition()
-                && !(read_cut.is_empty()
-                    || self.is_view(table)
-                    || schema_name.starts_with(TEMPORARY_SCHEMA_PREFIX))
-            {
-                generations.push(generation);
-                cut.join(&read_cut);
-            }
-        }
-        Ok((generations, cut))
+    /// Returns the id and the generation of each table that `mutations` create for a reload, and leave empty.
+    pub fn list_unfilled_reloads(mutations: &[Mutation]) -> Vec<(TableId, TableId)> {
+        let entries = mutations.iter().flat_map(Entry::parse_mutation).flatten().collect_vec();
+        let created = collect_tables(&entries, |entry| entry.get_definition().is_some());
+        let generations = entries
+            .iter()
+            .filter_map(|entry| Some((entry.get_table_id(), entry.find_started_generation()?.id)));
+        let last_generations: BTreeMap<_, _> = generations.collect();
+        let is_unfilled = |(table, generation): &(TableId, TableId)| {
+            created.contains(table)
+                && mutations.iter().all(|mutation| mutation.schema.id != *generation)
+        };
+        last_generations.into_iter().filter(is_unfilled).collect()
     }
 
     /// Returns whether an entry has created `table`, also if another has dropped it.

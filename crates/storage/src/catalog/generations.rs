@@ -83,6 +83,11 @@ impl Catalog {
         generation.unwrap_or_else(|| Generation::from_number(table, 0))
     }
 
+    /// Returns whether the generation `id` has ended only because a concurrent one has a higher rank.
+    pub fn has_lost_generation(&self, id: TableId) -> bool {
+        self.find_drop(id).is_some_and(VersionVector::is_empty)
+    }
+
     pub(super) fn start_generation(
         &mut self,
         table: TableId,

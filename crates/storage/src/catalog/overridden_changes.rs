@@ -138,6 +138,18 @@ impl Catalog {
         })
     }
 
+    /// Iterates over the ids that the changes of `table` have in `system.conflicts` if a `DROP` has not
+    /// seen them, for the commits that satisfy `is_selected`.
+    pub(super) fn list_change_conflict_ids(
+        &self,
+        table: TableId,
+        is_selected: impl Fn(CommitId) -> bool,
+    ) -> impl Iterator<Item = u128> {
+        let changes = self.unseen_changes.entries.get(&Target::Table(table)).into_iter().flatten();
+        let changes = changes.filter(move |(commit, _)| is_selected(*commit));
+        changes.map(|change| u128::from(hash_to_integer(change)) << 64)
+    }
+
     /// Iterates over the `DROP VIEW` statements of views that were replaced concurrently.
     pub(super) fn list_overridden_view_drops(&self) -> impl Iterator<Item = (TableId, CommitId)> {
         let UnseenChanges { view_drops, replaced_views, .. } = &self.unseen_changes;

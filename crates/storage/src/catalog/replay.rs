@@ -6,7 +6,7 @@ use std::sync::Arc;
 use itertools::Itertools;
 use rumordb_types::{CommitId, Cut, Seals, TableId, VersionVector};
 
-use super::alteration::{Alteration, Change, TableAlterations};
+use super::alteration::{Alteration, Change, TableAlterations, TableRename};
 use super::entry::{CatalogRecord, Entry};
 use super::{Catalog, CatalogTable, Creation, EntryCommit};
 use crate::encoding::{encode_value, hash_to_integer};
@@ -121,6 +121,9 @@ impl Catalog {
                 {
                     self.claim_for_table(name.to_string(), change_id, id);
                     let alterations = self.edit_alterations(id);
+                    let timestamp = cut.timestamp;
+                    alterations.last_rename =
+                        Some(TableRename { id: change_id, commit: commit.id, timestamp });
                     if let Some(CommitId { origin, sequence }) = commit.id {
                         alterations.renames.advance_origin(origin, sequence);
                     }

@@ -14,7 +14,7 @@ use std::sync::Arc;
 
 use rumordb_types::{ColumnDefinition, ColumnId, Cut, Distribution, TableId, TableSchema, Value};
 
-use super::alteration::{Alteration, Property, TableAlterations};
+use super::alteration::{Alteration, Property, TableAlterations, TableRename};
 use super::names::{format_conflict_name, strip_conflict_suffix};
 use super::retention::can_be_retention_column;
 use super::{
@@ -22,6 +22,18 @@ use super::{
     RetentionPolicy, RoleId, SchemaId, TEMPORARY_SCHEMA_PREFIX, TableDefinition,
 };
 use crate::encoding::hash_to_integer;
+
+/// The calls in a default whose values differ between two runs of a load.
+const KEY_GENERATING_FUNCTIONS: [&str; 8] = [
+    "gen_random_uuid(",
+    "random(",
+    "now(",
+    "current_timestamp",
+    "localtimestamp",
+    "clock_timestamp(",
+    "statement_timestamp(",
+    "transaction_timestamp(",
+];
 
 /// A table or a view that exists.
 #[derive(Clone, Debug)]
@@ -56,6 +68,8 @@ pub struct CatalogTable {
     pub comments: BTreeMap<Option<ColumnId>, String>,
     /// The id in privileges. `TRUNCATE` and `CREATE OR REPLACE VIEW` preserve it.
     pub privilege_id: TableId,
+    /// The last change of its name or its schema.
+    pub last_rename: Option<TableRename>,
     /// The id of generation 0.
     pub(super) original_id: TableId,
     /// The relation that has concurrently taken its name.
@@ -76,14 +90,14 @@ impl CatalogTable {
     }
 
     /// Returns whether two runs of one `INSERT` can get different keys: the table was declared without
-    /// a primary key, or a key column has a random default.
+    /// a primary key, or a key column has a default that is random or the current time.
     pub fn has_generated_key(&self) -> bool {
         self.schema.primary_key.iter().any(|&index| {
             let column = &self.definition.columns[index];
             // The stored text is normalized, so no space precedes the parenthesis of a call.
             let default = column.default.as_deref().unwrap_or_default();
             let default = default.to_ascii_lowercase().replace('"', "");
-            column.is_hidden || default.contains("gen_random_uuid(") || default.contains("random(")
+            column.is_hidden || KEY_GENERATING_FUNCTIONS.iter().any(|name| default.contains(name))
         })
     }
 
@@ -122,6 +136,7 @@ impl CatalogTable {
 
     fn apply_alterations(&mut self, alterations: &TableAlterations) {
         self.creation.join(&alterations.cut);
+        self.last_rename = alterations.last_rename;
         let schema = Arc::make_mut(&mut self.schema);
         schema.id = alterations.generation.map_or(self.original_id, |generation| generation.id);
         for (id, column) in &alterations.added_columns {
@@ -232,6 +247,7 @@ impl Catalog {
                         || self.legacy_heirs.contains(&id)
                 })
                 .unwrap_or(id),
+            last_rename: None,
             original_id: id,
             successor: None,
             losing_columns: Vec::new(),

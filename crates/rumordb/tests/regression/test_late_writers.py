@@ -1,0 +1,155 @@
+"""Writes that commit after the rename of their table, and the removal of that table."""
+
+import itertools
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from conftest import fetch_rows, fetch_value
+from psycopg.errors import DuplicateTable
+from test_definitions import (
+    connect_across_partition,
+    connect_as_own_client,
+    connect_two_clients,
+    fetch_lost_values,
+    heal_partition,
+    pass_token,
+    run_until_visible,
+)
+from test_rotation_scripts import COPY, DROP, LATE_ROW_CONFLICTS, ROTATION, SETUP, SWAP
+
+FILLED_SETUP = f"{SETUP}; INSERT INTO orders VALUES (1)"
+
+
+@pytest.mark.parametrize("has_token", [True, False], ids=["token", "no_token"])
+@pytest.mark.parametrize("rotation", [ROTATION, SWAP], ids=["rotation", "swap"])
+def test_late_row_is_listed_if_each_step_has_its_own_connection(start_cluster, rotation, has_token):
+    cluster = start_cluster()
+    cluster.run_statements(FILLED_SETUP)
+    writer = connect_as_own_client(cluster, 1)[0] if has_token else cluster.connect(1)
+    writer.execute("BEGIN; INSERT INTO orders VALUES (2)")
+    cluster.run_statements(rotation)
+    cluster.run_statements(COPY, index=2)
+    run_until_visible(writer, "COMMIT")
+    cluster.run_statements(DROP)
+    assert fetch_lost_values(cluster.connect()) == LATE_ROW_CONFLICTS
+
+
+@pytest.mark.parametrize(
+    "statement",
+    ["SELECT count(*) FROM old_orders", "TABLE old_orders", "COMMENT ON TABLE old_orders IS 'old'"],
+    ids=["count", "scan", "comment"],
+)
+def test_late_row_is_listed_after_a_further_statement(start_cluster, statement):
+    job, writer = connect_two_clients(start_cluster, FILLED_SETUP)
+    writer.execute("BEGIN; INSERT INTO orders VALUES (2)")
+    run_until_visible(job, ROTATION)
+    run_until_visible(job, COPY)
+    run_until_visible(writer, "COMMIT")
+    run_until_visible(job, statement)
+    run_until_visible(job, DROP)
+    assert fetch_lost_values(job) == LATE_ROW_CONFLICTS
+
+
+def test_row_that_commits_during_the_rotating_transaction_is_the_only_conflict(start_cluster):
+    job, writer = connect_two_clients(start_cluster, FILLED_SETUP)
+    job.execute(f"BEGIN; {ROTATION}; {COPY}")
+    run_until_visible(writer, "INSERT INTO orders VALUES (2)")
+    run_until_visible(job, "COMMIT")
+    run_until_visible(job, DROP)
+    assert fetch_lost_values(job) == LATE_ROW_CONFLICTS
+
+
+def test_late_row_that_the_copy_has_read_is_no_conflict(start_cluster):
+    job, writer = connect_two_clients(start_cluster, FILLED_SETUP)
+    writer.execute("BEGIN; INSERT INTO orders VALUES (2)")
+    run_until_visible(job, ROTATION)
+    run_until_visible(writer, "COMMIT")
+    run_until_visible(job, COPY)
+    run_until_visible(job, DROP)
+    assert fetch_rows(job, "TABLE archive ORDER BY 1") == [(1,), (2,)]
+    assert fetch_lost_values(job) == []
+
+
+@pytest.mark.parametrize("has_query", [True, False], ids=["query", "late_writer"])
+def test_rows_under_the_new_name_are_no_conflicts(start_cluster, has_query):
+    job, writer = connect_two_clients(start_cluster, FILLED_SETUP)
+    writer.execute("BEGIN" if has_query else "BEGIN; INSERT INTO orders VALUES (2)")
+    run_until_visible(job, "ALTER TABLE orders RENAME TO sales")
+    if has_query:
+        run_until_visible(job, "INSERT INTO archive TABLE sales")
+    run_until_visible(writer, "COMMIT")
+    run_until_visible(writer, "INSERT INTO sales VALUES (3)")
+    run_until_visible(job, "TRUNCATE sales")
+    assert fetch_lost_values(job) == []
+
+
+def test_table_in_use_under_its_new_name_is_removed_without_conflicts(start_cluster):
+    job, writer = connect_two_clients(start_cluster, FILLED_SETUP)
+    writer.execute("BEGIN; INSERT INTO orders VALUES (2)")
+    run_until_visible(job, "ALTER TABLE orders RENAME TO sales")
+    job.execute("TABLE sales")
+    run_until_visible(writer, "COMMIT")
+    for start in range(100, 20_000, 1000):
+        writer.execute(f"INSERT INTO sales SELECT generate_series({start}, {start + 999})")
+    run_until_visible(writer, "SELECT 1")
+    run_until_visible(job, "TRUNCATE sales")
+    assert fetch_lost_values(job) == []
+
+
+def test_row_of_a_cut_off_writer_is_listed_by_a_drop_after_the_heal(start_cluster):
+    cluster, job, writer = connect_across_partition(start_cluster, FILLED_SETUP)
+    writer.execute("INSERT INTO orders VALUES (2)")
+    job.execute(ROTATION)
+    job.execute("TABLE old_orders")
+    heal_partition(cluster, job, writer)
+    run_until_visible(job, DROP)
+    assert fetch_lost_values(job) == LATE_ROW_CONFLICTS
+
+
+def test_each_row_of_continuous_writers_is_stored_or_listed(start_cluster):
+    cluster = start_cluster()
+    cluster.run_statements(SETUP)
+    job, _ = connect_as_own_client(cluster, 0)
+    is_finished, ids = threading.Event(), itertools.count()
+
+    def insert_rows(index):
+        writer, _ = connect_as_own_client(cluster, index)
+        while not is_finished.is_set():
+            writer.execute("BEGIN")
+            writer.execute(f"INSERT INTO orders VALUES ({next(ids)})")
+            is_finished.wait(0.1 * index)
+            writer.execute("COMMIT")
+        run_until_visible(writer, "SELECT 1")
+
+    with ThreadPoolExecutor(3) as executor:
+        writes = executor.map(insert_rows, range(3))
+        try:
+            for statement in [SWAP, COPY, "SELECT count(*) FROM old_orders", DROP] * 5:
+                run_until_visible(job, statement)
+        finally:
+            is_finished.set()
+        list(writes)
+    stored_ids = [id for (id,) in fetch_rows(job, "TABLE archive UNION ALL TABLE orders")]
+    listed_ids = [values["id"] for _, values in fetch_lost_values(job)]
+    assert sorted(stored_ids + listed_ids) == list(range(next(ids)))
+
+
+def test_reload_whose_creation_has_lost_fails_at_its_first_write(start_cluster):
+    cluster, first, second = connect_across_partition(start_cluster, "CREATE TABLE sales (id int)")
+    for connection in (first, second):
+        connection.execute("DROP TABLE sales")
+        connection.execute("CREATE TABLE sales (id int)")
+    heal_partition(cluster, first, second)
+    with pytest.raises(DuplicateTable):
+        first.execute("INSERT INTO sales VALUES (1)")
+    pass_token(first, second)
+    second.execute("INSERT INTO sales VALUES (1)")
+    assert fetch_value(second, "SELECT count(*) FROM sales") == 1
+
+
+def test_reload_writes_after_its_own_truncations(start_cluster):
+    job, _ = connect_two_clients(start_cluster, "CREATE TABLE sales (id int)")
+    job.execute("DROP TABLE sales; CREATE TABLE sales (id int); TRUNCATE sales; TRUNCATE sales")
+    job.execute("INSERT INTO sales VALUES (1)")
+    assert fetch_rows(job, "TABLE sales") == [(1,)]
