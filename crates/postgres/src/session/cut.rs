@@ -253,8 +253,10 @@ impl Session {
     /// clients see the commit only with its writes there, unless it changes the catalog.
     pub(super) async fn commit_after_client_writes(
         &mut self,
-        request: CommitRequest,
+        mut request: CommitRequest,
     ) -> SqlResult<CommitReceipt> {
+        let tables = std::mem::take(&mut self.script_steps.written_tables);
+        self.exclude_later_renames(&tables, &mut request.read_cut);
         let mut writers = std::mem::take(&mut self.freshness.silent_commit_writers);
         writers.retain(|_| request.client.is_some());
         // During an outage, the token of any session may hold deferred commits.

@@ -50,6 +50,8 @@ pub(super) struct ScriptSteps {
     /// The id and the generation of each table that it has dropped and created, and not yet written.
     unfilled_reloads: VecDeque<(TableId, TableId)>,
     pub renamed_table_reads: RenamedTableReads,
+    /// [`NameAssumptions::written_tables`] of the transaction that is committing.
+    pub written_tables: Vec<(TableId, Option<TableRename>)>,
 }
 
 impl NameAssumptions {
@@ -69,6 +71,17 @@ impl ScriptSteps {
             self.dropped_names.retain(|name| catalog.find_relation(name).is_none());
         }
         self.dropped_names.drain(..self.dropped_names.len().saturating_sub(MAX_DROPPED_NAME_COUNT));
+    }
+
+    /// Records a transaction with `assumptions` that is about to commit `mutations`.
+    pub fn record_copy(
+        &mut self,
+        assumptions: NameAssumptions,
+        mutations: &[Mutation],
+        _cut: Option<&rumordb_types::VersionVector>,
+    ) {
+        self.record_reloads(mutations);
+        self.written_tables = assumptions.written_tables;
     }
 
     /// Records the tables that the `mutations` of a transaction with DDL create for a reload.
