@@ -18,7 +18,9 @@ Deleting such a conflict also deletes that row, so an erasure removes its values
 Keeping the operations of conflicting keys was rejected: a replica that is refilled during the discard receives parts of histories, whose replay gives false conflicts.
 
 A `DROP` must work in a partition, and on a full disk, whose reserve holds the copies. So it gives a warning, and loses conflicts, if a partition has no replica that
-answers within 10 s, or more than its share of 8 MiB.
+answers within 10 s, or more than its share of the size limit. That is 8 MiB if a node is short of memory or disk space. Otherwise a second search takes
+up to an eighth of what the fullest node has free of each, at most 256 MiB, less the transaction's own writes. Failing the statement beyond that was rejected:
+only a superuser can delete conflicts, so an owner could not drop its table. Copying in several commits was not tried.
 
 ## Cost
 
@@ -27,4 +29,4 @@ or by 0.25 s during an outage. The copies do not expire, and a later `DELETE` of
 
 ## Tests
 
-`test_conflict_stays_after_a_reload` and `test_conflict_archive.py`, in which `test_conflicts_beyond_the_size_limit_stay_after_a_truncate` is expected to fail.
+`test_conflict_stays_after_a_reload` and `test_conflict_archive.py`, in which `test_conflicts_beyond_the_memory_of_a_commit_stay_after_a_truncate` is expected to fail.

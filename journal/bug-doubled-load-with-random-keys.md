@@ -9,7 +9,7 @@ So did a script that drops the table first, in separate commits.
 
 **Fix.** They also apply if the default of a key column calls `gen_random_uuid()` or `random()`.
 
-**What stays.** As without a key, first loads across a partition keep the rows of both, now with a `duplicate_table` conflict. Keys that the client generates, or that default to the time, are not detected.
+**What stays.** As without a key, first loads across a partition keep the rows of both, now with a `duplicate_table` conflict. Keys that the client generates are not detected.
 
 **Cost.** Such tables share the costs of those guards, also if the statements supply equal keys: a `40001`, a conflict for equal first loads, and `dropped_table` conflicts for one side's inserts after two reloads.
 

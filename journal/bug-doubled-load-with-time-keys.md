@@ -6,6 +6,8 @@
 
 **Cause.** `CatalogTable::has_generated_key` recognizes only `gen_random_uuid()` and `random()`.
 
-**Status.** Open.
+**Fix.** It also recognizes `now()` and the other functions that return the current timestamp. A key that the `INSERT` itself computes is not detected.
+
+**Cost.** Such tables share the [costs of random keys](bug-doubled-load-with-random-keys.md).
 
 **Test.** `test_first_loads_with_a_generated_key_do_not_add_up_silently` in `test_conflict_and_repair_gaps.py`.

@@ -35,6 +35,9 @@ For a table that does not exist, pandas sends the same statements for `if_exists
 `INSERT`. If neither node has received the other's commit, both must accept them, and the right result is both sets of rows for one caller and one set for the other.
 Equal rows do not tell either: two stores can append equal sales, and two runs of a report can differ. Both sets stay, because that loses no acknowledged row.
 
+So `test_first_loads_on_both_sides_of_a_partition_count_once[no_drop]` cannot pass together with two first appends that keep their rows:
+both histories have the same statements at the same nodes, and require different totals.
+
 Such a commit now has a catalog entry for its load, and each load after the first is a `duplicate_table` conflict until the table is truncated or dropped
 (`test_first_loads_whose_rows_add_up_are_a_conflict`). Replacing the `40001` by that conflict was rejected: it would turn an error that PostgreSQL has too into a doubled total.
 

@@ -10,7 +10,6 @@
 **Fix.** Only a transaction with a write statement counts as a copy. A real copy hid later conflicts in the same way, so a removal now archives the conflicts of the
 cut that it has seen. Only its judgment of late rows uses the cut of the copy.
 
-**Cost.** After an export with `SELECT`, a `DROP` no longer lists a late row, as before efd30471. The same kind of test noticed that. The case `export` of
-`test_late_row_is_listed_by_each_form_of_a_rotation` is expected to fail. A session cannot tell an export from any other query, after which a `TRUNCATE` would list all newer rows.
+**Cost.** None. The [search for late writes](bug-row-after-a-rotation.md) has replaced the cut of the copy, and also covers an export with `SELECT`.
 
 **Test.** `test_truncate_keeps_the_conflicts_of_a_renamed_table`, `test_truncate_keeps_the_conflicts_that_follow_a_copy` and `test_removal_of_selected_rows_is_no_conflict` in `test_session_state_gaps.py`.

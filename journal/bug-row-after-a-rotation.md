@@ -7,12 +7,25 @@ between the copy and the `DROP`. Its row was in no table and no conflict. In Pos
 
 **Cause.** The `DROP` counted as having seen all visible rows.
 
-**Fix.** If a connection's last commit has read a renamed table whose declared name another table has, its `DROP` or `TRUNCATE` of that table has seen only the cut of that read.
-The first fix missed the copy of an empty table, which commits nothing, so the original case still failed.
+**Fix.** The replicas tell which writes were *late*: those whose commits have not seen the last rename of their table. A commit omits from its
+read cut each rename that has followed its write statement. A `DROP` or `TRUNCATE` of a renamed table asks one replica of each partition for the
+first late commit of each origin, and ends its read cut before that. If its connection has read the table since the rename, only the commits outside
+its first such read count. Otherwise those with a later timestamp than the rename do, so each step of a script can have its own connection.
+No stored format and no rule of replay changes.
+
+**Failed attempts.** Earlier guards inferred a rotation from declared names and from the connection's last commit. They missed a second swap, an export,
+a copy before the rename, and any statement between the copy and the `DROP`. They also listed rows that were written under the new name.
 Failing the writer was rejected: it would fail plain inserts at each rotation, and cannot work across a partition.
 
-**What stays.** A removal by another connection, after a further commit, or after a read of its own transaction has seen the visible rows like any other. Copy and drop in one transaction.
+**What stays.**
 
-**Cost.** None.
+- A read cut cannot omit one commit without the later ones of its origin. So the rule does not apply to a table that is in use under its new name:
+  one with over 10,000 inserts and updates since the first read, or without such a read, with any.
+- A connection that has not read the table misses a write from before the rename that was still behind a partition during the copy. The dependencies of a rename do not hold all visible rows.
+- A `DELETE` that empties the renamed table lists no late row.
 
-**Test.** `test_row_that_commits_after_the_copy_of_a_rotated_table_is_listed`, `test_row_that_a_copy_has_missed_is_listed_by_a_later_drop`.
+**Cost.** One more round trip to every partition in the removal of a renamed table. A late row is also listed if another connection or a later read has copied it.
+With a late row, the later writes of its origin to that table are listed too. A late writer does not count as having seen the commits that follow the rename in its origin.
+
+**Tests.** `test_late_writers.py`, `test_late_row_is_listed_by_each_form_of_a_rotation`, `test_every_run_of_a_swap_lists_a_late_row`,
+`test_row_that_commits_after_the_copy_of_a_rotated_table_is_listed` and `test_row_that_a_copy_has_missed_is_listed_by_a_later_drop`.
