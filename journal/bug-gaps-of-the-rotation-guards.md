@@ -10,7 +10,7 @@
 | A rename and a copy in one commit make the `DROP` a false `concurrent_alteration` | That cut lacks the rename | Fixed by the same search |
 | A script that drops and creates a table turns the rows of a concurrent `CREATE TABLE IF NOT EXISTS` into conflicts | It counts as a reload | Open, caused by the guard |
 | A rename of a concurrently dropped staging table commits, if the old table was dropped earlier | Only a rename to an existing name is checked | Fixed: so is one to a name that the connection has dropped. Such a transaction must be repeated |
-| An equal `INSERT` after a concurrent key change is not listed, and two equal key changes are a false `duplicate_key` | Replay does not know which key the current row came from | Open |
+| An equal `INSERT` after a concurrent key change is not listed, and two equal key changes are a false `duplicate_key` | Replay does not know which key the current row came from | [Fixed](bug-key-change-onto-equal-row.md) |
 
 The guards stay, because the bugs that they cause are listed, and those that they fix were silent. No fix was tried for the open cases.
 

@@ -6,25 +6,25 @@
 
 **Cause.** The upsert follows the expiry, which has erased the row. It then looks like the upsert of a new key.
 
-**Fix.** An upsert that has read its row and raises its retention time writes an `Update` with all its assignments, and then an `Upsert` without any.
-With a row, the first applies and the second does nothing. After a concurrent expiry, the first is a `missing_row` conflict and the second inserts the row.
-The rows are as before, and neither a format nor the replay changes. A resend does not raise the time, so it is still one upsert.
+**Fix.** An upsert [stores whether it has found a row](bug-unlisted-upsert-values.md). If it has, and the replay finds none, its assignments are a `missing_row`
+conflict, and it inserts its row as before. That needs neither the policy nor a raised time. After a deletion, which is an `insert_after_delete`, they are listed
+only if their values differ from the inserted ones.
 
-**Cost.** One more stored operation for each such row, which also counts towards the transaction's size. Beside a `DELETE` or `TRUNCATE` the statement can have two conflicts.
-A late update of that key needs a replay also before the table's first expiry. None of this was measured.
+A first fix, commit 2bab5967, stored an upsert that raised its retention time as an `Update` and an `Upsert` without assignments. It missed the nodes that lacked the
+policy, and [listed a dropped column twice](bug-refresh-beside-a-dropped-column.md). Such pairs are no longer written, and stored ones replay as before.
 
-**Still open.** A node that cannot read the row, or lacks the policy, writes a single upsert as before.
+**Cost.** That of the branch.
+
+**Still open.** An upsert that could not read its row is not listed. Once the row is erased, each replica holds the same operations as for the upsert of a new key,
+so every rule lists both or neither. The result is that of the upsert just after the expiry.
 
 These options were rejected by reasoning:
 
 | option | why not |
 | --- | --- |
 | List it while the expired row is still stored | The conflict would depend on which replica has rewritten its segments. |
-| List each upsert that an expiry has not seen and that inserts, or split each that could not read | Each new row of a cut-off store would be a conflict. |
+| List each upsert that an expiry has not seen and that inserts | Each new row of a cut-off store would be a conflict. |
 | Start the commit with a copy of the row, as [during an upgrade](bug-expiry-during-an-upgrade.md) | Expired values would return. |
 | Write only the `Update` | The key would have no row after an acknowledged upsert. |
-| Split the upserts of tables without a policy too | Every counter would store twice the operations, and its increments would no longer commute in the summaries. |
 
-A new kind of operation for an upsert that has read its row was not built. It would cover the unknown policy and [`TRUNCATE`](bug-upsert-beside-truncate.md) too, but changes the format.
-
-**Tests.** `test_upserts_beside_expiry.py`. The cases `unknown_policy` and `test_refreshes_of_unreachable_rows_are_listed` are expected to fail.
+**Tests.** `test_upserts_beside_expiry.py`. `test_refreshes_of_unreachable_rows_are_listed` is expected to fail.

@@ -1,11 +1,11 @@
-# A refresh beside `DROP COLUMN` is listed twice
+# A refresh beside `DROP COLUMN` was listed twice
 
 **Found by:** an independent, model-run test of recent fixes.
 
-**Symptom.** An upsert that raises the retention time has two equal `dropped_column` conflicts. It began with commit 2bab5967.
+**Symptom.** An upsert that raises the retention time had two equal `dropped_column` conflicts. It began with commit 2bab5967.
 
-**Cause.** It is stored as an update and an upsert without assignments, and each is listed.
+**Cause.** It was stored as an update and an upsert without assignments, and each was listed.
 
-**Status.** Open.
+**Fix.** It is one upsert again, which [stores its branch](bug-unlisted-upsert-values.md). That saves an operation. Stored pairs keep both conflicts.
 
 **Test.** `test_upsert_beside_a_dropped_column_is_listed_once` in `test_conflict_and_repair_gaps.py`.

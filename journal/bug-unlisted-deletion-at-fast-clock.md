@@ -9,4 +9,15 @@ which write wins, so this breaks `Conflicts`.
 **Cause**, by reading. `ConflictRule::was_visible` compares the deletion's timestamp with the insert's and with `late_since`, which both come
 from the fast clock. The deletion therefore counts as over 10 s old, and as earlier than the partition.
 
-**Open.** Test: `test_upsert_over_an_unseen_deletion_is_listed` in `test_upserts_and_clocks.py`.
+**Fix**, in three parts.
+
+- An upsert that [has found its row](bug-unlisted-upsert-values.md) conflicts with every deletion that it has not seen, without a comparison of times.
+- `late_since` follows the slower of the two clocks, by the estimates of `protocol/clocks.rs`. That covers a partition.
+- A node whose clock is over 5 s ahead of the median of all nodes names all nodes as late, since 10 s before that median. That covers a deletion without a fault.
+
+**Cost.** The commits of such a node store two more bytes for each node. Their timestamps raise those of other nodes, so its inserts can list a deletion
+that is older than 10 s by up to the clock's lead.
+
+**Remaining.** The last part does not apply if half of the clocks or more are fast, or to a deletion at a node whose clock is behind. Neither was tried.
+
+**Tests.** `test_upsert_over_an_unseen_deletion_is_listed` and `test_insert_over_an_unseen_deletion_is_listed` in `test_upserts_and_clocks.py`.

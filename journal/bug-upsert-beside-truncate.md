@@ -1,4 +1,4 @@
-# An upsert beside a `TRUNCATE` is listed without its assigned values (open)
+# An upsert beside a `TRUNCATE` was listed without its assigned values
 
 ## Found by
 
@@ -6,16 +6,21 @@ An independent, model-run test of clients.
 
 ## Symptom
 
-The `dropped_table` conflict has the row of `VALUES`, although the statement had updated an existing row to another value.
+The `dropped_table` conflict had the row of `VALUES`, although the statement had updated an existing row to another value.
 
 ## Cause
 
 `from_ignored_operation` lists one value for each column, and the dropped table no longer shows whether the key had a row.
 
-## Options
+## Fix
 
-Neither was built. Listing the assignments instead would hide the inserted values in the other case. An exact fix stores in the operation which branch the statement took.
+An upsert [stores its branch](bug-unlisted-upsert-values.md). One that has found a row is listed with its assignments, as an `UPDATE` is, also as
+`lost_commit`. One that could not read is listed with its row, and with a second conflict, `missing_row`, if its assignments have other values.
 
-## Test
+## Cost
 
-`test_write_beside_a_truncate_is_listed_with_its_assigned_value[upsert]`, an expected failure.
+That of the branch.
+
+## Tests
+
+`test_write_beside_a_truncate_is_listed_with_its_assigned_value`, `test_upserts_beside_a_truncate_are_listed_with_the_values_of_their_branch`.

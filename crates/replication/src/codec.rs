@@ -16,8 +16,8 @@ use crate::worker::PrefixLink;
 /// The ids of bases, which session tokens hold, are hashes of an encoding with this version.
 const FORMAT_VERSION: u8 = 1;
 /// Version 2 adds the revisions of seals, and kinds of operations, catalog entries and expiries.
-/// Version 3 adds skipped writes.
-const LOG_ENTRY_VERSION: u8 = 3;
+/// Version 3 adds skipped writes, and version 4 the branch of an upsert and the old key of a moved row.
+const LOG_ENTRY_VERSION: u8 = 4;
 
 /// The largest size of decompressed deltas, in bytes.
 const MAX_DELTAS_SIZE: usize = 2 << 30;

@@ -8,7 +8,7 @@ use rumordb_replication::testing::table::SCHEMA;
 use rumordb_storage::{ColumnSpecification, SnapshotPart, TableDefinition};
 use rumordb_types::{
     Assignment, AssignmentAction, ColumnDefinition, ColumnId, ColumnType, Distribution, Mutation,
-    MutationBody, Operation, SqlResult, TableId, TableSchema, Value,
+    MutationBody, Operation, SqlResult, TableId, TableSchema, UpsertBranch, Value,
 };
 
 pub const REGISTER_COUNT: i64 = 4;
@@ -31,6 +31,7 @@ pub fn build_update(key: i64, writer: usize) -> Mutation {
             Assignment { column: ColumnId(2), action: AssignmentAction::Increment(one) },
             Assignment { column: ColumnId(3), action: AssignmentAction::Set(writer) },
         ],
+        branch: UpsertBranch::Unknown,
     };
     Mutation { schema: REGISTER_SCHEMA.clone(), body: MutationBody::Operations(vec![operation]) }
 }

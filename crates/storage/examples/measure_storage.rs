@@ -185,7 +185,11 @@ impl Benchmark {
             let assignments = vec![Assignment { column: ColumnId(5), action }];
             Ok(match kind {
                 "update" => Operation::Update { key: row[..1].to_vec(), assignments },
-                "counter" => Operation::Upsert { row, assignments },
+                "counter" => Operation::Upsert {
+                    row,
+                    assignments,
+                    branch: rumordb_types::UpsertBranch::Update,
+                },
                 _ => Operation::Insert { row },
             })
         };

@@ -181,7 +181,7 @@ fn build_deltas() -> Vec<Delta> {
     let operations = MutationBody::Operations(vec![
         Operation::Insert { row: build_row(1, "a") },
         Operation::InsertIfAbsent { row: build_row(2, "b") },
-        Operation::Upsert {
+        Operation::UpsertVersion1 {
             row: build_row(2, "c"),
             assignments: assign(2, AssignmentAction::Set(Value::Null)),
         },

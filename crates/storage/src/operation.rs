@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use rumordb_types::{
     Assignment, ColumnId, Commit, CommitId, Dependencies, HybridTimestamp, Operation, SkippedWrite,
-    SqlError, SqlResult, TableSchema, Value,
+    SqlError, SqlResult, TableSchema, UpsertBranch, Value,
 };
 use serde::{Deserialize, Serialize};
 
@@ -29,14 +29,17 @@ pub(crate) enum Action {
     BulkInsert,
     InsertNew,
     InsertIfAbsent,
-    Upsert(Vec<Assignment>),
+    UpsertVersion1(Vec<Assignment>),
     Update(Vec<Assignment>),
     Delete,
     /// The removal of a row that the commit inserts with this key.
     ChangeKey(Key),
     InsertIfExpired,
     Skip(Arc<SkippedWrite>),
-    InsertMoved,
+    InsertMovedVersion1,
+    Upsert(Vec<Assignment>, UpsertBranch),
+    /// The insert of a row that the commit removes from this key.
+    InsertMoved(Key),
 }
 
 /// The origin of a stored row: which commit did what with it.
@@ -64,6 +67,12 @@ impl CommitHeader {
     pub fn has_seen(&self, other: CommitId) -> bool {
         other == self.id || self.dependencies.has_seen(self.id.origin, other)
     }
+
+    /// Returns whether the earlier commit `other`, of `timestamp`, is unseen and had not long been visible.
+    pub fn is_concurrent_with(&self, other: CommitId, timestamp: HybridTimestamp) -> bool {
+        let earlier = (other.origin.get_node(), timestamp);
+        !self.has_seen(other) && !self.dependencies.rule.was_visible(self.timestamp, earlier)
+    }
 }
 
 impl Provenance {
@@ -80,11 +89,17 @@ impl Action {
     ) -> SqlResult<(Self, &'a [Value])> {
         let (action, values) = match operation {
             Operation::Insert { row } => (Self::Insert, row),
-            Operation::InsertMoved { row } => (Self::InsertMoved, row),
+            Operation::InsertMoved { row, old_key } => (Self::InsertMoved(old_key.clone()), row),
+            Operation::InsertMovedVersion1 { row } => (Self::InsertMovedVersion1, row),
             Operation::InsertNew { row } => (Self::InsertNew, row),
             Operation::InsertIfAbsent { row } => (Self::InsertIfAbsent, row),
             Operation::InsertIfExpired { row } => (Self::InsertIfExpired, row),
-            Operation::Upsert { row, assignments } => (Self::Upsert(assignments.clone()), row),
+            Operation::Upsert { row, assignments, branch } => {
+                (Self::Upsert(assignments.clone(), *branch), row)
+            }
+            Operation::UpsertVersion1 { row, assignments } => {
+                (Self::UpsertVersion1(assignments.clone()), row)
+            }
             Operation::Update { key, assignments } => (Self::Update(assignments.clone()), key),
             Operation::Delete { key } => (Self::Delete, key),
             Operation::ChangeKey { key, new_key } => (Self::ChangeKey(new_key.clone()), key),
@@ -104,7 +119,12 @@ impl Action {
 
     /// Returns the assignments of an update or an upsert.
     pub fn get_assignments(&self) -> Option<&[Assignment]> {
-        let (Self::Upsert(assignments) | Self::Update(assignments)) = self else { return None };
+        let (Self::Upsert(assignments, _)
+        | Self::UpsertVersion1(assignments)
+        | Self::Update(assignments)) = self
+        else {
+            return None;
+        };
         Some(assignments)
     }
 

@@ -7,7 +7,8 @@
 use std::fmt;
 
 use rumordb_types::{
-    Assignment, ColumnId, CommitId, ConflictRule, HybridTimestamp, OriginId, TableSchema, Value,
+    Assignment, ColumnId, CommitId, ConflictRule, HybridTimestamp, OriginId, TableSchema,
+    UpsertBranch, Value,
 };
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -23,7 +24,7 @@ pub enum ConflictKind {
     DuplicateKey,
     /// An insert wrote a row over a deletion that it had not seen.
     InsertAfterDelete,
-    /// `ON CONFLICT DO NOTHING` yielded to a different row that it had not seen, or the insert of a
+    /// The insert of `ON CONFLICT` yielded to a different row that it had not seen, or the insert of a
     /// role without `UPDATE` to any different row.
     SkippedInsert,
     /// An update overwrote values that it had not seen.
@@ -90,12 +91,16 @@ pub(crate) struct KeyState {
     pub row_change: Option<RowChange>,
     /// The commit that inserted `row`. It is the only writer of the columns that were not assigned.
     inserter: Option<CommitId>,
+    /// The timestamp of `inserter`. Without it, as in a stored summary, the insert counts as recent.
+    #[serde(skip)]
+    insert_timestamp: Option<HybridTimestamp>,
     column_writers: Vec<(ColumnId, Writers)>,
     /// Whether an update has applied since `row` was inserted.
     pub is_updated: bool,
     /// The deletions since there last was a row.
     deleters: Vec<(CommitId, HybridTimestamp)>,
-    /// The last of those that was a change of the primary key, with the new key.
+    /// The last of those that was a change of the primary key, with the new key. While there is a row:
+    /// the change that has inserted it, with the old key.
     key_change: Option<(CommitId, Key)>,
 }
 
@@ -124,16 +129,18 @@ impl KeyState {
             (Action::Skip(_), _) | (Action::InsertIfExpired, Some(_)) => None,
             (Action::InsertIfExpired, None) if self.has_unseen_deletion(commit) => None,
             // The expired row may have had writes that the copy lacks, and those are erased.
-            (Action::InsertIfExpired, None) => self.insert_absent_row(commit, row).or_else(|| {
-                Some(ReplayConflict::new(
-                    ConflictKind::ExpiredRow,
-                    vec![],
-                    vec![],
-                    list_values(row),
-                ))
-            }),
-            (_, None) => self.insert_absent_row(commit, row),
-            (Action::Upsert(assignments), Some(_))
+            (Action::InsertIfExpired, None) => {
+                self.insert_absent_row(commit, action, row).or_else(|| {
+                    Some(ReplayConflict::new(
+                        ConflictKind::ExpiredRow,
+                        vec![],
+                        vec![],
+                        list_values(row),
+                    ))
+                })
+            }
+            (_, None) => self.insert_absent_row(commit, action, row),
+            (Action::Upsert(assignments, _) | Action::UpsertVersion1(assignments), Some(_))
                 if commit.dependencies.rule != ConflictRule::Version1
                     && self.is_resent_upsert(schema, row, assignments) =>
             {
@@ -142,10 +149,15 @@ impl KeyState {
                 self.is_updated = false;
                 None
             }
-            (Action::Update(assignments) | Action::Upsert(assignments), Some(_)) => {
-                self.update_row(schema, commit, assignments)
+            (
+                Action::Update(assignments)
+                | Action::Upsert(assignments, _)
+                | Action::UpsertVersion1(assignments),
+                Some(_),
+            ) => self.update_row(schema, commit, assignments),
+            (_, Some(current)) if current == row && !self.is_other_key_change(commit, action) => {
+                self.find_merged_row(commit, action, row)
             }
-            (_, Some(current)) if current == row && *action != Action::InsertMoved => None,
             (Action::InsertNew | Action::InsertIfAbsent, Some(current)) => {
                 let differing = (0..row.len()).filter(|&index| row[index] != current[index]);
                 let mut writers =
@@ -156,10 +168,16 @@ impl KeyState {
                     ReplayConflict::new(ConflictKind::SkippedInsert, vec![], lost, winning)
                 })
             }
-            (Action::Insert | Action::BulkInsert | Action::InsertMoved, Some(current)) => {
+            (
+                Action::Insert
+                | Action::BulkInsert
+                | Action::InsertMoved(_)
+                | Action::InsertMovedVersion1,
+                Some(current),
+            ) => {
                 let losers = self.list_writers().copied().collect();
                 let (lost, winning) = (list_values(current), list_values(row));
-                self.write_row(commit, row);
+                self.write_row(commit, action, row);
                 Some(ReplayConflict::new(ConflictKind::DuplicateKey, losers, lost, winning))
             }
         }
@@ -181,6 +199,7 @@ impl KeyState {
         };
         self.row.as_ref().filter(|row| expiries.hides_row(schema, row, is_applicable))?;
         let row = self.row.take()?;
+        self.key_change = None;
         self.list_writers().any(|&writer| !expiries.has_seen_writer(schema, &row, writer)).then(
             || ReplayConflict::new(ConflictKind::ExpiredRow, vec![], list_values(&row), vec![]),
         )
@@ -214,6 +233,60 @@ impl KeyState {
         self.row.as_ref().and(self.inserter)
     }
 
+    /// Returns whether the row's insert is neither seen by `commit` nor has long been visible to it.
+    pub fn has_concurrent_inserter(&self, commit: &CommitHeader) -> bool {
+        self.get_inserter().is_some_and(|inserter| match self.insert_timestamp {
+            Some(timestamp) => commit.is_concurrent_with(inserter, timestamp),
+            None => !commit.has_seen(inserter),
+        })
+    }
+
+    /// Returns whether the next `operation` may be an upsert that loses values by its branch. With a
+    /// row, the result depends only on the row's inserter, so it holds at any position among the updates.
+    pub fn may_change_upsert_branch(&self, schema: &TableSchema, operation: &Provenance) -> bool {
+        let Action::Upsert(assignments, branch) = &operation.action else { return false };
+        let Some(inserter) = self.get_inserter() else { return *branch == UpsertBranch::Update };
+        let increments = assignments.iter().filter(|assignment| assignment.action.is_increment());
+        schema.primary_key.len() + increments.count() < schema.columns.len()
+            && match branch {
+                UpsertBranch::Insert => true,
+                UpsertBranch::Update => false,
+                UpsertBranch::Unknown => !operation.commit.has_seen(inserter),
+            }
+    }
+
+    /// Returns whether `action` moves a row onto this one, unless a concurrent commit has moved this one
+    /// from the same key.
+    fn is_other_key_change(&self, commit: &CommitHeader, action: &Action) -> bool {
+        match (action, &self.key_change) {
+            (Action::InsertMoved(old_key), Some((other, other_old_key))) => {
+                old_key != other_old_key || commit.has_seen(*other)
+            }
+            _ => matches!(action, Action::InsertMoved(_) | Action::InsertMovedVersion1),
+        }
+    }
+
+    /// Returns the conflict of the insert of `row`, if a change of a key has written an equal one. The
+    /// insert is then no resend.
+    fn find_merged_row(
+        &self,
+        commit: &CommitHeader,
+        action: &Action,
+        row: &Row,
+    ) -> Option<ReplayConflict> {
+        let kind = match action {
+            Action::Insert | Action::BulkInsert => ConflictKind::DuplicateKey,
+            Action::InsertNew => ConflictKind::SkippedInsert,
+            Action::InsertIfAbsent if self.has_concurrent_inserter(commit) => {
+                ConflictKind::SkippedInsert
+            }
+            _ => return None,
+        };
+        self.key_change
+            .is_some()
+            .then(|| ReplayConflict::new(kind, vec![], list_values(row), list_values(row)))
+    }
+
     fn get_writers(&self, column: ColumnId) -> &[CommitId] {
         let entry = self.column_writers.iter().find(|(id, _)| *id == column);
         entry.map_or(self.inserter.as_slice(), |(_, writers)| writers)
@@ -223,22 +296,32 @@ impl KeyState {
         self.inserter.iter().chain(self.column_writers.iter().flat_map(|(_, writers)| writers))
     }
 
-    fn insert_absent_row(&mut self, commit: &CommitHeader, row: &Row) -> Option<ReplayConflict> {
-        let is_concurrent = |&(id, timestamp): &(CommitId, HybridTimestamp)| {
-            let deletion = (id.origin.get_node(), timestamp);
-            !commit.has_seen(id)
-                && !commit.dependencies.rule.was_visible(commit.timestamp, deletion)
+    fn insert_absent_row(
+        &mut self,
+        commit: &CommitHeader,
+        action: &Action,
+        row: &Row,
+    ) -> Option<ReplayConflict> {
+        let is_concurrent = |&(id, timestamp): &(CommitId, HybridTimestamp)| match action {
+            // The statement has read the row, so the deletion was not visible, whatever the clocks show.
+            Action::Upsert(_, UpsertBranch::Update) => !commit.has_seen(id),
+            _ => commit.is_concurrent_with(id, timestamp),
         };
         let losers: Vec<_> =
             self.deleters.drain(..).filter(is_concurrent).map(|(id, _)| id).collect();
-        self.write_row(commit, row);
+        self.write_row(commit, action, row);
         (!losers.is_empty()).then(|| {
             ReplayConflict::new(ConflictKind::InsertAfterDelete, losers, vec![], list_values(row))
         })
     }
 
-    fn write_row(&mut self, commit: &CommitHeader, row: &Row) {
-        (self.row, self.is_updated, self.key_change) = (Some(row.clone()), false, None);
+    fn write_row(&mut self, commit: &CommitHeader, action: &Action, row: &Row) {
+        self.key_change = match action {
+            Action::InsertMoved(old_key) => Some((commit.id, old_key.clone())),
+            _ => None,
+        };
+        (self.row, self.is_updated) = (Some(row.clone()), false);
+        self.insert_timestamp = Some(commit.timestamp);
         (self.row_change, self.inserter) = (Some(RowChange::Replaced), Some(commit.id));
         self.column_writers.clear();
     }
@@ -325,7 +408,7 @@ impl KeyState {
 }
 
 impl ReplayConflict {
-    fn new(
+    pub fn new(
         kind: ConflictKind,
         mut losers: Vec<CommitId>,
         lost_values: ColumnValues,
@@ -344,7 +427,9 @@ impl ReplayConflict {
         row: &Row,
     ) -> Self {
         let lost_values = match action {
-            Action::Update(assignments) => list_assigned_values(schema, assignments),
+            Action::Update(assignments) | Action::Upsert(assignments, UpsertBranch::Update) => {
+                list_assigned_values(schema, assignments)
+            }
             Action::Delete | Action::Skip(_) => Vec::new(),
             Action::ChangeKey(new_key) => list_key_values(schema, new_key),
             _ => list_values(row),

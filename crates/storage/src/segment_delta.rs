@@ -153,7 +153,11 @@ impl<'a> TableEncoder<'a> {
             use Operation::*;
             matches!(
                 operation,
-                Insert { .. } | InsertMoved { .. } | InsertNew { .. } | InsertIfAbsent { .. }
+                Insert { .. }
+                    | InsertMoved { .. }
+                    | InsertMovedVersion1 { .. }
+                    | InsertNew { .. }
+                    | InsertIfAbsent { .. }
             )
         };
         match &mutation.body {
@@ -205,8 +209,9 @@ impl<'a> TableEncoder<'a> {
     fn add_operation(&mut self, commit: &Commit, operation: &'a Operation) -> SqlResult<()> {
         let (action, values) = Action::split_operation(operation, self.schema)?;
         let provenance = self.allocate_provenance(commit, action, 1);
-        if let Operation::Upsert { assignments, .. } | Operation::Update { assignments, .. } =
-            operation
+        if let Operation::Upsert { assignments, .. }
+        | Operation::UpsertVersion1 { assignments, .. }
+        | Operation::Update { assignments, .. } = operation
         {
             for Assignment { column, action } in assignments {
                 let index = find_assignable_column(self.schema, *column)?;

@@ -81,8 +81,8 @@ pub enum Operation {
     InsertNew { row: Vec<Value> },
     /// `INSERT ... ON CONFLICT DO NOTHING`: writes the row if the key has none.
     InsertIfAbsent { row: Vec<Value> },
-    /// `INSERT ... ON CONFLICT DO UPDATE`: writes the row if the key has none, else the assignments.
-    Upsert { row: Vec<Value>, assignments: Vec<Assignment> },
+    /// An [`Self::Upsert`] of an earlier release. It is no conflict by its branch.
+    UpsertVersion1 { row: Vec<Value>, assignments: Vec<Assignment> },
     /// `UPDATE`: writes the assigned columns of an existing row.
     Update { key: Vec<Value>, assignments: Vec<Assignment> },
     /// `DELETE`: removes the row.
@@ -93,8 +93,25 @@ pub enum Operation {
     InsertIfExpired { row: Vec<Value> },
     /// An `UPDATE` or a `DELETE` that has found no row, and may have missed one. It changes nothing.
     Skip { key: Vec<Value>, write: Arc<SkippedWrite> },
-    /// The row of a [`Self::ChangeKey`] with its new key. It is an insert that also conflicts with an equal row.
-    InsertMoved { row: Vec<Value> },
+    /// An [`Self::InsertMoved`] of an earlier release. It conflicts with each row that it replaces.
+    InsertMovedVersion1 { row: Vec<Value> },
+    /// `INSERT ... ON CONFLICT DO UPDATE`: writes the row if the key has none, else the assignments.
+    Upsert { row: Vec<Value>, assignments: Vec<Assignment>, branch: UpsertBranch },
+    /// The row of a [`Self::ChangeKey`] with its new key. It is an insert that also conflicts with an
+    /// equal row, unless a concurrent commit has moved that from `old_key` too.
+    InsertMoved { row: Vec<Value>, old_key: Vec<Value> },
+}
+
+/// What the statement of an [`Operation::Upsert`] has done at its cut. This decides which of its
+/// values are conflicts, and has no effect on the row.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum UpsertBranch {
+    /// It has found no row.
+    Insert,
+    /// It has found a row.
+    Update,
+    /// It could not read its key.
+    Unknown,
 }
 
 /// What an [`Operation::Skip`] would have written.
@@ -262,10 +279,12 @@ impl Operation {
     fn get_key_value(&self, schema: &TableSchema, column: usize) -> &Value {
         let value = match self {
             Self::Insert { row }
-            | Self::InsertMoved { row }
+            | Self::InsertMoved { row, .. }
+            | Self::InsertMovedVersion1 { row }
             | Self::InsertNew { row }
             | Self::InsertIfAbsent { row }
             | Self::InsertIfExpired { row }
+            | Self::UpsertVersion1 { row, .. }
             | Self::Upsert { row, .. } => row.get(column),
             Self::Update { key, .. }
             | Self::Delete { key }

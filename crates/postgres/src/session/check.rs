@@ -106,13 +106,14 @@ fn get_written_values(
 ) -> Option<Row> {
     let assignments = match operation {
         Operation::Insert { row }
-        | Operation::InsertMoved { row }
+        | Operation::InsertMoved { row, .. }
+        | Operation::InsertMovedVersion1 { row }
         | Operation::InsertNew { row } => {
             return Some(project_columns(row, condition));
         }
-        Operation::Upsert { assignments, .. } | Operation::Update { assignments, .. } => {
-            assignments
-        }
+        Operation::Upsert { assignments, .. }
+        | Operation::UpsertVersion1 { assignments, .. }
+        | Operation::Update { assignments, .. } => assignments,
         Operation::InsertIfAbsent { .. }
         | Operation::InsertIfExpired { .. }
         | Operation::Delete { .. }

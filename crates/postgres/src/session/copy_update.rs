@@ -14,7 +14,7 @@ use itertools::Itertools;
 use rumordb_storage::Privilege;
 use rumordb_types::{
     Assignment, AssignmentAction, MutationBody, Operation, SqlError, SqlResult, SqlState,
-    TableSchema, Value,
+    TableSchema, UpsertBranch, Value,
 };
 
 use super::Session;
@@ -112,6 +112,7 @@ impl Session {
         let is_read_required =
             assigned_columns.iter().any(|column| !mapping.targets.contains(column));
         let old_rows = self.read_keys_before_write(&mapping.table, &keys, is_read_required).await?;
+        let branch = if old_rows.is_some() { UpsertBranch::Insert } else { UpsertBranch::Unknown };
         // Unreachable rows get an upsert, or an update if no row can be inserted.
         let assumed_row = required_column.map(|_| vec![Value::Null; schema.columns.len()]);
         let old_rows = old_rows.unwrap_or_else(|| vec![assumed_row; keys.len()]);
@@ -133,7 +134,7 @@ impl Session {
         // An upsert also keeps the other columns of a row that the read has not seen.
         let build_insert = |row| match build_assignments(&row) {
             assignments if assignments.is_empty() => Operation::InsertIfAbsent { row },
-            assignments => Operation::Upsert { row, assignments },
+            assignments => Operation::Upsert { row, assignments, branch },
         };
         let mut operations =
             read_rows(new_rows.columns())?.into_iter().map(build_insert).collect_vec();

@@ -5,9 +5,8 @@
 //! assignment or a condition reads the row. `DO UPDATE` writes its assignments also for a key that
 //! has no row, because a concurrent statement may insert one, and its increments must then count.
 //!
-//! If `DO UPDATE` raises the retention time of a row that it has read, it writes an update and then an
-//! upsert without assignments. A concurrent expiry erases that row, so an upsert alone would look like
-//! that of a new key, whereas the update becomes a conflict.
+//! Each upsert records whether it has found a row. If a concurrent insert, deletion or expiry makes the
+//! replay take the other branch, the values of the statement's own branch become a conflict.
 
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
@@ -21,7 +20,7 @@ use rumordb_sql::{assign_array_in_zone, check_assignment, find_column_type, pars
 use rumordb_types::array::read_value;
 use rumordb_types::{
     Assignment, AssignmentAction, MutationBody, Operation, SqlError, SqlResult, SqlState,
-    TableSchema, Value,
+    TableSchema, UpsertBranch,
 };
 
 use super::memory::Reservation;
@@ -51,15 +50,13 @@ const MAX_SPLIT_COUNT: usize = 64;
 pub(super) struct Writes {
     pub operations: Vec<Operation>,
     pub returned_rows: Vec<Row>,
-    /// The number of affected rows that have two operations instead of one.
-    refreshed_row_count: usize,
 }
 
 impl Writes {
     fn from_rows(plan: &InsertPlan, rows: Vec<Row>, build_operation: fn(Row) -> Operation) -> Self {
         let returned_rows = if plan.returning.is_some() { rows.clone() } else { Vec::new() };
         let operations = rows.into_iter().map(build_operation).collect();
-        Self { operations, returned_rows, refreshed_row_count: 0 }
+        Self { operations, returned_rows }
     }
 }
 
@@ -128,7 +125,7 @@ impl Session {
         self.record_statement_rows(schema, returning, &writes.returned_rows);
         let (columns, source) = match returning {
             None => {
-                let row_count = writes.operations.len() - writes.refreshed_row_count;
+                let row_count = writes.operations.len();
                 return Ok(Outcome::Completed(format!("{command} {row_count}")));
             }
             Some(Returning::Columns(projection)) => (
@@ -252,34 +249,24 @@ impl Session {
         let mut writes = Writes::default();
         // A key can repeat until a row writes it, because the condition can skip the earlier ones.
         let mut written_keys = HashSet::new();
-        let time_index =
-            plan.table.retention.and_then(|policy| schema.find_column_by_id(policy.column));
-        let get_time = |row: &Option<Row>| match row.as_ref()?[time_index?] {
-            Value::Integer(time) => Some(time),
-            _ => None,
-        };
         for (index, (row, old_row)) in rows.into_iter().zip(old_rows).enumerate() {
             if written_keys.contains(&keys[index]) {
                 let message = "ON CONFLICT DO UPDATE command cannot affect row a second time";
                 return Err(SqlError::new(SqlState::CARDINALITY_VIOLATION, message));
             }
-            let mut operation = match assignments.remove(&index) {
-                Some(assignments) => Operation::Upsert { row, assignments },
+            let branch = match old_row {
+                Some(_) => UpsertBranch::Update,
+                None if has_read => UpsertBranch::Insert,
+                None => UpsertBranch::Unknown,
+            };
+            let operation = match assignments.remove(&index) {
+                Some(assignments) => Operation::Upsert { row, assignments, branch },
                 None if old_row.is_none() => Operation::InsertIfAbsent { row },
                 None => continue,
             };
             written_keys.insert(&keys[index]);
-            let is_absent = has_read && old_row.is_none();
-            let old_time = get_time(&old_row);
+            let is_absent = branch == UpsertBranch::Insert;
             let new_row = apply_operation(schema, old_row, &operation)?;
-            if let Operation::Upsert { assignments, .. } = &mut operation
-                && old_time.is_some()
-                && get_time(&new_row) > old_time
-            {
-                let (key, assignments) = (keys[index].clone(), std::mem::take(assignments));
-                writes.operations.push(Operation::Update { key, assignments });
-                writes.refreshed_row_count += 1;
-            }
             writes.returned_rows.extend(new_row.filter(|_| plan.returning.is_some()));
             if is_absent { &mut absent_row_operations } else { &mut writes.operations }
                 .push(operation);
@@ -289,7 +276,7 @@ impl Session {
         match self.check_operations(schema, &plan.conditions, &absent_row_operations).await {
             Err(error) if is_caused_by_values(&error) => {
                 for operation in &mut absent_row_operations {
-                    if let Operation::Upsert { row, assignments } = operation {
+                    if let Operation::Upsert { row, assignments, .. } = operation {
                         assign_inserted_values(schema, row, assignments);
                     }
                 }

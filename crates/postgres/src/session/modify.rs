@@ -351,7 +351,7 @@ impl Modification {
             Operation::Update { key, assignments }
         } else {
             let new_key = extract_key(schema, &row);
-            self.moved_rows.push(Operation::InsertMoved { row });
+            self.moved_rows.push(Operation::InsertMoved { row, old_key: key.clone() });
             Operation::ChangeKey { key, new_key }
         });
         Ok(())

@@ -357,10 +357,12 @@ impl Session {
             let is_assigned = |assignment: &Assignment| assignment.column == column.id;
             operations.iter().any(|operation| match operation {
                 Operation::Insert { row }
-                | Operation::InsertMoved { row }
+                | Operation::InsertMoved { row, .. }
+                | Operation::InsertMovedVersion1 { row }
                 | Operation::InsertNew { row }
                 | Operation::InsertIfAbsent { row } => has_value(row),
-                Operation::Upsert { row, assignments } => {
+                Operation::Upsert { row, assignments, .. }
+                | Operation::UpsertVersion1 { row, assignments } => {
                     has_value(row) || assignments.iter().any(is_assigned)
                 }
                 Operation::Update { assignments, .. } => assignments.iter().any(is_assigned),

@@ -236,7 +236,7 @@ impl TableIndex {
         let key = operation.iter_key(schema).cloned().collect();
         let state = self.keys.entry(key).or_insert(KeyState::Relative(Vec::new()));
         match (&mut *state, operation) {
-            (_, Operation::Insert { row } | Operation::InsertMoved { row }) => {
+            (_, Operation::Insert { row } | Operation::InsertMoved { row, .. }) => {
                 *state = KeyState::Known(Some(row))
             }
             (_, Operation::Delete { .. } | Operation::ChangeKey { .. }) => {
@@ -278,7 +278,7 @@ fn convert_rows(operations: &mut [Operation], source: &TableSchema, target: &Tab
     let convert_row = target.build_row_converter(source);
     for operation in operations {
         if let Operation::Insert { row }
-        | Operation::InsertMoved { row }
+        | Operation::InsertMoved { row, .. }
         | Operation::InsertNew { row }
         | Operation::InsertIfAbsent { row }
         | Operation::Upsert { row, .. } = operation
@@ -310,19 +310,22 @@ pub(super) fn measure_operations(operations: &[Operation]) -> usize {
     };
     let measure_operation = |operation: &Operation| match operation {
         Operation::Insert { row }
-        | Operation::InsertMoved { row }
+        | Operation::InsertMovedVersion1 { row }
         | Operation::InsertNew { row }
         | Operation::InsertIfAbsent { row }
         | Operation::InsertIfExpired { row }
         | Operation::Delete { key: row } => measure_values(row),
         Operation::ChangeKey { key, new_key } => measure_values(key) + measure_values(new_key),
+        Operation::InsertMoved { row, old_key } => measure_values(row) + measure_values(old_key),
         Operation::Skip { key, write } => {
             let assignment_sizes = write.assignments.iter().flatten().map(measure_assignment);
             measure_values(key)
                 + size_of_val(&write.unanswered_nodes[..])
                 + assignment_sizes.sum::<usize>()
         }
-        Operation::Upsert { row, assignments } | Operation::Update { key: row, assignments } => {
+        Operation::Upsert { row, assignments, .. }
+        | Operation::UpsertVersion1 { row, assignments }
+        | Operation::Update { key: row, assignments } => {
             measure_values(row) + assignments.iter().map(measure_assignment).sum::<usize>()
         }
     };

@@ -137,10 +137,16 @@ pub fn apply_operation(
     operation: &Operation,
 ) -> SqlResult<Option<Row>> {
     match (operation, old_row) {
-        (Operation::Insert { row } | Operation::InsertMoved { row }, _)
+        (
+            Operation::Insert { row }
+            | Operation::InsertMoved { row, .. }
+            | Operation::InsertMovedVersion1 { row },
+            _,
+        )
         | (
             Operation::InsertNew { row }
             | Operation::InsertIfAbsent { row }
+            | Operation::UpsertVersion1 { row, .. }
             | Operation::Upsert { row, .. },
             None,
         ) => Ok(Some(row.clone())),
@@ -154,7 +160,9 @@ pub fn apply_operation(
         (Operation::Delete { .. } | Operation::ChangeKey { .. }, _)
         | (Operation::Update { .. }, None) => Ok(None),
         (
-            Operation::Upsert { assignments, .. } | Operation::Update { assignments, .. },
+            Operation::Upsert { assignments, .. }
+            | Operation::UpsertVersion1 { assignments, .. }
+            | Operation::Update { assignments, .. },
             Some(row),
         ) => apply_assignments(schema, row, assignments).map(Some),
     }

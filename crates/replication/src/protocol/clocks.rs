@@ -41,6 +41,15 @@ impl Context {
         members.map(|node| self.estimate_clock_time(node)).fold(self.unix_microseconds, u64::max)
     }
 
+    /// Returns the microseconds by which the wall clock is ahead of those of most nodes.
+    pub fn estimate_clock_lead(&self) -> u64 {
+        let nodes = self.topology.list_nodes();
+        let mut times: Vec<_> = nodes.map(|node| self.estimate_clock_time(node)).collect();
+        times.sort_unstable();
+        let median = times.get(times.len() / 2);
+        median.map_or(0, |&time| self.unix_microseconds.saturating_sub(time))
+    }
+
     fn extrapolate_report(&self, &(time, arrival_time): &(u64, Duration)) -> u64 {
         time.saturating_add(self.now.saturating_sub(arrival_time).as_micros() as u64)
     }

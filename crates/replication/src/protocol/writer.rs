@@ -124,12 +124,17 @@ impl Writer {
             true => context.unix_microseconds,
             false => context.estimate_latest_time(),
         };
+        // By a fast clock, a recent deletion at another node seems old, as it does to a long queued commit.
+        let clock_lead = match context.estimate_clock_lead() {
+            lead if lead > ConflictRule::VISIBILITY_DELAY_MICROSECONDS / 2 => lead,
+            _ => 0,
+        };
         let mut weight = 0;
         while weight < self.lane.get_transfer_size(context.buffer_size)
             && let Some((id, mut commit, arrival_time)) = self.queue.pop_front()
         {
             weight += commit.weight;
-            commit.rule = adapt_rule(context, &rule, arrival_time);
+            commit.rule = adapt_rule(context, &rule, arrival_time.saturating_sub(clock_lead));
             let timestamp = (commit.token.timestamp.max(*last_timestamp)).compute_successor(time);
             *last_timestamp = timestamp;
             let void_commit = view.get_seals().remove_void_commits(&mut commit.token.vector);

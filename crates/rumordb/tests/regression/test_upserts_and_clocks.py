@@ -99,6 +99,29 @@ def test_upsert_over_an_unseen_deletion_is_listed(start_cluster, offset_seconds)
 
 
 @CLOCK_OFFSETS
+@pytest.mark.parametrize("is_partitioned", [True, False], ids=["partition", "no_fault"])
+def test_insert_over_an_unseen_deletion_is_listed(start_cluster, is_partitioned, offset_seconds):
+    """Only the first inserts of a connection have seen all that is visible at its node."""
+    cluster = start_cluster()
+    restart_with_clock_offset(cluster, 0, offset_seconds)
+    cluster.run_statements(
+        "CREATE TABLE stock (id int PRIMARY KEY, quantity int)",
+        "INSERT INTO stock VALUES (1, 100)",
+        index=1,
+    )
+    inserter, deleter = (connect_separate_client(cluster, index) for index in (0, 1))
+    if is_partitioned:
+        partition_cluster(cluster, [0], inserter, deleter)
+    inserter.execute("INSERT INTO stock VALUES (2, 0)")
+    inserter.execute("BEGIN; INSERT INTO stock VALUES (1, 5)")
+    assert deleter.execute("DELETE FROM stock WHERE id = 1").rowcount == 1
+    inserter.execute("COMMIT")
+    heal_cluster(cluster, inserter, deleter)
+    rows = fetch_rows(deleter, "SELECT * FROM stock")
+    assert fetch_conflicts(deleter), f"rows={rows}"
+
+
+@CLOCK_OFFSETS
 def test_deferred_delete_follows_its_insert_beside_a_third_clock(start_cluster, offset_seconds):
     """The client writes at n0 and n1, whose clocks are correct. Another client writes at n3."""
     cluster = start_cluster(node_count=6)

@@ -97,18 +97,21 @@ fn replace_column(
     for operation in operations {
         match operation {
             Operation::Insert { row }
-            | Operation::InsertMoved { row }
+            | Operation::InsertMoved { row, .. }
+            | Operation::InsertMovedVersion1 { row }
             | Operation::InsertNew { row }
             | Operation::InsertIfAbsent { row }
             | Operation::InsertIfExpired { row }
+            | Operation::UpsertVersion1 { row, .. }
             | Operation::Upsert { row, .. } => _ = duplicate_index.map(|index| row.remove(index)),
             Operation::Update { .. }
             | Operation::Delete { .. }
             | Operation::ChangeKey { .. }
             | Operation::Skip { .. } => {}
         }
-        if let Operation::Upsert { assignments, .. } | Operation::Update { assignments, .. } =
-            operation
+        if let Operation::Upsert { assignments, .. }
+        | Operation::UpsertVersion1 { assignments, .. }
+        | Operation::Update { assignments, .. } = operation
         {
             for assignment in
                 assignments.iter_mut().filter(|assignment| assignment.column == old_id)

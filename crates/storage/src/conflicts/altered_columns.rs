@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use itertools::{Itertools, chain};
 use roaring::RoaringBitmap;
-use rumordb_types::{CommitId, SqlResult, TableSchema, Value};
+use rumordb_types::{CommitId, SqlResult, TableSchema, UpsertBranch, Value};
 
 use crate::catalog::{TableAlterations, is_placeholder};
 use crate::keys::StoredOperation;
@@ -68,7 +68,9 @@ impl TableAlterations {
                 || *value != Value::Null
                     && written_index.is_some_and(|index| !is_placeholder(written, index))
         });
-        if let Action::Upsert(assignments) = action {
+        if let Action::Upsert(assignments, UpsertBranch::Update | UpsertBranch::Unknown)
+        | Action::UpsertVersion1(assignments) = action
+        {
             let assigned = list_assigned_values(schema, assignments);
             values.retain(|(index, _)| assigned.iter().all(|(other, _)| other != index));
             values.extend(assigned);

@@ -10,6 +10,7 @@ pub(crate) mod archive;
 mod operation_id;
 mod search;
 mod skipped_writes;
+mod upserts;
 
 use std::collections::BTreeSet;
 use std::sync::{Arc, LazyLock};

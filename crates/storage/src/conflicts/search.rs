@@ -8,6 +8,7 @@ use rumordb_types::{CommitId, Seals, SqlResult, TableSchema, VersionVector};
 
 use super::operation_id::{OperationId, OperationNumbering, load_numberings};
 use super::skipped_writes::SkippedWrites;
+use super::upserts::{UpsertHistory, find_ignored_assignments};
 use super::{Conflict, ConflictFilter, format_id, hash_distribution_key, name_values};
 use crate::catalog::{Catalog, TableAlterations};
 use crate::encoding::hash_to_integer;
@@ -36,6 +37,7 @@ struct KeyReplay {
     /// The last deletion of the key that erases operations.
     erasing_deletion: Option<CommitId>,
     skipped_writes: SkippedWrites,
+    upserts: UpsertHistory,
 }
 
 /// The search for the conflicts of one table, in batches of rows.
@@ -248,18 +250,17 @@ impl<'a> ConflictSearch<'a> {
                     || replay.state.has_unseen_deletion(&provenance.commit);
                 is_concurrent && !table.expiries.is_aged(commit)
             });
+            let found = [
+                replay.upserts.add_operation(&table.schema, provenance, row, &replay.state),
+                replay.state.apply_operation(&table.schema, provenance, row),
+            ];
             // Any other retained update or change of a key lacks its row because that has expired.
-            if let Some(conflict) = replay.state.apply_operation(&table.schema, provenance, row)
-                && !(*expiry_state == ExpiryState::Retained
-                    && !has_lost_to_deletion
-                    && matches!(
-                        conflict.kind,
-                        ConflictKind::MissingRow | ConflictKind::ConcurrentKeyChange
-                    ))
-                && !has_erased_row
-            {
-                conflicts.push((id, conflict));
-            }
+            let has_expired_row = *expiry_state == ExpiryState::Retained && !has_lost_to_deletion;
+            let lacks_row =
+                |kind| matches!(kind, ConflictKind::MissingRow | ConflictKind::ConcurrentKeyChange);
+            let is_omitted = |kind| has_erased_row || has_expired_row && lacks_row(kind);
+            let listed = found.into_iter().flatten().filter(|conflict| !is_omitted(conflict.kind));
+            conflicts.extend(listed.map(|conflict| (id, conflict)));
             let KeyReplay { skipped_writes, state, .. } = replay;
             conflicts.extend(skipped_writes.add_operation(&table.schema, id, provenance, state));
         }
@@ -277,6 +278,8 @@ impl<'a> ConflictSearch<'a> {
             id,
             ReplayConflict::from_ignored_operation(kind, &table.schema, &provenance.action, row),
         ));
+        let assignments = find_ignored_assignments(&table.schema, &provenance.action, row);
+        conflicts.extend(assignments.map(|conflict| (id, conflict)));
         conflicts
     }
 

@@ -40,10 +40,7 @@ impl SkippedWrites {
             }
         } else if action.has_row() && state.get_inserter() == Some(commit.id) {
             self.pending.retain(|(id, skipped)| {
-                let earlier = (skipped.commit.id.origin.get_node(), skipped.commit.timestamp);
-                if commit.has_seen(skipped.commit.id)
-                    || commit.dependencies.rule.was_visible(commit.timestamp, earlier)
-                {
+                if !commit.is_concurrent_with(skipped.commit.id, skipped.commit.timestamp) {
                     return true;
                 }
                 let Some(conflict) = build_conflict(schema, skipped, commit.id, state) else {

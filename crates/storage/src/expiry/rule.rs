@@ -142,7 +142,10 @@ impl Expiry {
     ) -> bool {
         let depends_on_row = match operation.action {
             // A concurrent update of the time would return a row that queries have seen expire.
-            Action::Update(_) | Action::Upsert(_) | Action::InsertIfExpired => true,
+            Action::Update(_)
+            | Action::Upsert(..)
+            | Action::UpsertVersion1(_)
+            | Action::InsertIfExpired => true,
             Action::InsertNew | Action::InsertIfAbsent => self.entry.rule >= ExpiryRule::Version3,
             _ => false,
         };
@@ -187,10 +190,7 @@ impl ExpiryEntry {
 
     /// Returns the highest time that `operation` may assign to an existing row, or `i64::MIN`.
     fn get_assigned_time(&self, operation: &Provenance) -> i64 {
-        let assignments = match &operation.action {
-            Action::Upsert(assignments) | Action::Update(assignments) => &assignments[..],
-            _ => &[],
-        };
+        let assignments = operation.action.get_assignments().unwrap_or_default();
         let assignments = assignments.iter().filter(|assigned| assigned.column == self.column.id);
         let times = assignments.map(|assignment| match assignment.action.get_set_value() {
             Some(value) => convert_to_time(value),

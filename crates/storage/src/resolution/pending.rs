@@ -5,9 +5,10 @@ use std::sync::Arc;
 use itertools::Itertools;
 use roaring::RoaringBitmap;
 use rumordb_segment::KeyProbe;
-use rumordb_types::SqlResult;
+use rumordb_types::{SqlResult, UpsertBranch};
 
 use super::is_damage;
+use crate::operation::Action;
 use crate::replica::Table;
 use crate::stored_segment::{SegmentKind, StoredSegment, list_key_columns};
 
@@ -18,7 +19,9 @@ pub(crate) fn flag_pending_rows(table: &mut Table, first_new_segment: usize) -> 
     for index in first_new_segment..table.segments.len() {
         let segment = &table.segments[index];
         let rows = match segment.kind {
-            SegmentKind::Inserted => find_repeated_keys(table, index)?,
+            SegmentKind::Inserted => {
+                find_repeated_keys(table, index)? | find_updating_upserts(segment)?
+            }
             _ => segment.list_all_rows(),
         };
         row_count += rows.len();
@@ -37,6 +40,19 @@ impl Table {
             *Arc::make_mut(&mut flags.pending) |= &*flags.replayed;
         }
     }
+}
+
+/// Returns the upserts of `segment` whose statements have found a row. One that is the only operation of
+/// its key is a conflict, because that row is erased or void.
+fn find_updating_upserts(segment: &StoredSegment) -> SqlResult<RoaringBitmap> {
+    let mut rows = RoaringBitmap::new();
+    segment.commits.visit_runs(|run| {
+        if matches!(run.first.action, Action::Upsert(_, UpsertBranch::Update)) {
+            rows.insert_range(run.rows);
+        }
+        Ok(())
+    })?;
+    Ok(rows)
 }
 
 /// Returns rows of the segment with `index` that include all whose key occurs twice in it, or has a

@@ -81,7 +81,7 @@ impl KeySummary {
     /// Returns whether adding an operation with `action` reads its row.
     fn needs_row(&self, table: &Table, action: &Action) -> bool {
         match action {
-            Action::Upsert(_) if table.expiries.is_empty() => {
+            Action::Upsert(..) | Action::UpsertVersion1(_) if table.expiries.is_empty() => {
                 self.state.row.is_none() || !self.state.is_updated
             }
             _ => action.has_row(),
@@ -111,6 +111,7 @@ impl KeySummary {
     ) -> bool {
         let (schema, state) = (&*table.schema, &mut self.state);
         let expiry_conflict = state.remove_expired_row(table, Some((provenance, key_expiries)));
+        let may_change_branch = state.may_change_upsert_branch(schema, provenance);
         let kind = state.apply_operation(schema, provenance, row).map(|conflict| conflict.kind);
         match (provenance.action.get_assignments(), &state.row) {
             (Some(assignments), Some(row))
@@ -126,6 +127,7 @@ impl KeySummary {
         // A later insert can make a skipped write a conflict.
         let has_conflict = kind.is_some()
             || expiry_conflict.is_some()
+            || may_change_branch
             || matches!(provenance.action, Action::Skip(_));
         self.record_effect(address, has_conflict);
         has_conflict
@@ -148,6 +150,7 @@ impl KeySummary {
             self.stored_row = None;
             has_overwrite
         };
+        let has_conflict = has_conflict || self.state.may_change_upsert_branch(schema, provenance);
         self.record_effect(operation.address, has_conflict);
         // An expiry can erase this operation, so the flag of a conflict must be on the exact one.
         (!has_conflict || table.expiries.is_empty()).then_some(())

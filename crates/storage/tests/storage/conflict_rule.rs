@@ -107,7 +107,11 @@ fn update_of_version_1_is_a_conflict_at_a_cut_without_the_increment_that_made_it
 fn resent_upsert_of_a_new_row_is_no_conflict() {
     let sides = Sides::start();
     let Operation::Update { assignments, .. } = sides.build_set(1) else { unreachable!() };
-    let upsert = Operation::Upsert { row: build_row(2, 1, "sale"), assignments };
+    let upsert = Operation::Upsert {
+        row: build_row(2, 1, "sale"),
+        assignments,
+        branch: UpsertBranch::Insert,
+    };
     assert_eq!(sides.write_concurrently(upsert.clone(), upsert).1, []);
 }
 

@@ -260,7 +260,8 @@ fn reused_key_has_one_row_although_its_expired_row_outlasts_its_operations() {
     let build_upsert = |id, day: u64, note: &str| {
         let (column, value) = (pair.schema.columns[NOTE].id, Value::Text(note.into()));
         let assignments = vec![Assignment { column, action: AssignmentAction::Set(value) }];
-        Operation::Upsert { row: build_row(id, (day * DAY) as i64, ""), assignments }
+        let row = build_row(id, (day * DAY) as i64, "");
+        Operation::Upsert { row, assignments, branch: UpsertBranch::Unknown }
     };
     let expiring = (0..1000).map(|_| build_upsert(0, 0, "expired"));
     let live = (2..82).map(|index| build_upsert(index / 2, 90, "live"));

@@ -11,8 +11,14 @@ use crate::support::Row;
 /// The key, the kind, the lost values and the winning values.
 pub type ModelConflict = (Row, String, Vec<Value>, Vec<Value>);
 
+pub const UPSERT_BRANCHES: [UpsertBranch; 3] =
+    [UpsertBranch::Insert, UpsertBranch::Update, UpsertBranch::Unknown];
+
 #[derive(Default)]
 struct KeyModel {
+    inserter: Option<(CommitId, HybridTimestamp)>,
+    /// The node of the inserter, and those of the upserts since.
+    upserting_nodes: Vec<NodeId>,
     row: Option<Row>,
     writers: BTreeMap<usize, Vec<CommitId>>,
     is_updated: bool,
@@ -30,10 +36,14 @@ pub fn replay_model<'a>(
     for (commit, operation) in operations.sorted_by_key(|(commit, _)| (commit.timestamp, commit.id))
     {
         let key: Row = operation.iter_key(schema).cloned().collect();
-        let conflict =
-            keys.entry(key.clone()).or_default().apply_operation(schema, commit, operation);
-        conflicts
-            .extend(conflict.map(|(kind, lost, winning)| (key, kind.to_string(), lost, winning)));
+        let model = keys.entry(key.clone()).or_default();
+        let outcomes = [
+            model.find_branch_conflict(schema, commit, operation),
+            model.apply_operation(schema, commit, operation),
+        ];
+        for (kind, lost, winning) in outcomes.into_iter().flatten() {
+            conflicts.push((key.clone(), kind.to_string(), lost, winning));
+        }
     }
     conflicts.sort();
     (keys.into_values().filter_map(|key| key.row).sorted().collect(), conflicts)
@@ -56,7 +66,49 @@ fn list_operands(assignments: &[Assignment]) -> Vec<Value> {
     assignments.iter().map(get_operand).collect()
 }
 
+fn is_concurrent(commit: &Commit, (id, time): (CommitId, HybridTimestamp)) -> bool {
+    has_unseen(commit, [&id])
+        && !commit.dependencies.rule.was_visible(commit.timestamp, (id.origin.get_node(), time))
+}
+
 impl KeyModel {
+    fn find_branch_conflict(
+        &mut self,
+        schema: &TableSchema,
+        commit: &Commit,
+        operation: &Operation,
+    ) -> Outcome {
+        let Operation::Upsert { row, assignments, branch } = operation else { return None };
+        let get_action = |index: usize| {
+            let mut assigned =
+                assignments.iter().filter(|other| other.column == schema.columns[index].id);
+            assigned.next().map(|assignment| &assignment.action)
+        };
+        let Some(old) = &self.row else {
+            let is_inserted =
+                |index| get_action(index).is_none_or(|action| *action.get_operand() == row[index]);
+            let is_listed = has_unseen(commit, self.deleters.iter().map(|(id, _)| id))
+                && (0..row.len()).all(is_inserted);
+            return (*branch == UpsertBranch::Update && !is_listed)
+                .then(|| (ConflictKind::MissingRow, list_operands(assignments), vec![]));
+        };
+        let node = commit.id.origin.get_node();
+        let has_inserted = *branch == UpsertBranch::Insert
+            || *branch == UpsertBranch::Unknown
+                && !self.upserting_nodes.contains(&node)
+                && is_concurrent(commit, self.inserter.unwrap());
+        self.upserting_nodes.push(node);
+        let (mut lost, mut winning) = (Vec::new(), Vec::new());
+        for index in (0..row.len()).filter(|&index| has_inserted && row[index] != old[index]) {
+            let new = get_action(index).map_or(Some(&old[index]), AssignmentAction::get_set_value);
+            if let Some(new) = new.filter(|&new| *new != row[index] && row[index] != Value::Null) {
+                lost.push(row[index].clone());
+                winning.push(new.clone());
+            }
+        }
+        (!lost.is_empty()).then_some((ConflictKind::SkippedInsert, lost, winning))
+    }
+
     fn apply_operation(
         &mut self,
         schema: &TableSchema,
@@ -65,17 +117,27 @@ impl KeyModel {
     ) -> Outcome {
         use Operation::*;
         match (operation, self.row.clone()) {
-            (InsertIfExpired { .. } | InsertMoved { .. } | Operation::Skip { .. }, _) => {
+            (
+                InsertIfExpired { .. }
+                | InsertMoved { .. }
+                | InsertMovedVersion1 { .. }
+                | Operation::Skip { .. },
+                _,
+            ) => {
                 unreachable!("no history generates {operation:?}")
             }
             (
-                Insert { row } | InsertNew { row } | InsertIfAbsent { row } | Upsert { row, .. },
+                Insert { row }
+                | InsertNew { row }
+                | InsertIfAbsent { row }
+                | Upsert { row, .. }
+                | UpsertVersion1 { row, .. },
                 None,
             ) => {
-                let is_conflict = std::mem::take(&mut self.deleters).iter().any(|(id, time)| {
-                    let deletion = (id.origin.get_node(), *time);
-                    has_unseen(commit, [id])
-                        && !commit.dependencies.rule.was_visible(commit.timestamp, deletion)
+                let has_read_row = matches!(operation, Upsert { branch: UpsertBranch::Update, .. });
+                let is_conflict = std::mem::take(&mut self.deleters).into_iter().any(|deletion| {
+                    is_concurrent(commit, deletion)
+                        || has_read_row && has_unseen(commit, [&deletion.0])
                 });
                 self.write_row(commit, row);
                 is_conflict.then(|| (ConflictKind::InsertAfterDelete, vec![], row.clone()))
@@ -96,10 +158,15 @@ impl KeyModel {
             (Update { assignments, .. }, None) => {
                 Some((ConflictKind::MissingRow, list_operands(assignments), vec![]))
             }
-            (Update { assignments, .. } | Upsert { assignments, .. }, Some(old)) => {
+            (
+                Update { assignments, .. }
+                | Upsert { assignments, .. }
+                | UpsertVersion1 { assignments, .. },
+                Some(old),
+            ) => {
                 let is_set =
                     |assigned: &Assignment| matches!(assigned.action, AssignmentAction::Set(_));
-                let may_be_resent = matches!(operation, Upsert { row, .. } if *row == old)
+                let may_be_resent = matches!(operation, Upsert { row, .. } | UpsertVersion1 { row, .. } if *row == old)
                     && commit.dependencies.rule != ConflictRule::Version1
                     && !self.is_updated
                     && assignments.iter().all(is_set);
@@ -133,6 +200,8 @@ impl KeyModel {
 
     fn write_row(&mut self, commit: &Commit, row: &Row) {
         (self.row, self.is_updated, self.key_change) = (Some(row.clone()), false, None);
+        self.inserter = Some((commit.id, commit.timestamp));
+        self.upserting_nodes = vec![commit.id.origin.get_node()];
         self.writers = (0..row.len()).map(|index| (index, vec![commit.id])).collect();
     }
 

@@ -9,7 +9,7 @@ use rumordb_storage::*;
 use rumordb_types::*;
 
 use crate::expiry::{TIME, create_expiring_table, get_integer, plan_expiry, reclaim_space};
-use crate::model::{ModelConflict, replay_model};
+use crate::model::{ModelConflict, UPSERT_BRANCHES, replay_model};
 use crate::random_histories::{convert_conflict, list_seeds, start_random_node};
 use crate::support::*;
 
@@ -129,8 +129,9 @@ impl History {
             row[index].clone()
         });
         let assignments = vec![Assignment { column: self.schema.columns[index].id, action }];
+        let branch = UPSERT_BRANCHES[self.commits.len() % UPSERT_BRANCHES.len()];
         if self.has_frequent_upserts && random.random_ratio(3, 4) {
-            return Operation::Upsert { row, assignments };
+            return Operation::Upsert { row, assignments, branch };
         }
         match random.random_range(0..8) {
             0..3 => Operation::Insert { row },
@@ -138,7 +139,7 @@ impl History {
                 Operation::InsertNew { row }
             }
             3 => Operation::InsertIfAbsent { row },
-            4 => Operation::Upsert { row, assignments },
+            4 => Operation::Upsert { row, assignments, branch },
             5 if self.has_erasures && random.random_ratio(1, 3) => {
                 Operation::ChangeKey { key, new_key: vec![Value::Integer(-1)] }
             }
@@ -154,7 +155,9 @@ impl History {
             | Operation::InsertNew { row }
             | Operation::InsertIfAbsent { row }
             | Operation::InsertIfExpired { row }
-            | Operation::InsertMoved { row }
+            | Operation::InsertMoved { row, .. }
+            | Operation::InsertMovedVersion1 { row }
+            | Operation::UpsertVersion1 { row, .. }
             | Operation::Upsert { row, .. } => Some(row),
             Operation::Update { .. }
             | Operation::Delete { .. }
@@ -353,11 +356,11 @@ fn generate_time(now: i64, random: &mut StdRng) -> i64 {
     now + PERIOD * [0, 0, 0, 0, 0, -3, -4, -9, 6].choose(random).unwrap() / 4
 }
 
-/// Returns the two operations of a `DO UPDATE` that raises the time of a row that it has read.
+/// Returns the two operations that an earlier release stores for a `DO UPDATE` that raises the time of its row.
 fn split_upsert(operation: Operation) -> Vec<Operation> {
-    let Operation::Upsert { row, assignments } = operation else { return vec![operation] };
+    let Operation::Upsert { row, assignments, branch } = operation else { return vec![operation] };
     let update = Operation::Update { key: row[..1].to_vec(), assignments };
-    vec![update, Operation::Upsert { row, assignments: Vec::new() }]
+    vec![update, Operation::Upsert { row, assignments: Vec::new(), branch }]
 }
 
 /// Makes `expiry` the write of commit 629d09a, whose entries end in the byte 1.

@@ -9,7 +9,7 @@ use rumordb_storage::*;
 use rumordb_types::hash::hash_key;
 use rumordb_types::*;
 
-use crate::model::{ModelConflict, replay_model};
+use crate::model::{ModelConflict, UPSERT_BRANCHES, replay_model};
 use crate::support::*;
 
 const ORIGIN_COUNT: u64 = 4;
@@ -145,7 +145,7 @@ impl History {
                 }
             }
             return match random.random_range(0..4) {
-                0 => Operation::Upsert { row, assignments },
+                0 => self.build_upsert(row, assignments),
                 _ => Operation::Update { key, assignments },
             };
         }
@@ -164,7 +164,7 @@ impl History {
         match random.random_range(0..12) {
             0 | 1 => Operation::Insert { row },
             2 => Operation::InsertIfAbsent { row },
-            3 | 4 => Operation::Upsert { row, assignments },
+            3 | 4 => self.build_upsert(row, assignments),
             5 => Operation::Delete { key },
             6 => Operation::InsertNew { row },
             7 => {
@@ -173,6 +173,15 @@ impl History {
                 Operation::ChangeKey { key, new_key: new_key.collect() }
             }
             _ => Operation::Update { key, assignments },
+        }
+    }
+
+    /// Cycles through the branches and the operation of earlier releases, one for each commit.
+    fn build_upsert(&self, row: Row, assignments: Vec<Assignment>) -> Operation {
+        let commit_count = self.origins.iter().map(Vec::len).sum::<usize>();
+        match UPSERT_BRANCHES.get(commit_count % (UPSERT_BRANCHES.len() + 1)) {
+            Some(&branch) => Operation::Upsert { row, assignments, branch },
+            None => Operation::UpsertVersion1 { row, assignments },
         }
     }
 

@@ -1,0 +1,152 @@
+"""Upserts whose replay takes another branch than their statement, and key changes beside equal rows."""
+
+import pytest
+from conftest import fetch_rows, fetch_value
+from test_definitions import connect_two_clients, fetch_lost_values, run_until_visible
+from test_upserts_and_clocks import connect_separate_client, heal_cluster, partition_cluster
+
+CREATION = "CREATE TABLE visitors (id int PRIMARY KEY, label text, visits int)"
+SETUP = f"{CREATION}; INSERT INTO visitors VALUES (1, 'old', 100)"
+INCREMENT = "visits = visitors.visits + 1"
+# `KEYS_PER_READ` in `session/key_list.rs`.
+READ_CHUNK_KEY_COUNT = 16_384
+
+
+def format_upsert(values, assignments=INCREMENT):
+    return f"INSERT INTO visitors VALUES {values} ON CONFLICT (id) DO UPDATE SET {assignments}"
+
+
+def run_concurrently(start_cluster, setup, earlier_statement, later_statement):
+    """Return the rows of `visitors` and the conflicts. Neither statement has seen the other."""
+    first, second = connect_two_clients(start_cluster, setup)
+    second.execute(f"BEGIN; {later_statement}")
+    run_until_visible(first, earlier_statement)
+    run_until_visible(second, "COMMIT")
+    return fetch_rows(second, "TABLE visitors ORDER BY id"), fetch_lost_values(second)
+
+
+@pytest.mark.parametrize(
+    ("setup", "label", "expected_row", "expected_conflicts"),
+    [
+        (CREATION, "'b'", (1, "a", 2), [("skipped_insert", {"label": "b"})]),
+        (CREATION, "'a'", (1, "a", 2), []),
+        (CREATION, "NULL", (1, "a", 2), []),
+        (SETUP, "'b'", (1, "old", 102), []),
+    ],
+    ids=["different_value", "equal_value", "null", "existing_row"],
+)
+def test_concurrent_counter_upserts_list_only_discarded_values(
+    start_cluster, setup, label, expected_row, expected_conflicts
+):
+    statements = [format_upsert(f"(1, {value}, 1)") for value in ("'a'", label)]
+    assert run_concurrently(start_cluster, setup, *statements) == (
+        [expected_row],
+        expected_conflicts,
+    )
+
+
+def test_inserted_value_is_listed_if_the_assignment_sets_another(start_cluster):
+    statements = [format_upsert(f"(1, '{label}', 1)", "label = 'seen'") for label in "ab"]
+    assert run_concurrently(start_cluster, CREATION, *statements) == (
+        [(1, "seen", 1)],
+        [("concurrent_update", {"label": "a"}), ("skipped_insert", {"label": "b"})],
+    )
+
+
+@pytest.mark.parametrize(
+    ("assignments", "expected_conflicts"),
+    [("visits = 55", [("missing_row", {"visits": 55})]), (INCREMENT, [])],
+    ids=["other_value", "inserted_value"],
+)
+def test_assignments_beside_a_deletion_are_listed_unless_inserted(
+    start_cluster, assignments, expected_conflicts
+):
+    first, second = connect_two_clients(start_cluster, SETUP)
+    upsert = format_upsert("(1, 'new', 1)", assignments)
+    second.execute(f"BEGIN; {upsert}")
+    run_until_visible(first, "DELETE FROM visitors")
+    run_until_visible(second, "COMMIT")
+    assert fetch_rows(second, "TABLE visitors") == [(1, "new", 1)]
+    query = "SELECT kind FROM system.conflicts WHERE lost_values IS NULL OR lost_values = '{}'"
+    assert fetch_rows(second, query) == [("insert_after_delete",)]
+    second.execute("DELETE FROM system.conflicts WHERE kind = 'insert_after_delete'")
+    assert fetch_lost_values(second) == expected_conflicts
+
+
+def test_upserts_beside_a_truncate_are_listed_with_the_values_of_their_branch(start_cluster):
+    upsert = format_upsert("(1, 'a', 1), (2, 'b', 2)", "visits = 55")
+    assert run_concurrently(start_cluster, SETUP, "TRUNCATE visitors", upsert) == (
+        [],
+        [
+            ("dropped_table", {"id": 2, "label": "b", "visits": 2}),
+            ("dropped_table", {"visits": 55}),
+        ],
+    )
+
+
+def test_upserts_of_unreachable_keys_list_only_the_first_insert_of_a_new_key(start_cluster):
+    """Keys 1 to 20 have long had rows, and both sides insert keys 21 to 40."""
+    cluster = start_cluster(node_count=6, memory_mib=256)
+    cluster.run_statements(
+        CREATION, "INSERT INTO visitors SELECT id, 'old', 100 FROM generate_series(1, 20) id"
+    )
+    isolated, other = (connect_separate_client(cluster, index) for index in (0, 1))
+    assert fetch_value(isolated, "SELECT count(*) FROM visitors") == 20
+    partition_cluster(cluster, [0], isolated, other)
+    for connection, label in [(other, "other"), *[(isolated, "isolated")] * 3]:
+        values = ", ".join(f"({key}, '{label}', 1)" for key in range(1, 41))
+        connection.execute(format_upsert(values))
+    heal_cluster(cluster, isolated, other)
+    query = "SELECT label, visits, count(*) FROM visitors GROUP BY 1, 2 ORDER BY 1"
+    assert fetch_rows(isolated, query) == [("old", 104, 20), ("other", 4, 20)]
+    assert fetch_lost_values(isolated) == [("skipped_insert", {"label": "isolated"})] * 20
+
+
+def test_lost_update_of_a_refresh_is_listed_after_the_first_read_chunk(start_cluster):
+    """The row that the query has not found is inserted concurrently, and starts the second chunk."""
+    writer, other = connect_two_clients(
+        start_cluster,
+        "CREATE TABLE carts (id int PRIMARY KEY, note text, used_at timestamptz NOT NULL)"
+        " WITH (retention_column = used_at, retention_period = '9 days')",
+    )
+    key = READ_CHUNK_KEY_COUNT
+    run_until_visible(
+        writer, f"INSERT INTO carts SELECT generate_series(0, {key - 1}), 'old', now()"
+    )
+    assert len(fetch_rows(writer, "SELECT id, note FROM carts")) == key
+    run_until_visible(other, f"INSERT INTO carts VALUES ({key}, 'unread', now())")
+    run_until_visible(
+        writer,
+        f"INSERT INTO carts SELECT id, 'new', now() FROM generate_series(0, {key}) id"
+        " ORDER BY id ON CONFLICT (id) DO UPDATE SET note = EXCLUDED.note, used_at = EXCLUDED.used_at",
+    )
+    notes = [(kind, values.get("note")) for kind, values in fetch_lost_values(writer)]
+    assert notes == [("concurrent_update", "unread")]
+
+
+@pytest.mark.parametrize(
+    ("later_statement", "expected_kinds"),
+    [
+        ("INSERT INTO visitors VALUES (3, 'old', 100) ON CONFLICT DO NOTHING", ["skipped_insert"]),
+        ("UPDATE visitors SET id = 3 WHERE id = 2", ["duplicate_key"]),
+        ("UPDATE visitors SET id = 3 WHERE id = 1", ["concurrent_key_change"]),
+    ],
+    ids=["do_nothing", "other_old_key", "equal_old_key"],
+)
+def test_equal_row_beside_a_key_change_is_a_duplicate_unless_it_is_the_same_row(
+    start_cluster, later_statement, expected_kinds
+):
+    setup = f"{SETUP}, (2, 'old', 100)"
+    change = "UPDATE visitors SET id = 3 WHERE id = 1"
+    _, conflicts = run_concurrently(start_cluster, setup, change, later_statement)
+    assert [kind for kind, _ in conflicts] == expected_kinds
+
+
+def test_equal_row_after_a_key_change_is_a_conflict_only_without_do_nothing(start_cluster):
+    connection, _ = connect_two_clients(start_cluster, SETUP)
+    run_until_visible(connection, "UPDATE visitors SET id = 3 WHERE id = 1")
+    insert = "INSERT INTO visitors VALUES (3, 'old', 100)"
+    run_until_visible(connection, f"{insert} ON CONFLICT DO NOTHING")
+    assert fetch_lost_values(connection) == []
+    run_until_visible(connection, insert)
+    assert [kind for kind, _ in fetch_lost_values(connection)] == ["duplicate_key"]

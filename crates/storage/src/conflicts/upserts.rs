@@ -1,0 +1,100 @@
+//! The conflicts of upserts whose replay takes another branch than their statement.
+//!
+//! A statement that has found no row has inserted its values, and its client may have read them. If a
+//! concurrent insert precedes it, the replay applies only its assignments. A statement that has found a
+//! row has applied its assignments. If that row is concurrently removed, the replay only inserts.
+//!
+//! A statement that could not read its key has inserted if the row's insert is concurrent with it. Of
+//! the statements of one node, only the first can have done so.
+
+use rumordb_types::{Assignment, CommitId, NodeId, TableSchema, UpsertBranch, Value};
+
+use crate::operation::{Action, Provenance, Row};
+use crate::replay::{ConflictKind, KeyState, ReplayConflict, list_assigned_values};
+
+/// The nodes that have upserted one key since `inserter` has inserted its row.
+#[derive(Default)]
+pub(super) struct UpsertHistory {
+    inserter: Option<CommitId>,
+    nodes: Vec<NodeId>,
+}
+
+impl UpsertHistory {
+    /// Returns the values that the next `operation`, whose stored row is `row`, loses by its branch.
+    /// `state` is that before the operation.
+    pub fn add_operation(
+        &mut self,
+        schema: &TableSchema,
+        operation: &Provenance,
+        row: &Row,
+        state: &KeyState,
+    ) -> Option<ReplayConflict> {
+        let Provenance { commit, action, .. } = operation;
+        let Action::Upsert(assignments, branch) = action else { return None };
+        let Some((current_row, inserter)) = state.row.as_ref().zip(state.get_inserter()) else {
+            // After a deletion, `insert_after_delete` already has the values of `row`.
+            let is_lost = *branch == UpsertBranch::Update
+                && (!state.has_unseen_deletion(commit)
+                    || assigns_other_values(schema, action, row));
+            return is_lost.then(|| build_assignment_conflict(schema, action));
+        };
+        if self.inserter.replace(inserter) != Some(inserter) {
+            self.nodes.clear();
+        }
+        let node = commit.id.origin.get_node();
+        let is_first_of_node = node != inserter.origin.get_node() && !self.nodes.contains(&node);
+        self.nodes.extend(is_first_of_node.then_some(node));
+        let has_inserted = match branch {
+            UpsertBranch::Insert => true,
+            UpsertBranch::Update => false,
+            UpsertBranch::Unknown => is_first_of_node && state.has_concurrent_inserter(commit),
+        };
+        has_inserted.then(|| find_discarded_values(schema, row, assignments, current_row))?
+    }
+}
+
+/// Returns the assignments of an upsert that is void or whose table was dropped, if it may have applied
+/// them and its other conflict has only its `row`.
+pub(super) fn find_ignored_assignments(
+    schema: &TableSchema,
+    action: &Action,
+    row: &Row,
+) -> Option<ReplayConflict> {
+    (matches!(action, Action::Upsert(_, UpsertBranch::Unknown))
+        && assigns_other_values(schema, action, row))
+    .then(|| build_assignment_conflict(schema, action))
+}
+
+/// Returns whether `action` sets a value or adds an amount that differs from that column of `row`.
+fn assigns_other_values(schema: &TableSchema, action: &Action, row: &Row) -> bool {
+    let values = list_assigned_values(schema, action.get_assignments().unwrap_or_default());
+    values.iter().any(|(index, value)| *value != row[*index])
+}
+
+fn build_assignment_conflict(schema: &TableSchema, action: &Action) -> ReplayConflict {
+    let lost_values = list_assigned_values(schema, action.get_assignments().unwrap_or_default());
+    ReplayConflict::new(ConflictKind::MissingRow, vec![], lost_values, vec![])
+}
+
+/// Returns the values of `row` that `current_row` lacks before and after `assignments`. An increment
+/// replaces the inserted value of its column, and NULL is the value of an omitted column.
+fn find_discarded_values(
+    schema: &TableSchema,
+    row: &Row,
+    assignments: &[Assignment],
+    current_row: &Row,
+) -> Option<ReplayConflict> {
+    let find_values = |(index, (inserted, current)): (usize, (&Value, &Value))| {
+        let column = schema.columns[index].id;
+        let winning = match assignments.iter().find(|assignment| assignment.column == column) {
+            Some(assignment) => assignment.action.get_set_value()?,
+            None => current,
+        };
+        (![&Value::Null, current, winning].contains(&inserted))
+            .then(|| ((index, inserted.clone()), (index, winning.clone())))
+    };
+    let (lost, winning): (Vec<_>, Vec<_>) =
+        row.iter().zip(current_row).enumerate().filter_map(find_values).unzip();
+    (!lost.is_empty())
+        .then(|| ReplayConflict::new(ConflictKind::SkippedInsert, vec![], lost, winning))
+}
