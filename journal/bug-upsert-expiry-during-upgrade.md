@@ -11,3 +11,6 @@ passes before commit 3c0a2568. The variant with further writes had unequal diges
 `bug-expired-upsert-divergence.md` predicts this cost.
 
 **Open.** Tests, in `test_tie_breaking_side_effects.py`: `test_replicas_converge_after_older_nodes_discard_an_upsert`.
+
+Two fixes were rejected by reasoning, and neither was built. Erasing such an upsert under every expiry of 629d09a would change the replay of stored commits, and
+silently lose its assignments to a concurrent insert. A scrub at the end of each upgrade would read all data and refill a whole region at once. The daily scrub refills the same replicas.
