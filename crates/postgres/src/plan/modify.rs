@@ -15,7 +15,7 @@ use super::insert::EXPRESSIONS_PER_QUERY;
 use super::joined_columns::{extract_joined_columns, format_joined_name};
 use super::key::TableScope;
 use super::query::format_input_reference;
-use super::{AssignmentPlan, KeyPredicate, PlanKind, Returning, refuse_features};
+use super::{AssignmentPlan, KeyPredicate, Operand, PlanKind, Returning, refuse_features};
 use crate::parser::syntax;
 use crate::plan::NameScope;
 use crate::values::describe_columns;
@@ -28,6 +28,8 @@ pub struct ModifyPlan {
     pub assignments: Option<Vec<AssignmentPlan>>,
     /// Present if the statement lists its keys, may keep them, and needs no stored value.
     pub by_key: Option<KeyedModification>,
+    /// Otherwise, the keys outside which no row matches, as in `id = 1 AND version = 7`.
+    pub key_filter: Option<KeyPredicate>,
     /// Computes the [`super::constants`] of `by_key` and `assignments`.
     pub constant_query: Option<Arc<ast::Statement>>,
     /// Returns `read_columns`, the expressions of `assignments`, and then the columns of other tables
@@ -202,6 +204,12 @@ impl ModifyPlan {
             query.map(|query| KeyedModification { predicate: key, query })
         };
         let by_key = key.map(add_query).transpose()?;
+        let key_filter = selection.as_ref().filter(|_| is_self_contained && by_key.is_none());
+        let key_filter = key_filter.and_then(|selection| {
+            KeyPredicate::match_selection(&scope, selection, &joined_tables, |value, _| {
+                Operand::match_expression(value)
+            })
+        });
         let query = build_query(&format!("{name} AS {alias}"), selection)?;
         let returning = Returning::build(&scope, returning, indirect_columns, name_scope)?;
         let conditions = plan_conditions(&scope.table)?;
@@ -212,6 +220,7 @@ impl ModifyPlan {
             conditions,
             assignments,
             by_key,
+            key_filter,
             constant_query: constants.build_query()?,
             query,
             read_columns,

@@ -497,7 +497,7 @@ fn assign_inserted_values<'a>(
 }
 
 /// Returns whether `error` is a cardinality violation, a data exception or a constraint violation.
-fn is_caused_by_values(error: &SqlError) -> bool {
+pub(super) fn is_caused_by_values(error: &SqlError) -> bool {
     matches!(error.state.0, [b'2', b'1'..=b'3', ..])
 }
 

@@ -20,7 +20,7 @@ use rumordb_types::{
     Value,
 };
 
-use super::insert::{Writes, yield_periodically};
+use super::insert::{Writes, is_caused_by_values, yield_periodically};
 use super::memory::Reservation;
 use super::write_buffer::{check_transaction_size, measure_operations, measure_values};
 use super::{Arguments, BatchStream, Outcome, Session};
@@ -53,7 +53,7 @@ impl Session {
         let (Modification { mut writes, moved_rows, skipped_keys }, returned_schema) =
             match self.modify_by_key(plan, arguments).await? {
                 Some(result) => result,
-                None => self.modify_by_query(plan, &plan.query, arguments, Vec::new()).await?,
+                None => self.modify_by_scan(plan, arguments).await?,
             };
         for operations in [&writes.operations, &moved_rows] {
             self.check_operations(schema, &plan.conditions, operations).await?;
@@ -134,21 +134,24 @@ impl Session {
             false => Ok(None),
         };
         let (rows, has_unread_rows) = self.read_listed_rows(plan, &keys).await?;
-        let skipped_keys = self.list_skipped_keys(plan, &bindings, &keys, &rows);
+        let mut skipped_keys = self.list_skipped_keys(plan, &bindings, &keys, &rows);
         // PostgreSQL checks `NOT NULL` only in a row that it writes.
         let assignments = match assignments {
             Err(error) if error.state == SqlState::NOT_NULL_VIOLATION && rows.is_empty() => None,
             result => result?,
         };
         let Some(assignments) = assignments else {
-            let wide_schema = has_unread_rows
-                .then(|| AssignmentPlan::widen_incremented_columns(plan.get_assignments(), schema));
-            let columns =
-                describe_columns(wide_schema.as_ref().unwrap_or(schema), &plan.read_columns);
-            let input = build_projected_batch(&columns, plan.read_columns.iter().copied(), &rows)?;
+            let input = build_keyed_input(plan, &rows, has_unread_rows)?;
             drop((keys, rows));
             let modification = self.modify_by_query(plan, &by_key.query, arguments, vec![input]);
             let (modification, schema) = Box::pin(modification).await?;
+            Box::pin(self.compute_skipped_writes(
+                plan,
+                &by_key.query,
+                arguments,
+                &mut skipped_keys,
+            ))
+            .await?;
             return Ok(Some((Modification { skipped_keys, ..modification }, schema)));
         };
         let mut modification = Modification::default();
@@ -160,6 +163,59 @@ impl Session {
             yield_periodically(index).await;
         }
         Ok(Some((Modification { skipped_keys, ..modification }, schema.clone())))
+    }
+
+    /// Does what [`Self::modify_by_query`] does for a scan, and adds the keys that it may have missed.
+    async fn modify_by_scan(
+        &mut self,
+        plan: &Arc<ModifyPlan>,
+        arguments: &Arguments,
+    ) -> SqlResult<(Modification, Arc<TableSchema>)> {
+        let (mut modification, schema) =
+            self.modify_by_query(plan, &plan.query, arguments, Vec::new()).await?;
+        let predicate = plan.by_key.as_ref().map(|by_key| &by_key.predicate);
+        if let Some(predicate) = predicate.or(plan.key_filter.as_ref())
+            && !self.list_nodes_with_unseen_rows().is_empty()
+            && let Some(keys) = self.list_keys(&plan.table.schema, predicate, arguments).await
+        {
+            let (rows, _) = Box::pin(self.read_listed_rows(plan, &keys)).await?;
+            let bindings = self.build_bindings(arguments);
+            modification.skipped_keys = self.list_skipped_keys(plan, &bindings, &keys, &rows);
+        }
+        Ok((modification, schema))
+    }
+
+    /// Gives `skipped_keys` the values that `query` computes for them, and removes those that its condition
+    /// excludes. An invalid value changes nothing, because the statement has no row for it.
+    async fn compute_skipped_writes(
+        &mut self,
+        plan: &Arc<ModifyPlan>,
+        query: &Arc<ast::Statement>,
+        arguments: &Arguments,
+        skipped_keys: &mut Vec<Operation>,
+    ) -> SqlResult<()> {
+        let Some(Operation::Skip { write, .. }) = skipped_keys.first() else { return Ok(()) };
+        let (schema, nodes) = (&plan.table.schema, write.unanswered_nodes.clone());
+        let expand_key = |skip: &Operation| {
+            expand_row(schema, &schema.primary_key, skip.iter_key(schema).cloned())
+        };
+        let input =
+            build_keyed_input(plan, &skipped_keys.iter().map(expand_key).collect_vec(), true)?;
+        let operations = match self.modify_by_query(plan, query, arguments, vec![input]).await {
+            Err(error) if is_caused_by_values(&error) => return Ok(()),
+            result => result?.0.writes.operations,
+        };
+        let convert_operation = |operation: Operation| {
+            let key = operation.iter_key(schema).cloned().collect();
+            let assignments = match operation {
+                Operation::Update { assignments, .. } => Some(assignments),
+                _ => None,
+            };
+            let write = Arc::new(SkippedWrite { assignments, unanswered_nodes: nodes.clone() });
+            Operation::Skip { key, write }
+        };
+        *skipped_keys = operations.into_iter().map(convert_operation).collect();
+        Ok(())
     }
 
     /// Returns an [`Operation::Skip`] for each of `keys` that `rows` lacks, if the client may have
@@ -356,6 +412,19 @@ impl Modification {
         });
         Ok(())
     }
+}
+
+/// Returns `rows` as the input of the query of `plan` by key. With `has_unread_rows`, some have only a key.
+fn build_keyed_input(
+    plan: &ModifyPlan,
+    rows: &[Row],
+    has_unread_rows: bool,
+) -> SqlResult<RecordBatch> {
+    let schema = &plan.table.schema;
+    let wide_schema = has_unread_rows
+        .then(|| AssignmentPlan::widen_incremented_columns(plan.get_assignments(), schema));
+    let columns = describe_columns(wide_schema.as_ref().unwrap_or(schema), &plan.read_columns);
+    build_projected_batch(&columns, plan.read_columns.iter().copied(), rows)
 }
 
 /// Returns whether `plan` assigns to each of `keys` only the values that it has, as an ORM does that
