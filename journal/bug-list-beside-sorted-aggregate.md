@@ -9,7 +9,8 @@ If only one copy reads the second call, the first call has different orders. A j
 **Cause**, by reading. `collect_usages` (`sql/src/tie_breaking.rs`) adds no sort keys if `has_ordered_groups` holds. But the sort of the second call
 reorders the input of all calls, and the optimizer removes that call from the copy that does not read it.
 
-**Fix.** `has_ordered_groups` rejects an aggregate with a sorted call or a `DISTINCT` list. Its unordered lists are then sorted by value in all copies.
+**Fix.** `has_ordered_groups` rejects an aggregate with a sorted call or a `DISTINCT` list. Its unordered lists are then
+[sorted by their positions](bug-sorted-correlated-arrays.md) in all copies.
 
 **Test.** In `test_list_order_and_returning.py`: `test_references_have_equal_lists_beside_another_aggregate` and
 `test_correlated_count_reads_a_list_beside_another_aggregate`.

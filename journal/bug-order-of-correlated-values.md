@@ -5,6 +5,8 @@ Found by an independent, model-run test of recent fixes.
 **How it shows.** `SELECT ARRAY(SELECT n FROM (VALUES (id + 3), (id), (id + 2)) numbers (n)) FROM items` returns the elements in an order that
 changes between runs. So does `string_agg`. PostgreSQL does not guarantee the order of `VALUES`, but keeps it. It precedes commit c52e2f36.
 
-**Cause**, not confirmed. Each row probably becomes an input of a union, and those run in parallel.
+**Cause.** `unite_rows` makes each row an input of a union, and those run in parallel.
 
-**Open.** In `test_list_order_and_returning.py`: `test_array_keeps_the_order_of_correlated_values`.
+**Fix and cost.** The index of the input is a sort key: see [bug-sorted-correlated-arrays.md](bug-sorted-correlated-arrays.md).
+
+**Test.** In `test_list_order_and_returning.py`: `test_array_keeps_the_order_of_correlated_values`.

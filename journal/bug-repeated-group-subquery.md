@@ -8,6 +8,10 @@ not be empty". `GROUP BY 1` works. The same repetition in `ORDER BY` of `SELECT 
 
 **Cause.** From reading: each occurrence is bound separately and gets new column names, so the two expressions are not equal.
 
-**Status.** Open.
+**Fix.** A `SELECT` with `GROUP BY` or `DISTINCT` binds equal subqueries once, unless they are volatile. The comparison is by syntax, so `stores` and
+`STORES` differ. A subquery that reads an ungrouped column now fails with `42803`.
+
+**Cost.** None.
 
 **Test.** In `crates/rumordb/tests/regression/test_repeated_subplans.py`: `test_group_by_repeats_a_select_item_with_a_subquery`.
+In `test_subquery_results.py`: `test_keys_repeat_a_select_item_with_a_subquery` and `test_subquery_of_an_ungrouped_column_is_a_grouping_error`.

@@ -16,6 +16,5 @@ one row, without a join. One thread produces such rows, so all copies read them 
 **Test.** In `test_tie_breaking_side_effects.py`: `test_aggregates_keep_the_order_of_unnest_values_and_series`,
 `test_ordinality_follows_the_order_of_an_array` and `test_references_to_many_unnested_arrays_keep_their_order`.
 
-**Open.** The copies are equal but still sorted by value in a window, with a correlated `OFFSET`, and if the aggregate reads a join, as in `FROM
-items, unnest(tags) GROUP BY id`. Those need the element's position as a sort key, which was not attempted. Test:
-`test_joins_and_windows_keep_the_order_of_unnest`.
+A window, a correlated `OFFSET` and an aggregate of a join, as in `FROM items, unnest(tags) GROUP BY id`, are sorted by the element's position: see
+[bug-sorted-correlated-arrays.md](bug-sorted-correlated-arrays.md). Test: `test_joins_and_windows_keep_the_order_of_unnest`.

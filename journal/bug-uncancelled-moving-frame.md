@@ -8,4 +8,8 @@ computing. With two such queries on nodes with two threads, other queries time o
 **Cause**, by reading. `FrameAccumulator::evaluate` (`sql/src/functions/window_aggregate.rs`) reads the whole frame for each row, and does not check
 for cancellation. Neither does `Evaluator::evaluate_all` in `custom_frame.rs`.
 
-**Open.** Tests, in `test_tie_breaking_side_effects.py`: `test_statement_timeout_frees_the_query_threads`.
+**Fix.** Both check for a cancellation, and hand the other tasks of their thread to a new one, so that the cancellation can arrive.
+
+**Cost.** One such handover for each 8 million rows that the frames read. That was not timed.
+
+**Test,** in `test_tie_breaking_side_effects.py`: `test_statement_timeout_frees_the_query_threads`.

@@ -6,7 +6,8 @@
 use std::fmt;
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, RecordBatch};
+use arrow::array::{Array, ArrayRef, AsArray, ListArray, RecordBatch};
+use arrow::buffer::OffsetBuffer;
 use arrow::datatypes::{DataType, Schema};
 use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::common::{Result, ScalarValue};
@@ -20,6 +21,7 @@ use datafusion::physical_plan::unnest::UnnestExec;
 use datafusion::physical_plan::windows::{BoundedWindowAggExec, WindowAggExec, WindowUDFExpr};
 use datafusion::physical_plan::{DisplayAs, DisplayFormatType, ExecutionPlan, PlanProperties};
 use futures::{TryStreamExt, stream};
+use itertools::Either;
 use rumordb_sql::{
     MAX_UNRESERVED_SIZE, RowSlice, check_allocation, compute_in_slices, split_by_size, wrap_error,
 };
@@ -192,11 +194,13 @@ pub struct SliceExec {
 }
 
 /// How the output of an operator can exceed its input.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 enum Growth {
     Expressions(ValueSize),
-    /// A row is repeated for each element of its longest list.
-    Unnest,
+    /// A row is repeated for each element of the longest of the lists with `list_indices`.
+    Unnest {
+        list_indices: Arc<[usize]>,
+    },
     /// A function can copy any value into all rows: those of a batch, or else `row_count` at once.
     Window {
         largest_size: usize,
@@ -206,24 +210,18 @@ enum Growth {
 
 impl Growth {
     fn split_batch(&mut self, batch: &RecordBatch) -> Vec<RowSlice> {
-        let is_unnested =
-            |column: &ArrayRef| matches!(self, Self::Unnest) && column.data_type().is_list();
-        let texts = batch.columns().iter().filter(|column| !is_unnested(column));
-        let texts = Vec::from_iter(texts.filter_map(|column| list_byte_offsets(column)));
+        let is_unnested = |index: usize| matches!(&*self, Self::Unnest { list_indices } if list_indices.contains(&index));
+        let texts = (0..batch.num_columns()).filter(|&index| !is_unnested(index));
+        let texts =
+            Vec::from_iter(texts.filter_map(|index| list_byte_offsets(batch.column(index))));
         let get_length = |offsets: &[i32], row: usize| (offsets[row + 1] - offsets[row]) as usize;
         let sum_texts = |row| texts.iter().map(|offsets| get_length(offsets, row)).sum::<usize>();
         let rows = 0..batch.num_rows();
         match self {
             Self::Expressions(size) => size.split_batch(batch),
-            Self::Unnest => {
-                let lists = Vec::from_iter(
-                    batch.columns().iter().filter_map(|column| column.as_list_opt()),
-                );
-                split_by_size(rows.map(|row| {
-                    let lengths = lists.iter().map(|list| get_length(list.offsets(), row));
-                    sum_texts(row) * lengths.max().unwrap_or(1)
-                }))
-            }
+            Self::Unnest { list_indices } => split_by_size(
+                rows.map(|row| sum_texts(row) * count_elements(batch, list_indices, row)),
+            ),
             Self::Window { largest_size, row_count } => {
                 *largest_size = rows.clone().map(sum_texts).fold(*largest_size, usize::max);
                 let copied_size = largest_size.saturating_sub(SMALL_WINDOW_VALUE_SIZE);
@@ -235,6 +233,46 @@ impl Growth {
             }
         }
     }
+
+    /// Returns the rows of `slice` with their size. If that is one row that is too large to unnest at
+    /// once, returns copies of it that have consecutive parts of its lists.
+    fn extract_rows(
+        &self,
+        batch: &RecordBatch,
+        slice: RowSlice,
+    ) -> impl Iterator<Item = Result<(RecordBatch, usize)>> + use<> {
+        let rows = batch.slice(slice.offset, slice.row_count);
+        let (Self::Unnest { list_indices }, true) =
+            (self.clone(), slice.size > MAX_UNRESERVED_SIZE)
+        else {
+            return Either::Left(std::iter::once(Ok((rows, slice.size))));
+        };
+        let element_count = count_elements(&rows, &list_indices, 0);
+        let row_size = slice.size / element_count;
+        let part_length = (MAX_UNRESERVED_SIZE / row_size).max(1);
+        Either::Right((0..element_count).step_by(part_length).map(move |start| {
+            let mut columns = rows.columns().to_vec();
+            for &index in list_indices.iter() {
+                columns[index] = slice_list(rows.column(index), start, part_length);
+            }
+            Ok((RecordBatch::try_new(rows.schema(), columns)?, row_size * part_length))
+        }))
+    }
+}
+
+/// Returns the length of the longest of the lists with `list_indices` in `row`, and at least 1.
+fn count_elements(batch: &RecordBatch, list_indices: &[usize], row: usize) -> usize {
+    let lists = list_indices.iter().filter_map(|&index| batch.column(index).as_list_opt::<i32>());
+    lists.map(|list| list.value_length(row) as usize).fold(1, usize::max)
+}
+
+/// Returns at most `max_length` elements, from the index `start` on, of the only list in `column`.
+fn slice_list(column: &ArrayRef, start: usize, max_length: usize) -> ArrayRef {
+    let (field, offsets, values, nulls) = column.as_list::<i32>().clone().into_parts();
+    let clamp_offset = |index: usize| (offsets[0] as usize + index).min(offsets[1] as usize);
+    let (start, end) = (clamp_offset(start), clamp_offset(start + max_length));
+    let offsets = OffsetBuffer::from_lengths([end - start]);
+    Arc::new(ListArray::new(field, offsets, values.slice(start, end - start), nulls))
 }
 
 impl SliceExec {
@@ -255,8 +293,11 @@ impl SliceExec {
             .iter()
             .skip(schema.fields().len())
             .any(|field| has_variable_size(field.data_type()));
-        let growth = if plan.is::<UnnestExec>() {
-            Some(Growth::Unnest)
+        let growth = if let Some(unnest) = plan.downcast_ref::<UnnestExec>() {
+            let lists = unnest.list_column_indices().iter();
+            Some(Growth::Unnest {
+                list_indices: lists.map(|list| list.index_in_input_schema).collect(),
+            })
         } else if adds_text && (plan.is::<WindowAggExec>() || plan.is::<BoundedWindowAggExec>()) {
             // `lead` can return its default for all rows at the end of its input.
             let largest_size = size.constant_size.max(measure_window_arguments(plan, &schema));
@@ -315,7 +356,7 @@ impl ExecutionPlan for SliceExec {
         self: Arc<Self>,
         mut children: Vec<Arc<dyn ExecutionPlan>>,
     ) -> Result<Arc<dyn ExecutionPlan>> {
-        Ok(Arc::new(Self { input: children.remove(0), growth: self.growth }))
+        Ok(Arc::new(Self { input: children.remove(0), growth: self.growth.clone() }))
     }
 
     fn execute(
@@ -323,11 +364,12 @@ impl ExecutionPlan for SliceExec {
         partition: usize,
         context: Arc<TaskContext>,
     ) -> Result<SendableRecordBatchStream> {
-        let mut growth = self.growth;
+        let mut growth = self.growth.clone();
         let slice_batch = move |batch: RecordBatch| {
-            stream::iter(growth.split_batch(&batch).into_iter().map(move |slice| {
-                Result::<_>::Ok((batch.slice(slice.offset, slice.row_count), slice.size))
-            }))
+            let (slices, growth) = (growth.split_batch(&batch), growth.clone());
+            stream::iter(
+                slices.into_iter().flat_map(move |slice| growth.extract_rows(&batch, slice)),
+            )
         };
         let slices = self.input.execute(partition, context)?.map_ok(slice_batch).try_flatten();
         // The operator above has computed its values when it asks for the next slice.

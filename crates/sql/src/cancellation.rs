@@ -77,14 +77,18 @@ pub(crate) fn run_cancellable_loop<T>(
         let Some(item) = items.next() else { return Ok(()) };
         run_step(item)?;
     }
-    let mut run_rest = || {
+    run_blocking(|| {
         items.try_for_each(|item| {
             check_cancellation().map_err(wrap_error).and_then(|()| run_step(item))
         })
-    };
+    })
+}
+
+/// Hands the other tasks of this thread to a new one, and runs `task`.
+pub(crate) fn run_blocking<T>(task: impl FnOnce() -> T) -> T {
     match Handle::try_current().map(|runtime| runtime.runtime_flavor()) {
-        Ok(RuntimeFlavor::MultiThread) => tokio::task::block_in_place(run_rest),
-        _ => run_rest(),
+        Ok(RuntimeFlavor::MultiThread) => tokio::task::block_in_place(task),
+        _ => task(),
     }
 }
 

@@ -13,7 +13,7 @@ use datafusion::logical_expr::expr::AggregateFunction;
 use datafusion::logical_expr::{Aggregate, Expr, ExprSchemable, LogicalPlan};
 
 use crate::binder::is_uncorrelated;
-use crate::is_fence;
+use crate::{has_volatile_expression, is_fence};
 
 /// `materialize` runs a plan and returns a scan of its rows, or the plan if it cannot run by itself.
 pub fn stabilize_shared_plans(
@@ -46,11 +46,25 @@ pub fn is_nondeterministic(plan: &LogicalPlan) -> bool {
     !count_unstable_nodes(plan).is_empty()
 }
 
-/// Counts the copies of each operator that can compute different results from the same rows.
+/// Returns whether the root of `plan` can compute different results from the same rows.
+pub(crate) fn is_unstable_node(plan: &LogicalPlan) -> bool {
+    must_run_once(plan) || has_positional_call(plan)
+}
+
+/// Returns whether `plan` or one of its subqueries calls a function such as `random()`.
+pub(crate) fn has_volatile_call(plan: &LogicalPlan) -> bool {
+    use TreeNodeRecursion::{Continue, Stop};
+    let search = plan.apply_with_subqueries(|node| {
+        Ok(if has_volatile_expression(node) { Stop } else { Continue })
+    });
+    !matches!(search, Ok(Continue))
+}
+
+/// Counts the copies of each unstable operator.
 pub(crate) fn count_unstable_nodes(plan: &LogicalPlan) -> HashMap<LogicalPlan, usize> {
     let mut counts = HashMap::new();
     let _ = plan.apply_with_subqueries(|node| {
-        if must_run_once(node) || has_positional_call(node) {
+        if is_unstable_node(node) {
             *counts.entry(node.clone()).or_default() += 1;
         }
         Ok(TreeNodeRecursion::Continue)
@@ -101,6 +115,8 @@ pub(crate) fn must_run_once(node: &LogicalPlan) -> bool {
         _ => expression.is_volatile_node(),
     };
     matches!(node, LogicalPlan::Limit(_)) && !is_fence(node)
+        // An operator in the recursive term cannot run by itself.
+        || matches!(node, LogicalPlan::RecursiveQuery(query) if has_volatile_call(&query.recursive_term))
         || node
             .expressions()
             .iter()

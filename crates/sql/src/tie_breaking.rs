@@ -7,9 +7,7 @@ use std::collections::{BTreeSet, HashMap};
 
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{DFSchema, Result};
-use datafusion::datasource::source_as_provider;
 use datafusion::execution::SessionState;
-use datafusion::functions_table::generate_series::GenerateSeriesTable;
 use datafusion::logical_expr::expr::WindowFunction;
 use datafusion::logical_expr::{
     Aggregate, Distinct, Expr, LogicalPlan, LogicalPlanBuilder, SortExpr, Window, WindowFrame,
@@ -17,7 +15,7 @@ use datafusion::logical_expr::{
 };
 use itertools::Itertools;
 
-use crate::TimeZone;
+use crate::binder::set_function::is_series_scan;
 use crate::binder::{
     build_framed_call, find_subquery, is_uncorrelated, list_grouped_columns, list_outer_columns,
     needs_join, sort_string_aggregate,
@@ -27,6 +25,7 @@ use crate::functions::internal::InternalFunction;
 use crate::shared_plans::{
     count_unstable_nodes, depends_on_float_order, is_positional_aggregate, must_run_once,
 };
+use crate::{TimeZone, is_fence};
 
 /// The functions whose result does not depend on the element order of their first argument.
 const ORDER_INDEPENDENT_FUNCTIONS: [InternalFunction; 5] = [
@@ -56,20 +55,63 @@ pub fn break_ties(plan: LogicalPlan, state: &SessionState) -> Result<LogicalPlan
     if count_unstable_nodes(&plan).values().all(|count| *count == 1) {
         return Ok(plan);
     }
+    let mut usages = find_usages(&plan)?;
+    usages.retain(|node, usage| needs_total_order(node, usage));
+    Ok(rewrite_copies(plan, &usages, state)?.data)
+}
+
+/// Gives a total order to the correlated limits and order-dependent calls of `plan`, which is not yet
+/// decorrelated. Copies that differ in their internal names then return the same rows too.
+pub(crate) fn break_correlated_ties(
+    plan: LogicalPlan,
+    state: &SessionState,
+) -> Result<LogicalPlan> {
+    let sort_limit_input = |node: LogicalPlan| {
+        if !matches!(node, LogicalPlan::Limit(_)) || is_fence(&node) || is_uncorrelated(&node) {
+            return Ok(Transformed::no(node));
+        }
+        node.map_children(|input| {
+            let columns = input.schema().columns().into_iter();
+            let keys = columns.map(|column| Expr::Column(column).sort(true, false)).collect_vec();
+            let (input, mut order) = match input {
+                LogicalPlan::Sort(sort) => (sort.input, sort.expr),
+                other => (other.into(), Vec::new()),
+            };
+            append_sort_keys(&mut order, &[], &keys);
+            LogicalPlanBuilder::new_from_arc(input).sort(order)?.build().map(Transformed::yes)
+        })
+    };
+    let plan = plan.transform_up(sort_limit_input)?.data;
+    let mut usages = find_usages(&plan)?;
+    usages.retain(|node, _| !is_uncorrelated(node));
+    Ok(rewrite_copies(plan, &usages, state)?.data)
+}
+
+/// Returns, by name, each call that `plan` reads and whose input has no deterministic order, with
+/// the number of its copies that must be equal.
+pub(crate) fn count_call_copies(plan: &LogicalPlan) -> Result<HashMap<String, usize>> {
+    let counts = find_usages(plan)?.into_iter().flat_map(|(node, usage)| {
+        let copy_count = if needs_total_order(&node, &usage) { usage.copy_count } else { 1 };
+        usage.call_names.into_iter().map(move |name| (name, copy_count))
+    });
+    Ok(counts.into_grouping_map().max())
+}
+
+fn needs_total_order(node: &LogicalPlan, usage: &CallUsage) -> bool {
+    usage.copy_count > 1 && !(must_run_once(node) && is_uncorrelated(node))
+}
+
+fn find_usages(plan: &LogicalPlan) -> Result<CallUsages> {
     // A key of one window can be a call of a lower one, which then is read in further copies.
     let mut usages = CallUsages::new();
     loop {
         let previous_usages = usages.clone();
         usages.values_mut().for_each(|usage| usage.copy_count = 0);
-        collect_usages(&plan, list_column_names(&plan), &mut usages)?;
+        collect_usages(plan, list_column_names(plan), &mut usages)?;
         if usages == previous_usages {
-            break;
+            return Ok(usages);
         }
     }
-    usages.retain(|node, usage| {
-        usage.copy_count > 1 && !(must_run_once(node) && is_uncorrelated(node))
-    });
-    Ok(rewrite_copies(plan, &usages, state)?.data)
 }
 
 fn list_column_names(plan: &LogicalPlan) -> ColumnNames {
@@ -221,11 +263,7 @@ fn has_ordered_groups(node: &LogicalPlan) -> bool {
             LogicalPlan::Distinct(Distinct::All(input)) => {
                 return input.schema().columns().iter().all(|column| keys.contains(column));
             }
-            LogicalPlan::TableScan(scan) => {
-                return source_as_provider(&scan.source)
-                    .is_ok_and(|table| table.downcast_ref::<GenerateSeriesTable>().is_some());
-            }
-            _ => return false,
+            _ => return is_series_scan(plan),
         }
         plan = plan.inputs()[0];
     }
@@ -261,41 +299,44 @@ fn rewrite_copies(
         .transform_data(|node| node.map_children(|input| rewrite_copies(input, usages, state)))?;
     match (&rewritten.data, usage) {
         (LogicalPlan::Window(window), Some(usage)) => {
-            order_window_calls(window, usage, state).map(Transformed::yes)
+            let keys = list_value_keys(&window.input, usage);
+            order_window_calls(window, &usage.call_names, &keys, state).map(Transformed::yes)
         }
         (LogicalPlan::Aggregate(aggregate), Some(usage)) => {
-            order_aggregate_calls(aggregate, usage).map(Transformed::yes)
+            let keys = list_value_keys(&aggregate.input, usage);
+            order_aggregate_calls(aggregate, &usage.call_names, &keys).map(Transformed::yes)
         }
         _ => Ok(rewritten),
     }
 }
 
-/// Appends to `order` the key columns of `input` that are neither in it nor in `partition_keys`.
-fn append_sort_keys(
-    order: &mut Vec<SortExpr>,
-    partition_keys: &[Expr],
-    input: &LogicalPlan,
-    usage: &CallUsage,
-) {
+fn list_value_keys(input: &LogicalPlan, usage: &CallUsage) -> Vec<SortExpr> {
     let columns = input.schema().columns().into_iter();
-    for key in columns.filter(|column| usage.key_names.contains(&column.name)).map(Expr::Column) {
-        if !partition_keys.contains(&key) && order.iter().all(|other| other.expr != key) {
-            order.push(key.sort(true, false));
+    let key_columns = columns.filter(|column| usage.key_names.contains(&column.name));
+    key_columns.map(|column| Expr::Column(column).sort(true, false)).collect()
+}
+
+/// Appends to `order` those of `keys` that are neither in it nor in `partition_keys`.
+fn append_sort_keys(order: &mut Vec<SortExpr>, partition_keys: &[Expr], keys: &[SortExpr]) {
+    for key in keys {
+        if !partition_keys.contains(&key.expr) && order.iter().all(|other| other.expr != key.expr) {
+            order.push(key.clone());
         }
     }
 }
 
-fn order_window_calls(
+/// Returns an equivalent of `window` whose calls with `call_names` are also sorted by `keys`.
+pub(crate) fn order_window_calls(
     window: &Window,
-    usage: &CallUsage,
+    call_names: &ColumnNames,
+    keys: &[SortExpr],
     state: &SessionState,
 ) -> Result<LogicalPlan> {
     let order_call = |(output, name): (&Expr, &String)| match output.clone().unalias() {
-        Expr::WindowFunction(call) if usage.call_names.contains(name) => {
+        Expr::WindowFunction(call) if call_names.contains(name) => {
             let mut call = detach_frame(*call, state)?;
             let parameters = &mut call.params;
-            let partition_keys = &parameters.partition_by;
-            append_sort_keys(&mut parameters.order_by, partition_keys, &window.input, usage);
+            append_sort_keys(&mut parameters.order_by, &parameters.partition_by, keys);
             Ok(Expr::from(call).alias(name))
         }
         _ => Ok(output.clone()),
@@ -327,7 +368,12 @@ fn detach_frame(mut call: WindowFunction, state: &SessionState) -> Result<Window
     Ok(call)
 }
 
-fn order_aggregate_calls(aggregate: &Aggregate, usage: &CallUsage) -> Result<LogicalPlan> {
+/// Returns an equivalent of `aggregate` whose calls with `call_names` are also sorted by `keys`.
+pub(crate) fn order_aggregate_calls(
+    aggregate: &Aggregate,
+    call_names: &ColumnNames,
+    keys: &[SortExpr],
+) -> Result<LogicalPlan> {
     let mut calls = aggregate.aggr_expr.clone();
     let mut outputs = list_grouped_columns(&aggregate.schema);
     let fields = aggregate.schema.fields().iter().rev();
@@ -336,7 +382,7 @@ fn order_aggregate_calls(aggregate: &Aggregate, usage: &CallUsage) -> Result<Log
     {
         let name = field.name();
         let Expr::AggregateFunction(mut call) = target.clone().unalias() else { continue };
-        if !usage.call_names.contains(name) {
+        if !call_names.contains(name) {
             continue;
         }
         let parameters = &mut call.params;
@@ -344,7 +390,7 @@ fn order_aggregate_calls(aggregate: &Aggregate, usage: &CallUsage) -> Result<Log
         if let (Some(filter), []) = (&parameters.filter, &parameters.order_by[..]) {
             parameters.args[0] = when(Expr::clone(filter), parameters.args[0].clone()).end()?;
         }
-        append_sort_keys(&mut parameters.order_by, &aggregate.group_expr, &aggregate.input, usage);
+        append_sort_keys(&mut parameters.order_by, &aggregate.group_expr, keys);
         *target = match sort_string_aggregate(Expr::AggregateFunction(call)) {
             Expr::ScalarFunction(mut concatenation) => {
                 let array_name = format!("{name}_elements");

@@ -161,20 +161,27 @@ pub fn contains_expression(
 ) -> bool {
     let mut argument_names = HashSet::new();
     let visit = |inner: &Expr| {
-        if let Expr::Function(ast::Function { args: ast::FunctionArguments::List(list), .. }) =
-            inner
-        {
-            argument_names.extend(list.args.iter().filter_map(|argument| match argument {
-                ast::FunctionArg::ExprNamed { name, .. } => Some(std::ptr::from_ref(name)),
-                _ => None,
-            }));
-        }
+        argument_names.extend(list_argument_names(inner).map(std::ptr::from_ref));
         match !argument_names.contains(&std::ptr::from_ref(inner)) && predicate(inner) {
             true => ControlFlow::Break(()),
             false => ControlFlow::Continue(()),
         }
     };
     ast::visit_expressions(node, visit).is_break()
+}
+
+/// Returns the names of the named arguments of `expression`, if it is a call.
+pub fn list_argument_names(expression: &Expr) -> impl Iterator<Item = &Expr> {
+    let arguments = match expression {
+        Expr::Function(ast::Function { args: ast::FunctionArguments::List(list), .. }) => {
+            &list.args[..]
+        }
+        _ => &[],
+    };
+    arguments.iter().filter_map(|argument| match argument {
+        ast::FunctionArg::ExprNamed { name, .. } => Some(name),
+        _ => None,
+    })
 }
 
 /// Returns the body of `query` if it has no `WITH`, `ORDER BY`, `LIMIT` or locking clause.

@@ -2,6 +2,7 @@
 //!
 //! The statement's query reads them, and they are appended to each returned row.
 
+use std::collections::HashSet;
 use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
@@ -26,7 +27,8 @@ pub(super) fn extract_joined_columns(
     tables: &[ast::TableWithJoins],
     name_scope: &NameScope,
 ) -> SqlResult<Vec<Expr>> {
-    let mut extractor = Extractor { scope, columns: Vec::new(), query_depth: 0 };
+    let mut extractor =
+        Extractor { scope, columns: Vec::new(), query_depth: 0, argument_names: HashSet::new() };
     for item in std::mem::take(items) {
         items.extend(expand_item(item, scope, tables, name_scope)?);
         rumordb_sql::check_result_width(items.len())?;
@@ -87,6 +89,8 @@ struct Extractor<'a> {
     scope: &'a TableScope,
     columns: Vec<Expr>,
     query_depth: usize,
+    /// The addresses of the names of arguments, which the parser stores as identifiers.
+    argument_names: HashSet<*const Expr>,
 }
 
 impl VisitorMut for Extractor<'_> {
@@ -102,8 +106,19 @@ impl VisitorMut for Extractor<'_> {
         ControlFlow::Continue(())
     }
 
+    fn pre_visit_expr(&mut self, expression: &mut Expr) -> ControlFlow<()> {
+        self.argument_names.extend(syntax::list_argument_names(expression).map(std::ptr::from_ref));
+        ControlFlow::Continue(())
+    }
+
     fn post_visit_expr(&mut self, expression: &mut Expr) -> ControlFlow<()> {
-        let is_column = matches!(expression, Expr::Identifier(_) | Expr::CompoundIdentifier(_));
+        let is_column = match &*expression {
+            Expr::Identifier(name) => {
+                !rumordb_sql::is_keyword_function(name)
+                    && !self.argument_names.contains(&std::ptr::from_ref(expression))
+            }
+            other => matches!(other, Expr::CompoundIdentifier(_)),
+        };
         if !is_column || self.query_depth > 0 {
             return ControlFlow::Continue(());
         }

@@ -96,7 +96,7 @@ pub(crate) fn materialize_recursion_inputs(
 
 /// Returns a scan of the rows of `plan`, unless it is part of a recursion.
 pub(crate) fn materialize_plan(plan: LogicalPlan, run_plan: RunPlan) -> Result<LogicalPlan> {
-    if contains_node(&plan, is_work_table_scan) {
+    if reads_outer_work_table(&plan) {
         return Ok(plan);
     }
     // Scans are equal if their names and schemas are, so the name identifies the plan.
@@ -130,6 +130,20 @@ pub(super) fn build_memory_scan(
         TableScanBuilder::new("rows", provider_as_source(Arc::new(empty_table))).build()?;
     (scan.source, scan.projected_schema) = (source, plan.schema().clone());
     Ok(LogicalPlan::TableScan(scan))
+}
+
+/// Returns whether `plan` reads the work table of a recursion that it does not contain.
+fn reads_outer_work_table(plan: &LogicalPlan) -> bool {
+    let defines_table = |name: &str| {
+        contains_node(
+            plan,
+            |node| matches!(node, LogicalPlan::RecursiveQuery(query) if query.name == name),
+        )
+    };
+    contains_node(plan, |node| {
+        matches!(node, LogicalPlan::TableScan(scan)
+            if is_work_table_scan(node) && !defines_table(scan.table_name.table()))
+    })
 }
 
 fn is_work_table_scan(node: &LogicalPlan) -> bool {

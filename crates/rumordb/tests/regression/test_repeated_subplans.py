@@ -7,6 +7,7 @@ PostgreSQL 15, and holds for every choice among ties.
 
 import time
 
+import psycopg
 import pytest
 from conftest import fetch_rows, fetch_value
 
@@ -178,25 +179,23 @@ def test_group_by_repeats_a_select_item_with_a_subquery(start_cluster, key, is_r
 @pytest.mark.parametrize(
     "value", [pytest.param("0.5", id="control"), pytest.param("random()", id="volatile")]
 )
-@pytest.mark.parametrize(
-    "query",
-    [
-        pytest.param(
-            """SELECT count(*) FROM generate_series(1, 5) n,
-               LATERAL (WITH sample AS (SELECT {value} AS value, n)
-                        SELECT 1 FROM sample a JOIN sample b USING (value)) pairs""",
-            id="correlated",
-        ),
-        pytest.param(
-            """WITH RECURSIVE sample (n, value) AS (
-                   SELECT 1, 0::float8 UNION ALL SELECT n + 1, {value} FROM sample WHERE n < 5)
-               SELECT count(*) FROM sample a JOIN sample b USING (n, value)""",
-            id="recursive",
-        ),
-    ],
-)
-def test_references_to_a_volatile_query_have_equal_values(start_cluster, query, value):
-    assert fetch_value(start_cluster(node_count=1).connect(), query.format(value=value)) == 5
+def test_references_to_a_volatile_query_have_equal_values(start_cluster, value):
+    query = f"""WITH RECURSIVE sample (n, value) AS (
+                    SELECT 1, 0::float8 UNION ALL SELECT n + 1, {value} FROM sample WHERE n < 5)
+                SELECT count(*) FROM sample a JOIN sample b USING (n, value)"""
+    assert fetch_value(start_cluster(node_count=1).connect(), query) == 5
+
+
+def test_second_reference_to_a_correlated_volatile_query_is_refused(start_cluster):
+    """PostgreSQL returns 5 for all three queries."""
+    connection = start_cluster(node_count=1).connect()
+    query = """SELECT count(*) FROM generate_series(1, 5) n,
+               LATERAL (WITH sample AS (SELECT {} AS value, n) SELECT 1 FROM sample a {}) pairs"""
+    second_reference = "JOIN sample b USING (value)"
+    assert fetch_value(connection, query.format("0.5", second_reference)) == 5
+    assert fetch_value(connection, query.format("random()", "")) == 5
+    with pytest.raises(psycopg.errors.FeatureNotSupported, match="WITH query sample"):
+        connection.execute(query.format("random()", second_reference))
 
 
 @pytest.mark.parametrize(

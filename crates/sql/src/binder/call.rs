@@ -12,6 +12,7 @@ use rumordb_types::{SqlError, SqlState};
 
 use super::aggregate_call::{AggregateOptions, is_aggregate_name};
 use super::comparison::{build_comparison_key, build_order_key};
+use super::decorrelation::list_subquery_columns;
 use super::grouping::reject_aggregates;
 use super::literal::evaluate_constant;
 use super::naming::normalize_identifier;
@@ -221,13 +222,21 @@ impl Binder<'_> {
                 _ => build_order_key(result.clone())?,
             };
         }
-        if call.over.is_none()
-            && result.expression.contains_outer()
-            && !result.expression.any_column_refs()
+        // An aggregate belongs to the innermost query whose columns it reads.
+        let subquery_columns = list_subquery_columns(&result.expression);
+        let is_local = |column| scope.schema.is_some_and(|schema| schema.has_column(column));
+        if call.over.is_some()
+            || result.expression.any_column_refs()
+            || subquery_columns.iter().any(is_local)
         {
-            return self.defer_to_outer_query(result, None);
+            Ok(result)
+        } else if result.expression.contains_outer() {
+            self.defer_to_outer_query(result, None)
+        } else if subquery_columns.is_empty() {
+            Ok(result)
+        } else {
+            refuse("an aggregate of a subquery that reads only the columns of an outer query")
         }
-        Ok(result)
     }
 
     pub(super) fn bind_arguments(

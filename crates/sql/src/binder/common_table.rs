@@ -1,12 +1,18 @@
 //! References to common table expressions.
 
+use std::ops::ControlFlow;
+
 use datafusion::common::Result;
+use datafusion::logical_expr::LogicalPlan;
 use datafusion::sql::sqlparser::ast;
 
 use super::inherited_order::limit_rows;
+use super::naming::normalize_identifier;
 use super::scope::{Relation, Scope};
-use super::{Binder, is_uncorrelated};
-use crate::shared_plans::{count_unstable_nodes, find_root_aggregate};
+use super::source_order::reads_table;
+use super::{Binder, is_uncorrelated, refuse};
+use crate::shared_plans::{count_unstable_nodes, find_root_aggregate, has_volatile_call};
+use crate::tie_breaking::break_correlated_ties;
 
 /// A definition whose references get equal plans, by which [`crate::shared_plans`] finds them.
 pub(super) struct SharedTable {
@@ -34,10 +40,13 @@ impl Binder<'_> {
         if table.materialized == Some(ast::CteAsMaterialized::Materialized) && !scope.is_recursive {
             relation.plan = limit_rows(relation.plan, 0, None)?;
         }
+        let is_unstable = !count_unstable_nodes(&relation.plan).is_empty();
         // The planner may compute the groups of an aggregate only once.
-        let is_shared = find_root_aggregate(&relation.plan).is_some()
-            || !count_unstable_nodes(&relation.plan).is_empty();
+        let is_shared = is_unstable || find_root_aggregate(&relation.plan).is_some();
         if !is_shared || !is_uncorrelated(&relation.plan) {
+            if is_unstable && has_several_references(table, scope) {
+                relation.plan = self.stabilize_correlated_table(relation.plan, table)?;
+            }
             return relation.apply_alias(Some(&table.alias));
         }
         let reference = self.rename_columns(&relation, table);
@@ -52,8 +61,43 @@ impl Binder<'_> {
         reference
     }
 
+    /// Makes `plan`, that of a correlated `table`, return the same rows for each reference. It cannot
+    /// run only once, because each reference gets its own domain.
+    fn stabilize_correlated_table(
+        &self,
+        plan: LogicalPlan,
+        table: &ast::Cte,
+    ) -> Result<LogicalPlan> {
+        if has_volatile_call(&plan) {
+            let name = &table.alias.name;
+            return refuse(format_args!(
+                "a second reference to the correlated and volatile WITH query {name}"
+            ));
+        }
+        // Any other source is read in its own order.
+        if reads_table(&plan)? { break_correlated_ties(plan, self.state) } else { Ok(plan) }
+    }
+
     fn rename_columns(&self, relation: &Relation, table: &ast::Cte) -> Result<Relation> {
         self.project_items_with_scales(relation.plan.clone(), relation.list_items())?
             .apply_alias(Some(&table.alias))
     }
+}
+
+/// Returns whether the name of `table`, whose definition has `scope`, occurs twice outside that definition.
+fn has_several_references(table: &ast::Cte, scope: &Scope) -> bool {
+    let table_name = normalize_identifier(&table.alias.name);
+    let count_references = |query: &ast::Query| {
+        let mut count = 0;
+        let _ = ast::visit_relations(query, |name| {
+            if let [ast::ObjectNamePart::Identifier(name)] = &name.0[..] {
+                count += usize::from(normalize_identifier(name) == table_name);
+            }
+            ControlFlow::<()>::Continue(())
+        });
+        count
+    };
+    scope
+        .defining_query
+        .is_some_and(|query| count_references(query) > count_references(&table.query) + 1)
 }

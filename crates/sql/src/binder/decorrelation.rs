@@ -289,6 +289,18 @@ pub(crate) fn find_subquery(expression: &Expr) -> Option<&Subquery> {
     }
 }
 
+/// Returns the columns of enclosing queries that the subqueries of `expression` refer to.
+pub(super) fn list_subquery_columns(expression: &Expr) -> Vec<Column> {
+    let mut columns = Vec::new();
+    let _ = expression.apply(|part| {
+        columns.extend(
+            find_subquery(part).into_iter().flat_map(|found| list_outer_columns(&found.subquery)),
+        );
+        Ok(TreeNodeRecursion::Continue)
+    });
+    columns
+}
+
 pub(super) fn has_subquery(expression: &Expr) -> bool {
     expression.exists(|part| Ok(find_subquery(part).is_some())).unwrap_or_default()
 }
@@ -373,7 +385,10 @@ fn is_simple_aggregate(plan: &LogicalPlan) -> bool {
         _ if has_correlated_volatile_call(plan) || has_fallible_output(plan) => false,
         LogicalPlan::Aggregate(aggregate)
             if aggregate.group_expr.is_empty()
-                && !aggregate.aggr_expr.iter().any(Expr::contains_outer)
+                && !aggregate
+                    .aggr_expr
+                    .iter()
+                    .any(|call| call.contains_outer() || needs_join(call))
                 && let LogicalPlan::Filter(filter) = &*aggregate.input
                 && is_simple_row_test(&aggregate.input) =>
         {

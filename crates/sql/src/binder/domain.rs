@@ -2,8 +2,9 @@
 
 use std::sync::Arc;
 
+use arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
-use datafusion::common::{Column, DFSchema, NullEquality, Result};
+use datafusion::common::{Column, DFSchema, ExprSchema, NullEquality, Result};
 use datafusion::functions::core::expr_fn::coalesce;
 use datafusion::logical_expr::builder::unnest_with_options;
 use datafusion::logical_expr::expr::{Exists, InSubquery};
@@ -18,8 +19,10 @@ use itertools::Itertools;
 
 use super::correlated_recursion::add_recursion_keys;
 use super::grouping::list_grouped_columns;
+use super::outer_floats::{append_columns, holds_floats};
 use super::subquery::{build_subquery, split_sort};
 use super::{Binder, refuse};
+use crate::functions::internal::InternalFunction;
 use crate::{find_root_aggregate, is_fence};
 
 /// Returns the columns that `plan` and its subqueries refer to and that none of them defines.
@@ -54,6 +57,8 @@ pub(super) struct Domain<'a> {
     pub(super) outer_columns: Vec<Column>,
     /// Whether the domain is the rows of `source` themselves.
     keeps_duplicates: bool,
+    /// The arrays in `outer_columns` whose digests are in it too.
+    digested_arrays: Vec<Column>,
 }
 
 /// A plan, and its columns that hold the values of [`Domain::outer_columns`].
@@ -95,7 +100,7 @@ impl<'a> Domain<'a> {
         {
             source = &join.left;
         }
-        Self { binder, source, outer_columns, keeps_duplicates: false }
+        Self { binder, source, outer_columns, keeps_duplicates: false, digested_arrays: Vec::new() }
     }
 
     /// Returns the lateral cross join of `source` and `subquery` without a join operator, if the
@@ -116,6 +121,7 @@ impl<'a> Domain<'a> {
             source,
             outer_columns: source.schema().columns(),
             keeps_duplicates: true,
+            digested_arrays: Vec::new(),
         };
         let (extended, keys) = domain.push_into_plan(subquery)?;
         let restored = keys
@@ -145,6 +151,11 @@ impl<'a> Domain<'a> {
             }
             LogicalPlan::Union(union) => return self.push_into_union(union),
             LogicalPlan::Limit(limit) if !is_fence(plan) => return self.push_into_limit(limit),
+            LogicalPlan::Aggregate(aggregate)
+                if let Some(pushed) = self.push_with_digests(aggregate)? =>
+            {
+                return Ok(pushed);
+            }
             _ => self.push_into_plan(plan.inputs()[0])?,
         };
         if let LogicalPlan::Unnest(Unnest { exec_columns, options, .. }) = plan {
@@ -184,6 +195,39 @@ impl<'a> Domain<'a> {
             }
         };
         Ok((builder.build()?, keys))
+    }
+
+    /// Groups an aggregate without keys by the digests of the outer arrays, if it reads an `unnest`.
+    /// As a group key, an array would be copied for each of its elements.
+    fn push_with_digests(&self, aggregate: &Aggregate) -> Result<Option<KeyedPlan>> {
+        let is_array = |column: &&Column| {
+            let field = self.source.schema().field_from_column(column);
+            field.is_ok_and(|field| field.data_type().is_list() && !holds_floats(field.data_type()))
+        };
+        let arrays = self.outer_columns.iter().filter(is_array).cloned().collect_vec();
+        if arrays.is_empty()
+            || !self.digested_arrays.is_empty()
+            || !aggregate.group_expr.is_empty()
+            || !aggregate.input.exists(|node| Ok(matches!(node, LogicalPlan::Unnest(_))))?
+        {
+            return Ok(None);
+        }
+        let bytes = InternalFunction::EncodeRow
+            .build_call(chain_columns([], &arrays), &DataType::Binary)?;
+        let digest = self.binder.call_datafusion("sha256", vec![bytes])?;
+        let (outputs, digest_columns) = self.rename_keys([digest].into_iter());
+        let domain = Domain {
+            binder: self.binder,
+            source: &append_columns(self.source.clone(), &outputs)?,
+            outer_columns: [&self.outer_columns[..], &digest_columns].concat(),
+            keeps_duplicates: self.keeps_duplicates,
+            digested_arrays: arrays,
+        };
+        let (pushed, mut keys) =
+            domain.push_into_plan(&LogicalPlan::Aggregate(aggregate.clone()))?;
+        keys.pop();
+        let outputs = chain_columns(list_grouped_columns(&aggregate.schema), &keys);
+        Ok(Some((LogicalPlanBuilder::new(pushed).project(outputs)?.build()?, keys)))
     }
 
     fn is_referenced_by(&self, plan: &LogicalPlan) -> bool {
@@ -266,6 +310,14 @@ impl<'a> Domain<'a> {
         keys: Vec<Column>,
     ) -> Result<KeyedPlan> {
         let calls = groups.split_off(aggregate.group_expr.len());
+        // The join with the domain restores the arrays.
+        let omit_digested_arrays = |keys: &[Column]| {
+            let pairs = keys.iter().zip(&self.outer_columns);
+            let is_omitted =
+                |column| aggregate.group_expr.is_empty() && self.digested_arrays.contains(column);
+            pairs.filter(|pair| !is_omitted(pair.1)).map(|pair| pair.0.clone()).collect_vec()
+        };
+        let keys = omit_digested_arrays(&keys);
         let (groups, empty_set_count) = match &groups[..] {
             [Expr::GroupingSet(GroupingSet::GroupingSets(sets))] => {
                 let keyed_sets = sets.iter().map(|set| chain_columns(set.clone(), &keys));
@@ -288,7 +340,7 @@ impl<'a> Domain<'a> {
         let joined = LogicalPlanBuilder::new(values).join_detailed(
             grouped,
             JoinType::Left,
-            (value_keys.clone(), keys),
+            (omit_digested_arrays(&value_keys), keys),
             None,
             NullEquality::NullEqualsNull,
         )?;

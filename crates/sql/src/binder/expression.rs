@@ -12,6 +12,7 @@ use itertools::Itertools;
 use rumordb_types::SqlState;
 
 use super::comparison::find_keyword_operand;
+use super::decorrelation::find_subquery;
 use super::display_scale::derive_case_scale;
 use super::naming::{is_keyword_function, normalize_identifier};
 use super::scope::Scope;
@@ -19,12 +20,32 @@ use super::set_function::reject_set_calls;
 use super::typed::{BOOLEAN, SqlType, Typed};
 use super::{Binder, fail, refuse};
 use crate::optimizer::measure_expansion;
+use crate::shared_plans::has_volatile_call;
 use crate::{check_planning_limits, wrap_error};
 
 /// The operations that an expression can have however small its syntax is.
 const MAX_UNCHECKED_SIZE: usize = 100_000;
 /// The operations that a larger expression can have for each node of its syntax.
 const MAX_EXPANSION_FACTOR: usize = 16;
+
+fn has_subquery_operand(expression: &ast::Expr) -> bool {
+    use ast::Expr::*;
+    match expression {
+        Exists { .. } | InSubquery { .. } | Subquery(_) => true,
+        AllOp { right, .. } | AnyOp { right, .. } => matches!(**right, Subquery(_)),
+        Function(call) => matches!(call.args, ast::FunctionArguments::Subquery(_)),
+        _ => false,
+    }
+}
+
+/// Also searches the subqueries of `expression`.
+fn calls_volatile_function(expression: &Expr) -> bool {
+    let is_volatile = |part: &Expr| {
+        Ok(part.is_volatile_node()
+            || find_subquery(part).is_some_and(|found| has_volatile_call(&found.subquery)))
+    };
+    expression.exists(is_volatile).unwrap_or(true)
+}
 
 impl Binder<'_> {
     pub(super) fn bind_expressions<'e>(
@@ -47,8 +68,20 @@ impl Binder<'_> {
     #[recursive::recursive]
     pub(super) fn bind_expression(&self, expression: &ast::Expr, scope: &Scope) -> Result<Typed> {
         check_planning_limits().map_err(wrap_error)?;
+        let bound_subqueries = scope.bound_subqueries.filter(|_| has_subquery_operand(expression));
+        if let Some(bound) = bound_subqueries
+            && let Some((_, value)) = bound.borrow().iter().find(|pair| pair.0 == *expression)
+        {
+            return Ok(value.clone());
+        }
         let value = self.bind_syntax(expression, scope)?;
-        check_expansion(expression, &value.expression).map(|()| value)
+        check_expansion(expression, &value.expression)?;
+        if let Some(bound) =
+            bound_subqueries.filter(|_| !calls_volatile_function(&value.expression))
+        {
+            bound.borrow_mut().push((expression.clone(), value.clone()));
+        }
+        Ok(value)
     }
 
     fn bind_syntax(&self, expression: &ast::Expr, scope: &Scope) -> Result<Typed> {

@@ -15,7 +15,7 @@ use itertools::Itertools;
 use rumordb_types::{ColumnType, SqlState};
 
 use super::comparison::build_order_key;
-use super::decorrelation::{find_subquery, has_subquery};
+use super::decorrelation::{find_subquery, has_subquery, list_subquery_columns};
 use super::domain::list_outer_columns;
 use super::group_keys::Grouping;
 use super::typed::{INTERVAL, SqlType, TEXT, Typed};
@@ -123,7 +123,24 @@ impl Binder<'_> {
             .map(|expression| &mut **expression)
             .chain(&mut values)
             .collect_vec();
+        let input_schema = input.schema().clone();
         let plan = self.build_aggregation(input, grouping, has_having, &mut expressions)?;
+        let is_ungrouped = |column: &Column| {
+            input_schema.has_column(column)
+                && !plan.schema().has_column(column)
+                && !columns.contains(column)
+        };
+        if let Some(column) = expressions
+            .iter()
+            .flat_map(|expression| list_subquery_columns(expression))
+            .find(is_ungrouped)
+        {
+            let message = format!(
+                "subquery uses ungrouped column \"{}\" from outer query",
+                column.flat_name()
+            );
+            return fail(SqlState::GROUPING_ERROR, message);
+        }
         if columns.is_empty()
             && !plan.schema().has_column_with_unqualified_name(Aggregate::INTERNAL_GROUPING_ID)
         {

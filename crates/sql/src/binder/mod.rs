@@ -36,6 +36,7 @@ mod scope;
 mod select;
 pub(crate) mod set_function;
 mod set_operation;
+mod source_order;
 mod subquery;
 mod subquery_guards;
 mod temporal_call;
@@ -148,7 +149,7 @@ impl<'a> Binder<'a> {
                 },
             };
         Ok(PlannedQuery {
-            plan: divide_expanding_chains(self.decorrelate_plan(plan)?)?,
+            plan: divide_expanding_chains(self.decorrelate_in_source_order(plan)?)?,
             columns: columns.into_iter().map(describe_column).collect(),
             instant_literals: self.instant_literals.take(),
         })

@@ -54,7 +54,7 @@ impl Binder<'_> {
     }
 }
 
-fn holds_floats(data_type: &DataType) -> bool {
+pub(super) fn holds_floats(data_type: &DataType) -> bool {
     data_type.is_floating()
         || matches!(data_type, DataType::List(element) if element.data_type().is_floating())
 }

@@ -53,6 +53,7 @@ impl Binder<'_> {
         let scope = Scope {
             parent: Some(parent),
             common_tables,
+            defining_query: Some(query),
             is_recursive,
             returns_scales,
             ..Scope::default()

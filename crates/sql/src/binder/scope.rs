@@ -1,5 +1,7 @@
 //! Name resolution.
 
+use std::cell::RefCell;
+
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{DFSchemaRef, Result};
 use datafusion::logical_expr::{Expr, LogicalPlan};
@@ -98,12 +100,17 @@ pub(super) struct Scope<'a> {
     /// The fields that the expressions of `columns` refer to.
     pub(super) schema: Option<&'a DFSchemaRef>,
     pub(super) common_tables: &'a [ast::Cte],
+    /// The query whose `WITH` defines `common_tables`.
+    pub(super) defining_query: Option<&'a ast::Query>,
     /// Whether each of `common_tables` can refer to all of them.
     pub(super) is_recursive: bool,
     pub(super) has_grouping_sets: bool,
     /// Whether the query is a table that returns the scales of its NUMERIC columns too.
     pub(super) returns_scales: bool,
     pub(super) windows: &'a [ast::NamedWindowDefinition],
+    /// The bound expressions with a subquery as an operand, if the query compares its expressions with
+    /// keys. A second binding would have other internal names, and so be unequal.
+    pub(super) bound_subqueries: Option<&'a RefCell<Vec<(ast::Expr, Typed)>>>,
 }
 
 impl<'a> Scope<'a> {
@@ -204,6 +211,7 @@ impl<'a> Scope<'a> {
             } else {
                 &self.common_tables[..index]
             },
+            defining_query: self.defining_query,
             is_recursive: self.is_recursive,
             ..Scope::default()
         };

@@ -1,9 +1,12 @@
 //! `SELECT`: the clauses in their order of evaluation.
 
+use std::cell::RefCell;
+
 use datafusion::common::Result;
 use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, LogicalPlanBuilder, SortExpr};
 use datafusion::sql::sqlparser::ast::{
-    self, Distinct, SelectItem, SelectItemQualifiedWildcardKind, WildcardAdditionalOptions,
+    self, Distinct, GroupByExpr, SelectItem, SelectItemQualifiedWildcardKind,
+    WildcardAdditionalOptions,
 };
 use rumordb_types::SqlState;
 
@@ -46,6 +49,10 @@ impl Binder<'_> {
         for (_, call) in self.take_outer_aggregates(&input.plan) {
             reject_aggregates(&call, "FROM or WHERE")?;
         }
+        let bound_subqueries = RefCell::default();
+        let has_keys = select.distinct.is_some()
+            || !matches!(&select.group_by, GroupByExpr::Expressions(keys, _) if keys.is_empty());
+        let scope = Scope { bound_subqueries: has_keys.then_some(&bound_subqueries), ..scope };
         let mut items = self.bind_select_list(&select.projection, &scope)?;
         let mut grouping = self.bind_grouping(&select.group_by, &mut items, &scope)?;
         let visible_count = items.len();

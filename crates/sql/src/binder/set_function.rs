@@ -7,7 +7,8 @@ use arrow::datatypes::DataType;
 use datafusion::catalog::TableFunctionArgs;
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::common::{Column, Result, ScalarValue, TableReference, UnnestOptions};
-use datafusion::datasource::provider_as_source;
+use datafusion::datasource::{provider_as_source, source_as_provider};
+use datafusion::functions_table::generate_series::GenerateSeriesTable;
 use datafusion::logical_expr::expr::Unnest;
 use datafusion::logical_expr::{
     Expr, ExprSchemable, LogicalPlan, LogicalPlanBuilder, SortExpr, cast, lit,
@@ -35,6 +36,21 @@ const SET_FUNCTION_NAMES: [&str; 8] = [
     "string_to_table",
     "unnest",
 ];
+
+/// The start of the name of a scan of a series with a negative step, which its table does not expose.
+const DESCENDING_SERIES_PREFIX: &str = "descending_series";
+
+pub(crate) fn is_series_scan(plan: &LogicalPlan) -> bool {
+    matches!(plan, LogicalPlan::TableScan(scan)
+        if source_as_provider(&scan.source).is_ok_and(|table| table.is::<GenerateSeriesTable>()))
+}
+
+/// Returns the sort key that the values are in the order of, if `plan` is the scan of a series.
+pub(super) fn find_series_order(plan: &LogicalPlan) -> Option<SortExpr> {
+    let (qualifier, field) = is_series_scan(plan).then(|| plan.schema().qualified_field(0))?;
+    let is_descending = qualifier?.table().starts_with(DESCENDING_SERIES_PREFIX);
+    Some(Expr::Column((qualifier, field).into()).sort(!is_descending, false))
+}
 
 /// Returns whether `name` is that of a supported set-returning function.
 pub fn is_set_function_name(name: &str) -> bool {
@@ -204,13 +220,16 @@ impl Binder<'_> {
             _ => None,
         };
         let arguments = InternalFunction::Series.match_call(&call.expr).unwrap_or_default();
-        let arguments = match arguments.iter().map_while(read_integer).collect_array() {
-            Some([start, stop, step]) if step != 0 => [start, stop, step].map(lit),
+        let (arguments, prefix) = match arguments.iter().map_while(read_integer).collect_array() {
+            Some([start, stop, step]) if step != 0 => (
+                [start, stop, step].map(lit),
+                if step > 0 { "series" } else { DESCENDING_SERIES_PREFIX },
+            ),
             _ => return Ok(None),
         };
         let provider = self.state.table_functions()["generate_series"]
             .create_table_provider_with_args(TableFunctionArgs::new(&arguments, self.state))?;
-        let name = TableReference::bare(self.create_name("series"));
+        let name = TableReference::bare(self.create_name(prefix));
         LogicalPlanBuilder::scan(name, provider_as_source(provider), None)?.build().map(Some)
     }
 

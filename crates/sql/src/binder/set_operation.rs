@@ -6,13 +6,14 @@ use datafusion::common::{Column, NullEquality, Result};
 use datafusion::functions_aggregate::expr_fn::max;
 use datafusion::functions_window::row_number::row_number;
 use datafusion::logical_expr::{
-    Expr, ExprFunctionExt, JoinType, LogicalPlan, LogicalPlanBuilder, SortExpr, Union,
+    Expr, ExprFunctionExt, JoinType, LogicalPlan, LogicalPlanBuilder, SortExpr, Union, ident, lit,
 };
 use datafusion::sql::sqlparser::ast::{SetOperator, SetQuantifier};
 use rumordb_types::SqlState;
 
 use super::comparison::build_order_key;
 use super::display_scale::attach_scale_columns;
+use super::outer_floats::append_columns;
 use super::scope::Relation;
 use super::typed::{INTEGER, Typed};
 use super::{Binder, fail, refuse};
@@ -32,12 +33,16 @@ impl Binder<'_> {
         };
         let (left, right) = self.align_types(left, operator, right)?;
         let combined = match operator {
+            // Of equal values with different texts, PostgreSQL keeps the one of the left query.
+            SetOperator::Union if !keeps_duplicates && has_inexact_equality(&left) => {
+                let name = self.create_name("branch");
+                let mark_rows = |plan, index: i32| append_columns(plan, &[lit(index).alias(&name)]);
+                let plan = unite_plans(mark_rows(left.plan, 0)?, mark_rows(right.plan, 1)?)?;
+                let order = vec![ident(&name).sort(true, false)];
+                return self.keep_first_duplicates(Relation { plan, columns: left.columns }, order);
+            }
             SetOperator::Union => {
-                let union = Union::try_new_with_loose_types(vec![
-                    Arc::new(left.plan),
-                    Arc::new(right.plan),
-                ])?;
-                Relation { plan: LogicalPlan::Union(union), columns: left.columns }
+                Relation { plan: unite_plans(left.plan, right.plan)?, columns: left.columns }
             }
             SetOperator::Intersect => {
                 self.filter_by_matches(left, JoinType::LeftSemi, right, keeps_duplicates)?
@@ -144,17 +149,18 @@ impl Binder<'_> {
     }
 
     pub(super) fn remove_duplicates(&self, relation: Relation) -> Result<Relation> {
+        self.keep_first_duplicates(relation, Vec::new())
+    }
+
+    /// Keeps one of each set of equal rows: the first in `order`, if their texts can differ.
+    fn keep_first_duplicates(&self, relation: Relation, order: Vec<SortExpr>) -> Result<Relation> {
         let values = relation.columns.iter().map(|column| column.value.expression.clone());
         let scales: Vec<_> = (relation.columns.iter())
             .filter_map(|column| column.value.display_scale.as_deref().cloned())
             .collect();
-        let plan = if relation.columns.iter().any(|column| column.value.sql_type.needs_group_key())
-        {
-            let first_rows = self.keep_first_rows(
-                relation.plan.clone(),
-                list_order_keys(&relation)?,
-                Vec::new(),
-            )?;
+        let plan = if has_inexact_equality(&relation) {
+            let first_rows =
+                self.keep_first_rows(relation.plan.clone(), list_order_keys(&relation)?, order)?;
             LogicalPlanBuilder::new(first_rows).project(values.chain(scales))?
         } else if !scales.is_empty()
             || relation.columns.iter().any(|column| column.value.sql_type.to_arrow().is_floating())
@@ -176,9 +182,7 @@ impl Binder<'_> {
         order: Vec<SortExpr>,
     ) -> Result<LogicalPlan> {
         let (plan, number) = self.number_rows(input, keys, order)?;
-        LogicalPlanBuilder::new(plan)
-            .filter(number.eq(datafusion::logical_expr::lit(1u64)))?
-            .build()
+        LogicalPlanBuilder::new(plan).filter(number.eq(lit(1u64)))?.build()
     }
 
     /// Numbers the rows with equal `keys` from 1, in `order`. Returns the plan and that column.
@@ -197,6 +201,15 @@ impl Binder<'_> {
             Expr::Column(Column::new_unqualified(name)),
         ))
     }
+}
+
+fn unite_plans(left: LogicalPlan, right: LogicalPlan) -> Result<LogicalPlan> {
+    Union::try_new_with_loose_types(vec![Arc::new(left), Arc::new(right)]).map(LogicalPlan::Union)
+}
+
+/// Returns whether equal values of `relation` can have different texts, as `'1 day'` and `'24:00'` do.
+fn has_inexact_equality(relation: &Relation) -> bool {
+    relation.columns.iter().any(|column| column.value.sql_type.needs_group_key())
 }
 
 fn list_order_keys(relation: &Relation) -> Result<Vec<Expr>> {

@@ -84,6 +84,7 @@ impl Binder<'_> {
             Expr::WindowFunction(call)
                 if exclusion != Exclusion::NoOthers
                     || has_inverted_offsets(&call.params.window_frame)
+                    || has_infinite_offset(&call.params.window_frame)
                     || self.has_zoned_frame(&call.params, &schema) =>
             {
                 build_framed_call(*call, exclusion, self.time_zone, self.state)
@@ -175,8 +176,10 @@ impl Binder<'_> {
             offset = zero;
         } else if offset.is_null() {
             return fail(SqlState(*b"22004"), "frame offset must not be null");
-        } else if offset < zero {
-            return fail(SqlState(*b"22013"), "frame offset must not be negative");
+        } else if offset < zero
+            || matches!(offset, ScalarValue::Float64(Some(value)) if value.is_nan())
+        {
+            return fail(SqlState(*b"22013"), "frame offset must not be negative or NaN");
         }
         if units == WindowFrameUnits::Range {
             Ok(offset)
@@ -224,6 +227,10 @@ pub(crate) fn build_framed_call(
     *window_frame = WindowFrame::new(None);
     call.fun = state.udwf(&format!("framed_{}", call.fun.name()))?.into();
     Ok(call)
+}
+
+fn has_infinite_offset(frame: &WindowFrame) -> bool {
+    split_bounds(frame).iter().any(|(_, offset)| *offset == f64::INFINITY.into())
 }
 
 /// Returns whether `frame` can end before it starts, as `BETWEEN 3 FOLLOWING AND 1 FOLLOWING` does.

@@ -1,5 +1,5 @@
 //! Window functions over the frames that DataFusion lacks: those with an exclusion, and those whose
-//! `RANGE` offsets are days or months in a time zone.
+//! `RANGE` offsets are infinite, or days or months in a time zone.
 //!
 //! The window of such a call is the whole partition. The arguments of the function are followed by
 //! its `FILTER`, a value that is equal among peers, the first sort key, the literal [`Frame`], and
@@ -23,6 +23,7 @@ use serde::{Deserialize, Serialize};
 
 use super::local_time::add_interval;
 use super::window_aggregate::AccumulatorFactory;
+use crate::cancellation::run_cancellable_loop;
 use crate::{TimeZone, wrap_error};
 
 const FRAME_ARGUMENT_COUNT: usize = 6;
@@ -142,7 +143,7 @@ impl PartitionEvaluator for Evaluator {
         let mut results = Vec::with_capacity(row_count);
         match &self.factory {
             None => {
-                for row in 0..row_count {
+                run_cancellable_loop(0..row_count, |row| {
                     let mut rows = cursor.find_rows(row)?.into_iter().flatten();
                     let position = values.get(1).map_or(1, |positions| {
                         positions.as_primitive::<arrow::datatypes::Int64Type>().value(row)
@@ -156,14 +157,15 @@ impl PartitionEvaluator for Evaluator {
                         || (&self.result_type).try_into(),
                         |row| ScalarValue::try_from_array(&values[0], row),
                     )?);
-                }
+                    Ok(())
+                })?;
             }
             Some(factory) if cursor.frame.exclusion == Exclusion::NoOthers => {
                 // A sliding accumulator without an inverse reads the whole frame for each row.
                 let is_sliding = cursor.frame.directions[0] == 0 || !cursor.offsets[0].is_null();
                 let mut accumulator = factory.create_accumulator(is_sliding)?;
                 let mut previous = 0..0;
-                for row in 0..row_count {
+                run_cancellable_loop(0..row_count, |row| {
                     let [rows, ..] = cursor.find_rows(row)?;
                     if previous.end < rows.end {
                         accumulator.update_batch(&select_rows(previous.end..rows.end)?)?;
@@ -177,16 +179,18 @@ impl PartitionEvaluator for Evaluator {
                         accumulator.evaluate()?
                     });
                     previous = rows;
-                }
+                    Ok(())
+                })?;
             }
             Some(factory) => {
-                for row in 0..row_count {
+                run_cancellable_loop(0..row_count, |row| {
                     let mut accumulator = factory.create_accumulator(false)?;
                     for rows in cursor.find_rows(row)? {
                         accumulator.update_batch(&select_rows(rows)?)?;
                     }
                     results.push(accumulator.evaluate()?);
-                }
+                    Ok(())
+                })?;
             }
         }
         ScalarValue::iter_to_array(results)
@@ -277,6 +281,13 @@ impl<'a> FrameCursor<'a> {
                 Some(add_interval(instant, interval, self.zone).map_err(wrap_error)?),
                 zone,
             ),
+            // As in PostgreSQL, the sum of opposite infinities bounds no number.
+            (ScalarValue::Float64(Some(key)), ScalarValue::Float64(Some(offset)))
+                if key.is_infinite() && key == -offset =>
+            {
+                let is_lower_bound = (side == 0) != self.frame.is_descending;
+                (if is_lower_bound { f64::NEG_INFINITY } else { f64::INFINITY }).into()
+            }
             (key, offset) => key.add_checked(offset)?.cast_to(self.keys.data_type())?,
         }];
         let options = [SortOptions::new(self.frame.is_descending, self.frame.has_nulls_first)];

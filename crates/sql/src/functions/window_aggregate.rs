@@ -20,7 +20,7 @@ use datafusion::physical_expr::PhysicalExpr;
 use datafusion::physical_expr::expressions::{Column, Literal};
 
 use super::result_size::measure_scalar;
-use crate::cancellation::add_task_result_bytes;
+use crate::cancellation::{add_task_result_bytes, check_cancellation, run_blocking};
 use crate::wrap_error;
 
 /// Returns the window aggregate that computes `function`, with its inverse if `uses_inverse`.
@@ -83,7 +83,10 @@ impl AggregateUDFImpl for WindowAggregate {
             arguments.expr_fields,
             arguments.return_type(),
         );
-        Ok(check_results(Box::new(FrameAccumulator { factory, frame: Vec::new() }), &result_type))
+        Ok(check_results(
+            Box::new(FrameAccumulator { factory, frame: Vec::new(), read_row_count: 0 }),
+            &result_type,
+        ))
     }
 }
 
@@ -198,6 +201,8 @@ struct FrameAccumulator {
     factory: AccumulatorFactory,
     /// The values of each argument in the rows of the frame. Empty before the first row.
     frame: Vec<ArrayRef>,
+    /// The rows of all frames that have been evaluated since the last check for a cancellation.
+    read_row_count: usize,
 }
 
 impl Accumulator for FrameAccumulator {
@@ -225,11 +230,23 @@ impl Accumulator for FrameAccumulator {
     }
 
     fn evaluate(&mut self) -> Result<ScalarValue> {
-        let mut accumulator = self.factory.create_accumulator(false)?;
-        if !self.frame.is_empty() {
-            accumulator.update_batch(&self.frame)?;
+        /// An aggregate reads this many rows in tens of milliseconds.
+        const ROWS_PER_CHECK: usize = 1 << 23;
+        let evaluate_frame = || {
+            let mut accumulator = self.factory.create_accumulator(false)?;
+            if !self.frame.is_empty() {
+                accumulator.update_batch(&self.frame)?;
+            }
+            accumulator.evaluate()
+        };
+        self.read_row_count += self.frame.first().map_or(0, |column| column.len());
+        if self.read_row_count < ROWS_PER_CHECK {
+            return evaluate_frame();
         }
-        accumulator.evaluate()
+        self.read_row_count = 0;
+        check_cancellation().map_err(wrap_error)?;
+        // DataFusion evaluates the frames of a whole batch in one poll.
+        run_blocking(evaluate_frame)
     }
 
     fn state(&mut self) -> Result<Vec<ScalarValue>> {

@@ -1,0 +1,163 @@
+"""Subqueries, frames and set operations on a cluster without faults.
+
+Each expected result is that of PostgreSQL 15, unless the test expects SQLSTATE 0A000.
+"""
+
+import subprocess
+from datetime import timedelta
+
+import psycopg
+import pytest
+from conftest import fetch_rows, fetch_value
+
+TAGS = "unnest(string_to_array(tags, ',')) tag"
+REGION = "(SELECT region FROM stores WHERE store_id = sales.store_id)"
+FIRST_AMOUNT = "(SELECT amount FROM sales WHERE store_id = {} ORDER BY sale_id LIMIT 1)"
+
+UPDATE_ROW_PROGRAM = """
+import java.sql.*;
+
+public class UpdateRow {
+    public static void main(String[] arguments) throws Exception {
+        try (var connection = DriverManager.getConnection(arguments[0], arguments[1], arguments[2])) {
+            var rows = connection.createStatement(ResultSet.TYPE_FORWARD_ONLY, ResultSet.CONCUR_UPDATABLE)
+                    .executeQuery("SELECT store_id, region FROM stores WHERE store_id = 1");
+            rows.next();
+            rows.updateString("region", "east");
+            rows.updateRow();
+        }
+    }
+}
+"""
+
+
+@pytest.fixture
+def connection(start_cluster):
+    cluster = start_cluster()
+    cluster.run_statements(
+        "CREATE TABLE stores (store_id int PRIMARY KEY, region text, tags text)",
+        "INSERT INTO stores VALUES (1, 'north', 'z,a,m'), (2, 'south', 'y,b')",
+        "CREATE TABLE sales (sale_id int PRIMARY KEY, store_id int, amount int)",
+        "INSERT INTO sales VALUES (1, 1, 5), (2, 1, 7), (3, 2, 10)",
+    )
+    return cluster.connect()
+
+
+def test_lists_keep_the_order_of_their_source(connection):
+    expected_rows = {
+        f"SELECT ARRAY(SELECT tag FROM {TAGS} OFFSET 1) FROM stores": [(["a", "m"],), (["b"],)],
+        f"SELECT (SELECT tag FROM {TAGS} LIMIT 1 OFFSET 1) FROM stores": [("a",), ("b",)],
+        f"SELECT string_agg(tag, '') FROM stores, {TAGS}": [("zamyb",)],
+        "SELECT array_agg(n) FROM (SELECT 3 AS n UNION ALL SELECT 1 UNION ALL SELECT 2) numbers": [
+            ([3, 1, 2],)
+        ],
+        "SELECT array_agg(n), array_agg(n ORDER BY n) FROM unnest(ARRAY[3, 1, 2]) n": [
+            ([3, 1, 2], [1, 2, 3])
+        ],
+    }
+    for body, rows in expected_rows.items():
+        query = f"WITH lists AS ({body}) SELECT * FROM lists UNION ALL SELECT * FROM lists"
+        assert sorted(fetch_rows(connection, query)) == sorted(rows * 2), body
+
+
+def test_references_to_a_correlated_query_choose_the_same_ties(connection):
+    """The first reference reads `amount`, and so has another plan than the second."""
+    for start in range(10, 80_000, 20_000):
+        connection.execute(
+            f"INSERT INTO sales SELECT n, 1 + n % 2, 0 FROM generate_series({start}, {start + 19_999}) n"
+        )
+    for body in [
+        "SELECT * FROM sales WHERE store_id = stores.store_id ORDER BY amount LIMIT 1",
+        "SELECT DISTINCT ON (store_id) * FROM sales WHERE store_id = stores.store_id",
+    ]:
+        query = f"""SELECT count(amount) FROM stores, LATERAL (
+                        WITH chosen AS ({body})
+                        SELECT a.amount FROM chosen a JOIN chosen b USING (sale_id)) pairs"""
+        assert [fetch_value(connection, query) for _ in range(20)] == [2] * 20, body
+
+
+def test_references_to_a_volatile_query_of_a_recursion_have_equal_values(connection):
+    query = """WITH RECURSIVE numbers (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM numbers WHERE n < 5),
+                              sample AS (SELECT random() AS value FROM numbers)
+               SELECT count(*) FROM sample a JOIN sample b USING (value)"""
+    assert fetch_value(connection, query) == 5
+
+
+def test_keys_repeat_a_select_item_with_a_subquery(connection):
+    expected_rows = {
+        f"SELECT DISTINCT {REGION} FROM sales ORDER BY {REGION} DESC": [("south",), ("north",)],
+        f"SELECT {REGION}, count(*) FROM sales GROUP BY 1 HAVING {REGION} < 's'": [("north", 2)],
+        f"SELECT {REGION}, count(*) FROM sales GROUP BY ROLLUP ({REGION}) ORDER BY {REGION}": [
+            ("north", 2),
+            ("south", 1),
+            (None, 3),
+        ],
+    }
+    assert {query: fetch_rows(connection, query) for query in expected_rows} == expected_rows
+
+
+def test_subquery_of_an_ungrouped_column_is_a_grouping_error(connection):
+    with pytest.raises(psycopg.errors.GroupingError):
+        connection.execute(f"SELECT {REGION} FROM sales GROUP BY amount")
+
+
+def test_correlated_aggregate_reads_a_correlated_subquery(connection):
+    query = f"""SELECT (SELECT max({FIRST_AMOUNT.format("s.store_id")}) FROM stores s
+                        WHERE s.store_id = stores.store_id) FROM stores ORDER BY store_id"""
+    assert fetch_rows(connection, query) == [(5,), (10,)]
+
+
+def test_outer_aggregate_of_a_subquery_is_refused(connection):
+    """PostgreSQL aggregates `stores`, and returns one row."""
+    with pytest.raises(psycopg.errors.FeatureNotSupported, match="an aggregate of a subquery"):
+        connection.execute(
+            f"SELECT (SELECT max({FIRST_AMOUNT.format('stores.store_id')})) FROM stores"
+        )
+
+
+def test_infinite_frame_offset_includes_an_infinite_key(connection):
+    query = """SELECT count(*) OVER (ORDER BY x {}) FROM unnest('{{-inf,1,inf,NaN}}'::float8[]) x
+               ORDER BY x"""
+    expected_counts = {
+        "DESC RANGE 'Infinity' PRECEDING": [3, 2, 1, 1],
+        "RANGE BETWEEN 'Infinity' PRECEDING AND 'Infinity' FOLLOWING": [3, 3, 3, 1],
+        "RANGE BETWEEN 'Infinity' FOLLOWING AND 'Infinity' FOLLOWING": [3, 1, 1, 1],
+    }
+    for frame, counts in expected_counts.items():
+        assert [row[0] for row in fetch_rows(connection, query.format(frame))] == counts, frame
+    with pytest.raises(psycopg.errors.InvalidPrecedingOrFollowingSize):
+        connection.execute(query.format("RANGE 'NaN' PRECEDING"))
+
+
+def test_union_keeps_the_padding_of_its_left_query(connection):
+    query = "SELECT region::char(7) FROM stores UNION SELECT region::varchar FROM stores ORDER BY 1"
+    assert [fetch_rows(connection, query) for _ in range(20)] == [[("north  ",), ("south  ",)]] * 20
+
+
+def test_returning_of_a_joined_write_has_a_named_argument(connection):
+    statement = """UPDATE stores SET region = 'east' FROM sales
+                   WHERE sale_id = 3 AND stores.store_id = sales.store_id
+                   RETURNING make_interval(days => amount, hours => stores.store_id)"""
+    assert fetch_value(connection, statement) == timedelta(days=10, hours=2)
+
+
+def test_unnest_in_parts_keeps_the_elements_of_unequal_arrays(connection):
+    """Each element is repeated with the array `ids` of 20 KB, so one row exceeds a slice."""
+    query = """SELECT count(*), sum(id * ordinality), count(letter), min(least(id, cardinality(ids)))
+               FROM (SELECT array_agg(n) AS ids FROM generate_series(1, 5000) n) lists,
+                    unnest(ids, string_to_array(repeat('a', ids[77]), NULL), NULL::int[])
+                    WITH ORDINALITY elements (id, letter)"""
+    assert fetch_rows(connection, query) == [(5000, sum(n * n for n in range(5001)), 77, 1)]
+
+
+def test_jdbc_updates_the_row_of_a_result_set(connection, tmp_path):
+    program_path = tmp_path / "UpdateRow.java"
+    program_path.write_text(UPDATE_ROW_PROGRAM)
+    info = connection.info
+    url = f"jdbc:postgresql://{info.host}:{info.port}/{info.dbname}"
+    command = ["java", "--class-path", "/usr/share/java/postgresql.jar", program_path]
+    result = subprocess.run(
+        [*command, url, info.user, info.password], capture_output=True, text=True, check=False
+    )
+    assert result.returncode == 0, result.stderr
+    assert fetch_value(connection, "SELECT region FROM stores WHERE store_id = 1") == "east"
