@@ -571,8 +571,8 @@ impl Rewriter<'_> {
         }
     }
 
-    /// Puts parentheses around each element of `ROLLUP`, `CUBE` or `GROUPING SETS` that has none, and
-    /// replaces a nested `GROUPING SETS` by its elements.
+    /// Puts parentheses around each element of `ROLLUP`, `CUBE` or `GROUPING SETS` that has none or is
+    /// a subquery, and replaces a nested `GROUPING SETS` by its elements.
     fn wrap_elements(&mut self, list_start: usize) {
         for Range { start, end } in self.list_elements(list_start) {
             if self.has_phrase(start, "grouping sets")
@@ -580,7 +580,10 @@ impl Rewriter<'_> {
                 && self.group_ends.get(start + 2) == Some(&(end - 1))
             {
                 self.deletions.extend([start, start + 1, start + 2, end - 1]);
-            } else if self.tokens[start] != Token::LParen || self.group_ends[start] + 1 != end {
+            } else if self.tokens[start] != Token::LParen
+                || self.group_ends[start] + 1 != end
+                || self.has_word(start + 1, &["select", "with"])
+            {
                 self.wrap_range(start, end);
             }
         }

@@ -11,7 +11,7 @@ use super::NameScope;
 use super::indirect_reads::list_indirect_columns;
 use super::joined_columns::format_joined_name;
 use super::key::TableScope;
-use super::query::format_input_reference;
+use super::query::{ROW_INDEX_COLUMN, format_input_reference};
 use super::row_expressions::check_row_expressions;
 use crate::parser::syntax;
 use crate::values::{Row, build_projected_batch, describe_columns, list_visible_columns};
@@ -80,7 +80,7 @@ impl Returning {
         if let Some(projection) = ColumnProjection::match_items(scope, &items) {
             return Ok(Some(Self::Columns(projection)));
         }
-        let from = build_input_clause(&scope.table.schema, &scope.alias)?;
+        let from = build_input_clause(&scope.table.schema, &scope.alias, &items)?;
         let mut columns = list_visible_columns(&scope.table.schema);
         indirect_columns
             .extend(items.iter().flat_map(|item| list_indirect_columns(scope, item, name_scope)));
@@ -104,7 +104,7 @@ impl Returning {
             && let ast::SetExpr::Select(select) = &mut *query.body
             && let ast::TableFactor::Derived { alias: Some(alias), .. } = &select.from[0].relation
         {
-            select.from = build_input_clause(schema, &alias.name.value)?;
+            select.from = build_input_clause(schema, &alias.name.value, &select.projection)?;
         }
         Ok(statement.into())
     }
@@ -137,8 +137,21 @@ fn may_read_column(scope: &TableScope, item: &SelectItem, column: usize) -> bool
         || scope.has_row_wildcard(expr)
 }
 
-/// Returns the `FROM` clause that reads the visible columns of `schema` from input 0.
-fn build_input_clause(schema: &TableSchema, alias: &str) -> SqlResult<Vec<ast::TableWithJoins>> {
+/// Returns the `FROM` clause that reads the visible columns of `schema` from input 0, for the select list `items`.
+fn build_input_clause(
+    schema: &TableSchema,
+    alias: &str,
+    items: &[SelectItem],
+) -> SqlResult<Vec<ast::TableWithJoins>> {
     let columns = describe_columns(schema, &list_visible_columns(schema));
-    syntax::parse_from_clause(&format_input_reference(0, &columns, &[], alias))
+    let mut from = syntax::parse_from_clause(&format_input_reference(0, &columns, &[], alias))?;
+    // A subquery becomes a join, which reorders the rows. The select inherits the order of its only table.
+    if items.iter().any(|item| syntax::contains_expression(item, syntax::is_subquery))
+        && let ast::TableFactor::Derived { subquery, .. } = &mut from[0].relation
+    {
+        let key = syntax::quote_name(ROW_INDEX_COLUMN);
+        subquery.order_by =
+            crate::parser::parse_query(&format!("SELECT 1 ORDER BY {key}"))?.order_by;
+    }
+    Ok(from)
 }

@@ -60,6 +60,24 @@ def test_lists_keep_the_order_of_their_source(connection):
         assert sorted(fetch_rows(connection, query)) == sorted(rows * 2), body
 
 
+@pytest.mark.parametrize(
+    "source",
+    [f"LEFT JOIN LATERAL {TAGS} ON true", f", LATERAL (SELECT tag FROM {TAGS} LIMIT 3) first_tags"],
+    ids=["left_join", "limit"],
+)
+def test_list_of_a_lateral_join_keeps_the_order_of_unnest(connection, source):
+    query = f"SELECT string_agg(tag, '') FROM stores {source} GROUP BY store_id ORDER BY store_id"
+    assert fetch_rows(connection, query) == [("zam",), ("yb",)]
+
+
+def test_returning_with_a_subquery_keeps_the_order_of_values(connection):
+    sale_ids = [100 + index * 37 % 50 for index in range(50)]
+    values = ", ".join(f"({sale_id}, {sale_id % 3}, 0)" for sale_id in sale_ids)
+    rows = fetch_rows(connection, f"INSERT INTO sales VALUES {values} RETURNING *, {REGION}")
+    regions = [None, "north", "south"]
+    assert rows == [(sale_id, sale_id % 3, 0, regions[sale_id % 3]) for sale_id in sale_ids]
+
+
 def test_references_to_a_correlated_query_choose_the_same_ties(connection):
     """The first reference reads `amount`, and so has another plan than the second."""
     for start in range(10, 80_000, 20_000):

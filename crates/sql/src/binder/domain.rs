@@ -83,6 +83,14 @@ fn keeps_left_rows(join: &Join) -> bool {
             && has_one_row(&join.right)
 }
 
+/// Returns whether the lateral `subquery` reads no table and treats each row by itself.
+pub(super) fn treats_rows_separately(subquery: &LogicalPlan) -> Result<bool> {
+    use LogicalPlan::{EmptyRelation, Filter, Projection, Unnest};
+    Ok(!subquery.exists(|node| {
+        Ok(!matches!(node, EmptyRelation(_) | Filter(_) | Projection(_) | Unnest(_)))
+    })?)
+}
+
 impl<'a> Domain<'a> {
     pub(super) fn new(
         binder: &'a Binder<'a>,
@@ -103,17 +111,14 @@ impl<'a> Domain<'a> {
         Self { binder, source, outer_columns, keeps_duplicates: false, digested_arrays: Vec::new() }
     }
 
-    /// Returns the lateral cross join of `source` and `subquery` without a join operator, if the
-    /// subquery reads no table and treats each row by itself.
+    /// Returns the lateral cross join of `source` and `subquery` without a join operator, if
+    /// [`treats_rows_separately`] holds.
     pub(super) fn extend_rows(
         binder: &'a Binder<'a>,
         source: &'a LogicalPlan,
         subquery: &LogicalPlan,
     ) -> Result<Option<LogicalPlanBuilder>> {
-        use LogicalPlan::{EmptyRelation, Filter, Projection, Unnest};
-        if subquery.exists(|node| {
-            Ok(!matches!(node, EmptyRelation(_) | Filter(_) | Projection(_) | Unnest(_)))
-        })? {
+        if !treats_rows_separately(subquery)? {
             return Ok(None);
         }
         let domain = Self {

@@ -18,6 +18,7 @@ use datafusion::logical_expr::{
 };
 use itertools::Itertools;
 
+use super::domain::treats_rows_separately;
 use super::grouping::list_grouped_columns;
 use super::outer_floats::append_columns;
 use super::set_function::{find_series_order, is_series_scan};
@@ -193,7 +194,7 @@ impl SourceOrderRewriter<'_> {
     }
 
     /// Returns the names of those of `calls`, the last outputs of `operator`, that need the positions.
-    /// An operator without copies gets none above a table, whose rows have no order.
+    /// Above a table, an operator without copies needs them only for a lateral join.
     fn list_affected_calls(
         &self,
         operator: &LogicalPlan,
@@ -206,6 +207,7 @@ impl SourceOrderRewriter<'_> {
         });
         let (names, counts): (BTreeSet<_>, Vec<_>) = counts.unzip();
         let is_affected = counts.iter().any(|count| *count > 1)
+            || !names.is_empty() && operator.exists(is_reordering_lateral_join)?
             || !names.is_empty()
                 && !reads_table(operator)?
                 && (!is_uncorrelated(operator)
@@ -336,6 +338,14 @@ fn has_no_sort_keys(call: &Expr) -> bool {
 /// Returns whether `plan` scans anything but a series, outside the subqueries of its expressions.
 pub(super) fn reads_table(plan: &LogicalPlan) -> Result<bool> {
     plan.exists(|node| Ok(matches!(node, LogicalPlan::TableScan(_)) && !is_series_scan(node)))
+}
+
+/// Returns whether `plan` is a lateral join with a source other than a table, which needs a join operator.
+fn is_reordering_lateral_join(plan: &LogicalPlan) -> Result<bool> {
+    let LogicalPlan::Join(join) = plan else { return Ok(false) };
+    let LogicalPlan::Subquery(Subquery { subquery, .. }) = &*join.right else { return Ok(false) };
+    Ok(!reads_table(subquery)?
+        && (join.join_type != JoinType::Inner || !treats_rows_separately(subquery)?))
 }
 
 /// Returns whether `plan` is a limit that the decorrelation turns into a window without sort keys.

@@ -16,7 +16,8 @@ use std::cell::{Cell, OnceCell, RefCell};
 use std::collections::HashSet;
 use std::sync::Arc;
 
-use arrow::array::RecordBatch;
+use arrow::array::{Int64Array, RecordBatch};
+use arrow::datatypes::{DataType, Field, SchemaBuilder};
 use datafusion::catalog::TableProvider;
 use datafusion::common::TableReference;
 use datafusion::datasource::MemTable;
@@ -207,10 +208,16 @@ pub fn format_input_reference(
     format!("(SELECT {items} FROM \"{INPUT_SCHEMA}\".\"{index}\") AS {}", quote_name(alias))
 }
 
-/// Returns the input that has the visible columns of `rows`.
+/// Returns the input that has the visible columns of `rows`, and their indices as [`ROW_INDEX_COLUMN`].
 pub fn build_row_input(schema: &TableSchema, rows: &[Row]) -> SqlResult<RecordBatch> {
     let indices = list_visible_columns(schema);
-    build_projected_batch(&describe_columns(schema, &indices), indices.iter().copied(), rows)
+    let batch =
+        build_projected_batch(&describe_columns(schema, &indices), indices.iter().copied(), rows)?;
+    let (input_schema, mut arrays, _) = batch.into_parts();
+    let mut fields = SchemaBuilder::from(input_schema.fields());
+    fields.push(Field::new(ROW_INDEX_COLUMN, DataType::Int64, false));
+    arrays.push(Arc::new(Int64Array::from_iter_values(0..rows.len() as i64)));
+    Ok(RecordBatch::try_new(fields.finish().into(), arrays)?)
 }
 
 /// Returns the input that has all columns of `rows`, and `row_indices` as [`ROW_INDEX_COLUMN`].

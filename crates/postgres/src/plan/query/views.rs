@@ -155,12 +155,14 @@ impl ViewExpander<'_> {
     ) -> SqlResult<()> {
         self.relations.reads.push((relation.clone(), reader.clone()));
         let Some(view) = &relation.view else {
-            set_table_name(
-                factor,
-                &format!("{RESOLVED_SCHEMA_PREFIX}{}", self.relations.tables.len()),
-                &name.name,
-            );
-            self.relations.tables.push((relation.clone(), columns));
+            // Equal references get one schema, so that `GROUP BY` can repeat a subquery.
+            let tables = &mut self.relations.tables;
+            let equal_index = tables
+                .iter()
+                .position(|other| Arc::ptr_eq(&other.0, relation) && other.1 == columns);
+            let schema = format!("{RESOLVED_SCHEMA_PREFIX}{}", equal_index.unwrap_or(tables.len()));
+            set_table_name(factor, &schema, &name.name);
+            tables.push((relation.clone(), columns));
             return Ok(());
         };
         let TableFactor::Table { alias, sample: None, .. } = factor else {
