@@ -9,7 +9,6 @@ Found by model-run comparisons with PostgreSQL 15 and a model-run review of the 
 | `1 / 0` raises no error if no row evaluates it | a constant that fails is left to the execution | PostgreSQL's rules for which branches it folds. Queries that work today would fail |
 | a name is not equal to its first 63 bytes | names are not truncated | a migration, because stored catalogs can have longer names that differ only after that |
 | a window function before some `IN (subquery)` is `0A000` | the operand would have to move into the subquery | a projection of the operand below the join |
-| `mode` of a group with many distinct texts is `53200` | it holds the list of those values | a plan that sorts them |
 
 ## Cost
 
@@ -17,5 +16,5 @@ None.
 
 ## Tests
 
-These are expected to fail: `test_constant_that_no_row_evaluates_raises_its_error`, `test_mode_of_many_distinct_texts_spills`, and the cases `long_name` and
+These are expected to fail: `test_constant_that_no_row_evaluates_raises_its_error`, and the cases `long_name` and
 `window_before_in` of `test_rare_statement_has_the_result_of_postgresql`.

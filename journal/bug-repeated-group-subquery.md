@@ -8,7 +8,8 @@ not be empty". `GROUP BY 1` works. The same repetition in `ORDER BY` of `SELECT 
 
 **Cause.** From reading: each occurrence is bound separately and gets new column names, so the two expressions are not equal.
 
-**Fix.** A `SELECT` with `GROUP BY` or `DISTINCT` binds equal subqueries once, unless they are volatile. The comparison is by syntax, so `stores` and
+**Fix.** A `SELECT` with `GROUP BY` or `DISTINCT` binds equal subqueries once, unless they are volatile. The references to one table get one internal schema, without which a first build found no equal subqueries.
+The comparison is by syntax, so `stores` and
 `STORES` differ. A subquery that reads an ungrouped column now fails with `42803`.
 
 **Cost.** None.

@@ -17,8 +17,8 @@ use itertools::Itertools;
 
 use crate::binder::set_function::is_series_scan;
 use crate::binder::{
-    build_framed_call, find_subquery, is_uncorrelated, list_grouped_columns, list_outer_columns,
-    needs_join, sort_string_aggregate,
+    build_framed_call, find_subquery, is_uncorrelated, list_grouped_columns,
+    list_identifying_columns, list_outer_columns, needs_join, sort_string_aggregate,
 };
 use crate::functions::custom_frame::Exclusion;
 use crate::functions::internal::InternalFunction;
@@ -261,7 +261,7 @@ fn has_ordered_groups(node: &LogicalPlan) -> bool {
             LogicalPlan::Aggregate(source) => return source.group_expr.is_empty(),
             // The domain of a correlated subquery has one row for each group.
             LogicalPlan::Distinct(Distinct::All(input)) => {
-                return input.schema().columns().iter().all(|column| keys.contains(column));
+                return list_identifying_columns(input).iter().all(|column| keys.contains(column));
             }
             _ => return is_series_scan(plan),
         }

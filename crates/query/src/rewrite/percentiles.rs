@@ -6,21 +6,24 @@
 //! If the distinct values are still many, a *histogram* first counts the rows in buckets of values,
 //! which shows the buckets that hold the requested ranks. A second pass keeps the rows of only those.
 //! Each other bucket enters the lists as its lowest value with its whole count, so the ranks are exact.
+//!
+//! For the mode of texts, which can be long, a sort selects the most frequent value of each group.
 
 use std::sync::Arc;
 
 use arrow::array::AsArray;
-use arrow::datatypes::Float64Type;
+use arrow::datatypes::{DataType, Float64Type};
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{Column, NullEquality, Result, ScalarValue};
 use datafusion::execution::FunctionRegistry;
 use datafusion::functions_aggregate::expr_fn::{array_agg, count, min};
+use datafusion::functions_window::row_number::row_number;
 use datafusion::logical_expr::expr::WindowFunction;
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::utils::disjunction;
 use datafusion::logical_expr::{
-    Aggregate, Expr, ExprSchemable, JoinType, LogicalPlan, LogicalPlanBuilder, WindowFrame, cast,
-    ident, lit, when,
+    Aggregate, Expr, ExprFunctionExt, ExprSchemable, JoinType, LogicalPlan, LogicalPlanBuilder,
+    WindowFrame, cast, ident, lit, when,
 };
 use itertools::Itertools;
 use rumordb_sql::{OrderedSetCall, build_logarithmic_bucket, remove_float_cast};
@@ -62,6 +65,8 @@ struct ValueList {
     value: Expr,
     /// The requested fractions in ascending order of the values, or `None` if any rank can matter.
     fractions: Option<Vec<f64>>,
+    /// Present if only modes with one sort direction read the list: whether that is ascending.
+    is_mode_ascending: Option<bool>,
 }
 
 fn rewrite_projection(node: &LogicalPlan, context: &RewriteContext) -> Result<Option<LogicalPlan>> {
@@ -124,11 +129,14 @@ fn rewrite_projection(node: &LogicalPlan, context: &RewriteContext) -> Result<Op
     for value in values {
         let counting =
             Counting::new(&input, &keys, value, std::mem::take(&mut mergeable_calls), context);
-        let pairs = match list_fractions(value) {
-            Some(fractions) => counting.count_near_ranks(&fractions, group_count)?,
-            None => counting.count_all_values()?,
-        };
         let own_lists = lists.iter().filter(|list| list.value == *value).collect_vec();
+        let is_text = matches!(value.get_type(input.schema())?, DataType::Utf8 | DataType::Binary);
+        let mode_direction = own_lists.iter().map(|list| list.is_mode_ascending).all_equal_value();
+        let pairs = match (list_fractions(value), mode_direction) {
+            (Some(fractions), _) => counting.count_near_ranks(&fractions, group_count)?,
+            (None, Ok(Some(is_ascending))) if is_text => counting.count_modes(is_ascending)?,
+            (None, _) => counting.count_all_values()?,
+        };
         let counts_name = context.generate_name("counts");
         count_columns.extend(own_lists.iter().map(|list| (&list.column, ident(&counts_name))));
         branches.push(counting.collect_lists(pairs, &own_lists, &counts_name)?);
@@ -186,12 +194,17 @@ impl ValueList {
             return Ok(None);
         }
         let (mut fraction_lists, mut reference_count) = (Vec::new(), 0);
+        let mut mode_directions = Vec::new();
         for reader in readers {
             reader.apply(|part| {
                 reference_count += usize::from(part.try_as_col() == Some(column));
                 let call = OrderedSetCall::parse(part)
                     .filter(|call| call.values.try_as_col() == Some(column));
-                fraction_lists.extend(call.map(|call| read_fractions(&call)));
+                if let Some(call) = call {
+                    fraction_lists.push(read_fractions(&call));
+                    mode_directions
+                        .push(call.fractions.is_none().then(|| *call.is_ascending == lit(true)));
+                }
                 Ok(TreeNodeRecursion::Continue)
             })?;
         }
@@ -207,7 +220,8 @@ impl ValueList {
             call.params.filter.map_or(Ok(value.clone()), |filter| when(*filter, value).end())?;
         let fractions =
             fraction_lists.into_iter().collect::<Option<Vec<_>>>().map(|lists| lists.concat());
-        Ok(Some(Self { column: column.clone(), argument, value, fractions }))
+        let is_mode_ascending = mode_directions.into_iter().all_equal_value().ok().flatten();
+        Ok(Some(Self { column: column.clone(), argument, value, fractions, is_mode_ascending }))
     }
 }
 
@@ -271,6 +285,28 @@ impl<'a> Counting<'a> {
             self.value.clone().alias("value"),
             vec![count(lit(1_i64)).alias("count")],
         )
+    }
+
+    /// Returns the pair of the most frequent value of each group. If there are other calls, the other
+    /// pairs remain for their partial results, with NULL as their value.
+    fn count_modes(&self, is_ascending: bool) -> Result<LogicalPlan> {
+        let pairs = self.count_all_values()?;
+        let order = vec![
+            ident("value").is_null().sort(true, false),
+            ident("count").sort(false, false),
+            ident("value").sort(is_ascending, false),
+        ];
+        let rank =
+            row_number().partition_by(self.list_key_columns().collect()).order_by(order).build()?;
+        let columns = pairs.schema().columns();
+        let ranked = LogicalPlanBuilder::new(pairs).window([rank.alias("rank")])?;
+        let is_mode = ident("rank").eq(lit(1_u64));
+        if self.other_calls.is_empty() {
+            return ranked.filter(is_mode)?.build();
+        }
+        let mut outputs = columns.into_iter().map(Expr::Column).collect_vec();
+        outputs[self.keys.len()] = when(is_mode, ident("value")).end()?.alias("value");
+        ranked.project(outputs)?.build()
     }
 
     /// Returns a pair for each distinct value near one of `fractions`, and one for each bucket.
@@ -345,7 +381,7 @@ impl<'a> Counting<'a> {
         let mut running = total.clone();
         running.params.order_by = vec![ident("bucket").sort(true, false)];
         running.params.window_frame = WindowFrame::new(Some(true));
-        let read_float = |name| cast(ident(name), arrow::datatypes::DataType::Float64);
+        let read_float = |name| cast(ident(name), DataType::Float64);
         let test_fraction = |&fraction: &f64| {
             let (rank, end) = (lit(fraction) * read_float("total"), read_float("end_rank"));
             let start = end.clone() - read_float("count");

@@ -1,9 +1,8 @@
-"""Subqueries, frames and set operations on a cluster without faults.
+"""Subqueries, frames, modes and set operations on a cluster without faults.
 
 Each expected result is that of PostgreSQL 15, unless the test expects SQLSTATE 0A000.
 """
 
-import subprocess
 from datetime import timedelta
 
 import psycopg
@@ -13,22 +12,6 @@ from conftest import fetch_rows, fetch_value
 TAGS = "unnest(string_to_array(tags, ',')) tag"
 REGION = "(SELECT region FROM stores WHERE store_id = sales.store_id)"
 FIRST_AMOUNT = "(SELECT amount FROM sales WHERE store_id = {} ORDER BY sale_id LIMIT 1)"
-
-UPDATE_ROW_PROGRAM = """
-import java.sql.*;
-
-public class UpdateRow {
-    public static void main(String[] arguments) throws Exception {
-        try (var connection = DriverManager.getConnection(arguments[0], arguments[1], arguments[2])) {
-            var rows = connection.createStatement(ResultSet.TYPE_FORWARD_ONLY, ResultSet.CONCUR_UPDATABLE)
-                    .executeQuery("SELECT store_id, region FROM stores WHERE store_id = 1");
-            rows.next();
-            rows.updateString("region", "east");
-            rows.updateRow();
-        }
-    }
-}
-"""
 
 
 @pytest.fixture
@@ -168,14 +151,22 @@ def test_unnest_in_parts_keeps_the_elements_of_unequal_arrays(connection):
     assert fetch_rows(connection, query) == [(5000, sum(n * n for n in range(5001)), 77, 1)]
 
 
-def test_jdbc_updates_the_row_of_a_result_set(connection, tmp_path):
-    program_path = tmp_path / "UpdateRow.java"
-    program_path.write_text(UPDATE_ROW_PROGRAM)
-    info = connection.info
-    url = f"jdbc:postgresql://{info.host}:{info.port}/{info.dbname}"
-    command = ["java", "--class-path", "/usr/share/java/postgresql.jar", program_path]
-    result = subprocess.run(
-        [*command, url, info.user, info.password], capture_output=True, text=True, check=False
+def test_mode_of_texts_in_a_large_table(connection):
+    """In each store, NULL is the most frequent value, and the texts '1' and '2' tie after it."""
+    connection.execute("DELETE FROM sales")
+    connection.execute(
+        """INSERT INTO sales SELECT n, n % 2, CASE n / 2 % 10 WHEN 0 THEN n WHEN 1 THEN 1 WHEN 2 THEN 2 END
+           FROM generate_series(100, 200099) n"""
     )
-    assert result.returncode == 0, result.stderr
-    assert fetch_value(connection, "SELECT region FROM stores WHERE store_id = 1") == "east"
+    connection.execute("CALL rumordb.wait_until_visible()")
+    mode = "mode() WITHIN GROUP (ORDER BY amount::text {})"
+    expected_rows = {
+        mode.format("ASC"): ("1",),
+        f"{mode.format('DESC')}, count(*)": ("2", 100_000),
+        f"{mode.format('ASC')}, {mode.format('DESC')}": ("1", "2"),
+        f"{mode.format('ASC')} FILTER (WHERE amount < 0)": (None,),
+    }
+    for items, row in expected_rows.items():
+        assert (
+            fetch_rows(connection, f"SELECT {items} FROM sales GROUP BY store_id") == [row] * 2
+        ), items

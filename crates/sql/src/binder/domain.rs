@@ -50,6 +50,26 @@ pub(crate) fn list_outer_columns(plan: &LogicalPlan) -> Vec<Column> {
         .collect()
 }
 
+/// The start of the name of the column that holds the digest of the outer arrays.
+const DIGEST_PREFIX: &str = "array digest";
+
+/// Returns the columns that identify a row of the domain whose values `input` selects.
+pub(crate) fn list_identifying_columns(input: &LogicalPlan) -> Vec<Column> {
+    let outputs = input.expressions();
+    let has_digest = outputs
+        .iter()
+        .flat_map(Expr::column_refs)
+        .any(|column| column.name.starts_with(DIGEST_PREFIX));
+    let fields =
+        input.schema().iter().filter(|(_, field)| !(has_digest && is_digested(field.data_type())));
+    fields.map(Column::from).collect()
+}
+
+/// Equal arrays of floats can have different digests, because 0 equals -0.
+fn is_digested(data_type: &DataType) -> bool {
+    data_type.is_list() && !holds_floats(data_type)
+}
+
 /// The distinct values that the outer columns of a subquery take in the rows of `source`.
 pub(super) struct Domain<'a> {
     binder: &'a Binder<'a>,
@@ -207,7 +227,7 @@ impl<'a> Domain<'a> {
     fn push_with_digests(&self, aggregate: &Aggregate) -> Result<Option<KeyedPlan>> {
         let is_array = |column: &&Column| {
             let field = self.source.schema().field_from_column(column);
-            field.is_ok_and(|field| field.data_type().is_list() && !holds_floats(field.data_type()))
+            field.is_ok_and(|field| is_digested(field.data_type()))
         };
         let arrays = self.outer_columns.iter().filter(is_array).cloned().collect_vec();
         if arrays.is_empty()
@@ -220,11 +240,11 @@ impl<'a> Domain<'a> {
         let bytes = InternalFunction::EncodeRow
             .build_call(chain_columns([], &arrays), &DataType::Binary)?;
         let digest = self.binder.call_datafusion("sha256", vec![bytes])?;
-        let (outputs, digest_columns) = self.rename_keys([digest].into_iter());
+        let name = self.binder.create_name(DIGEST_PREFIX);
         let domain = Domain {
             binder: self.binder,
-            source: &append_columns(self.source.clone(), &outputs)?,
-            outer_columns: [&self.outer_columns[..], &digest_columns].concat(),
+            source: &append_columns(self.source.clone(), &[digest.alias(&name)])?,
+            outer_columns: [&self.outer_columns[..], &[Column::new_unqualified(name)]].concat(),
             keeps_duplicates: self.keeps_duplicates,
             digested_arrays: arrays,
         };

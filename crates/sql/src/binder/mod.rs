@@ -59,7 +59,7 @@ use rumordb_types::{ColumnType, SqlError, SqlState};
 
 pub(crate) use self::aggregate_call::sort_string_aggregate;
 pub(crate) use self::decorrelation::{find_subquery, is_uncorrelated, needs_join};
-pub(crate) use self::domain::list_outer_columns;
+pub(crate) use self::domain::{list_identifying_columns, list_outer_columns};
 pub(crate) use self::grouping::list_grouped_columns;
 use self::scope::{Relation, Scope, ScopeColumn};
 use self::typed::{SqlType, Typed};
