@@ -118,6 +118,15 @@ impl Returning {
         }
     }
 
+    /// Returns whether the clause is absent, or has no subquery and reads only columns that satisfy `predicate`.
+    pub fn reads_only(returning: Option<&Self>, predicate: impl Fn(usize) -> bool) -> bool {
+        let Some(Self::Query(query, columns)) = returning else {
+            return Self::lists_only(returning, predicate);
+        };
+        columns.iter().copied().all(predicate)
+            && !syntax::contains_expression(&**query, syntax::is_subquery)
+    }
+
     /// Returns whether the result of the clause may depend on `column`.
     pub fn may_return_column(&self, column: usize) -> bool {
         match self {

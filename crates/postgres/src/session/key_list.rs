@@ -42,7 +42,7 @@ impl Session {
         let schema = &plan.table.schema;
         let is_determined =
             |column| AssignmentPlan::determines_column(plan.get_assignments(), schema, column);
-        let is_required = !Returning::lists_only(plan.returning.as_ref(), is_determined);
+        let is_required = !Returning::reads_only(plan.returning.as_ref(), is_determined);
         Box::pin(self.include_regressed_rows(schema, keys)).await;
         let (mut reservation, mut byte_count) = (Reservation::default(), 0);
         let (mut rows, mut unread_keys) = (Vec::new(), keys);

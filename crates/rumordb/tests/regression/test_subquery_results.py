@@ -170,3 +170,20 @@ def test_mode_of_texts_in_a_large_table(connection):
         assert (
             fetch_rows(connection, f"SELECT {items} FROM sales GROUP BY store_id") == [row] * 2
         ), items
+
+
+def test_cut_off_node_returns_no_expression_of_an_unread_column(start_cluster):
+    """Node 0 holds half of the partitions, so it cannot read all 50 keys."""
+    cluster = start_cluster(6)
+    cluster.run_statements(
+        "CREATE TABLE stock (id int PRIMARY KEY, quantity int, note text)",
+        "INSERT INTO stock SELECT generate_series(1, 50), 10, 'old'",
+    )
+    connection = cluster.connect()
+    cluster.partition_nodes(0)
+    keys = list(range(1, 51))
+    update = "UPDATE stock SET note = 'new' WHERE id = ANY (%s) RETURNING "
+    assert fetch_rows(connection, update + "upper(note)", [keys]) == [("NEW",)] * 50
+    with pytest.raises(psycopg.Error) as error:
+        connection.execute(update + "quantity + 1", [keys])
+    assert error.value.sqlstate == "58R01"
