@@ -187,3 +187,13 @@ def test_cut_off_node_returns_no_expression_of_an_unread_column(start_cluster):
     with pytest.raises(psycopg.Error) as error:
         connection.execute(update + "quantity + 1", [keys])
     assert error.value.sqlstate == "58R01"
+
+
+def test_cut_off_node_accepts_an_upsert_that_returns_a_constant(start_cluster):
+    cluster = start_cluster(6)
+    cluster.run_statements("CREATE TABLE stock (id int PRIMARY KEY, quantity int)")
+    connection = cluster.connect()
+    cluster.partition_nodes(0)
+    statement = """INSERT INTO stock SELECT generate_series(1, 50), 10
+                   ON CONFLICT (id) DO UPDATE SET quantity = excluded.quantity RETURNING 1"""
+    assert fetch_rows(connection, statement) == [(1,)] * 50
