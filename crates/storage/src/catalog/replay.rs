@@ -104,6 +104,9 @@ impl Catalog {
             Entry::CreateTable { definition, .. }
             | Entry::CreateView { definition, .. }
             | Entry::CreateRelation { definition, .. } => {
+                if let Some(commit) = commit.id {
+                    self.retention_policies.entry(id).or_default().add_creation(commit);
+                }
                 self.add_relation(id, &definition.name, entry, cut.clone())
             }
             Entry::SetSchema { name, generation, is_dropped } => {

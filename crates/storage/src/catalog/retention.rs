@@ -3,7 +3,8 @@
 use std::cmp::Reverse;
 
 use chrono::{DateTime, Days, Months, TimeDelta};
-use imbl::OrdSet;
+use imbl::{OrdMap, OrdSet};
+use itertools::Itertools;
 use rumordb_types::{
     ColumnDefinition, ColumnId, ColumnType, CommitId, SqlError, SqlResult, SqlState,
 };
@@ -43,6 +44,8 @@ pub(super) struct PolicyChanges {
     replaced_commits: OrdSet<CommitId>,
     /// The highest version of the changes that are ordered by their versions.
     min_version: u64,
+    /// The commits that have created the table, and whether each has also set its policy.
+    creations: OrdMap<CommitId, bool>,
 }
 
 #[derive(Clone, Debug)]
@@ -97,6 +100,11 @@ impl Catalog {
 }
 
 impl PolicyChanges {
+    /// Records that `commit` has created the table. Equal concurrent creations share one table.
+    pub fn add_creation(&mut self, commit: CommitId) {
+        self.creations.entry(commit).or_insert(false);
+    }
+
     /// Records an entry of `commit`. One without `replaced_commits` is of the earlier form.
     pub fn add_change(
         &mut self,
@@ -105,6 +113,9 @@ impl PolicyChanges {
         version: u64,
         replaced_commits: Option<&[CommitId]>,
     ) {
+        if let Some(has_policy) = commit.and_then(|commit| self.creations.get_mut(&commit)) {
+            *has_policy = true;
+        }
         let is_ordered_by_version = replaced_commits.is_none();
         self.replaced_commits.extend(replaced_commits.into_iter().flatten().copied());
         self.current.retain(|change| change.commit != commit);
@@ -126,7 +137,14 @@ impl PolicyChanges {
     }
 
     /// Returns the policy that keeps rows longest among the concurrent ones, or None if one is a removal.
+    /// Until the first later change, a creation without a policy counts as a removal.
     pub fn choose_policy(&self) -> Option<RetentionPolicy> {
+        let is_creation = |change: &PolicyChange| {
+            change.commit.is_some_and(|commit| self.creations.contains_key(&commit))
+        };
+        if self.current.iter().all(is_creation) && self.creations.values().contains(&false) {
+            return None;
+        }
         let policies = self.current.iter().map(|change| change.policy);
         policies
             .max_by_key(|policy| Reverse(policy.and_then(|found| found.period.subtract_from(0))))?
