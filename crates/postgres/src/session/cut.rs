@@ -253,10 +253,8 @@ impl Session {
     /// clients see the commit only with its writes there, unless it changes the catalog.
     pub(super) async fn commit_after_client_writes(
         &mut self,
-        mut request: CommitRequest,
+        request: CommitRequest,
     ) -> SqlResult<CommitReceipt> {
-        let tables = std::mem::take(&mut self.script_steps.written_tables);
-        self.exclude_later_renames(&tables, &mut request.read_cut);
         let mut writers = std::mem::take(&mut self.freshness.silent_commit_writers);
         writers.retain(|_| request.client.is_some());
         // During an outage, the token of any session may hold deferred commits.
@@ -279,7 +277,7 @@ impl Session {
             ));
             WriteOrder::Deferred
         };
-        self.node.replication.commit_in_order(request, order).await
+        self.commit_beside_renames(request, order).await
     }
 
     /// Returns the commits of the token that this node lacks, and whose nodes are down.

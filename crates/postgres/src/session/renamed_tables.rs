@@ -14,12 +14,18 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
-use rumordb_storage::{Catalog, CatalogTable, Removal, TableRename, WriteFilter};
+use rumordb_replication::{CommitReceipt, CommitRequest, WriteOrder};
+use rumordb_storage::{CATALOG_TABLE_ID, Catalog, CatalogTable, Removal, TableRename, WriteFilter};
 use rumordb_types::{CommitId, Cut, Mutation, SqlResult, TableId, VersionVector};
 
 use super::Session;
+use crate::node::Node;
 
+/// How long a write waits for a rename of its table that its node is committing.
+const PENDING_RENAME_TIMEOUT: Duration = Duration::from_secs(1);
+const POLL_INTERVAL: Duration = Duration::from_millis(1);
 /// The number of entries in all cuts of [`RenamedTableReads::first_reads`].
 const MAX_CUT_ENTRY_COUNT: usize = 16_384;
 /// With more writes under its new name since the first read, a table counts as in use.
@@ -35,6 +41,23 @@ pub(super) struct RenamedTableReads {
     pending_keys: Vec<RenameKey>,
     /// The cut of the first read after each rename, oldest first.
     first_reads: VecDeque<(RenameKey, VersionVector)>,
+}
+
+/// Keeps `tables` in [`Node::pending_renames`].
+struct RenameRegistration {
+    node: Arc<Node>,
+    tables: Vec<TableId>,
+}
+
+impl Drop for RenameRegistration {
+    fn drop(&mut self) {
+        let mut pending = self.node.pending_renames.lock();
+        for table in &self.tables {
+            if let Some(index) = pending.iter().position(|other| other == table) {
+                pending.swap_remove(index);
+            }
+        }
+    }
 }
 
 impl RenamedTableReads {
@@ -105,9 +128,44 @@ impl Session {
         Ok(())
     }
 
+    /// Commits `request`, so that it has not seen a rename which its write statements have not seen.
+    ///
+    /// A token inherits the commits of its node before their DDL is in the catalog. So a write waits
+    /// for a pending rename of its table, and a rename is pending until the catalog has it.
+    pub(super) async fn commit_beside_renames(
+        &mut self,
+        mut request: CommitRequest,
+        order: WriteOrder,
+    ) -> SqlResult<CommitReceipt> {
+        let written = std::mem::take(&mut self.script_steps.written_tables);
+        let renamed = std::mem::take(&mut self.script_steps.renamed_tables);
+        let (node, start_time) = (self.node.clone(), Instant::now());
+        let has_pending_rename = || {
+            let pending = node.pending_renames.lock();
+            written.iter().any(|(table, _)| pending.contains(table))
+        };
+        while has_pending_rename() && start_time.elapsed() < PENDING_RENAME_TIMEOUT {
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+        self.exclude_later_renames(&written, &mut request.read_cut);
+        if renamed.is_empty() {
+            return node.replication.commit_in_order(request, order).await;
+        }
+        let ddl = request.mutations.iter().filter(|found| found.schema.id == CATALOG_TABLE_ID);
+        let ddl = Vec::from_iter(ddl.cloned());
+        node.pending_renames.lock().extend(&renamed);
+        let _registration = RenameRegistration { node: node.clone(), tables: renamed };
+        let receipt = node.replication.commit_in_order(request, order).await?;
+        let (storage, id) = (node.replication.get_storage().clone(), receipt.id);
+        let token = receipt.token.clone();
+        // The session repeats this for all DDL, and then reports any error.
+        _ = tokio::task::spawn_blocking(move || storage.add_committed_ddl(id, &token, &ddl)).await;
+        Ok(receipt)
+    }
+
     /// Removes from the `read_cut` of a commit the renames that have followed its writes to `tables`.
     /// `None` stands for the token.
-    pub(super) fn exclude_later_renames(
+    fn exclude_later_renames(
         &self,
         tables: &[(TableId, Option<TableRename>)],
         read_cut: &mut Option<VersionVector>,

@@ -52,6 +52,8 @@ pub(super) struct ScriptSteps {
     pub renamed_table_reads: RenamedTableReads,
     /// [`NameAssumptions::written_tables`] of the transaction that is committing.
     pub written_tables: Vec<(TableId, Option<TableRename>)>,
+    /// The privilege ids of the tables that it renames.
+    pub renamed_tables: Vec<TableId>,
 }
 
 impl NameAssumptions {
@@ -82,6 +84,9 @@ impl ScriptSteps {
     ) {
         self.record_reloads(mutations);
         self.written_tables = assumptions.written_tables;
+        let targets = assumptions.ddl_targets.into_iter();
+        let renames = targets.filter(|(.., table_use)| *table_use != TableUse::Removal);
+        self.renamed_tables = renames.map(|(_, table, _)| table.privilege_id).collect();
     }
 
     /// Records the tables that the `mutations` of a transaction with DDL create for a reload.

@@ -16,7 +16,15 @@ from test_definitions import (
     pass_token,
     run_until_visible,
 )
-from test_rotation_scripts import COPY, DROP, LATE_ROW_CONFLICTS, ROTATION, SETUP, SWAP
+from test_rotation_scripts import (
+    COPY,
+    DROP,
+    LATE_ROW_CONFLICTS,
+    ROTATION,
+    SETUP,
+    SWAP,
+    rotate_beside_writer,
+)
 
 FILLED_SETUP = f"{SETUP}; INSERT INTO orders VALUES (1)"
 
@@ -153,3 +161,20 @@ def test_reload_writes_after_its_own_truncations(start_cluster):
     job.execute("DROP TABLE sales; CREATE TABLE sales (id int); TRUNCATE sales; TRUNCATE sales")
     job.execute("INSERT INTO sales VALUES (1)")
     assert fetch_rows(job, "TABLE sales") == [(1,)]
+
+
+def test_late_row_is_listed_by_a_deletion_after_the_copy(start_cluster):
+    job, writer = connect_two_clients(start_cluster, FILLED_SETUP)
+    assert rotate_beside_writer(job, writer, [ROTATION, COPY], "DELETE FROM old_orders")
+
+
+def test_row_of_a_cut_off_writer_is_listed_by_a_drop_of_another_connection(start_cluster):
+    cluster, job, writer = connect_across_partition(start_cluster, FILLED_SETUP)
+    writer.execute("INSERT INTO orders VALUES (2)")
+    job.execute(ROTATION)
+    job.execute(COPY)
+    heal_partition(cluster, job, writer)
+    cleanup, _ = connect_as_own_client(cluster, 0)
+    pass_token(job, cleanup)
+    run_until_visible(cleanup, DROP)
+    assert fetch_lost_values(cleanup) == LATE_ROW_CONFLICTS
