@@ -15,6 +15,8 @@ No stored format and no rule of replay changes.
 
 **Failed attempts.** Earlier guards inferred a rotation from declared names and from the connection's last commit. They missed a second swap, an export,
 a copy before the rename, and any statement between the copy and the `DROP`. They also listed rows that were written under the new name.
+The first version of the search missed a row in 10 of 64 runs of 15 swaps beside one writer at the same node: its token inherited the rename before the catalog had it.
+A commit now waits, for at most 1 s, for a rename of its table that its node is committing. No row was missing in 96 runs.
 Failing the writer was rejected: it would fail plain inserts at each rotation, and cannot work across a partition.
 
 **What stays.**
@@ -27,5 +29,5 @@ Failing the writer was rejected: it would fail plain inserts at each rotation, a
 **Cost.** One more round trip to every partition in the removal of a renamed table. A late row is also listed if another connection or a later read has copied it.
 With a late row, the later writes of its origin to that table are listed too. A late writer does not count as having seen the commits that follow the rename in its origin.
 
-**Tests.** `test_late_writers.py`, `test_late_row_is_listed_by_each_form_of_a_rotation`, `test_every_run_of_a_swap_lists_a_late_row`,
+**Tests.** `test_late_writers.py`, in which the cases for the last two gaps are expected to fail, `test_late_row_is_listed_by_each_form_of_a_rotation`, `test_every_run_of_a_swap_lists_a_late_row`,
 `test_row_that_commits_after_the_copy_of_a_rotated_table_is_listed` and `test_row_that_a_copy_has_missed_is_listed_by_a_later_drop`.

@@ -115,7 +115,10 @@ def test_row_of_a_cut_off_writer_is_listed_by_a_drop_after_the_heal(start_cluste
     assert fetch_lost_values(job) == LATE_ROW_CONFLICTS
 
 
-def test_each_row_of_continuous_writers_is_stored_or_listed(start_cluster):
+@pytest.mark.parametrize(("writer_count", "swap_count"), [(3, 5), (1, 30)])
+def test_each_row_of_continuous_writers_is_stored_or_listed(
+    start_cluster, writer_count, swap_count
+):
     cluster = start_cluster()
     cluster.run_statements(SETUP)
     job, _ = connect_as_own_client(cluster, 0)
@@ -131,9 +134,9 @@ def test_each_row_of_continuous_writers_is_stored_or_listed(start_cluster):
         run_until_visible(writer, "SELECT 1")
 
     with ThreadPoolExecutor(3) as executor:
-        writes = executor.map(insert_rows, range(3))
+        writes = executor.map(insert_rows, range(writer_count))
         try:
-            for statement in [SWAP, COPY, "SELECT count(*) FROM old_orders", DROP] * 5:
+            for statement in [SWAP, COPY, "SELECT count(*) FROM old_orders", DROP] * swap_count:
                 run_until_visible(job, statement)
         finally:
             is_finished.set()
