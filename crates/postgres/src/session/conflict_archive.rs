@@ -63,13 +63,12 @@ impl ReplicaSearch {
 
 impl Session {
     /// Adds to `mutations` the copies of the conflicts that they discard, except for `deleted_conflicts`.
-    /// It reads them at a cut that covers `conflict_cut` and the read cuts of their DDL.
+    /// It reads them at the read cuts of their DDL, and then removes the late writes from those.
     pub(super) async fn archive_conflicts(
         &mut self,
         catalog: &Catalog,
         mutations: &mut Vec<Mutation>,
         deleted_conflicts: &HashMap<u128, usize>,
-        conflict_cut: &VersionVector,
     ) -> SqlResult<()> {
         let removals = catalog.list_removals(mutations)?;
         if removals.is_empty() {
@@ -78,7 +77,6 @@ impl Session {
         let generations = removals.iter().map(|removal| removal.generation).collect_vec();
         let mut vector = VersionVector::default();
         removals.iter().for_each(|removal| vector.join(&removal.read_cut));
-        vector.join(conflict_cut);
         self.node.replication.get_view().get_seals().remove_void_commits(&mut vector);
         let cut = Cut { vector, timestamp: self.token.timestamp };
         let mut causes = Vec::new();

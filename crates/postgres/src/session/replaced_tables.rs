@@ -76,12 +76,7 @@ impl ScriptSteps {
     }
 
     /// Records a transaction with `assumptions` that is about to commit `mutations`.
-    pub fn record_copy(
-        &mut self,
-        assumptions: NameAssumptions,
-        mutations: &[Mutation],
-        _cut: Option<&rumordb_types::VersionVector>,
-    ) {
+    pub fn record_commit(&mut self, assumptions: NameAssumptions, mutations: &[Mutation]) {
         self.record_reloads(mutations);
         self.written_tables = assumptions.written_tables;
         let targets = assumptions.ddl_targets.into_iter();
@@ -90,7 +85,7 @@ impl ScriptSteps {
     }
 
     /// Records the tables that the `mutations` of a transaction with DDL create for a reload.
-    pub fn record_reloads(&mut self, mutations: &[Mutation]) {
+    fn record_reloads(&mut self, mutations: &[Mutation]) {
         let reloads = &mut self.unfilled_reloads;
         reloads.extend(Catalog::list_unfilled_reloads(mutations));
         reloads.drain(..reloads.len().saturating_sub(MAX_DROPPED_NAME_COUNT));

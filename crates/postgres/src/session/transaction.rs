@@ -66,8 +66,6 @@ pub(super) struct Transaction {
     pub created_schemas: Vec<String>,
     /// The ids deleted from `system.conflicts`, each with the index of its mutation.
     pub deleted_conflicts: HashMap<u128, usize>,
-    /// The cut that its DDL has seen, if that DDL uses the earlier cut of a copy as its read cut.
-    pub conflict_cut: VersionVector,
     /// The error and the end time of the last read before a write, if that read has timed out.
     pub read_failure: Option<(SqlError, Instant)>,
     pub cursors: Cursors,
@@ -271,9 +269,7 @@ impl Session {
             mut writes,
             catalog,
             cut,
-            checked_commits,
             has_joined_client_writes,
-            conflict_cut,
             dropped_names,
             created_schemas,
             deleted_conflicts,
@@ -296,25 +292,15 @@ impl Session {
                 catalog.finish_transaction(&mut mutations, &dropped_names, rand::random(), time)?;
             Box::pin(self.check_keys_are_new_at_cut(&first_loads, &mutations, cut.as_ref()))
                 .await?;
-            Box::pin(self.archive_conflicts(
-                catalog,
-                &mut mutations,
-                &deleted_conflicts,
-                &conflict_cut,
-            ))
-            .await?;
+            Box::pin(self.archive_conflicts(catalog, &mut mutations, &deleted_conflicts)).await?;
             _registration = Some(self.register_first_loads(&first_loads)?);
             let entries =
                 mutations.iter().filter(|mutation| mutation.schema.id == CATALOG_TABLE_ID);
             ddl = Some(Vec::from_iter(entries.cloned())).filter(|entries| !entries.is_empty());
         }
         drop(cut_pin);
-        // A transaction without a write statement has copied nothing.
-        if checked_commits.is_some() || !mutations.is_empty() {
-            let read_cut = cut.as_ref().map(|cut| &cut.vector);
-            self.script_steps.record_copy(assumptions, &mutations, read_cut);
-        }
         if !mutations.is_empty() {
+            self.script_steps.record_commit(assumptions, &mutations);
             let has_client_writes = has_joined_client_writes && block == BlockState::Implicit;
             self.prepare_client_commit(has_client_writes).await;
             let mut returning_cut = None;
