@@ -1,0 +1,171 @@
+"""A corrected clock, the host of a drained node, similar names in `--ignore-column`, and a regressed frontier."""
+
+import os
+import re
+import shutil
+import time
+from contextlib import contextmanager
+from datetime import UTC, datetime
+
+import pytest
+from conftest import fetch_rows, run_rumordb, wait_until
+from test_history import needs_nftables
+from test_lost_commits import fetch_rows_or_sqlstate
+from test_membership import connect_with_token, get_node_paths, is_ready
+from test_regressed_frontier import (
+    count_orders,
+    find_replica_set_without_first_node,
+    limit_incoming_bandwidth,
+)
+from test_storage import restart_with_clock_offset
+from test_upserts_and_clocks import (
+    fetch_conflicts,
+    heal_cluster,
+    partition_cluster,
+    wait_for_down_nodes,
+)
+
+CLOCK_OFFSETS = pytest.mark.parametrize(
+    "offset_seconds", [86_400, 0], ids=["clock_was_ahead", "control_correct_clock"]
+)
+
+
+@pytest.mark.parametrize(
+    "ignored_name", ["Price %", "Margin %"], ids=["similar_name", "control_other_name"]
+)
+def test_load_stores_a_column_beside_a_similar_ignored_name(start_cluster, tmp_path, ignored_name):
+    """Only the first file has the ignored field. Both have the field `price`."""
+    cluster = start_cluster(1, memory_mib=256)
+    cluster.run_statements("CREATE TABLE items (id int PRIMARY KEY, label text, price int)")
+    paths = [tmp_path / "north.csv", tmp_path / "south.csv"]
+    paths[0].write_text(f"id,label,price,{ignored_name}\n1,tea,5,10\n")
+    paths[1].write_text("id,label,price\n2,chai,7\n")
+    dsn = cluster.nodes[0]["dsn"]
+    run_rumordb("load", "--dsn", dsn, "--table", "items", "--ignore-column", ignored_name, *paths)
+    rows = fetch_rows(cluster.connect(), "SELECT * FROM items ORDER BY id")
+    assert rows == [(1, "tea", 5), (2, "chai", 7)]
+
+
+def start_with_corrected_clock(start_cluster, offset_seconds):
+    """n2 takes no write while its clock is `offset_seconds` ahead. n0 takes one while n2 is stopped for the correction."""
+    cluster = start_cluster(memory_mib=256)
+    cluster.run_statements(
+        "CREATE TABLE orders (id int PRIMARY KEY, state text)", "CREATE TABLE markers (id int)"
+    )
+    restart_with_clock_offset(cluster, 2, offset_seconds)
+    writer = connect_with_token(cluster, 0)
+    wait_for_down_nodes(writer, 0)
+    cluster.kill_nodes(2)
+    wait_for_down_nodes(writer, 1)
+    writer.execute("INSERT INTO markers VALUES (0)")
+    cluster.start_nodes()
+    wait_for_down_nodes(writer, 0)
+    writer.execute("CALL rumordb.wait_until_visible()")
+    return cluster
+
+
+@CLOCK_OFFSETS
+def test_writes_of_a_client_keep_their_order_after_a_clock_was_corrected(
+    start_cluster, offset_seconds
+):
+    cluster = start_with_corrected_clock(start_cluster, offset_seconds)
+    first, second = cluster.connect(0), cluster.connect(1)
+    second.execute("INSERT INTO orders VALUES (1, 'new')")
+    second.execute("CALL rumordb.wait_until_visible()")
+    partition_cluster(cluster, [0], first, second)
+    for marker_id in range(10):
+        first.execute(f"INSERT INTO markers VALUES ({marker_id})")
+    first.execute("UPDATE orders SET state = 'paid' WHERE id = 1")
+    time.sleep(1)
+    second.execute("UPDATE orders SET state = 'shipped' WHERE id = 1")
+    heal_cluster(cluster, first, second)
+    assert fetch_rows(second, "SELECT state FROM orders") == [("shipped",)], fetch_conflicts(second)
+
+
+@CLOCK_OFFSETS
+def test_notice_time_precedes_a_missing_write_after_a_clock_was_corrected(
+    start_cluster, offset_seconds
+):
+    """The reader's node restarts 20 s after the missing write."""
+    cluster = start_with_corrected_clock(start_cluster, offset_seconds)
+    writer = connect_with_token(cluster, 0)
+    cluster.kill_nodes(1)
+    writer.execute("INSERT INTO orders VALUES (1, 'new')")
+    write_time, notices = datetime.now(UTC), []
+    cluster.partition_nodes(1)
+    time.sleep(20)
+    cluster.start_nodes()
+    reader = connect_with_token(cluster, 1)
+    reader.add_notice_handler(lambda notice: notices.append(notice.message_primary))
+    assert fetch_rows(reader, "SELECT * FROM orders") == []
+    [time_text] = re.findall(r"region r0 since (.*?) UTC", "\n".join(notices))
+    assert datetime.fromisoformat(time_text).replace(tzinfo=UTC) <= write_time, notices
+
+
+@pytest.mark.parametrize("is_reused", [True, False], ids=["reused_host", "control_new_host"])
+def test_new_node_starts_on_the_host_of_a_drained_node(start_cluster, spawn_node, is_reused):
+    """The installation copies the directory of n4 over that of the host, as `cp -rT` does."""
+    cluster = start_cluster(4, memory_mib=256)
+    cluster.run_statements("CREATE TABLE orders (id int PRIMARY KEY)")
+    run_rumordb("admin", "remove-node", "--dsn", cluster.nodes[0]["dsn"], "n3")
+    time.sleep(1)
+    cluster.kill_nodes(3)
+    shutil.rmtree(cluster.nodes[3]["data_directory"])
+    host_directory = get_node_paths(cluster, 3)[0].parent
+    if not is_reused:
+        host_directory = host_directory.with_name("new_host")
+    run_rumordb("admin", "add-node", "--data-dir", cluster.directory, "--count", 1)
+    [node] = [node for node in cluster.nodes if node["name"] == "n4"]
+    config_path, log_path = get_node_paths(cluster, 4)
+    shutil.copytree(config_path.parent, host_directory, dirs_exist_ok=True)
+    process = spawn_node(host_directory / "node.toml", log_path)
+    wait_until(lambda: process.poll() is not None or is_ready(node), 60, "n4 is ready")
+    assert process.returncode is None, log_path.read_text()
+
+
+@contextmanager
+def regress_frontier(start_cluster, killed_count):
+    """Yield a cluster whose n0 has shown the orders 1 to 16, and now omits them.
+
+    One replica lags, and `killed_count` others of its set are down."""
+    cluster = start_cluster(node_count=6)
+    cluster.run_statements(
+        "CREATE TABLE orders (id int PRIMARY KEY, state text)",
+        "CREATE TABLE receipts (id int PRIMARY KEY, body bytea)",
+        "CREATE TABLE stores AS SELECT generate_series(1, 50) AS id",
+    )
+    *holder_indexes, lagging_index = find_replica_set_without_first_node(cluster)
+    observer, writer = connect_with_token(cluster, 0), connect_with_token(cluster, 0)
+    with limit_incoming_bandwidth(cluster, lagging_index):
+        for receipt_id in range(400):
+            writer.execute(
+                "INSERT INTO receipts VALUES (%s, %b)", (receipt_id, os.urandom(200_000))
+            )
+        writer.execute("INSERT INTO orders SELECT generate_series(1, 16), 'new'")
+        wait_until(lambda: count_orders(cluster) == 16, 60, "n0 shows the orders")
+        cluster.kill_nodes(*holder_indexes[:killed_count])
+        wait_for_down_nodes(observer, killed_count)
+        wait_until(lambda: count_orders(cluster) == 0, 30, "the readable frontier falls back")
+        yield cluster
+
+
+@needs_nftables
+@pytest.mark.parametrize("is_first", [False, True], ids=["second_statement", "control"])
+def test_update_in_a_transaction_finds_a_shown_row(start_cluster, is_first):
+    """A reachable replica has the row."""
+    with regress_frontier(start_cluster, 1) as cluster:
+        connection = connect_with_token(cluster, 0)
+        connection.execute("BEGIN")
+        if not is_first:
+            connection.execute("SELECT count(*) FROM stores")
+        assert connection.execute("UPDATE orders SET state = 'paid' WHERE id = 1").rowcount == 1
+
+
+@needs_nftables
+@pytest.mark.parametrize("has_deletion", [True, False], ids=["absent_key", "control"])
+def test_session_reads_after_a_deletion_of_no_row(start_cluster, has_deletion):
+    with regress_frontier(start_cluster, 2) as cluster:
+        connection = connect_with_token(cluster, 0)
+        if has_deletion:
+            assert connection.execute("DELETE FROM orders WHERE id = 100").rowcount == 0
+        assert fetch_rows_or_sqlstate(connection, "SELECT count(*) FROM stores") == [(50,)]
