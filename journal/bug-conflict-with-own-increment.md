@@ -11,10 +11,11 @@ the write's own read, and a client with a silent writer writes without reading.
 
 If that read fails too, the cut of the query gains those of the connection's commits that directly follow it in their origins.
 
-**Open.** The comparison fails if the row's replicas are unreachable, or if a `VACUUM` or an expiry has discarded rows since the query. That caused the one
-`concurrent_delete` in a later run of `check_history.py --seed 7302`. If another connection has then written at the same node, the own value is still listed. A version
-vector cannot hold a commit without the earlier ones of its origin, and to count those as seen would hide real lost updates. A pool's own value from the other side of a
-partition is listed too: its later write cannot have seen it.
+The comparison fails if the row's replicas are unreachable, or if a `VACUUM` or an expiry has discarded rows since the query. The commit then
+[names the selected values](bug-false-conflicts-beside-a-lost-update.md), each with the connection's last increment of it.
+
+**Open.** If another connection has then written at the same node, an own computed value or the sum of two own increments is still listed. A replica keeps only the last two writers of a value
+from each origin, so to count both as seen would hide real lost updates. A pool's own value from the other side of a partition is listed too: its later write cannot have seen it.
 
 **Cost.** One more lookup.
 

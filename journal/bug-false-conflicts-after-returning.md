@@ -8,6 +8,6 @@
 
 **Fix.** An expression counts for the columns that it names, and a wildcard for all. This costs nothing.
 
-The cut of a returned value gains the session's commits that directly follow it, as that of a query does.
+The earlier cut [applies only to the changed value](bug-false-conflicts-beside-a-lost-update.md).
 
 **Test.** `test_value_that_returning_has_not_shown_is_no_conflict` and `test_own_value_is_not_listed_beside_a_lost_update` in `test_conflict_and_repair_gaps.py`.

@@ -21,7 +21,7 @@ connection's own values, as an independent, model-run test of the fix showed.
 ## Cost
 
 A computed write of a selected row reads it twice more. Beyond 16 such assignments of one row, or 256 bytes in one, the value counts as known, as before.
-A commit has one cut, so beside a true lost update it can list false conflicts for its other rows. `test_session_history.py` has two such cases as expected failures.
+The other rows of its commit are [judged at their own cut](bug-false-conflicts-beside-a-lost-update.md).
 
 ## Test
 

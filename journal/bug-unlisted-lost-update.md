@@ -26,11 +26,11 @@ A model's reading of this journal found two more: a query over 60 s old, as behi
 A query by key now ages only from the session's next write on. Beyond the last 32, the session keeps up to 1,024 rows, with 8,192 entries in all their cuts. (Groups of rows that shared the cut of their first query
 listed false conflicts, as an independent, model-run test showed.) A scan replaces the earlier queries of its table. Scans keep both limits: one `count(*)` would otherwise make all later updates of its table conflicts.
 
-A cut for each operation would be exact, but changes the log, the deltas, the segments and the summaries. It was not built.
+[A later fix](bug-false-conflicts-beside-a-lost-update.md) applies the earlier cut to the changed values only.
 
 ## Cost
 
-Such a commit reads its selected rows twice more. If one has changed, its other operations can be listed against writes that they had seen. In these cases a concurrent
+Such a commit reads its selected rows twice more. In these cases a concurrent
 write that leaves the selected value unchanged is not listed.
 
 ## Tests

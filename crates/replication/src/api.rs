@@ -5,6 +5,7 @@ use std::fmt;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use rumordb_types::conflict_rule::EarlierRead;
 use rumordb_types::{
     ClientId, CommitId, Cut, HybridTimestamp, Layout, Mutation, NodeId, PartitionId, TableId,
     VersionVector,
@@ -24,9 +25,18 @@ pub struct CommitRequest {
     /// The commit becomes visible after these.
     pub token: Cut,
     /// The commits whose writes this one may overwrite without a conflict, or `None` for `token`.
-    pub read_cut: Option<VersionVector>,
+    pub read_cut: Option<ReadCut>,
     /// The writes. A commit with a [`rumordb_types::MutationBody::Blocks`] uses the bulk origin.
     pub mutations: Vec<Mutation>,
+}
+
+/// What a transaction has seen.
+#[derive(Clone, Debug)]
+pub struct ReadCut {
+    /// The commits of its reads.
+    pub vector: VersionVector,
+    /// The values of which it has seen less.
+    pub earlier_reads: Vec<EarlierRead>,
 }
 
 /// How a commit is ordered after the earlier writes of its client.

@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use rumordb_storage::{CATALOG_TABLE_ID, is_internal_table, map_on_threads};
+use rumordb_types::conflict_rule::EarlierRead;
 use rumordb_types::error::build_corruption_error;
 use rumordb_types::shared_bytes::{deserialize_bytes, share_input};
 use rumordb_types::{
@@ -110,6 +111,7 @@ pub struct PreparedCommit {
     replica_sizes: [u64; 2],
     pub(crate) rule: ConflictRule,
     read_cut: Option<VersionVector>,
+    earlier_reads: Vec<EarlierRead>,
     pub(crate) client: Option<ClientId>,
     /// How the commit follows the earlier writes of `client`.
     pub order: WriteOrder,
@@ -148,11 +150,14 @@ impl PreparedCommit {
         if replicated_size > 0 {
             check_push_size(size, replicated_size, count_copies())?;
         }
+        let (read_cut, earlier_reads) =
+            request.read_cut.map(|cut| (Some(cut.vector), cut.earlier_reads)).unwrap_or_default();
         Ok(Self {
             lane: if has_blocks || size > MAX_LIVE_COMMIT_SIZE { Lane::Bulk } else { Lane::Live },
             token: request.token,
             rule: ConflictRule::default(),
-            read_cut: request.read_cut,
+            read_cut,
+            earlier_reads,
             weight: size as u64 + operation_count * OPERATION_WEIGHT,
             log_size: size as u64,
             replica_sizes: [
@@ -294,6 +299,7 @@ impl Batch {
             Some(read_cut) if !is_catalog_change => (read_cut, rule),
             _ => (token.vector, rule),
         };
+        let rule = rule.add_earlier_reads(commit.earlier_reads);
         let own_sequence = vector.remove_origin(self.origin);
         let vector_index = (vector != *self.closure).then(|| {
             if self.vectors.last().is_none_or(|last| **last != vector) {

@@ -25,7 +25,7 @@ pub mod worker;
 
 pub use api::{
     CATCH_UP_CALL_TIMEOUT, ClientToken, CommitReceipt, CommitRequest, DeferredCommits, NodeState,
-    ReadDeadline, ReadPlan, ReplicationOptions, WriteOrder,
+    ReadCut, ReadDeadline, ReadPlan, ReplicationOptions, WriteOrder,
 };
 pub use batch::{MAX_COMMIT_SIZE, PreparedCommit};
 pub use driver::{Replication, ThreadPriority};

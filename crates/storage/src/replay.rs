@@ -130,7 +130,7 @@ impl KeyState {
             (Action::InsertIfExpired, None) if self.has_unseen_deletion(commit) => None,
             // The expired row may have had writes that the copy lacks, and those are erased.
             (Action::InsertIfExpired, None) => {
-                self.insert_absent_row(commit, action, row).or_else(|| {
+                self.insert_absent_row(schema, commit, action, row).or_else(|| {
                     Some(ReplayConflict::new(
                         ConflictKind::ExpiredRow,
                         vec![],
@@ -139,7 +139,7 @@ impl KeyState {
                     ))
                 })
             }
-            (_, None) => self.insert_absent_row(commit, action, row),
+            (_, None) => self.insert_absent_row(schema, commit, action, row),
             (Action::Upsert(assignments, _) | Action::UpsertVersion1(assignments), Some(_))
                 if commit.dependencies.rule != ConflictRule::Version1
                     && self.is_resent_upsert(schema, row, assignments) =>
@@ -298,11 +298,16 @@ impl KeyState {
 
     fn insert_absent_row(
         &mut self,
+        schema: &TableSchema,
         commit: &CommitHeader,
         action: &Action,
         row: &Row,
     ) -> Option<ReplayConflict> {
         let is_concurrent = |&(id, timestamp): &(CommitId, HybridTimestamp)| match action {
+            _ if follows_earlier_read(id, commit, (schema, row), None) => {
+                let deletion = (id.origin.get_node(), timestamp);
+                !commit.dependencies.rule.was_visible(commit.timestamp, deletion)
+            }
             // The statement has read the row, so the deletion was not visible, whatever the clocks show.
             Action::Upsert(_, UpsertBranch::Update) => !commit.has_seen(id),
             _ => commit.is_concurrent_with(id, timestamp),
@@ -337,7 +342,12 @@ impl KeyState {
         let conflict = match self.row.take() {
             Some(row) => {
                 self.key_change = None;
-                let losers = list_unseen(commit, self.list_writers());
+                let mut losers = list_unseen(commit, self.list_writers());
+                for column in schema.columns.iter().map(|column| column.id) {
+                    losers.extend(self.get_writers(column).iter().filter(|&&writer| {
+                        follows_earlier_read(writer, commit, (schema, &row), Some(column))
+                    }));
+                }
                 let kind = ConflictKind::ConcurrentDelete;
                 (!losers.is_empty())
                     .then(|| ReplayConflict::new(kind, losers, list_values(&row), vec![]))
@@ -387,7 +397,15 @@ impl KeyState {
         for ((index, value), assignment) in results.into_iter().zip(assignments) {
             let writers = find_writers(&mut self.column_writers, self.inserter, assignment.column);
             if !assignment.action.is_increment() {
-                writers.retain(|writer| !commit.has_seen(*writer));
+                writers.retain(|&writer| {
+                    !commit.has_seen(writer)
+                        || follows_earlier_read(
+                            writer,
+                            commit,
+                            (schema, row),
+                            Some(assignment.column),
+                        )
+                });
                 // In version 1, the unseen writers of an equal value remain its writers.
                 let is_overwritten =
                     value != row[index] || commit.dependencies.rule != ConflictRule::Version1;
@@ -495,6 +513,18 @@ fn add_commit<T: PartialEq>(
 
 pub(crate) fn list_key_values(schema: &TableSchema, key: &Key) -> ColumnValues {
     schema.primary_key.iter().copied().zip(key.iter().cloned()).collect()
+}
+
+/// Returns whether `commit` has read `column` of `row`, or with `None` any column, at a cut without `writer`.
+fn follows_earlier_read(
+    writer: CommitId,
+    commit: &CommitHeader,
+    (schema, row): (&TableSchema, &Row),
+    column: Option<ColumnId>,
+) -> bool {
+    let key = schema.primary_key.iter().map(|&index| &row[index]);
+    writer != commit.id
+        && commit.dependencies.rule.has_read_before((schema.id, key), column, writer)
 }
 
 fn list_unseen<'a>(

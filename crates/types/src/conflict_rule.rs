@@ -8,7 +8,8 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{HybridTimestamp, NodeId, VersionVector};
+use crate::hash::hash_key;
+use crate::{ColumnId, CommitId, HybridTimestamp, NodeId, TableId, Value, VersionVector};
 
 /// The version of the conflict rule of one commit.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -20,6 +21,28 @@ pub enum ConflictRule {
     /// insert does not conflict with a deletion that had long been visible. Most commits need no
     /// context.
     Version2(Option<Arc<RuleContext>>),
+    /// The same for a commit that has seen less of some values than of all others.
+    Version3(Arc<(RuleContext, Vec<EarlierRead>)>),
+}
+
+/// Values that a commit overwrites, and that its client has read before its transaction.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct EarlierRead {
+    /// The cut of that read.
+    pub cut: VersionVector,
+    /// In ascending order.
+    pub values: Vec<ReadValue>,
+}
+
+/// One column of one row.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct ReadValue {
+    /// The table and the hash of the primary key.
+    pub row: (TableId, u64),
+    /// The column.
+    pub column: ColumnId,
+    /// A later commit of the same session that has only incremented the value, and so counts as seen.
+    pub own_increment: Option<CommitId>,
 }
 
 /// What the judgement of a commit needs to know besides its dependencies.
@@ -56,7 +79,35 @@ impl ConflictRule {
         match self {
             Self::Version1 => None,
             Self::Version2(context) => context.as_deref(),
+            Self::Version3(parts) => Some(&parts.0),
         }
+    }
+
+    /// Returns the rule of the same commit with `reads`.
+    pub fn add_earlier_reads(self, reads: Vec<EarlierRead>) -> Self {
+        if reads.is_empty() {
+            return self;
+        }
+        Self::Version3(Arc::new((self.get_context().cloned().unwrap_or_default(), reads)))
+    }
+
+    /// Returns whether the client has read `column`, or with `None` any column, of the row of `table`
+    /// with `key` at a cut that lacks the commit `other`.
+    pub fn has_read_before<'a>(
+        &self,
+        (table, key): (TableId, impl IntoIterator<Item = &'a Value>),
+        column: Option<ColumnId>,
+        other: CommitId,
+    ) -> bool {
+        let Self::Version3(parts) = self else { return false };
+        let row = (table, hash_key(key));
+        parts.1.iter().filter(|read| !read.cut.contains_commit(other)).any(|read| {
+            let values = &read.values[read.values.partition_point(|value| value.row < row)..];
+            values.iter().take_while(|value| value.row == row).any(|value| {
+                column.is_none_or(|column| column == value.column)
+                    && value.own_increment != Some(other)
+            })
+        })
     }
 
     /// Returns whether a commit that `node` took at `earlier_timestamp` had long been visible when

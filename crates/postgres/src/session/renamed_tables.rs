@@ -16,6 +16,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use rumordb_replication::ReadCut;
 use rumordb_replication::{CommitReceipt, CommitRequest, WriteOrder};
 use rumordb_storage::{CATALOG_TABLE_ID, Catalog, CatalogTable, Removal, TableRename, WriteFilter};
 use rumordb_types::{CommitId, Cut, Mutation, SqlResult, TableId, VersionVector};
@@ -168,7 +169,7 @@ impl Session {
     fn exclude_later_renames(
         &self,
         tables: &[(TableId, Option<TableRename>)],
-        read_cut: &mut Option<VersionVector>,
+        read_cut: &mut Option<ReadCut>,
     ) {
         let catalog = self.get_committed_catalog();
         for &(table, seen_rename) in tables {
@@ -176,7 +177,11 @@ impl Session {
                 && seen_rename.is_none_or(|seen| seen.id != rename.id && seen.commit.is_some())
                 && let Some(commit) = rename.commit
             {
-                exclude_commit(read_cut.get_or_insert_with(|| self.token.vector.clone()), commit);
+                let read_cut = read_cut.get_or_insert_with(|| ReadCut {
+                    vector: self.token.vector.clone(),
+                    earlier_reads: Vec::new(),
+                });
+                exclude_commit(&mut read_cut.vector, commit);
             }
         }
     }

@@ -8,21 +8,24 @@
 //! Unlike a query in [`super::selections`], the clause shows the row after the session's own write,
 //! and only some of its columns. The session remembers those values, and applies its later increments
 //! and computed assignments to them. A commit that overwrites one compares it with the stored value.
-//! If they differ, it is judged against a cut that lacks the other session's write.
+//! If they differ, that value is judged against the cut that the clause has read.
 
 use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use itertools::Itertools;
+use rumordb_types::conflict_rule::ReadValue;
 use rumordb_types::hash::{hash_key, hash_value};
 use rumordb_types::{
-    Assignment, ColumnId, CommitId, Mutation, MutationBody, Operation, TableId, TableSchema, Value,
-    VersionVector,
+    Assignment, ColumnId, CommitId, Cut, Mutation, MutationBody, Operation, TableId, TableSchema,
+    Value, VersionVector,
 };
 
 use super::Session;
-use super::selections::{Access, RowId, ScannedKeys, identify_row, overwrites_column};
+use super::selections::{
+    Access, EarlierReads, RowId, ScannedKeys, identify_row, overwrites_column,
+};
 use super::write_buffer::WriteBuffer;
 use crate::plan::{ConflictAction, PlanKind, Returning};
 use crate::values::Row;
@@ -58,12 +61,13 @@ struct ReturnedValue {
     expected: Option<Value>,
 }
 
-/// Both cuts include the session's own commits that directly follow them in their origins.
 struct ReturningCommit {
+    id: CommitId,
     time: Instant,
     /// The cut that its transaction has read.
     read_cut: VersionVector,
-    /// The session token after the commit. It also has the earlier commits of other sessions in its origin.
+    /// The session token after the commit, with the session's own commits that directly follow it. It
+    /// applies to a value that cannot be compared.
     commit_cut: VersionVector,
 }
 
@@ -180,16 +184,44 @@ impl ReturnedRows {
             results.into_iter().for_each(|(row, values)| add_values(&mut self.rows, row, values));
             let read_cut = read_cut.unwrap_or_else(|| token.clone());
             let commit_cut = token.clone();
-            self.commits.push_back(ReturningCommit { time: Instant::now(), read_cut, commit_cut });
+            self.commits.push_back(ReturningCommit {
+                id,
+                time: Instant::now(),
+                read_cut,
+                commit_cut,
+            });
             self.commit_count += 1;
         }
-        for ReturningCommit { read_cut, commit_cut, .. } in &mut self.commits {
-            for cut in [read_cut, commit_cut] {
-                if cut.get_sequence(id.origin) + 1 == id.sequence {
-                    cut.advance_origin(id.origin, id.sequence);
-                }
+        for ReturningCommit { commit_cut, .. } in &mut self.commits {
+            if commit_cut.get_sequence(id.origin) + 1 == id.sequence {
+                commit_cut.advance_origin(id.origin, id.sequence);
             }
         }
+    }
+
+    /// Records `overwrite` of `value`. `is_changed` tells whether another session has written that, if it is known.
+    fn record_overwrite(
+        &mut self,
+        (overwrite, value): (&Overwrite, &ReturnedValue),
+        is_changed: Option<bool>,
+        earlier_reads: &mut EarlierReads,
+    ) {
+        let (row, column) = ((overwrite.schema.id, hash_key(&overwrite.key)), value.column);
+        if overwrite.recomputed_columns.contains(&column) {
+            let values = self.rows.get_mut(&row).into_iter().flatten();
+            let changed = values.filter(|other| other.column == column && is_changed == Some(true));
+            return changed.for_each(|other| other.expected = None);
+        }
+        remove_columns(&mut self.rows, row, std::slice::from_ref(value));
+        let commit = self.get_commit(value.commit_number);
+        let cut = match is_changed {
+            Some(false) => return,
+            Some(true) => &commit.read_cut,
+            None => &commit.commit_cut,
+        };
+        // Unless that commit is an increment, it has itself listed the writes that it has replaced.
+        let own_increment = Some(commit.id);
+        earlier_reads.add_values(cut, cut, vec![ReadValue { row, column, own_increment }]);
     }
 
     fn get_commit(&self, number: usize) -> &ReturningCommit {
@@ -289,107 +321,42 @@ impl Session {
         }
     }
 
-    /// Compares the returned values that `uses` overwrites with those at `current_cut`. Returns a cut
-    /// without the writes of other sessions to them, if there may be any.
-    pub(super) async fn find_returning_cut(
+    /// Compares the returned values that `uses` overwrites with those at `cut`, if the transaction has
+    /// read one. Adds those that may differ to `earlier_reads`.
+    pub(super) async fn compare_returned_values(
         &mut self,
         uses: &ReturnedRowUses,
-        current_cut: &VersionVector,
-    ) -> Option<VersionVector> {
+        mut cut: Option<&Cut>,
+        earlier_reads: &mut EarlierReads,
+    ) {
         let overwrites = uses.overwrites.iter().map(|(_, overwrite)| overwrite);
-        let mut conflict_cut: Option<VersionVector> = None;
-        for group in overwrites.into_group_map_by(|found| found.schema.id).into_values() {
-            for (overwrite, value, change) in self.list_changed_values(&group, current_cut).await {
-                let commit = self.returned_rows.get_commit(value.commit_number);
-                if overwrite.recomputed_columns.contains(&value.column) {
-                    let row = (overwrite.schema.id, hash_key(&overwrite.key));
-                    let values = self.returned_rows.rows.get_mut(&row).into_iter().flatten();
-                    values
-                        .filter(|other| other.column == value.column && change != Change::Unknown)
-                        .for_each(|other| other.expected = None);
-                    continue;
+        let groups = overwrites.into_group_map_by(|found| Arc::as_ptr(&found.schema).addr());
+        for group in groups.into_values() {
+            let schema = &group[0].schema;
+            let keys = group.iter().map(|overwrite| overwrite.key.clone()).collect_vec();
+            let stored = match cut {
+                Some(cut) => self.read_rows_at_cut(schema, &keys, &cut.vector).await.ok(),
+                None => None,
+            };
+            cut = cut.filter(|_| stored.is_some());
+            for (index, overwrite) in group.into_iter().enumerate() {
+                for value in &overwrite.values {
+                    let is_changed = stored.as_ref().map(|(rows, _reservation)| {
+                        let found =
+                            rows[index].as_ref().zip(schema.find_column_by_id(value.column));
+                        found.is_some_and(|(row, column)| {
+                            Some(compute_fingerprint(&row[column])) != value.expected
+                        })
+                    });
+                    self.returned_rows.record_overwrite(
+                        (overwrite, value),
+                        is_changed,
+                        earlier_reads,
+                    );
                 }
-                let cut = match change {
-                    Change::BeforeCommit => &commit.read_cut,
-                    Change::AfterCommit | Change::Unknown => &commit.commit_cut,
-                };
-                conflict_cut.get_or_insert_with(|| cut.clone()).meet(cut);
-            }
-            for Overwrite { schema, key, values, recomputed_columns } in group {
-                let mut values = values.clone();
-                values.retain(|value| !recomputed_columns.contains(&value.column));
-                remove_columns(&mut self.returned_rows.rows, (schema.id, hash_key(key)), &values);
             }
         }
-        conflict_cut
     }
-
-    /// Returns the values of `overwrites`, which are of one table, that may be others at `current_cut`.
-    async fn list_changed_values<'a>(
-        &mut self,
-        overwrites: &[&'a Overwrite],
-        current_cut: &VersionVector,
-    ) -> Vec<(&'a Overwrite, &'a ReturnedValue, Change)> {
-        let returned = &self.returned_rows;
-        let values = overwrites
-            .iter()
-            .flat_map(|&overwrite| overwrite.values.iter().map(move |value| (overwrite, value)));
-        let values = values
-            .filter(|(_, value)| {
-                !returned.get_commit(value.commit_number).read_cut.covers(current_cut)
-            })
-            .collect_vec();
-        let Some(stored) = self.read_fingerprints(&values, current_cut).await else {
-            return Vec::from_iter(
-                values.into_iter().map(|pair| (pair.0, pair.1, Change::Unknown)),
-            );
-        };
-        let changed = values.into_iter().zip(stored);
-        let changed =
-            changed.filter(|((_, value), stored)| stored.is_some() && *stored != value.expected);
-        let mut changes = Vec::new();
-        for (number, group) in changed.into_group_map_by(|((_, value), _)| value.commit_number) {
-            let (values, stored): (Vec<_>, Vec<_>) = group.into_iter().unzip();
-            let commit_cut = self.returned_rows.get_commit(number).commit_cut.clone();
-            let committed = self.read_fingerprints(&values, &commit_cut).await;
-            for (index, (overwrite, value)) in values.into_iter().enumerate() {
-                let change = match &committed {
-                    Some(committed) if committed[index] != stored[index] => Change::AfterCommit,
-                    _ => Change::BeforeCommit,
-                };
-                changes.push((overwrite, value, change));
-            }
-        }
-        changes
-    }
-
-    /// Returns the fingerprint of each of `values` at `cut`, if it has a row. Returns `None` if the read fails.
-    async fn read_fingerprints(
-        &mut self,
-        values: &[(&Overwrite, &ReturnedValue)],
-        cut: &VersionVector,
-    ) -> Option<Vec<Option<Value>>> {
-        let Some((Overwrite { schema, .. }, _)) = values.last() else { return Some(Vec::new()) };
-        let keys =
-            values.iter().map(|(overwrite, _)| &overwrite.key).unique().cloned().collect_vec();
-        let (rows, _reservation) = self.read_rows_at_cut(schema, &keys, cut).await.ok()?;
-        let rows: HashMap<_, _> = keys.iter().zip(rows).collect();
-        let find_fingerprint = |(overwrite, value): &(&Overwrite, &ReturnedValue)| {
-            let row = rows[&overwrite.key].as_ref()?;
-            Some(compute_fingerprint(&row[schema.find_column_by_id(value.column)?]))
-        };
-        Some(values.iter().map(find_fingerprint).collect())
-    }
-}
-
-/// When another session has written a returned value.
-#[derive(Clone, Copy, PartialEq)]
-enum Change {
-    /// Between the read and the commit of the transaction that has returned it.
-    BeforeCommit,
-    AfterCommit,
-    /// The stored value cannot be read.
-    Unknown,
 }
 
 /// Returns `value`, or its hash if it is of any size. No increment applies to such a value.

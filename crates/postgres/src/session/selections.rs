@@ -12,11 +12,13 @@
 //! the client has never seen. The session therefore remembers the cuts of its latest queries, and
 //! judges a write of a selected row against the cut of that query.
 //!
-//! One cut applies to a whole commit. So the earlier one can make its other operations conflict with
-//! writes that they have seen: the session's own, or those of rows that a scan has found since. Such a
-//! commit first compares the selected values with the current ones, and uses that cut only if they differ.
-//! If that read fails, the cut gains the session's own commits that no other commit precedes in their origin.
+//! For a whole commit, the earlier cut can make its other operations conflict with writes that they
+//! have seen: the session's own, or those of rows that a scan has found since. Such a commit first compares
+//! the selected values with the current ones, and names those that differ as its [`EarlierReads`]. If that
+//! read fails it names all, and the cut gains the session's own commits that no other commit precedes in
+//! their origin.
 
+mod earlier_reads;
 mod scanned_keys;
 
 use std::collections::{HashMap, HashSet, VecDeque};
@@ -28,6 +30,7 @@ use datafusion::logical_expr::LogicalPlan;
 use futures::{StreamExt, TryStreamExt};
 use itertools::Itertools;
 use rumordb_storage::CatalogTable;
+use rumordb_types::conflict_rule::ReadValue;
 use rumordb_types::hash::hash_key;
 use rumordb_types::increment::convert_to_exact;
 use rumordb_types::{
@@ -35,6 +38,8 @@ use rumordb_types::{
     TableId, TableSchema, Value, VersionVector,
 };
 
+pub(super) use self::earlier_reads::EarlierReads;
+use self::earlier_reads::MAX_ENTRY_COUNT;
 pub(super) use self::scanned_keys::ScannedKeys;
 use super::key_list::KEYS_PER_READ;
 use super::memory::RowReservation;
@@ -111,6 +116,10 @@ struct OwnWrites {
     rows: HashMap<RowId, Vec<Option<ColumnId>>>,
     /// The sums of the exact increments, after which the session still does not know the value.
     amounts: HashMap<(RowId, ColumnId), i128>,
+    /// The last commit that has only incremented each value.
+    last_increments: HashMap<(RowId, ColumnId), CommitId>,
+    /// Whether the session's last commit has done so. It had no id when it was recorded.
+    pending_increments: HashMap<(RowId, ColumnId), bool>,
     /// The other assignments whose results the session does not know, in order.
     computed_assignments: HashMap<RowId, Vec<Assignment>>,
     /// The tables with rows that `rows` has no room for.
@@ -485,6 +494,33 @@ impl Selections {
             .collect_vec()
     }
 
+    /// Iterates over the values that were selected at `cut`, and that `mutations` overwrite.
+    fn list_selected_values(
+        &self,
+        cut: &Arc<VersionVector>,
+        mutations: &[Mutation],
+    ) -> impl Iterator<Item = ReadValue> {
+        let operations = list_operations(mutations)
+            .filter(move |(schema, operation)| self.is_selected_at(cut, schema, operation));
+        operations.flat_map(move |(schema, operation)| {
+            let row = identify_row(schema, operation);
+            self.list_replaced_columns(schema, operation).into_iter().map(move |index| {
+                let column = schema.columns[index].id;
+                let own_increment = self.writes.last_increments.get(&(row, column)).copied();
+                ReadValue { row, column, own_increment }
+            })
+        })
+    }
+
+    fn is_selected_at(
+        &self,
+        cut: &Arc<VersionVector>,
+        schema: &TableSchema,
+        operation: &Operation,
+    ) -> bool {
+        self.find_selection(schema, operation).is_some_and(|found| Arc::ptr_eq(&found.cut, cut))
+    }
+
     /// Returns whether `mutations` may conflict at the cut of a query with writes that they have seen.
     /// The conflict of a deletion would also keep a row that was inserted since from being erased.
     fn has_seen_later_writes(&self, mutations: &[Mutation]) -> bool {
@@ -535,6 +571,8 @@ impl OwnWrites {
         match operation {
             Operation::Upsert { assignments, .. } | Operation::Update { assignments, .. } => {
                 for assignment @ Assignment { column, action } in assignments {
+                    *self.pending_increments.entry((row, *column)).or_insert(true) &=
+                        action.is_increment();
                     match action.get_exact_amount() {
                         Some(amount) => {
                             let sum = self.amounts.entry((row, *column)).or_default();
@@ -582,6 +620,9 @@ impl OwnWrites {
     }
 
     fn record_commit_id(&mut self, last_commit: Option<CommitId>) {
+        let increments = self.pending_increments.drain().filter(|&(_, is_increment)| is_increment);
+        self.last_increments
+            .extend(increments.filter_map(|(value, _)| Some((value, last_commit?))));
         if let Some(CommitId { origin, sequence }) = self.start_time.and(last_commit) {
             let sequences = self.sequences.entry(origin).or_insert(sequence..=sequence);
             if sequences.end() + 1 == sequence {
@@ -632,18 +673,23 @@ impl Session {
     }
 
     /// Returns the commits that a transaction with `mutations` has seen, given the cut of its own
-    /// reads. `None` stands for the session token.
+    /// reads. `None` stands for the session token. Adds the exceptions to `earlier_reads`.
     pub(super) async fn choose_conflict_cut(
         &mut self,
         transaction_cut: Option<Cut>,
         mutations: &[Mutation],
+        earlier_reads: &mut EarlierReads,
     ) -> Option<VersionVector> {
         let (mut selection_cut, mut sources) = (None, ValueSources::default());
         self.selections.add_reselected_rows(self.last_commit);
         if self.selections.remove_old_selections() {
             self.selections.writes.record_commit_id(self.last_commit);
-            selection_cut =
-                Box::pin(self.find_selection_cut(transaction_cut.as_ref(), mutations)).await;
+            selection_cut = Box::pin(self.find_selection_cut(
+                transaction_cut.as_ref(),
+                mutations,
+                earlier_reads,
+            ))
+            .await;
             if let Some(cut) = &transaction_cut {
                 sources = Box::pin(self.find_value_sources(cut, mutations)).await;
             }
@@ -675,28 +721,40 @@ impl Session {
         visible.vector
     }
 
-    /// Returns the cut of the earliest query that has selected a value which `mutations` overwrite,
-    /// if the commit needs it.
+    /// Returns the cut of the query that has selected the values which `mutations` overwrite, if it
+    /// applies to the whole commit. Otherwise adds those that may have changed to `earlier_reads`.
     async fn find_selection_cut(
         &mut self,
         transaction_cut: Option<&Cut>,
         mutations: &[Mutation],
+        earlier_reads: &mut EarlierReads,
     ) -> Option<VersionVector> {
         let selections = self.selections.list_selections(mutations);
-        // A write that was accepted without reading has seen the token.
-        let current_cut = (selections.len() > 1
-            || self.selections.has_seen_later_writes(mutations))
-        .then(|| transaction_cut.unwrap_or(&self.token).vector.clone());
+        if let [selection] = &selections[..]
+            && !self.selections.has_seen_later_writes(mutations)
+        {
+            return Some(self.selections.writes.extend_cut(VersionVector::clone(&selection.cut)));
+        }
+        let mut is_readable = true;
         for Selection { cut, .. } in selections {
-            let is_needed = match &current_cut {
-                Some(current_cut) => !self
-                    .list_changed_columns(&cut, current_cut, mutations, 1)
-                    .await
-                    .is_ok_and(|columns| columns.is_empty()),
-                None => true,
-            };
-            if is_needed {
-                return Some(self.selections.writes.extend_cut(Arc::unwrap_or_clone(cut)));
+            if earlier_reads.is_full() {
+                break;
+            }
+            // A write that was accepted without reading has seen the token.
+            let current_cut = transaction_cut.unwrap_or(&self.token).vector.clone();
+            let extended_cut = self.selections.writes.extend_cut(VersionVector::clone(&cut));
+            let max_count = MAX_ENTRY_COUNT + 1;
+            if is_readable
+                && let Ok(columns) =
+                    self.list_changed_columns(&cut, &current_cut, mutations, max_count).await
+            {
+                let build_value = |(row, column)| ReadValue { row, column, own_increment: None };
+                let values = columns.into_iter().map(build_value).collect();
+                earlier_reads.add_values(&cut, &extended_cut, values);
+            } else {
+                is_readable = false;
+                let values = self.selections.list_selected_values(&cut, mutations).take(max_count);
+                earlier_reads.add_values(&extended_cut, &extended_cut, values.collect());
             }
         }
         None
@@ -754,8 +812,7 @@ impl Session {
             let has_upsert = operations.iter().any(is_upsert);
             for chunk in operations.chunks(KEYS_PER_READ) {
                 let is_selected = |operation: &&Operation| {
-                    let selection = self.selections.find_selection(schema, operation);
-                    selection.is_some_and(|selection| Arc::ptr_eq(&selection.cut, selection_cut))
+                    self.selections.is_selected_at(selection_cut, schema, operation)
                 };
                 let list_values = |operation: &Operation| {
                     (

@@ -19,6 +19,7 @@ use rumordb_types::{
 use super::cursor::Cursors;
 use super::replaced_tables::NameAssumptions;
 use super::returned_rows::ReturnedRowUses;
+use super::selections::EarlierReads;
 use super::write_buffer::WriteBuffer;
 use super::{Session, Settings};
 use crate::node::convert_join_error;
@@ -303,18 +304,15 @@ impl Session {
             self.script_steps.record_commit(assumptions, &mutations);
             let has_client_writes = has_joined_client_writes && block == BlockState::Implicit;
             self.prepare_client_commit(has_client_writes).await;
-            let mut returning_cut = None;
+            let mut earlier_reads = EarlierReads::default();
             if returned_row_uses.has_overwrites() {
-                let current_cut = cut.as_ref().unwrap_or(&self.token).vector.clone();
-                returning_cut =
-                    Box::pin(self.find_returning_cut(&returned_row_uses, &current_cut)).await;
+                let (uses, cut) = (&returned_row_uses, cut.as_ref());
+                Box::pin(self.compare_returned_values(uses, cut, &mut earlier_reads)).await;
             }
             let returned_cut =
                 cut.as_ref().filter(|_| !returned_values.is_empty()).map(|cut| cut.vector.clone());
-            let mut read_cut = self.choose_conflict_cut(cut, &mutations).await;
-            if let Some(returning_cut) = returning_cut {
-                read_cut.get_or_insert_with(|| self.token.vector.clone()).meet(&returning_cut);
-            }
+            let read_cut = self.choose_conflict_cut(cut, &mutations, &mut earlier_reads).await;
+            let read_cut = earlier_reads.build_read_cut(&mutations, read_cut, &self.token.vector);
             self.returned_rows.apply_mutations(&mutations);
             let request = CommitRequest {
                 client: self.client,

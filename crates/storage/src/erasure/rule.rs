@@ -6,13 +6,13 @@
 
 use itertools::Itertools;
 use roaring::RoaringBitmap;
-use rumordb_types::{CommitId, HybridTimestamp, SqlResult, VersionVector};
+use rumordb_types::{CommitId, HybridTimestamp, SqlResult, TableId, VersionVector};
 use serde::Serialize;
 
 use crate::keys::{
     BatchSizer, FoundOperation, KeyBatch, MAX_KEY_BATCH_SIZE, OperationFilter, visit_operations,
 };
-use crate::operation::{CommitHeader, Position, Provenance};
+use crate::operation::{CommitHeader, Key, Position, Provenance};
 use crate::replica::Table;
 use crate::stored_segment::{SegmentKind, StoredSegment};
 
@@ -28,7 +28,11 @@ pub(crate) struct ErasureScope {
 }
 
 /// The deletions in the scope of a table, for each key of a batch and in replay order.
-pub(crate) struct Deletions(Vec<Vec<(Position, CommitHeader)>>);
+pub(crate) struct Deletions<'a> {
+    table: TableId,
+    keys: &'a [Key],
+    lists: Vec<Vec<(Position, CommitHeader)>>,
+}
 
 impl ErasureScope {
     /// Returns whether `operation` is one of the deletions.
@@ -57,8 +61,8 @@ impl ErasureScope {
     }
 }
 
-impl Deletions {
-    pub fn load(table: &Table, batch: &KeyBatch) -> SqlResult<Self> {
+impl<'a> Deletions<'a> {
+    pub fn load(table: &Table, batch: &'a KeyBatch) -> SqlResult<Self> {
         let mut deletions = Vec::<Vec<_>>::new();
         table.visit_deletions(batch, |found| {
             let commit = &found.run.first.commit;
@@ -69,15 +73,19 @@ impl Deletions {
             batch.charge_bytes(size_of::<(Position, CommitHeader)>())
         })?;
         deletions.iter_mut().for_each(|list| list.sort_by_key(|(position, _)| *position));
-        Ok(Self(deletions))
+        Ok(Self { table: table.schema.id, keys: &batch.keys, lists: deletions })
     }
 
     /// Returns whether `operation`, at `position` among those of the key with `key_index`, is erased.
     pub fn is_erased(&self, key_index: usize, operation: &Provenance, position: Position) -> bool {
-        let Some(deletions) = self.0.get(key_index) else { return false };
+        let Some(deletions) = self.lists.get(key_index) else { return false };
         let later = &deletions[deletions.partition_point(|(other, _)| *other <= position)..];
-        !operation.action.is_deletion()
-            && later.iter().any(|(_, commit)| commit.has_seen(operation.commit.id))
+        let has_seen = |(_, commit): &(Position, CommitHeader)| {
+            let row = (self.table, self.keys[key_index].iter());
+            commit.has_seen(operation.commit.id)
+                && !commit.dependencies.rule.has_read_before(row, None, operation.commit.id)
+        };
+        !operation.action.is_deletion() && later.iter().any(has_seen)
     }
 }
 

@@ -1,0 +1,128 @@
+"""A lost update is judged against the cut of its read, and the other writes of its commit are not."""
+
+import json
+
+import pytest
+from conftest import fetch_rows, fetch_value, wait_until
+from test_definitions import connect_as_own_client, connect_two_clients, run_until_visible
+
+SETUP = (
+    "CREATE TABLE stock (id int PRIMARY KEY, quantity int, note text);"
+    "INSERT INTO stock SELECT generate_series(1, 3), 10, 'first'"
+)
+with_read = pytest.mark.parametrize(
+    "read",
+    [
+        "SELECT * FROM stock WHERE id = 1",
+        "UPDATE stock SET quantity = quantity - 1 WHERE id = 1 RETURNING *",
+    ],
+    ids=["query", "returning"],
+)
+
+
+def fetch_conflicts(connection):
+    query = "SELECT primary_key, kind, lost_values FROM system.conflicts ORDER BY 1, 2"
+    rows = fetch_rows(connection, query)
+    return [(json.loads(key)["id"], kind, json.loads(values)) for key, kind, values in rows]
+
+
+@with_read
+def test_only_the_changed_value_of_a_read_row_is_listed(start_cluster, read):
+    cluster = start_cluster(memory_mib=256)
+    cluster.run_statements(SETUP)
+    editor, other = [connect_as_own_client(cluster, 0)[0] for _ in range(2)]
+    run_until_visible(editor, read)
+    run_until_visible(other, "UPDATE stock SET quantity = 5")
+    editor.execute("UPDATE stock SET note = 'second'")
+    run_until_visible(
+        editor,
+        "UPDATE stock SET quantity = 8, note = 'third'; UPDATE stock SET quantity = 7;"
+        "DELETE FROM stock WHERE id = 3",
+    )
+    expected = [(1, "concurrent_update", {"quantity": 5})]
+    assert fetch_conflicts(editor) == expected
+    cluster.kill_nodes()
+    cluster.start_nodes()
+    for index in range(3):
+        assert fetch_conflicts(cluster.connect(index)) == expected
+    query = "SELECT count(DISTINCT digest) = count(DISTINCT partition_id) FROM system.replicas"
+    connection = cluster.connect()
+    wait_until(lambda: fetch_value(connection, query))
+
+
+@with_read
+def test_vacuum_keeps_only_the_lost_value_of_a_deletion(start_cluster, read):
+    editor, other = connect_two_clients(start_cluster, SETUP)
+    run_until_visible(editor, read)
+    run_until_visible(other, "UPDATE stock SET quantity = 5")
+    run_until_visible(editor, "DELETE FROM stock")
+    row = {"id": 1, "quantity": 5, "note": "first"}
+    assert fetch_conflicts(editor) == [(1, "concurrent_delete", row)]
+    editor.execute("VACUUM")
+    assert [(key, values["quantity"]) for key, _, values in fetch_conflicts(editor)] == [(1, 5)]
+
+
+@with_read
+def test_write_at_another_node_is_listed_after_an_own_computed_write(start_cluster, read):
+    cluster = start_cluster(memory_mib=256)
+    cluster.run_statements(SETUP)
+    editor, other = [connect_as_own_client(cluster, index)[0] for index in (0, 1)]
+    run_until_visible(editor, read)
+    run_until_visible(other, "UPDATE stock SET quantity = 5 WHERE id = 1")
+    editor.execute("UPDATE stock SET quantity = quantity * 3 WHERE id = 1")
+    editor.execute("UPDATE stock SET quantity = 8 WHERE id = 1")
+    assert fetch_conflicts(editor) == [(1, "concurrent_update", {"quantity": 15})]
+
+
+def test_upsert_over_a_deletion_since_its_query_is_listed_beside_other_writes(start_cluster):
+    editor, other = connect_two_clients(start_cluster, SETUP)
+    editor.execute("SELECT * FROM stock WHERE id = 1")
+    run_until_visible(other, "DELETE FROM stock")
+    editor.execute(
+        "INSERT INTO stock VALUES (1, 9), (2, 9) ON CONFLICT (id) DO UPDATE SET quantity = 9"
+    )
+    assert fetch_conflicts(editor) == [(1, "insert_after_delete", {})]
+
+
+@pytest.mark.parametrize("removal", ["DELETE FROM stock", "UPDATE stock SET id = id + 10"])
+def test_own_writes_are_no_conflict_if_a_vacuum_has_discarded_the_cut_of_the_query(
+    start_cluster, removal
+):
+    editor, other = connect_two_clients(start_cluster, SETUP)
+    editor.execute("TABLE stock")
+    run_until_visible(other, "DELETE FROM stock WHERE id = 3")
+    other.execute("VACUUM")
+    editor.execute("UPDATE stock SET note = 'second'")
+    editor.execute("UPDATE stock SET quantity = quantity - 1")
+    editor.execute("INSERT INTO stock VALUES (4, 1)")
+    editor.execute(removal)
+    assert fetch_conflicts(editor) == []
+
+
+@pytest.mark.parametrize("row_count", [1000, 5000])
+def test_each_lost_update_of_a_large_commit_is_listed(start_cluster, row_count):
+    editor, other = connect_two_clients(
+        start_cluster, f"{SETUP}; INSERT INTO stock SELECT generate_series(4, {row_count}), 10"
+    )
+    editor.execute("TABLE stock")
+    run_until_visible(other, "UPDATE stock SET quantity = 5")
+    editor.execute("UPDATE stock SET quantity = 8")
+    assert fetch_value(editor, "SELECT count(*) FROM system.conflicts") == row_count
+
+
+@pytest.mark.parametrize("own_write", ["first", "last"])
+def test_connection_does_not_conflict_with_two_own_increments_after_a_vacuum(
+    start_cluster, own_write
+):
+    """The comparison fails, and the session's writes follow the other's commits if they are last."""
+    editor, other = connect_two_clients(start_cluster, SETUP)
+    editor.execute("TABLE stock")
+    steps = [
+        (editor, ["UPDATE stock SET quantity = quantity - 1 WHERE id = 1"] * 2),
+        (other, ["DELETE FROM stock WHERE id = 3", "VACUUM"]),
+    ]
+    for connection, statements in steps if own_write == "first" else reversed(steps):
+        for statement in statements:
+            run_until_visible(connection, statement)
+    editor.execute("UPDATE stock SET quantity = 3 WHERE id = 1")
+    assert fetch_conflicts(editor) == []
