@@ -1,0 +1,11 @@
+# A job's own `UPDATE` of the renamed table turns off the listing of late rows
+
+**Found by:** an independent, model-run test of recent fixes.
+
+**Symptom.** One connection renamed a table, updated 20,000 of its rows, copied it and dropped it. A late row was in no table and no conflict. It was listed before 20d54c75.
+
+**Cause.** The job's own rows count towards `MAX_TIMELY_ROW_COUNT` in `exclude_late_writes`, so the table counts as in use.
+
+**Fix.** None yet.
+
+**Test.** `test_late_row_is_listed_if_the_job_updates_the_table_before_the_copy` in `test_rotation_side_effects.py`.
