@@ -9,6 +9,7 @@
 //!
 //! A probe waits for the receiver's disk, and for the batches before it on the link. So a search also
 //! sends pings, which wait for neither. While those are answered, the node is connected and keeps waiting.
+//! In the live lane, the timeout of that wait includes the time that a batch has spent behind earlier ones.
 //!
 //! A seal voids everything after the first lost commit of an origin, so a copy counts only if all
 //! earlier batches have one. A mirror therefore confirms a prefix of the origin, and gets the earlier
@@ -68,11 +69,14 @@ pub(super) struct Mirrors {
     wait: Option<Wait>,
     /// The start of the latest search, and whether no node has answered since.
     search: Option<(Duration, bool)>,
+    /// Set while the oldest batch is older than `CONNECTED_TIMEOUT`: the time at which the node isolates itself.
+    isolation_deadline: Option<Duration>,
 }
 
 struct UnconfirmedBatch {
     batch: Arc<Batch>,
     weight: u64,
+    send_time: Duration,
     /// The nodes to which it is on its way.
     receivers: Vec<NodeId>,
     is_acknowledged: bool,
@@ -110,6 +114,7 @@ impl Mirrors {
             reply_deadlines,
             wait: None,
             search: None,
+            isolation_deadline: None,
         }
     }
 
@@ -130,6 +135,7 @@ impl Mirrors {
         self.batches.push_back(UnconfirmedBatch {
             batch,
             weight,
+            send_time: now,
             receivers,
             is_acknowledged: false,
         });
@@ -266,8 +272,22 @@ impl Mirrors {
         true
     }
 
+    /// Returns whether the oldest batch, now the one at `index`, has exceeded `CONNECTED_TIMEOUT` for
+    /// `SEARCH_TIMEOUT`. In that interval, a process that was paused receives the pending replies.
+    fn check_send_timeout(&mut self, context: &mut Context, index: usize) -> bool {
+        if !context.is_due(self.batches[index].send_time + CONNECTED_TIMEOUT) {
+            self.isolation_deadline = None;
+            return false;
+        }
+        context.is_due(*self.isolation_deadline.get_or_insert(context.now + SEARCH_TIMEOUT))
+    }
+
     /// Returns whether the wait for the batch at `index` has ended without a mirror.
     fn advance_wait(&mut self, context: &mut Context, index: usize) -> bool {
+        if self.lane == Lane::Live && self.check_send_timeout(context, index) {
+            isolate_node(context);
+            return true;
+        }
         let wait = self.wait.get_or_insert_with(|| {
             let weight = sum_weights(self.batches.range(..=index));
             Wait {
@@ -297,7 +317,6 @@ impl Mirrors {
         if !(context.is_due(wait.deadline) || has_sample_failed && wait.phase == Phase::Mirrors) {
             return false;
         }
-        let nodes: Vec<_> = context.peers.list_live_neighbors().collect();
         if wait.phase == Phase::AllNodes || wait.search_count == MAX_SEARCH_COUNT {
             if let Some((node, expiry_time)) = wait.ping_reply
                 && context.now < expiry_time.min(wait.start_time + CONNECTED_TIMEOUT)
@@ -307,9 +326,7 @@ impl Mirrors {
                 context.send_control_message(node, Message::Ping);
                 return false;
             }
-            tracing::warn!("no node responds; acknowledging commits with one copy");
-            nodes.into_iter().for_each(|node| context.suspect_node(node));
-            context.peers.is_isolated = true;
+            isolate_node(context);
             return true;
         }
         std::mem::take(&mut self.reply_deadlines)
@@ -319,7 +336,8 @@ impl Mirrors {
         wait.search_count += u32::from(wait.phase == Phase::Mirrors);
         let search_time = search_time.unwrap_or(context.now);
         self.search = Some((search_time, true));
-        let needs_sample = !has_sample_failed && nodes.len() > 2 * SAMPLE_SIZE;
+        let needs_sample =
+            !has_sample_failed && context.peers.list_live_neighbors().count() > 2 * SAMPLE_SIZE;
         let remaining_time = (search_time + SEARCH_TIMEOUT).saturating_sub(context.now);
         (wait.phase, wait.deadline) = match wait.phase {
             Phase::Mirrors if needs_sample => (Phase::Sample, context.start_timer(SAMPLE_TIMEOUT)),
@@ -328,6 +346,14 @@ impl Mirrors {
         send_probes(context, wait.phase);
         false
     }
+}
+
+/// Suspects all live nodes, and acknowledges commits without a mirror until one of them answers.
+fn isolate_node(context: &mut Context) {
+    tracing::warn!("no node responds; acknowledging commits with one copy");
+    let nodes: Vec<_> = context.peers.list_live_neighbors().collect();
+    nodes.into_iter().for_each(|node| context.suspect_node(node));
+    context.peers.is_isolated = true;
 }
 
 /// Probes all live nodes or, in [`Phase::Sample`], the nearest and as many others.
