@@ -63,6 +63,7 @@ impl Session {
                 } else {
                     self.build_inserts(mapping, batch, keys, rows).await?
                 };
+                self.check_row_growth(&mapping.table, &operations).await?;
                 self.buffer_writes(&mapping.table, MutationBody::Operations(operations))?;
             }
         }

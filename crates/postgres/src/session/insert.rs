@@ -106,6 +106,7 @@ impl Session {
             }
         };
         drop(reservation);
+        self.check_row_growth(&plan.table, &writes.operations).await?;
         let outcome = self
             .report_writes("INSERT 0", &writes, schema, plan.returning.as_ref(), arguments)
             .await?;

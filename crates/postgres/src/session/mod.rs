@@ -34,6 +34,7 @@ mod restore;
 mod retention;
 mod returned_rows;
 mod roles;
+mod row_size;
 mod schemas;
 mod search_path;
 mod selections;

@@ -58,6 +58,7 @@ impl Session {
         for operations in [&writes.operations, &moved_rows] {
             self.check_operations(schema, &plan.conditions, operations).await?;
         }
+        self.check_row_growth(&plan.table, &writes.operations).await?;
         let outcome = self
             .report_writes(command, &writes, &returned_schema, plan.returning.as_ref(), arguments)
             .await?;

@@ -190,6 +190,11 @@ impl Replication {
         _ = self.send_request(Request::AnticipateCommit(client)).await;
     }
 
+    /// Returns the largest size of the encoded writes of a commit, in bytes.
+    pub fn get_max_commit_size(&self) -> usize {
+        self.max_commit_size
+    }
+
     /// Fails with SQLSTATE 54000 if [`Self::commit`] would refuse encoded writes of `size` bytes.
     pub fn check_commit_size(&self, size: usize) -> SqlResult<()> {
         check_commit_size(size, self.max_commit_size)

@@ -109,3 +109,30 @@ def test_updates_of_large_values_stay_within_the_memory_limit(start_cluster, row
                 [os.urandom(5_000_000).hex()],
             )
     assert cluster.peak_memory_mib <= cluster.memory_mib
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "UPDATE documents SET {0} = repeat('x', 10000000) WHERE id = 1",
+        "UPDATE documents SET {0} = repeat('x', 10000000)",
+        (
+            "INSERT INTO documents (id, {0}) VALUES (1, repeat('x', 10000000)) "
+            "ON CONFLICT (id) DO UPDATE SET {0} = excluded.{0}"
+        ),
+    ],
+    ids=["by_key", "scan", "upsert"],
+)
+def test_row_grows_up_to_an_eighth_of_the_memory_limit(start_cluster, statement):
+    """Three values of 10 MB fit in 32 MiB and can be replaced. A fourth fits once one is removed."""
+    connection = start_cluster(node_count=1, memory_mib=256).connect()
+    connection.execute(
+        "CREATE TABLE documents (id int PRIMARY KEY, a text, b text, c text, d text)"
+    )
+    connection.execute("INSERT INTO documents (id) VALUES (1)")
+    for column in "abca":
+        connection.execute(statement.format(column))
+    with pytest.raises(psycopg.errors.ProgramLimitExceeded, match="too big"):
+        connection.execute(statement.format("d"))
+    connection.execute("UPDATE documents SET a = NULL WHERE id = 1")
+    assert connection.execute(statement.format("d")).rowcount == 1
