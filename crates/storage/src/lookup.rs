@@ -54,16 +54,22 @@ fn look_up_batch(
     cut: &VersionVector,
 ) -> SqlResult<Vec<Option<Row>>> {
     let (schema, segments, key_count) = (&*table.schema, &table.segments, batch.keys.len());
-    let (stale_indices, mut rows) = (find_stale_keys(table, batch, cut)?, vec![None; key_count]);
+    let (mut stale_indices, mut rows) =
+        (find_stale_keys(table, batch, cut)?, vec![None; key_count]);
     if stale_indices.len() < key_count {
         let mut addresses = find_current_rows(segments, batch, SegmentKind::has_rows, key_count)?;
         stale_indices.iter().for_each(|&index| addresses[index] = None);
         rows = read_rows(segments, schema, batch, &addresses)?;
-        for row in &mut rows {
-            row.take_if(|row| table.expiries.hides_row(schema, row, |_| true));
+        for (index, row) in rows.iter_mut().enumerate() {
+            let hidden_row = row.take_if(|row| table.expiries.hides_row(schema, row, |_| true));
+            // Whether a closed bound applies depends on the commit that has written the time.
+            if hidden_row.is_some() && table.expiries.bounds.has_column_changes() {
+                stale_indices.push(index);
+            }
         }
     }
     if !stale_indices.is_empty() {
+        stale_indices.sort_unstable();
         let summaries = compute_summaries(table, &batch.select_keys(&stale_indices)?, cut)?;
         stale_indices
             .into_iter()

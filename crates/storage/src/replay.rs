@@ -191,10 +191,15 @@ impl KeyState {
         reader: Option<(&Provenance, &KeyExpiries)>,
     ) -> Option<ReplayConflict> {
         let is_applicable = |(index, expiry): (usize, &Expiry)| {
+            let is_covered = |&commit: &CommitId| expiries.bounds.covers_commit(expiry, commit);
+            if !self.get_writers(expiry.get_column_id()).last().is_none_or(is_covered) {
+                return false;
+            }
             reader.is_none_or(|(reader, key_expiries)| {
                 let is_own_row = self.list_writers().any(|&writer| writer == reader.commit.id);
                 let is_refreshed = key_expiries.is_refreshed_after(index, reader.get_position());
                 expiry.precedes_operation(reader, is_refreshed, is_own_row)
+                    || !is_refreshed && !is_covered(&reader.commit.id)
             })
         };
         self.row.as_ref().filter(|row| expiries.hides_row(schema, row, is_applicable))?;

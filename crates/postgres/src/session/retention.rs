@@ -2,7 +2,7 @@
 
 use rumordb_sql::parse_text;
 use rumordb_storage::{CatalogTable, RetentionPeriod, RetentionPolicy};
-use rumordb_types::{ColumnType, SqlError, SqlResult, SqlState, Value};
+use rumordb_types::{ColumnId, ColumnType, SqlError, SqlResult, SqlState, Value};
 
 use super::Session;
 use crate::expiry::{COLUMN_PARAMETER, PERIOD_PARAMETER};
@@ -34,7 +34,23 @@ impl Session {
             let message = format!("retention needs both {COLUMN_PARAMETER} and {PERIOD_PARAMETER}");
             return Err(SqlError::new(SqlState::INVALID_PARAMETER_VALUE, message));
         }
-        self.change_catalog(|catalog| catalog.build_retention_mutation(table, policy))
+        self.change_catalog(|catalog| catalog.build_retention_mutation(table, policy))?;
+        policy.map_or(Ok(()), |policy| self.close_former_bounds(table, policy.column))
+    }
+
+    /// Exempts later writes to `table` from the bounds of columns other than `column_id`.
+    fn close_former_bounds(&mut self, table: &CatalogTable, column_id: ColumnId) -> SqlResult<()> {
+        let Some(index) = table.schema.find_column_by_id(column_id) else { return Ok(()) };
+        let replication = &self.node.replication;
+        let mut cut = (self.transaction.cut.clone())
+            .unwrap_or_else(|| replication.get_view().get_readable_cut().clone());
+        cut.join(&self.token);
+        let (storage, column) = (replication.get_storage(), &table.schema.columns[index]);
+        if let Some(mutation) = storage.build_column_change(table, column, &cut.vector) {
+            self.transaction.writes.add_mutation(&self.node, mutation)?;
+            self.join_token(&cut);
+        }
+        Ok(())
     }
 }
 

@@ -7,8 +7,9 @@
 //! (`rule`, `classification`). Erased operations are in no replay, digest or export. Whether one is
 //! erased depends on no other erased one, so replicas can remove them in any order and at any time
 //! (`reclamation`), and still exchange ranges. `planning` decides when to commit an expiry, and `rows`
-//! finds the affected rows of a segment.
+//! finds the affected rows of a segment. A change of the time column limits earlier bounds (`bounds`).
 
+mod bounds;
 mod classification;
 mod planning;
 mod reclamation;
@@ -68,6 +69,8 @@ enum ExpiryRule {
     Version2,
     /// In addition, no insert that it has not seen yields to an expired row.
     Version3,
+    /// The entry has no bound, and closes the expiries of other columns (`bounds`).
+    ColumnChange,
 }
 
 /// An entry with the commit that inserted it.

@@ -13,6 +13,7 @@ use rumordb_types::{
 };
 use serde::{Deserialize, Serialize};
 
+use super::bounds::Bounds;
 use super::rows::split_rows;
 use super::{EXPIRY_SCHEMA, Expiry, ExpiryEntry, ExpiryRule};
 use crate::catalog::{CatalogTable, build_entry_mutation};
@@ -29,7 +30,7 @@ const MAX_STEP_MICROSECONDS: i64 = DAY_MICROSECONDS;
 /// The tables with a retention policy at one cut.
 pub struct ExpiryRound {
     cut: VersionVector,
-    /// Each with its earlier expiries by the same column.
+    /// Each with its earlier open expiries by the same column.
     tables: Vec<(Arc<CatalogTable>, Vec<Arc<Expiry>>)>,
     /// The argument of [`Storage::report_times`] at each node: one for each table.
     pub probes: Vec<TimeProbe>,
@@ -74,7 +75,8 @@ impl Storage {
         let prepare_table = |table: &Arc<CatalogTable>| {
             let column = table.find_retention_column()?.clone();
             let mut expiries = replica.list_expiries(table.schema.id, cut);
-            expiries.retain(|expiry| expiry.entry.column.id == column.id);
+            let bounds = Bounds::new(&expiries);
+            expiries.retain(|expiry| expiry.entry.column.id == column.id && bounds.is_open(expiry));
             let bounds = expiries.iter().map(|expiry| expiry.entry.times.end);
             let bound = bounds.fold(i64::MIN, i64::max);
             Some(((table.clone(), expiries), TimeProbe { table: table.schema.id, column, bound }))
@@ -136,6 +138,7 @@ impl Storage {
             let valid = state.seals.select_valid_commits(&replica.vector);
             for table in catalog.list_tables() {
                 let expiries = replica.list_expiries(table.schema.id, &valid).into_iter();
+                let expiries = expiries.filter(|expiry| !expiry.is_column_change());
                 summaries.extend(expiries.map(|expiry| ExpirySummary {
                     table_name: table.name.clone(),
                     column_name: expiry.entry.column.name.clone(),

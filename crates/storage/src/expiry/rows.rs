@@ -10,6 +10,7 @@ use roaring::RoaringBitmap;
 use rumordb_segment::Cacheable;
 use rumordb_types::{ColumnDefinition, SqlResult, VersionVector};
 
+use super::bounds::Bound;
 use super::rule::convert_to_time;
 use super::{ExpiryEntry, ExpirySet, ExpiryState};
 use crate::keys::{BatchSizer, MAX_KEY_BATCH_SIZE, StoredOperation, visit_histories};
@@ -32,15 +33,28 @@ impl Cacheable for TimeSplit {
 }
 
 impl ExpirySet {
-    /// Returns the rows of `segment` whose time is below a bound.
+    /// Returns the rows of `segment` whose time is below a bound that applies to them.
+    ///
+    /// A resolved row has no commit. Its key is replayed when a bound is closed, and the row is then
+    /// stored only if that bound does not hide it.
     pub fn find_hidden_rows(&self, segment: &StoredSegment) -> SqlResult<RoaringBitmap> {
         if segment.kind == SegmentKind::Summaries {
             return Ok(RoaringBitmap::new());
         }
-        self.latest.iter().try_fold(RoaringBitmap::new(), |rows, expiry| {
+        let mut rows = RoaringBitmap::new();
+        for Bound { expiry, covered_commits } in self.bounds.list_bounds() {
+            if covered_commits.is_some() && !segment.has_operations() {
+                continue;
+            }
             let split = split_rows(segment, &expiry.entry.column, expiry.entry.times.end)?;
-            Ok(rows | &split.rows_below)
-        })
+            match covered_commits.as_ref().filter(|_| !split.rows_below.is_empty()) {
+                Some(commits) => {
+                    rows |= &split.rows_below - segment.commits.find_rows_outside(commits)?
+                }
+                None => rows |= &split.rows_below,
+            }
+        }
+        Ok(rows)
     }
 
     /// Returns the operations of `segment` for which [`Self::can_erase`] holds.

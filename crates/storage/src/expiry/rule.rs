@@ -10,6 +10,7 @@ use std::sync::Arc;
 use itertools::Itertools;
 use rumordb_types::{ColumnId, CommitId, HybridTimestamp, TableSchema, Value, VersionVector};
 
+use super::bounds::Bounds;
 use super::{Expiry, ExpiryEntry, ExpiryRule};
 use crate::keys::StoredOperation;
 use crate::operation::{Action, Provenance, Row};
@@ -20,6 +21,7 @@ pub(crate) struct ExpirySet {
     pub(super) expiries: Arc<[Arc<Expiry>]>,
     /// The one with the highest bound for each column.
     pub(super) latest: Vec<Arc<Expiry>>,
+    pub bounds: Arc<Bounds>,
     /// The commits of `expiries`.
     pub commits: VersionVector,
     /// If the table's flags do not reflect some of the expiries: the commits that all of those have
@@ -42,6 +44,7 @@ impl ExpirySet {
         let commits = expiries.iter().map(|expiry| (expiry.commit.origin, expiry.commit.sequence));
         Self {
             latest: by_bound.unique_by(|expiry| expiry.entry.column.id).cloned().collect(),
+            bounds: Arc::new(Bounds::new(&expiries)),
             commits: commits.collect(),
             seen_by_pending: None,
             expiries: expiries.into(),
@@ -57,12 +60,14 @@ impl ExpirySet {
         self.expiries.iter().map(|expiry| expiry.timestamp).max()
     }
 
-    /// Returns the sets without and of the last `count` expiries, if there are that many.
+    /// Returns the sets without and of the last `count` expiries, if there are that many and
+    /// those are open.
     pub fn split_off_last(&self, count: usize) -> Option<[Self; 2]> {
         let mut earlier = self.expiries.to_vec();
         earlier.sort_by_key(|expiry| (expiry.timestamp, expiry.commit));
         let later = earlier.split_off(earlier.len().checked_sub(count)?);
-        Some([earlier, later].map(Self::new))
+        let are_open = later.iter().all(|expiry| self.bounds.is_open(expiry));
+        are_open.then(|| [earlier, later].map(Self::new))
     }
 
     /// Iterates over the vectors of the commits that the expiries have seen.
@@ -77,11 +82,17 @@ impl ExpirySet {
 
     /// Returns the set of `expiries`, in which those that this set lacks are pending, if any are.
     pub(super) fn build_superset(&self, expiries: Vec<Arc<Expiry>>) -> Option<Self> {
-        let mut pending =
-            expiries.iter().filter(|expiry| !self.commits.contains_commit(expiry.commit));
-        let mut seen = pending.next()?.entry.seen.clone();
-        pending.for_each(|expiry| seen.meet(&expiry.entry.seen));
-        Some(Self { seen_by_pending: Some(seen), ..Self::new(expiries) })
+        let is_pending = |expiry: &&Arc<Expiry>| !self.commits.contains_commit(expiry.commit);
+        let mut seen = expiries.iter().find(is_pending)?.entry.seen.clone();
+        let superset = Self::new(expiries);
+        for expiry in superset.expiries.iter().filter(is_pending) {
+            // No resolved row is checked against a closed bound, so all their keys need a replay.
+            match superset.bounds.is_open(expiry) {
+                true => seen.meet(&expiry.entry.seen),
+                false => seen = VersionVector::default(),
+            }
+        }
+        Some(Self { seen_by_pending: Some(seen), ..superset })
     }
 
     /// Returns whether `operation` would be erased if no operation kept its key live.
