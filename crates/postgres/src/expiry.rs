@@ -6,13 +6,14 @@
 mod holds;
 mod scheduler;
 
+use std::collections::BTreeSet;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use rumordb_replication::{NodeState, Replication};
 use rumordb_storage::CatalogTable;
-use rumordb_types::{ColumnType, Value, VersionVector};
+use rumordb_types::{ColumnType, NodeId, Value, VersionVector};
 use tokio::time::Instant;
 
 use self::holds::CutHolds;
@@ -91,8 +92,10 @@ pub async fn run_expiry_rounds(node: Arc<Node>) {
         if !commits.is_empty() {
             let answers = confirm_expiries(replication, commits.clone()).await;
             let confirmed = expiry_holds.record_answers(commits, &answers, interval);
-            let confirmations = Vec::from_iter(answers.into_iter().map(|(_, held)| held));
-            storage.release_expiries(&confirmations, node_count);
+            if has_layout_majority(replication, answers.iter().map(|(node, _)| *node)) {
+                let confirmations = Vec::from_iter(answers.into_iter().map(|(_, held)| held));
+                storage.release_expiries(&confirmations, node_count);
+            }
             storage.set_confirmed_expiries(&confirmed);
         }
         if let Err(error) = retire_log_files(&node).await {
@@ -100,6 +103,16 @@ pub async fn run_expiry_rounds(node: Arc<Node>) {
         }
         scheduler.run_round(replication, node_count).await;
     }
+}
+
+/// Returns whether `nodes` include more than half of the remaining nodes of the current layout.
+/// Joining nodes do not count, because either side of a network partition can add them.
+fn has_layout_majority(replication: &Replication, nodes: impl Iterator<Item = NodeId>) -> bool {
+    let view = replication.get_view();
+    let state = view.get_layout_state();
+    let layout_nodes = state.current.nodes.iter().map(|node| node.id);
+    let voters = BTreeSet::from_iter(layout_nodes.filter(|&node| !state.is_removed(node)));
+    nodes.filter(|node| voters.contains(node)).count() > voters.len() / 2
 }
 
 /// Returns the time between two rounds in a cluster of `node_count` nodes.

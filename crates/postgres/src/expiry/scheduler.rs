@@ -17,7 +17,7 @@ use rumordb_storage::{ExpiryRound, TimeProbe, TimeReport};
 use rumordb_types::NodeId;
 use tokio::time::Instant;
 
-use super::{compute_round_interval, find_node_rank, poll_condition};
+use super::{compute_round_interval, find_node_rank, has_layout_majority, poll_condition};
 use crate::node::is_upgrading;
 use crate::system::{AcknowledgedCommits, fetch_acknowledged_commits, fetch_time_reports};
 
@@ -132,7 +132,8 @@ async fn fetch_all_commits(
 ) -> Option<AcknowledgedCommits> {
     let acknowledged = fetch_acknowledged_commits(replication).await;
     let reachable_nodes = node_states.iter().filter(|(_, state)| *state != NodeState::Down);
-    let is_complete = acknowledged.answer_count >= reachable_nodes.count()
+    let is_complete = acknowledged.answer_count >= reachable_nodes.clone().count()
+        && has_layout_majority(replication, reachable_nodes.map(|(node, _)| *node))
         && acknowledged.current_disk_count > node_states.len() / 2;
     is_complete.then_some(acknowledged)
 }

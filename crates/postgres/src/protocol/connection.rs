@@ -288,6 +288,10 @@ impl Connection {
                 self.session.commit_implicit_transaction().await?;
             }
             let has_committed = self.session.get_last_commit() != previous_commit;
+            // An error would tell the client that the committed statements are rolled back.
+            if has_committed && statement.is_show() {
+                self.interruptions.disable_cancellation();
+            }
             let outcome = match self.execute_statement(&statement, literals).await {
                 Err(Failure::Statement(error)) if has_committed => {
                     let location = "the preceding statements of the query string are committed";

@@ -22,17 +22,24 @@ pub struct Interruptions {
     cancel_requests: watch::Receiver<()>,
     termination: CancellationToken,
     deadline: Option<Instant>,
+    is_cancellable: bool,
 }
 
 impl Interruptions {
     pub fn new(cancel_requests: watch::Receiver<()>, termination: CancellationToken) -> Self {
-        Self { cancel_requests, termination, deadline: None }
+        Self { cancel_requests, termination, deadline: None, is_cancellable: true }
     }
 
     /// Forgets earlier cancel requests and starts `timeout`.
     pub fn start_statement(&mut self, timeout: Option<Duration>) {
         self.cancel_requests.mark_unchanged();
         self.deadline = timeout.map(|timeout| Instant::now() + timeout);
+        self.is_cancellable = true;
+    }
+
+    /// Ignores cancel requests and the timeout until the next statement starts.
+    pub fn disable_cancellation(&mut self) {
+        (self.deadline, self.is_cancellable) = (None, false);
     }
 
     /// Runs one `step` of the statement, during which the client sends nothing that it needs.
@@ -62,7 +69,7 @@ impl Interruptions {
         // A result whose next rows are always ready would never reach the branches below.
         if self.termination.is_cancelled() {
             return Err(build_termination());
-        } else if self.cancel_requests.has_changed().unwrap_or(false) {
+        } else if self.is_cancellable && self.cancel_requests.has_changed().unwrap_or(false) {
             return Err(build_error("user request"));
         } else if deadline.is_some_and(|deadline| deadline <= Instant::now()) {
             return Err(build_error("statement timeout"));
@@ -71,7 +78,7 @@ impl Interruptions {
         tokio::select! {
             biased;
             result = AssertUnwindSafe(step).catch_unwind() => Ok(result.map_err(convert_panic)??),
-            Ok(()) = self.cancel_requests.changed() => Err(build_error("user request")),
+            Ok(()) = self.cancel_requests.changed(), if self.is_cancellable => Err(build_error("user request")),
             () = self.termination.cancelled() => Err(build_termination()),
             Some(()) = timeout => Err(build_error("statement timeout")),
             failure = failure => Err(failure),

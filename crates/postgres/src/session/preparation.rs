@@ -12,7 +12,7 @@ use super::statement_memory::{
     MAX_SMALL_TOKEN_COUNT, MemoryShare, PARSING_BYTES_PER_TOKEN, PLAN_BYTES_PER_TOKEN,
 };
 use crate::limits::MAX_TOKEN_COUNT;
-use crate::parser::{self, LexedStatement, TransactionStatement};
+use crate::parser::{self, ControlStatement, LexedStatement, TransactionStatement};
 use crate::plan::query::QueryContext;
 use crate::plan::{Description, Plan, PlanKind};
 use crate::values::Argument;
@@ -66,6 +66,11 @@ impl PreparedStatement {
     pub fn observes_commits(&self) -> bool {
         matches!(&self.plan.lock().kind, PlanKind::Control(statement)
             if match_commit_observer(statement).is_some())
+    }
+
+    /// Returns whether the statement is a `SHOW` of one setting.
+    pub fn is_show(&self) -> bool {
+        matches!(&self.plan.lock().kind, PlanKind::Control(ControlStatement::Show(_)))
     }
 }
 

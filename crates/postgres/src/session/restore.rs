@@ -9,6 +9,7 @@ use rumordb_storage::{
 use rumordb_types::{MutationBody, SqlError, SqlResult, SqlState};
 
 use super::Session;
+use super::roles::generate_id;
 use crate::parser::{AccessStatement, RoleOptions};
 use crate::plan::find_table;
 use crate::values::find_column_id;
@@ -44,12 +45,15 @@ impl Session {
             let policy = Some(RetentionPolicy { column, period });
             self.change_catalog(|catalog| catalog.build_retention_mutation(&table, policy))?;
         }
-        for (definition, view) in dump.take_sorted_views() {
+        for (definition, mut view) in dump.take_sorted_views() {
             self.check_name_is_free(&definition.name, false)?;
             let schema_name = dump.get_schema_name(&definition.name);
+            // No role has this id, so the view has the privileges of a dropped role.
+            let owner = std::mem::take(&mut view.has_dropped_owner).then(generate_id);
+            view.has_owner_privileges |= owner.is_some();
             self.create_relation(NewRelation {
                 view: Some(view),
-                ..NewRelation::for_table(definition, schema_name, None)
+                ..NewRelation::for_table(definition, schema_name, owner)
             })?;
             tokio::task::yield_now().await;
         }

@@ -77,6 +77,7 @@ impl Session {
             view: Some(CatalogView {
                 query: ViewQuery { text, dependencies },
                 has_owner_privileges,
+                has_dropped_owner: false,
                 changed_sources,
             }),
             privilege_id: replaced.as_ref().map(|replaced| replaced.privilege_id),

@@ -155,10 +155,12 @@ impl Catalog {
             match &table.view {
                 Some(view) => {
                     // The view of a dropped role must not gain the privileges of the role that restores it.
-                    let has_owner_privileges =
-                        view.has_owner_privileges && table.owner.is_some() == owner_name.is_some();
-                    dump.views
-                        .push((definition, CatalogView { has_owner_privileges, ..view.clone() }));
+                    let has_dropped_owner =
+                        view.has_owner_privileges && table.owner.is_some() && owner_name.is_none();
+                    let has_owner_privileges = view.has_owner_privileges && !has_dropped_owner;
+                    let view =
+                        CatalogView { has_owner_privileges, has_dropped_owner, ..view.clone() };
+                    dump.views.push((definition, view));
                 }
                 None => dump.tables.push(TableDump { definition, indexes: list_indexes(table) }),
             }

@@ -20,6 +20,10 @@ pub struct CatalogView {
     /// Whether it reads with the privileges of its owner, and not with those of the session.
     #[serde(default)]
     pub has_owner_privileges: bool,
+    /// Only in a dump: the view reads with the privileges of a dropped role. `has_owner_privileges` is
+    /// then false, so that a release without this field does not give it those of the restoring role.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_dropped_owner: bool,
     /// The dependencies of `query` that have been renamed or altered. `None` is a dropped one.
     #[serde(default)]
     pub changed_sources: BTreeMap<String, Option<ViewSource>>,
@@ -97,6 +101,7 @@ impl Catalog {
         let mut view = CatalogView {
             query: query.clone(),
             has_owner_privileges: bound.is_some_and(|bound| bound.has_owner_privileges),
+            has_dropped_owner: false,
             changed_sources: BTreeMap::new(),
         };
         for (name, column_names) in &query.dependencies {
