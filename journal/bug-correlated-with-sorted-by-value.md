@@ -1,0 +1,11 @@
+# A correlated WITH query with two references reads unnest by value
+
+**Finder.** An independent, model-run test of the fixes of query results, against PostgreSQL 15. It is a regression of those fixes.
+
+**How it shows.** If the query also reads a table, `row_number() OVER ()` numbers the elements by value, not by position.
+
+**Cause.** From reading: `stabilize_correlated_table` calls `break_correlated_ties` for any plan with a table scan. The calls then have sort keys, so `source_order.rs` adds no positions.
+
+**Fix.** None yet.
+
+**Test.** In `test_source_order_side_effects.py`: `test_correlated_query_with_two_references_keeps_the_order_of_unnest`.

@@ -1,0 +1,11 @@
+# RETURNING fails for a table with a column named "row index"
+
+**Finder.** An independent, model-run test of the fixes of query results, against PostgreSQL 15. It is a regression of those fixes.
+
+**How it shows.** Any expression in `RETURNING` fails with `42701`.
+
+**Cause.** From reading: `build_row_input` appends `ROW_INDEX_COLUMN`, which has that name.
+
+**Fix.** None yet.
+
+**Test.** In `test_source_order_side_effects.py`: `test_returning_has_an_expression_beside_any_column_name`.
