@@ -1,4 +1,4 @@
-# Open: stopping a node with a fast clock moves all timestamps ahead
+# Stopping a node with a fast clock moves all timestamps ahead
 
 **Found by** an independent, model-run test of recent fixes.
 
@@ -9,5 +9,10 @@
 
 **Cause**, by reading. Since 0b2b3710, each commit during an outage takes `estimate_latest_time` (`writer.rs`), which includes the stopped node. Timestamps never decrease, so they count commits until the clocks
 reach them. A deferred commit then gets no lead from any clock, and `View::find_completeness_time` takes such a timestamp for a time. Before that commit, only a write at the fast node raised the timestamps.
+
+**Fix.** Commits do not follow the clock of a node whose process has ended and whose machine refuses connections. It takes no write behind a partition. No cost.
+
+**Still open.** A machine that is shut down looks like one behind a partition, so its fast clock still counts. A write at a node with a fast clock has the same effect, as in every release.
+We kept 0b2b3710, because the bugs before it included a deletion that was undone without a conflict. Neither remaining trigger has a test.
 
 **Tests.** `test_writes_of_a_client_keep_their_order_after_a_clock_was_corrected`, `test_notice_time_precedes_a_missing_write_after_a_clock_was_corrected`.

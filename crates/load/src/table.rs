@@ -56,7 +56,8 @@ impl Table {
     }
 
     /// Matches the fields called `names` to columns. A field without a name is not loaded, nor one
-    /// of `ignored_names`. Those are matched as columns are, unless a field has the exact name.
+    /// of `ignored_names`. One that no field has exactly may differ in case and word separators, or
+    /// be the name of the field's column.
     pub fn map_fields(
         &self,
         names: &[String],
@@ -64,12 +65,15 @@ impl Table {
     ) -> SqlResult<FieldMapping> {
         let mut fields: Vec<(usize, TableColumn)> = Vec::new();
         let inexact_names = ignored_names.iter().filter(|name| !names.contains(name));
-        let mut inexact_names: Vec<_> = inexact_names.map(|name| normalize_name(name)).collect();
-        inexact_names.retain(|name| !name.is_empty());
+        let inexact_names: Vec<_> = inexact_names.collect();
         for (index, name) in names.iter().enumerate() {
+            let is_similar = |ignored: &&String| {
+                remove_separators(ignored) == remove_separators(name)
+                    || self.find_column(name).is_some_and(|column| column.name == **ignored)
+            };
             if name.is_empty()
                 || ignored_names.contains(name)
-                || inexact_names.contains(&normalize_name(name))
+                || inexact_names.iter().any(is_similar)
             {
                 continue;
             }
@@ -127,6 +131,11 @@ impl Table {
             self.list_column_names().join(", ")
         ))
     }
+}
+
+/// Returns `name` in lower case and without word separators. Other punctuation stays, as in `Price %`.
+fn remove_separators(name: &str) -> String {
+    name.to_lowercase().replace([' ', '_', '-'], "")
 }
 
 fn normalize_name(name: &str) -> String {

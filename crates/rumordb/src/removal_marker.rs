@@ -15,8 +15,6 @@ use tokio::sync::watch;
 use crate::config::NodeConfig;
 use crate::data_directory::DataDirectory;
 
-const MARKER_FILE: &str = "node_was_removed";
-
 pub struct RemovalMarker {
     path: PathBuf,
     node: NodeId,
@@ -24,7 +22,8 @@ pub struct RemovalMarker {
 
 impl RemovalMarker {
     pub fn new(config: &NodeConfig) -> Self {
-        Self { path: config.key_directory.join(MARKER_FILE), node: config.get_own_member().id }
+        let node = config.get_own_member().id;
+        Self { path: config.key_directory.join(format!("node_{}_was_removed", node.0)), node }
     }
 
     /// Fails if the node was removed, and has an empty disk and a `config` from before the removal.

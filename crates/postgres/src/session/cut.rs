@@ -42,7 +42,9 @@ pub(super) struct Freshness {
     silent_writers: Vec<NodeId>,
     /// All nodes whose writes that answer may lack.
     pub unanswered_nodes: Vec<NodeId>,
-    /// Whether that answer has the client's stable writes too.
+    /// Whether the statement has checked that no regressed commit has a row of its missing keys.
+    pub has_checked_regressed_rows: bool,
+    /// Whether the latest answer has the client's stable writes too.
     has_stable_writes: bool,
     /// The silent writers in the latest answer about the writes that precede a commit.
     silent_commit_writers: Vec<NodeId>,
@@ -65,6 +67,7 @@ pub(super) struct Freshness {
 impl Freshness {
     pub fn start_statement(&mut self) {
         self.has_fetched_in_statement = false;
+        self.has_checked_regressed_rows = false;
         self.deadline = ReadDeadline::new(Instant::now());
         self.reset_name_resolution();
     }

@@ -16,15 +16,20 @@ use crate::values::Row;
 
 impl Session {
     /// Adds the regressed commits to the token, if they have a row of `keys` that the session would
-    /// miss, and its replica is reachable. Other sessions stay independent of those commits.
+    /// miss, its replica is reachable, and the transaction has no cut. Other sessions stay
+    /// independent of those commits.
     pub(super) async fn include_regressed_rows(&mut self, schema: &Arc<TableSchema>, keys: &[Row]) {
         let replication = &self.node.replication;
         let Some(mut cut) = replication.get_view().regressed_cut.clone() else { return };
-        if self.transaction.cut.is_some() || self.token.vector.covers(&cut.vector) {
+        let plan = match &self.transaction.cut {
+            Some(fixed_cut) => self.build_fixed_read_plan(fixed_cut),
+            None => replication.choose_lookup_cut(&self.token),
+        };
+        if plan.cut.vector.covers(&cut.vector) {
             return;
         }
-        cut.join(&self.token);
-        let [plan, newer_plan] = [&self.token, &cut].map(|cut| replication.choose_lookup_cut(cut));
+        cut.join(&plan.cut);
+        let newer_plan = replication.choose_lookup_cut(&cut);
         let executor = self.node.engine.get_executor();
         for chunk in keys.chunks(KEYS_PER_READ) {
             let Ok(missing_keys) = list_missing_keys(executor, schema, chunk, &plan).await else {
@@ -32,13 +37,14 @@ impl Session {
             };
             match list_missing_keys(executor, schema, &missing_keys, &newer_plan).await {
                 Ok(absent_keys) if absent_keys.len() == missing_keys.len() => {}
-                Ok(_) => {
+                Ok(_) if self.transaction.cut.is_none() => {
                     self.freshness.is_catalog_due |= self.join_token(&newer_plan.cut);
                     return;
                 }
-                Err(_) => return,
+                _ => return,
             }
         }
+        self.freshness.has_checked_regressed_rows = true;
     }
 
     /// Returns the nodes with rows that the client may know, and that the transaction's cut lacks.
@@ -46,7 +52,9 @@ impl Session {
         let mut nodes = self.freshness.unanswered_nodes.clone();
         nodes.retain(|_| self.client.is_some());
         let view = self.node.replication.get_view();
-        if let (Some(regressed), Some(cut)) = (&view.regressed_cut, &self.transaction.cut) {
+        if let (Some(regressed), Some(cut)) = (&view.regressed_cut, &self.transaction.cut)
+            && !self.freshness.has_checked_regressed_rows
+        {
             let unseen = (regressed.vector.iter())
                 .filter(|&(origin, sequence)| cut.vector.get_sequence(origin) < sequence);
             nodes.extend(unseen.map(|(origin, _)| origin.get_node()));

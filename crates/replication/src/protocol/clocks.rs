@@ -8,7 +8,7 @@
 //! `gossip` carry a time too, which follows a drift. A node that boots also gets the estimates of its peers,
 //! for the nodes that it cannot reach. An estimate is too low by the delay of its report.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use rumordb_types::NodeId;
@@ -19,24 +19,38 @@ use super::context::Context;
 /// A larger change of the wall clock against the monotonic one is reported to all nodes.
 const MAX_STEP_MICROSECONDS: u64 = 500_000;
 
-/// The last wall-clock time that each node has reported, and the monotonic time of its arrival.
 #[derive(Default)]
-pub(super) struct Clocks(BTreeMap<NodeId, (u64, Duration)>);
+pub(super) struct Clocks {
+    /// The last wall-clock time that each node has reported, and the monotonic time of its arrival.
+    reports: BTreeMap<NodeId, (u64, Duration)>,
+    /// The nodes whose process has ended. They take no write behind a partition.
+    pub exited_nodes: BTreeSet<NodeId>,
+}
 
 impl Context {
     pub fn record_clock_time(&mut self, node: NodeId, unix_microseconds: u64) {
-        self.clocks.0.insert(node, (unix_microseconds, self.now));
+        self.clocks.reports.insert(node, (unix_microseconds, self.now));
     }
 
     /// Returns the current wall-clock time of `node`, or that of this node if it is unknown.
     pub fn estimate_clock_time(&self, node: NodeId) -> u64 {
-        let report = self.clocks.0.get(&node).filter(|_| node != self.node);
+        let report = self.clocks.reports.get(&node).filter(|_| node != self.node);
         report.map_or(self.unix_microseconds, |report| self.extrapolate_report(report))
     }
 
     /// Returns the current time of the fastest wall clock among the members.
     pub fn estimate_latest_time(&self) -> u64 {
+        self.estimate_latest_time_of(self.topology.list_nodes())
+    }
+
+    /// Returns the same for the members that may be running. An operator may have stopped a node to
+    /// correct its clock, and timestamps never decrease.
+    pub fn estimate_latest_writer_time(&self) -> u64 {
         let nodes = self.topology.list_nodes();
+        self.estimate_latest_time_of(nodes.filter(|node| !self.clocks.exited_nodes.contains(node)))
+    }
+
+    fn estimate_latest_time_of(&self, nodes: impl Iterator<Item = NodeId>) -> u64 {
         let members = nodes.filter(|&node| !self.peers.states.removed.contains(node));
         members.map(|node| self.estimate_clock_time(node)).fold(self.unix_microseconds, u64::max)
     }
@@ -56,7 +70,7 @@ impl Context {
 
     /// Exchanges times with `node`. With `has_booted` that node also gets the estimates of this one.
     pub fn start_clock_exchange(&mut self, node: NodeId, has_booted: bool) {
-        let reports = self.clocks.0.iter().filter(|_| has_booted);
+        let reports = self.clocks.reports.iter().filter(|_| has_booted);
         let estimates = reports.map(|(&node, report)| (node, self.extrapolate_report(report)));
         let (time, estimates) = (self.unix_microseconds, estimates.collect());
         self.send_control_message(node, Message::ClockQuestion { time, estimates });
@@ -69,7 +83,7 @@ impl Context {
         estimates: &[(NodeId, u64)],
     ) {
         for &(node, time) in estimates.iter().filter(|(node, _)| *node != self.node) {
-            self.clocks.0.entry(node).or_insert((time, self.now));
+            self.clocks.reports.entry(node).or_insert((time, self.now));
         }
         self.record_clock_time(sender, time);
         self.send_control_message(sender, Message::ClockReply { time: self.unix_microseconds });
@@ -77,7 +91,7 @@ impl Context {
 
     /// Exchanges times with all nodes if the wall clock has been set since the last call.
     pub fn detect_clock_step(&mut self) {
-        let previous = self.clocks.0.insert(self.node, (self.unix_microseconds, self.now));
+        let previous = self.clocks.reports.insert(self.node, (self.unix_microseconds, self.now));
         let expected_time = previous.map(|report| self.extrapolate_report(&report));
         if expected_time
             .is_some_and(|time| time.abs_diff(self.unix_microseconds) > MAX_STEP_MICROSECONDS)

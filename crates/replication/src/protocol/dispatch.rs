@@ -28,7 +28,10 @@ impl Protocol {
                 message.into_iter().for_each(|message| self.handle_message(sender, message));
             }
             Event::MembershipChanged(down_nodes) => self.handle_membership(&down_nodes),
-            Event::ExitedNodesChanged(nodes) => self.clients.set_exited_nodes(nodes),
+            Event::ExitedNodesChanged(nodes) => {
+                self.context.clocks.exited_nodes.clone_from(&nodes);
+                self.clients.set_exited_nodes(nodes)
+            }
             Event::JobFinished(lane, result) => self.handle_job_result(lane, result),
             Event::SendFailed(node, id) => self.expire_transfer(node, id),
             Event::PullProgress(id) => self.anti_entropy.extend_pull(&self.context, id),

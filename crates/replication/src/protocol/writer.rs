@@ -122,7 +122,7 @@ impl Writer {
         *last_timestamp = view.get_readable_cut().timestamp.max(*last_timestamp);
         let time = match context.peers.states.down.is_empty() {
             true => context.unix_microseconds,
-            false => context.estimate_latest_time(),
+            false => context.estimate_latest_writer_time(),
         };
         // By a fast clock, a recent deletion at another node seems old, as it does to a long queued commit.
         let clock_lead = match context.estimate_clock_lead() {
