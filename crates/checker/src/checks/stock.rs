@@ -61,7 +61,9 @@ fn check_conflict_count(writes: &[&Operation], conflict_count: usize, report: &m
         });
         concurrent_sets.map(|subset| subset.len()).max().unwrap_or(0)
     };
-    let min_count = count_concurrent_writes(|write| write.get_commit().is_some());
+    // A write that reports 0 rows changes nothing, although it commits a skipped write in a partition.
+    let min_count =
+        count_concurrent_writes(|write| write.is_saved() && write.get_commit().is_some());
     let max_count = count_concurrent_writes(|_| true);
     if conflict_count + 1 < min_count || (conflict_count > 0 && max_count < 2) {
         let problem = format!(

@@ -152,7 +152,7 @@ async fn large_computed_values_are_sliced_or_fail_within_the_memory_limit() {
         (
             "note",
             "(SELECT note, unnest((SELECT array_agg(id) FROM numbers)) FROM notes) AS copies",
-            "53200",
+            "750000000",
         ),
         ("id % 10 || repeat('x', 999999)", "numbers", "1500000000"),
         ("repeat((id % 10 + 1000000000)::text, 100000)", "numbers", "1500000000"),
