@@ -61,6 +61,22 @@ def test_recreated_row_is_no_conflict_after_a_query_shows_its_deletion(
     assert count_conflicts(editor) == {}
 
 
+@pytest.mark.parametrize("condition", ["true", "id = 1"], ids=["scan", "control_lookup"])
+def test_vacuum_erases_a_recreated_row_after_a_query_shows_its_deletion(start_cluster, condition):
+    cluster = start_cluster(memory_mib=256)
+    cluster.run_statements(CREATION, "INSERT INTO visitors VALUES (1, 'first', 5)")
+    editor, other = cluster.connect(), cluster.connect()
+    editor.execute("TABLE visitors")
+    other.execute("DELETE FROM visitors")
+    assert fetch_rows(editor, f"SELECT * FROM visitors WHERE {condition}") == []
+    editor.execute(
+        "INSERT INTO visitors VALUES (1, 'secret', 1) ON CONFLICT (id) DO UPDATE SET label = 'secret'"
+    )
+    editor.execute("DELETE FROM visitors WHERE id = 1")
+    editor.execute("VACUUM")
+    assert fetch_rows(editor, "SELECT lost_values FROM system.conflicts") == []
+
+
 @pytest.mark.parametrize("default", ["0", "NULL"], ids=["zero", "control_null"])
 def test_concurrent_upserts_of_different_counters_do_not_list_defaults(start_cluster, default):
     first, second = connect_two_clients(
