@@ -1,0 +1,14 @@
+# A recreated row conflicts with its own connection
+
+**Found by:** an independent, model-run test of recent fixes.
+
+**Symptom.** A connection reads a row by a query or `RETURNING`. The row is deleted or expires, and a scan shows that to the connection. Its upsert of the key is then an
+`insert_after_delete`, and its next write conflicts with that upsert. If that write is a `DELETE`, `VACUUM` keeps the values without a warning. It began with commit a42b7113.
+Without the scan, the conflicts are older than that commit.
+
+**Cause**, by reading. A scan that returns the primary key replaces earlier reads only for the keys in its result (`Selections::add_selection`, `ReturnedRows::record_query`).
+`OwnWrites::add_row` and `apply_mutation` in `returned_rows.rs` treat an upsert that has inserted as an update of the old row, although it stores its branch.
+
+**Status.** Open.
+
+**Test.** `test_recreated_row_is_no_conflict_after_a_query_shows_its_deletion` and `test_vacuum_erases_a_recreated_row_after_a_query_shows_its_deletion` in `test_branch_and_scan_side_effects.py`.
