@@ -1,16 +1,55 @@
 //! Summarizes the writes to a table that a DDL statement may have missed, from its commit indexes.
 //!
-//! A write is *late* if it has not seen the last rename of its table, and so has used the former name.
+//! A write is *late* if it has used the name that its table had before the last rename. That is so if its
+//! read cut lacks the rename, unless the read cut has a *name marker*: an entry of a synthetic origin that
+//! is derived from the rename. No commit has that origin, so a marker changes no conflict of a row.
 
 use std::collections::BTreeMap;
 
 use rumordb_types::{
-    CommitId, HybridTimestamp, OriginId, PartitionId, SqlResult, TableId, VersionVector,
+    CommitId, HybridTimestamp, NodeId, OriginId, PartitionId, SqlResult, TableId, VersionVector,
 };
 use serde::{Deserialize, Serialize};
 
+use crate::TableRename;
 use crate::commit_index::CommitSummary;
+use crate::encoding::hash_to_integer;
+use crate::operation::CommitHeader;
 use crate::storage::Storage;
+
+/// The marker in the read cut of a commit with a `DELETE` that is not by key.
+const CLEANUP_MARKER: CommitId = CommitId { origin: OriginId(u64::MAX), sequence: 1 };
+
+/// The sequence of a name marker.
+#[derive(Clone, Copy)]
+enum UsedName {
+    Former = 1,
+    New = 2,
+}
+
+impl TableRename {
+    /// Adds to the `read_cut` of a commit whether it has written the table under its former name.
+    pub fn add_name_marker(&self, read_cut: &mut VersionVector, is_late: bool) {
+        if let Some(rename) = self.commit {
+            let name = if is_late { UsedName::Former } else { UsedName::New };
+            let marker = build_name_marker(rename, name);
+            read_cut.advance_origin(marker.origin, marker.sequence);
+        }
+    }
+}
+
+fn build_name_marker(rename: CommitId, name: UsedName) -> CommitId {
+    let origin = OriginId::new(NodeId(u16::MAX), hash_to_integer(&rename), u8::MAX);
+    CommitId { origin, sequence: name as u64 }
+}
+
+fn is_late_write(commit: &CommitHeader, rename: CommitId) -> bool {
+    let former_marker = build_name_marker(rename, UsedName::Former);
+    match commit.has_seen(former_marker) {
+        true => !commit.has_seen(CommitId { sequence: UsedName::New as u64, ..former_marker }),
+        false => !commit.has_seen(rename),
+    }
+}
 
 /// Selects the operations of one generation.
 #[derive(Clone, Serialize, Deserialize)]
@@ -27,6 +66,13 @@ pub struct WriteFilter {
     pub max_timely_row_count: usize,
 }
 
+impl WriteFilter {
+    /// Adds to the `read_cut` of a commit that it has a `DELETE` that is not by key.
+    pub fn add_cleanup_marker(read_cut: &mut VersionVector) {
+        read_cut.advance_origin(CLEANUP_MARKER.origin, CLEANUP_MARKER.sequence);
+    }
+}
+
 /// The operations that a [`WriteFilter`] selects.
 #[derive(Default, Serialize, Deserialize)]
 pub struct WriteSummary {
@@ -34,8 +80,8 @@ pub struct WriteSummary {
     pub first_late_sequences: BTreeMap<OriginId, u64>,
     /// The number of inserts and updates that are not late.
     pub timely_row_count: usize,
-    /// Whether one is a deletion.
-    pub has_deletion: bool,
+    /// Whether one is a deletion of a commit with [`WriteFilter::add_cleanup_marker`].
+    pub has_cleanup: bool,
 }
 
 impl WriteSummary {
@@ -45,7 +91,7 @@ impl WriteSummary {
             self.add_late_commit(CommitId { origin, sequence });
         }
         self.timely_row_count += other.timely_row_count;
-        self.has_deletion |= other.has_deletion;
+        self.has_cleanup |= other.has_cleanup;
     }
 
     fn add_late_commit(&mut self, CommitId { origin, sequence }: CommitId) {
@@ -83,8 +129,8 @@ impl Storage {
                     {
                         continue;
                     }
-                    summary.has_deletion |= is_deletion;
-                    if filter.rename.is_some_and(|rename| !commit.has_seen(rename)) {
+                    summary.has_cleanup |= is_deletion && commit.has_seen(CLEANUP_MARKER);
+                    if filter.rename.is_some_and(|rename| is_late_write(commit, rename)) {
                         summary.add_late_commit(commit.id);
                     } else if !is_deletion {
                         summary.timely_row_count += run.rows.len();

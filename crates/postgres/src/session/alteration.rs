@@ -21,8 +21,17 @@ impl Session {
         let concerns_rows = |action: &ActionPlan| {
             matches!(action, ActionPlan::SetParameters(_) | ActionPlan::DropColumn { .. })
         };
+        let is_rename = |action: &ActionPlan| {
+            matches!(action, ActionPlan::Rename(_) | ActionPlan::SetSchema(_))
+        };
         if plan.actions.iter().any(concerns_rows) {
             self.join_visible_rows(&[plan.name.to_string()]).await?;
+        } else if plan.actions.iter().any(is_rename) {
+            // A later removal lists the writes that a rename has not seen, so this is optional.
+            match self.join_visible_rows(&[plan.name.to_string()]).await {
+                Err(error) if error.state == SqlState::DATA_UNAVAILABLE => {}
+                result => result?,
+            }
         }
         for action in &plan.actions {
             let table = self.get_name_scope().get_relation(&plan.name);
@@ -135,8 +144,6 @@ impl Session {
             table,
             if is_replacement { TableUse::Replacement } else { TableUse::Rename },
         );
-        // A visible write must not count as a late one because its node has a fast clock.
-        self.token.timestamp = self.build_visible_cut().timestamp;
         self.apply_alteration(table, Alteration::Rename(name))
     }
 

@@ -4,17 +4,25 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
 use chrono::Utc;
+use datafusion::datasource::provider_as_source;
+use datafusion::logical_expr::LogicalPlanBuilder;
+use futures::TryStreamExt;
+use rumordb_query::{QueryRequest, StoredTable};
+use rumordb_sql::convert_error;
 use rumordb_storage::{CATALOG_TABLE_ID, Catalog, CatalogTable, TableRename, WriteFilter};
 use rumordb_types::{Cut, Mutation, SqlError, SqlResult, SqlState, TableId};
 
 use super::Session;
-use super::renamed_tables::RenamedTableReads;
+use super::renamed_tables::{RenameKey, RenamedTableReads};
 use super::transaction_catalog::build_replacement_error;
 use crate::plan::ModifyPlan;
 
 const MAX_DROPPED_NAME_COUNT: usize = 4096;
+/// How long a publication searches its table for a row.
+const ROW_SEARCH_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// What a transaction assumes about the names of tables.
 #[derive(Default)]
@@ -27,9 +35,11 @@ pub(super) struct NameAssumptions {
     cleanup_targets: Vec<(usize, Arc<CatalogTable>)>,
     /// The tables that it renames in place of others, each with the index of its mutation, and the
     /// writes that follow that statement.
-    publications: Vec<(usize, String, WriteFilter)>,
+    publications: Vec<(usize, Arc<CatalogTable>, WriteFilter)>,
     /// The privilege id of each table that it writes, and the last rename before its first write of it.
     pub written_tables: Vec<(TableId, Option<TableRename>)>,
+    /// The renamed tables that it reads.
+    read_tables: Vec<RenameKey>,
 }
 
 /// What a DDL statement does to a table.
@@ -54,6 +64,8 @@ pub(super) struct ScriptSteps {
     pub written_tables: Vec<(TableId, Option<TableRename>)>,
     /// The privilege ids of the tables that it renames.
     pub renamed_tables: Vec<TableId>,
+    /// The tables from which it deletes other than by key.
+    pub cleanup_targets: Vec<Arc<CatalogTable>>,
 }
 
 impl NameAssumptions {
@@ -78,6 +90,9 @@ impl ScriptSteps {
     /// Records a transaction with `assumptions` that is about to commit `mutations`.
     pub fn record_commit(&mut self, assumptions: NameAssumptions, mutations: &[Mutation]) {
         self.record_reloads(mutations);
+        self.renamed_table_reads.record_copies(&assumptions.read_tables, mutations);
+        self.cleanup_targets =
+            assumptions.cleanup_targets.into_iter().map(|(_, table)| table).collect();
         self.written_tables = assumptions.written_tables;
         let targets = assumptions.ddl_targets.into_iter();
         let renames = targets.filter(|(.., table_use)| *table_use != TableUse::Removal);
@@ -110,7 +125,7 @@ impl Session {
                     rename: None,
                     max_timely_row_count: 0,
                 };
-                self.transaction.assumptions.publications.push((index, table.name.clone(), filter));
+                self.transaction.assumptions.publications.push((index, committed.clone(), filter));
             }
         }
     }
@@ -157,7 +172,7 @@ impl Session {
     /// [`Self::check_ddl_targets`] does for a `TRUNCATE`. The statement can also follow the rename, at a
     /// cut that lacks it. If no cut includes the rename yet, a retry would fail too, so the write is accepted.
     pub(super) async fn check_cleanup_targets(&mut self) -> SqlResult<()> {
-        for (_, table) in std::mem::take(&mut self.transaction.assumptions.cleanup_targets) {
+        for (_, table) in self.transaction.assumptions.cleanup_targets.clone() {
             let newest = find_same_table(&self.get_committed_catalog(), &table).cloned();
             if let Some(newest) = newest
                 && newest.get_claimed_name() != table.get_claimed_name()
@@ -169,25 +184,43 @@ impl Session {
         self.check_publications().await
     }
 
-    /// Fails if others have deleted rows from a table since the transaction has renamed it in place of
-    /// another. A table that also gets other writes is in use, and a retry would fail too.
+    /// Fails if others have emptied a table by a `DELETE` that is not by key since the transaction has
+    /// renamed it in place of another. A table that keeps rows or gets other writes is in use.
     async fn check_publications(&mut self) -> SqlResult<()> {
-        for (_, name, filter) in std::mem::take(&mut self.transaction.assumptions.publications) {
+        for (_, table, filter) in std::mem::take(&mut self.transaction.assumptions.publications) {
             let mut cut = self.build_visible_cut();
             self.node.replication.get_view().get_seals().remove_void_commits(&mut cut.vector);
             if filter.excluded_commits.covers(&cut.vector) {
                 continue;
             }
             let (summary, _) = Box::pin(self.summarize_writes(&filter, &cut)).await;
-            if summary.has_deletion && summary.timely_row_count == 0 {
-                return Err(build_replacement_error(&name));
+            if summary.has_cleanup && summary.timely_row_count == 0 {
+                let search = Box::pin(self.has_committed_row(&table, cut));
+                if !matches!(tokio::time::timeout(ROW_SEARCH_TIMEOUT, search).await, Ok(Ok(true))) {
+                    return Err(build_replacement_error(&table.name));
+                }
             }
         }
         Ok(())
     }
 
+    /// Returns whether `table` has a row at `cut`.
+    async fn has_committed_row(&mut self, table: &CatalogTable, cut: Cut) -> SqlResult<bool> {
+        let source = provider_as_source(Arc::new(StoredTable::new(table.schema.clone())));
+        let key_columns = Some(table.schema.primary_key.clone());
+        let plan = LogicalPlanBuilder::scan("published", source, key_columns)
+            .and_then(|scan| scan.limit(0, Some(1))?.build())
+            .map_err(convert_error)?;
+        let request = QueryRequest { token: cut, is_cut_fixed: true, ..Default::default() };
+        let batches = self.node.engine.execute_plan(plan, request).await?.stream;
+        batches
+            .try_any(|batch| std::future::ready(batch.num_rows() > 0))
+            .await
+            .map_err(convert_error)
+    }
+
     /// Returns the readable cut of this node, joined with the token.
-    pub(super) fn build_visible_cut(&self) -> Cut {
+    fn build_visible_cut(&self) -> Cut {
         let mut cut = self.node.replication.get_view().get_readable_cut().clone();
         cut.join(&self.token);
         cut
@@ -242,7 +275,12 @@ impl Session {
 
     /// Records that the transaction reads `relations`.
     pub(super) fn record_rotated_tables(&mut self, relations: &[Arc<CatalogTable>]) {
-        self.script_steps.renamed_table_reads.start_read(relations);
+        let read_tables = &mut self.transaction.assumptions.read_tables;
+        for key in self.script_steps.renamed_table_reads.start_read(relations) {
+            if !read_tables.contains(key) {
+                read_tables.push(*key);
+            }
+        }
     }
 }
 

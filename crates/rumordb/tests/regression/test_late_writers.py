@@ -2,6 +2,7 @@
 
 import itertools
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -171,9 +172,13 @@ def test_late_row_is_listed_by_a_deletion_after_the_copy(start_cluster):
     assert rotate_beside_writer(job, writer, [ROTATION, COPY], "DELETE FROM old_orders")
 
 
-def test_row_of_a_cut_off_writer_is_listed_by_a_drop_of_another_connection(start_cluster):
+@pytest.mark.parametrize("delay_seconds", [0, 11], ids=["recent_row", "old_row"])
+def test_row_of_a_cut_off_writer_is_listed_by_a_drop_of_another_connection(
+    start_cluster, delay_seconds
+):
     cluster, job, writer = connect_across_partition(start_cluster, FILLED_SETUP)
     writer.execute("INSERT INTO orders VALUES (2)")
+    time.sleep(delay_seconds)
     job.execute(ROTATION)
     job.execute(COPY)
     heal_partition(cluster, job, writer)
@@ -181,3 +186,117 @@ def test_row_of_a_cut_off_writer_is_listed_by_a_drop_of_another_connection(start
     pass_token(job, cleanup)
     run_until_visible(cleanup, DROP)
     assert fetch_lost_values(cleanup) == LATE_ROW_CONFLICTS
+
+
+@pytest.mark.parametrize("copy", [COPY, "TABLE old_orders"], ids=["copy", "export"])
+def test_late_row_is_listed_after_a_large_write_under_the_new_name(start_cluster, copy):
+    job, writer = connect_two_clients(start_cluster, FILLED_SETUP)
+    large_write = "INSERT INTO old_orders SELECT generate_series(100, 20000)"
+    statements = [ROTATION, "SELECT count(*) FROM old_orders", large_write, copy]
+    assert rotate_beside_writer(job, writer, statements) == LATE_ROW_CONFLICTS
+
+
+def test_late_row_is_listed_after_a_large_write_that_follows_the_copy(start_cluster):
+    job, writer = connect_two_clients(start_cluster, FILLED_SETUP)
+    large_write = "INSERT INTO old_orders SELECT generate_series(100, 20000)"
+    assert rotate_beside_writer(job, writer, [ROTATION, COPY, large_write]) == LATE_ROW_CONFLICTS
+
+
+def test_late_row_of_a_transaction_with_ddl_is_listed(start_cluster):
+    job, writer = connect_two_clients(start_cluster, FILLED_SETUP)
+    writer.execute("BEGIN; CREATE TABLE report (id int)")
+    assert rotate_beside_writer(job, writer, [ROTATION, COPY]) == LATE_ROW_CONFLICTS
+
+
+def test_deletion_of_copied_rows_is_no_conflict(start_cluster):
+    job, writer = connect_two_clients(start_cluster, FILLED_SETUP)
+    writer.execute("BEGIN; INSERT INTO orders VALUES (2)")
+    run_until_visible(job, ROTATION)
+    run_until_visible(writer, "COMMIT")
+    run_until_visible(job, COPY)
+    run_until_visible(writer, "INSERT INTO old_orders VALUES (3)")
+    run_until_visible(job, "DELETE FROM old_orders")
+    assert fetch_lost_values(job) == []
+
+
+@pytest.mark.parametrize("has_ddl", [False, True], ids=["rows", "rows_and_ddl"])
+def test_write_under_the_new_name_after_an_earlier_read_is_not_late(start_cluster, has_ddl):
+    job, writer = connect_two_clients(start_cluster, FILLED_SETUP)
+    writer.execute("BEGIN; TABLE job_log")
+    run_until_visible(job, "ALTER TABLE orders RENAME TO sales")
+    job.execute("TABLE sales")
+    writer.execute("INSERT INTO sales VALUES (2)")
+    if has_ddl:
+        writer.execute("CREATE TABLE report (id int)")
+    run_until_visible(writer, "COMMIT")
+    run_until_visible(job, "TRUNCATE sales")
+    assert fetch_lost_values(job) == []
+
+
+def test_late_writer_has_seen_what_it_reads_after_the_rename(start_cluster):
+    job, writer = connect_two_clients(
+        start_cluster,
+        f"{SETUP}; CREATE TABLE stock (id int PRIMARY KEY, quantity int); "
+        "INSERT INTO stock VALUES (1, 1)",
+    )
+    writer.execute("BEGIN; INSERT INTO orders VALUES (2)")
+    for statement in [ROTATION, COPY, "UPDATE stock SET quantity = 5 WHERE id = 1"]:
+        run_until_visible(job, statement)
+    assert fetch_value(writer, "SELECT quantity FROM stock WHERE id = 1") == 5
+    writer.execute("UPDATE stock SET quantity = 6 WHERE id = 1")
+    run_until_visible(writer, "COMMIT")
+    run_until_visible(job, DROP)
+    assert fetch_lost_values(job) == LATE_ROW_CONFLICTS
+
+
+@pytest.mark.parametrize("is_drop_separate", [True, False], ids=["separate_drop", "one_commit"])
+def test_rotation_commits_beside_a_deletion_of_some_rows(start_cluster, is_drop_separate):
+    job, writer = connect_two_clients(
+        start_cluster,
+        f"{SETUP}; INSERT INTO orders VALUES (1), (2); CREATE TABLE old_orders (id int)",
+    )
+    statements = [DROP, "BEGIN"]
+    for statement in statements if is_drop_separate else reversed(statements):
+        job.execute(statement)
+    job.execute(ROTATION)
+    run_until_visible(writer, "DELETE FROM orders WHERE id < 2")
+    job.execute("COMMIT")
+    assert fetch_rows(job, "TABLE old_orders") == [(2,)]
+
+
+def test_row_that_was_visible_before_the_rename_is_no_conflict(start_cluster):
+    cluster = start_cluster()
+    cluster.run_statements(SETUP)
+    job, writer, cleanup = [connect_as_own_client(cluster, index)[0] for index in range(3)]
+    run_until_visible(writer, "INSERT INTO orders VALUES (1)")
+    run_until_visible(job, ROTATION)
+    run_until_visible(cleanup, DROP)
+    assert fetch_lost_values(cleanup) == []
+
+
+def test_each_autocommit_row_is_stored_or_listed_if_each_step_has_its_own_connection(start_cluster):
+    cluster = start_cluster()
+    cluster.run_statements(SETUP)
+    is_finished, ids = threading.Event(), itertools.count()
+
+    def insert_rows(index):
+        writer, _ = connect_as_own_client(cluster, index)
+        while not is_finished.wait(0.002):
+            writer.execute(f"INSERT INTO orders VALUES ({next(ids)})")
+        run_until_visible(writer, "SELECT 1")
+
+    with ThreadPoolExecutor(2) as executor:
+        writes = executor.map(insert_rows, [1, 2])
+        try:
+            for statement in [SWAP, COPY, DROP] * 8:
+                with cluster.connect() as job:
+                    job.execute(statement)
+                time.sleep(0 if statement == SWAP else 0.2)
+        finally:
+            is_finished.set()
+        list(writes)
+    reader = cluster.connect()
+    run_until_visible(reader, "SELECT 1")
+    stored_ids = {id for (id,) in fetch_rows(reader, "TABLE archive UNION ALL TABLE orders")}
+    listed_ids = {values["id"] for _, values in fetch_lost_values(reader)}
+    assert stored_ids | listed_ids == set(range(next(ids)))

@@ -83,6 +83,8 @@ pub(crate) struct TableAlterations {
     /// The commits that have renamed the table.
     pub(super) renames: VersionVector,
     pub(super) last_rename: Option<TableRename>,
+    /// The last rename outside an open transaction, and the commits that are visible with it.
+    pub(super) committed_rename: Option<(TableRename, VersionVector)>,
     /// The last `TRUNCATE` that has discarded rows and started the current generation.
     pub(super) last_truncation: Option<CommitId>,
     /// The commits of such statements that are concurrent with a rename.

@@ -13,8 +13,8 @@ pub struct Removal {
     pub generation: TableId,
     /// The commits whose rows it discards. Other rows become conflicts.
     pub read_cut: VersionVector,
-    /// The last rename of the table.
-    pub rename: Option<TableRename>,
+    /// The last committed rename of the table, and the commits that are visible with it.
+    pub rename: Option<(TableRename, VersionVector)>,
 }
 
 impl Catalog {
@@ -31,7 +31,8 @@ impl Catalog {
                     || self.is_view(table)
                     || schema_name.starts_with(TEMPORARY_SCHEMA_PREFIX))
             {
-                let rename = self.alterations.get(&table).and_then(|all| all.last_rename);
+                let rename =
+                    self.alterations.get(&table).and_then(|all| all.committed_rename.clone());
                 removals.push(Removal { generation, read_cut, rename });
             }
         }

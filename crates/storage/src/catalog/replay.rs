@@ -125,10 +125,11 @@ impl Catalog {
                     self.claim_for_table(name.to_string(), change_id, id);
                     let alterations = self.edit_alterations(id);
                     let timestamp = cut.timestamp;
-                    alterations.last_rename =
-                        Some(TableRename { id: change_id, commit: commit.id, timestamp });
+                    let rename = TableRename { id: change_id, commit: commit.id, timestamp };
+                    alterations.last_rename = Some(rename);
                     if let Some(CommitId { origin, sequence }) = commit.id {
                         alterations.renames.advance_origin(origin, sequence);
+                        alterations.committed_rename = Some((rename, cut.vector.clone()));
                     }
                     let redirected = alterations
                         .last_truncation
