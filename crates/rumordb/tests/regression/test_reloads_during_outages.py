@@ -54,6 +54,13 @@ def test_later_reload_applies_after_an_upgrade(start_cluster, script_name, node_
         lambda: fetch_rows(reader, "SELECT 1 FROM system.conflicts WHERE kind = 'dropped_table'"),
         description="the cut holds both runs",
     )
+    inserted_row_query = (
+        "SELECT 1 FROM prices WHERE id = 2 UNION ALL "
+        """SELECT 1 FROM system.conflicts WHERE lost_values ~ '"id": ?2'"""
+    )
+    wait_until(
+        lambda: fetch_rows(reader, inserted_row_query), description="the cut holds the insert"
+    )
     assert fetch_rows(reader, "SELECT * FROM prices ORDER BY id") == [(1, 2), (2, 2)]
 
 
