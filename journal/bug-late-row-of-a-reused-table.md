@@ -6,6 +6,8 @@
 
 **Cause.** `Catalog::list_removals` returns the transaction's own uncommitted rename as the last one, and `exclude_late_writes` skips such a removal.
 
-**Fix.** None yet.
+**Fix.** A removal uses the last committed rename.
+
+**Cost.** One version vector per renamed table in the catalog's memory.
 
 **Test.** `test_late_row_is_listed_if_the_truncated_table_is_reused` in `test_rotation_side_effects.py`.

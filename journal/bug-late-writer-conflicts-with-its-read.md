@@ -6,6 +6,8 @@
 
 **Cause.** `exclude_later_renames` removes the rename and all later commits of its origin from the read cut of the whole commit.
 
-**Fix.** None yet.
+**Fix.** The read cut keeps the rename, and gets a [name marker](bug-timely-write-counts-as-late.md) instead.
+
+**Cost.** That of the marker.
 
 **Test.** `test_late_writer_does_not_conflict_with_a_value_that_it_has_read` in `test_rotation_side_effects.py`.

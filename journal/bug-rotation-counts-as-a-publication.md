@@ -6,6 +6,10 @@
 
 **Cause.** `rename_relation` treats each rename to a dropped name as a replacement, so `check_publications` guards the live table like a staging table.
 
-**Fix.** None yet.
+**Fix.** A rotation and a publication have the same statements, so the deletion decides. The `COMMIT` fails only after a `DELETE` that is not by key, and only if the table is then empty.
+The commit of such a `DELETE` has a marker in its read cut, like a [name marker](bug-timely-write-counts-as-late.md).
+
+**Cost.** One more entry in those read cuts, and a scan for one row before the error. A partial cleanup of a staging table, or one at a node of an earlier release, does not fail its publication.
+A rotation still fails if such a `DELETE` empties its table.
 
 **Test.** `test_rotation_commits_beside_a_deletion_from_the_live_table` in `test_rotation_side_effects.py`.

@@ -7,10 +7,11 @@ between the copy and the `DROP`. Its row was in no table and no conflict. In Pos
 
 **Cause.** The `DROP` counted as having seen all visible rows.
 
-**Fix.** The replicas tell which writes were *late*: those whose commits have not seen the last rename of their table. A commit omits from its
-read cut each rename that has followed its write statement. A `DROP` or `TRUNCATE` of a renamed table asks one replica of each partition for the
+**Fix.** The replicas tell which writes were *late*: those whose commits have not seen the last rename of their table. A [name marker](bug-timely-write-counts-as-late.md)
+in the read cut corrects that where needed. A `DROP` or `TRUNCATE` of a renamed table asks one replica of each partition for the
 first late commit of each origin, and ends its read cut before that. If its connection has read the table since the rename, only the commits outside
-its first such read count. Otherwise those with a later timestamp than the rename do, so each step of a script can have its own connection.
+its first such read count. Otherwise those that the rename has not seen do, so each step of a script can have its own connection.
+The first `DELETE` by a query after a copy lowers its read cut in the same way, which gives `concurrent_delete` conflicts.
 No stored format and no rule of replay changes.
 
 **Failed attempts.** Earlier guards inferred a rotation from declared names and from the connection's last commit. They missed a second swap, an export,
@@ -22,12 +23,12 @@ Failing the writer was rejected: it would fail plain inserts at each rotation, a
 **What stays.**
 
 - A read cut cannot omit one commit without the later ones of its origin. So the rule does not apply to a table that is in use under its new name:
-  one with over 10,000 inserts and updates since the first read, or without such a read, with any.
-- A connection that has not read the table misses a write from before the rename that was still behind a partition during the copy. The dependencies of a rename do not hold all visible rows.
-- A `DELETE` that empties the renamed table lists no late row.
+  one with over 10,000 inserts and updates since the last read, unless the connection has copied it, or without a read, with any.
+- A connection that has not read the table misses a write from over 10 s before the rename that was still behind a partition during the copy.
+- A `DELETE` lists no late row if its connection has not copied the table, or if its transaction also writes another table.
 
 **Cost.** One more round trip to every partition in the removal of a renamed table. A late row is also listed if another connection or a later read has copied it.
-With a late row, the later writes of its origin to that table are listed too. A late writer does not count as having seen the commits that follow the rename in its origin.
+With a late row, the later writes of its origin to that table are listed too.
 
-**Tests.** `test_late_writers.py`, in which the cases for the last two gaps are expected to fail, `test_late_row_is_listed_by_each_form_of_a_rotation`, `test_every_run_of_a_swap_lists_a_late_row`,
+**Tests.** `test_late_writers.py`, in which the case for the second gap is expected to fail, `test_late_row_is_listed_by_each_form_of_a_rotation`, `test_every_run_of_a_swap_lists_a_late_row`,
 `test_row_that_commits_after_the_copy_of_a_rotated_table_is_listed` and `test_row_that_a_copy_has_missed_is_listed_by_a_later_drop`.

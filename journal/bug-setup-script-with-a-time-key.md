@@ -6,6 +6,6 @@
 
 **Cause.** Such a key [counts as a generated one](bug-doubled-load-with-time-keys.md), so `finish_transaction` starts a reload.
 
-**Fix.** None yet.
+**Fix.** None was tried. Without the reload, two runs would add up without a conflict, whereas these rows are listed.
 
 **Test.** `test_setup_script_keeps_the_concurrent_rows_of_a_table_with_a_time_key` in `test_rotation_side_effects.py`.

@@ -6,6 +6,6 @@
 
 **Cause.** `PolicyChanges::choose_policy` applies the [rule for concurrent creations](bug-policy-of-a-concurrent-create-table.md) to the entries of earlier releases too.
 
-**Fix.** None yet.
+**Fix.** None was tried. The version of the conflict rule cannot tell the releases apart: 629d09a already writes version 2, and catalog records omit it.
 
 **Test.** `test_upgrade_keeps_the_policy_of_equal_concurrent_creations` in `test_rotation_side_effects.py`.
