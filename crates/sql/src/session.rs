@@ -9,6 +9,7 @@ use crate::functions::concatenation::register_concatenations;
 use crate::functions::custom_frame::{VALUE_FUNCTIONS, build_framed_function};
 use crate::functions::list_scalar_functions;
 use crate::functions::result_size::register_checked_functions;
+use crate::functions::sorted_list::ARRAY_AGG;
 use crate::functions::statistics::register_statistics;
 use crate::functions::sum::SUM;
 use crate::functions::window_aggregate::build_window_aggregate;
@@ -40,6 +41,7 @@ fn create_session_state() -> datafusion::common::Result<SessionState> {
     register_checked_functions(&mut state)?;
     register_statistics(&mut state)?;
     state.register_udaf(SUM.clone())?;
+    state.register_udaf(ARRAY_AGG.clone())?;
     for function in state.aggregate_functions().clone().into_values() {
         for uses_inverse in [true, false] {
             let aggregate = build_window_aggregate(function.clone(), uses_inverse);

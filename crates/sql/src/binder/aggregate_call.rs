@@ -6,7 +6,6 @@
 use arrow::datatypes::DataType;
 use datafusion::common::{Result, ScalarValue};
 use datafusion::execution::FunctionRegistry;
-use datafusion::functions_aggregate::array_agg::array_agg_udaf;
 use datafusion::functions_nested::expr_fn::array_to_string;
 use datafusion::logical_expr::expr::{AggregateFunction, WindowFunction, WindowFunctionParams};
 use datafusion::logical_expr::utils::conjunction;
@@ -21,6 +20,7 @@ use super::typed::{BIGINT, BOOLEAN, DOUBLE_PRECISION, INTEGER, INTERVAL, SqlType
 use super::{Binder, refuse};
 use crate::functions::decimal::{MAX_EXACT_PRODUCT_SCALE, find_decimal_size};
 use crate::functions::internal::InternalFunction;
+use crate::functions::sorted_list::ARRAY_AGG;
 use crate::functions::statistics::{REGRESSION_NAMES, VARIANCE_NAMES};
 use crate::functions::window_aggregate::build_window_aggregate;
 
@@ -69,7 +69,7 @@ pub(crate) fn sort_string_aggregate(expression: Expr) -> Expr {
                 conjunction(params.filter.map(|filter| *filter).into_iter().chain([has_value]))
                     .map(Box::new);
             array_to_string(
-                Expr::AggregateFunction(AggregateFunction { func: array_agg_udaf(), params }),
+                Expr::AggregateFunction(AggregateFunction { func: ARRAY_AGG.clone(), params }),
                 separator,
             )
         }

@@ -1,7 +1,6 @@
 //! One-dimensional arrays: constructors, casts, subscripts, `ANY` and functions.
 
 use datafusion::common::{Result, ScalarValue};
-use datafusion::functions_aggregate::expr_fn::array_agg;
 use datafusion::logical_expr::{Expr, ExprFunctionExt, Operator, cast, lit, when};
 use datafusion::sql::sqlparser::ast::{
     self, AccessExpr, ArrayElemTypeDef, BinaryOperator, Subscript,
@@ -20,6 +19,7 @@ use super::subquery::split_sort;
 use super::typed::{BIGINT, BOOLEAN, INTEGER, INTERVAL, SqlType, TEXT, Typed};
 use super::{Binder, fail, refuse};
 use crate::functions::internal::InternalFunction;
+use crate::functions::sorted_list::build_list_call;
 use crate::text::array::parse_elements;
 use crate::{PgType, wrap_error};
 
@@ -148,7 +148,7 @@ impl Binder<'_> {
         };
         let (array_type, (input, order)) =
             (find_array_type(column.value.sql_type)?, split_sort(&plan));
-        let elements = array_agg(column.value.expression.clone()).order_by(order).build()?;
+        let elements = build_list_call(column.value.expression.clone()).order_by(order).build()?;
         let arrays = vec![
             self.aggregate_subquery(input, elements)?,
             self.build_empty_array(array_type)?.expression,

@@ -4,7 +4,7 @@ use std::borrow::Cow;
 use std::sync::Arc;
 
 use datafusion::common::{Column, Result, Spans};
-use datafusion::functions_aggregate::expr_fn::{array_agg, bool_or, first_value, max, min};
+use datafusion::functions_aggregate::expr_fn::{bool_or, first_value, max, min};
 use datafusion::logical_expr::expr::{Exists, InSubquery};
 use datafusion::logical_expr::utils::find_window_exprs;
 use datafusion::logical_expr::{
@@ -22,6 +22,7 @@ use super::scope::{Relation, Scope};
 use super::typed::{BOOLEAN, INTEGER, SqlType, Typed};
 use super::{Binder, fail, refuse};
 use crate::functions::internal::InternalFunction;
+use crate::functions::sorted_list::build_list_call;
 use crate::shared_plans::is_nondeterministic;
 
 pub(super) fn build_subquery(plan: LogicalPlan) -> Subquery {
@@ -85,7 +86,7 @@ impl Binder<'_> {
                 self.aggregate_subquery(input, first_value(value, order))?
             }
             _ if is_correlated && plan.max_rows() != Some(1) => {
-                let rows = self.aggregate_subquery(plan, array_agg(value))?;
+                let rows = self.aggregate_subquery(plan, build_list_call(value))?;
                 InternalFunction::OnlyElement.build_call(vec![rows], &sql_type.to_arrow())?
             }
             _ => Expr::ScalarSubquery(build_subquery(plan)),

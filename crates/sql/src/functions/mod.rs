@@ -27,6 +27,7 @@ pub(crate) mod regex;
 mod result_scale;
 pub(crate) mod result_size;
 mod series;
+pub(crate) mod sorted_list;
 pub(crate) mod statistics;
 mod string;
 pub(crate) mod sum;
