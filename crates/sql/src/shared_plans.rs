@@ -90,11 +90,27 @@ impl Stabilizer<'_> {
             .transform_data(|node| node.map_children(|input| self.rewrite_node(input)))?;
         let Some(original) = original else { return Ok(rewritten) };
         let replacement = match rewritten.data {
-            node if !is_uncorrelated(&node) => node,
+            node if !is_uncorrelated(&node) || is_unbounded(&node) => node,
             node => (self.materialize)(node)?,
         };
         self.replacements.insert(original, Some(replacement.clone()));
         Ok(Transformed::yes(replacement))
+    }
+}
+
+/// Returns whether `plan` reads a recursion without a termination condition, and has no limit above it.
+#[recursive::recursive]
+fn is_unbounded(plan: &LogicalPlan) -> bool {
+    let can_remove_rows = |node: &LogicalPlan| {
+        use LogicalPlan::{Projection, SubqueryAlias, TableScan};
+        Ok(!matches!(node, Projection(_) | SubqueryAlias(_) | TableScan(_)))
+    };
+    match plan {
+        LogicalPlan::Limit(limit) if limit.fetch.is_some() && !is_fence(plan) => false,
+        LogicalPlan::RecursiveQuery(query) => {
+            !query.is_distinct && !query.recursive_term.exists(can_remove_rows).unwrap_or(true)
+        }
+        _ => plan.inputs().into_iter().any(is_unbounded),
     }
 }
 

@@ -60,14 +60,19 @@ pub fn break_ties(plan: LogicalPlan, state: &SessionState) -> Result<LogicalPlan
     Ok(rewrite_copies(plan, &usages, state)?.data)
 }
 
-/// Gives a total order to the correlated limits and order-dependent calls of `plan`, which is not yet
-/// decorrelated. Copies that differ in their internal names then return the same rows too.
+/// Gives a total order to the limits and order-dependent calls of `plan` that satisfy `needs_order`.
+/// `plan` is not yet decorrelated. Copies that differ in their internal names then return the same rows too.
 pub(crate) fn break_correlated_ties(
     plan: LogicalPlan,
+    needs_order: impl Fn(&LogicalPlan) -> bool,
     state: &SessionState,
 ) -> Result<LogicalPlan> {
     let sort_limit_input = |node: LogicalPlan| {
-        if !matches!(node, LogicalPlan::Limit(_)) || is_fence(&node) || is_uncorrelated(&node) {
+        if !matches!(node, LogicalPlan::Limit(_))
+            || is_fence(&node)
+            || node.schema().fields().is_empty()
+            || !needs_order(&node)
+        {
             return Ok(Transformed::no(node));
         }
         node.map_children(|input| {
@@ -81,9 +86,9 @@ pub(crate) fn break_correlated_ties(
             LogicalPlanBuilder::new_from_arc(input).sort(order)?.build().map(Transformed::yes)
         })
     };
-    let plan = plan.transform_up(sort_limit_input)?.data;
+    let plan = plan.transform_up_with_subqueries(sort_limit_input)?.data;
     let mut usages = find_usages(&plan)?;
-    usages.retain(|node, _| !is_uncorrelated(node));
+    usages.retain(|node, _| needs_order(node));
     Ok(rewrite_copies(plan, &usages, state)?.data)
 }
 

@@ -11,6 +11,7 @@ use itertools::Itertools;
 use rumordb_types::{SqlError, SqlState};
 
 use super::aggregate_call::{AggregateOptions, is_aggregate_name};
+use super::common_table::reads_common_table;
 use super::comparison::{build_comparison_key, build_order_key};
 use super::decorrelation::list_subquery_columns;
 use super::grouping::reject_aggregates;
@@ -232,7 +233,8 @@ impl Binder<'_> {
             Ok(result)
         } else if result.expression.contains_outer() {
             self.defer_to_outer_query(result, None)
-        } else if subquery_columns.is_empty() {
+        } else if subquery_columns.is_empty() || reads_common_table(call, scope) {
+            // The outer columns in the definition of a `WITH` query do not count.
             Ok(result)
         } else {
             refuse("an aggregate of a subquery that reads only the columns of an outer query")

@@ -1,5 +1,6 @@
 //! References to common table expressions.
 
+use std::collections::HashMap;
 use std::ops::ControlFlow;
 
 use datafusion::common::Result;
@@ -9,9 +10,10 @@ use datafusion::sql::sqlparser::ast;
 use super::inherited_order::limit_rows;
 use super::naming::normalize_identifier;
 use super::scope::{Relation, Scope};
-use super::source_order::reads_table;
+use super::source_order::{depends_on_source_order, reads_table};
 use super::{Binder, is_uncorrelated, refuse};
-use crate::shared_plans::{count_unstable_nodes, find_root_aggregate, has_volatile_call};
+use crate::has_volatile_expression;
+use crate::shared_plans::{count_unstable_nodes, find_root_aggregate};
 use crate::tie_breaking::break_correlated_ties;
 
 /// A definition whose references get equal plans, by which [`crate::shared_plans`] finds them.
@@ -68,20 +70,43 @@ impl Binder<'_> {
         plan: LogicalPlan,
         table: &ast::Cte,
     ) -> Result<LogicalPlan> {
-        if has_volatile_call(&plan) {
+        // The operators of a shared definition run once, and must stay equal to their other copies.
+        let shared_tables = self.shared_tables.borrow();
+        let shared_plans = shared_tables.iter().map(|shared| &shared.relation.plan);
+        let shared_nodes: HashMap<_, _> = shared_plans.flat_map(count_unstable_nodes).collect();
+        let is_volatile = |node| has_volatile_expression(node) && !shared_nodes.contains_key(node);
+        if count_unstable_nodes(&plan).keys().any(is_volatile) {
             let name = &table.alias.name;
             return refuse(format_args!(
                 "a second reference to the correlated and volatile WITH query {name}"
             ));
         }
-        // Any other source is read in its own order.
-        if reads_table(&plan)? { break_correlated_ties(plan, self.state) } else { Ok(plan) }
+        // Any source but a table is read in its own order.
+        let needs_order = |node: &LogicalPlan| {
+            !shared_nodes.contains_key(node)
+                && reads_table(node).unwrap_or_default()
+                && !depends_on_source_order(node).unwrap_or_default()
+        };
+        break_correlated_ties(plan, needs_order, self.state)
     }
 
     fn rename_columns(&self, relation: &Relation, table: &ast::Cte) -> Result<Relation> {
         self.project_items_with_scales(relation.plan.clone(), relation.list_items())?
             .apply_alias(Some(&table.alias))
     }
+}
+
+/// Returns whether `node` names a common table expression of `scope`.
+pub(super) fn reads_common_table(node: &impl ast::Visit, scope: &Scope) -> bool {
+    let search = ast::visit_relations(node, |name| match &name.0[..] {
+        [ast::ObjectNamePart::Identifier(name)]
+            if scope.find_common_table(&normalize_identifier(name)).is_some() =>
+        {
+            ControlFlow::Break(())
+        }
+        _ => ControlFlow::Continue(()),
+    });
+    search.is_break()
 }
 
 /// Returns whether the name of `table`, whose definition has `scope`, occurs twice outside that definition.

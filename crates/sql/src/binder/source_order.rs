@@ -20,6 +20,7 @@ use itertools::Itertools;
 
 use super::domain::treats_rows_separately;
 use super::grouping::list_grouped_columns;
+use super::inherited_order::expose_order;
 use super::outer_floats::append_columns;
 use super::set_function::{find_series_order, is_series_scan};
 use super::subquery::split_sort;
@@ -82,7 +83,7 @@ impl SourceOrderRewriter<'_> {
     /// The result has further columns only if it has keys.
     #[recursive::recursive]
     fn rewrite_plan(&mut self, plan: &LogicalPlan, demand: KeyDemand) -> Result<OrderedPlan> {
-        let (rewritten, mut keys) = if is_unstable_node(plan) {
+        let (mut rewritten, mut keys) = if is_unstable_node(plan) {
             if !self.replacements.contains_key(plan) {
                 let replacement = self.rewrite_operator(plan, KeyDemand::Positions)?;
                 self.replacements.insert(plan.clone(), replacement);
@@ -95,6 +96,16 @@ impl SourceOrderRewriter<'_> {
             KeyDemand::Nothing => keys.clear(),
             KeyDemand::RowIdentity if keys.is_empty() => keys = self.list_identity_keys(plan),
             _ => {}
+        }
+        // Without an identity, the positions alone would interleave the elements of different rows.
+        if demand == KeyDemand::RowIdentity
+            && keys.is_empty()
+            && !matches!(plan, LogicalPlan::Subquery(_))
+            && plan.max_rows().is_none_or(|row_count| row_count > 1)
+        {
+            let (input, order) = expose_order(&rewritten)?.unwrap_or((rewritten, Vec::new()));
+            let (numbered, row_number) = self.binder.number_rows(input, Vec::new(), order)?;
+            (rewritten, keys) = (numbered, vec![sort_ascending(row_number)]);
         }
         if keys.is_empty() && rewritten.schema().fields().len() > plan.schema().fields().len() {
             let columns = plan.schema().columns().into_iter().map(Expr::Column);
@@ -312,15 +323,27 @@ impl SourceOrderRewriter<'_> {
 }
 
 fn has_ordered_source(plan: &LogicalPlan) -> Result<bool> {
-    let search = plan.apply_with_subqueries(|node| {
-        let is_ordered = match node {
-            LogicalPlan::Unnest(_) | LogicalPlan::Values(_) => true,
-            LogicalPlan::Union(_) => !reads_table(node)?,
-            _ => is_series_scan(node),
-        };
-        Ok(if is_ordered { TreeNodeRecursion::Stop } else { TreeNodeRecursion::Continue })
-    })?;
-    Ok(search == TreeNodeRecursion::Stop)
+    use TreeNodeRecursion::{Continue, Stop};
+    let search = plan
+        .apply_with_subqueries(|node| Ok(if is_ordered_source(node)? { Stop } else { Continue }))?;
+    Ok(search == Stop)
+}
+
+fn is_ordered_source(node: &LogicalPlan) -> Result<bool> {
+    Ok(match node {
+        LogicalPlan::Unnest(_) | LogicalPlan::Values(_) => true,
+        LogicalPlan::Union(_) => !reads_table(node)?,
+        _ => is_series_scan(node),
+    })
+}
+
+/// Returns whether `operator`, a limit, window or aggregate, reads an ordered source without sort keys.
+pub(super) fn depends_on_source_order(operator: &LogicalPlan) -> Result<bool> {
+    let is_unsorted = match operator {
+        LogicalPlan::Limit(limit) => split_sort(&limit.input).1.is_empty(),
+        _ => operator.expressions().iter().any(has_no_sort_keys),
+    };
+    Ok(is_unsorted && operator.exists(is_ordered_source)?)
 }
 
 fn sort_ascending(key: Expr) -> SortExpr {

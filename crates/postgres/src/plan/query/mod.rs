@@ -50,7 +50,7 @@ use crate::values::{
 };
 
 /// The column of an indexed input that identifies each row.
-pub const ROW_INDEX_COLUMN: &str = "row index";
+pub const ROW_INDEX_COLUMN: &str = "rumordb row index";
 const INPUT_SCHEMA: &str = "statement input";
 
 /// What the meaning of a query depends on.
