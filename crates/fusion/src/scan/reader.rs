@@ -26,6 +26,9 @@ use super::{Domain, SegmentScan, ValueRange};
 /// The values of a batch are decoded without a check of the free memory up to this size.
 const MAX_UNCHECKED_SIZE: usize = 20 << 20;
 
+/// The mean size of the values in the slices of a batch that does not fit into the free memory.
+const SLICE_SIZE: usize = 4 << 20;
+
 pub(crate) struct VectorReader<'a> {
     scan: &'a SegmentScan,
     /// If set, the rows outside it are not visible.
@@ -37,6 +40,8 @@ pub(crate) struct VectorReader<'a> {
     expansion: Expansion,
     selection: Selection,
     selected_row_count: usize,
+    /// The size in bytes of the selected values of a column, if they have not fit into the free memory.
+    rejected_size: Option<usize>,
 }
 
 #[derive(Clone)]
@@ -66,6 +71,7 @@ impl<'a> VectorReader<'a> {
             expansion: Expansion::new(scan.program.lookups.len()),
             selection: Selection::Vector(0, None),
             selected_row_count: 0,
+            rejected_size: None,
         }
     }
 
@@ -132,13 +138,52 @@ impl<'a> VectorReader<'a> {
             }
             match &self.scan.program.steps[step] {
                 CompiledStep::Filter(filter) => {
-                    let passing_rows = filter.evaluate_vector(self)?.find_true_rows();
-                    self.retain_rows(&passing_rows);
+                    let mut passing_rows = None;
+                    self.visit_slices(&mut |reader| {
+                        let slice_rows = filter.evaluate_vector(reader)?.find_true_rows();
+                        passing_rows = Some(match passing_rows.take() {
+                            None => slice_rows,
+                            Some(rows) => BooleanBuffer::iter(&rows).chain(&slice_rows).collect(),
+                        });
+                        Ok(())
+                    })?;
+                    passing_rows.inspect(|rows| self.retain_rows(rows));
                 }
                 &CompiledStep::Lookup(lookup) => self.apply_lookup(lookup, step)?,
             }
         }
         Ok(self.get_row_count() > 0)
+    }
+
+    /// Calls `visit` with the selected rows, or with consecutive slices of them if their values do not fit
+    /// into the free memory. `visit` must keep the selection, and read all columns before it has an effect.
+    pub fn visit_slices(
+        &mut self,
+        visit: &mut impl FnMut(&mut Self) -> SqlResult<()>,
+    ) -> SqlResult<()> {
+        self.rejected_size = None;
+        let (result, row_count) = (visit(self), self.get_row_count());
+        let Some(size) = self.rejected_size.take().filter(|_| result.is_err() && row_count > 1)
+        else {
+            return result;
+        };
+        let slice_length = row_count.div_ceil(size.div_ceil(SLICE_SIZE));
+        let (selection, match_rows) = (self.selection.clone(), self.expansion.match_rows.clone());
+        let stored_columns =
+            self.columns.iter().map(|column| column.selected_stored.clone()).collect_vec();
+        for slice_index in 0..row_count.div_ceil(slice_length) {
+            rumordb_sql::check_cancellation()?;
+            let is_in_slice = |row| row / slice_length == slice_index;
+            self.retain_rows(&BooleanBuffer::collect_bool(row_count, is_in_slice));
+            self.visit_slices(visit)?;
+            for (column, stored) in self.columns.iter_mut().zip(&stored_columns) {
+                column.selected_stored.clone_from(stored);
+            }
+            (self.selection, self.selected_row_count) = (selection.clone(), row_count);
+            self.expansion.match_rows.clone_from(&match_rows);
+            self.clear_selected_values();
+        }
+        Ok(())
     }
 
     pub fn get_scan(&self) -> &'a SegmentScan {
@@ -271,10 +316,15 @@ impl<'a> VectorReader<'a> {
         let cursor = self.open_cursor(index).expect("the segment has the column");
         let size = cursor.measure_long_values(&rows)?;
         // The check allows for four copies, and a scan makes two: the pages and their concatenation.
-        let _allocation = (size > MAX_UNCHECKED_SIZE)
-            .then(|| rumordb_sql::check_allocation(size / 2))
-            .transpose()?;
-        cursor.take_distinct_rows(&rows)
+        let allocation =
+            (size > MAX_UNCHECKED_SIZE).then(|| rumordb_sql::check_allocation(size / 2));
+        match allocation.transpose() {
+            Ok(_allocation) => cursor.take_distinct_rows(&rows),
+            Err(error) => {
+                self.rejected_size = Some(size);
+                Err(error)
+            }
+        }
     }
 
     fn remove_excluded_rows(&mut self, vector_index: usize) {

@@ -217,11 +217,13 @@ impl Sink for AggregationSink<'_> {
     }
 
     fn add_rows(&mut self, reader: &mut VectorReader) -> SqlResult<()> {
-        let keys: Vec<_> =
-            self.program.keys.iter().map(|key| key.evaluate_key(reader)).try_collect()?;
-        let row_count = reader.get_row_count();
-        self.program.arguments.evaluate_arguments(reader, |hidden_keys, arguments| {
-            self.aggregator.add_rows(row_count, &[&keys, hidden_keys].concat(), arguments)
+        reader.visit_slices(&mut |reader| {
+            let keys: Vec<_> =
+                self.program.keys.iter().map(|key| key.evaluate_key(reader)).try_collect()?;
+            let row_count = reader.get_row_count();
+            self.program.arguments.evaluate_arguments(reader, |hidden_keys, arguments| {
+                self.aggregator.add_rows(row_count, &[&keys, hidden_keys].concat(), arguments)
+            })
         })?;
         self.share_groups(SPLIT_GROUP_COUNT)?;
         let undivided_byte_count: usize =

@@ -48,8 +48,11 @@ impl Sink for DistinctSink<'_> {
     }
 
     fn add_rows(&mut self, reader: &mut VectorReader) -> SqlResult<()> {
-        let keys = IntegerExpression::evaluate_all(&self.program.keys, reader)?;
-        self.collector.add_rows(&keys, self.program.argument.evaluate_key(reader)?);
+        reader.visit_slices(&mut |reader| {
+            let keys = IntegerExpression::evaluate_all(&self.program.keys, reader)?;
+            self.collector.add_rows(&keys, self.program.argument.evaluate_key(reader)?);
+            Ok(())
+        })?;
         if self.memory.reserve_bytes(self.collector.get_byte_count()) {
             Ok(())
         } else {

@@ -31,7 +31,7 @@ pub(super) struct LookupState {
 /// The state of the passes over one batch.
 pub(super) struct Expansion {
     /// For each lookup that can repeat rows, the index of each selected row's current match.
-    match_rows: Vec<Option<ScalarBuffer<u32>>>,
+    pub match_rows: Vec<Option<ScalarBuffer<u32>>>,
     passes: Vec<PendingPass>,
 }
 
