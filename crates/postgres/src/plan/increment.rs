@@ -12,6 +12,7 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray};
 use arrow::datatypes::{DECIMAL256_MAX_PRECISION, DataType, Decimal256Type, i256};
+use datafusion::sql::sqlparser::ast::helpers::attached_token::AttachedToken;
 use datafusion::sql::sqlparser::ast::{self, BinaryOperator, CastKind, Expr, UnaryOperator};
 use itertools::Itertools;
 use rumordb_sql::{cast_array, convert_sql_type};
@@ -21,7 +22,7 @@ use rumordb_types::{AssignmentAction, ColumnType, SqlResult, Value};
 use super::check::Bounds;
 use super::key::TableScope;
 use super::{Bindings, Operand};
-use crate::parser::syntax;
+use crate::parser::{self, syntax};
 use crate::values::{TypeFamily, check_range, get_type_family};
 
 /// A sum with one term that is the assigned column.
@@ -59,14 +60,20 @@ impl Increment {
             return Ok(None);
         }
         let mut sum = strip_assignment_cast(expression, column_type).clone();
+        // From zero, `n - 2000000000 - 2000000000` overflows an `integer`, but it leaves a NULL as it is.
+        let needs_wide_zero = matches!(column_type, ColumnType::SmallInt | ColumnType::Integer)
+            && scope.table.schema.columns[column].is_nullable
+            && split_sum(&mut sum).len() > 2
+            && !syntax::contains_expression(&sum, syntax::is_subquery);
         let mut terms =
             Terms { scope, column, bases: Vec::new(), others: Vec::new(), has_amount: false };
         if !terms.add_sum(&mut sum) || terms.bases.is_empty() || !terms.has_amount {
             return Ok(None);
         }
+        let has_old_value = Expr::IsNotNull(terms.bases[0].clone().into());
+        let zero = parser::parse_expression(if needs_wide_zero { "0::bigint" } else { "'0'" })?;
         for base in terms.bases {
-            let zero = Expr::value(ast::Value::SingleQuotedString("0".into()));
-            *base = syntax::build_call("coalesce", [base.clone(), zero])?;
+            *base = syntax::build_call("coalesce", [base.clone(), zero.clone()])?;
         }
 
         let uncertain_terms = terms.others.into_iter().filter(|term| scope.may_read_row(term));
@@ -80,6 +87,16 @@ impl Increment {
         let independence_query = (!uncertain_terms.is_empty())
             .then(|| build_independence_query(scope, uncertain_terms, other_tables))
             .transpose()?;
+        if needs_wide_zero {
+            let result = strip_assignment_cast(expression, column_type).clone();
+            sum = Expr::Case {
+                case_token: AttachedToken::empty(),
+                end_token: AttachedToken::empty(),
+                operand: None,
+                conditions: vec![ast::CaseWhen { condition: has_old_value, result }],
+                else_result: Some(sum.into()),
+            };
+        }
         let is_base = |term| scope.match_column(term) == Some(column);
         let operand = match syntax::strip_parentheses(expression) {
             Expr::BinaryOp { left, op, right } if is_number && is_base(left) => {

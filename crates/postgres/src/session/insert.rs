@@ -226,7 +226,7 @@ impl Session {
         let direct = direct.filter(|_| !update.has_condition);
         let is_determined = |column| update.determines_column(schema, column);
         let is_read_required = update.reads_existing_row
-            || !Returning::lists_only(plan.returning.as_ref(), is_determined);
+            || !Returning::reads_only(plan.returning.as_ref(), is_determined);
         let used_columns = (direct.is_some() && plan.returning.is_none()).then_some(&[][..]);
         let old_rows = self
             .read_columns_before_write(&plan.table, &keys, used_columns, is_read_required)
