@@ -23,10 +23,11 @@ const TABLE_LIST_ENDS: [&str; 5] = ["group", "order", "returning", "values", "wi
 /// The first words of valid clauses that `sqlparser` does not know.
 #[rustfmt::skip]
 const UNSUPPORTED_CLAUSES: &[&str] = &[
-    "AND CHAIN", "AND NO CHAIN", "COLLATION FOR", "INCLUDING ALL", "INCLUDING CONSTRAINTS",
-    "INCLUDING DEFAULTS", "INCLUDING INDEXES", "NATIONAL CHARACTER", "NCHAR VARYING",
-    "OVERRIDING SYSTEM", "ROWS FROM", "SEARCH BREADTH", "SEARCH DEPTH",
-    "SET CONSTRAINTS", "UESCAPE", "VARIADIC",
+    "AND CHAIN", "AND NO CHAIN", "COLLATION FOR", "DROP OWNED", "INCLUDING ALL",
+    "INCLUDING CONSTRAINTS", "INCLUDING DEFAULTS", "INCLUDING INDEXES", "NATIONAL CHARACTER",
+    "NCHAR VARYING", "OVERRIDING SYSTEM", "ROWS FROM", "SEARCH BREADTH", "SEARCH DEPTH",
+    "SET CONSTRAINTS", "UESCAPE", "VARIADIC", "WITH CASCADED CHECK OPTION", "WITH CHECK OPTION",
+    "WITH LOCAL CHECK OPTION",
 ];
 
 /// The first words of valid statements that `sqlparser` does not know.
@@ -320,6 +321,10 @@ impl Rewriter<'_> {
         let (previous, end) = (start.wrapping_sub(1), self.group_ends[start]);
         if self.has_phrase(previous, "in") {
             self.wrap_leading_subquery(start);
+        } else if self.has_phrase(previous, "with") && self.has_phrase(0, "create")
+            || self.has_phrase(previous, "set") && self.has_phrase(0, "alter view")
+        {
+            self.complete_view_options(start);
         } else if self.has_phrase(previous, "using") && self.has_phrase(end + 1, "as") {
             self.move_join_alias(start, end);
         } else if self.starts_values_query(start)
@@ -350,6 +355,15 @@ impl Rewriter<'_> {
             self.deletions.extend([end + 1, end + 2]);
         } else {
             self.move_exclusion(start, end);
+        }
+    }
+
+    /// Appends `= true` to each Boolean view option without a value in the list at `list_start`.
+    fn complete_view_options(&mut self, list_start: usize) {
+        for Range { start, end } in self.list_elements(list_start) {
+            if end == start + 1 && self.has_word(start, &["security_barrier", "security_invoker"]) {
+                self.replace_range(end..end, [Token::Eq, Token::make_keyword("TRUE")]);
+            }
         }
     }
 

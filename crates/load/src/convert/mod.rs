@@ -85,7 +85,7 @@ fn parse_value(column_type: ColumnType, text: &str, options: &FormatOptions) -> 
     let standard: Cow<str> = notation::standardize_text(column_type, text, options)?;
     let value = parse_text_in_zone(column_type, &standard, options.get_time_zone())
         .map_err(|error| notation::add_hint(error, column_type, text, options))?;
-    if options.allow_lossy || is_lossless(column_type, standard.trim_ascii(), &value) {
+    if options.allow_lossy || is_lossless(column_type, &standard, &value) {
         return Ok(value);
     }
     Err(build_loss_error(column_type, text, &value))
@@ -93,6 +93,11 @@ fn parse_value(column_type: ColumnType, text: &str, options: &FormatOptions) -> 
 
 /// Returns false if parsing `text` as `value` rounded it or dropped a part of it.
 fn is_lossless(column_type: ColumnType, text: &str, value: &Value) -> bool {
+    // The parser removes the spaces that exceed the length. Those of a CHAR are only padding.
+    if let ColumnType::Varchar { max_length: Some(max_length) } = column_type {
+        return !text.ends_with(' ') || text.chars().count() <= max_length as usize;
+    }
+    let text = text.trim_ascii();
     // A date may contain points too, but none of its fields has more than six digits.
     let fits_microseconds = || {
         text.match_indices('.').all(|(index, _)| has_only_zeros_after(&text.as_bytes()[index..], 6))
@@ -151,12 +156,14 @@ fn is_same_number(column_type: ColumnType, text: &str, value: &Value) -> bool {
 
 fn build_loss_error(column_type: ColumnType, text: &str, value: &Value) -> SqlError {
     let is_number = column_type.to_arrow().is_numeric();
-    let state = if is_number {
-        SqlState::NUMERIC_VALUE_OUT_OF_RANGE
-    } else {
-        SqlState::DATETIME_FIELD_OVERFLOW
-    };
     let stored = format_value(column_type, value);
+    let (state, stored) = match column_type {
+        ColumnType::Varchar { .. } => {
+            (SqlState::STRING_DATA_RIGHT_TRUNCATION, format!("\"{stored:.200}\""))
+        }
+        _ if is_number => (SqlState::NUMERIC_VALUE_OUT_OF_RANGE, stored),
+        _ => (SqlState::DATETIME_FIELD_OVERFLOW, stored),
+    };
     let hint = match column_type {
         ColumnType::Real | ColumnType::DoublePrecision => {
             " A column of type numeric holds more digits."
