@@ -6,6 +6,14 @@
 
 **Cause.** From reading: `order_aggregate_calls` turns the call into a sorted `array_agg`, which has one accumulator for each group, and holds the sort keys of each element.
 
-**Fix.** None yet.
+**Fix.** `functions/sorted_list.rs` collects the values and keys of all groups in two lists, and sorts each group at the end. The name and the partial state are DataFusion's, so plans are unchanged.
+The million groups take 0.52 s, and 0.35 s without sort keys (one run each, 3 nodes on a shared machine).
+
+**Failed attempt.** Omitting the keys for a constant series with a correlated filter reversed its lists on 500,000 rows.
+
+**Open.** An aggregate without groups still uses DataFusion's accumulator, and fails with `53200`. `row_number() OVER ()` above such a join sorts all rows before a `LIMIT`: over 12 s instead of 0.08 s for 15 million.
+The keys stay, because without them lists of three elements silently had another order.
+
+**Cost.** Every grouped `array_agg` and `string_agg` with `ORDER BY` uses the new accumulator. The row format of its keys is not reserved while it sorts.
 
 **Test.** In `test_source_order_side_effects.py`: `test_list_of_a_lateral_join_needs_no_more_memory_than_its_result`, `test_lists_of_many_groups_take_at_most_10_times_the_cpu_time_of_a_count`.

@@ -6,6 +6,8 @@
 
 **Cause.** From reading: `has_volatile_call` in `stabilize_correlated_table` includes the uncorrelated inputs, which run once. In `call.rs`, `list_subquery_columns` includes the outer columns of an inlined `WITH` query, which PostgreSQL ignores for the level of an aggregate.
 
-**Fix.** None yet.
+**Fix.** The operators of a shared `WITH` query do not count as volatile. An aggregate that names a `WITH` query is not refused.
+
+**Cost.** If that aggregate also reads an outer column directly, and no local one, it is computed in the inner query, as before the refusal.
 
 **Test.** In `test_source_order_side_effects.py`: `test_correlated_query_with_two_references_reads_an_uncorrelated_sample`, `test_aggregate_has_a_subquery_of_a_correlated_query`.

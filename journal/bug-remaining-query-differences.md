@@ -2,13 +2,18 @@
 
 ## Symptom, cause and fix
 
-Found by model-run comparisons with PostgreSQL 15 and a model-run review of the documents. No fix was attempted.
+Found by model-run comparisons with PostgreSQL 15 and a model-run review of the documents. Only the first had an attempt.
 
 | symptom | cause | what a fix needs |
 | --- | --- | --- |
 | `1 / 0` raises no error if no row evaluates it | a constant that fails is left to the execution | PostgreSQL's rules for which branches it folds. Queries that work today would fail |
 | a name is not equal to its first 63 bytes | names are not truncated | a migration, because stored catalogs can have longer names that differ only after that |
 | a window function before some `IN (subquery)` is `0A000` | the operand would have to move into the subquery | a projection of the operand below the join |
+
+## Failed attempt
+
+The binder raised `22012` for a literal divided by zero in the outermost select list and `WHERE`, outside `CASE`, `AND`, `OR` and functions. That also refused
+`CREATE VIEW v AS SELECT 1 / 0` and `CREATE TABLE ... WITH NO DATA`, which PostgreSQL accepts, because the binder does not know whether its plan will run. It was removed.
 
 ## Cost
 

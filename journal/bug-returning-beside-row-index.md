@@ -6,6 +6,8 @@
 
 **Cause.** From reading: `build_row_input` appends `ROW_INDEX_COLUMN`, which has that name.
 
-**Fix.** None yet.
+**Fix.** The internal column is named `"rumordb row index"`.
+
+**Cost.** A user column with that name still collides.
 
 **Test.** In `test_source_order_side_effects.py`: `test_returning_has_an_expression_beside_any_column_name`.

@@ -8,11 +8,9 @@ although the clause needs no stored value. `RETURNING id` is accepted.
 **Cause**, by reading. `Returning::lists_only` (`postgres/src/plan/projection.rs`) is false for every `Returning::Query`, so `session/key_list.rs` and
 `upsert_rows` require the read.
 
-**Fix.** `UPDATE` and `DELETE` use `Returning::reads_only`, which tests the columns that a clause without a subquery may read.
-
-**Open.** `upsert_rows` still calls `lists_only`. The same replacement there was not tried.
+**Fix.** All three use `Returning::reads_only`, which tests the columns that a clause without a subquery may read.
 
 **Cost.** None.
 
-**Test.** In `test_client_statements.py`: `test_cut_off_node_accepts_returning_without_stored_values`. In `test_subquery_results.py`:
+**Test.** In `test_client_statements.py`: `test_cut_off_node_accepts_returning_without_stored_values` and `test_cut_off_node_accepts_a_delete_that_returns_no_stored_value`. In `test_subquery_results.py`:
 `test_cut_off_node_returns_no_expression_of_an_unread_column` and `test_cut_off_node_accepts_an_upsert_that_returns_a_constant`.

@@ -56,3 +56,23 @@ def test_load_does_not_round_a_float_between_two_shortest_texts(start_cluster, t
         rows = fetch_rows(cluster.connect(), f"SELECT value::text FROM t{index}")
         assert rows == ([(expected,)] if expected else [])
         assert expected or "--allow-lossy" in result.stderr
+
+
+def test_load_does_not_truncate_the_trailing_spaces_of_a_varchar(start_cluster, tmp_path):
+    cluster = start_cluster(1)
+    csv_path, parquet_path = tmp_path / "codes.csv", tmp_path / "codes.parquet"
+    csv_path.write_text('code\n"äb  "\n', encoding="utf-8")
+    pyarrow.parquet.write_table(pyarrow.table({"code": ["äb  "]}), parquet_path)
+    cases = [
+        ("varchar(3)", [], None),
+        ("varchar(3)", ["--allow-lossy"], "äb "),
+        ("varchar(4)", [], "äb  "),
+        ("char(3)", [], "äb "),
+    ]
+    for column_type, options, expected in cases:
+        for path in (csv_path, parquet_path):
+            cluster.run_statements("DROP TABLE IF EXISTS t", f"CREATE TABLE t (code {column_type})")
+            arguments = ("--dsn", cluster.nodes[0]["dsn"], "--table", "t", *options, path)
+            result = run_rumordb("load", *arguments, check=expected is not None)
+            assert fetch_rows(cluster.connect(), "TABLE t") == ([(expected,)] if expected else [])
+            assert expected or ("22001" in result.stderr and "--allow-lossy" in result.stderr)

@@ -78,6 +78,27 @@ def test_cut_off_node_accepts_returning_without_stored_values(
     assert (expected_value,) in rows
 
 
+@pytest.mark.parametrize(
+    ("returned_expression", "convert_key"),
+    [("1", lambda _: 1), ("id::text", str)],
+    ids=["constant", "key_cast"],
+)
+def test_cut_off_node_accepts_a_delete_that_returns_no_stored_value(
+    start_cluster, returned_expression, convert_key
+):
+    """Node 0 holds half of the partitions, so it cannot read all 50 keys."""
+    cluster = start_cluster(6)
+    cluster.run_statements(
+        "CREATE TABLE stock (id int PRIMARY KEY, quantity int)",
+        "INSERT INTO stock SELECT generate_series(1, 50), 10",
+    )
+    connection, keys = cluster.connect(), list(range(1, 51))
+    cluster.partition_nodes(0)
+    statement = f"DELETE FROM stock WHERE id = ANY (%s) RETURNING {returned_expression}"
+    rows = fetch_rows(connection, statement, [keys])
+    assert sorted(rows) == sorted((convert_key(key),) for key in keys)
+
+
 @pytest.mark.skipif(
     not (shutil.which("javac") and JDBC_DRIVER_PATH.exists()), reason="the JDK or pgjdbc is missing"
 )

@@ -296,6 +296,28 @@ def test_aggregate_of_large_values_reads_all_of_them(start_cluster, short_row_co
     check_note_lengths(load_large_notes(start_cluster, short_row_count), "notes")
 
 
+def test_slices_of_large_values_pass_filters_and_joins(start_cluster):
+    cluster = load_large_notes(start_cluster, 300_000)
+    cluster.run_statements(
+        "CREATE TABLE tags (id int, tag int)",
+        "INSERT INTO tags SELECT id, tag FROM generate_series(0, 1199) id, generate_series(1, 2) tag",
+    )
+    connection = cluster.connect()
+    connection.execute("CALL rumordb.wait_until_visible()")
+    expected_values = {
+        "SELECT sum(id) FROM notes WHERE length(note) > id + 261544 AND id >= 0": sum(range(600)),
+        "SELECT sum(length(note) * tag) FROM notes JOIN tags USING (id)": 3600 << 18,
+    }
+    for query, expected_value in expected_values.items():
+        assert fetch_value(connection, query) == expected_value, query
+    assert cluster.peak_memory_mib <= 256
+
+
+def test_distinct_aggregate_reads_adjacent_large_values(start_cluster):
+    query = "SELECT count(DISTINCT length(note) + id) FROM notes WHERE id <= 1199 AND store = 0"
+    assert fetch_value(load_large_notes(start_cluster, 300_000).connect(), query) == 1200
+
+
 def test_plain_scan_divides_a_batch_of_adjacent_large_values(start_cluster):
     cluster = start_cluster(1, memory_mib=256)
     cluster.run_statements("CREATE TABLE notes (id int PRIMARY KEY, note text)")

@@ -197,3 +197,83 @@ def test_cut_off_node_accepts_an_upsert_that_returns_a_constant(start_cluster):
     statement = """INSERT INTO stock SELECT generate_series(1, 50), 10
                    ON CONFLICT (id) DO UPDATE SET quantity = excluded.quantity RETURNING 1"""
     assert fetch_rows(connection, statement) == [(1,)] * 50
+    with pytest.raises(psycopg.Error) as error:
+        connection.execute(
+            statement.replace("excluded.quantity", "stock.quantity + 1") + " + quantity"
+        )
+    assert error.value.sqlstate == "58R01"
+
+
+def test_references_to_a_correlated_query_share_an_uncorrelated_limit(connection):
+    """The first reference reads `amount`, and so has another plan than the second."""
+    for start in range(10, 80_000, 20_000):
+        connection.execute(
+            f"INSERT INTO sales SELECT n, 1 + n % 2, 0 FROM generate_series({start}, {start + 19_999}) n"
+        )
+    query = """{} SELECT count(amount) FROM stores, LATERAL (
+                   WITH chosen AS (SELECT * FROM {} WHERE sale_id > stores.store_id - 5)
+                   SELECT a.amount FROM chosen a JOIN chosen b USING (sale_id) {}) pairs"""
+    sample = "(SELECT * FROM sales ORDER BY amount LIMIT 1)"
+    for parts in [
+        ("", f"{sample} sample", ""),
+        ("", "(SELECT * FROM sales LIMIT 1) sample", ""),
+        ("", "(SELECT DISTINCT ON (amount) * FROM sales WHERE amount = 0) sample", ""),
+        (
+            "",
+            "(SELECT *, row_number() OVER () AS n FROM sales) sample",
+            "WHERE a.n = 5 AND b.n = 5",
+        ),
+        (f"WITH sample AS {sample}", "sample", "WHERE sale_id IN (SELECT sale_id FROM sample)"),
+    ]:
+        assert [fetch_value(connection, query.format(*parts)) for _ in range(20)] == [2] * 20, parts
+
+
+def test_view_option_without_a_value_is_true(connection):
+    connection.execute(
+        "CREATE VIEW regions WITH (security_barrier, security_invoker) AS TABLE stores"
+    )
+    query = "SELECT reloptions FROM pg_class WHERE relname = 'regions'"
+    assert "security_invoker=true" in fetch_value(connection, query)
+    assert fetch_value(connection, "SELECT count(*) FROM regions") == 2
+
+
+def test_check_option_and_drop_owned_are_refused(connection):
+    for clause in ["WITH CHECK OPTION", "WITH LOCAL CHECK OPTION", "WITH CASCADED CHECK OPTION"]:
+        for source in ["stores", "stores s", "stores WHERE store_id > 1"]:
+            with pytest.raises(psycopg.errors.FeatureNotSupported, match=clause):
+                connection.execute(f"CREATE VIEW regions AS SELECT region FROM {source} {clause}")
+    with pytest.raises(psycopg.errors.FeatureNotSupported, match="DROP OWNED"):
+        connection.execute("DROP OWNED BY current_user")
+
+
+def test_sorted_lists_of_many_groups_have_the_order_of_their_keys(connection):
+    """Each group has rows on several nodes. With one row for each group, partial aggregation is skipped."""
+    row_count = 300_000
+    connection.execute(
+        f"""CREATE TABLE events AS SELECT n AS id, nullif(n % 7, 3) AS rank, nullif(n % 11, 0)::text AS tag
+            FROM generate_series(1, {row_count}) n"""
+    )
+    rows = fetch_rows(connection, "SELECT id, rank, tag FROM events ORDER BY rank DESC, id")
+    for group_count in (5, 50_000, row_count):
+        groups = {}
+        for row in rows:
+            groups.setdefault(row[0] % group_count, []).append(row)
+        expected_rows = [
+            (
+                key,
+                [tag for _, _, tag in members],
+                [event_id for event_id, rank, _ in members if rank == 1] or None,
+                ",".join(tag for _, _, tag in sorted(members) if tag) or None,
+            )
+            for key, members in sorted(groups.items())
+        ]
+        query = f"""SELECT id % {group_count}, array_agg(tag ORDER BY rank DESC, id),
+                           array_agg(id ORDER BY id) FILTER (WHERE rank = 1), string_agg(tag, ',' ORDER BY id)
+                    FROM events GROUP BY 1 ORDER BY 1"""
+        assert fetch_rows(connection, query) == expected_rows, group_count
+
+
+def test_correlated_filter_keeps_the_order_of_a_constant_series(connection):
+    connection.execute("INSERT INTO sales SELECT generate_series(10, 50000), 1, 0")
+    query = "SELECT ARRAY(SELECT n FROM generate_series(1, 3) n WHERE n <> -sale_id) FROM sales"
+    assert {tuple(row[0]) for row in fetch_rows(connection, query)} == {(1, 2, 3)}
