@@ -13,3 +13,13 @@ Two others were fixed. A node that cannot write its disk now names each region, 
 
 The history checker now applies the 10 s to the failed statement of a transaction. Finding AS, with 12 and 15 s, was measured over three queries, and its record has no times of statements, so it
 cannot be judged again, and its seed was not run again. Three runs of `check_history.py`, which times each statement, had 490 failed reads, and none took 10 s. The checker also records the cut of a failed query, so a later write without a read is no longer exempt from its checks.
+
+## Sentences that the correctness fixes have narrowed
+
+| sentence in `docs/guarantees.md` | why the wider one cannot hold |
+| --- | --- |
+| A resent `INSERT` counts once only with its keys | Without a key, two equal sales and one resent sale are the same two requests. Counting them once would lose a sale. Release 629d09a also counted both, and said so in `docs/sql.md`. |
+| `QueryAvailability` covers faults of the network or of another node | The failures for lack of memory or disk space were already in `docs/overload.md`, so the two pages contradicted each other. A node cannot answer a query whose state fits neither. |
+| A read without a token can fail at a node that is catching up, if the mirror has restarted or a second node is down | No reachable node then knows which of the unreachable node's commits are the client's. An answer before the node has them all could omit an acknowledged write, which the brief forbids. |
+| The write order of a client without a token ends at its DDL | [No complete fix exists](bug-ddl-ends-the-write-order.md), and a partial one failed. The README lists it as a known issue. |
+| A scan of only aggregates counts as a read only of rows that no other query has selected | It returns no value of a row. Letting it replace the row's earlier read hid the lost update of that read. |

@@ -1,0 +1,12 @@
+# Open: an insert undoes a deletion at a node with a slow clock
+
+**Found by** a model's reading of the fix for fast clocks, and then reproduced on three nodes.
+
+**Symptom.** A node's clock is 60 s behind, and the cluster has been idle for 12 s. A `DELETE` there is followed at once by an `INSERT` of the same key at another node, which has not seen it.
+The row exists, and no conflict is listed.
+
+**Cause**, by reading. An insert counts as having seen each deletion whose timestamp is over 10 s older. The timestamp of a slow node follows the last commit that it has seen, so in an idle cluster it is that old from the start.
+
+**Fix.** None was tried. The node could take the median of its estimates of the members' clocks, if that is later than its own.
+
+**Test.** `test_insert_over_a_deletion_at_a_slow_clock_is_listed` in `test_remaining_limits.py`.
