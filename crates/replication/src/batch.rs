@@ -8,13 +8,13 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use rumordb_storage::{CATALOG_TABLE_ID, is_internal_table, map_on_threads};
-use rumordb_types::conflict_rule::EarlierRead;
+use rumordb_types::conflict_rule::{EarlierRead, ReadableTimes};
 use rumordb_types::error::build_corruption_error;
 use rumordb_types::shared_bytes::{deserialize_bytes, share_input};
 use rumordb_types::{
     ClientId, Commit, CommitId, ConflictRule, Cut, Dependencies, Distribution, HybridTimestamp,
     Mutation, MutationBody, Operation, OriginId, RuleContext, SqlError, SqlResult, SqlState,
-    TableId, TableSchema, VersionVector,
+    TableId, TableSchema, UpsertBranch, VersionVector,
 };
 use serde::{Deserialize, Serialize};
 
@@ -112,6 +112,8 @@ pub struct PreparedCommit {
     pub(crate) rule: ConflictRule,
     read_cut: Option<VersionVector>,
     earlier_reads: Vec<EarlierRead>,
+    /// Present if an upsert could not read its key. The writer fills it.
+    pub(crate) readable_times: Option<ReadableTimes>,
     pub(crate) client: Option<ClientId>,
     /// How the commit follows the earlier writes of `client`.
     pub order: WriteOrder,
@@ -133,9 +135,15 @@ impl PreparedCommit {
     ) -> SqlResult<Self> {
         let (mut has_blocks, mut operation_count, mut size, mut replicated_size) = (false, 0, 0, 0);
         let mut mutations = Vec::with_capacity(request.mutations.len());
+        let mut has_unread_upsert = false;
         for Mutation { schema, body } in request.mutations {
             match &body {
-                MutationBody::Operations(operations) => operation_count += operations.len() as u64,
+                MutationBody::Operations(operations) => {
+                    operation_count += operations.len() as u64;
+                    has_unread_upsert |= operations.iter().any(|operation| {
+                        matches!(operation, Operation::Upsert { branch: UpsertBranch::Unknown, .. })
+                    });
+                }
                 _ => has_blocks = true,
             }
             for (body, part_size) in EncodedBody::encode_parts(body, thread_count) {
@@ -158,6 +166,7 @@ impl PreparedCommit {
             rule: ConflictRule::default(),
             read_cut,
             earlier_reads,
+            readable_times: has_unread_upsert.then(Vec::new),
             weight: size as u64 + operation_count * OPERATION_WEIGHT,
             log_size: size as u64,
             replica_sizes: [
@@ -299,7 +308,7 @@ impl Batch {
             Some(read_cut) if !is_catalog_change => (read_cut, rule),
             _ => (token.vector, rule),
         };
-        let rule = rule.add_earlier_reads(commit.earlier_reads);
+        let rule = rule.add_reads(commit.earlier_reads, commit.readable_times.unwrap_or_default());
         let own_sequence = vector.remove_origin(self.origin);
         let vector_index = (vector != *self.closure).then(|| {
             if self.vectors.last().is_none_or(|last| **last != vector) {

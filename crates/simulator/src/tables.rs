@@ -32,6 +32,7 @@ pub fn build_update(key: i64, writer: usize) -> Mutation {
             Assignment { column: ColumnId(3), action: AssignmentAction::Set(writer) },
         ],
         branch: UpsertBranch::Unknown,
+        defaults: Default::default(),
     };
     Mutation { schema: REGISTER_SCHEMA.clone(), body: MutationBody::Operations(vec![operation]) }
 }

@@ -189,6 +189,7 @@ impl Benchmark {
                     row,
                     assignments,
                     branch: rumordb_types::UpsertBranch::Update,
+                    defaults: Default::default(),
                 },
                 _ => Operation::Insert { row },
             })

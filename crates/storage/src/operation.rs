@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use rumordb_types::{
-    Assignment, ColumnId, Commit, CommitId, Dependencies, HybridTimestamp, Operation, SkippedWrite,
-    SqlError, SqlResult, TableSchema, UpsertBranch, Value,
+    Assignment, ColumnId, Commit, CommitId, DefaultColumns, Dependencies, HybridTimestamp,
+    Operation, SkippedWrite, SqlError, SqlResult, TableSchema, UpsertBranch, Value,
 };
 use serde::{Deserialize, Serialize};
 
@@ -37,7 +37,7 @@ pub(crate) enum Action {
     InsertIfExpired,
     Skip(Arc<SkippedWrite>),
     InsertMovedVersion1,
-    Upsert(Vec<Assignment>, UpsertBranch),
+    Upsert(Vec<Assignment>, UpsertBranch, DefaultColumns),
     /// The insert of a row that the commit removes from this key.
     InsertMoved(Key),
 }
@@ -94,8 +94,8 @@ impl Action {
             Operation::InsertNew { row } => (Self::InsertNew, row),
             Operation::InsertIfAbsent { row } => (Self::InsertIfAbsent, row),
             Operation::InsertIfExpired { row } => (Self::InsertIfExpired, row),
-            Operation::Upsert { row, assignments, branch } => {
-                (Self::Upsert(assignments.clone(), *branch), row)
+            Operation::Upsert { row, assignments, branch, defaults } => {
+                (Self::Upsert(assignments.clone(), *branch, defaults.clone()), row)
             }
             Operation::UpsertVersion1 { row, assignments } => {
                 (Self::UpsertVersion1(assignments.clone()), row)
@@ -119,7 +119,7 @@ impl Action {
 
     /// Returns the assignments of an update or an upsert.
     pub fn get_assignments(&self) -> Option<&[Assignment]> {
-        let (Self::Upsert(assignments, _)
+        let (Self::Upsert(assignments, ..)
         | Self::UpsertVersion1(assignments)
         | Self::Update(assignments)) = self
         else {

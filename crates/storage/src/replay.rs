@@ -140,7 +140,7 @@ impl KeyState {
                 })
             }
             (_, None) => self.insert_absent_row(schema, commit, action, row),
-            (Action::Upsert(assignments, _) | Action::UpsertVersion1(assignments), Some(_))
+            (Action::Upsert(assignments, ..) | Action::UpsertVersion1(assignments), Some(_))
                 if commit.dependencies.rule != ConflictRule::Version1
                     && self.is_resent_upsert(schema, row, assignments) =>
             {
@@ -151,7 +151,7 @@ impl KeyState {
             }
             (
                 Action::Update(assignments)
-                | Action::Upsert(assignments, _)
+                | Action::Upsert(assignments, ..)
                 | Action::UpsertVersion1(assignments),
                 Some(_),
             ) => self.update_row(schema, commit, assignments),
@@ -238,10 +238,13 @@ impl KeyState {
         self.row.as_ref().and(self.inserter)
     }
 
-    /// Returns whether the row's insert is neither seen by `commit` nor has long been visible to it.
+    /// Returns whether the row's insert is neither seen by `commit` nor known to have been visible to it.
     pub fn has_concurrent_inserter(&self, commit: &CommitHeader) -> bool {
         self.get_inserter().is_some_and(|inserter| match self.insert_timestamp {
-            Some(timestamp) => commit.is_concurrent_with(inserter, timestamp),
+            Some(timestamp) => {
+                commit.is_concurrent_with(inserter, timestamp)
+                    && !commit.dependencies.rule.was_readable(inserter.origin.get_node(), timestamp)
+            }
             None => !commit.has_seen(inserter),
         })
     }
@@ -249,7 +252,7 @@ impl KeyState {
     /// Returns whether the next `operation` may be an upsert that loses values by its branch. With a
     /// row, the result depends only on the row's inserter, so it holds at any position among the updates.
     pub fn may_change_upsert_branch(&self, schema: &TableSchema, operation: &Provenance) -> bool {
-        let Action::Upsert(assignments, branch) = &operation.action else { return false };
+        let Action::Upsert(assignments, branch, _) = &operation.action else { return false };
         let Some(inserter) = self.get_inserter() else { return *branch == UpsertBranch::Update };
         let increments = assignments.iter().filter(|assignment| assignment.action.is_increment());
         schema.primary_key.len() + increments.count() < schema.columns.len()
@@ -272,9 +275,9 @@ impl KeyState {
     }
 
     /// Returns the conflict of the insert of `row`, if a change of a key has written an equal one. The
-    /// insert is then no resend.
+    /// first such insert is then no resend, unless it has seen the change and the row was updated since.
     fn find_merged_row(
-        &self,
+        &mut self,
         commit: &CommitHeader,
         action: &Action,
         row: &Row,
@@ -287,8 +290,8 @@ impl KeyState {
             }
             _ => return None,
         };
-        self.key_change
-            .is_some()
+        let is_reload = self.is_updated && !self.has_concurrent_inserter(commit);
+        (self.key_change.take().is_some() && !is_reload)
             .then(|| ReplayConflict::new(kind, vec![], list_values(row), list_values(row)))
     }
 
@@ -314,7 +317,7 @@ impl KeyState {
                 !commit.dependencies.rule.was_visible(commit.timestamp, deletion)
             }
             // The statement has read the row, so the deletion was not visible, whatever the clocks show.
-            Action::Upsert(_, UpsertBranch::Update) => !commit.has_seen(id),
+            Action::Upsert(_, UpsertBranch::Update, _) => !commit.has_seen(id),
             _ => commit.is_concurrent_with(id, timestamp),
         };
         let losers: Vec<_> =
@@ -450,7 +453,7 @@ impl ReplayConflict {
         row: &Row,
     ) -> Self {
         let lost_values = match action {
-            Action::Update(assignments) | Action::Upsert(assignments, UpsertBranch::Update) => {
+            Action::Update(assignments) | Action::Upsert(assignments, UpsertBranch::Update, _) => {
                 list_assigned_values(schema, assignments)
             }
             Action::Delete | Action::Skip(_) => Vec::new(),

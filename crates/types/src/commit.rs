@@ -96,7 +96,12 @@ pub enum Operation {
     /// An [`Self::InsertMoved`] of an earlier release. It conflicts with each row that it replaces.
     InsertMovedVersion1 { row: Vec<Value> },
     /// `INSERT ... ON CONFLICT DO UPDATE`: writes the row if the key has none, else the assignments.
-    Upsert { row: Vec<Value>, assignments: Vec<Assignment>, branch: UpsertBranch },
+    Upsert {
+        row: Vec<Value>,
+        assignments: Vec<Assignment>,
+        branch: UpsertBranch,
+        defaults: DefaultColumns,
+    },
     /// The row of a [`Self::ChangeKey`] with its new key. It is an insert that also conflicts with an
     /// equal row, unless a concurrent commit has moved that from `old_key` too.
     InsertMoved { row: Vec<Value>, old_key: Vec<Value> },
@@ -112,6 +117,24 @@ pub enum UpsertBranch {
     Update,
     /// It could not read its key.
     Unknown,
+}
+
+/// The columns that the statement of an [`Operation::Upsert`] omits. The loss of their defaults is no conflict.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DefaultColumns(Option<Arc<Vec<ColumnId>>>);
+
+impl DefaultColumns {
+    /// Returns whether the statement omits `column`.
+    pub fn contains_column(&self, column: ColumnId) -> bool {
+        self.0.as_ref().is_some_and(|columns| columns.contains(&column))
+    }
+}
+
+impl FromIterator<ColumnId> for DefaultColumns {
+    fn from_iter<I: IntoIterator<Item = ColumnId>>(columns: I) -> Self {
+        let columns = Vec::from_iter(columns);
+        Self((!columns.is_empty()).then(|| Arc::new(columns)))
+    }
 }
 
 /// What an [`Operation::Skip`] would have written.

@@ -21,9 +21,13 @@ pub enum ConflictRule {
     /// insert does not conflict with a deletion that had long been visible. Most commits need no
     /// context.
     Version2(Option<Arc<RuleContext>>),
-    /// The same for a commit that has seen less of some values than of all others.
-    Version3(Arc<(RuleContext, Vec<EarlierRead>)>),
+    /// The same for a commit that has seen less of some values than of all others, or that has an upsert
+    /// which could not read its key.
+    Version3(Arc<(RuleContext, Vec<EarlierRead>, ReadableTimes)>),
 }
+
+/// Late nodes in ascending order, each with the timestamp of its last commit that the committing node could read.
+pub type ReadableTimes = Vec<(NodeId, HybridTimestamp)>;
 
 /// Values that a commit overwrites, and that its client has read before its transaction.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -83,12 +87,19 @@ impl ConflictRule {
         }
     }
 
-    /// Returns the rule of the same commit with `reads`.
-    pub fn add_earlier_reads(self, reads: Vec<EarlierRead>) -> Self {
-        if reads.is_empty() {
+    /// Returns the rule of the same commit with `reads` and `times`.
+    pub fn add_reads(self, reads: Vec<EarlierRead>, times: ReadableTimes) -> Self {
+        if reads.is_empty() && times.is_empty() {
             return self;
         }
-        Self::Version3(Arc::new((self.get_context().cloned().unwrap_or_default(), reads)))
+        Self::Version3(Arc::new((self.get_context().cloned().unwrap_or_default(), reads, times)))
+    }
+
+    /// Returns whether the rule records that a commit which `node` took at `timestamp` was readable.
+    pub fn was_readable(&self, node: NodeId, timestamp: HybridTimestamp) -> bool {
+        let Self::Version3(parts) = self else { return false };
+        let index = parts.2.binary_search_by_key(&node, |&(node, _)| node);
+        index.is_ok_and(|index| timestamp <= parts.2[index].1)
     }
 
     /// Returns whether the client has read `column`, or with `None` any column, of the row of `table`

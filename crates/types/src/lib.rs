@@ -22,8 +22,8 @@ pub mod version_vector;
 
 pub use clock::{Clock, HybridTimestamp, SystemClock};
 pub use commit::{
-    Assignment, AssignmentAction, Block, Commit, Delta, Dependencies, Mutation, MutationBody,
-    Operation, SkippedWrite, UpsertBranch,
+    Assignment, AssignmentAction, Block, Commit, DefaultColumns, Delta, Dependencies, Mutation,
+    MutationBody, Operation, SkippedWrite, UpsertBranch,
 };
 pub use conflict_rule::{ConflictRule, RuleContext};
 pub use error::{SqlError, SqlResult, SqlState};

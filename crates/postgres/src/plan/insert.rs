@@ -32,6 +32,8 @@ pub struct InsertPlan {
     pub source: InsertSource,
     pub on_conflict: Option<ConflictAction>,
     pub returning: Option<Returning>,
+    /// The columns with a default that an upsert can discard without a conflict.
+    pub discardable_columns: Vec<usize>,
 }
 
 /// The rows to insert.
@@ -112,14 +114,16 @@ impl InsertPlan {
         let scope = TableScope::resolve_name(name_scope, name, alias)?;
         let names = insert.columns.iter().map(|name| syntax::normalize_object_name(name).join("."));
         let source = plan_source(&scope.table, &names.collect_vec(), insert.source)?;
+        let conditions = plan_conditions(&scope.table)?;
+        let on_conflict =
+            insert.on.map(|clause| plan_conflict_action(&scope, &source, clause)).transpose()?;
+        let returning = Returning::build(&scope, insert.returning, Vec::new(), name_scope)?;
+        let upsert_returning = returning.as_ref().filter(|_| on_conflict.is_some());
         Ok(Self {
-            conditions: plan_conditions(&scope.table)?,
-
-            on_conflict: insert
-                .on
-                .map(|clause| plan_conflict_action(&scope, &source, clause))
-                .transpose()?,
-            returning: Returning::build(&scope, insert.returning, Vec::new(), name_scope)?,
+            conditions,
+            discardable_columns: list_discardable_columns(&scope.table, upsert_returning),
+            on_conflict,
+            returning,
             source,
             table: scope.table,
         })
@@ -234,6 +238,22 @@ impl ColumnMapping {
         check_value_count(value_count, self.targets.len(), has_column_list)?;
         Self::build(&self.table, self.targets[..value_count].to_vec()).map(Arc::new)
     }
+}
+
+/// Returns the columns of `table` with a default, except those whose generated value `returning` shows:
+/// the client may rely on that value.
+pub fn list_discardable_columns(table: &CatalogTable, returning: Option<&Returning>) -> Vec<usize> {
+    let has_constant_default = |column| {
+        let default = get_default_expression(table, column).ok();
+        let mut operand = default.as_ref().and_then(Operand::match_expression);
+        while let Some(Operand::Cast(inner, _)) = operand {
+            operand = Some(*inner);
+        }
+        matches!(operand, Some(Operand::Constant(_)))
+    };
+    let is_returned = |column| returning.is_some_and(|clause| clause.may_return_column(column));
+    let columns = table.definition.columns.iter().positions(|column| column.default.is_some());
+    columns.filter(|&column| !is_returned(column) || has_constant_default(column)).collect()
 }
 
 fn plan_source(

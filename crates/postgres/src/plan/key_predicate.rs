@@ -14,7 +14,6 @@ use rumordb_types::{ColumnType, TableSchema, Value};
 
 use super::key::TableScope;
 use super::{Bindings, Operand};
-use crate::limits::MAX_LISTED_KEY_COUNT;
 use crate::parser::syntax;
 use crate::values::{Argument, Row};
 
@@ -93,15 +92,16 @@ impl KeyPredicate {
 
     /// Returns the distinct keys, given the values of each of the `queries`, row after row.
     ///
-    /// Returns `None` if there are too many, or if a value may equal several of its column's type.
-    /// A query of the table then decides what the comparison means.
+    /// Returns `None` if its terms combine to over `max_key_count`, or if a value may equal several of its
+    /// column's type. A query of the table then decides what the comparison means.
     pub fn evaluate_keys(
         &self,
         schema: &TableSchema,
         bindings: &Bindings,
         query_values: &[Vec<Argument>],
+        max_key_count: usize,
     ) -> Option<Vec<Row>> {
-        let mut keys = self.root.evaluate_keys(schema, bindings, query_values)?;
+        let mut keys = self.root.evaluate_keys(schema, bindings, query_values, max_key_count)?;
         keys.sort_unstable();
         keys.dedup();
         Some(keys)
@@ -137,8 +137,10 @@ impl Term {
         schema: &TableSchema,
         bindings: &Bindings,
         query_values: &[Vec<Argument>],
+        max_key_count: usize,
     ) -> Option<Vec<Row>> {
-        let evaluate_term = |term: &Self| term.evaluate_keys(schema, bindings, query_values);
+        let evaluate_term =
+            |term: &Self| term.evaluate_keys(schema, bindings, query_values, max_key_count);
         let types = self.columns.iter().map(|&column| schema.columns[column].column_type).cycle();
         let convert_arguments = |arguments: &[Argument]| -> Option<Vec<Value>> {
             let convert_argument = |(argument, target): (&Argument, _)| {
@@ -166,12 +168,12 @@ impl Term {
                 return terms
                     .iter()
                     .map(evaluate_term)
-                    .reduce(|left, right| combine_keys(&left?, &right?))?;
+                    .reduce(|left, right| combine_keys(&left?, &right?, max_key_count))?;
             }
             Source::Union(terms) => {
                 return terms.iter().try_fold(Vec::new(), |mut keys, term| {
                     keys.extend(evaluate_term(term)?);
-                    (keys.len() <= MAX_LISTED_KEY_COUNT).then_some(keys)
+                    (keys.len() <= max_key_count).then_some(keys)
                 });
             }
         };
@@ -189,12 +191,12 @@ impl Term {
 }
 
 /// Returns every combination of two lists of partial keys with disjoint columns.
-fn combine_keys(left: &[Row], right: &[Row]) -> Option<Vec<Row>> {
+fn combine_keys(left: &[Row], right: &[Row], max_key_count: usize) -> Option<Vec<Row>> {
     // NULL is the lowest value.
     let merge_pair = |(left, right): (&Row, &Row)| {
         left.iter().zip(right).map(|(left, right)| left.max(right).clone()).collect()
     };
-    (left.len() * right.len() <= MAX_LISTED_KEY_COUNT)
+    (left.len() * right.len() <= max_key_count)
         .then(|| left.iter().cartesian_product(right).map(merge_pair).collect())
 }
 

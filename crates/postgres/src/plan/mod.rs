@@ -32,7 +32,10 @@ pub use cache::PlanCache;
 use datafusion::sql::sqlparser::ast;
 use ddl::DdlPlan;
 pub use description::Description;
-pub use insert::{Cell, ColumnMapping, ConflictAction, ConflictUpdate, InsertPlan, InsertSource};
+pub use insert::{
+    Cell, ColumnMapping, ConflictAction, ConflictUpdate, InsertPlan, InsertSource,
+    list_discardable_columns,
+};
 pub use key::KeyLookup;
 pub use key_predicate::{KeyPredicate, KeyQuery};
 pub use modify::ModifyPlan;

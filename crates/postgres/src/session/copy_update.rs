@@ -18,8 +18,9 @@ use rumordb_types::{
 };
 
 use super::Session;
+use super::insert::list_default_columns;
 use super::outcome::BatchStream;
-use crate::plan::ColumnMapping;
+use crate::plan::{ColumnMapping, list_discardable_columns};
 use crate::values::{Row, convert_column_array, extract_key, format_value, read_rows};
 
 /// The number of rows whose keys one read looks up.
@@ -132,10 +133,14 @@ impl Session {
         let is_new = BooleanArray::from(old_rows.iter().map(Option::is_none).collect_vec());
         let new_rows =
             self.complete_batch(mapping, filter_record_batch(batch, &is_new)?, 0).await?;
+        let discardable_columns = list_discardable_columns(&mapping.table, None);
+        let defaults = list_default_columns(schema, &discardable_columns, &mapping.targets);
         // An upsert also keeps the other columns of a row that the read has not seen.
         let build_insert = |row| match build_assignments(&row) {
             assignments if assignments.is_empty() => Operation::InsertIfAbsent { row },
-            assignments => Operation::Upsert { row, assignments, branch },
+            assignments => {
+                Operation::Upsert { row, assignments, branch, defaults: defaults.clone() }
+            }
         };
         let mut operations =
             read_rows(new_rows.columns())?.into_iter().map(build_insert).collect_vec();

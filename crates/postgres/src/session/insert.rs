@@ -19,8 +19,8 @@ use itertools::Itertools;
 use rumordb_sql::{assign_array_in_zone, check_assignment, find_column_type, parse_text};
 use rumordb_types::array::read_value;
 use rumordb_types::{
-    Assignment, AssignmentAction, MutationBody, Operation, SqlError, SqlResult, SqlState,
-    TableSchema, UpsertBranch,
+    Assignment, AssignmentAction, DefaultColumns, MutationBody, Operation, SqlError, SqlResult,
+    SqlState, TableSchema, UpsertBranch,
 };
 
 use super::memory::Reservation;
@@ -68,10 +68,12 @@ impl Session {
     ) -> SqlResult<Outcome> {
         self.check_transaction_is_writable("INSERT")?;
         let schema = &plan.table.schema;
+        let defaults;
         let rows = match &plan.source {
             InsertSource::Values { rows, queries, targets } => {
                 let rows = self.evaluate_values(schema, rows, queries, arguments).await?;
                 self.record_supplied_columns(schema, targets);
+                defaults = list_default_columns(schema, &plan.discardable_columns, targets);
                 self.check_rows(schema, &plan.conditions, &rows).await.map(|()| rows)?
             }
             InsertSource::Query { query, mapping, has_column_list } => {
@@ -88,6 +90,8 @@ impl Session {
                     let row_count = Box::pin(self.insert_batches(mapping, batches)).await?;
                     return Ok(Outcome::Completed(format!("INSERT 0 {row_count}")));
                 }
+                defaults =
+                    list_default_columns(schema, &plan.discardable_columns, &mapping.targets);
                 Box::pin(self.collect_rows(mapping, batches)).await?
             }
         };
@@ -102,7 +106,7 @@ impl Session {
                 Box::pin(self.insert_absent_rows(plan, rows)).await?
             }
             Some(ConflictAction::DoUpdate(update)) => {
-                Box::pin(self.upsert_rows(plan, update, rows, arguments)).await?
+                Box::pin(self.upsert_rows(plan, update, rows, &defaults, arguments)).await?
             }
         };
         drop(reservation);
@@ -209,6 +213,7 @@ impl Session {
         plan: &InsertPlan,
         update: &ConflictUpdate,
         rows: Vec<Row>,
+        defaults: &DefaultColumns,
         arguments: &Arguments,
     ) -> SqlResult<Writes> {
         let schema = &plan.table.schema;
@@ -261,7 +266,14 @@ impl Session {
                 None => UpsertBranch::Unknown,
             };
             let operation = match assignments.remove(&index) {
-                Some(assignments) => Operation::Upsert { row, assignments, branch },
+                Some(assignments) => {
+                    let defaults = if old_row.is_none() {
+                        defaults.clone()
+                    } else {
+                        DefaultColumns::default()
+                    };
+                    Operation::Upsert { row, assignments, branch, defaults }
+                }
                 None if old_row.is_none() => Operation::InsertIfAbsent { row },
                 None => continue,
             };
@@ -495,6 +507,16 @@ fn assign_inserted_values<'a>(
             value.clone_from(&row[index]);
         }
     }
+}
+
+/// Returns those of `discardable_columns` that a statement with values for `targets` omits.
+pub(super) fn list_default_columns(
+    schema: &TableSchema,
+    discardable_columns: &[usize],
+    targets: &[usize],
+) -> DefaultColumns {
+    let columns = discardable_columns.iter().filter(|column| !targets.contains(column));
+    columns.map(|&column| schema.columns[column].id).collect()
 }
 
 /// Returns whether `error` is a cardinality violation, a data exception or a constraint violation.

@@ -24,12 +24,18 @@ impl Session {
         schema: &TableSchema,
         predicate: &KeyPredicate,
         arguments: &Arguments,
+        max_key_count: usize,
     ) -> Option<Vec<Row>> {
         let mut query_values = Vec::new();
         for query in &predicate.queries {
             query_values.push(Box::pin(self.collect_key_values(query, arguments)).await?);
         }
-        predicate.evaluate_keys(schema, &self.build_bindings(arguments), &query_values)
+        predicate.evaluate_keys(
+            schema,
+            &self.build_bindings(arguments),
+            &query_values,
+            max_key_count,
+        )
     }
 
     /// Returns the rows of `keys`, in which only the `read_columns` of `plan` have values. A key

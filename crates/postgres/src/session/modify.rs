@@ -24,11 +24,17 @@ use super::insert::{Writes, is_caused_by_values, yield_periodically};
 use super::memory::Reservation;
 use super::write_buffer::{check_transaction_size, measure_operations, measure_values};
 use super::{Arguments, BatchStream, Outcome, Session};
+use crate::limits::MAX_LISTED_KEY_COUNT;
 use crate::plan::{AssignmentPlan, Bindings, ModifyPlan};
 use crate::values::{
     Argument, Row, apply_assignments, build_projected_batch, check_assigned_columns,
     describe_columns, extract_key, read_rows,
 };
+
+/// The number of keys that a scan looks up, or for which a query runs again, to list skipped writes.
+const MAX_SKIPPED_KEY_COUNT: usize = 16_384;
+/// The size of the resulting operations. They must not make a statement fail whose own writes fit.
+const MAX_SKIPPED_BYTE_COUNT: usize = 4 << 20;
 
 /// The writes of a statement so far.
 #[derive(Default)]
@@ -123,7 +129,9 @@ impl Session {
         arguments: &Arguments,
     ) -> SqlResult<Option<(Modification, Arc<TableSchema>)>> {
         let (schema, Some(by_key)) = (&plan.table.schema, &plan.by_key) else { return Ok(None) };
-        let Some(keys) = self.list_keys(schema, &by_key.predicate, arguments).await else {
+        let Some(keys) =
+            self.list_keys(schema, &by_key.predicate, arguments, MAX_LISTED_KEY_COUNT).await
+        else {
             return Ok(None);
         };
         let bindings = self.build_bindings(arguments);
@@ -177,17 +185,23 @@ impl Session {
         let predicate = plan.by_key.as_ref().map(|by_key| &by_key.predicate);
         if let Some(predicate) = predicate.or(plan.key_filter.as_ref())
             && !self.list_nodes_with_unseen_rows().is_empty()
-            && let Some(keys) = self.list_keys(&plan.table.schema, predicate, arguments).await
+            && let Some(keys) = self
+                .list_keys(&plan.table.schema, predicate, arguments, MAX_SKIPPED_KEY_COUNT)
+                .await
+            && keys.len() <= MAX_SKIPPED_KEY_COUNT
         {
             let (rows, _) = Box::pin(self.read_listed_rows(plan, &keys)).await?;
             let bindings = self.build_bindings(arguments);
-            modification.skipped_keys = self.list_skipped_keys(plan, &bindings, &keys, &rows);
+            let skipped_keys = self.list_skipped_keys(plan, &bindings, &keys, &rows);
+            if measure_operations(&skipped_keys) <= MAX_SKIPPED_BYTE_COUNT {
+                modification.skipped_keys = skipped_keys;
+            }
         }
         Ok((modification, schema))
     }
 
     /// Gives `skipped_keys` the values that `query` computes for them, and removes those that its condition
-    /// excludes. An invalid value changes nothing, because the statement has no row for it.
+    /// excludes. Invalid or too large values change nothing, because the statement has no row for them.
     async fn compute_skipped_writes(
         &mut self,
         plan: &Arc<ModifyPlan>,
@@ -196,6 +210,9 @@ impl Session {
         skipped_keys: &mut Vec<Operation>,
     ) -> SqlResult<()> {
         let Some(Operation::Skip { write, .. }) = skipped_keys.first() else { return Ok(()) };
+        if skipped_keys.len() > MAX_SKIPPED_KEY_COUNT {
+            return Ok(());
+        }
         let (schema, nodes) = (&plan.table.schema, write.unanswered_nodes.clone());
         let expand_key = |skip: &Operation| {
             expand_row(schema, &schema.primary_key, skip.iter_key(schema).cloned())
@@ -204,8 +221,17 @@ impl Session {
             build_keyed_input(plan, &skipped_keys.iter().map(expand_key).collect_vec(), true)?;
         let operations = match self.modify_by_query(plan, query, arguments, vec![input]).await {
             Err(error) if is_caused_by_values(&error) => return Ok(()),
+            Err(error)
+                if [SqlState::OUT_OF_MEMORY, SqlState::PROGRAM_LIMIT_EXCEEDED]
+                    .contains(&error.state) =>
+            {
+                return Ok(());
+            }
             result => result?.0.writes.operations,
         };
+        if measure_operations(&operations) > MAX_SKIPPED_BYTE_COUNT {
+            return Ok(());
+        }
         let convert_operation = |operation: Operation| {
             let key = operation.iter_key(schema).cloned().collect();
             let assignments = match operation {

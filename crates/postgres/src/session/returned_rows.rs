@@ -24,7 +24,7 @@ use rumordb_types::{
 
 use super::Session;
 use super::selections::{
-    Access, EarlierReads, RowId, ScannedKeys, identify_row, overwrites_column,
+    Access, EarlierReads, RowId, ScannedKeys, identify_row, inserts_row, overwrites_column,
 };
 use super::write_buffer::WriteBuffer;
 use crate::plan::{ConflictAction, PlanKind, Returning};
@@ -389,6 +389,7 @@ fn apply_mutation(rows: &mut ValuesByRow, Mutation { schema, body }: &Mutation) 
     for operation in operations {
         let row = identify_row(schema, operation);
         match operation {
+            _ if inserts_row(operation) => drop(rows.remove(&row)),
             Operation::Update { assignments, .. } | Operation::Upsert { assignments, .. } => {
                 for value in rows.get_mut(&row).into_iter().flatten() {
                     value.apply_assignments(schema, assignments);

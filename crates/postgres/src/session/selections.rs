@@ -35,7 +35,7 @@ use rumordb_types::hash::hash_key;
 use rumordb_types::increment::convert_to_exact;
 use rumordb_types::{
     Assignment, ColumnId, CommitId, Cut, Mutation, MutationBody, Operation, OriginId, SqlResult,
-    TableId, TableSchema, Value, VersionVector,
+    TableId, TableSchema, UpsertBranch, Value, VersionVector,
 };
 
 pub(super) use self::earlier_reads::EarlierReads;
@@ -340,6 +340,24 @@ impl Selections {
         }
     }
 
+    /// Makes the latest keyed scan of each table count for the keys that `mutations` insert. It may have shown
+    /// that their earlier rows are deleted.
+    fn record_absent_keys(&self, mutations: &[Mutation]) {
+        for mutation in mutations {
+            let scans = self.keyed_scans.iter().map(|(table, keys, _)| (table, keys));
+            let mut scans =
+                scans.chain(self.deferred_scans.iter().map(|(table, keys)| (table, keys)));
+            let Some((_, keys)) = scans.rfind(|(table, _)| **table == mutation.schema.id) else {
+                continue;
+            };
+            for (schema, operation) in list_operations(std::slice::from_ref(mutation)) {
+                if inserts_row(operation) {
+                    keys.add_absent_key(identify_row(schema, operation).1);
+                }
+            }
+        }
+    }
+
     fn add_deferred_queries(&mut self) {
         (self.deferred_keys, self.earlier_written_rows, self.examined_mutation_counts) =
             Default::default();
@@ -569,6 +587,7 @@ impl OwnWrites {
         let is_computed = sources.recomputed_tables.contains(&schema.id);
         let columns = self.rows.entry(row).or_default();
         match operation {
+            _ if inserts_row(operation) => columns.push(None),
             Operation::Upsert { assignments, .. } | Operation::Update { assignments, .. } => {
                 for assignment @ Assignment { column, action } in assignments {
                     *self.pending_increments.entry((row, *column)).or_insert(true) &=
@@ -684,6 +703,7 @@ impl Session {
         self.selections.add_reselected_rows(self.last_commit);
         if self.selections.remove_old_selections() {
             self.selections.writes.record_commit_id(self.last_commit);
+            self.selections.record_absent_keys(mutations);
             selection_cut = Box::pin(self.find_selection_cut(
                 transaction_cut.as_ref(),
                 mutations,
@@ -922,6 +942,18 @@ fn list_operations(mutations: &[Mutation]) -> impl Iterator<Item = (&TableSchema
 
 pub(super) fn identify_row(schema: &TableSchema, operation: &Operation) -> RowId {
     (schema.id, hash_key(operation.iter_key(schema)))
+}
+
+/// Returns whether the statement of `operation` has written a whole row.
+pub(super) fn inserts_row(operation: &Operation) -> bool {
+    matches!(
+        operation,
+        Operation::Insert { .. }
+            | Operation::InsertIfAbsent { .. }
+            | Operation::InsertMoved { .. }
+            | Operation::InsertNew { .. }
+            | Operation::Upsert { branch: UpsertBranch::Insert, .. }
+    )
 }
 
 /// Returns whether `operation` replaces values without a conflict if it has seen them.

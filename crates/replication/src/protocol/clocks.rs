@@ -8,19 +8,24 @@
 //! `gossip` carry a time too, which follows a drift. A node that boots also gets the estimates of its peers,
 //! for the nodes that it cannot reach. An estimate is too low by the delay of its report.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use rumordb_types::NodeId;
+use rumordb_types::{HybridTimestamp, NodeId};
 
 use super::Message;
 use super::context::Context;
 
 /// A larger change of the wall clock against the monotonic one is reported to all nodes.
 const MAX_STEP_MICROSECONDS: u64 = 500_000;
+/// The interval and the number of the samples of the readable cut's timestamp.
+const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
+const MAX_SAMPLE_COUNT: usize = 32;
 
 #[derive(Default)]
 pub(super) struct Clocks {
+    /// The monotonic start of each sampled interval, and the last timestamp of the readable cut in it.
+    readable_timestamps: VecDeque<(Duration, HybridTimestamp)>,
     /// The last wall-clock time that each node has reported, and the monotonic time of its arrival.
     reports: BTreeMap<NodeId, (u64, Duration)>,
     /// The nodes whose process has ended. They take no write behind a partition.
@@ -62,6 +67,25 @@ impl Context {
         times.sort_unstable();
         let median = times.get(times.len() / 2);
         median.map_or(0, |&time| self.unix_microseconds.saturating_sub(time))
+    }
+
+    pub fn record_readable_timestamp(&mut self, timestamp: HybridTimestamp) {
+        let samples = &mut self.clocks.readable_timestamps;
+        match samples.back_mut() {
+            Some((start, last)) if self.now < *start + SAMPLE_INTERVAL => *last = timestamp,
+            _ => samples.push_back((self.now, timestamp)),
+        }
+        if samples.len() > MAX_SAMPLE_COUNT {
+            samples.pop_front();
+        }
+    }
+
+    /// Returns the timestamp of the readable cut at about `unix_microseconds`, or 0 if it is unknown.
+    pub fn find_readable_timestamp(&self, unix_microseconds: u64) -> HybridTimestamp {
+        let age = Duration::from_micros(self.unix_microseconds.saturating_sub(unix_microseconds));
+        let mut samples = self.clocks.readable_timestamps.iter();
+        let sample = samples.rfind(|&&(start, _)| start + age <= self.now);
+        sample.map_or(HybridTimestamp(0), |&(_, timestamp)| timestamp)
     }
 
     fn extrapolate_report(&self, &(time, arrival_time): &(u64, Duration)) -> u64 {

@@ -485,6 +485,7 @@ impl Protocol {
                         || view.get_stable_cut().vector.get_sequence(origin) >= sequence
                 });
             context.update_mirrors(&view, has_stable_boots);
+            context.record_readable_timestamp(view.get_readable_cut().timestamp);
             self.view = Arc::new(view);
             context.actions.push(Action::PublishView(self.view.clone()));
         }

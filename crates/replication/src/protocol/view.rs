@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use chrono::DateTime;
+use rumordb_types::conflict_rule::ReadableTimes;
 use rumordb_types::{
     CommitId, ConflictRule, Cut, HybridTimestamp, Layout, NodeDescriptor, NodeId, Partition,
     RuleContext, Seals, SqlError, SqlResult, SqlState, VersionVector,
@@ -349,6 +350,16 @@ impl View {
         let times = self.list_completeness_times(unix_microseconds);
         let late_since = HybridTimestamp(times.values().copied().min().unwrap_or(0));
         RuleContext { read_cut: None, late_nodes: times.into_keys().collect(), late_since }.into()
+    }
+
+    /// Returns the times of the last readable commits that `rule` counts as late. Its `late_since` is that
+    /// of the node with the longest outage, or after a restart of the node with the oldest last commit.
+    pub(super) fn list_readable_times(&self, rule: &ConflictRule) -> ReadableTimes {
+        let Some(context) = rule.get_context() else { return Vec::new() };
+        let frontier = &self.readable.1.frontier;
+        let times =
+            context.late_nodes.iter().map(|&node| (node, frontier.find_last_timestamp(node)));
+        times.filter(|&(_, time)| time > context.late_since).collect()
     }
 
     /// Returns the nodes that get only those tasks of a query at `snapshot` that no other can run.

@@ -134,7 +134,10 @@ impl Writer {
             && let Some((id, mut commit, arrival_time)) = self.queue.pop_front()
         {
             weight += commit.weight;
-            commit.rule = adapt_rule(context, &rule, arrival_time.saturating_sub(clock_lead));
+            commit.rule = adapt_rule(context, &rule, arrival_time, clock_lead);
+            if let Some(times) = &mut commit.readable_times {
+                *times = view.list_readable_times(&rule);
+            }
             let timestamp = (commit.token.timestamp.max(*last_timestamp)).compute_successor(time);
             *last_timestamp = timestamp;
             let void_commit = view.get_seals().remove_void_commits(&mut commit.token.vector);
@@ -215,13 +218,20 @@ impl Writer {
 }
 
 /// Returns `rule` for a commit that arrived at `arrival_time`. If it has long been queued, as behind a
-/// hung disk, it must not count the writes of that time as seen.
-fn adapt_rule(context: &Context, rule: &ConflictRule, arrival_time: u64) -> ConflictRule {
-    if context.unix_microseconds < arrival_time + MAX_QUEUE_MICROSECONDS {
+/// hung disk, it must not count the writes of that time as seen. The same holds for `clock_lead` microseconds.
+fn adapt_rule(
+    context: &Context,
+    rule: &ConflictRule,
+    arrival_time: u64,
+    clock_lead: u64,
+) -> ConflictRule {
+    if context.unix_microseconds + clock_lead < arrival_time + MAX_QUEUE_MICROSECONDS {
         return rule.clone();
     }
-    let time =
-        HybridTimestamp(arrival_time.saturating_sub(ConflictRule::VISIBILITY_DELAY_MICROSECONDS));
+    let own_time = arrival_time.saturating_sub(ConflictRule::VISIBILITY_DELAY_MICROSECONDS);
+    // The timestamps of other nodes follow a fast clock, and each exceeds those that were readable before.
+    let readable_time = context.find_readable_timestamp(own_time).0 + 1;
+    let time = HybridTimestamp(readable_time.clamp(own_time.saturating_sub(clock_lead), own_time));
     let late_since = rule.get_context().map_or(time, |rule| rule.late_since.min(time));
     let mut late_nodes: Vec<_> = context.topology.list_nodes().collect();
     late_nodes.sort_unstable();

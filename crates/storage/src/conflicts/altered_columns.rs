@@ -68,7 +68,7 @@ impl TableAlterations {
                 || *value != Value::Null
                     && written_index.is_some_and(|index| !is_placeholder(written, index))
         });
-        if let Action::Upsert(assignments, UpsertBranch::Update | UpsertBranch::Unknown)
+        if let Action::Upsert(assignments, UpsertBranch::Update | UpsertBranch::Unknown, _)
         | Action::UpsertVersion1(assignments) = action
         {
             let assigned = list_assigned_values(schema, assignments);

@@ -7,7 +7,9 @@
 //! A statement that could not read its key has inserted if the row's insert is concurrent with it. Of
 //! the statements of one node, only the first can have done so.
 
-use rumordb_types::{Assignment, CommitId, NodeId, TableSchema, UpsertBranch, Value};
+use rumordb_types::{
+    Assignment, CommitId, DefaultColumns, NodeId, TableSchema, UpsertBranch, Value,
+};
 
 use crate::operation::{Action, Provenance, Row};
 use crate::replay::{ConflictKind, KeyState, ReplayConflict, list_assigned_values};
@@ -30,7 +32,7 @@ impl UpsertHistory {
         state: &KeyState,
     ) -> Option<ReplayConflict> {
         let Provenance { commit, action, .. } = operation;
-        let Action::Upsert(assignments, branch) = action else { return None };
+        let Action::Upsert(assignments, branch, defaults) = action else { return None };
         let Some((current_row, inserter)) = state.row.as_ref().zip(state.get_inserter()) else {
             // After a deletion, `insert_after_delete` already has the values of `row`.
             let is_lost = *branch == UpsertBranch::Update
@@ -49,7 +51,8 @@ impl UpsertHistory {
             UpsertBranch::Update => false,
             UpsertBranch::Unknown => is_first_of_node && state.has_concurrent_inserter(commit),
         };
-        has_inserted.then(|| find_discarded_values(schema, row, assignments, current_row))?
+        has_inserted
+            .then(|| find_discarded_values(schema, row, assignments, defaults, current_row))?
     }
 }
 
@@ -60,7 +63,7 @@ pub(super) fn find_ignored_assignments(
     action: &Action,
     row: &Row,
 ) -> Option<ReplayConflict> {
-    (matches!(action, Action::Upsert(_, UpsertBranch::Unknown))
+    (matches!(action, Action::Upsert(_, UpsertBranch::Unknown, _))
         && assigns_other_values(schema, action, row))
     .then(|| build_assignment_conflict(schema, action))
 }
@@ -77,11 +80,12 @@ fn build_assignment_conflict(schema: &TableSchema, action: &Action) -> ReplayCon
 }
 
 /// Returns the values of `row` that `current_row` lacks before and after `assignments`. An increment
-/// replaces the inserted value of its column, and NULL is the value of an omitted column.
+/// replaces the inserted value of its column, and neither NULL nor the value of a column in `defaults` is listed.
 fn find_discarded_values(
     schema: &TableSchema,
     row: &Row,
     assignments: &[Assignment],
+    defaults: &DefaultColumns,
     current_row: &Row,
 ) -> Option<ReplayConflict> {
     let find_values = |(index, (inserted, current)): (usize, (&Value, &Value))| {
@@ -90,7 +94,7 @@ fn find_discarded_values(
             Some(assignment) => assignment.action.get_set_value()?,
             None => current,
         };
-        (![&Value::Null, current, winning].contains(&inserted))
+        (!defaults.contains_column(column) && ![&Value::Null, current, winning].contains(&inserted))
             .then(|| ((index, inserted.clone()), (index, winning.clone())))
     };
     let (lost, winning): (Vec<_>, Vec<_>) =

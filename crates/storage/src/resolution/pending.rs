@@ -47,7 +47,7 @@ impl Table {
 fn find_updating_upserts(segment: &StoredSegment) -> SqlResult<RoaringBitmap> {
     let mut rows = RoaringBitmap::new();
     segment.commits.visit_runs(|run| {
-        if matches!(run.first.action, Action::Upsert(_, UpsertBranch::Update)) {
+        if matches!(run.first.action, Action::Upsert(_, UpsertBranch::Update, _)) {
             rows.insert_range(run.rows);
         }
         Ok(())

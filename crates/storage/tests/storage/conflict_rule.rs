@@ -111,6 +111,7 @@ fn resent_upsert_of_a_new_row_is_no_conflict() {
         row: build_row(2, 1, "sale"),
         assignments,
         branch: UpsertBranch::Insert,
+        defaults: Default::default(),
     };
     assert_eq!(sides.write_concurrently(upsert.clone(), upsert).1, []);
 }

@@ -261,7 +261,12 @@ fn reused_key_has_one_row_although_its_expired_row_outlasts_its_operations() {
         let (column, value) = (pair.schema.columns[NOTE].id, Value::Text(note.into()));
         let assignments = vec![Assignment { column, action: AssignmentAction::Set(value) }];
         let row = build_row(id, (day * DAY) as i64, "");
-        Operation::Upsert { row, assignments, branch: UpsertBranch::Unknown }
+        Operation::Upsert {
+            row,
+            assignments,
+            branch: UpsertBranch::Unknown,
+            defaults: Default::default(),
+        }
     };
     let expiring = (0..1000).map(|_| build_upsert(0, 0, "expired"));
     let live = (2..82).map(|index| build_upsert(index / 2, 90, "live"));

@@ -78,7 +78,7 @@ impl KeyModel {
         commit: &Commit,
         operation: &Operation,
     ) -> Outcome {
-        let Operation::Upsert { row, assignments, branch } = operation else { return None };
+        let Operation::Upsert { row, assignments, branch, .. } = operation else { return None };
         let get_action = |index: usize| {
             let mut assigned =
                 assignments.iter().filter(|other| other.column == schema.columns[index].id);

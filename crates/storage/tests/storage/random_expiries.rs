@@ -131,7 +131,7 @@ impl History {
         let assignments = vec![Assignment { column: self.schema.columns[index].id, action }];
         let branch = UPSERT_BRANCHES[self.commits.len() % UPSERT_BRANCHES.len()];
         if self.has_frequent_upserts && random.random_ratio(3, 4) {
-            return Operation::Upsert { row, assignments, branch };
+            return Operation::Upsert { row, assignments, branch, defaults: Default::default() };
         }
         match random.random_range(0..8) {
             0..3 => Operation::Insert { row },
@@ -139,7 +139,7 @@ impl History {
                 Operation::InsertNew { row }
             }
             3 => Operation::InsertIfAbsent { row },
-            4 => Operation::Upsert { row, assignments, branch },
+            4 => Operation::Upsert { row, assignments, branch, defaults: Default::default() },
             5 if self.has_erasures && random.random_ratio(1, 3) => {
                 Operation::ChangeKey { key, new_key: vec![Value::Integer(-1)] }
             }
@@ -358,9 +358,11 @@ fn generate_time(now: i64, random: &mut StdRng) -> i64 {
 
 /// Returns the two operations that an earlier release stores for a `DO UPDATE` that raises the time of its row.
 fn split_upsert(operation: Operation) -> Vec<Operation> {
-    let Operation::Upsert { row, assignments, branch } = operation else { return vec![operation] };
+    let Operation::Upsert { row, assignments, branch, defaults } = operation else {
+        return vec![operation];
+    };
     let update = Operation::Update { key: row[..1].to_vec(), assignments };
-    vec![update, Operation::Upsert { row, assignments: Vec::new(), branch }]
+    vec![update, Operation::Upsert { row, assignments: Vec::new(), branch, defaults }]
 }
 
 /// Makes `expiry` the write of commit 629d09a, whose entries end in the byte 1.

@@ -180,7 +180,9 @@ impl History {
     fn build_upsert(&self, row: Row, assignments: Vec<Assignment>) -> Operation {
         let commit_count = self.origins.iter().map(Vec::len).sum::<usize>();
         match UPSERT_BRANCHES.get(commit_count % (UPSERT_BRANCHES.len() + 1)) {
-            Some(&branch) => Operation::Upsert { row, assignments, branch },
+            Some(&branch) => {
+                Operation::Upsert { row, assignments, branch, defaults: Default::default() }
+            }
             None => Operation::UpsertVersion1 { row, assignments },
         }
     }

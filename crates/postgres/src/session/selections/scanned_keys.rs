@@ -51,6 +51,12 @@ impl ScannedKeys {
         });
     }
 
+    /// Makes the scan count for `key_hash`, whose row it has not returned because there was none.
+    pub fn add_absent_key(&self, key_hash: u64) {
+        let mut hashes = self.hashes.lock();
+        hashes.take_if(|hashes| hashes.insert(key_hash) && hashes.len() > MAX_KEY_COUNT);
+    }
+
     pub fn may_contain_key(&self, key_hash: u64) -> bool {
         self.hashes.lock().as_ref().is_none_or(|hashes| hashes.contains(&key_hash))
     }
