@@ -150,3 +150,40 @@ def test_equal_row_after_a_key_change_is_a_conflict_only_without_do_nothing(star
     assert fetch_lost_values(connection) == []
     run_until_visible(connection, insert)
     assert [kind for kind, _ in fetch_lost_values(connection)] == ["duplicate_key"]
+
+
+@pytest.mark.parametrize(
+    ("returned_columns", "expected_columns"),
+    [("id", []), ("visits", []), ("*", [["label"]])],
+    ids=["key", "constant_default", "generated_default"],
+)
+def test_default_of_an_omitted_column_is_listed_only_if_generated_and_returned(
+    start_cluster, returned_columns, expected_columns
+):
+    setup = (
+        "CREATE TABLE visitors"
+        " (id int PRIMARY KEY, label uuid DEFAULT gen_random_uuid(), visits int DEFAULT 0)"
+    )
+    upsert = (
+        "INSERT INTO visitors (id) VALUES (1) ON CONFLICT (id) DO UPDATE SET id = excluded.id"
+        f" RETURNING {returned_columns}"
+    )
+    insert = "INSERT INTO visitors (id, visits) VALUES (1, 7)"
+    _, conflicts = run_concurrently(start_cluster, setup, insert, upsert)
+    assert [list(values) for _, values in conflicts] == expected_columns
+
+
+@pytest.mark.parametrize("clause", ["", "ON CONFLICT (id) DO UPDATE SET label = 'new'"])
+def test_transaction_recreates_and_updates_a_row_after_a_scan_shows_its_deletion(
+    start_cluster, clause
+):
+    cluster = start_cluster(memory_mib=256)
+    cluster.run_statements(SETUP)
+    editor, other = cluster.connect(), cluster.connect()
+    editor.execute("TABLE visitors")
+    other.execute("DELETE FROM visitors")
+    assert fetch_rows(editor, "TABLE visitors") == []
+    editor.execute(
+        f"INSERT INTO visitors VALUES (1, 'new', 1) {clause}; UPDATE visitors SET visits = 9 WHERE id = 1"
+    )
+    assert fetch_rows(editor, "SELECT kind FROM system.conflicts") == []
