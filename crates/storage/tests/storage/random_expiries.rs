@@ -129,9 +129,15 @@ impl History {
             row[index].clone()
         });
         let assignments = vec![Assignment { column: self.schema.columns[index].id, action }];
-        let branch = UPSERT_BRANCHES[self.commits.len() % UPSERT_BRANCHES.len()];
+        let branch = UPSERT_BRANCHES.get(self.commits.len() % (UPSERT_BRANCHES.len() + 1));
+        let build_upsert = |row, assignments| match branch {
+            Some(&branch) => {
+                Operation::Upsert { row, assignments, branch, defaults: Default::default() }
+            }
+            None => Operation::UpsertVersion1 { row, assignments },
+        };
         if self.has_frequent_upserts && random.random_ratio(3, 4) {
-            return Operation::Upsert { row, assignments, branch, defaults: Default::default() };
+            return build_upsert(row, assignments);
         }
         match random.random_range(0..8) {
             0..3 => Operation::Insert { row },
@@ -139,7 +145,7 @@ impl History {
                 Operation::InsertNew { row }
             }
             3 => Operation::InsertIfAbsent { row },
-            4 => Operation::Upsert { row, assignments, branch, defaults: Default::default() },
+            4 => build_upsert(row, assignments),
             5 if self.has_erasures && random.random_ratio(1, 3) => {
                 Operation::ChangeKey { key, new_key: vec![Value::Integer(-1)] }
             }
@@ -220,8 +226,12 @@ impl History {
             };
             let (mut start, mut last_writer) = (0, None);
             for (index, (commit, operation)) in operations.iter().enumerate() {
-                let is_update =
-                    matches!(operation, Operation::Update { .. } | Operation::Upsert { .. });
+                let is_update = matches!(
+                    operation,
+                    Operation::Update { .. }
+                        | Operation::Upsert { .. }
+                        | Operation::UpsertVersion1 { .. }
+                );
                 // A write that depends on the row follows a concurrent expiry, unless its own commit
                 // has written the row.
                 let depends_on_row = is_update
@@ -358,11 +368,13 @@ fn generate_time(now: i64, random: &mut StdRng) -> i64 {
 
 /// Returns the two operations that an earlier release stores for a `DO UPDATE` that raises the time of its row.
 fn split_upsert(operation: Operation) -> Vec<Operation> {
-    let Operation::Upsert { row, assignments, branch, defaults } = operation else {
+    let (Operation::Upsert { row, assignments, .. }
+    | Operation::UpsertVersion1 { row, assignments }) = operation
+    else {
         return vec![operation];
     };
     let update = Operation::Update { key: row[..1].to_vec(), assignments };
-    vec![update, Operation::Upsert { row, assignments: Vec::new(), branch, defaults }]
+    vec![update, Operation::UpsertVersion1 { row, assignments: Vec::new() }]
 }
 
 /// Makes `expiry` the write of commit 629d09a, whose entries end in the byte 1.
@@ -380,7 +392,9 @@ fn is_deletion(operation: &Operation) -> bool {
 }
 
 fn get_assigned_time(operation: &Operation) -> Option<i64> {
-    let (Operation::Upsert { assignments, .. } | Operation::Update { assignments, .. }) = operation
+    let (Operation::Upsert { assignments, .. }
+    | Operation::UpsertVersion1 { assignments, .. }
+    | Operation::Update { assignments, .. }) = operation
     else {
         return None;
     };
