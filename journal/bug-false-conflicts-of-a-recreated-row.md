@@ -9,6 +9,8 @@ Without the scan, the conflicts are older than that commit.
 **Cause**, by reading. A scan that returns the primary key replaces earlier reads only for the keys in its result (`Selections::add_selection`, `ReturnedRows::record_query`).
 `OwnWrites::add_row` and `apply_mutation` in `returned_rows.rs` treat an upsert that has inserted as an update of the old row, although it stores its branch.
 
-**Status.** Open.
+**Fix.** At a commit, the latest such scan of a table also counts for the keys that the commit inserts. An upsert that has found no row counts as a write of the whole row.
+
+**Cost.** After a scan of other rows, an upsert over an unseen deletion of a selected row is not listed, as before that commit. Inserted keys count towards the scan's limit of 1,024.
 
 **Test.** `test_recreated_row_is_no_conflict_after_a_query_shows_its_deletion` and `test_vacuum_erases_a_recreated_row_after_a_query_shows_its_deletion` in `test_branch_and_scan_side_effects.py`.

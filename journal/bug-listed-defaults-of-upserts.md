@@ -7,6 +7,9 @@ So do `DEFAULT now()` and partial loads, once for each key. It began with commit
 
 **Cause**, by reading. `find_discarded_values` in `storage/src/conflicts/upserts.rs` recognizes an omitted column only by NULL.
 
-**Status.** Open.
+**Fix.** An upsert that has found no row stores which columns with a default it omits, and those are not listed. A generated default that `RETURNING` shows,
+such as a random id, still is, because the client may rely on it. So is a column that the statement names, also with the keyword `DEFAULT`.
+
+**Cost.** One more stored byte for each upsert, and the ids of those columns if it inserts. An operation takes about 8 more bytes in memory. The formats are those of [the branch](bug-unlisted-upsert-values.md).
 
 **Test.** `test_concurrent_upserts_of_different_counters_do_not_list_defaults` in `test_branch_and_scan_side_effects.py`.

@@ -8,6 +8,9 @@ as [a cost of its fix](bug-unlisted-deletion-at-fast-clock.md).
 **Cause**, by reading. Such a commit names all nodes as late since 10 s before the median clock (`protocol/writer.rs`). The timestamp of a deletion follows the fast clock once
 its session has read a commit of that node.
 
-**Status.** Open.
+**Fix.** Each commit follows the timestamp of the cut that is readable at its node. So a node samples that timestamp every second, and only deletions above the one
+of 9 to 10 s ago count as late.
+
+**Cost.** 32 samples in memory. In the first 10 s after its start, a node with a fast clock still lists old deletions.
 
 **Test.** `test_insert_over_an_old_deletion_is_no_conflict` in `test_branch_and_scan_side_effects.py`.

@@ -10,6 +10,6 @@ transaction is listed as `concurrent_delete`, so `VACUUM` keeps that row's value
 `list_changed_rows` then finds no row at the cut of the query and a value at the current one. So the commit is judged against the cut of the query.
 `extend_cut` adds only those own commits that directly follow that cut.
 
-**Fix.** None yet. The session could record all columns of an upsert whose read has found no row.
+**Fix.** The session records all columns of an upsert whose read has found no row, as it does for an `INSERT`.
 
 **Tests.** `test_upsert_does_not_conflict_with_an_earlier_upsert_of_its_connection` and `test_vacuum_erases_a_row_that_is_deleted_beside_a_second_upsert`.

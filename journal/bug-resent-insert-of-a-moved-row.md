@@ -7,6 +7,8 @@ but also say that a resent `INSERT` of an identical row is never listed. It bega
 
 **Cause**, by reading. `KeyState::find_merged_row` in `storage/src/replay.rs` keeps `key_change` after it has listed the merge.
 
-**Status.** Open.
+**Fix.** Only the first identical insert after a change of the key is listed, and none that has seen the change if the row was updated since.
+
+**Cost.** Of several concurrent identical inserts, one is listed.
 
 **Test.** `test_resent_insert_of_an_identical_row_adds_no_conflict` in `test_branch_and_scan_side_effects.py`.

@@ -8,6 +8,9 @@ It began with commit b5b4675b. Without the condition on `quantity`, the `53200` 
 
 **Cause**, by reading. `modify_by_scan` in `session/modify.rs` adds an `Operation::Skip` for each of up to 1,000,000 listed keys without a row. Each counts with its assignments.
 
-**Status.** Open.
+**Fix.** A scan looks up at most 16,384 keys, and stores its skipped writes only if they take at most 4 MiB. Beyond either limit it only gets the notice, as before that commit.
+The same limits apply to the second query of a statement by key, whose conflicts then lack the computed values.
+
+**Still open.** A statement with nothing but key lists stores a skipped write for each absent combination.
 
 **Test.** `test_conditional_update_of_two_key_lists_succeeds_during_an_outage` in `test_branch_and_scan_side_effects.py`.

@@ -15,8 +15,8 @@ from the fast clock. The deletion therefore counts as over 10 s old, and as earl
 - `late_since` follows the slower of the two clocks, by the estimates of `protocol/clocks.rs`. That covers a partition.
 - A node whose clock is over 5 s ahead of the median of all nodes names all nodes as late, since 10 s before that median. That covers a deletion without a fault.
 
-**Cost.** The commits of such a node store two more bytes for each node. Their timestamps raise those of other nodes, so its inserts can list a deletion
-that is older than 10 s by up to the clock's lead.
+**Cost.** The commits of such a node store two more bytes for each node. Their timestamps raise those of other nodes, which needed
+[a further fix](bug-listed-old-deletions-at-fast-clock.md).
 
 **Remaining.** The last part does not apply if half of the clocks or more are fast, or to a deletion at a node whose clock is behind. Neither was tried.
 
