@@ -29,4 +29,6 @@ def test_skipped_writes_change_no_row_and_have_exact_conflicts(start_cluster):
         ('{"id": 3}', "skipped_update", '{"quantity": 5}'),
         ('{"id": 4}', "skipped_delete", "{}"),
         ('{"id": 5}', "skipped_update", '{"label": ""}'),
+        # The condition on `label` cannot be evaluated without the row.
+        ('{"id": 6}', "skipped_update", '{"label": null}'),
     ]
