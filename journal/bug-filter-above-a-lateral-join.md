@@ -1,0 +1,11 @@
+# A filter does not reach the input of a lateral join
+
+**Finder.** An independent, model-run test of the fixes of lists and scans, against PostgreSQL 15.
+
+**How it shows.** `events LEFT JOIN LATERAL generate_series(1, value::int) n ON true WHERE kind = 'number'` fails with `22P02` on a row of another kind. `FROM a, b, LATERAL (VALUES (a.x), (b.x)) v WHERE a.id = b.id` takes the time of a cross product. 629d09a has both.
+
+**Cause.** From reading: `rewrite_lateral_join` in `decorrelation.rs` computes the subquery's domain from a copy of the left input, which the conditions of `WHERE` do not reach.
+
+**Fix.** None yet.
+
+**Test.** `test_filter_precedes_the_argument_of_a_lateral_function` and `test_join_before_lateral_values_uses_its_equality` in `test_filters_of_numbered_rows.py`.

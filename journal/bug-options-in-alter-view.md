@@ -1,0 +1,11 @@
+# ALTER VIEW with options fails with the wrong code
+
+**Finder.** An independent, model-run test of the fixes of lists and scans, against PostgreSQL 15.
+
+**How it shows.** `ALTER VIEW v SET (security_invoker = true)` and `RESET (...)` fail with `42809`, `"v" is not a table`, instead of succeeding or failing with `0A000`.
+
+**Cause.** Not examined. The message is that of an `ALTER TABLE` action on a view.
+
+**Fix.** None yet.
+
+**Test.** `test_alter_view_succeeds_or_is_unsupported` in `test_filters_of_numbered_rows.py`.

@@ -1,0 +1,11 @@
+# A correlated list over a table reverses the elements of a row
+
+**Finder.** An independent, model-run test of the fixes of lists and scans, against PostgreSQL 15.
+
+**How it shows.** `ARRAY(SELECT tag FROM events e, unnest(string_to_array(e.value, ',')) tag WHERE e.id = events.id)` returns `{m,a,z}` for `z,a,m`. `string_agg` over a series can do the same. 629d09a has it too.
+
+**Cause.** From reading: `list_affected_calls` in `source_order.rs` adds no sort keys above a table and an inner lateral function, but the decorrelation puts a join below the aggregate.
+
+**Fix.** None yet.
+
+**Test.** `test_correlated_array_over_a_table_keeps_the_order_of_unnest` in `test_filters_of_numbered_rows.py`.
