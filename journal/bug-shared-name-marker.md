@@ -6,6 +6,6 @@
 
 **Cause.** `build_name_marker` derives the origin of a marker from the rename's commit only, so both tables share it. `advance_origin` keeps the higher sequence, `UsedName::New`.
 
-**Fix.** Open. Derive the origin also from the id of the rename, or let `UsedName::Former` win.
+**Fix.** The origin also derives from the id of the rename. No cost, and no release has stored the earlier markers.
 
 **Test.** `test_late_row_is_listed_if_its_transaction_writes_another_swapped_table`.

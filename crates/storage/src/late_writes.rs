@@ -32,22 +32,25 @@ impl TableRename {
     pub fn add_name_marker(&self, read_cut: &mut VersionVector, is_late: bool) {
         if let Some(rename) = self.commit {
             let name = if is_late { UsedName::Former } else { UsedName::New };
-            let marker = build_name_marker(rename, name);
+            let marker = build_name_marker((rename, self.id), name);
             read_cut.advance_origin(marker.origin, marker.sequence);
         }
     }
 }
 
-fn build_name_marker(rename: CommitId, name: UsedName) -> CommitId {
+/// The commit of a rename, and the id of its entry. One commit can rename several tables.
+type RenameId = (CommitId, u64);
+
+fn build_name_marker(rename: RenameId, name: UsedName) -> CommitId {
     let origin = OriginId::new(NodeId(u16::MAX), hash_to_integer(&rename), u8::MAX);
     CommitId { origin, sequence: name as u64 }
 }
 
-fn is_late_write(commit: &CommitHeader, rename: CommitId) -> bool {
+fn is_late_write(commit: &CommitHeader, rename: RenameId) -> bool {
     let former_marker = build_name_marker(rename, UsedName::Former);
     match commit.has_seen(former_marker) {
         true => !commit.has_seen(CommitId { sequence: UsedName::New as u64, ..former_marker }),
-        false => !commit.has_seen(rename),
+        false => !commit.has_seen(rename.0),
     }
 }
 
@@ -60,8 +63,8 @@ pub struct WriteFilter {
     pub excluded_commits: VersionVector,
     /// Commits with a lower timestamp are not selected either.
     pub min_timestamp: HybridTimestamp,
-    /// The commit of the rename, or `None` if no write is late.
-    pub rename: Option<CommitId>,
+    /// The rename, or `None` if no write is late.
+    pub rename: Option<RenameId>,
     /// The search ends once [`WriteSummary::timely_row_count`] exceeds this.
     pub max_timely_row_count: usize,
 }

@@ -275,7 +275,7 @@ fn build_filter(
         generation,
         excluded_commits: read_cut,
         min_timestamp: Default::default(),
-        rename: rename.commit,
+        rename: rename.commit.map(|commit| (commit, rename.id)),
         max_timely_row_count,
     }
 }
