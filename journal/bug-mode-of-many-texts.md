@@ -14,4 +14,4 @@ That applies from 50,000 estimated rows on, unless a percentile or a mode of the
 **Test.** `test_mode_of_many_distinct_texts_spills` in `test_query_results.py`, and `test_mode_of_texts_in_a_large_table` in `test_subquery_results.py`.
 
 **Still open.** On an overloaded machine the first test failed in 11 of 300 runs, and in none of 40 otherwise. The check of `repeat` in `result_size.rs` then finds too little free
-memory in the process, while the query spills. What holds that memory was not traced. The test is an expected failure again.
+memory in the process, while the query spills. What holds that memory was not traced. Its case `first_attempt` is an expected failure, and `retries` checks the answer.

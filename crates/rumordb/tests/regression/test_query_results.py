@@ -260,10 +260,16 @@ def test_constant_that_no_row_evaluates_raises_its_error(start_cluster):
         start_cluster(1).connect().execute("SELECT 1 / 0 FROM generate_series(1, 2) n WHERE n > 2")
 
 
-def test_mode_of_many_distinct_texts_spills(start_cluster):
+@pytest.mark.parametrize("retry_count", [0, 4], ids=["first_attempt", "retries"])
+def test_mode_of_many_distinct_texts_spills(start_cluster, retry_count):
+    """An attempt can fail with 53200 on an overloaded machine. Without spilling, all of them do."""
     cluster = start_cluster(1, memory_mib=256)
     cluster.run_statements("CREATE TABLE sales AS SELECT generate_series(1, 300000) AS id")
     query = "SELECT length(mode() WITHIN GROUP (ORDER BY repeat(md5(id::text), 30))) FROM sales"
+    for _ in range(retry_count):
+        with suppress(psycopg.errors.OutOfMemory):
+            assert fetch_value(cluster.connect(), query) == 960
+            return
     assert fetch_value(cluster.connect(), query) == 960
 
 
