@@ -1,0 +1,65 @@
+"""A `TRUNCATE` of a new table, sorts above aggregates, and rare forms of `ALTER TABLE` and `IN`.
+
+Each expected result is that of PostgreSQL 15.
+"""
+
+import pytest
+from conftest import fetch_rows
+
+
+@pytest.fixture
+def connection(start_cluster):
+    cluster = start_cluster(node_count=1, memory_mib=256)
+    cluster.run_statements(
+        "CREATE TABLE sales (id int PRIMARY KEY, region text, item int)",
+        """INSERT INTO sales VALUES (1, 'north', 1), (2, 'north', 2), (3, 'north', 2),
+                                    (4, 'south', 3)""",
+    )
+    return cluster.connect()
+
+
+RELOAD = "DROP TABLE report; CREATE TABLE report ({}); {}; INSERT INTO report (total) VALUES (2)"
+RELOADS = {
+    "no_key": RELOAD.format("total int", "TRUNCATE report"),
+    "random_key": RELOAD.format(
+        "id uuid PRIMARY KEY DEFAULT gen_random_uuid(), total int", "TRUNCATE report"
+    ),
+    "swap": """CREATE TABLE staging (total int); TRUNCATE staging; INSERT INTO staging VALUES (2);
+               DROP TABLE report; ALTER TABLE staging RENAME TO report""",
+    "control_key": RELOAD.format("total int PRIMARY KEY", "TRUNCATE report"),
+    "control_delete": RELOAD.format("total int", "DELETE FROM report"),
+}
+
+
+@pytest.mark.parametrize("reload", RELOADS)
+def test_reload_keeps_the_rows_after_a_truncate_of_its_new_table(connection, reload):
+    connection.execute("CREATE TABLE report (total int); INSERT INTO report VALUES (1)")
+    connection.execute(f"BEGIN; {RELOADS[reload]}; COMMIT")
+    assert fetch_rows(connection, "SELECT total FROM report") == [(2,)]
+    assert fetch_rows(connection, "SELECT kind FROM system.conflicts") == []
+
+
+@pytest.mark.parametrize(
+    "columns", ["rank() OVER totals, item", "item, rank() OVER totals"], ids=["rank", "control"]
+)
+def test_equal_ranks_of_groups_are_sorted_by_the_second_key(connection, columns):
+    """Each of the 50 items has one sale, and so the rank 1."""
+    connection.execute("INSERT INTO sales SELECT n, 'west', n FROM generate_series(11, 60) n")
+    query = f"""SELECT {columns}, count(*) FROM sales WHERE region = 'west' GROUP BY item
+                WINDOW totals AS (ORDER BY count(*) DESC) ORDER BY rank, item DESC LIMIT 3"""
+    assert [max(row) for row in fetch_rows(connection, query)] == [60, 59, 58]
+
+
+@pytest.mark.parametrize("is_drop_first", [False, True], ids=["drop_last", "control"])
+def test_alter_table_drops_a_column_before_it_adds_one(connection, is_drop_first):
+    actions = ["ADD COLUMN IF NOT EXISTS item int DEFAULT 0", "DROP COLUMN item"]
+    connection.execute(f"ALTER TABLE sales {', '.join(sorted(actions, reverse=is_drop_first))}")
+    assert fetch_rows(connection, "SELECT * FROM sales WHERE id = 1") == [(1, "north", 0)]
+
+
+@pytest.mark.parametrize("constraint", ["PRIMARY KEY", "NOT NULL"], ids=["key", "control"])
+def test_string_in_a_list_of_timestamps_keeps_its_time(connection, constraint):
+    connection.execute(f"CREATE TABLE days (day date {constraint})")
+    connection.execute("INSERT INTO days VALUES ('2026-01-01')")
+    deletion = "DELETE FROM days WHERE day IN ('2026-01-01 10:00', timestamp '2020-01-01')"
+    assert connection.execute(deletion).rowcount == 0
