@@ -114,6 +114,7 @@ impl Session {
         let outcome = self
             .report_writes("INSERT 0", &writes, schema, plan.returning.as_ref(), arguments)
             .await?;
+        self.record_omitted_rows(schema, &writes.operations).await;
         self.buffer_writes(&plan.table, MutationBody::Operations(writes.operations))?;
         Ok(outcome)
     }

@@ -68,6 +68,7 @@ impl Session {
         let outcome = self
             .report_writes(command, &writes, &returned_schema, plan.returning.as_ref(), arguments)
             .await?;
+        self.record_omitted_rows(schema, &writes.operations).await;
         writes.operations.extend(moved_rows.into_iter().chain(skipped_keys));
         self.buffer_writes(&plan.table, MutationBody::Operations(writes.operations))?;
         Ok(outcome)
@@ -192,7 +193,10 @@ impl Session {
         {
             let (rows, _) = Box::pin(self.read_listed_rows(plan, &keys)).await?;
             let bindings = self.build_bindings(arguments);
-            let skipped_keys = self.list_skipped_keys(plan, &bindings, &keys, &rows);
+            let mut skipped_keys = self.list_skipped_keys(plan, &bindings, &keys, &rows);
+            if measure_operations(&skipped_keys) > MAX_SKIPPED_BYTE_COUNT {
+                remove_skipped_values(&mut skipped_keys);
+            }
             if measure_operations(&skipped_keys) <= MAX_SKIPPED_BYTE_COUNT {
                 modification.skipped_keys = skipped_keys;
             }
@@ -511,4 +515,15 @@ pub(super) fn expand_row(
     let mut row = vec![Value::Null; schema.columns.len()];
     columns.iter().zip(values).for_each(|(&column, value)| row[column] = value);
     row
+}
+
+/// Removes the assignments of the updates in `skipped_keys`, whose conflicts then name only their keys.
+fn remove_skipped_values(skipped_keys: &mut [Operation]) {
+    for operation in skipped_keys {
+        if let Operation::Skip { write, .. } = operation {
+            let assignments = write.assignments.as_ref().map(|_| Vec::new());
+            let unanswered_nodes = write.unanswered_nodes.clone();
+            *write = Arc::new(SkippedWrite { assignments, unanswered_nodes });
+        }
+    }
 }

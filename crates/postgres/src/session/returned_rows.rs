@@ -145,6 +145,15 @@ impl ReturnedRows {
         }
     }
 
+    pub fn contains_row(&self, row: RowId) -> bool {
+        self.rows.contains_key(&row)
+    }
+
+    /// Iterates over the scans that may have returned those rows again, oldest first.
+    pub fn list_scans(&self) -> impl Iterator<Item = (TableId, &Arc<ScannedKeys>)> {
+        self.scans.iter().map(|(table, keys, _)| (*table, keys))
+    }
+
     /// Applies the session's own `mutations`, whose commit follows.
     pub fn apply_mutations(&mut self, mutations: &[Mutation]) {
         mutations.iter().for_each(|mutation| apply_mutation(&mut self.rows, mutation));

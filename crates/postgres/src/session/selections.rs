@@ -19,6 +19,8 @@
 //! their origin.
 
 mod earlier_reads;
+mod omitted_rows;
+mod scan_conditions;
 mod scanned_keys;
 
 use std::collections::{HashMap, HashSet, VecDeque};
@@ -74,7 +76,7 @@ pub(super) type RowId = (TableId, u64);
 pub(super) struct Selections {
     /// By table and key hash. A scan has no key, because it may have returned any row.
     selections: HashMap<(TableId, Option<u64>), Selection>,
-    /// The latest scans that have returned the primary key, oldest first.
+    /// The latest scans of which it can be told whether they have returned a row, oldest first.
     keyed_scans: VecDeque<(TableId, Arc<ScannedKeys>, Selection)>,
     /// The rows that `selections` has no room for.
     earlier_rows: HashMap<RowId, Selection>,
@@ -87,7 +89,7 @@ pub(super) struct Selections {
     deferred_queries: VecDeque<(TableId, Access, Arc<VersionVector>)>,
     /// The tables and key hashes of those queries. They are the source of the writes that follow them.
     deferred_keys: HashSet<(TableId, Option<u64>)>,
-    /// The same for those that are scans and have returned the primary key.
+    /// The same for those that are such scans.
     deferred_scans: Vec<(TableId, Arc<ScannedKeys>)>,
     /// The selected rows that the open transaction has written before such a query of them.
     earlier_written_rows: HashSet<RowId>,
@@ -685,6 +687,10 @@ impl Session {
             self.selections.trailing_rows.insert((table.schema.id, key_hash));
         }
         if let Some(cut) = &self.transaction.cut {
+            if let Access::KeyedScan(keys) = &access {
+                let mut writes = self.transaction.writes.list_mutations(table.schema.id);
+                keys.record_cut(&cut.vector, writes.next().is_some());
+            }
             self.selections.record_table_name(table);
             let query = (table.schema.id, access);
             self.selections.add_query(query, &cut.vector, &self.transaction.writes);

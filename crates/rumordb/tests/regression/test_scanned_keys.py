@@ -76,3 +76,97 @@ def test_lost_update_is_listed_after_a_scan_of_values_of_other_rows(start_cluste
     clients = connect_two_clients(start_cluster, SETUP)
     scan = f"SELECT {columns} FROM stock WHERE id > 1"
     assert list_lost_values(clients, FIRST_READS["lookup"], [scan]) == LOST_UPDATE
+
+
+# Each returns the row whose id is the parameter, without its key or among over 1,024 rows.
+CONDITIONAL_SCANS = [
+    "SELECT quantity FROM stock WHERE id = {}",
+    "SELECT quantity + 1 FROM stock s WHERE coalesce(s.id, 0) IN ({}, 7) AND random() < 2 LIMIT 5",
+    "SELECT units FROM levels WHERE upper(store) || item_id = 'A{}'",
+    "SELECT quantity FROM orders JOIN stock USING (id) WHERE stock.id = {} AND order_id > 0",
+    "SELECT (SELECT quantity FROM stock WHERE id = {})",
+    "SELECT quantity FROM stock ORDER BY abs(id - {}) LIMIT 1",
+    "SELECT quantity FROM orders JOIN stock USING (id) WHERE order_id = {}",
+    "SELECT stock.* FROM stock, generate_series(1, 2000) WHERE id = {}",
+    "DECLARE rows CURSOR FOR SELECT quantity FROM stock WHERE id = {}; FETCH ALL FROM rows",
+]
+
+
+@pytest.mark.parametrize(
+    "first_read",
+    [*FIRST_READS.values(), CONDITIONAL_SCANS[0].format(1)],
+    ids=[*FIRST_READS, "condition"],
+)
+def test_scan_replaces_only_the_reads_of_the_rows_that_satisfy_its_condition(
+    start_cluster, first_read
+):
+    clients = connect_two_clients(start_cluster, SETUP)
+    for scan in CONDITIONAL_SCANS:
+        for row_id, expected in [(1, []), (2, LOST_UPDATE)]:
+            statement = f"BEGIN; {scan.format(row_id)}; COMMIT"
+            assert list_lost_values(clients, first_read, [statement]) == expected, statement
+
+
+@pytest.mark.parametrize(
+    ("first_quantity", "second_quantity", "expected"),
+    [(10, 10, LOST_UPDATE), (10, 50, []), (50, 10, [])],
+    ids=["first_returns_row", "both_return_row", "neither_returns_row"],
+)
+def test_condition_of_a_scan_applies_to_the_row_at_its_cut(
+    start_cluster, first_quantity, second_quantity, expected
+):
+    clients = connect_two_clients(start_cluster, SETUP)
+    scan = "SELECT quantity FROM stock WHERE quantity = {}"
+    scans = [scan.format(second_quantity)]
+    assert list_lost_values(clients, scan.format(first_quantity), scans) == expected
+
+
+def test_condition_that_fails_on_the_written_row_does_not_fail_the_write(start_cluster):
+    clients = connect_two_clients(start_cluster, SETUP)
+    scan = "SELECT units FROM (SELECT id, quantity AS units FROM stock ORDER BY id DESC LIMIT 1) s WHERE 6 / (id - 1) > 0"
+    assert list_lost_values(clients, FIRST_READS["lookup"], [scan]) == LOST_UPDATE
+
+
+def test_scan_of_an_own_increment_replaces_an_earlier_read(start_cluster):
+    clients = connect_two_clients(start_cluster, SETUP)
+    increment = f"BEGIN; UPDATE stock SET quantity = quantity + 1 WHERE {FIRST_ROW}"
+    statements = [increment, CONDITIONAL_SCANS[0].format(1)]
+    assert list_lost_values(clients, FIRST_READS["lookup"], statements) == []
+
+
+@pytest.mark.parametrize(
+    ("columns", "row_count"),
+    [("quantity + 1", 1), ("stock.*", 2000), ("quantity", 1)],
+    ids=["expression", "many_rows", "control"],
+)
+def test_lost_update_is_listed_after_a_scan_whose_limit_omits_its_row(
+    start_cluster, columns, row_count
+):
+    clients = connect_two_clients(start_cluster, SETUP)
+    source = "stock, generate_series(1, 2000)"
+    scan = f"SELECT {columns} FROM {source} ORDER BY id DESC LIMIT {row_count}"
+    assert list_lost_values(clients, FIRST_READS["lookup"], [scan]) == LOST_UPDATE
+
+
+def test_scan_of_a_value_of_any_type_replaces_an_earlier_read(start_cluster):
+    values = {
+        "boolean": "true",
+        "smallint": "1",
+        "real": "0.1",
+        "numeric": "1.50",
+        "numeric(8, 2)": "1.5",
+        "char(5)": "a",
+        "varchar(5)": "a ",
+        "bytea": "a",
+        "uuid": "a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11",
+        "date": "2020-01-01",
+        "time": "10:00",
+        "timestamptz": "2020-01-01",
+        "interval": "1 month",
+    }
+    clients = connect_two_clients(start_cluster, SETUP)
+    for index, (column_type, value) in enumerate(values.items()):
+        addition = f"ALTER TABLE stock ADD COLUMN value{index} {column_type} DEFAULT '{value}'"
+        run_until_visible(clients[0], addition)
+        scan = f"SELECT quantity, value{index} FROM stock WHERE value{index} = '{value}'"
+        assert list_lost_values(clients, FIRST_READS["lookup"], [scan]) == [], column_type

@@ -1,5 +1,6 @@
 """The exact outcome of writes by key whose rows are at a single cut-off node."""
 
+import pytest
 from conftest import fetch_rows, wait_until
 
 
@@ -32,3 +33,25 @@ def test_skipped_writes_change_no_row_and_have_exact_conflicts(start_cluster):
         # The condition on `label` cannot be evaluated without the row.
         ('{"id": 6}', "skipped_update", '{"label": null}'),
     ]
+
+
+@pytest.mark.parametrize(
+    ("key_count", "label_length"),
+    [(20_000, 1), (5000, 1000), (5000, 1)],
+    ids=["many_keys", "large_values", "control"],
+)
+def test_skipped_conditional_update_of_a_long_key_list_is_listed(
+    start_cluster, key_count, label_length
+):
+    cluster = start_cluster(memory_mib=256)
+    cluster.run_statements("CREATE TABLE stock (id int PRIMARY KEY, label text, quantity int)")
+    cluster.partition_nodes(0)
+    cluster.connect(0).execute("INSERT INTO stock VALUES (1, 'new', 0)")
+    connection = cluster.connect(1)
+    ids = ", ".join(map(str, range(key_count)))
+    statement = f"UPDATE stock SET label = '{'x' * label_length}' WHERE id IN ({ids})"
+    assert connection.execute(f"{statement} AND quantity < 5").rowcount == 0
+    cluster.heal_partition()
+    wait_until(lambda: fetch_rows(connection, "TABLE stock") == [(1, "new", 0)])
+    query = "SELECT primary_key, kind FROM system.conflicts"
+    assert fetch_rows(connection, query) == [('{"id": 1}', "skipped_update")]

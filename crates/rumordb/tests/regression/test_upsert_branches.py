@@ -187,3 +187,37 @@ def test_transaction_recreates_and_updates_a_row_after_a_scan_shows_its_deletion
         f"INSERT INTO visitors VALUES (1, 'new', 1) {clause}; UPDATE visitors SET visits = 9 WHERE id = 1"
     )
     assert fetch_rows(editor, "SELECT kind FROM system.conflicts") == []
+
+
+@pytest.mark.parametrize(
+    ("label", "expected_label"),
+    [("NULL", None), ("DEFAULT", "guest"), ("'b'", "b")],
+    ids=["null", "default", "control"],
+)
+def test_discarded_null_or_default_of_an_upsert_is_listed(start_cluster, label, expected_label):
+    setup = "CREATE TABLE visitors (id int PRIMARY KEY, label text DEFAULT 'guest', visits int)"
+    target, values = ("(id, visits)", "(1, 1)") if label == "DEFAULT" else ("", f"(1, {label}, 1)")
+    upsert = format_upsert(values).replace("visitors VALUES", f"visitors {target} VALUES")
+    assert run_concurrently(start_cluster, setup, format_upsert("(1, 'a', 1)"), upsert) == (
+        [(1, "a", 2)],
+        [("skipped_insert", {"label": expected_label})],
+    )
+
+
+def test_unread_upserts_of_two_clients_of_one_node_are_both_listed(start_cluster):
+    """The isolated node has no replica of some keys, and neither of its clients has seen the other."""
+    cluster = start_cluster(node_count=6, memory_mib=256)
+    cluster.run_statements(CREATION)
+    other, first, second = (connect_separate_client(cluster, index) for index in (1, 0, 0))
+    partition_cluster(cluster, [0], first, other)
+    upserts = [
+        format_upsert(", ".join(f"({key}, '{label}', 1)" for key in range(20)))
+        for label in ("other", "first", "second")
+    ]
+    other.execute(upserts[0])
+    with second.transaction():
+        second.execute(upserts[2])
+        first.execute(upserts[1])
+    heal_cluster(cluster, first, second, other)
+    expected = [("skipped_insert", {"label": label}) for label in ("first", "second")]
+    assert fetch_lost_values(other) == sorted(expected * 20, key=str)
