@@ -1,20 +1,25 @@
-//! Summarizes the writes to a table that a DDL statement may have missed, from its commit indexes.
+//! Finds the writes to a table that a DDL statement or a `DELETE` may have missed, in its commit indexes.
 //!
 //! A write is *late* if it has used the name that its table had before the last rename. That is so if its
 //! read cut lacks the rename, unless the read cut has a *name marker*: an entry of a synthetic origin that
 //! is derived from the rename. No commit has that origin, so a marker changes no conflict of a row.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::ControlFlow;
 
+use roaring::RoaringBitmap;
+use rumordb_types::conflict_rule::EarlierRead;
 use rumordb_types::{
-    CommitId, HybridTimestamp, NodeId, OriginId, PartitionId, SqlResult, TableId, VersionVector,
+    CommitId, ConflictRule, HybridTimestamp, NodeId, OriginId, PartitionId, SqlResult, TableId,
+    VersionVector,
 };
 use serde::{Deserialize, Serialize};
 
 use crate::TableRename;
-use crate::commit_index::CommitSummary;
+use crate::commit_index::{CommitSummary, Run};
 use crate::encoding::hash_to_integer;
 use crate::operation::CommitHeader;
+use crate::replica::Table;
 use crate::storage::Storage;
 
 /// The marker in the read cut of a commit with a `DELETE` that is not by key.
@@ -27,7 +32,29 @@ enum UsedName {
     New = 2,
 }
 
+/// A statement that removes the rows of late writes.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub enum RemovalKind {
+    /// `DROP TABLE` or `TRUNCATE`.
+    Drop,
+    /// A `DELETE` that is not by key.
+    Delete,
+}
+
+/// The late writes to one table in one replica.
+pub(crate) struct LateWrites {
+    pub commits: BTreeSet<CommitId>,
+    /// Their operations in each segment.
+    pub rows: Vec<RoaringBitmap>,
+}
+
 impl TableRename {
+    /// Returns the marker of a commit whose renames depend on the rows that were visible to them. It has
+    /// no values, so it changes no conflict of a row.
+    pub fn build_visibility_marker() -> EarlierRead {
+        EarlierRead { cut: VersionVector::default(), values: Vec::new() }
+    }
+
     /// Adds to the `read_cut` of a commit whether it has written the table under its former name.
     pub fn add_name_marker(&self, read_cut: &mut VersionVector, is_late: bool) {
         if let Some(rename) = self.commit {
@@ -74,6 +101,58 @@ impl WriteFilter {
     pub fn add_cleanup_marker(read_cut: &mut VersionVector) {
         read_cut.advance_origin(CLEANUP_MARKER.origin, CLEANUP_MARKER.sequence);
     }
+
+    fn is_late_run(&self, run: &Run) -> bool {
+        self.rename.is_some_and(|rename| is_late_write(&run.first.commit, rename))
+    }
+
+    /// Passes the selected runs of `table` in `cut` to `visit_run`, each with the index of its segment.
+    fn visit_runs(
+        &self,
+        table: &Table,
+        cut: &VersionVector,
+        mut visit_run: impl FnMut(usize, &Run) -> ControlFlow<()>,
+    ) -> SqlResult<()> {
+        let is_selected = |commits: &CommitSummary| {
+            commits.max_timestamp >= self.min_timestamp
+                && !commits.is_covered_by(&self.excluded_commits)
+        };
+        let indexes = table.segments.iter().map(|segment| &segment.commits).enumerate();
+        for (segment_index, index) in indexes.filter(|(_, index)| is_selected(index.get_summary()))
+        {
+            for page in index.read_directory()?.iter().filter(|page| is_selected(&page.summary)) {
+                for run in index.read_page(page)?.iter() {
+                    let commit = &run.first.commit;
+                    if commit.timestamp >= self.min_timestamp
+                        && !self.excluded_commits.contains_commit(commit.id)
+                        && cut.contains_commit(commit.id)
+                        && visit_run(segment_index, run).is_break()
+                    {
+                        return Ok(());
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the selected late writes to `table` in `cut`.
+    pub(crate) fn find_late_writes(
+        &self,
+        table: &Table,
+        cut: &VersionVector,
+    ) -> SqlResult<LateWrites> {
+        let (mut commits, mut rows) =
+            (BTreeSet::new(), vec![RoaringBitmap::new(); table.segments.len()]);
+        self.visit_runs(table, cut, |segment_index, run| {
+            if self.is_late_run(run) {
+                commits.insert(run.first.commit.id);
+                rows[segment_index].insert_range(run.rows.clone());
+            }
+            ControlFlow::Continue(())
+        })?;
+        Ok(LateWrites { commits, rows })
+    }
 }
 
 /// The operations that a [`WriteFilter`] selects.
@@ -113,37 +192,40 @@ impl Storage {
     ) -> SqlResult<WriteSummary> {
         let (replica, mut summary) = (self.get_replica(partition)?, WriteSummary::default());
         replica.check_cut(cut)?;
-        let is_selected = |commits: &CommitSummary| {
-            commits.max_timestamp >= filter.min_timestamp
-                && !commits.is_covered_by(&filter.excluded_commits)
-        };
-        let table = replica.tables.get(&filter.generation);
-        let segments = table.into_iter().flat_map(|table| table.segments.iter());
-        for index in segments.map(|segment| &segment.commits) {
-            if !is_selected(index.get_summary()) {
-                continue;
+        let Some(table) = replica.tables.get(&filter.generation) else { return Ok(summary) };
+        filter.visit_runs(table, cut, |_, run| {
+            let (commit, is_deletion) = (&run.first.commit, run.first.action.is_deletion());
+            summary.has_cleanup |= is_deletion && commit.has_seen(CLEANUP_MARKER);
+            if filter.is_late_run(run) {
+                summary.add_late_commit(commit.id);
+            } else if !is_deletion {
+                summary.timely_row_count += run.rows.len();
             }
-            for page in index.read_directory()?.iter().filter(|page| is_selected(&page.summary)) {
-                for run in index.read_page(page)?.iter() {
-                    let (commit, is_deletion) = (&run.first.commit, run.first.action.is_deletion());
-                    if commit.timestamp < filter.min_timestamp
-                        || filter.excluded_commits.contains_commit(commit.id)
-                        || !cut.contains_commit(commit.id)
-                    {
-                        continue;
-                    }
-                    summary.has_cleanup |= is_deletion && commit.has_seen(CLEANUP_MARKER);
-                    if filter.rename.is_some_and(|rename| is_late_write(commit, rename)) {
-                        summary.add_late_commit(commit.id);
-                    } else if !is_deletion {
-                        summary.timely_row_count += run.rows.len();
-                    }
-                }
-                if summary.timely_row_count > filter.max_timely_row_count {
-                    return Ok(summary);
-                }
+            match summary.timely_row_count > filter.max_timely_row_count {
+                true => ControlFlow::Break(()),
+                false => ControlFlow::Continue(()),
             }
-        }
+        })?;
         Ok(summary)
+    }
+
+    /// Returns the time before which the writes that `rename` has not seen count as visible to it.
+    pub fn find_visibility_time(&self, rename: &TableRename) -> HybridTimestamp {
+        let state = self.state.load();
+        let records = state.replicas.values().flat_map(|replica| replica.catalog_records.iter());
+        let mut commits = records.map(|record| &record.provenance.commit);
+        let commit = commits.find(|commit| Some(commit.id) == rename.commit);
+        let time = rename.timestamp.0.saturating_sub(ConflictRule::VISIBILITY_DELAY_MICROSECONDS);
+        match commit.map(|commit| &commit.dependencies.rule) {
+            Some(ConflictRule::Version3(parts))
+                if parts.1.contains(&TableRename::build_visibility_marker()) =>
+            {
+                let late_since = (!parts.0.late_nodes.is_empty()).then_some(parts.0.late_since.0);
+                HybridTimestamp(late_since.map_or(time, |since| since.clamp(1, time.max(1))))
+            }
+            // The dependencies of a rename of an earlier release can lack any visible write.
+            Some(_) => rename.timestamp,
+            None => HybridTimestamp(time),
+        }
     }
 }

@@ -81,7 +81,7 @@ pub use expiry::{
     ExpiryRound, ExpirySummary, TimeProbe, TimeReport, is_discarded_cut_error,
     is_discarded_table_error,
 };
-pub use late_writes::{WriteFilter, WriteSummary};
+pub use late_writes::{RemovalKind, WriteFilter, WriteSummary};
 pub use parallel::map_on_threads;
 pub use partitions::split_blocks;
 pub use recovery::export_stored_replica;

@@ -300,7 +300,7 @@ impl KeyState {
         entry.map_or(self.inserter.as_slice(), |(_, writers)| writers)
     }
 
-    fn list_writers(&self) -> impl Iterator<Item = &CommitId> {
+    pub fn list_writers(&self) -> impl Iterator<Item = &CommitId> {
         self.inserter.iter().chain(self.column_writers.iter().flat_map(|(_, writers)| writers))
     }
 
@@ -542,7 +542,7 @@ fn list_unseen<'a>(
     writers.into_iter().copied().filter(|&writer| !commit.has_seen(writer)).collect()
 }
 
-fn list_values(row: &Row) -> ColumnValues {
+pub(crate) fn list_values(row: &Row) -> ColumnValues {
     row.iter().cloned().enumerate().collect()
 }
 

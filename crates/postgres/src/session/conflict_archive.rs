@@ -10,8 +10,8 @@ use futures::future::join_all;
 use itertools::Itertools;
 use rumordb_replication::{NodeState, ReadPlan};
 use rumordb_storage::{
-    ARCHIVE_SCHEMA, Catalog, ConflictCopies, WriteFilter, WriteSummary, build_archive_deletion,
-    build_archive_key,
+    ARCHIVE_SCHEMA, Catalog, ConflictCopies, RemovalKind, WriteFilter, WriteSummary,
+    build_archive_deletion, build_archive_key,
 };
 use rumordb_types::{
     Cut, Mutation, MutationBody, PartitionId, SqlResult, SqlState, TableId, VersionVector,
@@ -20,7 +20,9 @@ use rumordb_types::{
 use super::Session;
 use super::key_list::KEYS_PER_READ;
 use super::write_buffer::measure_operations;
-use crate::system::{fetch_commit_capacity, fetch_conflict_copies, fetch_write_summary};
+use crate::system::{
+    fetch_commit_capacity, fetch_conflict_copies, fetch_late_write_copies, fetch_write_summary,
+};
 use crate::values::Row;
 
 /// The encoded size of the copies that any commit may have. A full disk stores them in its reserve.
@@ -63,7 +65,7 @@ impl ReplicaSearch {
 
 impl Session {
     /// Adds to `mutations` the copies of the conflicts that they discard, except for `deleted_conflicts`.
-    /// It reads them at the read cuts of their DDL, and then removes the late writes from those.
+    /// It reads them at the read cuts of their DDL, and then adds those of late writes.
     pub(super) async fn archive_conflicts(
         &mut self,
         catalog: &Catalog,
@@ -91,7 +93,7 @@ impl Session {
             );
             self.add_warning(SqlState::WARNING, &message);
         }
-        self.exclude_late_writes(catalog, mutations, &removals, &cut).await
+        self.list_dropped_late_writes(catalog, mutations, &removals, &cut).await
     }
 
     /// Returns each partition with its conflicts of `generations`, and why it cannot read all of `cut`.
@@ -114,7 +116,7 @@ impl Session {
         let mut results = copy_within_limit(MIN_ARCHIVE_BYTE_LIMIT).await;
         if results.iter().any(|(_, copies, _)| copies.has_omissions)
             && let capacity = fetch_commit_capacity(&replication).await
-            && let capacity = capacity.saturating_sub(measure_mutations(mutations))
+            && let capacity = capacity.saturating_sub(measure_mutations(mutations.iter()))
             && capacity > MIN_ARCHIVE_BYTE_LIMIT
         {
             let larger_results = copy_within_limit(capacity.min(MAX_ARCHIVE_BYTE_LIMIT)).await;
@@ -125,6 +127,39 @@ impl Session {
             }
         }
         results
+    }
+
+    /// Returns the conflicts of a removal of `kind` at `cut` with the late writes that `filters` select,
+    /// unless a partition cannot read them, or they do not fit beside the copies in `mutations`.
+    pub(super) async fn copy_late_writes(
+        &mut self,
+        kind: RemovalKind,
+        filters: &[WriteFilter],
+        cut: &Cut,
+        mutations: &[Mutation],
+    ) -> Option<Vec<ConflictCopies>> {
+        let replication = self.node.replication.clone();
+        let search = self.plan_replica_search(cut);
+        let archived = mutations.iter().filter(|mutation| mutation.schema.id == ARCHIVE_SCHEMA.id);
+        let byte_limit = MIN_ARCHIVE_BYTE_LIMIT.saturating_sub(measure_mutations(archived))
+            / (search.plan.layout.partitions.len() * filters.len());
+        let mut all_copies = Vec::new();
+        for filter in filters {
+            let fetch_copies = |plan, id| {
+                fetch_late_write_copies(
+                    &replication,
+                    plan,
+                    id,
+                    (kind, filter),
+                    byte_limit,
+                    search.timeout,
+                )
+            };
+            for (_, copies, cause) in search.ask_partitions(fetch_copies).await {
+                all_copies.push((cause.is_none() && !copies.has_omissions).then_some(copies)?);
+            }
+        }
+        Some(all_copies)
     }
 
     /// Returns the writes in `cut` that `filter` selects, and whether only some partitions have answered.
@@ -178,8 +213,8 @@ impl Session {
     }
 }
 
-fn measure_mutations(mutations: &[Mutation]) -> usize {
-    let sizes = mutations.iter().map(|mutation| match &mutation.body {
+fn measure_mutations<'a>(mutations: impl Iterator<Item = &'a Mutation>) -> usize {
+    let sizes = mutations.map(|mutation| match &mutation.body {
         MutationBody::Operations(operations) => measure_operations(operations),
         MutationBody::Blocks(blocks) => blocks.iter().map(|block| block.segment.len()).sum(),
     });

@@ -236,6 +236,9 @@ impl Session {
         if let Some((table, _)) = find_write_target(&plan.kind) {
             self.check_write_target(table).await?;
         }
+        self.script_steps
+            .renamed_table_reads
+            .start_statement(&plan.kind, !self.transaction.has_query);
         self.transaction.has_query |=
             !matches!(plan.kind, PlanKind::Empty | PlanKind::Transaction(_) | PlanKind::Control(_));
         let mutation_count = self.transaction.writes.get_mutation_count();

@@ -1,31 +1,38 @@
 //! Keeps the removal of a renamed table from discarding the rows of late writers without a conflict.
 //!
 //! In PostgreSQL a rename waits for the table's writers, so a copy after it has all their rows. Here
-//! they can commit later. Such a *late write* records that it has used the former name. A `DROP` or
-//! `TRUNCATE` asks the replicas for late writes, and excludes them from its read cut.
+//! they can commit later. Such a *late write* records that it has used the former name. A `DROP`, a
+//! `TRUNCATE` or a `DELETE` by a query asks the replicas for the late writes of each recent rename, and
+//! commits copies of those that it removes as conflicts.
 //!
 //! | the session has | the removal has not seen |
 //! | --- | --- |
 //! | read the table since the rename | the late writes that its first such read lacks |
-//! | not read it | those that the rename has not seen, from 10 s before it |
+//! | not read it | those that the rename has not seen |
 //!
-//! A read cut cannot omit a late write without the later commits of its origin. So if the table is in use
-//! under its new name, the session's last copy of it or its last read replaces the first read.
-//! A `DELETE` after a copy has not seen the late writes that the copy lacks either.
+//! The search ends if the table is in use under its new name. The session's last copy of it or its last
+//! read then replaces the first read.
+//!
+//! If the copies cannot be made, the removal excludes the late writes from its read cut, and with them
+//! the later commits of their origins.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use rumordb_replication::ReadCut;
 use rumordb_replication::{CommitReceipt, CommitRequest, WriteOrder};
-use rumordb_storage::{CATALOG_TABLE_ID, Catalog, CatalogTable, Removal, TableRename, WriteFilter};
+use rumordb_storage::{
+    CATALOG_TABLE_ID, Catalog, CatalogTable, ConflictCopies, Removal, RemovalKind, TableRename,
+    WriteFilter,
+};
 use rumordb_types::{
-    CommitId, ConflictRule, Cut, HybridTimestamp, Mutation, SqlResult, TableId, VersionVector,
+    CommitId, Cut, Mutation, MutationBody, Operation, SqlResult, TableId, Value, VersionVector,
 };
 
 use super::Session;
 use crate::node::Node;
+use crate::plan::PlanKind;
 
 /// How long a write waits for a rename of its table that its node is committing.
 const PENDING_RENAME_TIMEOUT: Duration = Duration::from_secs(1);
@@ -35,24 +42,36 @@ const MAX_CUT_ENTRY_COUNT: usize = 16_384;
 /// With more writes under its new name since a read, a table counts as in use.
 const MAX_TIMELY_ROW_COUNT: usize = 10_000;
 
-/// A generation, and the id of the last rename of its table.
-pub(super) type RenameKey = (TableId, u64);
+/// A generation, and the id of a rename of its table.
+type RenameKey = (TableId, u64);
 
 /// A session's reads of renamed tables.
 #[derive(Default)]
 pub(super) struct RenamedTableReads {
     /// The tables of the read that is choosing its cut.
     pending_keys: Vec<RenameKey>,
+    /// The tables that the current transaction has read.
+    transaction_keys: BTreeSet<RenameKey>,
+    /// The generation from which the statement deletes. It returns no rows, so its read does not count.
+    deletion_target: Option<TableId>,
     /// In the order of their first reads.
     tables: VecDeque<(RenameKey, TableReadCuts)>,
 }
 
-/// The cuts of a session's reads of one table since its last rename.
+/// The cuts of a session's reads of one table between a rename and the next.
 struct TableReadCuts {
     first: VersionVector,
     /// That of the last transaction that has written only other tables.
     copy: Option<VersionVector>,
     last: VersionVector,
+}
+
+/// How a removal lists the late writes that it has not seen.
+enum LateWriteListing {
+    /// It commits these conflicts.
+    Copies(Vec<ConflictCopies>),
+    /// It has only seen this part of its cut.
+    ReadCut(VersionVector),
 }
 
 /// Keeps `tables` in [`Node::pending_renames`].
@@ -73,21 +92,35 @@ impl Drop for RenameRegistration {
 }
 
 impl RenamedTableReads {
-    /// Records that the next read is one of `tables`, and returns the renamed ones.
-    pub fn start_read(&mut self, tables: &[Arc<CatalogTable>]) -> &[RenameKey] {
+    /// Records the start of a statement with `plan`, which `is_first` in its transaction or not.
+    pub fn start_statement(&mut self, plan: &PlanKind, is_first: bool) {
+        if is_first {
+            self.transaction_keys.clear();
+        }
+        self.deletion_target = match plan {
+            PlanKind::Modify(plan) if plan.assignments.is_none() && plan.returning.is_none() => {
+                Some(plan.table.schema.id)
+            }
+            _ => None,
+        };
+    }
+
+    /// Records that the next read is one of `tables`.
+    pub fn start_read(&mut self, tables: &[Arc<CatalogTable>]) {
         let keys = tables.iter().filter_map(|table| Some((table.schema.id, table.last_rename?.id)));
         self.pending_keys = keys.collect();
-        &self.pending_keys
     }
 
     /// Records the `cut` of that read.
     pub fn finish_read(&mut self, cut: &VersionVector) {
-        for key in std::mem::take(&mut self.pending_keys) {
+        let mut keys = std::mem::take(&mut self.pending_keys);
+        keys.retain(|(generation, _)| Some(*generation) != self.deletion_target);
+        self.transaction_keys.extend(&keys);
+        for key in keys {
             if let Some(cuts) = self.find_cuts(key) {
                 cuts.last.clone_from(cut);
                 continue;
             }
-            self.tables.retain(|((generation, _), _)| *generation != key.0);
             let max_count = MAX_CUT_ENTRY_COUNT / cut.iter().len().max(1);
             self.tables.drain(..self.tables.len().saturating_sub(max_count));
             let cuts = TableReadCuts { first: cut.clone(), copy: None, last: cut.clone() };
@@ -95,12 +128,12 @@ impl RenamedTableReads {
         }
     }
 
-    /// Records a transaction that has read the tables with `keys`, and commits `mutations`.
-    pub fn record_copies(&mut self, keys: &[RenameKey], mutations: &[Mutation]) {
-        for &key in keys {
-            if mutations.iter().all(|mutation| mutation.schema.id != key.0)
-                && let Some(cuts) = self.find_cuts(key)
-            {
+    /// Records that the current transaction commits `mutations`.
+    pub fn record_copies(&mut self, mutations: &[Mutation]) {
+        for (key, cuts) in
+            self.tables.iter_mut().filter(|(key, _)| self.transaction_keys.contains(key))
+        {
+            if mutations.iter().all(|mutation| mutation.schema.id != key.0) {
                 cuts.copy = Some(cuts.last.clone());
             }
         }
@@ -110,34 +143,16 @@ impl RenamedTableReads {
         self.tables.iter_mut().find(|(other, _)| *other == key).map(|(_, cuts)| cuts)
     }
 
-    /// Returns the filters for the writes that a removal of `generation` may have missed. The first
-    /// one applies whose `max_timely_row_count` is not exceeded.
-    fn list_filters(
-        &mut self,
-        generation: TableId,
-        rename: TableRename,
-        rename_cut: &VersionVector,
-    ) -> Vec<WriteFilter> {
-        let Some(cuts) = self.find_cuts((generation, rename.id)) else {
-            // A rename of an earlier release does not depend on all visible rows.
-            let min_time =
-                rename.timestamp.0.saturating_sub(ConflictRule::VISIBILITY_DELAY_MICROSECONDS);
-            let filter = build_filter(generation, rename, rename_cut.clone(), 0);
-            return vec![WriteFilter { min_timestamp: HybridTimestamp(min_time), ..filter }];
-        };
-        let reads = [
-            Some((&cuts.first, MAX_TIMELY_ROW_COUNT)),
-            cuts.copy.as_ref().map(|copy| (copy, usize::MAX)),
-            (cuts.last != cuts.first).then_some((&cuts.last, MAX_TIMELY_ROW_COUNT)),
-        ];
-        let reads = reads.into_iter().flatten();
-        reads.map(|(cut, limit)| build_filter(generation, rename, cut.clone(), limit)).collect()
+    /// Returns whether the current transaction has read `generation`, and no earlier one has copied it.
+    fn is_first_copy(&self, generation: TableId) -> bool {
+        self.transaction_keys.iter().any(|key| key.0 == generation)
+            && self.tables.iter().all(|(key, cuts)| key.0 != generation || cuts.copy.is_none())
     }
 }
 
 impl Session {
-    /// Makes the `removals` in `mutations` list the rows of late writes as conflicts.
-    pub(super) async fn exclude_late_writes(
+    /// Makes the `removals` in `mutations` list the rows of late writes in `cut` as conflicts.
+    pub(super) async fn list_dropped_late_writes(
         &mut self,
         catalog: &Catalog,
         mutations: &mut Vec<Mutation>,
@@ -145,61 +160,144 @@ impl Session {
         cut: &Cut,
     ) -> SqlResult<()> {
         for removal in removals {
-            let Some((rename, rename_cut)) = &removal.rename else {
-                continue;
-            };
-            let reads = &mut self.script_steps.renamed_table_reads;
-            let filters = reads.list_filters(removal.generation, *rename, rename_cut);
-            let mut read_cut = removal.read_cut.clone();
-            self.lower_cut_below_late_writes(&mut read_cut, &filters, cut).await;
-            if read_cut != removal.read_cut {
-                catalog.lower_read_cut(mutations, removal, &read_cut)?;
+            let (kind, mut cut) = (RemovalKind::Drop, cut.clone());
+            cut.vector.meet(&removal.read_cut);
+            let filters = self.list_filters(catalog, (removal.table, removal.generation), kind);
+            match self.find_late_writes(kind, filters, &removal.read_cut, &cut, mutations).await {
+                LateWriteListing::Copies(copies) => mutations
+                    .extend(copies.into_iter().filter_map(|part| part.into_mutation(|_| true))),
+                LateWriteListing::ReadCut(read_cut) => {
+                    catalog.lower_read_cut(mutations, removal, &read_cut)?
+                }
             }
         }
         Ok(())
     }
 
-    /// Removes from `read_cut` the late writes in `cut` that the first applicable one of `filters` selects.
-    async fn lower_cut_below_late_writes(
+    /// Makes `request` list the rows of late writes that it deletes from `table` as conflicts.
+    async fn list_deleted_late_writes(
         &mut self,
-        read_cut: &mut VersionVector,
-        filters: &[WriteFilter],
-        cut: &Cut,
-    ) {
-        for filter in filters {
-            if filter.excluded_commits.covers(read_cut) {
-                return;
-            }
-            let (summary, is_partial) = self.summarize_writes(filter, cut).await;
-            if summary.timely_row_count > filter.max_timely_row_count {
-                continue;
-            }
-            for (origin, sequence) in summary.first_late_sequences {
-                exclude_commit(read_cut, CommitId { origin, sequence });
-            }
-            // Any write in an unreachable partition may be late, unless its timestamp decides that.
-            if is_partial && summary.timely_row_count == 0 && filter.min_timestamp.0 == 0 {
-                read_cut.meet(&filter.excluded_commits);
-            }
-            return;
+        table: &CatalogTable,
+        request: &mut CommitRequest,
+    ) -> SqlResult<()> {
+        let generation = table.schema.id;
+        // A transaction that copies and deletes at one cut has missed no row that it deletes.
+        if table.is_temporary() || self.script_steps.renamed_table_reads.is_first_copy(generation) {
+            return Ok(());
         }
+        let (catalog, kind) = (self.get_committed_catalog(), RemovalKind::Delete);
+        let filters = self.list_filters(&catalog, (table.privilege_id, generation), kind);
+        let read_cut = edit_read_cut(request).clone();
+        let mut cut = Cut { vector: read_cut.clone(), timestamp: self.token.timestamp };
+        cut.vector.meet(&self.token.vector);
+        self.node.replication.get_view().get_seals().remove_void_commits(&mut cut.vector);
+        match self.find_late_writes(kind, filters, &read_cut, &cut, &request.mutations).await {
+            LateWriteListing::Copies(mut copies) if !copies.is_empty() => {
+                let keys = collect_deleted_keys(&request.mutations, generation);
+                copies
+                    .iter_mut()
+                    .try_for_each(|part| part.retain_keys(|key| keys.contains(key)))?;
+                let mutations = copies.into_iter().filter_map(|part| part.into_mutation(|_| true));
+                request.mutations.extend(mutations);
+            }
+            LateWriteListing::Copies(_) => {}
+            LateWriteListing::ReadCut(read_cut) => *edit_read_cut(request) = read_cut,
+        }
+        Ok(())
     }
 
-    /// Makes the first `DELETE` by a query after a copy list the late writes that the copy lacks.
-    /// A lower read cut would also apply to other tables, so `request` must write only `table`.
-    async fn exclude_uncopied_writes(&mut self, table: &CatalogTable, request: &mut CommitRequest) {
-        if request.mutations.iter().all(|mutation| mutation.schema.id == table.schema.id)
-            && let Some(rename) = table.last_rename
-            && let reads = &mut self.script_steps.renamed_table_reads
-            && let Some(cuts) = reads.find_cuts((table.schema.id, rename.id))
-            && let Some(copy) = cuts.copy.take()
-        {
-            let filter = build_filter(table.schema.id, rename, copy, MAX_TIMELY_ROW_COUNT);
-            let mut cut = self.token.clone();
-            self.node.replication.get_view().get_seals().remove_void_commits(&mut cut.vector);
-            Box::pin(self.lower_cut_below_late_writes(edit_read_cut(request), &[filter], &cut))
-                .await;
+    /// Returns, for each recent rename of `table`, the filters for the writes that a removal of `kind`
+    /// from `generation` may have missed. The first one applies whose `max_timely_row_count` is not exceeded.
+    fn list_filters(
+        &self,
+        catalog: &Catalog,
+        (table, generation): (TableId, TableId),
+        kind: RemovalKind,
+    ) -> Vec<Vec<WriteFilter>> {
+        let (renames, is_drop) = (catalog.list_renames(table), kind == RemovalKind::Drop);
+        let list_rename_filters = |index: usize| {
+            let ((rename, rename_cut), mut filters) = (renames[index], Vec::new());
+            let build_filter = |cut: &VersionVector, max_timely_row_count| WriteFilter {
+                generation,
+                excluded_commits: cut.clone(),
+                min_timestamp: Default::default(),
+                rename: rename.commit.map(|commit| (commit, rename.id)),
+                max_timely_row_count,
+            };
+            let reads = self.script_steps.renamed_table_reads.tables.iter();
+            let mut reads = reads.filter(|(key, _)| {
+                renames[index..].iter().any(|later| *key == (generation, later.0.id))
+            });
+            if let Some((_, cuts)) = reads.next() {
+                // Each `DELETE` repeats the search, so it needs a limit also after a copy.
+                let copy_limit = if is_drop { usize::MAX } else { MAX_TIMELY_ROW_COUNT };
+                filters.push(build_filter(&cuts.first, MAX_TIMELY_ROW_COUNT));
+                filters.extend(cuts.copy.as_ref().map(|copy| build_filter(copy, copy_limit)));
+                filters.extend(
+                    (cuts.last != cuts.first)
+                        .then(|| build_filter(&cuts.last, MAX_TIMELY_ROW_COUNT)),
+                );
+                return filters;
+            }
+            // The writes from before a rename can be a whole load, which the rename has published.
+            if is_drop && index + 1 == renames.len() {
+                let storage = self.node.replication.get_storage();
+                let min_timestamp = storage.find_visibility_time(rename);
+                filters.push(WriteFilter { min_timestamp, ..build_filter(rename_cut, 0) });
+            }
+            if catalog.is_former_name_reused(table, rename) {
+                let filter = build_filter(rename_cut, MAX_TIMELY_ROW_COUNT);
+                filters.push(WriteFilter { min_timestamp: rename.timestamp, ..filter });
+            }
+            filters
+        };
+        (0..renames.len()).map(list_rename_filters).collect()
+    }
+
+    /// Finds the late writes that the first applicable filter of each of `filter_lists` selects, for a
+    /// removal of `kind` with `read_cut` in a commit of `mutations`. `cut` is the valid part of `read_cut`.
+    async fn find_late_writes(
+        &mut self,
+        kind: RemovalKind,
+        filter_lists: Vec<Vec<WriteFilter>>,
+        read_cut: &VersionVector,
+        cut: &Cut,
+        mutations: &[Mutation],
+    ) -> LateWriteListing {
+        let (mut lowered_cut, mut applied_filters, mut is_complete) =
+            (read_cut.clone(), Vec::new(), true);
+        for filters in filter_lists {
+            for filter in filters {
+                if filter.excluded_commits.covers(&cut.vector) {
+                    break;
+                }
+                let (summary, is_partial) = self.summarize_writes(&filter, cut).await;
+                if summary.timely_row_count > filter.max_timely_row_count {
+                    continue;
+                }
+                for (&origin, &sequence) in &summary.first_late_sequences {
+                    exclude_commit(&mut lowered_cut, CommitId { origin, sequence });
+                }
+                // Any write in an unreachable partition may be late, unless its timestamp decides that.
+                if kind == RemovalKind::Drop
+                    && is_partial
+                    && summary.timely_row_count == 0
+                    && filter.min_timestamp.0 == 0
+                {
+                    lowered_cut.meet(&filter.excluded_commits);
+                    is_complete = false;
+                }
+                applied_filters
+                    .extend((!summary.first_late_sequences.is_empty()).then_some(filter));
+                break;
+            }
         }
+        let copies = match is_complete {
+            true if applied_filters.is_empty() => Some(Vec::new()),
+            true => self.copy_late_writes(kind, &applied_filters, cut, mutations).await,
+            false => None,
+        };
+        copies.map_or(LateWriteListing::ReadCut(lowered_cut), LateWriteListing::Copies)
     }
 
     /// Commits `request` with a record of the names under which it has written renamed tables.
@@ -213,8 +311,10 @@ impl Session {
     ) -> SqlResult<CommitReceipt> {
         let written = std::mem::take(&mut self.script_steps.written_tables);
         let renamed = std::mem::take(&mut self.script_steps.renamed_tables);
-        if let Some(table) = std::mem::take(&mut self.script_steps.cleanup_targets).pop() {
-            self.exclude_uncopied_writes(&table, &mut request).await;
+        for table in std::mem::take(&mut self.script_steps.cleanup_targets) {
+            if table.last_rename.is_some() {
+                Box::pin(self.list_deleted_late_writes(&table, &mut request)).await?;
+            }
             WriteFilter::add_cleanup_marker(edit_read_cut(&mut request));
         }
         let (node, start_time) = (self.node.clone(), Instant::now());
@@ -229,6 +329,7 @@ impl Session {
         if renamed.is_empty() {
             return node.replication.commit_in_order(request, order).await;
         }
+        edit_reads(&mut request).earlier_reads.push(TableRename::build_visibility_marker());
         let ddl = request.mutations.iter().filter(|found| found.schema.id == CATALOG_TABLE_ID);
         let ddl = Vec::from_iter(ddl.cloned());
         node.pending_renames.lock().extend(&renamed);
@@ -249,11 +350,13 @@ impl Session {
     ) {
         let catalog = self.get_committed_catalog();
         for &(table, seen_rename) in tables {
-            if let Some(rename) = catalog.find_last_rename(table)
-                && let Some(commit) = rename.commit
-            {
-                let is_late =
-                    seen_rename.is_none_or(|seen| seen.id != rename.id && seen.commit.is_some());
+            let renames = catalog.list_renames(table);
+            for (index, rename) in renames.iter().map(|(rename, _)| rename).enumerate() {
+                let Some(commit) = rename.commit else { continue };
+                let is_late = seen_rename.is_none_or(|seen| {
+                    seen.commit.is_some()
+                        && renames[index..].iter().all(|later| later.0.id != seen.id)
+                });
                 let has_read_rename =
                     request.read_cut.as_ref().is_none_or(|cut| cut.vector.contains_commit(commit));
                 if is_late || !has_read_rename {
@@ -264,27 +367,28 @@ impl Session {
     }
 }
 
-/// Returns the filter for the writes to `generation` that `read_cut` lacks.
-fn build_filter(
-    generation: TableId,
-    rename: TableRename,
-    read_cut: VersionVector,
-    max_timely_row_count: usize,
-) -> WriteFilter {
-    WriteFilter {
-        generation,
-        excluded_commits: read_cut,
-        min_timestamp: Default::default(),
-        rename: rename.commit.map(|commit| (commit, rename.id)),
-        max_timely_row_count,
-    }
+/// Returns the keys that `mutations` delete from `generation`.
+fn collect_deleted_keys(mutations: &[Mutation], generation: TableId) -> BTreeSet<&[Value]> {
+    let operations = mutations.iter().flat_map(|mutation| match &mutation.body {
+        MutationBody::Operations(operations) if mutation.schema.id == generation => &operations[..],
+        _ => &[],
+    });
+    let keys = operations.filter_map(|operation| match operation {
+        Operation::Delete { key } => Some(&key[..]),
+        _ => None,
+    });
+    keys.collect()
 }
 
-/// Returns the read cut of `request`, which defaults to its token.
-fn edit_read_cut(request: &mut CommitRequest) -> &mut VersionVector {
+/// Returns what `request` has read, which defaults to its token.
+fn edit_reads(request: &mut CommitRequest) -> &mut ReadCut {
     let build_default =
         || ReadCut { vector: request.token.vector.clone(), earlier_reads: Vec::new() };
-    &mut request.read_cut.get_or_insert_with(build_default).vector
+    request.read_cut.get_or_insert_with(build_default)
+}
+
+fn edit_read_cut(request: &mut CommitRequest) -> &mut VersionVector {
+    &mut edit_reads(request).vector
 }
 
 /// Removes `commit` and the later ones of its origin from `cut`.

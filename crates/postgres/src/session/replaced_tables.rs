@@ -16,7 +16,7 @@ use rumordb_storage::{CATALOG_TABLE_ID, Catalog, CatalogTable, TableRename, Writ
 use rumordb_types::{Cut, Mutation, SqlError, SqlResult, SqlState, TableId};
 
 use super::Session;
-use super::renamed_tables::{RenameKey, RenamedTableReads};
+use super::renamed_tables::RenamedTableReads;
 use super::transaction_catalog::build_replacement_error;
 use crate::plan::ModifyPlan;
 
@@ -38,8 +38,6 @@ pub(super) struct NameAssumptions {
     publications: Vec<(usize, Arc<CatalogTable>, WriteFilter)>,
     /// The privilege id of each table that it writes, and the last rename before its first write of it.
     pub written_tables: Vec<(TableId, Option<TableRename>)>,
-    /// The renamed tables that it reads.
-    read_tables: Vec<RenameKey>,
 }
 
 /// What a DDL statement does to a table.
@@ -90,7 +88,7 @@ impl ScriptSteps {
     /// Records a transaction with `assumptions` that is about to commit `mutations`.
     pub fn record_commit(&mut self, assumptions: NameAssumptions, mutations: &[Mutation]) {
         self.record_reloads(mutations);
-        self.renamed_table_reads.record_copies(&assumptions.read_tables, mutations);
+        self.renamed_table_reads.record_copies(mutations);
         self.cleanup_targets =
             assumptions.cleanup_targets.into_iter().map(|(_, table)| table).collect();
         self.written_tables = assumptions.written_tables;
@@ -273,14 +271,9 @@ impl Session {
         replaced.map_or(Ok(()), |table| Err(build_replacement_error(&table.name)))
     }
 
-    /// Records that the transaction reads `relations`.
+    /// Records that the next read is one of `relations`.
     pub(super) fn record_rotated_tables(&mut self, relations: &[Arc<CatalogTable>]) {
-        let read_tables = &mut self.transaction.assumptions.read_tables;
-        for key in self.script_steps.renamed_table_reads.start_read(relations) {
-            if !read_tables.contains(key) {
-                read_tables.push(*key);
-            }
-        }
+        self.script_steps.renamed_table_reads.start_read(relations);
     }
 }
 

@@ -14,8 +14,8 @@ use rumordb_replication::{
     ReplicationHealth,
 };
 use rumordb_storage::{
-    ConflictCopies, ReplicaSummary, Storage, TableSize, TimeProbe, TimeReport, WriteFilter,
-    WriteSummary,
+    ConflictCopies, RemovalKind, ReplicaSummary, Storage, TableSize, TimeProbe, TimeReport,
+    WriteFilter, WriteSummary,
 };
 use rumordb_types::{
     Cut, Layout, NodeId, OriginId, PartitionId, SqlError, SqlResult, SqlState, TableId, Value,
@@ -86,6 +86,14 @@ enum Request {
         cut_timeout: Duration,
     },
     MeasureCommitCapacity,
+    CopyLateWrites {
+        partition: PartitionId,
+        cut: CompactCut,
+        kind: RemovalKind,
+        filter: WriteFilter,
+        byte_limit: usize,
+        cut_timeout: Duration,
+    },
 }
 
 /// Answers the requests of this module at `node`.
@@ -370,6 +378,20 @@ pub async fn fetch_conflict_copies(
 ) -> Result<ConflictCopies, String> {
     let (cut, generations) = (replication.compact_cut(&read_plan.cut), generations.to_vec());
     let request = Request::CopyConflicts { partition, cut, generations, byte_limit, cut_timeout };
+    call_any_node(replication, read_plan.get_replicas(partition), &request, SEARCH_TIMEOUT).await
+}
+
+/// Does the same for the conflicts of a removal of `kind` with the late writes that `filter` selects.
+pub async fn fetch_late_write_copies(
+    replication: &Replication,
+    read_plan: &ReadPlan,
+    partition: PartitionId,
+    (kind, filter): (RemovalKind, &WriteFilter),
+    byte_limit: usize,
+    cut_timeout: Duration,
+) -> Result<ConflictCopies, String> {
+    let (cut, filter) = (replication.compact_cut(&read_plan.cut), filter.clone());
+    let request = Request::CopyLateWrites { partition, cut, kind, filter, byte_limit, cut_timeout };
     call_any_node(replication, read_plan.get_replicas(partition), &request, SEARCH_TIMEOUT).await
 }
 
@@ -662,6 +684,14 @@ async fn answer_request(node: Weak<Node>, request: Bytes) -> SqlResult<Bytes> {
                 storage.copy_conflicts(partition, &cut, &generations, byte_limit)
             };
             read_storage(&replication, copy_conflicts).await
+        }
+        Request::CopyLateWrites { partition, cut, kind, filter, byte_limit, cut_timeout } => {
+            let cut = replication.expand_cut(&cut)?.vector;
+            replication.catch_up_to_cut(partition, &cut, cut_timeout).await?;
+            let copy_late_writes = move |storage: &Storage| {
+                storage.copy_late_writes(partition, &cut, (kind, &filter), byte_limit)
+            };
+            read_storage(&replication, copy_late_writes).await
         }
         Request::SummarizeWrites { partition, cut, filter, cut_timeout } => {
             let cut = replication.expand_cut(&cut)?.vector;

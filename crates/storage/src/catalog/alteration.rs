@@ -14,6 +14,9 @@ use super::generations::Generation;
 use super::names::NameClaims;
 use super::{ColumnSpecification, EntryCommit, RelationName, RoleId};
 
+/// The number of renames before the last one whose late writes a removal lists.
+const MAX_EARLIER_RENAME_COUNT: usize = 3;
+
 /// One change of an existing table or view. It is stored, so new kinds are appended as variants.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Alteration {
@@ -85,6 +88,8 @@ pub(crate) struct TableAlterations {
     pub(super) last_rename: Option<TableRename>,
     /// The last rename outside an open transaction, and the commits that are visible with it.
     pub(super) committed_rename: Option<(TableRename, VersionVector)>,
+    /// The same for up to [`MAX_EARLIER_RENAME_COUNT`] renames before it, oldest first.
+    pub(super) earlier_renames: Vec<(TableRename, VersionVector)>,
     /// The last `TRUNCATE` that has discarded rows and started the current generation.
     pub(super) last_truncation: Option<CommitId>,
     /// The commits of such statements that are concurrent with a rename.
@@ -144,6 +149,11 @@ impl TableAlterations {
         }
         if let Alteration::RenameColumn(column, name) = &change.alteration {
             self.column_names.add_claim(name.clone(), change.id, *column);
+        }
+        if matches!(change.alteration, Alteration::Rename(_)) && commit.id.is_some() {
+            let renames = &mut self.earlier_renames;
+            renames.extend(self.committed_rename.take());
+            renames.drain(..renames.len().saturating_sub(MAX_EARLIER_RENAME_COUNT));
         }
         changes.push(change);
         self.cut.join(&commit.cut);

@@ -3,6 +3,7 @@
 use itertools::Itertools;
 use rumordb_types::{Mutation, SqlResult, TableId, VersionVector};
 
+use super::alteration::{Alteration, Property};
 use super::entry::Entry;
 use super::{CATALOG_TABLE_ID, Catalog, TEMPORARY_SCHEMA_PREFIX, TableRename};
 use crate::conflicts::build_conflict_deletion;
@@ -13,8 +14,8 @@ pub struct Removal {
     pub generation: TableId,
     /// The commits whose rows it discards. Other rows become conflicts.
     pub read_cut: VersionVector,
-    /// The last committed rename of the table, and the commits that are visible with it.
-    pub rename: Option<(TableRename, VersionVector)>,
+    /// The id with which its table was created.
+    pub table: TableId,
 }
 
 impl Catalog {
@@ -31,12 +32,39 @@ impl Catalog {
                     || self.is_view(table)
                     || schema_name.starts_with(TEMPORARY_SCHEMA_PREFIX))
             {
-                let rename =
-                    self.alterations.get(&table).and_then(|all| all.committed_rename.clone());
-                removals.push(Removal { generation, read_cut, rename });
+                removals.push(Removal { generation, read_cut, table });
             }
         }
         Ok(removals)
+    }
+
+    /// Returns the last committed renames of the table that was created with the id `table`, oldest first,
+    /// each with the commits that are visible with it.
+    pub fn list_renames(&self, table: TableId) -> Vec<&(TableRename, VersionVector)> {
+        let alterations = self.alterations.get(&table).into_iter();
+        alterations
+            .flat_map(|all| all.earlier_renames.iter().chain(&all.committed_rename))
+            .collect()
+    }
+
+    /// Returns whether another table has got the name that `table` had before `rename`.
+    pub fn is_former_name_reused(&self, table: TableId, rename: &TableRename) -> bool {
+        let claim =
+            self.find_former_name(table, rename).and_then(|name| self.names.find_last_claim(&name));
+        claim.is_some_and(|claim| claim.object != table)
+    }
+
+    fn find_former_name(&self, table: TableId, rename: &TableRename) -> Option<String> {
+        let changes = self.alterations.get(&table)?.changes.get(&Property::Name)?;
+        let find_change = |id| changes.iter().rfind(|change| change.id == id);
+        match find_change(rename.id)?
+            .replaced_change
+            .and_then(find_change)
+            .map(|change| &change.alteration)
+        {
+            Some(Alteration::Rename(name)) => Some(name.to_string()),
+            _ => Some(self.find_declaration(table)?.name.clone()),
+        }
     }
 
     /// Gives the entry in `mutations` that ends the generation of `removal` the lower `read_cut`.

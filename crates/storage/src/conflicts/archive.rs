@@ -2,6 +2,8 @@
 //!
 //! The commit of that statement inserts them into an internal table, each in the partition that has
 //! reported it. A cut therefore has either a conflict or its copy, under the same id.
+//!
+//! It also holds the conflicts of a removal with [late writes](crate::late_writes), which replay does not derive.
 
 use std::collections::BTreeSet;
 use std::sync::{Arc, LazyLock};
@@ -18,6 +20,7 @@ use super::{Conflict, ConflictFilter, build_deletion_row, parse_conflict_id};
 use crate::catalog::build_internal_schema;
 use crate::encoding::{decode_value, encode_value};
 use crate::keys::MAX_KEY_BATCH_SIZE;
+use crate::late_writes::{RemovalKind, WriteFilter};
 use crate::lookup::look_up_rows;
 use crate::replay::ConflictKind;
 use crate::replica::Replica;
@@ -48,6 +51,16 @@ pub struct ConflictCopies {
 }
 
 impl ConflictCopies {
+    /// Keeps the conflicts whose primary keys satisfy `is_kept`.
+    pub fn retain_keys(&mut self, is_kept: impl Fn(&[Value]) -> bool) -> SqlResult<()> {
+        for (id, bytes) in std::mem::take(&mut self.conflicts) {
+            let conflict: Conflict = decode_value(&bytes, "a copy of a conflict")?;
+            let key = conflict.primary_key.into_iter().map(|column| column.value).collect_vec();
+            self.conflicts.extend(is_kept(&key).then_some((id, bytes)));
+        }
+        Ok(())
+    }
+
     /// Returns the write that archives the conflicts whose ids satisfy `is_selected`, if there are any.
     pub fn into_mutation(self, is_selected: impl Fn(&u128) -> bool) -> Option<Mutation> {
         let conflicts = self.conflicts.into_iter().filter(|(id, _)| is_selected(id));
@@ -84,8 +97,35 @@ impl Storage {
         byte_limit: usize,
     ) -> SqlResult<ConflictCopies> {
         let filter = ConflictFilter { generations: Some(generations), ..Default::default() };
+        self.copy_selected_conflicts(partition, cut, &filter, byte_limit)
+    }
+
+    /// Returns up to `byte_limit` bytes of the conflicts that a removal of `kind` at `cut` has with the
+    /// late writes that `writes` selects. A `DELETE` counts as one of all rows.
+    pub fn copy_late_writes(
+        &self,
+        partition: PartitionId,
+        cut: &VersionVector,
+        (kind, writes): (RemovalKind, &WriteFilter),
+        byte_limit: usize,
+    ) -> SqlResult<ConflictCopies> {
+        let filter = ConflictFilter {
+            generations: Some(&[writes.generation]),
+            late_writes: Some((kind, writes)),
+            ..Default::default()
+        };
+        self.copy_selected_conflicts(partition, cut, &filter, byte_limit)
+    }
+
+    fn copy_selected_conflicts(
+        &self,
+        partition: PartitionId,
+        cut: &VersionVector,
+        filter: &ConflictFilter,
+        byte_limit: usize,
+    ) -> SqlResult<ConflictCopies> {
         let (mut copies, mut byte_count) = (ConflictCopies::default(), 0);
-        let result = self.visit_conflicts(partition, cut, &filter, |conflicts| {
+        let result = self.visit_conflicts(partition, cut, filter, |conflicts| {
             // No `DROP` has seen a void commit, so its operations stay.
             for conflict in conflicts.iter().filter(|found| found.kind != ConflictKind::LostCommit)
             {

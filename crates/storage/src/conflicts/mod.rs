@@ -25,6 +25,7 @@ use serde::{Deserialize, Serialize};
 
 use self::search::ConflictSearch;
 use crate::catalog::build_internal_schema;
+use crate::late_writes::{RemovalKind, WriteFilter};
 use crate::lookup::look_up_rows;
 use crate::operation::Key;
 use crate::replay::{ColumnValues, ConflictKind};
@@ -86,6 +87,8 @@ pub struct ConflictFilter<'a> {
     pub selects_key: Option<&'a KeyPredicate<'a>>,
     /// Selects only the rows of these generations, unless they have ended.
     pub generations: Option<&'a [TableId]>,
+    /// Selects instead the conflicts that a removal at the cut has with the late writes of a filter.
+    pub late_writes: Option<(RemovalKind, &'a WriteFilter)>,
 }
 
 type KeyPredicate<'a> = dyn Fn(&[ConflictValue]) -> bool + 'a;
@@ -167,7 +170,10 @@ pub(crate) fn visit_conflicts(
         }
         replica.check_expiries(table, cut)?;
         let table = replica.add_erasures(replica.add_expiries(table, cut), cut);
-        let search = ConflictSearch::new(replica, &table, cut, seals, &catalog)?;
+        let mut search = ConflictSearch::new(replica, &table, cut, seals, &catalog)?;
+        if let Some((kind, writes)) = filter.late_writes {
+            search = search.select_late_writes(kind, writes.find_late_writes(&table, cut)?);
+        }
         search.visit_conflicts(filter, &mut visit_batch)?;
     }
     Ok(())

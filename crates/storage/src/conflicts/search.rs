@@ -1,5 +1,6 @@
 //! Finds the keys of a table that may have conflicts at a cut, and replays them.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use itertools::Itertools;
@@ -14,9 +15,10 @@ use crate::catalog::{Catalog, TableAlterations};
 use crate::encoding::hash_to_integer;
 use crate::expiry::{ExpiryState, KeyExpiries};
 use crate::keys::{BatchSizer, KeyBatch, MAX_KEY_BATCH_SIZE, StoredOperation, visit_histories};
+use crate::late_writes::{LateWrites, RemovalKind};
 use crate::lookup::compute_summaries;
 use crate::operation::{Action, Key, measure_heap_size};
-use crate::replay::{ConflictKind, KeyState, ReplayConflict, list_key_values};
+use crate::replay::{ConflictKind, KeyState, ReplayConflict, list_key_values, list_values};
 use crate::replica::{Replica, Table};
 use crate::stored_segment::StoredSegment;
 
@@ -57,6 +59,8 @@ pub(super) struct ConflictSearch<'a> {
     has_summaries: bool,
     /// For each segment. Every key with a conflict at the cut has such a row.
     candidate_rows: Vec<RoaringBitmap>,
+    /// If present, the only conflicts are those of this removal at the cut with these commits.
+    late_commits: Option<(RemovalKind, BTreeSet<CommitId>)>,
 }
 
 impl<'a> ConflictSearch<'a> {
@@ -122,7 +126,31 @@ impl<'a> ConflictSearch<'a> {
             erasing_commits,
             has_summaries,
             candidate_rows,
+            late_commits: None,
         })
+    }
+
+    /// Returns the search for the conflicts of a removal of `kind` that has seen all of the cut but `writes`.
+    pub fn select_late_writes(self, kind: RemovalKind, writes: LateWrites) -> Self {
+        Self {
+            seen_by_drop: (kind == RemovalKind::Drop).then_some(self.cut),
+            has_summaries: false,
+            candidate_rows: writes.rows,
+            late_commits: Some((kind, writes.commits)),
+            ..self
+        }
+    }
+
+    fn is_late_commit(&self, commit: &CommitId) -> bool {
+        self.late_commits.as_ref().is_some_and(|(_, commits)| commits.contains(commit))
+    }
+
+    /// Returns the conflict of a deletion of the row in `state`, if a late commit has contributed to it.
+    fn find_late_row(&self, state: &KeyState) -> Option<(OperationId, ReplayConflict)> {
+        let losers =
+            state.list_writers().copied().filter(|id| self.is_late_commit(id)).collect_vec();
+        let (id, values) = ((*losers.first()?, 0), list_values(state.row.as_ref()?));
+        Some((id, ReplayConflict::new(ConflictKind::ConcurrentDelete, losers, values, vec![])))
     }
 
     pub fn visit_conflicts(
@@ -182,12 +210,14 @@ impl<'a> ConflictSearch<'a> {
             replays.iter_mut().zip(deletions).for_each(|(replay, id)| replay.erasing_deletion = id);
         }
         let mut byte_count = 0;
+        let is_deletion = matches!(self.late_commits, Some((RemovalKind::Delete, _)));
         visit_histories(self.table, batch, |operation, key_expiries| {
             let (key, replay) =
                 (&batch.keys[operation.key_index], &mut replays[operation.key_index]);
             batch.charge_bytes(operation.row.iter().map(measure_heap_size).sum())?;
             let pending_byte_count = replay.skipped_writes.byte_count;
-            for (id, conflict) in self.replay_operation(replay, operation, key_expiries) {
+            let found = self.replay_operation(replay, operation, key_expiries);
+            for (id, conflict) in found.into_iter().filter(|_| !is_deletion) {
                 let values = conflict.lost_values.iter().chain(&conflict.winning_values);
                 let heap_size: usize = values.map(|(_, value)| measure_heap_size(value)).sum();
                 batch.charge_bytes(CONFLICT_BYTE_COUNT + heap_size)?;
@@ -205,10 +235,12 @@ impl<'a> ConflictSearch<'a> {
             Ok(())
         })?;
         for (key, mut replay) in batch.keys.iter().zip(replays) {
-            let expired =
-                replay.last_applied.zip(replay.state.remove_expired_row(self.table, None));
+            let found = match is_deletion {
+                true => self.find_late_row(&replay.state),
+                false => replay.last_applied.zip(replay.state.remove_expired_row(self.table, None)),
+            };
             conflicts
-                .extend(expired.and_then(|(id, conflict)| self.build_conflict(key, id, conflict)));
+                .extend(found.and_then(|(id, conflict)| self.build_conflict(key, id, conflict)));
         }
         visit_batch(conflicts)
     }
@@ -266,7 +298,9 @@ impl<'a> ConflictSearch<'a> {
         }
         let kind = match self.seen_by_drop {
             _ if matches!(provenance.action, Action::Skip(_)) => return conflicts,
-            Some(seen) if seen.contains_commit(commit) => return conflicts,
+            Some(seen) if seen.contains_commit(commit) && !self.is_late_commit(&commit) => {
+                return conflicts;
+            }
             _ if self.seals.is_void(commit) => ConflictKind::LostCommit,
             Some(_) if self.cut.contains_commit(commit) => ConflictKind::DroppedTable,
             _ => return conflicts,

@@ -127,7 +127,7 @@ impl Search {
                 table_names: get_values(TABLE_COLUMN),
                 ids: get_values(ID_COLUMN),
                 selects_key: selects_key.as_ref().map(|predicate| predicate as _),
-                generations: None,
+                ..ConflictFilter::default()
             };
             let (mut page, mut byte_count) = (Page::default(), 0);
             storage.visit_conflicts(partition, &cut, &filter, |conflicts| {
