@@ -1,0 +1,102 @@
+"""The conflicts that a removal commits for the late writes of a renamed table."""
+
+import pytest
+from conftest import fetch_rows, fetch_value
+from test_definitions import (
+    connect_as_own_client,
+    connect_two_clients,
+    fetch_lost_values,
+    pass_token,
+    run_until_visible,
+)
+from test_rotation_scripts import COPY, DROP, ROTATION, SETUP, rotate_beside_writer
+
+FILLED_SETUP = f"{SETUP}; INSERT INTO orders VALUES (1)"
+DELETION = "DELETE FROM old_orders"
+DELETED_ROW_CONFLICTS = [("concurrent_delete", {"id": 2})]
+
+
+@pytest.mark.parametrize(
+    ("statements", "expected_conflicts"),
+    [
+        pytest.param([DELETION], DELETED_ROW_CONFLICTS, id="delete"),
+        pytest.param(
+            [f"{DELETION} WHERE id < 2", DELETION], DELETED_ROW_CONFLICTS, id="delete_in_batches"
+        ),
+        pytest.param(
+            ["ALTER TABLE old_orders RENAME TO done", "DROP TABLE done"],
+            [("dropped_table", {"id": 2})],
+            id="second_rename",
+        ),
+    ],
+)
+def test_late_row_is_listed_by_a_connection_without_a_read(
+    start_cluster, statements, expected_conflicts
+):
+    cluster = start_cluster()
+    cluster.run_statements(FILLED_SETUP)
+    job, writer, cleanup = [connect_as_own_client(cluster, index)[0] for index in range(3)]
+    writer.execute("BEGIN; INSERT INTO orders VALUES (2)")
+    run_until_visible(job, ROTATION)
+    run_until_visible(job, COPY)
+    run_until_visible(writer, "COMMIT")
+    pass_token(job, cleanup)
+    for statement in statements:
+        cleanup.execute(statement, prepare=True)
+    assert fetch_lost_values(cleanup) == expected_conflicts
+
+
+def test_deletion_lists_only_the_late_rows_that_it_deletes(start_cluster):
+    job, writer = connect_two_clients(start_cluster, FILLED_SETUP)
+    assert rotate_beside_writer(job, writer, [ROTATION, COPY], f"{DELETION} WHERE id < 2") == []
+    run_until_visible(job, DELETION)
+    assert fetch_lost_values(job) == DELETED_ROW_CONFLICTS
+    run_until_visible(job, "DELETE FROM system.conflicts")
+    run_until_visible(job, "INSERT INTO old_orders VALUES (2)")
+    run_until_visible(job, DELETION)
+    assert fetch_lost_values(job) == []
+
+
+@pytest.mark.parametrize(
+    "transfer", [f"{COPY}; {DELETION}", f"{DELETION} RETURNING *"], ids=["copy", "returning"]
+)
+def test_deletion_lists_no_late_row_that_its_transaction_has_copied(start_cluster, transfer):
+    job, writer = connect_two_clients(start_cluster, FILLED_SETUP)
+    writer.execute("BEGIN; INSERT INTO orders VALUES (2)")
+    run_until_visible(job, ROTATION)
+    run_until_visible(job, transfer)
+    run_until_visible(writer, "COMMIT")
+    run_until_visible(job, transfer)
+    assert fetch_rows(job, "TABLE old_orders") == []
+    assert fetch_lost_values(job) == []
+
+
+@pytest.mark.parametrize("removal", [DELETION, DROP], ids=["delete", "drop"])
+def test_late_update_is_listed_without_the_later_writes_of_its_node(start_cluster, removal):
+    job, writer = connect_two_clients(
+        start_cluster,
+        "CREATE TABLE orders (code text, id int, cents numeric, PRIMARY KEY (id, code)); "
+        "INSERT INTO orders VALUES ('a', 1, 1), ('b', 2, 2)",
+    )
+    writer.execute("BEGIN; UPDATE orders SET cents = 7 WHERE (id, code) = (1, 'a')")
+    run_until_visible(job, ROTATION)
+    job.execute("TABLE old_orders")
+    run_until_visible(writer, "COMMIT")
+    run_until_visible(writer, "INSERT INTO old_orders VALUES ('c', 3, 3)")
+    run_until_visible(job, removal)
+    assert [values["cents"] for _, values in fetch_lost_values(job)] == [7]
+
+
+@pytest.mark.parametrize("removal", [DELETION, DROP], ids=["delete", "drop"])
+def test_late_rows_beyond_the_size_of_the_copies_are_listed(start_cluster, removal):
+    job, writer = connect_two_clients(
+        start_cluster, "CREATE TABLE orders (id int PRIMARY KEY, note text)"
+    )
+    writer.execute(
+        "BEGIN; INSERT INTO orders SELECT i, repeat('x', 10000) FROM generate_series(1, 1000) s (i)"
+    )
+    run_until_visible(job, ROTATION)
+    job.execute("TABLE old_orders")
+    run_until_visible(writer, "COMMIT")
+    run_until_visible(job, removal)
+    assert fetch_value(job, "SELECT count(*) FROM system.conflicts") == 1000
