@@ -26,6 +26,7 @@ use rumordb_storage::{
     CATALOG_TABLE_ID, Catalog, CatalogTable, ConflictCopies, Removal, RemovalKind, TableRename,
     WriteFilter,
 };
+use rumordb_types::hash::hash_key;
 use rumordb_types::{
     CommitId, Cut, Mutation, MutationBody, Operation, SqlResult, TableId, Value, VersionVector,
 };
@@ -193,7 +194,7 @@ impl Session {
         self.node.replication.get_view().get_seals().remove_void_commits(&mut cut.vector);
         match self.find_late_writes(kind, filters, &read_cut, &cut, &request.mutations).await {
             LateWriteListing::Copies(mut copies) if !copies.is_empty() => {
-                let keys = collect_deleted_keys(&request.mutations, generation);
+                let keys = collect_deleted_keys(request, generation);
                 copies
                     .iter_mut()
                     .try_for_each(|part| part.retain_keys(|key| keys.contains(key)))?;
@@ -367,9 +368,13 @@ impl Session {
     }
 }
 
-/// Returns the keys that `mutations` delete from `generation`.
-fn collect_deleted_keys(mutations: &[Mutation], generation: TableId) -> BTreeSet<&[Value]> {
-    let operations = mutations.iter().flat_map(|mutation| match &mutation.body {
+/// Returns the keys that `request` deletes from `generation`, except for those whose rows its client has
+/// read before. Replay lists the changes since such a read.
+fn collect_deleted_keys(request: &CommitRequest, generation: TableId) -> BTreeSet<&[Value]> {
+    let reads = request.read_cut.iter().flat_map(|cut| &cut.earlier_reads);
+    let read_rows: BTreeSet<_> =
+        reads.flat_map(|read| &read.values).map(|value| value.row).collect();
+    let operations = request.mutations.iter().flat_map(|mutation| match &mutation.body {
         MutationBody::Operations(operations) if mutation.schema.id == generation => &operations[..],
         _ => &[],
     });
@@ -377,7 +382,7 @@ fn collect_deleted_keys(mutations: &[Mutation], generation: TableId) -> BTreeSet
         Operation::Delete { key } => Some(&key[..]),
         _ => None,
     });
-    keys.collect()
+    keys.filter(|key| !read_rows.contains(&(generation, hash_key(*key)))).collect()
 }
 
 /// Returns what `request` has read, which defaults to its token.
