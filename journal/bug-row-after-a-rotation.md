@@ -20,15 +20,10 @@ The first version of the search missed a row in 10 of 64 runs of 15 swaps beside
 A commit now waits, for at most 1 s, for a rename of its table that its node is committing. No row was missing in 96 runs.
 Failing the writer was rejected: it would fail plain inserts at each rotation, and cannot work across a partition.
 
-**What stays.**
-
-- A read cut cannot omit one commit without the later ones of its origin. So the rule does not apply to a table that is in use under its new name:
-  one with over 10,000 inserts and updates since the last read, unless the connection has copied it, or without a read, with any.
-- A connection that has not read the table misses a write from over 10 s before the rename that was still behind a partition during the copy.
-- A `DELETE` lists no late row if its connection has not copied the table, or if its transaction also writes another table.
+**Later changes.** The removal now [commits copies of the late writes](bug-late-rows-lower-the-read-cut.md), and [covers the outage of a writer](bug-visibility-time-of-a-rename.md).
 
 **Cost.** One more round trip to every partition in the removal of a renamed table. A late row is also listed if another connection or a later read has copied it.
 With a late row, the later writes of its origin to that table are listed too.
 
-**Tests.** `test_late_writers.py`, in which the case for the second gap is expected to fail, `test_late_row_is_listed_by_each_form_of_a_rotation`, `test_every_run_of_a_swap_lists_a_late_row`,
+**Tests.** `test_late_writers.py`, `test_late_row_is_listed_by_each_form_of_a_rotation`, `test_every_run_of_a_swap_lists_a_late_row`,
 `test_row_that_commits_after_the_copy_of_a_rotated_table_is_listed` and `test_row_that_a_copy_has_missed_is_listed_by_a_later_drop`.
