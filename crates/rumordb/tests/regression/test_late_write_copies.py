@@ -3,9 +3,11 @@
 import pytest
 from conftest import fetch_rows, fetch_value
 from test_definitions import (
+    connect_across_partition,
     connect_as_own_client,
     connect_two_clients,
     fetch_lost_values,
+    heal_partition,
     pass_token,
     run_until_visible,
 )
@@ -100,3 +102,26 @@ def test_late_rows_beyond_the_size_of_the_copies_are_listed(start_cluster, remov
     run_until_visible(writer, "COMMIT")
     run_until_visible(job, removal)
     assert fetch_value(job, "SELECT count(*) FROM system.conflicts") == 1000
+
+
+@pytest.mark.parametrize(
+    "statements",
+    [
+        pytest.param(["SELECT count(*) FROM old_orders", DROP], id="count"),
+        pytest.param([DELETION], id="delete"),
+        pytest.param([DROP], id="control"),
+    ],
+)
+def test_row_from_before_the_rename_is_listed_if_another_connection_has_made_the_copy(
+    start_cluster, statements
+):
+    cluster, job, writer = connect_across_partition(start_cluster, FILLED_SETUP)
+    writer.execute("INSERT INTO orders VALUES (2)")
+    job.execute(ROTATION)
+    job.execute(COPY)
+    heal_partition(cluster, job, writer)
+    cleanup, _ = connect_as_own_client(cluster, 0)
+    pass_token(job, cleanup)
+    for statement in statements:
+        run_until_visible(cleanup, statement)
+    assert [values for _, values in fetch_lost_values(cleanup)] == [{"id": 2}]
