@@ -185,6 +185,12 @@ fn build_deltas() -> Vec<Delta> {
             row: build_row(2, "c"),
             assignments: assign(2, AssignmentAction::Set(Value::Null)),
         },
+        Operation::Upsert {
+            row: build_row(2, "e"),
+            assignments: assign(2, AssignmentAction::SetInserted(Value::Text("e".into()))),
+            branch: UpsertBranch::Unknown,
+            defaults: DefaultColumns::from_iter([schema.columns[1].id]),
+        },
         Operation::Update { key, assignments: assign(1, AssignmentAction::Increment(amount)) },
         Operation::Delete { key: vec![Value::Integer(3)] },
     ]);

@@ -140,3 +140,99 @@ impl ConflictRule {
             && !self.get_context().is_some_and(is_late)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::OriginId;
+
+    const TABLE: TableId = TableId(5);
+    const COLUMN: ColumnId = ColumnId(6);
+    const KEY: Value = Value::Integer(7);
+
+    fn build_commit_id(sequence: u64) -> CommitId {
+        CommitId { origin: OriginId(1), sequence }
+    }
+
+    /// The client has read `COLUMN` of the row with `key_hash` at commit 2, and incremented it in commit 4.
+    fn build_rule(key_hash: u64) -> ConflictRule {
+        let own_increment = Some(build_commit_id(4));
+        let read = EarlierRead {
+            cut: VersionVector::from_iter([(OriginId(1), 2)]),
+            values: vec![ReadValue { row: (TABLE, key_hash), column: COLUMN, own_increment }],
+        };
+        let context = RuleContext {
+            read_cut: Some(VersionVector::from_iter([(OriginId(1), 3)])),
+            late_nodes: vec![NodeId(8)],
+            late_since: HybridTimestamp(9),
+        };
+        ConflictRule::from(context).add_reads(vec![read], vec![(NodeId(8), HybridTimestamp(10))])
+    }
+
+    #[test]
+    fn rule_has_version_3_only_with_reads_or_times() {
+        assert_eq!(ConflictRule::default().add_reads(vec![], vec![]), ConflictRule::default());
+        let rule = ConflictRule::default().add_reads(vec![], vec![(NodeId(8), HybridTimestamp(1))]);
+        assert!(matches!(rule, ConflictRule::Version3(_)), "{rule:?}");
+        assert_eq!(rule.get_context(), Some(&RuleContext::default()));
+    }
+
+    #[test]
+    fn earlier_read_precedes_only_the_commits_outside_its_cut() {
+        let rule = build_rule(hash_key([&KEY]));
+        for (table, key, column, sequence, expected) in [
+            (TABLE, KEY, Some(COLUMN), 3, true),
+            (TABLE, KEY, None, 3, true),
+            (TABLE, KEY, Some(COLUMN), 2, false),
+            (TABLE, KEY, Some(COLUMN), 4, false),
+            (TABLE, KEY, Some(COLUMN), 5, true),
+            (TABLE, KEY, Some(ColumnId(1)), 3, false),
+            (TABLE, Value::Integer(8), None, 3, false),
+            (TableId(1), KEY, None, 3, false),
+        ] {
+            let actual = rule.has_read_before((table, [&key]), column, build_commit_id(sequence));
+            assert_eq!(actual, expected, "{table} {key:?} {column:?} {sequence}");
+        }
+        assert!(!ConflictRule::default().has_read_before(
+            (TABLE, [&KEY]),
+            None,
+            build_commit_id(3)
+        ));
+    }
+
+    #[test]
+    fn commit_of_a_late_node_is_readable_up_to_its_recorded_time() {
+        let rule = build_rule(0);
+        for (node, timestamp, expected) in [(8, 10, true), (8, 11, false), (7, 1, false)] {
+            assert_eq!(rule.was_readable(NodeId(node), HybridTimestamp(timestamp)), expected);
+        }
+        assert!(!ConflictRule::default().was_readable(NodeId(8), HybridTimestamp(1)));
+    }
+
+    #[test]
+    fn version_3_keeps_the_late_nodes_of_its_context() {
+        let timestamp = HybridTimestamp(2 * ConflictRule::VISIBILITY_DELAY_MICROSECONDS);
+        for (node, earlier_timestamp, expected) in [(8, 9, false), (8, 8, true), (7, 9, true)] {
+            let earlier = (NodeId(node), HybridTimestamp(earlier_timestamp));
+            assert_eq!(build_rule(0).was_visible(timestamp, earlier), expected);
+        }
+    }
+
+    /// Commit logs, deltas and commit indexes hold these bytes.
+    #[test]
+    fn each_version_keeps_its_stored_format() {
+        let context: &[u8] = &[1, 1, 1, 3, 1, 8, 9];
+        let reads: &[u8] = &[1, 1, 1, 2, 1, 5, 11, 6, 1, 1, 4];
+        let version_3 = build_rule(11);
+        let version_2 = ConflictRule::from(version_3.get_context().unwrap().clone());
+        for (rule, bytes) in [
+            (ConflictRule::Version1, vec![0]),
+            (ConflictRule::default(), vec![1, 0]),
+            (version_2, [&[1, 1], context].concat()),
+            (version_3, [&[2], context, reads, &[1, 8, 10]].concat()),
+        ] {
+            assert_eq!(postcard::to_vec(&rule).unwrap(), bytes);
+            assert_eq!(postcard::from_bytes::<ConflictRule>(&bytes).unwrap(), rule);
+        }
+    }
+}

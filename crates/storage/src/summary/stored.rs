@@ -127,9 +127,12 @@ pub(crate) fn find_current_rows(
             let (flags, row_index) = (&segment.flags, found.row_index);
             if !flags.masked.contains(row_index) && !flags.pending.contains(row_index) {
                 let address = RowAddress { segment_index, row_index };
-                let previous = addresses[found.key_index as usize].replace(address);
-                debug_assert_eq!(previous, None, "the key of {address:?} has two current rows");
-                row_count += usize::from(previous.is_none());
+                if let Some(previous) = addresses[found.key_index as usize].replace(address) {
+                    let cause =
+                        format!("one key has the current rows {previous:?} and {address:?}");
+                    return Err(build_corruption_error("the row flags of a table", cause));
+                }
+                row_count += 1;
             }
         }
     }
