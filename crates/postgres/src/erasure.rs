@@ -13,7 +13,7 @@ use rumordb_storage::build_erasure;
 use rumordb_types::{Clock, CommitId, Cut, SqlResult, SystemClock, VersionVector};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Mutex;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::expiry::{compute_round_interval, find_node_rank, poll_condition};
 use crate::node::{Node, convert_join_error};
@@ -26,7 +26,9 @@ use crate::system::{
 const CHECKS_PER_INTERVAL: u32 = 24;
 /// How long `VACUUM` waits for a commit to become stable, for earlier transactions, and for the log.
 const VACUUM_TIMEOUT: Duration = Duration::from_secs(10);
-/// How long it waits for the rewrite of one segment.
+/// How much longer than for one of those it waits for all of them together.
+const TOTAL_TIMEOUT_MARGIN: Duration = Duration::from_secs(7);
+/// How long it waits for the rewrite of one segment, if all nodes answer.
 const REWRITE_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// How far one node is in removing erased values from its files.
@@ -34,7 +36,7 @@ const REWRITE_TIMEOUT: Duration = Duration::from_secs(30);
 pub enum RemovalState {
     /// `step_count` grows while the replicas make progress.
     Rewriting { step_count: u64 },
-    /// Only the commit log may still hold values.
+    /// Only the commit log may still hold values, or a replica waits for the commits of an erasure.
     AwaitingLog,
     /// The same, and deferred commits keep its files until an outage has ended.
     AwaitingHeal,
@@ -85,6 +87,8 @@ pub async fn erase_deleted_values(node: &Node, token: &Cut) -> SqlResult<Option<
     let replication = &node.replication;
     let node_count = replication.list_node_states().len();
     let timeout = VACUUM_TIMEOUT + 3 * compute_round_interval(node_count);
+    let start_time = Instant::now();
+    let deadline = start_time + timeout + TOTAL_TIMEOUT_MARGIN;
     let mut acknowledged = fetch_acknowledged_commits(replication).await;
     acknowledged.commits.join(&token.vector);
     let is_stable = |commits: &VersionVector| {
@@ -92,8 +96,9 @@ pub async fn erase_deleted_values(node: &Node, token: &Cut) -> SqlResult<Option<
         let valid_commits = view.get_seals().select_valid_commits(commits);
         view.is_ready() && view.get_stable_cut().vector.covers(&valid_commits)
     };
+    let remaining_time = timeout.saturating_sub(start_time.elapsed());
     let has_all_deletions =
-        poll_condition(timeout, || async { is_stable(&acknowledged.commits) }).await;
+        poll_condition(remaining_time, || async { is_stable(&acknowledged.commits) }).await;
     if !is_stable(&token.vector) {
         let message =
             "nothing was erased, because this session's writes have not reached all replicas";
@@ -118,26 +123,29 @@ pub async fn erase_deleted_values(node: &Node, token: &Cut) -> SqlResult<Option<
         confirmations.len() > node_count / 2
             && confirmations.iter().all(|(_, held)| *held == commits)
     };
-    if !poll_condition(timeout, is_released).await {
+    if timeout_at(deadline, poll_condition(timeout, is_released)).await != Ok(true) {
         let message = "the deleted values stay on disk until earlier transactions and backups have \
                        ended, and more than half of the nodes and two replicas of each partition are reachable";
         return Ok(Some(message.into()));
     }
-    Ok(wait_for_removal(replication, commits, timeout).await?.or(omission_warning))
+    Ok(wait_for_removal(replication, commits, timeout, deadline).await?.or(omission_warning))
 }
 
 /// Waits until the values of the erasures in `commits` have left the files of all nodes, or returns
-/// the text of a warning once no node has made progress for `timeout`.
+/// the text of a warning once no node has made progress for `timeout`, or at `deadline`. That is
+/// extended while all nodes answer, and one rewrites its files.
 async fn wait_for_removal(
     replication: &Replication,
     commits: VersionVector,
     timeout: Duration,
+    mut deadline: Instant,
 ) -> SqlResult<Option<String>> {
     let node_count = replication.list_node_states().len();
     let layout = replication.get_network().get_layout();
     let (mut known_states, mut progress_time) = (HashSet::new(), Instant::now());
     loop {
         let answers = expedite_erasure(replication, commits.clone()).await;
+        let has_all_answers = answers.len() >= node_count;
         let (mut blocked_count, mut unfinished_count) =
             (node_count.saturating_sub(answers.len()), 0);
         let (mut progress_timeout, mut void_log_nodes) = (timeout, Vec::new());
@@ -150,7 +158,8 @@ async fn wait_for_removal(
                 blocked_count += 1;
                 continue;
             }
-            if matches!(state, RemovalState::Rewriting { .. }) {
+            if has_all_answers && matches!(state, RemovalState::Rewriting { .. }) {
+                deadline = deadline.max(Instant::now() + timeout);
                 progress_timeout = timeout.max(REWRITE_TIMEOUT);
             }
             unfinished_count += usize::from(!matches!(state, RemovalState::Finished { .. }));
@@ -170,7 +179,7 @@ async fn wait_for_removal(
             return Ok(Some(format!(
                 "{blocked_count} of {node_count} nodes keep the deleted values until {subject} are reachable"
             )));
-        } else if progress_time.elapsed() >= progress_timeout {
+        } else if progress_time.elapsed() >= progress_timeout || Instant::now() >= deadline {
             return Ok(Some(format!(
                 "{} of {node_count} nodes keep the deleted values until they have rewritten their \
                  files, and each partition has two reachable replicas",
@@ -193,6 +202,7 @@ pub async fn remove_erased_values(node: &Node, commits: VersionVector) -> SqlRes
     let storage = node.replication.get_storage().clone();
     let state = tokio::task::spawn_blocking(move || {
         Ok(match storage.expedite_erasures(&commits)? {
+            false if !storage.holds_erased_commits(&commits) => RemovalState::AwaitingLog,
             false => RemovalState::Rewriting { step_count: storage.count_erasure_steps() },
             true if is_stable && has_log_files && has_deferrals => RemovalState::AwaitingHeal,
             true if !is_stable || has_log_files => RemovalState::AwaitingLog,

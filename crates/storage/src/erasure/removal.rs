@@ -56,6 +56,16 @@ impl Storage {
             && !self.files.list_files()?.iter().any(is_old_log))
     }
 
+    /// Returns whether each replica holds the erasures in `commits`, and all commits of their frontiers.
+    pub fn holds_erased_commits(&self, commits: &VersionVector) -> bool {
+        let state = self.state.load();
+        state.replicas.values().all(|replica| {
+            let mut required = replica.erasures.join_frontiers(commits);
+            required.join(commits);
+            replica.vector.covers(&state.seals.select_valid_commits(&required))
+        })
+    }
+
     /// Returns a number that grows while erasures make progress.
     pub fn count_erasure_steps(&self) -> u64 {
         self.writer.lock().erasure_step_count
