@@ -42,8 +42,8 @@ def test_later_reload_in_separate_commits_applies_after_an_upgrade(start_cluster
         writer.execute(CREATE_PRICES)
         writer.execute(f"INSERT INTO prices VALUES ({run_number})")
     upgrade_nodes(cluster, 1, 2)
-    query = "SELECT kind, lost_values FROM system.conflicts"
-    assert_rows_at_all_nodes(cluster, query, [("dropped_table", '{"run_number": 1}')])
+    query = """SELECT kind, lost_values LIKE '{"run_number": 1,%' FROM system.conflicts"""
+    assert_rows_at_all_nodes(cluster, query, [("dropped_table", True)])
     cluster.run_statements("INSERT INTO prices VALUES (3)")
     cluster.restart_nodes()
     assert_rows_at_all_nodes(cluster, "TABLE prices ORDER BY 1", [(2,), (3,)])

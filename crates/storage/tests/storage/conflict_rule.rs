@@ -104,6 +104,31 @@ fn update_of_version_1_is_a_conflict_at_a_cut_without_the_increment_that_made_it
 }
 
 #[test]
+fn earlier_read_of_version_3_stays_a_conflict_after_a_restart_and_a_pull() {
+    let mut sides = Sides::start();
+    let (cut, schema) = (sides.left.get_vector(), sides.schema.clone());
+    let row = (schema.id, hash::hash_key([&Value::Integer(1)]));
+    let value =
+        conflict_rule::ReadValue { row, column: schema.columns[QUANTITY].id, own_increment: None };
+    let read = conflict_rule::EarlierRead { cut, values: vec![value] };
+    commit_at(&sides.left, 1, 10, vec![build_mutation(&schema, vec![sides.build_set(11)])]);
+    let mutations = vec![build_mutation(&schema, vec![sides.build_set(12)])];
+    let mut commit = build_commit((2, 1), 20, &sides.left.get_vector(), mutations);
+    commit.dependencies.rule = ConflictRule::default().add_reads(vec![read], vec![]);
+    sides.left.apply_commit(&commit);
+    let expected = ["concurrent_update: [quantity=Integer(11)] -> [quantity=Integer(12)]"];
+    for has_checkpoint in [false, true] {
+        if has_checkpoint {
+            sides.left.finish_maintenance();
+        }
+        sides.left.restart_process();
+        assert_eq!(describe_conflicts(&sides.left.read_conflicts()), expected);
+    }
+    sides.right.pull_all(&sides.left, 1 << 20);
+    assert_eq!(describe_conflicts(&sides.right.read_conflicts()), expected);
+}
+
+#[test]
 fn resent_upsert_of_a_new_row_is_no_conflict() {
     let sides = Sides::start();
     let Operation::Update { assignments, .. } = sides.build_set(1) else { unreachable!() };
