@@ -14,6 +14,6 @@ followed, the table has none. The other policy is a `concurrent_alteration` conf
 **Considered, not built.** An entry for "no policy" at each creation would put a policy into the token of nearly every `CREATE TABLE`, which
 nodes of release 629d09a refuse. A table id that includes the policy would turn all rows of one side into conflicts.
 
-**Cost.** A commit id in memory for each creation. No format changes, so the rule also applies to stored catalogs: such a table loses its policy at the upgrade, with a conflict.
+**Cost.** A commit id in memory for each creation. No format changes. The rule [does not apply](bug-upgrade-removes-a-policy.md) to the policies of 629d09a.
 
 **Tests.** `test_policy_of_a_concurrent_create_table_keeps_the_rows_of_a_table_without_policy` and `test_concurrent_creation_policies.py`.

@@ -12,3 +12,6 @@ cancellable, and their error says that the preceding statements are committed.
 **Cost.** None.
 
 **Test.** `test_timeout_does_not_fail_a_query_string_after_its_commit`.
+
+The `57014` of a final `VACUUM` or `wait_until_visible` breaks no promise: the commit is whole and durable, and the error says so. `docs/sql.md` wrongly said that
+they ignore timeouts too. `test_cancelled_vacuum_reports_the_commit_of_its_query_string` checks the error.

@@ -2,6 +2,7 @@
 
 import pytest
 import test_upgrade
+from conftest import fetch_rows
 from test_membership import connect_with_token
 from test_upgrade import assert_rows_at_all_nodes, start_previous_cluster, upgrade_nodes
 
@@ -49,3 +50,16 @@ def test_later_reload_in_separate_commits_applies_after_an_upgrade(start_cluster
     assert_rows_at_all_nodes(cluster, "TABLE prices ORDER BY 1", [(2,), (3,)])
     cluster.run_statements("TRUNCATE prices", "INSERT INTO prices VALUES (4)")
     assert_rows_at_all_nodes(cluster, "TABLE prices", [(4,)])
+
+
+def test_later_first_load_at_an_older_node_applies_after_an_upgrade(start_cluster):
+    """The `DROP` finds no table, so the commit of the older node equals a plain creation."""
+    cluster = start_previous_cluster(start_cluster)
+    upgrade_nodes(cluster, 0)
+    for index in (0, 1):
+        connect_with_token(cluster, index).execute(
+            f"DROP TABLE IF EXISTS prices; {CREATE_PRICES}; INSERT INTO prices VALUES ({index})"
+        )
+    upgrade_nodes(cluster, 1, 2)
+    assert_rows_at_all_nodes(cluster, "SELECT kind FROM system.conflicts", [("dropped_table",)])
+    assert fetch_rows(cluster.connect(), "TABLE prices") == [(1,)]
