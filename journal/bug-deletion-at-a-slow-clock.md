@@ -1,4 +1,4 @@
-# Open: an insert undoes a deletion at a node with a slow clock
+# An insert undid a deletion at a node with a slow clock
 
 **Found by** a model's reading of the fix for fast clocks, and then reproduced on three nodes.
 
@@ -7,6 +7,11 @@ The row exists, and no conflict is listed.
 
 **Cause**, by reading. An insert counts as having seen each deletion whose timestamp is over 10 s older. The timestamp of a slow node follows the last commit that it has seen, so in an idle cluster it is that old from the start.
 
-**Fix.** None was tried. The node could take the median of its estimates of the members' clocks, if that is later than its own.
+**Fix.** If the clocks of more than half of the nodes are over 5 s ahead of its own, a node takes the time that they have all reached (`estimate_commit_time`). An estimate is never too high, so a
+correct clock among correct ones is not affected. During an outage, commits already followed the fastest clock.
+
+**Cost.** If most clocks are ahead, the timestamps follow them even if their nodes take no write.
+
+**Limit**, by reasoning. Half of the nodes, as one of two, are no majority. A node has no estimates until a peer has answered after its start.
 
 **Test.** `test_insert_over_a_deletion_at_a_slow_clock_is_listed` in `test_remaining_limits.py`.

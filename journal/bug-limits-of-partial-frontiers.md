@@ -30,3 +30,5 @@ To do so for every origin with unreadable commits would turn ordinary staleness 
 
 **Limits**, by reasoning. A deferred commit still waits for a readable whole frontier. So do the last commits of a node that stays down, and those of an origin
 whose earlier commits were hidden for over 15 s before a restart.
+
+`test_last_write_of_a_second_failed_node_is_visible_beside_an_unreachable_backlog` is an expected failure.

@@ -10,7 +10,16 @@
 In the same state, a `DELETE` of an absent key is listed as `skipped_delete` if another session inserts that key just afterwards. That has no test.
 
 **Fix of the second.** If the lookup at the newer cut shows that the key has no row there either, the statement stores no skipped write. That also ends the false `skipped_delete`.
-If no reachable replica has that cut for the key, the skipped write stays, and with it the failed queries: the alternative is an update that is neither applied nor listed.
+If no reachable replica has that cut for the key, the skipped write stays. Its commit, like any other at that node, followed the unreadable ones in its origin.
+So a node now replaces its origins once commits that were readable have no reachable replica (`writer.rs`). The queries of a session that has not read those commits then succeed.
 
-**The first is open, and was not tried.** All reads of a transaction see one cut, and this one lacks the row. An error would refuse a write for a fault, and a write without reading would report a row that
-the transaction cannot select.
+**Fix of the first.** The first read of a transaction block that may write includes the regressed commits, if a responsive replica of each set holds them (`build_read_token`).
+They enter the token only if that read succeeds. A cut with those commits prefers their holders.
+
+**Cost.** Such a transaction depends on commits with one reachable copy: its writes are hidden from others until the lagging replica has caught up, and its session fails
+if that copy fails first. Each replacement of the origins adds an entry to the version vectors for each new origin that takes a commit.
+
+**Still open, not tried.** The write misses the row, and is listed, in an implicit transaction of several statements, and if another set has no holder. The first read of the former
+cannot know that a write follows, and the latter cannot read the newer cut of a whole table.
+
+**Tests.** Also `test_transaction_reads_and_updates_all_shown_rows` and `test_session_reads_after_writes_beside_commits_without_a_replica`.

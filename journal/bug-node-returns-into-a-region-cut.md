@@ -11,13 +11,13 @@ earlier one joined with its token, with notices. A lookup then also asks the dor
 An independent, model-run test found that a mirror has forgotten those after two minutes. So such a client uses that frontier only if its writers themselves answer, and for 50 minutes.
 
 **Cost.** A new session can see less than an earlier one did. That frontier stands still until the heal, and does not survive a restart.
-A session that has read or depends on the missed write still fails, and so does one that has written at n4: the write has no reachable copy.
+A session that has read or depends on the missed write still fails: the write has no reachable copy.
 
 **Test.** `test_new_session_reads_in_a_region_whose_node_died_before_the_region_cut`.
 
-**Open.** `test_session_reads_own_write_in_a_region_whose_node_has_missed_another` has two expected failures. Neither fix was built:
+**Second fix.** A commit at n4 followed the missed write in an origin of n4, so its session failed too. A node now replaces its origins when it first needs an earlier frontier, and counts
+all commits after that frontier as slow dependencies. That uses few further origins, because the stable frontier stands still in this state anyway. Cost: the new origins stay in the version vectors.
 
-| a new session depends on the missed write because | possible fix | why not |
-| --- | --- | --- |
-| its `UPDATE` reads the stable frontier | read the earlier one | it would miss a row of that write and do nothing, which is worse than the error |
-| its commit follows that write in an origin of n4 | new origins, with the earlier frontier as the stable one | all commits of other nodes would be slow dependencies until the heal, and use up the origins |
+**Open, not tried.** An `UPDATE` by key reads the stable frontier, so its session depends on the missed write. At the earlier frontier it would miss a row of that write and do nothing, which is worse than the error.
+
+**Test.** `test_session_reads_own_write_in_a_region_whose_node_has_missed_another`. Its case `update` is an expected failure.

@@ -1,4 +1,4 @@
-# Open: a notice says "since 1970-01-01"
+# A notice said "since 1970-01-01"
 
 **Found by** an independent, model-run test of the operator's tools, as a lead.
 
@@ -7,7 +7,10 @@ disk is current, names the year 1970. So does the notice about such an added nod
 
 **Cause.** Both times derive from the last commit of the node, and there is none. The notice is true, but gives no bound.
 
-**Rejected by reasoning.** The newest timestamp in the stored frontier can follow a fast clock, and so be later than a missing write. The fix left to try is to store
-the node's own wall-clock time in each checkpoint, which changes the format of the commit log.
+**Fix.** The first commit of a node follows all commits of its stable frontier. So without an own commit, the notice about its disk takes the oldest timestamp among the entries of that stored frontier.
+The newest one was rejected, because it is more likely to follow a fast clock. No cost.
+
+**Still open, not tried.** The notice about another node that has no readable commit names 1970 if that node has not reported since the reader's node started. The commits of other nodes are
+no bound for it. A stored wall-clock time would be one, and would change the format of the commit log.
 
 **Test.** `test_notice_of_a_restarted_node_has_a_time` in `test_added_nodes.py`.

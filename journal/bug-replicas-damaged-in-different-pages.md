@@ -27,3 +27,5 @@ ends, those files stay open, and their recent rows in memory.
 a segment with a damaged footer at all three replicas.
 
 **Tests.** `test_replicas_that_are_damaged_in_different_pages_are_combined`, `test_damaged_replicas.py`, and `repair.rs` of the storage tests.
+
+`test_replicas_with_damaged_manifests_are_combined` is an expected failure.

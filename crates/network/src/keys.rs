@@ -4,6 +4,7 @@
 //! encodes the node id, and both ends of a connection verify it.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
@@ -12,8 +13,9 @@ use rcgen::{
 use rumordb_types::NodeId;
 use rustls::client::Resumption;
 use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
 use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
+use rustls::time_provider::TimeProvider;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 
 use crate::PROTOCOL_VERSION;
@@ -134,21 +136,35 @@ impl NodeKeys {
         provider.kx_groups = vec![rustls::crypto::ring::kx_group::X25519];
         let provider = Arc::new(provider);
 
-        let mut client = ClientConfig::builder_with_provider(provider.clone())
-            .with_protocol_versions(&[&rustls::version::TLS13])?
-            .with_root_certificates(roots.clone())
-            .with_client_auth_cert(vec![certificate.clone()], private_key.clone_key())?;
+        let mut client =
+            ClientConfig::builder_with_details(provider.clone(), Arc::new(CertificateClock))
+                .with_protocol_versions(&[&rustls::version::TLS13])?
+                .with_root_certificates(roots.clone())
+                .with_client_auth_cert(vec![certificate.clone()], private_key.clone_key())?;
         client.alpn_protocols = vec![format!("rumordb/{PROTOCOL_VERSION}").into_bytes()];
         client.resumption = Resumption::disabled();
 
         let verifier = WebPkiClientVerifier::builder_with_provider(roots, provider.clone());
-        let mut server = ServerConfig::builder_with_provider(provider)
+        let mut server = ServerConfig::builder_with_details(provider, Arc::new(CertificateClock))
             .with_protocol_versions(&[&rustls::version::TLS13])?
             .with_client_cert_verifier(verifier.build()?)
             .with_single_cert(vec![certificate], private_key)?;
         server.alpn_protocols = client.alpn_protocols.clone();
         server.send_tls13_tickets = 0;
         Ok((client, server))
+    }
+}
+
+/// The wall clock, but no earlier than the start of the validity of all issued certificates. A machine
+/// whose real-time clock was reset starts before that, in 1970.
+#[derive(Debug)]
+struct CertificateClock;
+
+impl TimeProvider for CertificateClock {
+    fn current_time(&self) -> Option<UnixTime> {
+        let start_seconds = CertificateParams::default().not_before.unix_timestamp();
+        let start_time = Duration::from_secs(start_seconds.try_into().ok()?);
+        Some(UnixTime::now().max(UnixTime::since_unix_epoch(start_time)))
     }
 }
 

@@ -19,7 +19,7 @@ use itertools::Itertools;
 use rumordb_types::{CommitId, HybridTimestamp, NodeId, PartitionId, VersionVector};
 
 use super::anti_entropy::AntiEntropy;
-use super::checkpoint::Checkpointer;
+use super::checkpoint::{Checkpoint, Checkpointer};
 use super::context::Context;
 use super::mirror_refill::MirrorRefill;
 use super::replicas::Replicas;
@@ -38,7 +38,8 @@ pub(super) struct UnverifiedDisk {
     pub description: String,
     /// Whether no node with a current disk has answered, so that the catalog may be of any age.
     pub is_isolated: bool,
-    /// The timestamp of the last commit of this node that the disk had at the boot.
+    /// The timestamp of the last commit of this node that the disk had at the boot. Without one, that
+    /// of a commit which the node had seen.
     pub last_commit_time: HybridTimestamp,
 }
 
@@ -55,7 +56,20 @@ pub(super) struct DiskCheck {
 }
 
 impl DiskCheck {
-    pub fn new(context: &Context, last_commit_time: HybridTimestamp) -> Self {
+    pub fn new(
+        context: &Context,
+        last_commit_time: HybridTimestamp,
+        checkpoint: &Checkpoint,
+    ) -> Self {
+        // The first commit of a node follows all commits of its stable frontier. The oldest entry is the
+        // least likely to follow a fast clock.
+        let entries = checkpoint.frontiers.iter().take(1).flat_map(|frontier| frontier.iter());
+        let last_commit_time = match last_commit_time {
+            HybridTimestamp(0) => {
+                entries.map(|(_, entry)| entry.timestamp).min().unwrap_or_default()
+            }
+            time => time,
+        };
         let unanswered_nodes = context.peers.neighbors.iter().copied().collect();
         Self {
             unanswered_nodes,

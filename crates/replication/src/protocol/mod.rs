@@ -227,7 +227,7 @@ impl Protocol {
             checkpointer,
             partial_frontiers: recovered.partial_frontiers,
             recovery,
-            disk_check: DiskCheck::new(&context, last_timestamp),
+            disk_check: DiskCheck::new(&context, last_timestamp, &recovered.checkpoint),
             log_exporter: LogExporter::default(),
             log_offers: LogOffers::default(),
             replica_exporter: ReplicaExporter::default(),
@@ -328,7 +328,7 @@ impl Protocol {
         self.gossiper.set_stall_start(&mut self.context, stall_starts.into_iter().min());
         self.gossiper.advance_reports(&mut self.context);
         for lane in Lane::ALL {
-            self.writers[lane as usize].replace_abandoned_origins(&mut self.context);
+            self.writers[lane as usize].replace_abandoned_origins(&mut self.context, &self.view);
             if self.writers[lane as usize].can_start_batch()
                 && self.compute_unpushed_weight(lane) < lane.get_window_size()
             {

@@ -16,6 +16,9 @@
 //!
 //! A small commit without slow dependencies always enters the *main origin*, which takes no others. If no
 //! origin admits one of the others, it enters the *overflow origin*, which is exempt from the rule.
+//!
+//! Once commits that were readable have no reachable replica, the origins may have inherited them. So
+//! the node replaces all origins, and the sessions that have not read those commits stay independent of them.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
@@ -103,6 +106,11 @@ impl OriginPool {
         Self { origins, classifier, batches: Vec::new() }
     }
 
+    /// Returns whether no origin has a commit.
+    pub fn is_empty(&self) -> bool {
+        self.origins.iter().all(|origin| origin.sequence == 0)
+    }
+
     /// Returns whether `origin` is one of the pool's.
     pub fn contains_origin(&self, origin: OriginId) -> bool {
         self.classifier.is_in_pool(origin)
@@ -115,7 +123,7 @@ impl OriginPool {
         }
         let DependencyClassifier { stable, large_commits, deferred_commits, .. } =
             &mut self.classifier;
-        stable.join(&view.get_stable_cut().vector);
+        stable.join(&view.build_minimum_vector());
         large_commits.retain(|&commit| !stable.contains_commit(commit));
         deferred_commits.retain(|&origin, (sequences, _)| {
             let first = (*sequences.start()).max(stable.get_sequence(origin) + 1);

@@ -16,7 +16,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use itertools::Itertools;
-use rumordb_types::{CommitId, NodeId, OriginId};
+use rumordb_types::{CommitId, NodeId, OriginId, VersionVector};
 
 use super::context::Context;
 use super::frontier::{Entry, Frontier};
@@ -72,13 +72,7 @@ impl Choice {
     /// Returns the newest frontier before the stable one that the reachable replicas hold, if some
     /// partition has reachable replicas and none of them holds the readable frontier.
     pub fn find_earlier_frontier(&self, context: &Context) -> Option<Snapshot> {
-        let is_held = |snapshot: &Snapshot| {
-            context.topology.list_read_sets().all(|(_, set)| {
-                let up_nodes =
-                    || set.nodes.iter().filter(|&&node| context.peers.states.is_up(node));
-                up_nodes().count() == 0 || up_nodes().any(|&node| !snapshot.lagging.contains(node))
-            })
-        };
+        let is_held = |snapshot: &Snapshot| is_held_without(context, &snapshot.lagging);
         if self.earlier.is_empty() || is_held(&self.readable) {
             return None;
         }
@@ -133,6 +127,11 @@ impl RetainedFrontiers {
             let index = MAX_RETAINED_COUNT / 2;
             self.snapshots.remove(index + usize::from(index == self.readable_index));
         }
+    }
+
+    /// Returns the oldest frontier that has `commits`.
+    pub fn find_covering_snapshot(&self, commits: &VersionVector) -> Option<&Snapshot> {
+        self.snapshots.iter().find(|snapshot| snapshot.frontier.covers(commits))
     }
 
     /// Returns the entries of `origin` in the frontiers after the readable one, newest first.
@@ -205,6 +204,14 @@ impl RetainedFrontiers {
         let is_readable = |snapshot: &Snapshot| can_read_without(context, &snapshot.lagging);
         self.readable_index = self.snapshots.iter().rposition(is_readable).unwrap_or(0);
     }
+}
+
+/// Returns whether each replica set with nodes that are up has such a node outside `lagging`.
+pub(super) fn is_held_without(context: &Context, lagging: &NodeSet) -> bool {
+    context.topology.list_read_sets().all(|(_, set)| {
+        let up_nodes = || set.nodes.iter().filter(|&&node| context.peers.states.is_up(node));
+        up_nodes().count() == 0 || up_nodes().any(|&node| !lagging.contains(node))
+    })
 }
 
 /// Returns whether a frontier is readable in which the nodes of `lagging` lag.

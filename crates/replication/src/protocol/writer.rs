@@ -39,6 +39,8 @@ pub(super) struct Writer {
     pending: VecDeque<PendingBatch>,
     /// The error of the last write, while a batch waits to be written again.
     failure: Option<SqlError>,
+    /// The field of this name in the last view.
+    has_unavailable_commits: bool,
 }
 
 struct PendingBatch {
@@ -65,6 +67,7 @@ impl Writer {
             queue: VecDeque::new(),
             pending: VecDeque::new(),
             failure: None,
+            has_unavailable_commits: false,
         }
     }
 
@@ -72,8 +75,15 @@ impl Writer {
         &self.origins
     }
 
-    pub fn replace_abandoned_origins(&mut self, context: &mut Context) {
-        if self.mirrors.take_abandonment(context) {
+    /// Also replaces the origins whose commits may be or depend on the unavailable commits of `view`.
+    pub fn replace_abandoned_origins(&mut self, context: &mut Context, view: &View) {
+        let had_unavailable_commits =
+            std::mem::replace(&mut self.has_unavailable_commits, view.has_unavailable_commits);
+        if self.mirrors.take_abandonment(context)
+            || (view.has_unavailable_commits
+                && !had_unavailable_commits
+                && !self.origins.is_empty())
+        {
             self.origins.replace_origins(context);
         }
     }
@@ -121,7 +131,7 @@ impl Writer {
         // A write without a read must follow the visible ones too, whatever their nodes' clocks show.
         *last_timestamp = view.get_readable_cut().timestamp.max(*last_timestamp);
         let time = match context.peers.states.down.is_empty() {
-            true => context.unix_microseconds,
+            true => context.estimate_commit_time(),
             false => context.estimate_latest_writer_time(),
         };
         // By a fast clock, a recent deletion at another node seems old, as it does to a long queued commit.

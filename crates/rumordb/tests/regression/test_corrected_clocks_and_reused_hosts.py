@@ -26,7 +26,15 @@ from test_upserts_and_clocks import (
 )
 
 CLOCK_OFFSETS = pytest.mark.parametrize(
-    "offset_seconds", [86_400, 0], ids=["clock_was_ahead", "control_correct_clock"]
+    ("offset_seconds", "fault"),
+    [
+        pytest.param(86_400, "kill", id="clock_was_ahead"),
+        pytest.param(86_400, "shutdown", id="shutdown"),
+        pytest.param(86_400, "power_loss", id="power_loss"),
+        pytest.param(86_400, "partition", id="two_silent_nodes"),
+        pytest.param(86_400, "write", id="write"),
+        pytest.param(0, "kill", id="control_correct_clock"),
+    ],
 )
 
 
@@ -46,8 +54,11 @@ def test_load_stores_a_column_beside_a_similar_ignored_name(start_cluster, tmp_p
     assert rows == [(1, "tea", 5), (2, "chai", 7)]
 
 
-def start_with_corrected_clock(start_cluster, offset_seconds):
-    """n2 takes no write while its clock is `offset_seconds` ahead. n0 takes one while n2 is stopped for the correction."""
+def start_with_corrected_clock(start_cluster, offset_seconds, fault):
+    """The clock of n2 is `offset_seconds` ahead. n0 takes a write while n2 is stopped for the correction.
+
+    The machine of n2 stops answering after the kill for the `fault` "shutdown", and before it for "power_loss".
+    For "partition", n0 reaches no node. Only for "write" does n2 take a write."""
     cluster = start_cluster(memory_mib=256)
     cluster.run_statements(
         "CREATE TABLE orders (id int PRIMARY KEY, state text)", "CREATE TABLE markers (id int)"
@@ -55,9 +66,21 @@ def start_with_corrected_clock(start_cluster, offset_seconds):
     restart_with_clock_offset(cluster, 2, offset_seconds)
     writer = connect_with_token(cluster, 0)
     wait_for_down_nodes(writer, 0)
-    cluster.kill_nodes(2)
-    wait_for_down_nodes(writer, 1)
     writer.execute("INSERT INTO markers VALUES (0)")
+    writer.execute("CALL rumordb.wait_until_visible()")
+    if fault == "write":
+        connect_with_token(cluster, 2).execute("INSERT INTO markers VALUES (0)")
+    if fault == "power_loss":
+        cluster.partition_nodes(2)
+    if fault == "partition":
+        cluster.partition_nodes(0)
+    cluster.kill_nodes(2)
+    wait_for_down_nodes(writer, 2 if fault == "partition" else 1)
+    if fault == "shutdown":
+        cluster.partition_nodes(2)
+        time.sleep(2)  # n0 notices that the machine no longer refuses connections.
+    writer.execute("INSERT INTO markers VALUES (0)")
+    cluster.run_command("heal", check=False)
     cluster.start_nodes()
     wait_for_down_nodes(writer, 0)
     writer.execute("CALL rumordb.wait_until_visible()")
@@ -66,9 +89,9 @@ def start_with_corrected_clock(start_cluster, offset_seconds):
 
 @CLOCK_OFFSETS
 def test_writes_of_a_client_keep_their_order_after_a_clock_was_corrected(
-    start_cluster, offset_seconds
+    start_cluster, offset_seconds, fault
 ):
-    cluster = start_with_corrected_clock(start_cluster, offset_seconds)
+    cluster = start_with_corrected_clock(start_cluster, offset_seconds, fault)
     first, second = cluster.connect(0), cluster.connect(1)
     second.execute("INSERT INTO orders VALUES (1, 'new')")
     second.execute("CALL rumordb.wait_until_visible()")
@@ -84,10 +107,10 @@ def test_writes_of_a_client_keep_their_order_after_a_clock_was_corrected(
 
 @CLOCK_OFFSETS
 def test_notice_time_precedes_a_missing_write_after_a_clock_was_corrected(
-    start_cluster, offset_seconds
+    start_cluster, offset_seconds, fault
 ):
     """The reader's node restarts 20 s after the missing write."""
-    cluster = start_with_corrected_clock(start_cluster, offset_seconds)
+    cluster = start_with_corrected_clock(start_cluster, offset_seconds, fault)
     writer = connect_with_token(cluster, 0)
     cluster.kill_nodes(1)
     writer.execute("INSERT INTO orders VALUES (1, 'new')")
@@ -169,3 +192,36 @@ def test_session_reads_after_a_deletion_of_no_row(start_cluster, has_deletion):
         if has_deletion:
             assert connection.execute("DELETE FROM orders WHERE id = 100").rowcount == 0
         assert fetch_rows_or_sqlstate(connection, "SELECT count(*) FROM stores") == [(50,)]
+
+
+@needs_nftables
+def test_transaction_reads_and_updates_all_shown_rows(start_cluster):
+    """Its first statement writes a key without a row."""
+    with regress_frontier(start_cluster, 1) as cluster:
+        connection = connect_with_token(cluster, 0)
+        connection.execute("BEGIN")
+        assert connection.execute("DELETE FROM orders WHERE id = 100").rowcount == 0
+        for key in range(1, 17):
+            statement = "UPDATE orders SET state = 'paid' WHERE id = %s"
+            assert connection.execute(statement, [key]).rowcount == 1
+        connection.execute("COMMIT")
+        query = "SELECT state, count(*) FROM orders GROUP BY state"
+        assert fetch_rows(connection, query) == [("paid", 16)]
+
+
+@needs_nftables
+@pytest.mark.parametrize(
+    ("statement", "store_count"),
+    [("DELETE FROM orders WHERE id = %s", 50), ("INSERT INTO stores VALUES (%s)", 66)],
+    ids=["absent_keys", "inserts"],
+)
+def test_session_reads_after_writes_beside_commits_without_a_replica(
+    start_cluster, statement, store_count
+):
+    """Some of the keys are in the partitions whose only reachable replica lags."""
+    with regress_frontier(start_cluster, 2) as cluster:
+        connection = connect_with_token(cluster, 0)
+        for key in range(100, 116):
+            connection.execute(statement, [key])
+        query = "SELECT count(*) FROM stores"
+        assert fetch_rows_or_sqlstate(connection, query) == [(store_count,)]

@@ -362,3 +362,26 @@ def test_wait_until_visible_returns_beside_a_hung_disk(start_cluster, mount_disk
         row_counts = [fetch_value(reader, "SELECT count(*) FROM sales") for reader in readers]
     assert row_counts[1:] == [100] * 5
     assert row_counts[0] == 100 or any("n0 cannot write its disk" in text for text in notices)
+
+
+def test_node_with_a_hung_disk_scans_a_replicated_table(start_cluster, mount_disk):
+    """The session depends on a commit that the replicas of n2 cannot store."""
+    cluster = start_cluster(memory_mib=256)
+    directory = mount_disk(cluster, 2)
+    cluster.run_statements(
+        "CREATE TABLE regions (id int PRIMARY KEY) DISTRIBUTED REPLICATED",
+        "INSERT INTO regions VALUES (1)",
+    )
+    writer, reader = cluster.connect(0), cluster.connect(2)
+    assert fetch_rows(reader, "TABLE regions") == [(1,)]
+    notices = []
+    reader.add_notice_handler(lambda notice: notices.append(notice.message_primary))
+
+    def has_disk_notice():
+        reader.execute("SELECT id FROM regions WHERE id = 1")
+        return any("cannot write its disk" in notice for notice in notices)
+
+    with freeze_disk(directory):
+        writer.execute("INSERT INTO regions VALUES (2)")
+        wait_until(has_disk_notice)
+        assert fetch_rows(reader, "TABLE regions ORDER BY id") == [(1,), (2,)]
