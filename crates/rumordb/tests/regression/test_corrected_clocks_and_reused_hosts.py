@@ -69,7 +69,8 @@ def start_with_corrected_clock(start_cluster, offset_seconds, fault):
     writer.execute("INSERT INTO markers VALUES (0)")
     writer.execute("CALL rumordb.wait_until_visible()")
     if fault == "write":
-        connect_with_token(cluster, 2).execute("INSERT INTO markers VALUES (0)")
+        statements = "INSERT INTO markers VALUES (0); CALL rumordb.wait_until_visible()"
+        connect_with_token(cluster, 2).execute(statements)
     if fault == "power_loss":
         cluster.partition_nodes(2)
     if fault == "partition":
