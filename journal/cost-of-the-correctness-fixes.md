@@ -33,3 +33,15 @@ The same comparison, on a machine with 32 cores that ran other tests at the same
 | `rumordb load` of the sales, s | 3.1, 2.3, 2.3 | 2.6, 2.3, 2.4 |
 
 All ranges overlap. The other tests make these runs too noisy to show a change of less than about 30% in the commit times.
+
+## Commit 463e4c85
+
+The same comparison, on an otherwise idle machine with 32 cores. All 240 answers were exact, and all ranges overlap, except that of the longest commit.
+
+| at 60,000 rows/s | 629d09a | 463e4c85 |
+| --- | --- | --- |
+| main query, median, ms | 36.7, 34.2, 34.1 | 36.2, 43.8, 34.6 |
+| main query, maximum, ms | 138, 192, 168 | 190, 169, 167 |
+| commit, median, ms | 2.92, 2.48, 2.51 | 2.70, 4.21, 2.56 |
+| commit, p99, ms | 14.6, 16.1, 14.8 | 16.7, 18.0, 10.2 |
+| commit, maximum, ms | 136, 101, 81 | 78, 44, 38 |

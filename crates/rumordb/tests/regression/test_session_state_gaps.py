@@ -88,7 +88,8 @@ def test_simultaneous_reloads_leave_the_rows_of_one(start_cluster, is_one_transa
     """PostgreSQL fails one of two overlapping CREATE TABLE statements. Both DROP statements precede
     them, because the rows also add up in PostgreSQL if one run drops the empty table of the other.
     """
-    connections, barrier = connect_two_clients(start_cluster, CREATE_SALES), threading.Barrier(2)
+    connections = connect_two_clients(start_cluster, CREATE_SALES)
+    barrier = threading.Barrier(2, timeout=120)
     statements = [DROP_SALES, CREATE_SALES, INSERT_SALE]
 
     def reload_table(connection):
