@@ -3,6 +3,7 @@
 use std::fmt::{self, Write};
 
 use bigdecimal::BigDecimal;
+use itertools::Itertools;
 use rumordb_types::Value;
 
 use super::ParseError;
@@ -41,9 +42,13 @@ fn parse_terms(
     }
     let text = text.strip_prefix('@').unwrap_or(text);
     let (text, sign) = text.strip_suffix(" ago").map_or((text, 1), |text| (text, -1));
-    let (mut scanner, mut total) = (Scanner(text), Fields::default());
+    let (mut scanner, mut total, mut units) = (Scanner(text), Fields::default(), Vec::new());
     loop {
-        let term = read_term(&mut scanner, visit_fraction)?;
+        let term = read_term(&mut scanner, &mut units, visit_fraction)?;
+        // A comma separates terms, so `00:01:30,500` would add 500 seconds.
+        if !units.iter().all_unique() {
+            return Err(ParseError::Syntax);
+        }
         total = std::array::from_fn(|index| total[index] + sign * term[index]);
         if scanner.0.is_empty() {
             return build_interval(total).map_err(|_| ParseError::Range);
@@ -51,8 +56,10 @@ fn parse_terms(
     }
 }
 
+/// Returns the next term, and appends the units for which it gives an amount to `units`.
 fn read_term(
     scanner: &mut Scanner,
+    units: &mut Vec<String>,
     visit_fraction: &mut dyn FnMut(&str, &str),
 ) -> Result<Fields, ParseError> {
     scanner.read_while(|byte| byte.is_ascii_whitespace() || *byte == b',');
@@ -66,6 +73,7 @@ fn read_term(
     let whole = i128::from(format!("0{whole}").parse::<i64>().map_err(|_| ParseError::Range)?);
     let fields = if scanner.0.starts_with(':') {
         scanner.0 = start;
+        units.extend(["hour", "minute", "second", "millisecond", "microsecond"].map(String::from));
         [0, 0, scanner.read_duration()?.into()]
     } else if scanner.consume_character(&['-']) {
         let months =
@@ -74,6 +82,7 @@ fn read_term(
         if scanner.0.starts_with('-') {
             return Err(ParseError::Syntax);
         }
+        units.push("month".to_owned());
         [whole * 12 + i128::from(months), 0, 0]
     } else {
         scanner.read_while(u8::is_ascii_whitespace);
@@ -84,6 +93,7 @@ fn read_term(
         };
         let unit = normalize_unit(unit);
         visit_fraction(fraction, &unit);
+        units.push(unit.clone());
         convert_amount(whole, fraction.parse().unwrap_or(0.0), &unit).ok_or(ParseError::Syntax)?
     };
     Ok(fields.map(|field| sign * field))
