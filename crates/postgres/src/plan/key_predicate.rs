@@ -150,8 +150,22 @@ impl Term {
         };
         let mut values: Vec<Value> = match &self.source {
             Source::Operands(operands) => {
-                let evaluate_operand =
-                    |(operand, target): (&Operand, _)| operand.evaluate_key(bindings, target);
+                let string_type = match self.columns[..] {
+                    [column] => {
+                        find_wider_time_type(schema.columns[column].column_type, operands, bindings)
+                    }
+                    _ => None,
+                };
+                let evaluate_operand = |(operand, target): (&Operand, _)| match string_type {
+                    Some(string_type)
+                        if let string @ Argument::Untyped(_) =
+                            &*operand.evaluate(bindings).ok()? =>
+                    {
+                        let time = string.cast_to_type(string_type, bindings.time_zone).ok()?;
+                        time.convert_to_key(target, bindings.time_zone)
+                    }
+                    _ => operand.evaluate_key(bindings, target),
+                };
                 operands.iter().zip(types.clone()).map(evaluate_operand).collect::<Option<_>>()?
             }
             Source::Array(operand) => match &*operand.evaluate(bindings).ok()? {
@@ -340,6 +354,23 @@ impl<F: FnMut(&Expr, ColumnType) -> Option<Operand>> Matcher<'_, F> {
         self.queries.push(KeyQuery { statement: query.into(), column_count: columns.len() });
         Term { columns, source: Source::Query(self.queries.len() - 1) }
     }
+}
+
+/// Returns the type of the strings in the `IN` list `operands`, if a timestamp among them makes it
+/// wider than `column_type`.
+fn find_wider_time_type(
+    column_type: ColumnType,
+    operands: &[Operand],
+    bindings: &Bindings,
+) -> Option<ColumnType> {
+    let types = [ColumnType::Date, ColumnType::Timestamp, ColumnType::TimestampTz];
+    let find_rank = |time_type| types.iter().position(|&other| other == time_type);
+    let column_rank = find_rank(column_type)?;
+    let ranks = operands.iter().filter_map(|operand| match *operand.evaluate(bindings).ok()? {
+        Argument::Typed(operand_type, _) => find_rank(operand_type),
+        _ => None,
+    });
+    ranks.max().filter(|&rank| rank > column_rank).map(|rank| types[rank])
 }
 
 fn is_cast_to_char(expression: &Expr) -> bool {

@@ -63,3 +63,29 @@ def test_string_in_a_list_of_timestamps_keeps_its_time(connection, constraint):
     connection.execute("INSERT INTO days VALUES ('2026-01-01')")
     deletion = "DELETE FROM days WHERE day IN ('2026-01-01 10:00', timestamp '2020-01-01')"
     assert connection.execute(deletion).rowcount == 0
+
+
+@pytest.mark.parametrize(
+    "source", ["sales", "generate_series(1, 60) sales (item)"], ids=["table", "series"]
+)
+@pytest.mark.parametrize("limit", ["", "LIMIT 3", "LIMIT 2000"])
+def test_sorted_groups_are_sorted_again_by_a_second_key(connection, source, limit):
+    connection.execute("INSERT INTO sales SELECT n, 'west', n FROM generate_series(11, 60) n")
+    query = f"""SELECT * FROM (SELECT count(*), item FROM {source} WHERE item > 10 GROUP BY item
+                               ORDER BY 1 LIMIT 100) groups ORDER BY 1, 2 DESC {limit}"""
+    expected_rows = [(1, item) for item in range(60, 10, -1)]
+    assert fetch_rows(connection, query) == expected_rows[: 3 if limit == "LIMIT 3" else None]
+
+
+def test_alter_table_drops_a_default_before_it_sets_one(connection):
+    connection.execute("ALTER TABLE sales ALTER item SET DEFAULT 2, ALTER item DROP DEFAULT")
+    assert fetch_rows(connection, "INSERT INTO sales VALUES (5) RETURNING item") == [(2,)]
+
+
+def test_string_in_a_list_of_instants_keeps_its_offset(connection):
+    connection.execute("CREATE TABLE times (moment timestamp PRIMARY KEY)")
+    connection.execute("INSERT INTO times VALUES ('2026-01-01 05:00'), ('2026-01-01 10:00')")
+    deletion = "DELETE FROM times WHERE moment IN ('2026-01-01 10:00+05', now())"
+    assert fetch_rows(connection, f"{deletion} RETURNING moment::text") == [
+        ("2026-01-01 05:00:00",)
+    ]

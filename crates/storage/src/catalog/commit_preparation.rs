@@ -55,13 +55,18 @@ impl Catalog {
             entry.is_drop()
                 || matches!(entry, Entry::AlterTable { alteration: Alteration::Rename(_), .. })
         }) - &created;
+        let truncated =
+            collect_tables(&entries, |entry| matches!(entry, Entry::ReplaceGeneration { .. }));
         let mut first_loads = Vec::new();
         for table in self.list_tables().filter(|table| created.contains(&table.original_id)) {
             let id = table.original_id;
             let follows_drop = dropped_names.contains(&table.name.as_str());
             // A script fills the table in later commits, and no key would merge the rows of two runs.
-            let starts_reload =
-                follows_drop && table.has_generated_key() && private_tables.contains(&id);
+            // After a `TRUNCATE`, it has its own generation, which another would replace.
+            let starts_reload = follows_drop
+                && table.has_generated_key()
+                && private_tables.contains(&id)
+                && !truncated.contains(&id);
             if !starts_reload && mutations.iter().all(|mutation| mutation.schema.id != id) {
                 continue;
             }

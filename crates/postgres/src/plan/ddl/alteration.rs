@@ -34,7 +34,7 @@ pub enum ActionPlan {
 impl DdlPlan {
     pub(in crate::plan) fn build_alter(statement: AlterStatement) -> SqlResult<Self> {
         let AlterStatement { command, name, if_exists, is_view, actions } = statement;
-        let actions = actions.into_iter().map(plan_action).try_collect()?;
+        let actions = order_actions(actions.into_iter().map(plan_action).try_collect()?);
         Ok(Self::Alter(AlterPlan {
             command,
             name: syntax::get_table_name(&name)?,
@@ -43,6 +43,21 @@ impl DdlPlan {
             actions,
         }))
     }
+}
+
+/// Moves each drop before the action that it would undo, because PostgreSQL runs drops first.
+fn order_actions(actions: Vec<ActionPlan>) -> Vec<ActionPlan> {
+    use ActionPlan::{AddColumn, DropColumn, SetDefault};
+    let mut ordered_actions = Vec::new();
+    for action in actions {
+        let undone_index = ordered_actions.iter().position(|earlier| match (earlier, &action) {
+            (AddColumn { column, .. }, DropColumn { name, .. }) => column.name == *name,
+            (SetDefault(column_name, Some(_)), SetDefault(name, None)) => column_name == name,
+            _ => false,
+        });
+        ordered_actions.insert(undone_index.unwrap_or(ordered_actions.len()), action);
+    }
+    ordered_actions
 }
 
 fn plan_action(action: AlterAction) -> SqlResult<ActionPlan> {
