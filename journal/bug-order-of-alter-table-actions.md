@@ -6,6 +6,8 @@
 
 **Cause.** `Session::alter_relation` runs the actions as written. PostgreSQL runs drops first, then changes of types, added columns and new defaults.
 
-**Fix.** Open. Sort the actions in that order.
+**Fix.** `order_actions` moves a drop before the action that it would undo. Sorting all actions would refuse statements that work today, such as a `RESET` of a retention policy before the drop of its column.
+
+**Cost.** None.
 
 **Test.** `test_alter_table_drops_a_column_before_it_adds_one`.

@@ -6,6 +6,8 @@
 
 **Cause.** `Matcher::match_rows` converts each string to the type of the column. In PostgreSQL it has the common type of the list.
 
-**Fix.** Open. Use a query for a list that mixes strings with values of another type than the column's.
+**Fix.** The strings of such a list are cast to its widest time type first. A query would not run at a cut-off node. An undeclared parameter still has the type of the column.
+
+**Cost.** The operands of a time key are evaluated twice.
 
 **Test.** `test_string_in_a_list_of_timestamps_keeps_its_time`.

@@ -6,6 +6,8 @@
 
 **Cause.** With `starts_reload`, `Catalog::finish_transaction` appends a `ReplaceGeneration` of the table's first generation, although the transaction's `TRUNCATE` has ended that one. The appended entry gets the later timestamp, so its empty generation beats the one that has the rows.
 
-**Fix.** Open. Append no entry for a table that the transaction has truncated.
+**Fix.** No entry is appended for a table that the transaction has truncated: its generation already has a nonce. The bug was not in 629d09a.
+
+**Cost.** None.
 
 **Test.** `test_reload_keeps_the_rows_after_a_truncate_of_its_new_table`.

@@ -3,6 +3,7 @@
 Each expected result is that of PostgreSQL 15.
 """
 
+import psycopg
 import pytest
 from conftest import fetch_rows
 
@@ -89,3 +90,11 @@ def test_string_in_a_list_of_instants_keeps_its_offset(connection):
     assert fetch_rows(connection, f"{deletion} RETURNING moment::text") == [
         ("2026-01-01 05:00:00",)
     ]
+
+
+@pytest.mark.parametrize(
+    "text", ["00:01:30,500", "1,000 days 02:00:00", "1 day 1 day", "1-2 3 mons"]
+)
+def test_interval_with_a_repeated_unit_is_refused(connection, text):
+    with pytest.raises(psycopg.errors.InvalidDatetimeFormat):
+        connection.execute(f"SELECT '{text}'::interval")
