@@ -209,13 +209,18 @@ impl Storage {
         Ok(summary)
     }
 
-    /// Returns the time before which the writes that `rename` has not seen count as visible to it.
-    pub fn find_visibility_time(&self, rename: &TableRename) -> HybridTimestamp {
+    /// Returns the time before which the writes that `rename` has not seen count as visible to it, if a
+    /// write is visible within `delay_microseconds` unless its node is late.
+    pub fn find_visibility_time(
+        &self,
+        rename: &TableRename,
+        delay_microseconds: u64,
+    ) -> HybridTimestamp {
         let state = self.state.load();
         let records = state.replicas.values().flat_map(|replica| replica.catalog_records.iter());
         let mut commits = records.map(|record| &record.provenance.commit);
         let commit = commits.find(|commit| Some(commit.id) == rename.commit);
-        let time = rename.timestamp.0.saturating_sub(ConflictRule::VISIBILITY_DELAY_MICROSECONDS);
+        let time = rename.timestamp.0.saturating_sub(delay_microseconds);
         match commit.map(|commit| &commit.dependencies.rule) {
             Some(ConflictRule::Version3(parts))
                 if parts.1.contains(&TableRename::build_visibility_marker()) =>

@@ -28,7 +28,8 @@ use rumordb_storage::{
 };
 use rumordb_types::hash::hash_key;
 use rumordb_types::{
-    CommitId, Cut, Mutation, MutationBody, Operation, SqlResult, TableId, Value, VersionVector,
+    CommitId, ConflictRule, Cut, Mutation, MutationBody, Operation, SqlResult, TableId, Value,
+    VersionVector,
 };
 
 use super::Session;
@@ -240,15 +241,19 @@ impl Session {
                 );
                 return filters;
             }
-            // The writes from before a rename can be a whole load, which the rename has published.
+            let storage = self.node.replication.get_storage();
             if is_drop && index + 1 == renames.len() {
-                let storage = self.node.replication.get_storage();
-                let min_timestamp = storage.find_visibility_time(rename);
+                let min_timestamp = storage
+                    .find_visibility_time(rename, ConflictRule::VISIBILITY_DELAY_MICROSECONDS);
                 filters.push(WriteFilter { min_timestamp, ..build_filter(rename_cut, 0) });
             }
+            // Without an outage, the unseen writes before a rename can be the load that it has published.
             if catalog.is_former_name_reused(table, rename) {
-                let filter = build_filter(rename_cut, MAX_TIMELY_ROW_COUNT);
-                filters.push(WriteFilter { min_timestamp: rename.timestamp, ..filter });
+                let min_timestamp = storage.find_visibility_time(rename, 0);
+                filters.push(WriteFilter {
+                    min_timestamp,
+                    ..build_filter(rename_cut, MAX_TIMELY_ROW_COUNT)
+                });
             }
             filters
         };
