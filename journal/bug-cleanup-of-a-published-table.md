@@ -8,8 +8,17 @@
 
 **Fix.** The later `COMMIT` fails with `40001` if its node has received the other. Otherwise such a `TRUNCATE` is a `concurrent_alteration`, as the `DROP` was.
 
-**What stays.** If neither node has the other commit, the rows are removed, as if the cleanup had run first. A rule that cancels a removal which has not seen a rename was considered and not built.
-The remover's side may have discarded the rows before the heal, and its replicas then cannot read the table or its conflicts. They would need a refill like that after a void `DROP`.
+**What stays.** If neither node has the other commit, the rows are removed, as if the cleanup had run first.
+
+**Failed attempt.** In a prototype, the catalog returned to the generation that a rename had seen if a `TRUNCATE` was concurrent with it. On three nodes:
+
+| case | result |
+| --- | --- |
+| a short partition, with the `TRUNCATE` on either side, or one of 150 s with it at the cut-off node | The published row stayed, and the replicas were equal |
+| a partition of 150 s, with the `TRUNCATE` on the majority side | The row was readable, but the replicas of one partition differed after the heal. That side discards truncated rows after a minute |
+| both sides truncate, fill and publish the staging table | The earlier load applied instead of the later one, whose row was a conflict |
+
+It was not kept. A complete fix needs a refill of the discarding replicas from a minority, and a new catalog entry, so that stored commits replay as before. Those were not built, and a `DROP` was not tried.
 
 **Cost.** Such a transaction must be repeated. Earlier pairs of statements are listed too.
 

@@ -28,8 +28,8 @@ Without a read, a table whose former name is in use again may have got 10,000 ro
 - Beyond 8 MiB of copies, or if a partition has no reachable replica that knows the request, the removal lowers its read cut as before.
 - The search ends at a table that is in use under its new name, because each removal would else read all its commits.
 - A removal knows only the reads of its own connection, and takes the first for the copy.
-- A `DELETE` without a read, or a removal after a second rename, lists only the writes that follow the rename. An earlier one can be a whole load that the rename has published.
+- A `DELETE` without a read, or a removal after a second rename, lists only the writes that follow the rename or the start of an outage before it. Any other can be a whole load that the rename has published.
 
 **Tests.** `test_late_write_copies.py`, `test_removal_lists_no_row_that_its_session_has_inserted_and_read`, `test_late_row_is_listed_after_a_statement_between_the_copy_and_the_removal`,
 `test_late_row_is_listed_by_a_deletion_that_writes_another_table` and `test_late_row_is_listed_by_a_drop_without_a_copy`.
-Two cases of `test_row_from_before_the_rename_is_listed_if_another_connection_has_made_the_copy` are expected to fail.
+The case `count` of `test_row_from_before_the_rename_is_listed_if_another_connection_has_made_the_copy` is expected to fail.

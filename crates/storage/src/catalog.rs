@@ -167,11 +167,6 @@ impl Catalog {
         self.list_tables().find(|table| table.indexes.iter().any(|index| index.name == name))
     }
 
-    /// Returns the last rename of the table that was created with the id `table`.
-    pub fn find_last_rename(&self, table: TableId) -> Option<TableRename> {
-        self.alterations.get(&table)?.last_rename
-    }
-
     /// Returns the encoded size of all entries but those of `DROP`, `TRUNCATE` and privileges, replaced ones included.
     pub fn get_history_byte_count(&self) -> usize {
         self.history_byte_count
