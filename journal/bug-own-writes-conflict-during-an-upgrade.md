@@ -1,0 +1,13 @@
+# A session conflicts with its own writes during an upgrade
+
+**Found by** an independent, model-run test of the operator's tools.
+
+**Symptom.** A session inserts a row at an older node, and moves to an upgraded one with its token. One transaction there deletes the row, and assigns the retention column of another table.
+After the upgrade the row is a `concurrent_delete`, and `VACUUM` keeps its values without a warning. Updates and inserts give `concurrent_update` and `insert_after_delete`. The rows are right.
+
+**Cause.** `fix_reachable_cut` in `session/refreshed_rows.rs` gives the transaction a cut without the commits of unreachable nodes, so that a copy undoes no deletion among them.
+That cut then applies to all writes of the commit.
+
+**Fix.** None yet.
+
+**Tests.** `test_deletion_during_an_upgrade_has_seen_the_writes_of_its_token` in `test_tool_limits.py`.
