@@ -10,4 +10,4 @@
 
 **Cost.** `P1D1D`, which PostgreSQL adds up, is refused too.
 
-**Test.** `test_interval_with_a_repeated_unit_is_refused`.
+**Tests.** `test_interval_with_a_repeated_unit_is_refused` and `test_load_reads_or_refuses_the_fraction_of_an_interval`.

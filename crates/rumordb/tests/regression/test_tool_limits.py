@@ -24,14 +24,6 @@ def test_load_reads_or_refuses_the_fraction_of_an_interval(start_cluster, tmp_pa
     assert fetch_rows(cluster.connect(), "SELECT duration FROM calls") == expected_rows
 
 
-def test_interval_with_a_repeated_field_is_refused(start_cluster):
-    """PostgreSQL 15 refuses each of these texts."""
-    connection = start_cluster(node_count=1).connect()
-    for text in ("00:01:30,500", "01:00:00 5", "1 day 1 day", "1 hour 02:00"):
-        with pytest.raises(psycopg.errors.InvalidDatetimeFormat):
-            connection.execute(f"SELECT '{text}'::interval")
-
-
 @pytest.mark.parametrize("is_discarded", [True, False], ids=["discarded", "control"])
 def test_vacuum_erases_a_row_that_was_deleted_before_a_truncate(start_cluster, is_discarded):
     """The replica discards the truncated table after a minute."""
