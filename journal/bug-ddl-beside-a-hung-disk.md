@@ -1,0 +1,13 @@
+# A node with a hung disk cannot follow DDL
+
+**Found by** an independent, model-run test of the core under faults.
+
+**Symptom.** A client alters a table at a healthy node, and queries it at a node whose disk hangs. The query fails with `58R01`, and one of `pg_class`
+or `system.tables` has no response within 25 s. Without the DDL they succeed.
+
+**Cause.** From reading: `Storage::merge_catalog_records` takes the lock of the writer, which the hung write holds. So the catalog of a peer cannot be
+merged. `fetch_catalog_entries` in `postgres/src/system/remote.rs` awaits that merge without a timeout.
+
+**Fix.** None yet. The fetched records need no disk, so they need not wait for that lock.
+
+**Test.** `test_query_at_a_node_with_a_hung_disk_follows_ddl` in `test_hung_disks_and_joining_nodes.py`.

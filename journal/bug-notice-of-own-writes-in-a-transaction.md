@@ -1,0 +1,13 @@
+# Only the first read of a transaction says that it may lack its client's writes
+
+**Found by** an independent, model-run test of the core under faults.
+
+**Symptom.** A client without a token writes at a cut-off node, and begins a transaction at another with an upsert. Its next query misses the write,
+and has no notice about the client's writes. The upsert had one.
+
+**Cause.** `fetch_client_token` in `postgres/src/session/cut.rs` adds the notice only while the transaction has no cut. `record_read` repeats the notices of
+the read plan in later reads, but not this one.
+
+**Fix.** None yet. The notice can join `cut_notices`.
+
+**Test.** `test_read_that_misses_a_write_of_its_client_has_a_notice` in `test_hung_disks_and_joining_nodes.py`.
