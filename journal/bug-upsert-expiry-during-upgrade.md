@@ -10,7 +10,14 @@ passes before commit 3c0a2568. The variant with further writes had unequal diges
 **Cause**, by reading. `find_individually_erased_rows` keeps an upsert that 629d09a erases, also under an expiry of 629d09a.
 `bug-expired-upsert-divergence.md` predicts this cost.
 
-**Open.** Tests, in `test_tie_breaking_side_effects.py`: `test_replicas_converge_after_older_nodes_discard_an_upsert`.
+**Fix.** When the last member has its version, a node waits until all nodes hold the acknowledged commits. If it then keeps such an upsert under an expiry
+of 629d09a, it scrubs its replicas (`upgrade_scrub.rs`). That refills those which differ from both others, as the daily scrub would. Other clusters get no additional scrub.
 
-Two fixes were rejected by reasoning, and neither was built. Erasing such an upsert under every expiry of 629d09a would change the replay of stored commits, and
-silently lose its assignments to a concurrent insert. A scrub at the end of each upgrade would read all data and refill a whole region at once. The daily scrub refills the same replicas.
+Erasing such an upsert under every expiry of 629d09a was rejected by reasoning. It would change the replay of stored commits, and silently lose its assignments to a concurrent insert.
+
+**Cost.** The affected nodes of a region are refilled together, and not in the course of a day. Each keeps its former replicas in `damaged`. With 2 million rows
+on three nodes, the digests were equal 1.4 s after the upgrade, and no query of that table failed.
+
+**Still open**, by reading. If two replicas keep the upsert and the third has discarded it, or the upgraded node restarts before its scrub, only the daily scrub repairs that.
+
+**Test.** `test_replicas_converge_after_older_nodes_discard_an_upsert` in `test_tie_breaking_side_effects.py`.

@@ -1,12 +1,13 @@
-# VACUUM keeps the deleted values of a discarded table in the log
+# `VACUUM` leaves the deleted values of a discarded table in the logs
 
 **Found by** an independent, model-run test of the operator's tools.
 
-**Symptom.** A row is deleted, and its table is then truncated or dropped. A `VACUUM` 70 s later returns without a warning, but the values stay in the commit logs of the writer and its mirrors.
-Within the first minute it erases them.
+**Symptom.** A row was deleted, and its table dropped or truncated. Over a minute later, `VACUUM` returned without a warning, and the commit logs still held the values.
 
-**Cause.** `Storage::needs_erasure` looks for deletions only in stored tables. So `erase_deleted_values` commits no erasure, and `retire_log_files` retires no file. The automatic erasure uses the same check.
+**Cause.** An erasure is committed only if a replica holds a deletion. The replicas had discarded it with the table, so no log file was retired. The daily erasure makes the same check.
 
-**Fix.** None yet.
+**Fix.** A table whose discarded commits no erasure covers needs one too.
 
-**Tests.** `test_vacuum_erases_a_row_that_was_deleted_before_a_truncate` in `test_tool_limits.py`.
+**Cost.** One erasure after a `DROP` or `TRUNCATE`, also without a deletion. That `VACUUM` waits for earlier transactions, and can warn.
+
+**Test.** `test_vacuum_erases_the_deleted_values_of_discarded_tables`.

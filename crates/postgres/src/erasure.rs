@@ -85,8 +85,9 @@ pub async fn run_erasure_rounds(replication: Arc<Replication>) {
 /// has left the files of all nodes. If it has not, the result is the text of a warning.
 pub async fn erase_deleted_values(node: &Node, token: &Cut) -> SqlResult<Option<String>> {
     let replication = &node.replication;
-    let node_count = replication.list_node_states().len();
-    let timeout = VACUUM_TIMEOUT + 3 * compute_round_interval(node_count);
+    // Nodes can be added meanwhile, and their answers must not count as those of others.
+    let count_nodes = || replication.list_node_states().len();
+    let timeout = VACUUM_TIMEOUT + 3 * compute_round_interval(count_nodes());
     let start_time = Instant::now();
     let deadline = start_time + timeout + TOTAL_TIMEOUT_MARGIN;
     let mut acknowledged = fetch_acknowledged_commits(replication).await;
@@ -106,13 +107,13 @@ pub async fn erase_deleted_values(node: &Node, token: &Cut) -> SqlResult<Option<
     }
     let omission_warning = (!has_all_deletions
         || !acknowledged.omitted_tables.is_empty()
-        || acknowledged.current_disk_count < node_count)
-        .then(|| "deletions that have not reached all replicas were not erased".to_owned());
+        || acknowledged.current_disk_count < count_nodes())
+    .then(|| "deletions that have not reached all replicas were not erased".to_owned());
     let cut = replication.get_stable_cut();
     let mut commits = replication.get_storage().list_erasures(&cut.vector);
     let needs = fetch_erasure_needs(replication, &cut).await;
     // A node that does not answer may hold a deletion, and a needless erasure is harmless.
-    if needs.contains(&true) || needs.len() < node_count {
+    if needs.contains(&true) || needs.len() < count_nodes() {
         let CommitId { origin, sequence } = commit_erasure(replication, cut).await?.id;
         commits.advance_origin(origin, sequence);
     } else if commits.is_empty() {
@@ -120,7 +121,7 @@ pub async fn erase_deleted_values(node: &Node, token: &Cut) -> SqlResult<Option<
     }
     let is_released = || async {
         let confirmations = confirm_expiries(replication, commits.clone()).await;
-        confirmations.len() > node_count / 2
+        confirmations.len() > count_nodes() / 2
             && confirmations.iter().all(|(_, held)| *held == commits)
     };
     if timeout_at(deadline, poll_condition(timeout, is_released)).await != Ok(true) {
@@ -140,14 +141,14 @@ async fn wait_for_removal(
     timeout: Duration,
     mut deadline: Instant,
 ) -> SqlResult<Option<String>> {
-    let node_count = replication.list_node_states().len();
-    let layout = replication.get_network().get_layout();
     let (mut known_states, mut progress_time) = (HashSet::new(), Instant::now());
     loop {
         let answers = expedite_erasure(replication, commits.clone()).await;
-        let has_all_answers = answers.len() >= node_count;
-        let (mut blocked_count, mut unfinished_count) =
-            (node_count.saturating_sub(answers.len()), 0);
+        let (members, layout) =
+            (replication.list_node_states(), replication.get_network().get_layout());
+        let is_silent = |(member, _): &&(_, _)| answers.iter().all(|(node, _)| node != member);
+        let (node_count, silent_count) = (members.len(), members.iter().filter(is_silent).count());
+        let (mut blocked_count, mut unfinished_count) = (silent_count, 0);
         let (mut progress_timeout, mut void_log_nodes) = (timeout, Vec::new());
         for (node, state) in answers {
             let state = state?;
@@ -158,7 +159,7 @@ async fn wait_for_removal(
                 blocked_count += 1;
                 continue;
             }
-            if has_all_answers && matches!(state, RemovalState::Rewriting { .. }) {
+            if silent_count == 0 && matches!(state, RemovalState::Rewriting { .. }) {
                 deadline = deadline.max(Instant::now() + timeout);
                 progress_timeout = timeout.max(REWRITE_TIMEOUT);
             }

@@ -25,6 +25,7 @@ mod protocol;
 mod server;
 mod session;
 mod system;
+mod upgrade_scrub;
 mod values;
 
 pub use config::{PostgresConfig, TlsIdentity};

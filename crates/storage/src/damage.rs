@@ -56,6 +56,11 @@ impl Storage {
             | self.files.commit_cache.has_read_failure.swap(false, Ordering::Relaxed)
     }
 
+    /// Makes the node scrub its replicas, as it does after a failed read.
+    pub fn request_scrub(&self) {
+        self.files.commit_cache.has_read_failure.store(true, Ordering::Relaxed);
+    }
+
     /// Reads every page of the replica of `partition`, and fails if one is damaged.
     pub fn verify_replica(&self, partition: PartitionId) -> SqlResult<()> {
         // Each segment is released after its turn, so that merged files do not stay open.

@@ -143,13 +143,16 @@ impl Storage {
         erasures.map(|erasure| erasure.timestamp).max()
     }
 
-    /// Returns whether a replica holds a deletion in `cut` that no erasure in `cut` applies to.
+    /// Returns whether a replica holds a deletion in `cut` that no erasure in `cut` applies to. It may
+    /// also have discarded one with its table, while the commit logs still hold the deleted values.
     pub fn needs_erasure(&self, cut: &VersionVector) -> SqlResult<bool> {
         for replica in self.state.load_full().replicas.values() {
             let outside = replica.erasures.join_frontiers(cut);
             let scope = ErasureScope { within: cut.clone(), outside, ..Default::default() };
             for table in replica.tables.values() {
-                if scope.has_deletions(table)? {
+                let mut discarded = table.discarded.clone().unwrap_or_default();
+                discarded.meet(cut);
+                if !scope.outside.covers(&discarded) || scope.has_deletions(table)? {
                     return Ok(true);
                 }
             }

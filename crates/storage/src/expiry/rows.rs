@@ -12,10 +12,11 @@ use rumordb_types::{ColumnDefinition, SqlResult, VersionVector};
 
 use super::bounds::Bound;
 use super::rule::convert_to_time;
-use super::{ExpiryEntry, ExpirySet, ExpiryState};
+use super::{ExpiryEntry, ExpiryRule, ExpirySet, ExpiryState};
 use crate::keys::{BatchSizer, MAX_KEY_BATCH_SIZE, StoredOperation, visit_histories};
 use crate::operation::Provenance;
 use crate::replica::Table;
+use crate::storage::Storage;
 use crate::stored_segment::{SegmentKind, StoredSegment};
 
 /// The division of the rows of a segment by a bound.
@@ -169,6 +170,29 @@ impl Table {
             })?;
         }
         Ok(rows)
+    }
+}
+
+impl Storage {
+    /// Returns whether a replica keeps an upsert that commit 629d09a discards under one of its expiries,
+    /// unless its key has other operations: one with an expired row that assigns a live time.
+    pub fn has_retained_legacy_upserts(&self) -> SqlResult<bool> {
+        for (replica, table) in self.state.load_full().list_tables() {
+            let mut expiries = replica.list_expiries(table.schema.id, &replica.vector);
+            expiries.retain(|expiry| expiry.entry.rule <= ExpiryRule::Version2);
+            let expiries = ExpirySet::new(expiries);
+            for segment in table.segments.iter().filter(|segment| segment.has_operations()) {
+                let rows = expiries.find_rows_in_time_ranges(segment, |entry, provenance| {
+                    let is_kept =
+                        provenance.action.has_row() && entry.assigns_live_time(provenance);
+                    entry.find_erasable_times(provenance).filter(|_| is_kept)
+                })?;
+                if !rows.is_empty() {
+                    return Ok(true);
+                }
+            }
+        }
+        Ok(false)
     }
 }
 
