@@ -8,6 +8,8 @@ session has committed after the query, each reinserted key is listed as `insert_
 **Cause.** `has_seen_later_writes` in `postgres/src/session/selections.rs` examines only row operations, and not blocks. So the cut of the query applies to
 the whole commit, and that cut lacks the deletion.
 
-**Fix.** None yet. A commit with blocks can count as having seen later writes.
+**Fix.** A commit with blocks compares the selected values, and only the changed ones are judged against that cut.
 
-**Test.** `test_bulk_insert_does_not_conflict_with_a_deletion_of_its_connection` in `test_hung_disks_and_joining_nodes.py`.
+**Cost.** Two reads of the selected rows in such a commit.
+
+**Test.** `test_bulk_insert_does_not_conflict_with_a_deletion_of_its_connection` in `test_hung_disks_and_joining_nodes.py`, and `test_copy_beside_a_selected_row_does_not_conflict_with_an_own_deletion` in `test_earlier_reads.py`.

@@ -8,6 +8,8 @@ Of its 30 upserts of those keys, the 13 that could not read lost their inserted 
 **Cause.** `View::list_readable_times` records `Frontier::find_last_timestamp`, the maximum over a node's origins. Those become visible independently, so
 `ConflictRule::was_readable` also holds for an earlier, invisible commit of another origin. The repair of the false conflicts of old keys (a46b1bf4) introduced this.
 
-**Fix.** Open. A time for each origin would be exact.
+**Fix.** Version 4 of the conflict rule stores the readable sequence of each origin of the late nodes, which is exact. Commits of version 3 replay as before.
+
+**Cost.** A commit with such an upsert stores one entry for each origin instead of each node. The [formats](bug-erasure-after-earlier-read.md) have new versions.
 
 **Test.** `test_upsert_without_a_read_conflicts_with_an_invisible_insert` in `test_earlier_reads_and_readable_times.py`.

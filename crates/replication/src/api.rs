@@ -35,7 +35,8 @@ pub struct CommitRequest {
 pub struct ReadCut {
     /// The commits of its reads.
     pub vector: VersionVector,
-    /// The values of which it has seen less.
+    /// The values of which it has seen less. One entry with an empty cut may instead have the selected
+    /// values that it increments again.
     pub earlier_reads: Vec<EarlierRead>,
 }
 

@@ -18,8 +18,8 @@ use crate::segment_delta::SegmentDelta;
 /// The format version, the lengths of the deltas and of the segments, and a checksum of all the rest.
 const HEADER_LENGTH: u64 = 4 + 8 + 8 + 4;
 /// Version 3 adds kinds of operations, catalog entries and expiries, and version 4 skipped writes.
-/// Version 5 adds the branch of an upsert and the old key of a moved row.
-const FORMAT_VERSION: u32 = 5;
+/// Version 5 adds the branch of an upsert and the old key of a moved row, and version 6 a conflict rule.
+const FORMAT_VERSION: u32 = 6;
 const MIN_FORMAT_VERSION: u32 = 2;
 /// Up to this length, copying a record into one buffer costs less than a write for each segment.
 const MAX_COPIED_LENGTH: u64 = 256 << 10;

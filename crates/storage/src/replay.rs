@@ -243,7 +243,7 @@ impl KeyState {
         self.get_inserter().is_some_and(|inserter| match self.insert_timestamp {
             Some(timestamp) => {
                 commit.is_concurrent_with(inserter, timestamp)
-                    && !commit.dependencies.rule.was_readable(inserter.origin.get_node(), timestamp)
+                    && !commit.dependencies.rule.was_readable(inserter, timestamp)
             }
             None => !commit.has_seen(inserter),
         })
@@ -404,7 +404,13 @@ impl KeyState {
         let (mut losers, mut lost, mut winning) = (Vec::new(), Vec::new(), Vec::new());
         for ((index, value), assignment) in results.into_iter().zip(assignments) {
             let writers = find_writers(&mut self.column_writers, self.inserter, assignment.column);
-            if !assignment.action.is_increment() {
+            if assignment.action.is_increment() {
+                let key = (schema.id, schema.primary_key.iter().map(|&index| &row[index]));
+                let rule = &commit.dependencies.rule;
+                if let Some(replaced) = rule.find_replaced_increment(key, assignment.column) {
+                    writers.retain(|&writer| writer != replaced);
+                }
+            } else {
                 writers.retain(|&writer| {
                     !commit.has_seen(writer)
                         || follows_earlier_read(

@@ -24,6 +24,21 @@ pub enum ConflictRule {
     /// The same for a commit that has seen less of some values than of all others, or that has an upsert
     /// which could not read its key.
     Version3(Arc<(RuleContext, Vec<EarlierRead>, ReadableTimes)>),
+    /// The same, with the readable commits of each origin, because those of one node become visible in
+    /// any order. A deletion erases the writes of the columns that have no earlier read, and its own.
+    Version4(Arc<(RuleContext, ReadHistory)>),
+}
+
+/// What a commit has seen, where that differs from its dependencies.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ReadHistory {
+    /// The values of which it has seen less.
+    pub earlier_reads: Vec<EarlierRead>,
+    /// Values that it increments, in ascending order. It replaces their `own_increment` as their writer, so
+    /// that a later [`EarlierRead`] of its session needs to name only one increment.
+    pub repeated_increments: Vec<ReadValue>,
+    /// The recent commits of late nodes that its node could read, if an upsert could not read its key.
+    pub readable_commits: VersionVector,
 }
 
 /// Late nodes in ascending order, each with the timestamp of its last commit that the committing node could read.
@@ -84,6 +99,7 @@ impl ConflictRule {
             Self::Version1 => None,
             Self::Version2(context) => context.as_deref(),
             Self::Version3(parts) => Some(&parts.0),
+            Self::Version4(parts) => Some(&parts.0),
         }
     }
 
@@ -95,11 +111,37 @@ impl ConflictRule {
         Self::Version3(Arc::new((self.get_context().cloned().unwrap_or_default(), reads, times)))
     }
 
-    /// Returns whether the rule records that a commit which `node` took at `timestamp` was readable.
-    pub fn was_readable(&self, node: NodeId, timestamp: HybridTimestamp) -> bool {
-        let Self::Version3(parts) = self else { return false };
-        let index = parts.2.binary_search_by_key(&node, |&(node, _)| node);
-        index.is_ok_and(|index| timestamp <= parts.2[index].1)
+    /// Returns the rule of the same commit with `history`.
+    pub fn add_history(self, history: ReadHistory) -> Self {
+        if history == ReadHistory::default() {
+            return self;
+        }
+        Self::Version4(Arc::new((self.get_context().cloned().unwrap_or_default(), history)))
+    }
+
+    /// Returns whether the rule records that the commit `other`, of `timestamp`, was readable.
+    pub fn was_readable(&self, other: CommitId, timestamp: HybridTimestamp) -> bool {
+        match self {
+            Self::Version1 | Self::Version2(_) => false,
+            Self::Version3(parts) => {
+                let index = parts.2.binary_search_by_key(&other.origin.get_node(), |entry| entry.0);
+                index.is_ok_and(|index| timestamp <= parts.2[index].1)
+            }
+            Self::Version4(parts) => parts.1.readable_commits.contains_commit(other),
+        }
+    }
+
+    /// Returns the earlier commit of the same session that an increment of `column` replaces as its writer,
+    /// in the row of `table` with `key`.
+    pub fn find_replaced_increment<'a>(
+        &self,
+        (table, key): (TableId, impl IntoIterator<Item = &'a Value>),
+        column: ColumnId,
+    ) -> Option<CommitId> {
+        let Self::Version4(parts) = self else { return None };
+        let (values, cell) = (&parts.1.repeated_increments, ((table, hash_key(key)), column));
+        let index = values.binary_search_by_key(&cell, |value| (value.row, value.column)).ok()?;
+        values[index].own_increment
     }
 
     /// Returns whether the client has read `column`, or with `None` any column, of the row of `table`
@@ -110,9 +152,13 @@ impl ConflictRule {
         column: Option<ColumnId>,
         other: CommitId,
     ) -> bool {
-        let Self::Version3(parts) = self else { return false };
+        let reads = match self {
+            Self::Version1 | Self::Version2(_) => return false,
+            Self::Version3(parts) => &parts.1,
+            Self::Version4(parts) => &parts.1.earlier_reads,
+        };
         let row = (table, hash_key(key));
-        parts.1.iter().filter(|read| !read.cut.contains_commit(other)).any(|read| {
+        reads.iter().filter(|read| !read.cut.contains_commit(other)).any(|read| {
             let values = &read.values[read.values.partition_point(|value| value.row < row)..];
             values.iter().take_while(|value| value.row == row).any(|value| {
                 column.is_none_or(|column| column == value.column)
@@ -204,9 +250,10 @@ mod tests {
     fn commit_of_a_late_node_is_readable_up_to_its_recorded_time() {
         let rule = build_rule(0);
         for (node, timestamp, expected) in [(8, 10, true), (8, 11, false), (7, 1, false)] {
-            assert_eq!(rule.was_readable(NodeId(node), HybridTimestamp(timestamp)), expected);
+            let commit = CommitId { origin: OriginId::new(NodeId(node), 0, 0), sequence: 1 };
+            assert_eq!(rule.was_readable(commit, HybridTimestamp(timestamp)), expected);
         }
-        assert!(!ConflictRule::default().was_readable(NodeId(8), HybridTimestamp(1)));
+        assert!(!ConflictRule::default().was_readable(build_commit_id(1), HybridTimestamp(1)));
     }
 
     #[test]
@@ -225,11 +272,21 @@ mod tests {
         let reads: &[u8] = &[1, 1, 1, 2, 1, 5, 11, 6, 1, 1, 4];
         let version_3 = build_rule(11);
         let version_2 = ConflictRule::from(version_3.get_context().unwrap().clone());
+        let version_4 = version_2.clone().add_history(ReadHistory {
+            earlier_reads: Vec::new(),
+            repeated_increments: vec![ReadValue {
+                row: (TABLE, 11),
+                column: COLUMN,
+                own_increment: Some(build_commit_id(4)),
+            }],
+            readable_commits: VersionVector::from_iter([(OriginId(1), 2)]),
+        });
         for (rule, bytes) in [
             (ConflictRule::Version1, vec![0]),
             (ConflictRule::default(), vec![1, 0]),
             (version_2, [&[1, 1], context].concat()),
             (version_3, [&[2], context, reads, &[1, 8, 10]].concat()),
+            (version_4, [&[3], context, &[0, 1, 5, 11, 6, 1, 1, 4, 1, 1, 2]].concat()),
         ] {
             assert_eq!(postcard::to_vec(&rule).unwrap(), bytes);
             assert_eq!(postcard::from_bytes::<ConflictRule>(&bytes).unwrap(), rule);

@@ -476,20 +476,48 @@ impl Selections {
             .collect()
     }
 
+    /// Returns the latest query that has selected the row.
+    fn find_latest_selection(&self, (table, key_hash): RowId) -> Option<&Selection> {
+        let selections = [Some(key_hash), None].map(|key| self.selections.get(&(table, key)));
+        let selections =
+            selections.into_iter().flatten().chain(self.earlier_rows.get(&(table, key_hash)));
+        let scan = self
+            .keyed_scans
+            .iter()
+            .rfind(|(scanned, keys, _)| *scanned == table && keys.may_contain_key(key_hash));
+        let selections = selections.chain(scan.map(|(.., selection)| selection));
+        selections.max_by_key(|selection| (!selection.is_aggregated, selection.time))
+    }
+
+    /// Iterates over the selected values that `mutations` increment, each with the session's last increment.
+    fn list_repeated_increments(&self, mutations: &[Mutation]) -> impl Iterator<Item = ReadValue> {
+        // The deletion of a row takes each of its listed values for one that was read before.
+        let is_skipped = self.writes.last_increments.is_empty()
+            || list_operations(mutations)
+                .any(|(_, found)| matches!(found, Operation::Delete { .. }));
+        let mutations = if is_skipped { &[] } else { mutations };
+        list_operations(mutations).flat_map(move |(schema, operation)| {
+            let row = identify_row(schema, operation);
+            let assignments = match operation {
+                Operation::Update { assignments, .. } | Operation::Upsert { assignments, .. }
+                    if self.find_latest_selection(row).is_some() =>
+                {
+                    &assignments[..]
+                }
+                _ => &[],
+            };
+            let increments = assignments.iter().filter(|found| found.action.is_increment());
+            increments.filter_map(move |&Assignment { column, .. }| {
+                let own_increment = Some(*self.writes.last_increments.get(&(row, column))?);
+                Some(ReadValue { row, column, own_increment })
+            })
+        })
+    }
+
     /// Returns the latest query that has selected a value which `operation` overwrites.
     fn find_selection(&self, schema: &TableSchema, operation: &Operation) -> Option<&Selection> {
         let (table, key_hash) = identify_row(schema, operation);
-        let find_latest = |table: TableId| {
-            let selections = [Some(key_hash), None].map(|key| self.selections.get(&(table, key)));
-            let selections =
-                selections.into_iter().flatten().chain(self.earlier_rows.get(&(table, key_hash)));
-            let scan = self
-                .keyed_scans
-                .iter()
-                .rfind(|(scanned, keys, _)| *scanned == table && keys.may_contain_key(key_hash));
-            let selections = selections.chain(scan.map(|(.., selection)| selection));
-            selections.max_by_key(|selection| (!selection.is_aggregated, selection.time))
-        };
+        let find_latest = |table| self.find_latest_selection((table, key_hash));
         let latest =
             find_latest(table).or_else(|| find_latest(*self.replaced_tables.get(&table)?))?;
         let has_deferred_query =
@@ -546,6 +574,7 @@ impl Selections {
     fn has_seen_later_writes(&self, mutations: &[Mutation]) -> bool {
         self.has_writing_scan
             || !self.deferred_queries.is_empty()
+            || mutations.iter().any(|mutation| matches!(mutation.body, MutationBody::Blocks(_)))
             || list_operations(mutations).any(|(schema, operation)| {
                 self.writes.unlisted_tables.contains(&schema.id)
                     || self.writes.rows.contains_key(&identify_row(schema, operation))
@@ -710,6 +739,8 @@ impl Session {
         if self.selections.remove_old_selections() {
             self.selections.writes.record_commit_id(self.last_commit);
             self.selections.record_absent_keys(mutations);
+            earlier_reads
+                .set_repeated_increments(self.selections.list_repeated_increments(mutations));
             selection_cut = Box::pin(self.find_selection_cut(
                 transaction_cut.as_ref(),
                 mutations,

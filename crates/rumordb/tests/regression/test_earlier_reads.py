@@ -126,3 +126,39 @@ def test_connection_does_not_conflict_with_two_own_increments_after_a_vacuum(
             run_until_visible(connection, statement)
     editor.execute("UPDATE stock SET quantity = 3 WHERE id = 1")
     assert fetch_conflicts(editor) == []
+
+
+@pytest.mark.parametrize("position", [None, 0, 2, 5], ids=["none", "first", "middle", "last"])
+def test_only_a_write_of_another_session_among_own_increments_is_listed_after_a_vacuum(
+    start_cluster, position
+):
+    editor, other = connect_two_clients(start_cluster, SETUP)
+    editor.execute("TABLE stock")
+    run_until_visible(other, "DELETE FROM stock WHERE id = 3")
+    other.execute("VACUUM")
+    connections = [editor] * 5
+    if position is not None:
+        connections.insert(position, other)
+    for connection in connections:
+        run_until_visible(connection, "UPDATE stock SET quantity = quantity - 1 WHERE id = 1")
+    editor.execute("UPDATE stock SET quantity = 3 WHERE id = 1")
+    expected = [] if position is None else [(1, "concurrent_update", {"quantity": 4})]
+    assert fetch_conflicts(editor) == expected
+
+
+@pytest.mark.parametrize("row_count", [20_000, 100], ids=["bulk", "control"])
+@pytest.mark.parametrize("has_lost_update", [False, True], ids=["unchanged", "changed"])
+def test_copy_beside_a_selected_row_does_not_conflict_with_an_own_deletion(
+    start_cluster, row_count, has_lost_update
+):
+    editor, other = connect_two_clients(start_cluster, SETUP)
+    editor.execute("SELECT * FROM stock WHERE id = 1")
+    run_until_visible(
+        other, f"UPDATE stock SET quantity = 5 WHERE id = {1 if has_lost_update else 2}"
+    )
+    editor.execute("DELETE FROM stock WHERE id IN (2, 3)")
+    with editor.transaction():
+        editor.execute("UPDATE stock SET quantity = 8 WHERE id = 1")
+        with editor.cursor().copy("COPY stock FROM STDIN") as copy:
+            copy.write("".join(f"{key}\t1\tsecond\n" for key in range(2, row_count)))
+    assert fetch_conflicts(editor) == [(1, "concurrent_update", {"quantity": 5})] * has_lost_update

@@ -63,3 +63,34 @@ def test_vacuum_erases_the_assignment_of_the_deleting_transaction(start_cluster,
     connection.execute("VACUUM")
     query = "SELECT kind, lost_values FROM system.conflicts WHERE lost_values LIKE '%private%'"
     assert fetch_rows(connection, query) == []
+
+
+@pytest.mark.parametrize(
+    "read",
+    [
+        "SELECT * FROM visitors WHERE id = 1",
+        "UPDATE visitors SET visits = visits + 1 WHERE id = 1 RETURNING visits",
+    ],
+    ids=["query", "returning"],
+)
+@pytest.mark.parametrize(
+    "writes",
+    [
+        "UPDATE visitors SET label = 'private' WHERE id = 1; COMMIT",
+        "UPDATE visitors SET label = 'private', visits = 7 WHERE id = 1",
+        "INSERT INTO visitors VALUES (1, 'private', 1) ON CONFLICT (id) DO UPDATE SET label = 'private'; COMMIT",
+    ],
+    ids=["earlier_update", "changed_column", "earlier_upsert"],
+)
+def test_vacuum_keeps_only_the_write_that_the_deleting_connection_has_not_read(
+    start_cluster, read, writes
+):
+    connection, other = connect_two_clients(
+        start_cluster, f"{CREATION}; INSERT INTO visitors VALUES (1, 'first', 1)"
+    )
+    run_until_visible(connection, read)
+    run_until_visible(other, "UPDATE visitors SET visits = 50 WHERE id = 1")
+    connection.execute(f"{writes}; DELETE FROM visitors WHERE id = 1")
+    connection.execute("VACUUM")
+    query = "SELECT kind, lost_values FROM system.conflicts"
+    assert fetch_rows(connection, query) == [("missing_row", '{"visits": 50}')]

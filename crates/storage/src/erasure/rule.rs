@@ -6,13 +6,15 @@
 
 use itertools::Itertools;
 use roaring::RoaringBitmap;
-use rumordb_types::{CommitId, HybridTimestamp, SqlResult, TableId, VersionVector};
+use rumordb_types::{
+    CommitId, ConflictRule, HybridTimestamp, SqlResult, TableId, UpsertBranch, VersionVector,
+};
 use serde::Serialize;
 
 use crate::keys::{
     BatchSizer, FoundOperation, KeyBatch, MAX_KEY_BATCH_SIZE, OperationFilter, visit_operations,
 };
-use crate::operation::{CommitHeader, Key, Position, Provenance};
+use crate::operation::{Action, CommitHeader, Key, Position, Provenance};
 use crate::replica::Table;
 use crate::stored_segment::{SegmentKind, StoredSegment};
 
@@ -81,11 +83,29 @@ impl<'a> Deletions<'a> {
         let Some(deletions) = self.lists.get(key_index) else { return false };
         let later = &deletions[deletions.partition_point(|(other, _)| *other <= position)..];
         let has_seen = |(_, commit): &(Position, CommitHeader)| {
-            let row = (self.table, self.keys[key_index].iter());
             commit.has_seen(operation.commit.id)
-                && !commit.dependencies.rule.has_read_before(row, None, operation.commit.id)
+                && !follows_earlier_read(operation, commit, (self.table, &self.keys[key_index]))
         };
         !operation.action.is_deletion() && later.iter().any(has_seen)
+    }
+}
+
+/// Returns whether `operation` writes a value of the row with `key` that the client of the `deleting`
+/// commit has read before. Version 3 of the rule takes each later write of the row for one.
+fn follows_earlier_read(
+    operation: &Provenance,
+    deleting: &CommitHeader,
+    (table, key): (TableId, &Key),
+) -> bool {
+    let rule = &deleting.dependencies.rule;
+    let has_read = |column| rule.has_read_before((table, key), column, operation.commit.id);
+    match &operation.action {
+        _ if matches!(rule, ConflictRule::Version3(_)) => has_read(None),
+        _ if operation.commit.id == deleting.id => false,
+        Action::Update(assignments) | Action::Upsert(assignments, UpsertBranch::Update, _) => {
+            assignments.iter().any(|assignment| has_read(Some(assignment.column)))
+        }
+        _ => has_read(None),
     }
 }
 

@@ -1,5 +1,6 @@
 //! The values of a commit that are judged for conflicts against an earlier cut than its other writes.
 
+use itertools::Itertools;
 use rumordb_replication::ReadCut;
 use rumordb_types::conflict_rule::{EarlierRead, ReadValue};
 use rumordb_types::{Mutation, VersionVector};
@@ -10,6 +11,8 @@ use super::list_operations;
 pub(super) const MAX_ENTRY_COUNT: usize = 4096;
 /// Its product with the number of operations. The digest of each operation covers all of them.
 const MAX_DIGESTED_ENTRY_COUNT: usize = 1 << 22;
+/// The number of repeated increments that one commit names.
+const MAX_INCREMENT_COUNT: usize = 64;
 
 #[derive(Default)]
 pub(in crate::session) struct EarlierReads {
@@ -17,6 +20,7 @@ pub(in crate::session) struct EarlierReads {
     entry_count: usize,
     /// Applies to the whole commit if `reads` are too large.
     fallback_cut: Option<VersionVector>,
+    repeated_increments: Vec<ReadValue>,
 }
 
 impl EarlierReads {
@@ -42,6 +46,11 @@ impl EarlierReads {
         }
     }
 
+    /// Sets the selected values that the commit increments, and that the session has incremented before.
+    pub fn set_repeated_increments(&mut self, values: impl Iterator<Item = ReadValue>) {
+        self.repeated_increments = values.unique().take(MAX_INCREMENT_COUNT).collect();
+    }
+
     pub fn is_full(&self) -> bool {
         self.entry_count > MAX_ENTRY_COUNT
     }
@@ -54,15 +63,20 @@ impl EarlierReads {
         read_cut: Option<VersionVector>,
         token: &VersionVector,
     ) -> Option<ReadCut> {
-        let Some(fallback_cut) = &self.fallback_cut else {
+        if self.fallback_cut.is_none() && self.repeated_increments.is_empty() {
             return read_cut.map(|vector| ReadCut { vector, earlier_reads: Vec::new() });
-        };
+        }
         let mut vector = read_cut.unwrap_or_else(|| token.clone());
-        if self.is_full()
-            || self.entry_count * list_operations(mutations).count() > MAX_DIGESTED_ENTRY_COUNT
+        if let Some(fallback_cut) = &self.fallback_cut
+            && (self.is_full()
+                || self.entry_count * list_operations(mutations).count() > MAX_DIGESTED_ENTRY_COUNT)
         {
             vector.meet(fallback_cut);
             self.reads.clear();
+        }
+        if !self.repeated_increments.is_empty() {
+            let (cut, values) = (VersionVector::default(), self.repeated_increments);
+            self.reads.push(EarlierRead { cut, values });
         }
         self.reads.iter_mut().for_each(|read| read.values.sort_unstable());
         Some(ReadCut { vector, earlier_reads: self.reads })
