@@ -11,9 +11,13 @@ The million groups take 0.52 s, and 0.35 s without sort keys (one run each, 3 no
 
 **Failed attempt.** Omitting the keys for a constant series with a correlated filter reversed its lists on 500,000 rows.
 
-**Open.** An aggregate without groups still uses DataFusion's accumulator, and fails with `53200`. `row_number() OVER ()` above such a join sorts all rows before a `LIMIT`: over 12 s instead of 0.08 s for 15 million.
+An aggregate without groups already had a sort below it, which can spill. `optimizer/presorted_lists.rs` removes the keys from its calls, if that sort satisfies all of them.
+
+**Dropped attempt.** An `unnest` that keeps empty lists replaced the left join of such an aggregate. It passed the test, but did not help a lateral `VALUES`.
+
+**Open.** `row_number() OVER ()` above such a join sorts all rows before a `LIMIT`: over 12 s instead of 0.08 s for 15 million.
 The keys stay, because without them lists of three elements silently had another order.
 
 **Cost.** Every grouped `array_agg` and `string_agg` with `ORDER BY` uses the new accumulator. The row format of its keys is not reserved while it sorts.
 
-**Test.** In `test_source_order_side_effects.py`: `test_list_of_a_lateral_join_needs_no_more_memory_than_its_result`, `test_lists_of_many_groups_take_at_most_10_times_the_cpu_time_of_a_count`.
+**Test.** In `test_source_order_side_effects.py`: `test_list_of_a_lateral_join_needs_no_more_memory_than_its_result`, `test_lists_of_many_groups_take_at_most_10_times_the_cpu_time_of_a_count`. In `test_lateral_filters_and_list_order.py`: `test_long_list_of_lateral_values_needs_no_more_memory_than_its_result`, `test_long_list_of_a_union_of_series_needs_no_more_memory_than_its_result`.

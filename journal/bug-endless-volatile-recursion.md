@@ -6,8 +6,13 @@
 
 **Cause.** From reading: `must_run_once` holds for the recursion, so it is materialized without the limit above it.
 
-**Fix.** An operator is not materialized if it reads a `UNION ALL` recursion whose term only projects, without a `LIMIT` in between (`is_unbounded`). A shared `LIMIT` above it runs once.
+**Fix.** `collect_row_limits` lists the readers of each shared operator above a recursion. With one reader, such as a shared `LIMIT`, it is not materialized. If each reader has a `LIMIT` with only projections below it,
+the highest of those counts is materialized. Otherwise a recursion without any condition is refused with `0A000`.
 
-**Cost.** Two references that each have their own `LIMIT` get different random values again. A recursion whose condition always holds still does not end.
+**Failed attempt.** A recursion without a condition was never materialized. Its references then got different random values, and one whose condition always holds did not end.
 
-**Test.** In `test_source_order_side_effects.py`: `test_limit_ends_a_recursion_below_two_references`.
+**Open.** With a condition that always holds, and a filter or join below the `LIMIT` of one of two references, the query still runs until its timeout or `53200`. That needs a work table that its readers fill on demand, which was not tried.
+
+**Cost.** The refusal also hits a query that does not read the random values.
+
+**Test.** In `test_source_order_side_effects.py`: `test_limit_ends_a_recursion_below_two_references`. In `test_lateral_filters_and_list_order.py`: `test_limits_end_a_volatile_recursion_with_a_condition`, `test_references_to_an_endless_volatile_recursion_are_equal_or_refused`.

@@ -6,6 +6,8 @@
 
 **Cause.** From reading: `rewrite_plan` in `source_order.rs` numbers an input without identifying columns with `row_number()`, and no filter moves below that window.
 
-**Fix.** None yet.
+**Fix.** Only the order of these numbers is used, so their window has its own name (`row_identity.rs`), and `push_down_filter` moves conditions below it.
+
+**Cost.** None.
 
 **Test.** `test_filter_precedes_a_cast_below_a_list_with_two_references` in `test_filters_of_numbered_rows.py`.

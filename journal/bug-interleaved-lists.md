@@ -8,6 +8,8 @@
 
 **Fix.** An input without identifying columns is numbered with `row_number()`, in its own order if it has one.
 
-**Cost.** One more window for such an input. The arrays of rows with equal sort keys can still interleave in a correlated `unnest` above a sorted `unnest`, as they did before the sort keys. That cause was not examined.
+A select list with `unnest` and `ORDER BY` had the same mistake: it sorted rows with equal keys by the positions alone. The primary keys, the group keys or a row number now precede those.
 
-**Test.** In `test_source_order_side_effects.py`: `test_list_keeps_the_elements_of_one_row_adjacent`, `test_list_above_a_window_keeps_the_elements_of_one_row_adjacent`.
+**Cost.** One more window for such an input. `SELECT id, unnest(...) FROM (subquery) ORDER BY id LIMIT 5` over a million rows takes 0.19 s instead of 0.06 s (one run each, 3 nodes on a shared machine).
+
+**Test.** In `test_source_order_side_effects.py`: `test_list_keeps_the_elements_of_one_row_adjacent`, `test_list_above_a_window_keeps_the_elements_of_one_row_adjacent`. In `test_lateral_filters_and_list_order.py`: `test_sort_keeps_the_elements_of_equal_rows_adjacent`.

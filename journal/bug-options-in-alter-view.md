@@ -4,8 +4,10 @@
 
 **How it shows.** `ALTER VIEW v SET (security_invoker = true)` and `RESET (...)` fail with `42809`, `"v" is not a table`, instead of succeeding or failing with `0A000`.
 
-**Cause.** Not examined. The message is that of an `ALTER TABLE` action on a view.
+**Cause.** The parser reads the options as the storage parameters of a table.
 
-**Fix.** None yet.
+**Fix.** They are refused with `0A000`. `CREATE OR REPLACE VIEW ... WITH (...)` changes them.
+
+**Cost.** None.
 
 **Test.** `test_alter_view_succeeds_or_is_unsupported` in `test_filters_of_numbered_rows.py`.

@@ -6,6 +6,8 @@
 
 **Cause.** From reading: `list_affected_calls` in `source_order.rs` adds no sort keys above a table and an inner lateral function, but the decorrelation puts a join below the aggregate.
 
-**Fix.** None yet.
+**Fix.** Every correlated list, unordered window and unsorted `LIMIT` above an ordered source gets the positions, also above a table.
 
-**Test.** `test_correlated_array_over_a_table_keeps_the_order_of_unnest` in `test_filters_of_numbered_rows.py`.
+**Cost.** 30,000 correlated lists with 2 million elements take 0.8 s instead of 0.2 s (one run each, 3 nodes on a shared machine).
+
+**Test.** `test_correlated_array_over_a_table_keeps_the_order_of_unnest` in `test_filters_of_numbered_rows.py`, and `test_correlated_limit_over_a_table_returns_the_first_elements` in `test_lateral_filters_and_list_order.py`.

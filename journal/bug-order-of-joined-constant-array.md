@@ -6,6 +6,8 @@
 
 **Cause.** From reading: `list_affected_calls` adds positions above a table only for a correlated lateral join.
 
-**Fix.** None yet.
+**Fix.** A list aggregate above the cross join of a table and an ordered source gets the positions too. That includes a comma join with a condition in `WHERE`, but not `JOIN ... ON`, whose order depends on PostgreSQL's plan.
+
+**Cost.** Such a list is sorted. With 3 million elements, a million groups take 0.8 s instead of 0.2 s, and one list 2.0 s instead of 0.03 s (one run each, 3 nodes on a shared machine).
 
 **Test.** In `test_source_order_side_effects.py`: `test_list_of_a_join_with_a_constant_array_keeps_its_order`.

@@ -2,13 +2,13 @@
 
 ## Symptom, cause and fix
 
-Found by model-run comparisons with PostgreSQL 15 and a model-run review of the documents. Only the first had an attempt.
+Found by model-run comparisons with PostgreSQL 15 and a model-run review of the documents.
 
-| symptom | cause | what a fix needs |
+| symptom | cause | fix, or what one needs |
 | --- | --- | --- |
 | `1 / 0` raises no error if no row evaluates it | a constant that fails is left to the execution | PostgreSQL's rules for which branches it folds. Queries that work today would fail |
-| a name is not equal to its first 63 bytes | names are not truncated | a migration, because stored catalogs can have longer names that differ only after that |
-| a window function before some `IN (subquery)` is `0A000` | the operand would have to move into the subquery | a projection of the operand below the join |
+| a name is not equal to its first 63 bytes | names are not truncated | in a query, a column without an exact match is found by its first 63 bytes. Other names need a migration, because stored catalogs can have longer names that differ only after that |
+| a window function before some `IN (subquery)` is `0A000` | the operand would have to move into the subquery | fixed: the operand is a column after the windows. It is computed for all rows, also inside a `CASE` |
 
 ## Failed attempt
 
@@ -21,5 +21,5 @@ None.
 
 ## Tests
 
-These are expected to fail: `test_constant_that_no_row_evaluates_raises_its_error`, and the cases `long_name` and
+`test_constant_that_no_row_evaluates_raises_its_error` is expected to fail. The fixes have the cases `long_name` and
 `window_before_in` of `test_rare_statement_has_the_result_of_postgresql`.

@@ -41,7 +41,7 @@ mod window;
 
 pub use admission::ProcessMemory;
 pub use batch::{build_batch, wrap_stream};
-pub use batch_size::evaluate_expression;
+pub use batch_size::{evaluate_expression, has_variable_size};
 pub use coordinator::ResultStream;
 pub use environment::TaskEnvironment;
 pub use exchange::{ExchangeReadExec, SplitFilter, hash_keys};

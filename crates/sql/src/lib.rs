@@ -56,7 +56,7 @@ pub use instant_literals::add_offsets_to_literals;
 pub use monotonicity::list_determinants;
 pub use optimizer::{
     BARRIER_MARKER, FENCE_MARKER, PushDownColumnSelection, has_volatile_expression, is_barrier,
-    is_fence,
+    is_fence, remove_presorted_keys,
 };
 pub use parameters::{Parameter, build_array_cast, build_bpchar_array_cast};
 pub use pg_type::{OID_TYPE_OID, PG_TYPES, PgType, resolve_type_oid};

@@ -10,10 +10,11 @@ use std::collections::HashMap;
 use datafusion::common::Result;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::logical_expr::expr::AggregateFunction;
-use datafusion::logical_expr::{Aggregate, Expr, ExprSchemable, LogicalPlan};
+use datafusion::logical_expr::{Aggregate, Expr, ExprSchemable, LogicalPlan, LogicalPlanBuilder};
+use rumordb_types::SqlError;
 
 use crate::binder::is_uncorrelated;
-use crate::{has_volatile_expression, is_fence};
+use crate::{has_volatile_expression, is_fence, wrap_error};
 
 /// `materialize` runs a plan and returns a scan of its rows, or the plan if it cannot run by itself.
 pub fn stabilize_shared_plans(
@@ -26,7 +27,9 @@ pub fn stabilize_shared_plans(
         return Ok(plan);
     }
     let replacements = counts.into_keys().map(|node| (node, None)).collect();
-    Ok(Stabilizer { materialize, replacements }.rewrite_node(plan)?.data)
+    let mut stabilizer = Stabilizer { materialize, replacements, row_limits: HashMap::new() };
+    stabilizer.collect_row_limits(&plan, None)?;
+    Ok(stabilizer.rewrite_node(plan)?.data)
 }
 
 /// Returns the aggregate that has one group for each row of `plan`, with only projections above it.
@@ -76,9 +79,41 @@ struct Stabilizer<'a> {
     materialize: &'a dyn Fn(LogicalPlan) -> Result<LogicalPlan>,
     /// Each unstable node that has copies, with its replacement once that is known.
     replacements: HashMap<LogicalPlan, Option<LogicalPlan>>,
+    /// For those that read a recursion, which may be endless, the most rows that each reader fetches.
+    row_limits: HashMap<LogicalPlan, Vec<Option<usize>>>,
 }
 
 impl Stabilizer<'_> {
+    /// Fills `row_limits` for `node`, of which at most `row_limit` rows are fetched, and its inputs.
+    #[recursive::recursive]
+    fn collect_row_limits(&mut self, node: &LogicalPlan, row_limit: Option<usize>) -> Result<()> {
+        if self.replacements.contains_key(node)
+            && node.exists(|part| Ok(matches!(part, LogicalPlan::RecursiveQuery(_))))?
+            && is_uncorrelated(node)
+        {
+            let row_limits = self.row_limits.entry(node.clone()).or_default();
+            row_limits.push(row_limit);
+            // All copies of `node` together are one reader of its inputs.
+            if row_limits.len() > 1 {
+                return Ok(());
+            }
+        }
+        let input_limit = match node {
+            LogicalPlan::Limit(_) if !is_fence(node) => {
+                let skip_count = node.skip()?.unwrap_or(0);
+                node.fetch()?.map(|fetch_count| fetch_count.saturating_add(skip_count))
+            }
+            // A later copy can fetch more rows.
+            _ if self.replacements.contains_key(node) => None,
+            LogicalPlan::Limit(_) | LogicalPlan::Projection(_) => row_limit,
+            _ => None,
+        };
+        node.apply_subqueries(|subquery| {
+            self.collect_row_limits(subquery, None).map(|()| TreeNodeRecursion::Continue)
+        })?;
+        node.inputs().into_iter().try_for_each(|input| self.collect_row_limits(input, input_limit))
+    }
+
     #[recursive::recursive]
     fn rewrite_node(&mut self, node: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
         let original = match self.replacements.get(&node) {
@@ -89,8 +124,19 @@ impl Stabilizer<'_> {
             .map_subqueries(|subquery| self.rewrite_node(subquery))?
             .transform_data(|node| node.map_children(|input| self.rewrite_node(input)))?;
         let Some(original) = original else { return Ok(rewritten) };
+        let row_limits = self.row_limits.get(&original).map_or(&[None, None][..], Vec::as_slice);
+        let row_limit =
+            row_limits.iter().try_fold(0, |highest, limit| Some(highest.max((*limit)?)));
         let replacement = match rewritten.data {
-            node if !is_uncorrelated(&node) || is_unbounded(&node) => node,
+            node if !is_uncorrelated(&node) || row_limits.len() == 1 => node,
+            node if row_limit.is_some() => {
+                (self.materialize)(LogicalPlanBuilder::new(node).limit(0, row_limit)?.build()?)?
+            }
+            node if is_unbounded(&node) => {
+                return Err(wrap_error(SqlError::unsupported(
+                    "a second reference to an endless and volatile recursion without a LIMIT directly above each",
+                )));
+            }
             node => (self.materialize)(node)?,
         };
         self.replacements.insert(original, Some(replacement.clone()));

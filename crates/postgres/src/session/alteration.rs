@@ -16,6 +16,8 @@ use crate::plan::ddl::{ActionPlan, AlterPlan, CreateIndexPlan, check_column_coun
 use crate::plan::refuse_features;
 use crate::values::{find_column_id, find_visible_column, format_value, list_visible_columns};
 
+const VIEW_OPTIONS: [&str; 3] = ["check_option", "security_barrier", "security_invoker"];
+
 impl Session {
     pub(super) async fn alter_relation(&mut self, plan: &AlterPlan) -> SqlResult<()> {
         let concerns_rows = |action: &ActionPlan| {
@@ -62,6 +64,12 @@ impl Session {
             }
             ActionPlan::RenameColumn(..) | ActionPlan::SetDefault(..) if table.view.is_some() => {
                 return Err(SqlError::unsupported("a change of a column of a view"));
+            }
+            ActionPlan::SetParameters(options)
+                if table.view.is_some()
+                    && options.iter().all(|(name, _)| VIEW_OPTIONS.contains(&name.as_str())) =>
+            {
+                return Err(SqlError::unsupported("a change of the options of a view"));
             }
             _ if table.view.is_some() => return check_kind(table, false),
             ActionPlan::SetParameters(parameters) => {

@@ -23,8 +23,9 @@ use datafusion::physical_expr::expressions::lit;
 use datafusion::physical_plan::aggregates::{AggregateExec, AggregateMode, PhysicalGroupBy};
 use datafusion::physical_plan::{ExecutionPlan, PhysicalExpr};
 use itertools::Itertools;
-use rumordb_execution::Routing;
+use rumordb_execution::{Routing, has_variable_size};
 use rumordb_fusion::FusedScanNode;
+use rumordb_sql::remove_presorted_keys;
 
 use super::Distributor;
 use super::fragment::{Fragment, HashSplit, Location};
@@ -299,7 +300,11 @@ impl Aggregation {
         input.map_plan(|plan| {
             if thread_count == 1 || is_split {
                 self.build_phase(AggregateMode::SinglePartitioned, plan)
-            } else if self.is_order_sensitive() || !(is_reducing || self.key_columns.is_empty()) {
+            } else if self.is_order_sensitive()
+                || !(is_reducing
+                    || self.key_columns.is_empty()
+                    || self.drops_variable_values(&plan)?)
+            {
                 let mut keys = self.group_by.input_exprs();
                 keys.truncate(self.key_columns.len());
                 let rows = split_among_threads(plan, keys, thread_count)?;
@@ -310,6 +315,16 @@ impl Aggregation {
                 self.build_phase(AggregateMode::FinalPartitioned, states)
             }
         })
+    }
+
+    /// Returns whether `input` has values of any size, and its states have none. A repartition collects
+    /// thousands of rows in a batch, whatever their size.
+    fn drops_variable_values(&self, input: &Arc<dyn ExecutionPlan>) -> Result<bool> {
+        let has_variable_values = |plan: &Arc<dyn ExecutionPlan>| {
+            plan.schema().fields().iter().any(|field| has_variable_size(field.data_type()))
+        };
+        Ok(has_variable_values(input)
+            && !has_variable_values(&self.build_phase(AggregateMode::Partial, input.clone())?))
     }
 
     /// Reduces the rows of each task of `input` to one state per group.
@@ -350,7 +365,10 @@ impl Aggregation {
         let (functions, schema) = (self.functions.clone(), self.input_schema.clone());
         let phase =
             Arc::new(AggregateExec::try_new(mode, group_by, functions, filters, input, schema)?);
-        if self.is_order_sensitive() { sort_input(phase) } else { Ok(phase) }
+        match self.is_order_sensitive() {
+            true => Ok(remove_presorted_keys(sort_input(phase)?)?.data),
+            false => Ok(phase),
+        }
     }
 
     /// Returns whether a function has an `ORDER BY` that requires its rows in that order.

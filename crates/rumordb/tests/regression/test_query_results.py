@@ -262,7 +262,7 @@ def test_constant_that_no_row_evaluates_raises_its_error(start_cluster):
 
 @pytest.mark.parametrize("retry_count", [0, 4], ids=["first_attempt", "retries"])
 def test_mode_of_many_distinct_texts_spills(start_cluster, retry_count):
-    """An attempt can fail with 53200 on an overloaded machine. Without spilling, all of them do."""
+    """Without spilling, every attempt fails with 53200."""
     cluster = start_cluster(1, memory_mib=256)
     cluster.run_statements("CREATE TABLE sales AS SELECT generate_series(1, 300000) AS id")
     query = "SELECT length(mode() WITHIN GROUP (ORDER BY repeat(md5(id::text), 30))) FROM sales"
@@ -322,6 +322,11 @@ def test_slices_of_large_values_pass_filters_and_joins(start_cluster):
 def test_distinct_aggregate_reads_adjacent_large_values(start_cluster):
     query = "SELECT count(DISTINCT length(note) + id) FROM notes WHERE id <= 1199 AND store = 0"
     assert fetch_value(load_large_notes(start_cluster, 300_000).connect(), query) == 1200
+
+
+def test_window_reads_adjacent_large_values(start_cluster):
+    query = "SELECT sum(size) FROM (SELECT max(length(note)) OVER (PARTITION BY id) AS size FROM notes) sizes"
+    assert fetch_value(load_large_notes(start_cluster, 300_000).connect(), query) == 2399 << 18
 
 
 def test_plain_scan_divides_a_batch_of_adjacent_large_values(start_cluster):

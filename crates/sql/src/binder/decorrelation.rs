@@ -23,6 +23,7 @@ use rumordb_types::SqlState;
 
 use super::domain::{Domain, list_outer_columns};
 use super::grouping::{refer_to_output, replace_subexpressions};
+use super::lateral_filters::LateralFilterPushdown;
 use super::outer_floats::append_columns;
 use super::subquery_guards::guard_subqueries;
 use super::{Binder, fail, refuse};
@@ -39,6 +40,7 @@ impl Binder<'_> {
         let mut replacements = HashMap::<LogicalPlan, LogicalPlan>::new();
         // A rewrite copies its outer input, so nested ones grow the plan exponentially.
         let mut node_count = 0;
+        let filter_pushdown = LateralFilterPushdown::new(&plan);
         let rewritten = plan.transform_down_with_subqueries(|node| {
             check_planning_limits().map_err(wrap_error)?;
             node_count += 1;
@@ -46,10 +48,11 @@ impl Binder<'_> {
                 let message = format!("the subqueries expand to more than {MAX_DECORRELATED_NODE_COUNT} plan operators");
                 return fail(SqlState::STATEMENT_TOO_COMPLEX, message);
             }
+            let node = filter_pushdown.rewrite_node(node)?;
             let is_lateral_join = matches!(&node, LogicalPlan::Join(join) if matches!(*join.right, LogicalPlan::Subquery(_)));
             let has_subquery = node.expressions().iter().any(has_subquery);
             if !is_lateral_join && !has_subquery && !node.contains_outer_reference() {
-                return Ok(Transformed::no(node));
+                return Ok(Transformed::yes(node));
             }
             if !replacements.contains_key(&node) {
                 replacements.insert(node.clone(), self.decorrelate_node(node.clone())?);

@@ -103,6 +103,21 @@ fn keeps_left_rows(join: &Join) -> bool {
             && has_one_row(&join.right)
 }
 
+/// Returns the smallest part of `source` that has all its values of `columns`. Each domain copies its
+/// source, so a chain of lateral joins would otherwise grow exponentially.
+pub(super) fn find_domain_source<'a>(
+    mut source: &'a LogicalPlan,
+    columns: &[Column],
+) -> &'a LogicalPlan {
+    while let LogicalPlan::Join(join) = source
+        && keeps_left_rows(join)
+        && columns.iter().all(|column| join.left.schema().has_column(column))
+    {
+        source = &join.left;
+    }
+    source
+}
+
 /// Returns whether the lateral `subquery` reads no table and treats each row by itself.
 pub(super) fn treats_rows_separately(subquery: &LogicalPlan) -> Result<bool> {
     use LogicalPlan::{EmptyRelation, Filter, Projection, Unnest};
@@ -114,20 +129,14 @@ pub(super) fn treats_rows_separately(subquery: &LogicalPlan) -> Result<bool> {
 impl<'a> Domain<'a> {
     pub(super) fn new(
         binder: &'a Binder<'a>,
-        mut source: &'a LogicalPlan,
+        source: &'a LogicalPlan,
         subquery: &LogicalPlan,
     ) -> Self {
         let outer_columns = list_outer_columns(subquery)
             .into_iter()
             .filter(|column| source.schema().has_column(column))
             .collect_vec();
-        // Each domain copies its source, so a chain of lateral joins would grow exponentially.
-        while let LogicalPlan::Join(join) = source
-            && keeps_left_rows(join)
-            && outer_columns.iter().all(|column| join.left.schema().has_column(column))
-        {
-            source = &join.left;
-        }
+        let source = find_domain_source(source, &outer_columns);
         Self { binder, source, outer_columns, keeps_duplicates: false, digested_arrays: Vec::new() }
     }
 

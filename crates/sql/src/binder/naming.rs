@@ -7,6 +7,9 @@ use datafusion::sql::sqlparser::ast::{
 use crate::sql_type::split_time_precision;
 use crate::{PgType, resolve_type_oid};
 
+/// The length to which PostgreSQL truncates a name.
+const MAX_NAME_BYTES: usize = 63;
+
 /// Returns the name of a result column that has no alias.
 pub fn derive_column_name(expression: &Expr) -> String {
     derive_name(expression)
@@ -81,6 +84,22 @@ pub fn normalize_identifier(identifier: &Ident) -> String {
     } else {
         identifier.value.to_ascii_lowercase()
     }
+}
+
+/// Returns those of `candidates` that have `name`. If there are none, a name counts only with its first
+/// [`MAX_NAME_BYTES`] bytes, as in PostgreSQL.
+pub(super) fn select_by_name<'a, T>(
+    candidates: impl Iterator<Item = &'a T>,
+    name: &str,
+    get_name: fn(&T) -> &str,
+) -> Vec<&'a T> {
+    fn truncate_name(name: &str) -> &str {
+        &name[..name.floor_char_boundary(MAX_NAME_BYTES)]
+    }
+    let (exact, truncated): (Vec<_>, Vec<_>) = candidates
+        .filter(|candidate| truncate_name(get_name(candidate)) == truncate_name(name))
+        .partition(|candidate| get_name(candidate) == name);
+    if exact.is_empty() { truncated } else { exact }
 }
 
 /// Returns whether `name` is a function without parentheses, which the parser reads as an identifier.

@@ -11,7 +11,7 @@ use rumordb_types::SqlState;
 use super::comparison::build_order_key;
 use super::decorrelation::has_subquery;
 use super::display_scale::attach_scale_columns;
-use super::naming::normalize_identifier;
+use super::naming::{normalize_identifier, select_by_name};
 use super::scope::{Relation, Scope};
 use super::set_function::reject_set_calls;
 use super::typed::{INTEGER, Typed};
@@ -231,8 +231,8 @@ pub(super) fn find_item(key: &ast::Expr, items: &[(String, Typed)]) -> Result<Op
         ast::Expr::Nested(inner) => find_item(inner, items),
         ast::Expr::Identifier(name) => {
             let name = normalize_identifier(name);
-            let matches =
-                items.iter().filter(|item| item.0 == name).map(|item| item.1.clone()).dedup();
+            let matches = select_by_name(items.iter(), &name, |item| &item.0);
+            let matches = matches.into_iter().map(|item| item.1.clone()).dedup();
             matches.at_most_one().map_err(|_| {
                 build_error(SqlState::AMBIGUOUS_COLUMN, format!("\"{name}\" is ambiguous"))
             })

@@ -9,7 +9,7 @@ use datafusion::sql::sqlparser::ast;
 use itertools::Itertools;
 use rumordb_types::SqlState;
 
-use super::naming::normalize_identifier;
+use super::naming::{normalize_identifier, select_by_name};
 use super::typed::{SqlType, TEXT, Typed};
 use super::{build_error, fail, refuse};
 
@@ -257,12 +257,12 @@ pub(super) fn find_column<'c>(
     qualifier: Option<&str>,
     name: &str,
 ) -> Result<Option<&'c ScopeColumn>> {
-    let candidates =
-        columns.iter().filter(|column| column.name == name).filter(|column| match qualifier {
-            Some(_) => column.qualifier.as_deref() == qualifier,
-            None => column.visibility != Visibility::Merged,
-        });
-    let column = candidates.at_most_one().map_err(|_| {
+    let candidates = columns.iter().filter(|column| match qualifier {
+        Some(_) => column.qualifier.as_deref() == qualifier,
+        None => column.visibility != Visibility::Merged,
+    });
+    let candidates = select_by_name(candidates, name, |column| &column.name);
+    let column = candidates.into_iter().at_most_one().map_err(|_| {
         build_error(SqlState::AMBIGUOUS_COLUMN, format!("column reference \"{name}\" is ambiguous"))
     })?;
     column.map(ScopeColumn::check_exists).transpose()

@@ -117,6 +117,7 @@ impl Binder<'_> {
         let is_sorted = !inherited_keys.is_empty() || !sort_indices.is_empty();
         let sort_expressions =
             sort_indices.iter().map(|&index| &items[index].1).chain(grouping.iter().flatten());
+        let position_start = inherited_keys.len();
         if is_sorted
             && select.distinct.is_none()
             && list_set_calls(sort_expressions.map(|key| &key.expression)).is_empty()
@@ -124,10 +125,7 @@ impl Binder<'_> {
             inherited_keys.extend(self.list_position_keys(&items)?);
         }
         let inherited_start = items.len();
-        for key in &inherited_keys {
-            let key_type = SqlType::from_arrow(&key.expr.get_type(plan.schema())?);
-            items.push(("key".into(), Typed::new(key.expr.clone(), key_type)));
-        }
+        items.extend(build_key_items(&inherited_keys, &plan)?);
         if let Some(selection) = selection {
             plan = LogicalPlanBuilder::new(plan).filter(selection)?.build()?;
         }
@@ -146,7 +144,22 @@ impl Binder<'_> {
             plan = LogicalPlanBuilder::new(plan).filter(having)?.build()?;
         }
         let mut expressions: Vec<_> = items.iter_mut().map(|item| &mut item.1.expression).collect();
+        let mut identity = self.list_identity_columns(&plan);
         plan = self.plan_windows(plan, &mut expressions)?;
+        // The positions alone would interleave the elements of rows with equal sort keys.
+        if position_start < inherited_keys.len() && plan.max_rows().is_none_or(|count| count > 1) {
+            if identity.is_empty() {
+                let row_number;
+                (plan, row_number) = self.add_row_identity(plan, Vec::new())?;
+                identity.push(row_number);
+            }
+            let keys: Vec<_> =
+                identity.iter().map(|column| column.clone().sort(true, false)).collect();
+            let index = inherited_start + position_start;
+            items.splice(index..index, build_key_items(&keys, &plan)?);
+            inherited_keys.splice(position_start..position_start, keys);
+        }
+        let mut expressions: Vec<_> = items.iter_mut().map(|item| &mut item.1.expression).collect();
         plan = self.plan_set_calls(plan, &mut expressions, usize::MAX)?;
 
         let mut output = self.project_items(plan, items)?;
@@ -252,6 +265,15 @@ impl Binder<'_> {
         };
         keys.map(add_key).collect()
     }
+}
+
+/// Returns the select items that compute `keys` from the rows of `input`.
+fn build_key_items(keys: &[SortExpr], input: &LogicalPlan) -> Result<Vec<(String, Typed)>> {
+    let build_item = |key: &SortExpr| {
+        let key_type = SqlType::from_arrow(&key.expr.get_type(input.schema())?);
+        Ok(("key".into(), Typed::new(key.expr.clone(), key_type)))
+    };
+    keys.iter().map(build_item).collect()
 }
 
 fn check_clauses(select: &ast::Select) -> Result<()> {

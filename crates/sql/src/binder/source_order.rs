@@ -19,7 +19,6 @@ use datafusion::logical_expr::{
 use itertools::Itertools;
 
 use super::domain::treats_rows_separately;
-use super::grouping::list_grouped_columns;
 use super::inherited_order::expose_order;
 use super::outer_floats::append_columns;
 use super::set_function::{find_series_order, is_series_scan};
@@ -94,7 +93,9 @@ impl SourceOrderRewriter<'_> {
         };
         match demand {
             KeyDemand::Nothing => keys.clear(),
-            KeyDemand::RowIdentity if keys.is_empty() => keys = self.list_identity_keys(plan),
+            KeyDemand::RowIdentity if keys.is_empty() => {
+                keys.extend(self.binder.list_identity_columns(plan).into_iter().map(sort_ascending))
+            }
             _ => {}
         }
         // Without an identity, the positions alone would interleave the elements of different rows.
@@ -104,7 +105,7 @@ impl SourceOrderRewriter<'_> {
             && plan.max_rows().is_none_or(|row_count| row_count > 1)
         {
             let (input, order) = expose_order(&rewritten)?.unwrap_or((rewritten, Vec::new()));
-            let (numbered, row_number) = self.binder.number_rows(input, Vec::new(), order)?;
+            let (numbered, row_number) = self.binder.add_row_identity(input, order)?;
             (rewritten, keys) = (numbered, vec![sort_ascending(row_number)]);
         }
         if keys.is_empty() && rewritten.schema().fields().len() > plan.schema().fields().len() {
@@ -112,23 +113,6 @@ impl SourceOrderRewriter<'_> {
             return Ok((LogicalPlanBuilder::new(rewritten).project(columns)?.build()?, keys));
         }
         Ok((rewritten, keys))
-    }
-
-    fn list_identity_keys(&self, plan: &LogicalPlan) -> Vec<SortExpr> {
-        let columns = match plan {
-            LogicalPlan::Aggregate(aggregate) => {
-                let columns = list_grouped_columns(plan.schema()).into_iter();
-                columns.dropping_back(aggregate.aggr_expr.len()).collect()
-            }
-            LogicalPlan::TableScan(_) | LogicalPlan::SubqueryAlias(_) => {
-                let primary_keys = self.binder.primary_keys.borrow();
-                let columns = primary_keys.iter().flatten().unique();
-                let own_columns = columns.filter(|column| plan.schema().has_column(column));
-                own_columns.cloned().map(Expr::Column).collect()
-            }
-            _ => Vec::new(),
-        };
-        columns.into_iter().map(sort_ascending).collect()
     }
 
     fn rewrite_operator(&mut self, plan: &LogicalPlan, demand: KeyDemand) -> Result<OrderedPlan> {
@@ -144,7 +128,7 @@ impl SourceOrderRewriter<'_> {
                         ..0,
                         sort.expr.iter().filter(|key| !key.expr.is_volatile()).cloned(),
                     );
-                } else if !keys.is_empty() && is_unsorted_correlated_limit(&plan)? {
+                } else if !keys.is_empty() && is_unsorted_correlated_limit(&plan) {
                     self.has_added_keys = true;
                     input = LogicalPlanBuilder::new(input).sort(keys.clone())?.build()?;
                 }
@@ -205,7 +189,8 @@ impl SourceOrderRewriter<'_> {
     }
 
     /// Returns the names of those of `calls`, the last outputs of `operator`, that need the positions.
-    /// Above a table, an operator without copies needs them only for a lateral join.
+    /// Above a table, an operator without copies needs them only if it is correlated, or for a
+    /// lateral join or a product.
     fn list_affected_calls(
         &self,
         operator: &LogicalPlan,
@@ -219,10 +204,13 @@ impl SourceOrderRewriter<'_> {
         let (names, counts): (BTreeSet<_>, Vec<_>) = counts.unzip();
         let is_affected = counts.iter().any(|count| *count > 1)
             || !names.is_empty() && operator.exists(is_reordering_lateral_join)?
+            || !names.is_empty() && !is_uncorrelated(operator)
+            || !names.is_empty()
+                && matches!(operator, LogicalPlan::Aggregate(_))
+                && operator.exists(is_product_with_table)?
             || !names.is_empty()
                 && !reads_table(operator)?
-                && (!is_uncorrelated(operator)
-                    || operator.exists(|node| Ok(matches!(node, LogicalPlan::Union(_))))?
+                && (operator.exists(|node| Ok(matches!(node, LogicalPlan::Union(_))))?
                     || matches!(operator, LogicalPlan::Aggregate(_))
                         && !operator.exists(|node| Ok(matches!(node, LogicalPlan::Join(_))))?);
         Ok(if is_affected { names } else { BTreeSet::new() })
@@ -371,11 +359,23 @@ fn is_reordering_lateral_join(plan: &LogicalPlan) -> Result<bool> {
         && (join.join_type != JoinType::Inner || !treats_rows_separately(subquery)?))
 }
 
+/// Returns whether `plan` is the cross join of a table and an ordered source.
+fn is_product_with_table(plan: &LogicalPlan) -> Result<bool> {
+    let LogicalPlan::Join(join) = plan else { return Ok(false) };
+    let has_condition = join.filter.as_ref().is_some_and(|filter| *filter != lit(true));
+    if has_condition || !join.on.is_empty() || matches!(*join.right, LogicalPlan::Subquery(_)) {
+        return Ok(false);
+    }
+    let source = match (reads_table(&join.left)?, reads_table(&join.right)?) {
+        (true, false) => &join.right,
+        (false, true) => &join.left,
+        _ => return Ok(false),
+    };
+    Ok(source.max_rows() != Some(1) && source.exists(is_ordered_source)?)
+}
+
 /// Returns whether `plan` is a limit that the decorrelation turns into a window without sort keys.
-fn is_unsorted_correlated_limit(plan: &LogicalPlan) -> Result<bool> {
-    let LogicalPlan::Limit(limit) = plan else { return Ok(false) };
-    Ok(!is_fence(plan)
-        && split_sort(&limit.input).1.is_empty()
-        && !is_uncorrelated(plan)
-        && !reads_table(plan)?)
+fn is_unsorted_correlated_limit(plan: &LogicalPlan) -> bool {
+    let LogicalPlan::Limit(limit) = plan else { return false };
+    !is_fence(plan) && split_sort(&limit.input).1.is_empty() && !is_uncorrelated(plan)
 }

@@ -156,10 +156,16 @@ impl Binder<'_> {
             return refuse("a volatile function before IN with this subquery");
         }
         let anchor = scope.schema.and_then(|schema| schema.columns().into_iter().next());
+        let mut window_operands = Vec::new();
         let bind_field = |(field, syntax): (Typed, &ast::Expr)| match has_call(&field) {
             false => self.bind_expression(syntax, &outer_scope),
-            true if has_window(&field) || field.expression.contains_outer() || anchor.is_none() => {
-                refuse("a window function or a correlated aggregate before IN with this subquery")
+            true if has_window(&field) => {
+                let (definition, reference) = self.export_window_operand(field);
+                window_operands.push(definition);
+                Ok(reference)
+            }
+            true if field.expression.contains_outer() || anchor.is_none() => {
+                refuse("a correlated aggregate before IN with this subquery")
             }
             true => self.defer_to_outer_query(field, anchor.clone()),
         };
@@ -187,7 +193,8 @@ impl Binder<'_> {
         };
         let results =
             vec![lit(!is_all), lit(datafusion::common::ScalarValue::Boolean(None)), lit(is_all)];
-        Ok(build_case(vec![is_decided, test_rows(Expr::is_null)?], results, BOOLEAN).expression)
+        let result = build_case(vec![is_decided, test_rows(Expr::is_null)?], results, BOOLEAN);
+        Ok(window_operands.into_iter().fold(result.expression, Expr::or))
     }
 
     /// Binds `operand operator ANY (query)`, for an inequality, as comparisons with the least and

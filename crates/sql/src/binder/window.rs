@@ -1,11 +1,16 @@
 //! Window definitions, the window functions proper, and the window operators.
 
-use datafusion::common::{Result, ScalarValue};
+use arrow::datatypes::Field;
+use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::common::{Column, Result, ScalarValue};
 use datafusion::execution::FunctionRegistry;
 use datafusion::logical_expr::expr::{WindowFunction, WindowFunctionParams};
 use datafusion::logical_expr::utils::find_window_exprs;
-use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder, WindowFrame, cast, lit};
+use datafusion::logical_expr::{
+    Expr, LogicalPlan, LogicalPlanBuilder, WindowFrame, cast, ident, lit,
+};
 use datafusion::sql::sqlparser::ast::{self, NamedWindowExpr, WindowType};
+use itertools::Itertools;
 use rumordb_types::SqlState;
 
 use super::call::fail_undefined_function;
@@ -15,6 +20,7 @@ use super::expression::build_case;
 use super::grouping::{refer_to_output, replace_subexpressions};
 use super::literal::evaluate_constant;
 use super::naming::normalize_identifier;
+use super::outer_floats::append_columns;
 use super::query::build_sort_key;
 use super::scope::Scope;
 use super::typed::{BIGINT, DOUBLE_PRECISION, INTEGER, Typed};
@@ -23,6 +29,9 @@ use crate::functions::custom_frame::Exclusion;
 use crate::tokens::{FRAME_EXCLUSIONS, is_marker};
 
 pub(super) const WINDOWING_ERROR: SqlState = SqlState(*b"42P20");
+
+/// The start of the name of a column of [`Binder::export_window_operand`].
+const OPERAND_PREFIX: &str = "window operand";
 
 pub(super) fn reject_windows(expression: &Expr, clause: &str) -> Result<()> {
     if !find_window_exprs([expression]).is_empty() {
@@ -176,10 +185,35 @@ impl Binder<'_> {
             calls.iter().map(|call| call.clone().alias(self.create_name("window"))).collect();
         let replacements: Vec<_> =
             calls.into_iter().zip(outputs.iter().map(refer_to_output)).collect();
-        for expression in expressions {
+        let mut operands = Vec::new();
+        let mut extract_operand = |part: Expr| match &part {
+            Expr::Alias(alias) if alias.name.starts_with(OPERAND_PREFIX) => {
+                let column = ident(&alias.name);
+                operands.push(part);
+                Ok(Transformed::yes(column))
+            }
+            _ => Ok(Transformed::no(part)),
+        };
+        for expression in expressions.iter_mut().filter(|_| !outputs.is_empty()) {
             replace_subexpressions(expression, &replacements, |_| Ok(()))?;
+            **expression = std::mem::take(*expression).transform_up(&mut extract_operand)?.data;
         }
-        LogicalPlanBuilder::window_plan(input, outputs)
+        let plan = LogicalPlanBuilder::window_plan(input, outputs)?;
+        // An operand can read an earlier one.
+        operands
+            .into_iter()
+            .unique()
+            .try_fold(plan, |plan, operand| append_columns(plan, &[operand]))
+    }
+
+    /// Makes `operand`, which has a window function, available to a subquery. Returns a condition that is
+    /// always false, from which [`Self::plan_windows`] computes a column, and the reference to that column.
+    pub(super) fn export_window_operand(&self, operand: Typed) -> (Expr, Typed) {
+        let name = self.create_name(OPERAND_PREFIX);
+        let field = Field::new(&name, operand.sql_type.to_arrow(), true);
+        let reference = Expr::OuterReferenceColumn(field.into(), Column::new_unqualified(&name));
+        let definition = operand.expression.alias(name).is_null().and(lit(false));
+        (definition, Typed::new(reference, operand.sql_type))
     }
 }
 

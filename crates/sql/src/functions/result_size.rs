@@ -8,6 +8,7 @@ use std::hash::{Hash, Hasher};
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant};
 
 use arrow::array::{Array, ArrayRef, AsArray};
 use arrow::compute::kernels::length::length;
@@ -21,7 +22,7 @@ use datafusion::logical_expr::{
 use itertools::Itertools;
 use rumordb_types::{SqlError, SqlResult, SqlState};
 
-use crate::cancellation::run_cancellable_loop;
+use crate::cancellation::{check_cancellation, run_cancellable_loop};
 use crate::wrap_error;
 
 /// The bytes of variable-length values that a batch may have without a reservation or a check.
@@ -30,6 +31,10 @@ pub const MAX_UNRESERVED_SIZE: usize = 1 << 20;
 const COPY_COUNT: usize = 4;
 /// The largest result that becomes a constant of a plan, which each rule, name and stage can copy.
 const MAX_FOLDED_SIZE: usize = 4 << 20;
+
+/// How long a computation waits for the [`PendingAllocation`]s of other threads, and how often it checks.
+const PENDING_TIMEOUT: Duration = Duration::from_secs(1);
+const PENDING_POLL_INTERVAL: Duration = Duration::from_millis(2);
 
 thread_local! {
     static MAX_VALUE_SIZE: Cell<usize> = const { Cell::new(usize::MAX) };
@@ -96,6 +101,24 @@ pub fn check_allocation(size: usize) -> SqlResult<PendingAllocation> {
     Ok(PendingAllocation(required_size))
 }
 
+/// Like [`check_allocation`], but waits up to [`PENDING_TIMEOUT`] if `size` can fit once the pending allocations end.
+fn wait_for_allocation(size: usize) -> SqlResult<PendingAllocation> {
+    let mut start_time = None;
+    loop {
+        let result = check_allocation(size);
+        if result.is_ok()
+            || size > MAX_VALUE_SIZE.get()
+            || size.saturating_mul(COPY_COUNT)
+                > measure_free_size().saturating_add(PENDING_SIZE.load(Relaxed))
+            || start_time.get_or_insert_with(Instant::now).elapsed() > PENDING_TIMEOUT
+        {
+            return result;
+        }
+        check_cancellation()?;
+        std::thread::sleep(PENDING_POLL_INTERVAL);
+    }
+}
+
 impl Drop for PendingAllocation {
     fn drop(&mut self) {
         if self.0 > 0 {
@@ -159,7 +182,7 @@ pub fn compute_in_slices(
     compute_slice: impl Fn(RowSlice) -> Result<ColumnarValue>,
 ) -> Result<ColumnarValue> {
     let compute_checked = |slice: RowSlice, total_size: usize| {
-        let _allocation = check_allocation(slice.size.max(total_size)).map_err(wrap_error)?;
+        let _allocation = wait_for_allocation(slice.size.max(total_size)).map_err(wrap_error)?;
         compute_slice(slice)
     };
     if let [slice] = slices {
@@ -172,7 +195,7 @@ pub fn compute_in_slices(
         parts.push(part);
         Ok(())
     })?;
-    let _allocation = check_allocation(total_size).map_err(wrap_error)?;
+    let _allocation = wait_for_allocation(total_size).map_err(wrap_error)?;
     Ok(concat(&parts.iter().map(Arc::as_ref).collect_vec())?.into())
 }
 

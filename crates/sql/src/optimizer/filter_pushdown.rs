@@ -11,6 +11,7 @@ use datafusion::logical_expr::{Expr, Filter, LogicalPlan, Operator};
 use super::expansion::{is_expansion_fence, list_column_sizes};
 use super::join_conditions::{hide_fallible_keys, hide_volatile_conditions};
 use super::{Rewrite, add_filter, is_barrier, is_fence, partition_conditions};
+use crate::binder::is_identity_window;
 use crate::fallibility::{
     can_fail, can_fail_or_overflow, can_reveal_row, list_fallible_columns, reads_fallible_column,
 };
@@ -30,6 +31,19 @@ pub(super) fn push_down_filter(
         if is_fence(&filter.input) {
             return push_through_fence(filter).map(Transformed::yes);
         }
+        if let LogicalPlan::Window(window) = &*filter.input
+            && is_identity_window(window)
+            && filter
+                .predicate
+                .column_refs()
+                .iter()
+                .all(|key| window.input.schema().has_column(key))
+        {
+            let mut window = window.clone();
+            filter.input = window.input;
+            window.input = Arc::new(plan);
+            return Ok(Transformed::yes(LogicalPlan::Window(window)));
+        }
         keep_casts_after_guards(filter);
     }
     hide_volatile_conditions(plan, &|plan| hide_fallible_keys(plan, apply_rule))
@@ -43,20 +57,26 @@ fn has_grand_total(plan: &LogicalPlan) -> bool {
 
 /// Moves the conditions of `filter` that cannot fail below its input, which is a fence.
 fn push_through_fence(filter: &Filter) -> Result<LogicalPlan> {
-    let is_fallible = if is_barrier(&filter.input) { can_reveal_row } else { can_fail_or_overflow };
-    let (schema, mut columns) =
-        (filter.input.schema(), list_fallible_columns(&filter.input, is_fallible));
-    if is_expansion_fence(&filter.input) {
-        let sizes = list_column_sizes(&filter.input);
-        columns.iter_mut().zip(sizes).for_each(|(is_stopped, size)| *is_stopped |= size > 1);
-    }
-    let (fallible, mut others) =
-        partition_conditions(Some(filter.predicate.clone()), |condition| {
-            is_fallible(condition, schema) || reads_fallible_column(condition, schema, &columns)
-        });
+    let (fallible, mut others) = partition_at_fence(Some(filter.predicate.clone()), &filter.input);
     let fence = Arc::unwrap_or_clone(filter.input.clone())
         .map_children(|input| add_filter(input, others.take()).map(Transformed::yes))?;
     add_filter(fence.data, fallible)
+}
+
+/// Splits the conjunction `predicate` into the conditions that `fence` stops and the others.
+pub(crate) fn partition_at_fence(
+    predicate: Option<Expr>,
+    fence: &LogicalPlan,
+) -> (Option<Expr>, Option<Expr>) {
+    let is_fallible = if is_barrier(fence) { can_reveal_row } else { can_fail_or_overflow };
+    let (schema, mut columns) = (fence.schema(), list_fallible_columns(fence, is_fallible));
+    if is_expansion_fence(fence) {
+        let sizes = list_column_sizes(fence);
+        columns.iter_mut().zip(sizes).for_each(|(is_stopped, size)| *is_stopped |= size > 1);
+    }
+    partition_conditions(predicate, |condition| {
+        is_fallible(condition, schema) || reads_fallible_column(condition, schema, &columns)
+    })
 }
 
 /// The rule moves the conditions without a call to the front, which would run the cast of

@@ -5,6 +5,7 @@ mod expansion;
 mod fences;
 mod filter_pushdown;
 mod join_conditions;
+mod presorted_lists;
 mod required_order;
 mod volatile_calls;
 
@@ -23,6 +24,9 @@ pub(crate) use self::expansion::{divide_expanding_chains, measure_expansion};
 use self::fences::RemoveUnusedFences;
 pub(crate) use self::fences::build_barrier;
 pub use self::fences::{BARRIER_MARKER, FENCE_MARKER, is_barrier, is_fence};
+pub(crate) use self::filter_pushdown::partition_at_fence;
+use self::presorted_lists::RemovePresortedKeys;
+pub use self::presorted_lists::remove_presorted_keys;
 use self::required_order::RestoreRequiredOrder;
 use self::volatile_calls::ProjectVolatileCalls;
 pub use self::volatile_calls::has_volatile_expression;
@@ -67,6 +71,7 @@ pub(crate) fn list_physical_rules() -> Vec<Arc<dyn PhysicalOptimizerRule + Send 
     }
     rules.push(Arc::new(RestoreWindowOrder));
     rules.push(Arc::new(RestoreRequiredOrder));
+    rules.push(Arc::new(RemovePresortedKeys));
     rules
 }
 
@@ -80,7 +85,7 @@ fn partition_conditions(
     (conjunction(selected), conjunction(others))
 }
 
-fn add_filter(input: LogicalPlan, predicate: Option<Expr>) -> Result<LogicalPlan> {
+pub(crate) fn add_filter(input: LogicalPlan, predicate: Option<Expr>) -> Result<LogicalPlan> {
     match predicate {
         Some(predicate) => Filter::try_new(predicate, Arc::new(input)).map(LogicalPlan::Filter),
         None => Ok(input),
