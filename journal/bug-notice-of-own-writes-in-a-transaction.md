@@ -1,4 +1,4 @@
-# Only the first read of a transaction says that it may lack its client's writes
+# Only the first read of a transaction said that it may lack its client's writes
 
 **Found by** an independent, model-run test of the core under faults.
 
@@ -8,6 +8,6 @@ and has no notice about the client's writes. The upsert had one.
 **Cause.** `fetch_client_token` in `postgres/src/session/cut.rs` adds the notice only while the transaction has no cut. `record_read` repeats the notices of
 the read plan in later reads, but not this one.
 
-**Fix.** None yet. The notice can join `cut_notices`.
+**Fix.** The first read adds the notice to `cut_notices`. No cost.
 
 **Test.** `test_read_that_misses_a_write_of_its_client_has_a_notice` in `test_hung_disks_and_joining_nodes.py`.

@@ -158,7 +158,10 @@ impl Session {
     pub(super) fn record_read(&mut self, cut: Cut, mut notices: Vec<String>) {
         match self.transaction.cut {
             Some(_) => notices.extend_from_slice(&self.freshness.cut_notices),
-            None => self.freshness.cut_notices.clone_from(&notices),
+            None => {
+                self.freshness.cut_notices.clone_from(&notices);
+                self.freshness.cut_notices.extend(self.build_client_writes_notice());
+            }
         }
         for message in notices {
             if self.notices.iter().all(|notice| notice.message != message) {
@@ -311,16 +314,24 @@ impl Session {
         let answer = Box::pin(replication.fetch_client_token(client)).await;
         self.freshness.has_fetched_in_statement = true;
         self.missing_ddl.unanswered_nodes = Some(answer.unanswered_nodes.clone());
-        if !answer.unanswered_nodes.is_empty() {
-            self.add_notice(format!(
-                "the result may lack this client's latest writes at nodes that did not answer: {}",
-                self.format_node_names(&answer.unanswered_nodes)
-            ));
-        }
         self.freshness.silent_writers = answer.silent_writers;
         self.freshness.unanswered_nodes = answer.unanswered_nodes;
         self.freshness.has_stable_writes = answer.has_stable_writes;
+        if let Some(notice) = self.build_client_writes_notice() {
+            self.add_notice(notice);
+        }
         self.join_token(&answer.token)
+    }
+
+    /// Returns the notice for a read after the latest answer about the client's writes, if that may lack some.
+    fn build_client_writes_notice(&self) -> Option<String> {
+        let nodes = &self.freshness.unanswered_nodes;
+        (self.client.is_some() && !nodes.is_empty()).then(|| {
+            format!(
+                "the result may lack this client's latest writes at nodes that did not answer: {}",
+                self.format_node_names(nodes)
+            )
+        })
     }
 
     /// Does the same until each node at which the client writes, or its mirror, has answered.
