@@ -6,6 +6,8 @@
 
 **Cause.** From reading: `AggregateExec` declares its key columns unique. DataFusion's `EquivalenceProperties::projected_constraints` maps that constraint by the indices of a projection's outputs, not of their sources. So the first output counts as unique, and a `SortExec` whose input is ordered by it does not sort.
 
-**Fix.** Open. Remove the constraint above each aggregate, also in plans without stored tables.
+**Fix.** `hide_unique_keys` puts an operator without constraints below each sort of a task. In plans without stored tables it is above each aggregate, before the rules that remove sorts.
+
+**Cost.** Groups that are sorted by their whole key are sorted again for a longer order. Serialized plans are unchanged.
 
 **Test.** `test_equal_ranks_of_groups_are_sorted_by_the_second_key`.

@@ -10,11 +10,12 @@ use datafusion::common::Result;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
 use datafusion::physical_plan::execution_plan::replace_children_if_necessary;
+use datafusion::physical_plan::sorts::sort::SortExec;
 use datafusion::physical_plan::{
     DisplayAs, DisplayFormatType, ExecutionPlan, PhysicalExpr, PlanProperties,
 };
 use parking_lot::Mutex;
-use rumordb_sql::{convert_error, wrap_error};
+use rumordb_sql::{convert_error, hide_unique_keys, wrap_error};
 use rumordb_types::{SqlError, SqlResult};
 
 use crate::batch::{BatchStream, convert_stream, wrap_stream};
@@ -33,6 +34,11 @@ pub fn instantiate_plan(plan: Plan) -> Result<Plan> {
         } else if let Some(join) = JoinExec::convert_plan(&node)? {
             return Ok(Transformed::yes(Arc::new(join) as _));
         }
+        let is_sort = node.is::<SortExec>();
+        if is_sort {
+            let input = hide_unique_keys(node.children()[0].clone()).data;
+            node = replace_children_if_necessary(node, vec![input])?;
+        }
         let sliced_input = SliceExec::wrap_input(&node)?;
         let is_sliced = sliced_input.is_some();
         if let Some(input) = sliced_input {
@@ -44,7 +50,7 @@ pub fn instantiate_plan(plan: Plan) -> Result<Plan> {
                 let (input, properties) = (node.children()[0].clone(), node.properties().clone());
                 Transformed::yes(Arc::new(OperatorExec { input, properties, operator }) as _)
             }
-            None => Transformed::new_transformed(node, is_sliced),
+            None => Transformed::new_transformed(node, is_sort || is_sliced),
         })
     };
     plan.transform_down(instantiate_operator).data()

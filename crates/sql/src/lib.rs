@@ -55,8 +55,8 @@ pub use infinity::{INFINITE_DATE, INFINITE_TIMESTAMP};
 pub use instant_literals::add_offsets_to_literals;
 pub use monotonicity::list_determinants;
 pub use optimizer::{
-    BARRIER_MARKER, FENCE_MARKER, PushDownColumnSelection, has_volatile_expression, is_barrier,
-    is_fence, remove_presorted_keys,
+    BARRIER_MARKER, FENCE_MARKER, PushDownColumnSelection, has_volatile_expression,
+    hide_unique_keys, is_barrier, is_fence, remove_presorted_keys,
 };
 pub use parameters::{Parameter, build_array_cast, build_bpchar_array_cast};
 pub use pg_type::{OID_TYPE_OID, PG_TYPES, PgType, resolve_type_oid};

@@ -7,6 +7,7 @@ mod filter_pushdown;
 mod join_conditions;
 mod presorted_lists;
 mod required_order;
+mod unique_keys;
 mod volatile_calls;
 
 use std::sync::Arc;
@@ -28,6 +29,8 @@ pub(crate) use self::filter_pushdown::partition_at_fence;
 use self::presorted_lists::RemovePresortedKeys;
 pub use self::presorted_lists::remove_presorted_keys;
 use self::required_order::RestoreRequiredOrder;
+use self::unique_keys::HideUniqueKeys;
+pub use self::unique_keys::hide_unique_keys;
 use self::volatile_calls::ProjectVolatileCalls;
 pub use self::volatile_calls::has_volatile_expression;
 use crate::dependencies::{DEPENDENT_RULES, RepairDependencies};
@@ -69,6 +72,8 @@ pub(crate) fn list_physical_rules() -> Vec<Arc<dyn PhysicalOptimizerRule + Send 
     for rule in rules.iter_mut().filter(|rule| rule.name() == "ProjectionPushdown") {
         *rule = Arc::new(PushDownColumnSelection);
     }
+    let index = rules.iter().position(|rule| rule.name() == "EnsureRequirements");
+    rules.insert(index.expect("DataFusion has that rule"), Arc::new(HideUniqueKeys));
     rules.push(Arc::new(RestoreWindowOrder));
     rules.push(Arc::new(RestoreRequiredOrder));
     rules.push(Arc::new(RemovePresortedKeys));
