@@ -5,7 +5,7 @@ use std::fmt;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use rumordb_types::conflict_rule::EarlierRead;
+use rumordb_types::conflict_rule::{EarlierRead, ReadValue};
 use rumordb_types::{
     ClientId, CommitId, Cut, HybridTimestamp, Layout, Mutation, NodeId, PartitionId, TableId,
     VersionVector,
@@ -31,13 +31,14 @@ pub struct CommitRequest {
 }
 
 /// What a transaction has seen.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub struct ReadCut {
     /// The commits of its reads.
     pub vector: VersionVector,
-    /// The values of which it has seen less. One entry with an empty cut may instead have the selected
-    /// values that it increments again.
+    /// The values of which it has seen less.
     pub earlier_reads: Vec<EarlierRead>,
+    /// The selected values that it increments again, in ascending order.
+    pub repeated_increments: Vec<ReadValue>,
 }
 
 /// How a commit is ordered after the earlier writes of its client.

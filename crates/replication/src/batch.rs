@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use rumordb_storage::{CATALOG_TABLE_ID, is_internal_table, map_on_threads};
-use rumordb_types::conflict_rule::{EarlierRead, ReadHistory, ReadableTimes};
+use rumordb_types::conflict_rule::{EarlierRead, ReadHistory, ReadValue};
 use rumordb_types::error::build_corruption_error;
 use rumordb_types::shared_bytes::{deserialize_bytes, share_input};
 use rumordb_types::{
@@ -112,10 +112,9 @@ pub struct PreparedCommit {
     pub(crate) rule: ConflictRule,
     read_cut: Option<VersionVector>,
     earlier_reads: Vec<EarlierRead>,
+    repeated_increments: Vec<ReadValue>,
     /// Present if an upsert could not read its key. The writer fills it.
-    pub(crate) readable_times: Option<ReadableTimes>,
-    /// For such a commit, the readable frontier at its request.
-    pub(crate) readable_commits: VersionVector,
+    pub(crate) readable_commits: Option<VersionVector>,
     pub(crate) client: Option<ClientId>,
     /// How the commit follows the earlier writes of `client`.
     pub order: WriteOrder,
@@ -160,16 +159,17 @@ impl PreparedCommit {
         if replicated_size > 0 {
             check_push_size(size, replicated_size, count_copies())?;
         }
-        let (read_cut, earlier_reads) =
-            request.read_cut.map(|cut| (Some(cut.vector), cut.earlier_reads)).unwrap_or_default();
+        let (read_cut, earlier_reads, repeated_increments) = (request.read_cut)
+            .map(|cut| (Some(cut.vector), cut.earlier_reads, cut.repeated_increments))
+            .unwrap_or_default();
         Ok(Self {
             lane: if has_blocks || size > MAX_LIVE_COMMIT_SIZE { Lane::Bulk } else { Lane::Live },
             token: request.token,
             rule: ConflictRule::default(),
             read_cut,
             earlier_reads,
-            readable_times: has_unread_upsert.then(Vec::new),
-            readable_commits: VersionVector::default(),
+            repeated_increments,
+            readable_commits: has_unread_upsert.then(VersionVector::default),
             weight: size as u64 + operation_count * OPERATION_WEIGHT,
             log_size: size as u64,
             replica_sizes: [
@@ -209,29 +209,6 @@ impl PreparedCommit {
     pub(crate) fn is_catalog_change(&self) -> bool {
         self.mutations.iter().any(|(schema, _)| schema.id == CATALOG_TABLE_ID)
     }
-}
-
-/// Returns `rule` with the `reads` of a [`crate::ReadCut`], and with the `readable_commits` of the nodes in `times`.
-fn add_reads(
-    rule: ConflictRule,
-    reads: Vec<EarlierRead>,
-    times: ReadableTimes,
-    readable_commits: &VersionVector,
-) -> ConflictRule {
-    let (increments, earlier_reads): (Vec<_>, Vec<_>) =
-        reads.into_iter().partition(|read| read.cut.is_empty() && !read.values.is_empty());
-    // Storage finds the marker of a rename only in version 3.
-    if earlier_reads.iter().any(|read| read.values.is_empty()) {
-        return rule.add_reads(earlier_reads, times);
-    }
-    let is_late = |(origin, _): &(OriginId, u64)| {
-        times.binary_search_by_key(&origin.get_node(), |&(node, _)| node).is_ok()
-    };
-    rule.add_history(ReadHistory {
-        earlier_reads,
-        repeated_increments: increments.into_iter().flat_map(|read| read.values).collect(),
-        readable_commits: readable_commits.iter().filter(is_late).collect(),
-    })
 }
 
 /// Returns whether encoding `request` would delay the other tasks of its thread.
@@ -334,8 +311,11 @@ impl Batch {
             Some(read_cut) if !is_catalog_change => (read_cut, rule),
             _ => (token.vector, rule),
         };
-        let times = commit.readable_times.unwrap_or_default();
-        let rule = add_reads(rule, commit.earlier_reads, times, &commit.readable_commits);
+        let rule = rule.add_history(ReadHistory {
+            earlier_reads: commit.earlier_reads,
+            repeated_increments: commit.repeated_increments,
+            readable_commits: commit.readable_commits.unwrap_or_default(),
+        });
         let own_sequence = vector.remove_origin(self.origin);
         let vector_index = (vector != *self.closure).then(|| {
             if self.vectors.last().is_none_or(|last| **last != vector) {

@@ -10,8 +10,7 @@ use std::ops::ControlFlow;
 use roaring::RoaringBitmap;
 use rumordb_types::conflict_rule::EarlierRead;
 use rumordb_types::{
-    CommitId, ConflictRule, HybridTimestamp, NodeId, OriginId, PartitionId, SqlResult, TableId,
-    VersionVector,
+    CommitId, HybridTimestamp, NodeId, OriginId, PartitionId, SqlResult, TableId, VersionVector,
 };
 use serde::{Deserialize, Serialize};
 
@@ -222,10 +221,11 @@ impl Storage {
         let commit = commits.find(|commit| Some(commit.id) == rename.commit);
         let time = rename.timestamp.0.saturating_sub(delay_microseconds);
         match commit.map(|commit| &commit.dependencies.rule) {
-            Some(ConflictRule::Version3(parts))
-                if parts.1.contains(&TableRename::build_visibility_marker()) =>
+            Some(rule)
+                if rule.get_earlier_reads().contains(&TableRename::build_visibility_marker()) =>
             {
-                let late_since = (!parts.0.late_nodes.is_empty()).then_some(parts.0.late_since.0);
+                let context = rule.get_context().filter(|context| !context.late_nodes.is_empty());
+                let late_since = context.map(|context| context.late_since.0);
                 HybridTimestamp(late_since.map_or(time, |since| since.clamp(1, time.max(1))))
             }
             // The dependencies of a rename of an earlier release can lack any visible write.

@@ -103,12 +103,13 @@ impl ConflictRule {
         }
     }
 
-    /// Returns the rule of the same commit with `reads` and `times`.
-    pub fn add_reads(self, reads: Vec<EarlierRead>, times: ReadableTimes) -> Self {
-        if reads.is_empty() && times.is_empty() {
-            return self;
+    /// Returns the values of which the commit has seen less than of all others.
+    pub fn get_earlier_reads(&self) -> &[EarlierRead] {
+        match self {
+            Self::Version1 | Self::Version2(_) => &[],
+            Self::Version3(parts) => &parts.1,
+            Self::Version4(parts) => &parts.1.earlier_reads,
         }
-        Self::Version3(Arc::new((self.get_context().cloned().unwrap_or_default(), reads, times)))
     }
 
     /// Returns the rule of the same commit with `history`.
@@ -152,11 +153,10 @@ impl ConflictRule {
         column: Option<ColumnId>,
         other: CommitId,
     ) -> bool {
-        let reads = match self {
-            Self::Version1 | Self::Version2(_) => return false,
-            Self::Version3(parts) => &parts.1,
-            Self::Version4(parts) => &parts.1.earlier_reads,
-        };
+        let reads = self.get_earlier_reads();
+        if reads.is_empty() {
+            return false;
+        }
         let row = (table, hash_key(key));
         reads.iter().filter(|read| !read.cut.contains_commit(other)).any(|read| {
             let values = &read.values[read.values.partition_point(|value| value.row < row)..];
@@ -212,14 +212,20 @@ mod tests {
             late_nodes: vec![NodeId(8)],
             late_since: HybridTimestamp(9),
         };
-        ConflictRule::from(context).add_reads(vec![read], vec![(NodeId(8), HybridTimestamp(10))])
+        ConflictRule::Version3(Arc::new((
+            context,
+            vec![read],
+            vec![(NodeId(8), HybridTimestamp(10))],
+        )))
     }
 
     #[test]
-    fn rule_has_version_3_only_with_reads_or_times() {
-        assert_eq!(ConflictRule::default().add_reads(vec![], vec![]), ConflictRule::default());
-        let rule = ConflictRule::default().add_reads(vec![], vec![(NodeId(8), HybridTimestamp(1))]);
-        assert!(matches!(rule, ConflictRule::Version3(_)), "{rule:?}");
+    fn rule_has_version_4_only_with_a_history() {
+        let rule = ConflictRule::default().add_history(ReadHistory::default());
+        assert_eq!(rule, ConflictRule::default());
+        let readable_commits = VersionVector::from_iter([(OriginId(1), 2)]);
+        let rule = rule.add_history(ReadHistory { readable_commits, ..ReadHistory::default() });
+        assert!(matches!(rule, ConflictRule::Version4(_)), "{rule:?}");
         assert_eq!(rule.get_context(), Some(&RuleContext::default()));
     }
 

@@ -392,8 +392,7 @@ fn collect_deleted_keys(request: &CommitRequest, generation: TableId) -> BTreeSe
 
 /// Returns what `request` has read, which defaults to its token.
 fn edit_reads(request: &mut CommitRequest) -> &mut ReadCut {
-    let build_default =
-        || ReadCut { vector: request.token.vector.clone(), earlier_reads: Vec::new() };
+    let build_default = || ReadCut { vector: request.token.vector.clone(), ..ReadCut::default() };
     request.read_cut.get_or_insert_with(build_default)
 }
 

@@ -491,11 +491,7 @@ impl Selections {
 
     /// Iterates over the selected values that `mutations` increment, each with the session's last increment.
     fn list_repeated_increments(&self, mutations: &[Mutation]) -> impl Iterator<Item = ReadValue> {
-        // The deletion of a row takes each of its listed values for one that was read before.
-        let is_skipped = self.writes.last_increments.is_empty()
-            || list_operations(mutations)
-                .any(|(_, found)| matches!(found, Operation::Delete { .. }));
-        let mutations = if is_skipped { &[] } else { mutations };
+        let mutations = if self.writes.last_increments.is_empty() { &[] } else { mutations };
         list_operations(mutations).flat_map(move |(schema, operation)| {
             let row = identify_row(schema, operation);
             let assignments = match operation {

@@ -162,9 +162,6 @@ impl Replication {
             false => prepare_commit()?,
         };
         commit.order = order;
-        if commit.readable_times.is_some() {
-            commit.readable_commits.clone_from(&self.view.load().get_readable_cut().vector);
-        }
         let sizes = commit.estimate_disk_sizes(|| self.storage.list_replicas().len());
         let space = self.storage.measure_usable_space();
         let reservations = (space.zip(sizes))

@@ -92,24 +92,24 @@ impl Context {
         members.map(|node| self.estimate_clock_time(node)).fold(self.unix_microseconds, u64::max)
     }
 
-    /// Returns the microseconds by which the wall clock is ahead of those of most nodes.
+    /// Returns the microseconds by which the wall clock is ahead of those of half of the nodes.
     pub fn estimate_clock_lead(&self) -> u64 {
-        let times = self.list_sorted_clock_times();
-        let median = times.get(times.len() / 2);
-        median.map_or(0, |&time| self.unix_microseconds.saturating_sub(time))
+        self.estimate_median_time().map_or(0, |time| self.unix_microseconds.saturating_sub(time))
     }
 
     /// Returns the wall-clock time, or the time that most nodes have reached if that is much later. The
     /// conflict rule takes a deletion with an old timestamp for one that every node has seen.
     pub fn estimate_commit_time(&self) -> u64 {
-        let times = self.list_sorted_clock_times();
-        let median = times.get(times.len().saturating_sub(1) / 2).copied();
+        let median = self.estimate_median_time();
         let limit = self.unix_microseconds + ConflictRule::VISIBILITY_DELAY_MICROSECONDS / 2;
         median.filter(|&time| time > limit).unwrap_or(self.unix_microseconds)
     }
 
-    fn list_sorted_clock_times(&self) -> Vec<u64> {
-        self.topology.list_nodes().map(|node| self.estimate_clock_time(node)).sorted().collect()
+    /// Returns the latest time that the clocks of more than half of the nodes have reached.
+    fn estimate_median_time(&self) -> Option<u64> {
+        let nodes = self.topology.list_nodes();
+        let mut times = nodes.map(|node| self.estimate_clock_time(node)).sorted();
+        times.nth(times.len().saturating_sub(1) / 2)
     }
 
     pub fn record_readable_timestamp(&mut self, timestamp: HybridTimestamp) {

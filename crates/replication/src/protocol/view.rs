@@ -6,7 +6,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use chrono::DateTime;
-use rumordb_types::conflict_rule::ReadableTimes;
 use rumordb_types::{
     CommitId, ConflictRule, Cut, HybridTimestamp, Layout, NodeDescriptor, NodeId, Partition,
     RuleContext, Seals, SqlError, SqlResult, SqlState, VersionVector,
@@ -387,14 +386,15 @@ impl View {
         RuleContext { read_cut: None, late_nodes: times.into_keys().collect(), late_since }.into()
     }
 
-    /// Returns the times of the last readable commits that `rule` counts as late. Its `late_since` is that
+    /// Returns the last readable commit of each origin, if `rule` counts it as late. Its `late_since` is that
     /// of the node with the longest outage, or after a restart of the node with the oldest last commit.
-    pub(super) fn list_readable_times(&self, rule: &ConflictRule) -> ReadableTimes {
-        let Some(context) = rule.get_context() else { return Vec::new() };
+    pub(super) fn list_readable_commits(&self, rule: &ConflictRule) -> VersionVector {
+        let Some(context) = rule.get_context() else { return VersionVector::default() };
         let frontier = &self.readable.1.frontier;
-        let times =
-            context.late_nodes.iter().map(|&node| (node, frontier.find_last_timestamp(node)));
-        times.filter(|&(_, time)| time > context.late_since).collect()
+        let entries = context.late_nodes.iter().flat_map(|&node| frontier.list_node_entries(node));
+        (entries.filter(|(_, entry)| entry.timestamp >= context.late_since))
+            .map(|(origin, entry)| (*origin, entry.sequence))
+            .collect()
     }
 
     /// Returns the nodes that get only those tasks of a query at `snapshot` that no other can run.

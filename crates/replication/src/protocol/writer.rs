@@ -145,8 +145,8 @@ impl Writer {
         {
             weight += commit.weight;
             commit.rule = adapt_rule(context, &rule, arrival_time, clock_lead);
-            if let Some(times) = &mut commit.readable_times {
-                *times = view.list_readable_times(&rule);
+            if let Some(commits) = &mut commit.readable_commits {
+                *commits = view.list_readable_commits(&rule);
             }
             let timestamp = (commit.token.timestamp.max(*last_timestamp)).compute_successor(time);
             *last_timestamp = timestamp;

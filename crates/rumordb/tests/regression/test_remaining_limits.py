@@ -40,10 +40,16 @@ def test_late_row_is_listed_by_a_drop_without_a_copy(start_cluster, has_write):
     assert ("dropped_table", 2) in [(kind, row["id"]) for kind, row in fetch_lost_values(cleanup)]
 
 
-@pytest.mark.parametrize("offset_seconds", [-60, 0], ids=["clock_behind", "control"])
-def test_insert_over_a_deletion_at_a_slow_clock_is_listed(start_cluster, offset_seconds):
+@pytest.mark.parametrize(
+    ("node_count", "offset_seconds"),
+    [(3, -60), (2, -60), (3, 0)],
+    ids=["clock_behind", "two_nodes", "control"],
+)
+def test_insert_over_a_deletion_at_a_slow_clock_is_listed(
+    start_cluster, node_count, offset_seconds
+):
     """The insert follows the deletion at once, and its connection has inserted before."""
-    cluster = start_cluster(memory_mib=256)
+    cluster = start_cluster(node_count, memory_mib=256)
     restart_with_clock_offset(cluster, 1, offset_seconds)
     cluster.run_statements("CREATE TABLE stock (id int PRIMARY KEY, quantity int)")
     inserter, deleter = (connect_separate_client(cluster, index) for index in (0, 1))

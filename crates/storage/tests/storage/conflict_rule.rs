@@ -114,7 +114,8 @@ fn earlier_read_of_version_3_stays_a_conflict_after_a_restart_and_a_pull() {
     commit_at(&sides.left, 1, 10, vec![build_mutation(&schema, vec![sides.build_set(11)])]);
     let mutations = vec![build_mutation(&schema, vec![sides.build_set(12)])];
     let mut commit = build_commit((2, 1), 20, &sides.left.get_vector(), mutations);
-    commit.dependencies.rule = ConflictRule::default().add_reads(vec![read], vec![]);
+    commit.dependencies.rule =
+        ConflictRule::Version3((RuleContext::default(), vec![read], vec![]).into());
     sides.left.apply_commit(&commit);
     let expected = ["concurrent_update: [quantity=Integer(11)] -> [quantity=Integer(12)]"];
     for has_checkpoint in [false, true] {

@@ -48,7 +48,7 @@ impl EarlierReads {
 
     /// Sets the selected values that the commit increments, and that the session has incremented before.
     pub fn set_repeated_increments(&mut self, values: impl Iterator<Item = ReadValue>) {
-        self.repeated_increments = values.unique().take(MAX_INCREMENT_COUNT).collect();
+        self.repeated_increments = values.unique().take(MAX_INCREMENT_COUNT).sorted().collect();
     }
 
     pub fn is_full(&self) -> bool {
@@ -64,7 +64,7 @@ impl EarlierReads {
         token: &VersionVector,
     ) -> Option<ReadCut> {
         if self.fallback_cut.is_none() && self.repeated_increments.is_empty() {
-            return read_cut.map(|vector| ReadCut { vector, earlier_reads: Vec::new() });
+            return read_cut.map(|vector| ReadCut { vector, ..ReadCut::default() });
         }
         let mut vector = read_cut.unwrap_or_else(|| token.clone());
         if let Some(fallback_cut) = &self.fallback_cut
@@ -74,11 +74,11 @@ impl EarlierReads {
             vector.meet(fallback_cut);
             self.reads.clear();
         }
-        if !self.repeated_increments.is_empty() {
-            let (cut, values) = (VersionVector::default(), self.repeated_increments);
-            self.reads.push(EarlierRead { cut, values });
-        }
         self.reads.iter_mut().for_each(|read| read.values.sort_unstable());
-        Some(ReadCut { vector, earlier_reads: self.reads })
+        Some(ReadCut {
+            vector,
+            earlier_reads: self.reads,
+            repeated_increments: self.repeated_increments,
+        })
     }
 }
