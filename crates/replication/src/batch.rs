@@ -113,7 +113,7 @@ pub struct PreparedCommit {
     read_cut: Option<VersionVector>,
     earlier_reads: Vec<EarlierRead>,
     repeated_increments: Vec<ReadValue>,
-    /// Present if an upsert could not read its key. The writer fills it.
+    /// Present if an upsert could not read its key and may discard values. The writer fills it.
     pub(crate) readable_commits: Option<VersionVector>,
     pub(crate) client: Option<ClientId>,
     /// How the commit follows the earlier writes of `client`.
@@ -141,9 +141,8 @@ impl PreparedCommit {
             match &body {
                 MutationBody::Operations(operations) => {
                     operation_count += operations.len() as u64;
-                    has_unread_upsert |= operations.iter().any(|operation| {
-                        matches!(operation, Operation::Upsert { branch: UpsertBranch::Unknown, .. })
-                    });
+                    has_unread_upsert |=
+                        operations.iter().any(|operation| may_discard_values(&schema, operation));
                 }
                 _ => has_blocks = true,
             }
@@ -209,6 +208,21 @@ impl PreparedCommit {
     pub(crate) fn is_catalog_change(&self) -> bool {
         self.mutations.iter().any(|(schema, _)| schema.id == CATALOG_TABLE_ID)
     }
+}
+
+/// Returns whether `operation` is an upsert that could not read its key, and inserts a value that its
+/// assignments neither set nor increment. No other upsert has a conflict that depends on the readable commits.
+fn may_discard_values(schema: &TableSchema, operation: &Operation) -> bool {
+    let Operation::Upsert { row, assignments, branch: UpsertBranch::Unknown, .. } = operation
+    else {
+        return false;
+    };
+    schema.columns.iter().zip(row).enumerate().any(|(index, (column, value))| {
+        let assignment = assignments.iter().find(|found| found.column == column.id);
+        !schema.primary_key.contains(&index)
+            && assignment
+                .is_none_or(|found| found.action.get_set_value().is_some_and(|set| set != value))
+    })
 }
 
 /// Returns whether encoding `request` would delay the other tasks of its thread.
