@@ -9,9 +9,10 @@ The row exists, and no conflict is listed.
 
 **Fix.** If the clocks of more than half of the nodes are over 5 s ahead of its own, a node takes the time that they have all reached (`estimate_commit_time`). An estimate is never too high, so a
 correct clock among correct ones is not affected. During an outage, commits already followed the fastest clock.
+If exactly half of the clocks are behind, as one of two, the other nodes count their own as fast (`estimate_clock_lead`), and so take no recent deletion for an old one.
 
 **Cost.** If most clocks are ahead, the timestamps follow them even if their nodes take no write.
 
-**Limit**, by reasoning. Half of the nodes, as one of two, are no majority. A node has no estimates until a peer has answered after its start.
+**Limit**, by reasoning. A node has no estimates until a peer has answered after its start.
 
 **Test.** `test_insert_over_a_deletion_at_a_slow_clock_is_listed` in `test_remaining_limits.py`.

@@ -11,6 +11,6 @@ two writers of each origin, so two exempt ones would hide the write of another s
 
 **Cost.** About 25 bytes for each such value, up to 64 in a commit. A `concurrent_update` of a third session names only the last of those increments among its losing commits.
 
-**Still open.** Further values, the increments of a commit that also deletes a row, and a computed value such as `quantity * 2`. Nothing was tried for those.
+**Still open.** Further values, and a computed value such as `quantity * 2`. Nothing was tried for those.
 
 **Tests.** `test_connection_does_not_conflict_with_two_own_increments_after_a_vacuum` and `test_only_a_write_of_another_session_among_own_increments_is_listed_after_a_vacuum` in `test_earlier_reads.py`.
