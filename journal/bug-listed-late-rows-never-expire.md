@@ -1,0 +1,9 @@
+# The conflict of a deleted late row never expires
+
+Found by an independent, model-run test of renamed tables and upgrades. Open.
+
+**How it showed.** The `concurrent_delete` of a late row stays in `system.conflicts` after the retention period of its table.
+
+**Cause.** Since 861a9b5a it is a row of the archive, to which no policy applies.
+
+**Test.** `test_rotations_across_upgrades.py::test_conflict_of_a_deletion_expires_with_its_row`. It passes before that commit.
