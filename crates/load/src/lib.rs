@@ -10,6 +10,7 @@ mod convert;
 mod copy_data;
 mod csv;
 mod duplicate_keys;
+mod large_row;
 mod options;
 mod parquet_file;
 mod source;

@@ -1,17 +1,19 @@
 //! Sending the rows. Each connection takes the next chunk in file order and commits it with one `COPY`,
-//! or with several if its rows are much larger than their weight.
+//! or with several if its rows are much larger than their weight, or a node refuses their size.
 //!
 //! Large chunks become large blocks on each partition, whose rows are close in the file's order.
 //! After a node fails, its chunk goes to another node unless that could store the rows twice.
 
 use std::pin::{Pin, pin};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use std::time::Duration;
 
+use arrow::array::RecordBatch;
 use arrow::datatypes::Schema;
+use bytes::Bytes;
 use futures::stream::{BoxStream, Peekable};
-use futures::{SinkExt, StreamExt, TryFutureExt};
+use futures::{SinkExt, Stream, StreamExt, TryFutureExt, TryStreamExt, stream};
 use indicatif::ProgressBar;
 use rumordb_types::{SqlError, SqlResult, SqlState};
 use tokio::sync::Mutex;
@@ -21,8 +23,9 @@ use tokio_postgres::Client;
 use crate::cluster::{
     Cluster, await_response, is_node_failure, print_warning, query_value, quote_identifier,
 };
-use crate::copy_data::{CopyData, CopyPart};
+use crate::copy_data::{CopyData, CopyPart, StreamLimits, encode_stream};
 use crate::create_progress_bar;
+use crate::large_row::split_row;
 use crate::source::Piece;
 use crate::table::Table;
 
@@ -36,6 +39,12 @@ const CHUNK_WEIGHT_PER_NODE: u64 = 4 << 20;
 const CHUNK_MEMORY_DIVISOR: u64 = 4;
 /// A weight is an estimate. The data of one `COPY` exceeds it by at most this factor.
 const MAX_SIZE_PER_WEIGHT: u64 = 2;
+/// The size that a row counts for each column that its file lacks, and that the node fills.
+const OMITTED_VALUE_SIZE: usize = 8;
+/// Divides the row count of a `COPY` that a node has refused as too large.
+const ROW_COUNT_DIVISOR: usize = 4;
+/// Each commit raises that limit again by this part, because the cause may have been temporary.
+const ROW_COUNT_GROWTH_DIVISOR: usize = 8;
 const COPY_MESSAGE_LENGTH: usize = 256 << 10;
 const MAX_ATTEMPT_COUNT: usize = 5;
 /// Doubles with each attempt.
@@ -62,6 +71,16 @@ struct Session {
     token: String,
     /// True from a `COMMIT` until its result.
     may_have_committed: bool,
+    /// The limit of one `COPY`.
+    max_row_count: Arc<AtomicUsize>,
+}
+
+/// The progress of one chunk.
+#[derive(Default)]
+struct ChunkProgress {
+    committed_row_count: usize,
+    /// The number of further rows that the current `COPY` has sent, and its last batch.
+    sent_rows: Option<(usize, RecordBatch)>,
 }
 
 /// Sends the rows of `pieces`, waits until they are visible, and returns their number and a session
@@ -94,6 +113,7 @@ pub async fn upload_pieces(
         client: None,
         token: initial_token.to_owned(),
         may_have_committed: false,
+        max_row_count: Arc::new(AtomicUsize::new(usize::MAX)),
     };
     let mut sessions: Vec<_> =
         (0..connection_count.min(max_connection_count as usize)).map(create_session).collect();
@@ -135,10 +155,12 @@ impl Upload<'_> {
     /// Commits chunks until none is left.
     async fn run_session(&self, session: &mut Session) -> SqlResult<()> {
         while let Some(chunk) = self.take_chunk().await? {
-            let (mut attempt_count, mut row_count) = (1, 0);
-            while let Err(error) = self.copy_chunk(session, &chunk, &mut row_count).await {
-                self.prepare_retry(session, chunk[0].get_schema(), error, &mut attempt_count)
-                    .await?;
+            let (mut attempt_count, mut progress) = (1, ChunkProgress::default());
+            while let Err(error) = self.copy_chunk(session, &chunk, &mut progress).await {
+                if !self.divide_refused_rows(session, &error, &mut progress).await? {
+                    self.prepare_retry(session, chunk[0].get_schema(), error, &mut attempt_count)
+                        .await?;
+                }
             }
             self.progress.inc(chunk.iter().map(|piece| piece.file_byte_count).sum());
         }
@@ -166,63 +188,137 @@ impl Upload<'_> {
         }
     }
 
-    /// Commits the rows of `chunk` after the first `committed_row_count`, and advances that count.
+    /// Commits the rows of `chunk` that `progress` has not committed.
     async fn copy_chunk(
         &self,
         session: &mut Session,
         chunk: &Arc<[Piece]>,
-        committed_row_count: &mut u64,
+        progress: &mut ChunkProgress,
     ) -> SqlResult<()> {
-        let client = self.take_client(session).await?;
-        let fields = chunk[0].get_schema().fields().iter();
-        let columns =
-            fields.map(|field| quote_identifier(field.name())).collect::<Vec<_>>().join(", ");
-        let option = if chunk[0].updates_existing_rows() {
-            ", ON_CONFLICT update"
-        } else if self.table.is_restored {
-            ", RESTORE"
-        } else {
-            ""
-        };
-        let statement = format!(
-            "COPY {} ({columns}) FROM STDIN (FORMAT arrow{option})",
-            self.table.quote_name()
-        );
+        let schema = chunk[0].get_schema();
+        let statement = self.format_copy_statement(schema, chunk[0].updates_existing_rows());
         let weight = (chunk.iter().map(|piece| piece.weight).sum::<u64>())
             .max(self.chunk_weight.min(chunk[0].get_max_chunk_weight()));
         let max_size = (MAX_SIZE_PER_WEIGHT * weight)
             .min(MAX_CHUNK_WEIGHT)
             .min(self.cluster.compute_max_chunk_weight());
-        let mut data = CopyData::start_encoding(
-            Arc::clone(chunk),
-            *committed_row_count as usize,
-            max_size as usize,
-        );
-        loop {
-            // `finish` returns before an implicit commit, and would discard that commit's error.
-            await_response(client.batch_execute("BEGIN")).await?;
-            let mut sink = pin!(await_response(client.copy_in(&statement)).await?);
-            let is_last = loop {
-                let mut buffer = match data.receive_part().await? {
-                    CopyPart::Data(buffer) => buffer,
-                    CopyPart::End { is_last } => break is_last,
-                };
-                while !buffer.is_empty() {
-                    let message = buffer.split_to(buffer.len().min(COPY_MESSAGE_LENGTH));
-                    await_response(sink.send(message)).await?;
-                }
-            };
-            let row_count = await_response(sink.finish()).await?;
-            session.may_have_committed = true;
-            session.token = query_value(&client, "COMMIT; SHOW rumordb.session_token").await?;
-            session.may_have_committed = false;
-            *committed_row_count += row_count;
-            self.committed_row_count.fetch_add(row_count, Ordering::Relaxed);
-            if is_last {
-                session.client = Some(client);
-                return Ok(());
+        let omitted_column_count = self.table.columns.len().saturating_sub(schema.fields().len());
+        let limits = StreamLimits {
+            max_size: max_size as usize,
+            omitted_row_size: OMITTED_VALUE_SIZE * omitted_column_count,
+            max_row_count: Arc::clone(&session.max_row_count),
+        };
+        let mut data =
+            CopyData::start_encoding(Arc::clone(chunk), progress.committed_row_count, limits);
+        let mut is_complete = false;
+        while !is_complete {
+            let state = Some((&mut data, &mut progress.sent_rows, &mut is_complete));
+            let buffers = stream::try_unfold(state, |state| async move {
+                let Some((data, sent_rows, is_complete)) = state else { return Ok(None) };
+                Ok(Some(match data.receive_part().await? {
+                    CopyPart::Data(batch, buffer) => {
+                        let row_count = sent_rows.as_ref().map_or(0, |(row_count, _)| *row_count);
+                        *sent_rows = Some((row_count + batch.num_rows(), batch));
+                        (buffer, Some((data, sent_rows, is_complete)))
+                    }
+                    CopyPart::End { buffer, is_last } => {
+                        *is_complete = is_last;
+                        (buffer, None)
+                    }
+                }))
+            });
+            let row_count = self.commit_stream(session, &statement, buffers).await?;
+            self.record_committed_rows(progress, row_count);
+            let limit = session.max_row_count.load(Ordering::Relaxed);
+            let limit = limit.saturating_add(limit.div_ceil(ROW_COUNT_GROWTH_DIVISOR));
+            session.max_row_count.store(limit, Ordering::Relaxed);
+        }
+        Ok(())
+    }
+
+    fn record_committed_rows(&self, progress: &mut ChunkProgress, row_count: u64) {
+        progress.committed_row_count += row_count as usize;
+        progress.sent_rows = None;
+        self.committed_row_count.fetch_add(row_count, Ordering::Relaxed);
+    }
+
+    fn format_copy_statement(&self, schema: &Schema, updates_existing_rows: bool) -> String {
+        let columns = schema.fields().iter().map(|field| quote_identifier(field.name()));
+        format!(
+            "COPY {} ({}) FROM STDIN (FORMAT arrow{}{})",
+            self.table.quote_name(),
+            columns.collect::<Vec<_>>().join(", "),
+            if updates_existing_rows { ", ON_CONFLICT update" } else { "" },
+            if self.table.is_restored { ", RESTORE" } else { "" }
+        )
+    }
+
+    /// Commits the `COPY` `statement` with the data in `buffers`, and returns its row count.
+    async fn commit_stream(
+        &self,
+        session: &mut Session,
+        statement: &str,
+        buffers: impl Stream<Item = SqlResult<Bytes>>,
+    ) -> SqlResult<u64> {
+        let client = self.take_client(session).await?;
+        // `finish` returns before an implicit commit, and would discard that commit's error.
+        await_response(client.batch_execute("BEGIN")).await?;
+        let mut sink = pin!(await_response(client.copy_in(statement)).await?);
+        let mut buffers = pin!(buffers);
+        while let Some(mut buffer) = buffers.try_next().await? {
+            while !buffer.is_empty() {
+                let message = buffer.split_to(buffer.len().min(COPY_MESSAGE_LENGTH));
+                await_response(sink.send(message)).await?;
             }
         }
+        let row_count = await_response(sink.finish()).await?;
+        session.may_have_committed = true;
+        session.token = query_value(&client, "COMMIT; SHOW rumordb.session_token").await?;
+        session.may_have_committed = false;
+        session.client = Some(client);
+        Ok(row_count)
+    }
+
+    /// If `error` has refused the size of the sent rows, lowers the session's row limit, or commits a single
+    /// row of a backup in parts. Returns whether it has done either.
+    async fn divide_refused_rows(
+        &self,
+        session: &mut Session,
+        error: &SqlError,
+        progress: &mut ChunkProgress,
+    ) -> SqlResult<bool> {
+        let is_size_error =
+            [SqlState::OUT_OF_MEMORY, SqlState::PROGRAM_LIMIT_EXCEEDED].contains(&error.state);
+        let Some((row_count, batch)) = progress.sent_rows.take().filter(|_| is_size_error) else {
+            return Ok(false);
+        };
+        session.may_have_committed = false;
+        if row_count > 1 {
+            session.max_row_count.store(row_count.div_ceil(ROW_COUNT_DIVISOR), Ordering::Relaxed);
+            if error.state == SqlState::OUT_OF_MEMORY {
+                session.node_index += 1;
+                tokio::time::sleep(MEMORY_RETRY_DELAY).await;
+            }
+            return Ok(true);
+        }
+        if !self.table.is_restored {
+            return Ok(false);
+        }
+        let (insert, updates) = split_row(self.table, &batch)?;
+        if updates.is_empty() {
+            return Ok(false);
+        }
+        for (index, part) in std::iter::once(insert).chain(updates).enumerate() {
+            let statement = self.format_copy_statement(part.schema_ref(), index > 0);
+            let (buffer, mut attempt_count) = (encode_stream(&part)?, 1);
+            while let Err(error) =
+                self.commit_stream(session, &statement, stream::iter([Ok(buffer.clone())])).await
+            {
+                self.prepare_retry(session, part.schema_ref(), error, &mut attempt_count).await?;
+            }
+        }
+        self.record_committed_rows(progress, 1);
+        Ok(true)
     }
 
     /// Returns the session's connection, or a new one that continues from the session's token.

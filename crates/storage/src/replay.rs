@@ -127,7 +127,7 @@ impl KeyState {
                 Some(ReplayConflict::new(ConflictKind::MissingRow, vec![], lost_values, vec![]))
             }
             (Action::Skip(_), _) | (Action::InsertIfExpired, Some(_)) => None,
-            (Action::InsertIfExpired, None) if self.has_unseen_deletion(commit) => None,
+            (Action::InsertIfExpired, None) if self.has_deletion_after_copy(commit) => None,
             // The expired row may have had writes that the copy lacks, and those are erased.
             (Action::InsertIfExpired, None) => {
                 self.insert_absent_row(schema, commit, action, row).or_else(|| {
@@ -231,6 +231,13 @@ impl KeyState {
     /// Returns whether `commit` has not seen one of the deletions since there last was a row.
     pub fn has_unseen_deletion(&self, commit: &CommitHeader) -> bool {
         self.deleters.iter().any(|&(deleter, _)| !commit.has_seen(deleter))
+    }
+
+    /// Returns whether the read of the rows that `commit` copies has not seen one of those deletions.
+    fn has_deletion_after_copy(&self, commit: &CommitHeader) -> bool {
+        let rule = &commit.dependencies.rule;
+        self.has_unseen_deletion(commit)
+            || self.deleters.iter().any(|&(deleter, _)| rule.has_copied_before(deleter))
     }
 
     /// Returns the commit that has inserted the row, if there is a row.

@@ -13,6 +13,7 @@ pub mod increment;
 pub mod layout;
 mod panic;
 mod rebalancing;
+mod row_copies;
 pub mod schema;
 pub mod seals;
 pub mod shared_bytes;

@@ -31,6 +31,8 @@ pub(super) struct ComplexityCheck {
     is_in_operator: bool,
     is_after_period: bool,
     is_after_pivot: bool,
+    /// Whether the first word is `REVOKE`, whose `FROM` lists roles.
+    is_revocation: Option<bool>,
 }
 
 /// A statement, a CASE expression, or the tokens between a pair of parentheses or brackets.
@@ -107,8 +109,9 @@ impl ComplexityCheck {
             std::mem::replace(&mut self.is_after_distinct, is_one_of(word, &["distinct"]));
         self.group.operator_count += usize::from(is_one_of(word, &OPERATOR_KEYWORDS));
         self.relation_count += usize::from(is_one_of(word, &RELATION_KEYWORDS));
+        let is_revocation = *self.is_revocation.get_or_insert_with(|| is_one_of(word, &["revoke"]));
         if is_one_of(word, &["from", "using"]) && !is_after_distinct {
-            self.group.is_in_from_clause = true;
+            self.group.is_in_from_clause = !is_revocation;
         } else if is_one_of(word, &CLAUSE_KEYWORDS) {
             self.group.is_in_from_clause = false;
         } else if is_one_of(word, &["case"]) {

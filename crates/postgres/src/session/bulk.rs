@@ -79,7 +79,7 @@ impl Session {
             });
         let batches = batches.try_flatten().boxed();
         if plan.updates_existing_rows() {
-            return self.update_from_batches(&plan.mapping, batches).await;
+            return self.update_from_batches(&plan.mapping, batches, plan.is_restore()).await;
         }
         self.insert_batches(plan.mapping.clone(), batches).await
     }

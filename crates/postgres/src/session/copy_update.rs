@@ -28,10 +28,12 @@ const ROWS_PER_READ: usize = 8192;
 
 impl Session {
     /// Writes `batches`, which have the columns of `mapping`, and returns the number of rows.
+    /// With `is_restore` a row may grow to any size, because the source of the backup has stored it.
     pub(super) async fn update_from_batches(
         &mut self,
         mapping: &Arc<ColumnMapping>,
         mut batches: BatchStream,
+        is_restore: bool,
     ) -> SqlResult<usize> {
         let (schema, zone) = (&mapping.table.schema, self.get_settings().get_time_zone());
         let (mut row_count, mut earlier_rows) = (0, HashMap::new());
@@ -64,7 +66,9 @@ impl Session {
                 } else {
                     self.build_inserts(mapping, batch, keys, rows).await?
                 };
-                self.check_row_growth(&mapping.table, &operations).await?;
+                if !is_restore {
+                    self.check_row_growth(&mapping.table, &operations).await?;
+                }
                 self.buffer_writes(&mapping.table, MutationBody::Operations(operations))?;
             }
         }
@@ -80,7 +84,9 @@ impl Session {
         keys: Vec<Row>,
         rows: Vec<Row>,
     ) -> SqlResult<Vec<Operation>> {
-        let old_rows = self.read_keys_before_write(&mapping.table, &keys, false).await?;
+        let old_rows = self
+            .read_columns_before_write(&mapping.table, &keys, Some(&mapping.targets), false)
+            .await?;
         let may_compare = self.has_privilege(&mapping.table, Privilege::Select);
         for (old_row, values) in old_rows.iter().flatten().zip(&rows) {
             let Some(old_row) = old_row else { continue };
@@ -113,7 +119,14 @@ impl Session {
             .find(|column| !column.is_nullable && column.default.is_none());
         let is_read_required =
             assigned_columns.iter().any(|column| !mapping.targets.contains(column));
-        let old_rows = self.read_keys_before_write(&mapping.table, &keys, is_read_required).await?;
+        let old_rows = self
+            .read_columns_before_write(
+                &mapping.table,
+                &keys,
+                Some(&assigned_columns),
+                is_read_required,
+            )
+            .await?;
         let branch = if old_rows.is_some() { UpsertBranch::Insert } else { UpsertBranch::Unknown };
         // Unreachable rows get an upsert, or an update if no row can be inserted.
         let assumed_row = required_column.map(|_| vec![Value::Null; schema.columns.len()]);

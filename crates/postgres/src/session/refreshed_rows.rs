@@ -6,9 +6,10 @@
 use std::sync::Arc;
 
 use itertools::{Either, Itertools};
-use rumordb_replication::NodeState;
+use rumordb_replication::{NodeState, ReadCut, ReadPlan};
 use rumordb_storage::CatalogTable;
-use rumordb_types::{Mutation, MutationBody, Operation, SqlResult};
+use rumordb_types::conflict_rule::EarlierRead;
+use rumordb_types::{Mutation, MutationBody, Operation, SqlResult, VersionVector};
 
 use super::Session;
 use super::cut::ReadKind;
@@ -18,15 +19,36 @@ use super::write_buffer::{WriteBuffer, check_transaction_size, measure_operation
 use crate::node::is_upgrading;
 use crate::values::Row;
 
+/// The operations that precede those of a transaction.
+#[derive(Default)]
+pub(super) struct RowCopies {
+    pub writes: WriteBuffer,
+    /// The read of the copied rows.
+    read_plan: Option<ReadPlan>,
+}
+
+impl RowCopies {
+    /// Adds the cut of the copies to the `read_cut` of their commit, if that has seen more. So no copy
+    /// undoes a deletion that it lacks. `None` stands for `token`.
+    pub fn record_copy_cut(&self, read_cut: &mut Option<ReadCut>, token: &VersionVector) {
+        let Some(ReadPlan { cut, .. }) = &self.read_plan else { return };
+        if !cut.vector.covers(read_cut.as_ref().map_or(token, |read_cut| &read_cut.vector)) {
+            let read_cut = read_cut
+                .get_or_insert_with(|| ReadCut { vector: token.clone(), ..ReadCut::default() });
+            read_cut.earlier_reads.push(EarlierRead::for_row_copies(cut.vector.clone()));
+        }
+    }
+}
+
 impl Session {
     /// Returns whether the transaction has written a table that nodes of another release may expire.
     pub(super) fn may_race_with_expiry(&self) -> bool {
         !self.list_expiring_tables().is_empty() && is_upgrading(&self.node.replication)
     }
 
-    /// Returns the operations that precede those of the transaction. A failure is only a warning.
-    pub(super) async fn copy_refreshed_rows(&mut self) -> WriteBuffer {
-        let mut copies = WriteBuffer::default();
+    /// Copies the rows whose time the transaction assigns. A failure is only a warning.
+    pub(super) async fn copy_refreshed_rows(&mut self) -> RowCopies {
+        let mut copies = RowCopies::default();
         for table in self.list_expiring_tables() {
             if let Err(error) = self.copy_table_rows(&table, &mut copies).await {
                 let message = format!(
@@ -36,6 +58,7 @@ impl Session {
                 self.add_warning(error.state, message);
             }
         }
+        copies.read_plan.take_if(|_| copies.writes.get_mutation_count() == 0);
         copies
     }
 
@@ -49,38 +72,41 @@ impl Session {
         tables.filter(|table| table.retention.is_some()).cloned().collect()
     }
 
-    /// Fixes the cut of a transaction without one, if its token has commits of nodes that are down. The
-    /// commit then counts as not having seen those, so no copy undoes a deletion among them.
-    fn fix_reachable_cut(&mut self) {
+    /// Returns the plan of a read before a write. Unless the transaction has a cut, it omits the commits
+    /// of the token whose nodes are down.
+    async fn choose_reachable_read_plan(&mut self) -> SqlResult<ReadPlan> {
         let view = self.node.replication.get_view();
         let mut cut = view.get_readable_cut().clone();
         let commits = self.token.vector.iter();
         let reachable =
             commits.filter(|(origin, _)| view.get_node_state(origin.get_node()) != NodeState::Down);
         cut.vector.join(&reachable.collect());
-        if !cut.vector.covers(&self.token.vector) {
-            self.transaction.cut.get_or_insert(cut);
+        if self.transaction.cut.is_none() && !cut.vector.covers(&self.token.vector) {
+            return Ok(self.build_fixed_read_plan(&cut));
         }
+        self.choose_read_plan(ReadKind::BeforeWrite).await
     }
 
     async fn copy_table_rows(
         &mut self,
         table: &CatalogTable,
-        copies: &mut WriteBuffer,
+        RowCopies { writes: copies, read_plan }: &mut RowCopies,
     ) -> SqlResult<()> {
         let keys = list_refreshed_keys(table, &self.transaction.writes);
         if keys.is_empty() {
             return Ok(());
         }
-        self.fix_reachable_cut();
-        let read_plan = self.choose_read_plan(ReadKind::BeforeWrite).await?;
+        let read_plan = match read_plan {
+            Some(read_plan) => read_plan,
+            None => read_plan.insert(self.choose_reachable_read_plan().await?),
+        };
         self.join_token(&read_plan.cut);
         for keys in keys.chunks(KEYS_PER_READ) {
             let (node, reservation) = (&self.node, RowReservation::default());
             let visit_row = |_: &Row, row: &mut Row| reservation.add_row(node, row);
             let executor = node.engine.get_executor();
             let rows =
-                executor.read_reachable_rows(&table.schema, keys, &read_plan, &visit_row).await?;
+                executor.read_reachable_rows(&table.schema, keys, read_plan, &visit_row).await?;
             let operations = rows
                 .into_iter()
                 .flatten()

@@ -101,9 +101,17 @@ impl Session {
             .filter(|name| !change.is_grant || **name != *self.node.administrator);
         let grantees: Vec<_> = names.map(find_grantee).try_collect()?;
         let permissions = self.list_permissions(&change.target, &grantees)?.into_iter();
+        let mut permissions = permissions.sorted().dedup().collect_vec();
+        if change.is_grant && self.check_grant_size(permissions.len()).is_err() {
+            // A script that repeats its grants still works at the limit.
+            if self.check_catalog_is_complete(DdlKind::Access).is_ok() {
+                permissions.retain(|&permission| !access.has_permission(permission));
+            }
+            self.check_grant_size(permissions.len())?;
+        }
         let build_change =
             |permission| access.build_permission_change(permission, change.is_grant, generate_id());
-        Ok(permissions.sorted().dedup().map(build_change).collect())
+        Ok(permissions.into_iter().map(build_change).collect())
     }
 
     /// Returns the permissions of `grantees` on `target`, and checks that the role may change them.

@@ -10,6 +10,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
+use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
 use rumordb_types::{CommitId, TableId, VersionVector};
@@ -127,7 +128,9 @@ pub struct AccessControl {
     roles: BTreeMap<String, BTreeSet<RoleId>>,
     dropped_roles: BTreeSet<RoleId>,
     passwords: BTreeMap<RoleId, BTreeMap<ChangeId, Password>>,
-    permissions: BTreeMap<Permission, PermissionHistory>,
+    /// It is persistent, because each change of the catalog copies it.
+    permissions: OrdMap<Permission, PermissionHistory>,
+    permission_change_count: usize,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -231,6 +234,11 @@ impl AccessControl {
             })
     }
 
+    /// Returns the number of all grants and revocations of a permission, repeated ones included.
+    pub fn get_permission_change_count(&self) -> usize {
+        self.permission_change_count
+    }
+
     /// Returns the id of a new role called `name`, given a new `id`.
     pub fn allocate_role_id(&self, name: &str, id: ChangeId) -> RoleId {
         id.order_after(self.roles.get(name).and_then(|roles| roles.last().copied()))
@@ -281,6 +289,7 @@ impl AccessControl {
     }
 
     pub(super) fn apply_change(&mut self, change: AccessChange, commit: Option<CommitId>) {
+        self.permission_change_count += usize::from(change.find_permission().is_some());
         match change {
             AccessChange::CreateRole { role, name } => {
                 self.roles.entry(name).or_default().insert(role);
@@ -312,6 +321,8 @@ impl AccessControl {
     fn add_grant(&mut self, permission: Permission, grant: Grant) {
         let grants = &mut self.permissions.entry(permission).or_default().grants;
         if !grants.contains(&grant) {
+            // Most permissions have one grant.
+            grants.reserve_exact(1);
             grants.push(grant);
         }
     }
