@@ -12,7 +12,7 @@ The catalog keeps every entry in memory, and nothing limited their size.
 ## Fix
 
 Large DDL fails with `54000` once the encoded entries exceed a share of the query memory: 1/8 for a role that can only create
-temporary tables, 1/5 for other roles, and 1/4 for a superuser. Small changes, `DROP`, `TRUNCATE` and privileges always work, so
+temporary tables, 1/5 for other roles, and 1/4 for a superuser. Small changes, `DROP`, `TRUNCATE` and revocations always work ([grants](bug-grants-exceed-the-memory-limit.md) have their own limit), so
 very many of them still grow the catalog. Limits of a quarter of these, without the exemptions, failed a later test: they ended all
 DDL, and `REVOKE`, on a node that used a sixth of its memory.
 
