@@ -8,3 +8,4 @@ If the link to the backlog's node fails again, all queries of that client fail w
 **Cause**, by reading. `once_readable` starts as the newest stored frontier, so `View::regressed_cut` has the whole backlog. `Session::build_read_token` adds it to the first read of each transaction block that may write.
 
 **Test.** `test_transaction_stays_independent_of_a_backlog_that_its_node_has_not_shown` in `test_writer_clocks_and_restarts.py`.
+If the backlog changes a table's definition, the transaction's read of that table fails without a further fault: `test_transaction_reads_a_table_that_a_backlog_truncates`.
