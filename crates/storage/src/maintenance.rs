@@ -5,15 +5,17 @@
 //! content, so it need not be durable until then.
 
 use std::cell::LazyCell;
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
+use itertools::Itertools;
 use parking_lot::MutexGuard;
 use rumordb_types::{PartitionId, SqlError, SqlResult, SqlState, TableId, VersionVector};
 
 use crate::digest::compute_segment_digest;
 use crate::erasure::Rewrite;
+use crate::expiry::SegmentChecks;
 use crate::files::{Blob, FileId};
 use crate::manifest::Manifest;
 use crate::merge::{Destination, Merge, Omission};
@@ -31,6 +33,25 @@ const CLEANUP_INTERVAL_MICROSECONDS: u64 = 2_000_000;
 /// The time for which a deferred key is left alone while late operations keep arriving.
 const REPLAY_DELAY_MICROSECONDS: u64 = 1_000_000;
 const RETRY_DELAY_MICROSECONDS: u64 = 5_000_000;
+/// Each step of maintenance visits all tables, so it performs a batch of small rewrites. The batch
+/// ends once its inputs have this size.
+const BATCH_BYTE_COUNT: u64 = 1 << 20;
+/// The size that a smaller rewrite counts as.
+const MIN_REWRITE_BYTE_COUNT: u64 = 4096;
+
+/// The total input size of the rewrites of one step.
+#[derive(Default)]
+pub(crate) struct BatchSize(u64);
+
+impl BatchSize {
+    pub fn add_rewrite(&mut self, byte_count: u64) {
+        self.0 += byte_count.max(MIN_REWRITE_BYTE_COUNT);
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.0 >= BATCH_BYTE_COUNT
+    }
+}
 
 /// The state of the thread that runs maintenance. Times are microseconds since the Unix epoch.
 #[derive(Debug, Default)]
@@ -39,8 +60,7 @@ pub(crate) struct Maintenance {
     failure: Option<(u64, SqlError)>,
     /// When each dropped table that is not yet discarded was first noticed.
     drop_times: HashMap<(PartitionId, TableId), u64>,
-    /// The segments that have too few erased operations for a rewrite.
-    checked_segment_ids: HashSet<u64>,
+    segment_checks: SegmentChecks,
     /// The remaining work of the running erasures.
     rewrites: Vec<Rewrite>,
     /// The number of replays of deferred keys that later arrivals made useless, and the last's end.
@@ -55,8 +75,8 @@ impl Maintenance {
 }
 
 impl Storage {
-    /// Performs one checkpoint or merge, and returns false if none was due. After an error none
-    /// is due for a few seconds.
+    /// Performs one checkpoint or batch of merges, and returns false if none was due. After an error
+    /// none is due for a few seconds.
     pub fn run_maintenance(&self) -> SqlResult<bool> {
         let mut maintenance = self.maintenance.lock();
         let now = self.clock.get_unix_microseconds();
@@ -168,10 +188,13 @@ impl Storage {
         }
         let due_commits = self.take_due_commits(now);
         self.start_erasures(&due_commits)?;
-        if self.apply_released_expiries(&due_commits)? || !due_commits.is_empty() {
-            maintenance.checked_segment_ids.clear();
-        }
+        let has_applied_expiries = self.apply_released_expiries(&due_commits)?;
+        maintenance.segment_checks.are_outdated |= has_applied_expiries || !due_commits.is_empty();
         match self.run_resolution(maintenance, now) {
+            // The next expiry may already be due, and cause another resolution.
+            Ok(true) if has_applied_expiries => {
+                self.run_next_rewrite(maintenance, now).map(|_| true)
+            }
             Ok(true) => Ok(true),
             Ok(false) => self.run_next_rewrite(maintenance, now),
             // A damaged table must not stop the merges of the others.
@@ -180,10 +203,17 @@ impl Storage {
         }
     }
 
-    /// Performs one step of an expiry or an erasure, or one merge, and returns false if none was due.
+    /// Performs one step of an erasure or an expiry, or a batch of merges, and returns false if none
+    /// was due. Erasures are first, because `VACUUM` waits for them and expiries never end.
     fn run_next_rewrite(&self, maintenance: &mut Maintenance, now: u64) -> SqlResult<bool> {
-        if self.reclaim_segment(&mut maintenance.checked_segment_ids)?
-            || (!self.has_merge_backlog() && self.continue_erasures(&mut maintenance.rewrites)?)
+        let erasure_result = match self.has_merge_backlog() {
+            true => Ok(false),
+            false => self.continue_erasures(&mut maintenance.rewrites),
+        };
+        // An erasure that has failed may need the disk space of expired rows.
+        if matches!(erasure_result, Ok(true))
+            || self.reclaim_segment(&mut maintenance.segment_checks)?
+            || erasure_result?
         {
             return Ok(true);
         }
@@ -191,23 +221,27 @@ impl Storage {
         let merges = state.list_tables().filter_map(|(replica, table)| {
             Some((replica.partition.id, table, policy.choose_background_merge(table, now)?))
         });
-        let merges = merges.filter(|(_, table, inputs)| {
-            let byte_count = inputs.iter().map(|segment| segment.get_byte_count()).sum();
-            table.discarded.is_some() || self.check_merge_space(byte_count).is_ok()
-        });
+        let (mut batch, mut batch_size) = (Vec::new(), BatchSize::default());
         // The table with the most segments first, so that none starves.
-        if let Some((partition, table, inputs)) =
-            merges.max_by_key(|(_, table, _)| table.segments.len())
+        for (partition, table, inputs) in
+            merges.sorted_by_key(|(_, table, _)| table.segments.len()).rev()
         {
-            let (id, discarded) = (table.schema.id, table.discarded.clone());
+            let byte_count = inputs.iter().map(|segment| segment.get_byte_count()).sum();
+            if table.discarded.is_some() || self.check_merge_space(byte_count).is_ok() {
+                batch.push((partition, table.schema.id, table.discarded.clone(), inputs));
+                batch_size.add_rewrite(byte_count);
+            }
+            if batch_size.is_full() {
+                break;
+            }
+        }
+        if !batch.is_empty() {
             // The state keeps the files of all replaced segments open.
             drop(state);
-            self.run_background_merge(
-                partition,
-                id,
-                inputs,
-                Omission::Commits(discarded.as_ref()),
-            )?;
+            for (partition, id, discarded, inputs) in batch {
+                let omission = Omission::Commits(discarded.as_ref());
+                self.run_background_merge(partition, id, inputs, omission)?;
+            }
             return Ok(true);
         }
         // Without this, the first digest after a load would have to read all rows.
@@ -381,6 +415,7 @@ impl Storage {
         let cut = state.readable_cut.as_deref().or(state.stable_cut.as_deref());
         let (is_disk_full, delay) =
             (LazyCell::new(|| self.is_disk_full()), self.options.discard_delay_microseconds);
+        let mut confirmed_catalogs = HashMap::new();
         for (replica, table) in state.list_tables() {
             let (partition, id) = (replica.partition.id, table.schema.id);
             // The catalog of a replica also has the void commits.
@@ -404,10 +439,13 @@ impl Storage {
                 state.find_committed_drop(id)
             } else {
                 // A `DROP` that some partition lacks can still become void.
-                let mut commits =
-                    state.irrevocable_commits.as_deref().unwrap_or(&replica.vector).clone();
-                state.confirmed_ddl.iter().for_each(|confirmed| commits.meet(confirmed));
-                replica.build_catalog(&commits).find_drop(id).cloned()
+                let catalog = confirmed_catalogs.entry(partition).or_insert_with(|| {
+                    let mut commits =
+                        state.irrevocable_commits.as_deref().unwrap_or(&replica.vector).clone();
+                    state.confirmed_ddl.iter().for_each(|confirmed| commits.meet(confirmed));
+                    replica.build_catalog(&commits)
+                });
+                catalog.find_drop(id).cloned()
             };
             let Some(seen) = seen.filter(|seen| !seen.is_empty()) else {
                 *drop_time = now.wrapping_sub(delay.saturating_sub(RETRY_DELAY_MICROSECONDS));

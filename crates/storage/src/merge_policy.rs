@@ -69,6 +69,11 @@ impl MergePolicy {
 
     /// Returns whether a tier holds the inputs of two merges.
     pub fn has_backlog(self, table: &Table) -> bool {
+        // Most tables are too small for either condition, and need no grouping.
+        let total_size: u64 = table.segments.iter().map(|segment| measure_size(segment)).sum();
+        if total_size < 2 * self.full_size && table.segments.len() < 2 * TIER_FAN_IN {
+            return false;
+        }
         list_groups(table).any(|group| {
             let members = group
                 .iter()

@@ -103,6 +103,7 @@ impl Storage {
             salvaged_replicas: Mutex::default(),
             release_times: Mutex::default(),
             lacks_checkpoint_space: Default::default(),
+            is_erasure_awaited: Default::default(),
         };
         for log in select_later_logs(stored_files, manifest_number) {
             let log_byte_count = replay_log(log, &storage.files, |deltas, segment_locations| {

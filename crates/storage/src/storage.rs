@@ -87,6 +87,8 @@ pub struct Storage {
     pub(crate) release_times: Mutex<ReleaseTimes>,
     /// Whether the last checkpoint has failed because the disk was full.
     pub(crate) lacks_checkpoint_space: AtomicBool,
+    /// Whether `VACUUM` has polled this node since the last interrupted search for expired rows.
+    pub(crate) is_erasure_awaited: AtomicBool,
 }
 
 /// The right to change the state.

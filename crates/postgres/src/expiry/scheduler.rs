@@ -132,9 +132,10 @@ async fn fetch_all_commits(
 ) -> Option<AcknowledgedCommits> {
     let acknowledged = fetch_acknowledged_commits(replication).await;
     let reachable_nodes = node_states.iter().filter(|(_, state)| *state != NodeState::Down);
-    let is_complete = acknowledged.answer_count >= reachable_nodes.clone().count()
-        && has_layout_majority(replication, reachable_nodes.map(|(node, _)| *node))
-        && acknowledged.current_disk_count > node_states.len() / 2;
+    let is_complete =
+        reachable_nodes.clone().all(|(node, _)| acknowledged.answering_nodes.contains(node))
+            && has_layout_majority(replication, reachable_nodes.map(|(node, _)| *node))
+            && acknowledged.current_disk_count > node_states.len() / 2;
     is_complete.then_some(acknowledged)
 }
 

@@ -233,7 +233,7 @@ pub async fn fetch_time_reports(
 #[derive(Default)]
 pub struct AcknowledgedCommits {
     pub commits: VersionVector,
-    pub answer_count: usize,
+    pub answering_nodes: BTreeSet<NodeId>,
     /// The number of answers of nodes that have no sign of an old or empty disk.
     pub current_disk_count: usize,
     /// The tables of the deferred commits that `commits` lacks.
@@ -251,7 +251,7 @@ pub async fn fetch_acknowledged_commits(replication: &Replication) -> Acknowledg
     for (node, (cut, is_disk_current, is_disk_hung, omitted_tables)) in responses.await {
         let Ok(cut) = replication.expand_cut(&cut) else { continue };
         acknowledged.commits.join(&cut.vector);
-        acknowledged.answer_count += 1;
+        acknowledged.answering_nodes.insert(node);
         acknowledged.omitted_tables.extend(omitted_tables);
         acknowledged.current_disk_count += usize::from(is_disk_current);
         hung_nodes.extend((is_disk_current && is_disk_hung).then_some((node, cut.vector)));

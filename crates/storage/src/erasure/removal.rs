@@ -9,6 +9,7 @@
 //! 3. The erasure counts as finished, and a checkpoint removes the replaced files and the log.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use itertools::Itertools;
 use roaring::RoaringBitmap;
@@ -18,6 +19,7 @@ use super::{ErasureScope, Erasures};
 use crate::expiry::Release;
 use crate::files::FileId;
 use crate::keys::KeyBatch;
+use crate::maintenance::BatchSize;
 use crate::replica::Table;
 use crate::state::State;
 use crate::storage::Storage;
@@ -35,6 +37,7 @@ impl Storage {
     /// Lets maintenance remove the operations of some erasures without the usual delay, and returns
     /// whether they have left all files. Each entry of `commits` is an erasure that all cuts in use hold.
     pub fn expedite_erasures(&self, commits: &VersionVector) -> SqlResult<bool> {
+        self.is_erasure_awaited.store(true, Ordering::Relaxed);
         let state = self.state.load();
         if let Some(error) = self.maintenance.try_lock().and_then(|idle| idle.get_failure()) {
             return Err(error);
@@ -102,21 +105,13 @@ impl Storage {
         Ok(())
     }
 
-    /// Performs one of `rewrites`, or plans further ones, or takes the third step. Returns false if
-    /// there was nothing to do.
+    /// Performs a batch of `rewrites`, or plans further ones, or takes the third step. Returns false
+    /// if there was nothing to do.
     pub(crate) fn continue_erasures(&self, rewrites: &mut Vec<Rewrite>) -> SqlResult<bool> {
-        let state = self.state.load_full();
-        if let Some(Rewrite { partition, table, segment_id, rows }) = rewrites.pop() {
-            let stored = state.replicas.get(&partition).and_then(|found| found.tables.get(&table));
-            let mut segments = stored.into_iter().flat_map(|stored| &stored.segments);
-            // If a merge has replaced the segment, the next plan finds its rows again.
-            if let Some(segment) = segments.find(|segment| segment.id == segment_id).cloned() {
-                drop(state);
-                self.rewrite_segment(partition, table, segment, &rows)?;
-                self.writer.lock().erasure_step_count += 1;
-            }
-            return Ok(true);
+        if !rewrites.is_empty() {
+            return self.run_rewrite_batch(rewrites).map(|()| true);
         }
+        let state = self.state.load_full();
         for (&partition, replica) in &state.replicas {
             let Some(commits) = &replica.erasures.started_commits else { continue };
             let tables = replica.tables.iter().filter(|(_, table)| table.erasure_scope.is_some());
@@ -148,6 +143,25 @@ impl Storage {
             return Ok(true);
         }
         Ok(false)
+    }
+
+    fn run_rewrite_batch(&self, rewrites: &mut Vec<Rewrite>) -> SqlResult<()> {
+        let mut batch_size = BatchSize::default();
+        while !batch_size.is_full()
+            && let Some(Rewrite { partition, table, segment_id, rows }) = rewrites.pop()
+        {
+            let state = self.state.load_full();
+            let stored = state.replicas.get(&partition).and_then(|found| found.tables.get(&table));
+            let mut segments = stored.into_iter().flat_map(|stored| &stored.segments);
+            // If a merge has replaced the segment, the next plan finds its rows again.
+            if let Some(segment) = segments.find(|segment| segment.id == segment_id).cloned() {
+                drop(state);
+                batch_size.add_rewrite(segment.get_byte_count());
+                self.rewrite_segment(partition, table, segment, &rows)?;
+                self.writer.lock().erasure_step_count += 1;
+            }
+        }
+        Ok(())
     }
 
     /// Makes the table `id` require the erasures in `commits`, and returns it.

@@ -23,7 +23,7 @@ use std::sync::{Arc, LazyLock};
 pub(crate) use classification::KeyExpiries;
 use itertools::Itertools;
 pub use planning::{ExpiryRound, ExpirySummary, TimeProbe, TimeReport};
-pub(crate) use reclamation::{Reclamation, Release, ReleaseTimes};
+pub(crate) use reclamation::{Reclamation, Release, ReleaseTimes, SegmentChecks};
 pub(crate) use rule::{ExpirySet, ExpiryState};
 use rumordb_types::{
     ColumnDefinition, CommitId, HybridTimestamp, SqlError, SqlResult, SqlState, TableId,

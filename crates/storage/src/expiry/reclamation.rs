@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use itertools::Itertools;
 use roaring::RoaringBitmap;
@@ -18,6 +19,34 @@ use crate::stored_segment::{SegmentKind, StoredSegment};
 
 /// A segment is rewritten once one row in this many is erased.
 const ERASED_SHARE_DIVISOR: u64 = 4;
+/// The time after which the search for such a segment yields to an awaited erasure.
+const SEARCH_SLICE_MICROSECONDS: u64 = 100_000;
+/// The ratio of the pause before segments are checked again to the duration of their checks.
+const CHECK_PAUSE_FACTOR: u64 = 9;
+const MAX_CHECK_PAUSE_MICROSECONDS: u64 = 60_000_000;
+
+/// The segments that have too few erased operations for a rewrite. A check reads the whole histories
+/// of updated keys, which can take longer than the interval between two expiries.
+#[derive(Debug, Default)]
+pub(crate) struct SegmentChecks {
+    segment_ids: HashSet<u64>,
+    /// Whether an expiry or an erasure has become due since `reset_time`.
+    pub are_outdated: bool,
+    /// When `segment_ids` was last cleared, in microseconds since the Unix epoch.
+    reset_time: u64,
+    /// The total duration of the checks that have added to `segment_ids` since then.
+    duration_microseconds: u64,
+}
+
+impl SegmentChecks {
+    fn reset_if_due(&mut self, now: u64) {
+        let duration = self.duration_microseconds;
+        let pause = (duration * CHECK_PAUSE_FACTOR).min(MAX_CHECK_PAUSE_MICROSECONDS);
+        if self.are_outdated && now.abs_diff(self.reset_time) >= duration + pause {
+            *self = Self { reset_time: now, ..Self::default() };
+        }
+    }
+}
 
 /// The released expiries that are not yet due.
 pub(crate) type ReleaseTimes = BTreeMap<CommitId, Release>;
@@ -163,8 +192,10 @@ impl Storage {
     }
 
     /// Rewrites one segment without its erased operations, and returns false if none has enough.
-    /// `checked_ids` are the segments that need no check until another expiry is applied.
-    pub(crate) fn reclaim_segment(&self, checked_ids: &mut HashSet<u64>) -> SqlResult<bool> {
+    /// So does a long search while `VACUUM` waits. It continues in the next call.
+    pub(crate) fn reclaim_segment(&self, checks: &mut SegmentChecks) -> SqlResult<bool> {
+        let start_time = self.clock.get_unix_microseconds();
+        checks.reset_if_due(start_time);
         let state = self.state.load_full();
         let tables = state.list_tables();
         let tables = tables.filter(|(_, table)| {
@@ -174,16 +205,24 @@ impl Storage {
         for (replica, table) in tables {
             for (index, segment) in table.segments.iter().enumerate() {
                 stored_ids.insert(segment.id);
-                if checked_ids.contains(&segment.id) {
+                if checks.segment_ids.contains(&segment.id) {
                     continue;
                 }
+                let check_time = self.clock.get_unix_microseconds();
                 let rows = if segment.has_operations() {
                     table.find_erased_rows(index)?
                 } else {
                     table.expiries.find_hidden_rows(segment)?
                 };
                 if rows.len() * ERASED_SHARE_DIVISOR < segment.get_row_count().into() {
-                    checked_ids.insert(segment.id);
+                    let now = self.clock.get_unix_microseconds();
+                    checks.segment_ids.insert(segment.id);
+                    checks.duration_microseconds += now.saturating_sub(check_time);
+                    if now.abs_diff(start_time) >= SEARCH_SLICE_MICROSECONDS
+                        && self.is_erasure_awaited.swap(false, Ordering::Relaxed)
+                    {
+                        return Ok(false);
+                    }
                     continue;
                 }
                 self.rewrite_segment(
@@ -195,7 +234,7 @@ impl Storage {
                 return Ok(true);
             }
         }
-        *checked_ids = stored_ids;
+        checks.segment_ids = stored_ids;
         Ok(false)
     }
 
