@@ -6,6 +6,6 @@
 
 **Cause.** From reading: `order_actions` in `alteration.rs` moves a drop only before the action that it would undo. PostgreSQL runs all drops first, then all additions, then all new defaults.
 
-**Fix.** Open.
+**Fix.** A `DROP DEFAULT` between the addition and the drop of its column concerns the dropped column, so it is left out. No cost.
 
 **Test.** `test_alter_table_drops_a_default_before_it_adds_a_column` in `test_list_memory_and_lateral_chains.py`.

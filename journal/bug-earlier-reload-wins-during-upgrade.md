@@ -11,13 +11,8 @@ older nodes have inserted since, are `dropped_table` conflicts. Across a partiti
 timestamp. The older node writes to the table's first generation, which `Generation::from_number` in `storage/src/catalog/generations.rs`
 gives the timestamp 0, so it loses to any other.
 
-**Fix.** Only earlier releases write `DropTable`. A creation in such a commit, or after it in its origin, now gives the first generation the timestamp of
-that commit, so the later run applies. No replica has discarded a generation that has only lost to another. A cluster that has already been through such an
-upgrade must keep its table. So a reload now names a marker instead of the first generation as the one that it ends, and only such a reload is overridden.
-
-**Cost.** None in formats: earlier commits replay the new entry as they did the old one.
-
-**Still open.** If the table did not exist before, the older node's `DROP TABLE IF EXISTS` writes no entry. Its run then equals a plain creation, and
-loses, with conflicts. The same holds for a swap that drops no table, and for a script whose `DROP` and `CREATE` enter different origins.
+**Tried and undone (9db21c48).** Only earlier releases write `DropTable`. A creation in such a commit, or after it in its origin, gave the first generation the timestamp of
+that commit, so that the later run applied. An independent, model-run test of that fix showed that a plain `CREATE TABLE IF NOT EXISTS` at an older node then emptied the table, if
+that node had ever dropped another. The entries of an earlier release do not tell a reload from a creation: if the table is new, its `DROP TABLE IF EXISTS` writes none. The bug is open.
 
 **Tests:** `test_later_reload_applies_after_an_upgrade` in `test_reloads_during_outages.py`, and `test_later_reload_in_separate_commits_applies_after_an_upgrade`.

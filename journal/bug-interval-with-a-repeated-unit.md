@@ -6,8 +6,8 @@
 
 **Cause.** A comma separates terms, and `parse_terms` added all of them, also two of one unit.
 
-**Fix.** A second amount of one unit is a syntax error.
+**Fix.** A second amount of one unit is a syntax error. A first version also refused `P1D1D`, which PostgreSQL adds up; an independent, model-run test of the fix reported that.
 
-**Cost.** `P1D1D`, which PostgreSQL adds up, is refused too.
+**Cost.** None.
 
 **Tests.** `test_interval_with_a_repeated_unit_is_refused` and `test_load_reads_or_refuses_the_fraction_of_an_interval`.

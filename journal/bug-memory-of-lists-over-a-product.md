@@ -6,6 +6,6 @@
 
 **Cause.** From reading: `is_product_with_table` in `source_order.rs` gives these calls sort keys, which each element holds. `remove_presorted_keys` removes them only without groups.
 
-**Fix.** Open.
+**Fix.** Open; none was tried. The change stays, because without it such lists have a wrong order, and a clear error is the lesser harm.
 
 **Test.** `test_grouped_list_over_a_product_fits_in_memory` in `test_list_memory_and_lateral_chains.py`.

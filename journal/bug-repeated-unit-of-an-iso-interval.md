@@ -6,6 +6,6 @@
 
 **Cause.** From reading: `parse_terms` in `interval.rs` also checks the units of the text from `spell_iso_fields`.
 
-**Fix.** Open.
+**Fix.** The check skips the ISO form. No cost.
 
 **Test.** `test_iso_interval_adds_the_amounts_of_a_unit` in `test_list_memory_and_lateral_chains.py`.

@@ -6,11 +6,9 @@
 
 **Cause.** `PolicyChanges::choose_policy` applies the [rule for concurrent creations](bug-policy-of-a-concurrent-create-table.md) to the entries of earlier releases too.
 
-**Fix.** 629d09a writes a policy as `SetRetention`, and later releases as `ReplaceRetention`. The rule now applies only to the latter. That alone would let the policy
-of an older node expire the rows of an upgraded node's creation without one. So during an upgrade such a creation writes a `SetRetention` without a policy, which
-older nodes accept in a token.
-
-**Cost.** One catalog entry for each table that is created during an upgrade. It also overrides a policy that an older node sets concurrently by `ALTER TABLE`, with a conflict.
-A table that has lost its policy through this bug, and has had no change of it since, gets it back. The changelog says how to prevent that.
+**Tried and undone (9db21c48).** 629d09a writes a policy as `SetRetention`, and later releases as `ReplaceRetention`, so the rule was applied only to the latter. During an upgrade,
+a creation without a policy wrote an empty `SetRetention`. An independent, model-run test of that fix lost rows without a conflict: a node that is upgraded while cut off
+cannot know of the upgrade, so the older node's policy expired its rows. A table whose policy this bug had removed also got it back, and lost its old rows.
+A missing policy with a conflict is the lesser harm, so the bug is open.
 
 **Tests.** `test_upgrade_keeps_the_policy_of_equal_concurrent_creations` in `test_rotation_side_effects.py`, and `test_creation_without_a_policy_keeps_its_rows_during_an_upgrade`.

@@ -95,8 +95,6 @@ pub struct Catalog {
     privilege_heirs: OrdMap<TableId, TableId>,
     /// The last commit with an [`Entry::DropTable`], which only earlier releases write.
     last_legacy_drop: Option<CommitId>,
-    /// The tables that the last commit has created, until a later entry of it shows that they are reloads.
-    last_creations: Vec<(CommitId, TableId)>,
     /// The views that such commits have created. They keep an inherited privilege id beside later
     /// heirs, because stored grants and views name them by it.
     legacy_heirs: OrdSet<TableId>,

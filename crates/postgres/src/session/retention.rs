@@ -6,21 +6,17 @@ use rumordb_types::{ColumnId, ColumnType, SqlError, SqlResult, SqlState, Value};
 
 use super::Session;
 use crate::expiry::{COLUMN_PARAMETER, PERIOD_PARAMETER};
-use crate::node::is_upgrading;
 use crate::parser::StorageParameters;
 use crate::values::find_column_id;
 
 impl Session {
-    /// Changes the named `parameters` of `table`, and keeps the others. Only a new table has no `parameters`.
+    /// Changes the named `parameters` of `table`, and keeps the others.
     pub(super) fn set_storage_parameters(
         &mut self,
         table: &CatalogTable,
         parameters: &StorageParameters,
     ) -> SqlResult<()> {
         if parameters.is_empty() {
-            if !table.is_temporary() && is_upgrading(&self.node.replication) {
-                self.change_catalog(|_| Ok(table.build_absent_policy_mutation()))?;
-            }
             return Ok(());
         }
         let (mut column, mut period) =

@@ -104,12 +104,16 @@ fn keeps_left_rows(join: &Join) -> bool {
 }
 
 /// Returns the smallest part of `source` that has all its values of `columns`. Each domain copies its
-/// source, so a chain of lateral joins would otherwise grow exponentially.
+/// source, so a chain of lateral joins would otherwise grow exponentially, also with filters between them.
 pub(super) fn find_domain_source<'a>(
     mut source: &'a LogicalPlan,
     columns: &[Column],
 ) -> &'a LogicalPlan {
-    while let LogicalPlan::Join(join) = source
+    let skip_filter = |plan: &'a LogicalPlan| match plan {
+        LogicalPlan::Filter(filter) => &*filter.input,
+        _ => plan,
+    };
+    while let LogicalPlan::Join(join) = skip_filter(source)
         && keeps_left_rows(join)
         && columns.iter().all(|column| join.left.schema().has_column(column))
     {

@@ -37,16 +37,15 @@ fn parse_terms(
     text: &str,
     visit_fraction: &mut dyn FnMut(&str, &str),
 ) -> Result<Value, ParseError> {
-    if let Some(fields) = text.strip_prefix('P') {
-        return parse_terms(spell_iso_fields(fields)?.trim_ascii(), visit_fraction);
-    }
+    let iso_terms = text.strip_prefix('P').map(spell_iso_fields).transpose()?;
+    let text = iso_terms.as_deref().map_or(text, str::trim_ascii);
     let text = text.strip_prefix('@').unwrap_or(text);
     let (text, sign) = text.strip_suffix(" ago").map_or((text, 1), |text| (text, -1));
     let (mut scanner, mut total, mut units) = (Scanner(text), Fields::default(), Vec::new());
     loop {
         let term = read_term(&mut scanner, &mut units, visit_fraction)?;
         // A comma separates terms, so `00:01:30,500` would add 500 seconds.
-        if !units.iter().all_unique() {
+        if iso_terms.is_none() && !units.iter().all_unique() {
             return Err(ParseError::Syntax);
         }
         total = std::array::from_fn(|index| total[index] + sign * term[index]);

@@ -10,7 +10,6 @@ use itertools::Itertools;
 use rumordb_types::{HybridTimestamp, Mutation, SqlResult, TableId, VersionVector};
 
 use super::entry::Entry;
-use super::generations::derive_reload_marker;
 use super::{Alteration, CATALOG_TABLE_ID, Catalog, CatalogTable, Permission, SchemaId};
 
 impl Catalog {
@@ -82,9 +81,8 @@ impl Catalog {
                 continue;
             }
             let (timestamp, read_cut) = (commit_time, Some(VersionVector::default()));
-            let generation = derive_reload_marker(id);
             let entry =
-                Entry::ReplaceGeneration { table: id, generation, nonce, timestamp, read_cut };
+                Entry::ReplaceGeneration { table: id, generation: id, nonce, timestamp, read_cut };
             let generation = entry.find_started_generation().expect("the entry starts one");
             for mutation in mutations.iter_mut().filter(|mutation| mutation.schema.id == id) {
                 Arc::make_mut(&mut mutation.schema).id = generation.id;

@@ -2,18 +2,15 @@
 //!
 //! `TRUNCATE` ends one generation and starts another. Concurrent ones start different generations,
 //! of which the latest is the table. To storage each of the others is a dropped table.
-//!
-//! A *reload*, which creates a table in place of another, starts a generation too. That of an earlier
-//! release writes to the first generation instead, which then gets the timestamp of its commit.
 
-use rumordb_types::{CommitId, HybridTimestamp, TableId, VersionVector};
+use rumordb_types::{HybridTimestamp, TableId, VersionVector};
 
 use super::entry::Entry;
 use super::{Catalog, EntryCommit};
 use crate::encoding::hash_to_integer;
 use crate::state::State;
 
-/// One generation. The greatest of a table is the current one, so one whose rows an entry has removed never returns.
+/// One generation. The greatest of a table is the current one, so an ended one never returns.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Generation {
     /// That of its entry. An [`Entry::TruncateTable`] has none, so the catalog uses that of its commit.
@@ -31,12 +28,6 @@ impl Generation {
         };
         Self { timestamp: HybridTimestamp(0), number, id }
     }
-}
-
-/// Returns the id that the [`Entry::ReplaceGeneration`] of a reload of `table` ends. No row has it.
-/// The entries that name the first generation instead keep their effect: no earlier release overrides them.
-pub(super) fn derive_reload_marker(table: TableId) -> TableId {
-    TableId(hash_to_integer(&("reload", table)))
 }
 
 impl Entry {
@@ -125,32 +116,6 @@ impl Catalog {
         let has_nonce = |generation: Generation| generation.number == 0 && generation.id != table;
         if (has_nonce(winner) || has_nonce(loser)) && loser.id != winner.id {
             self.end_generation(loser.id, &VersionVector::default());
-        }
-    }
-
-    /// Records `entry` of the commit `id`. If an earlier release has dropped a table in that commit or
-    /// before it in its origin, the tables that the commit creates count as reloads.
-    pub(super) fn track_legacy_reloads(
-        &mut self,
-        entry: &Entry,
-        id: CommitId,
-        commit: &EntryCommit,
-    ) {
-        self.last_creations.retain(|(creator, _)| *creator == id);
-        self.last_creations.extend(entry.get_definition().map(|_| (id, entry.get_table_id())));
-        if self.last_legacy_drop.is_none_or(|drop| drop.origin != id.origin) {
-            return;
-        }
-        for (_, table) in std::mem::take(&mut self.last_creations) {
-            let first = Generation { timestamp: commit.cut.timestamp, number: 0, id: table };
-            if self.has_lost_generation(derive_reload_marker(table))
-                && self.has_lost_generation(table)
-                && !self.drops.contains_key(&table)
-                && first > self.get_generation(table)
-            {
-                self.ended_generations.remove(&table);
-                self.start_generation(table, first, commit);
-            }
         }
     }
 

@@ -60,9 +60,7 @@ impl Catalog {
             let has_seen_predecessors = dependencies.own_sequence.saturating_add(1) >= id.sequence;
             let seen = if has_seen_predecessors { cut.vector.clone() } else { seen };
             seals.remove_void_commits(&mut cut.vector);
-            let commit = EntryCommit { id: Some(*id), seen, cut };
-            let table = catalog.add_entry(&record.entry, &commit);
-            catalog.track_legacy_reloads(&record.entry, *id, &commit);
+            let table = catalog.add_entry(&record.entry, &EntryCommit { id: Some(*id), seen, cut });
             catalog.name_versions.add_change(table, CommitId { sequence, ..*id });
         }
         catalog.resolve_tables();

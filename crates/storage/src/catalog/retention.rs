@@ -73,13 +73,6 @@ impl CatalogTable {
     pub fn find_retention_column(&self) -> Option<&ColumnDefinition> {
         Some(&self.schema.columns[self.schema.find_column_by_id(self.retention?.column)?])
     }
-
-    /// Returns the change that records that this new table has no policy. It overrides the policy of an
-    /// equal concurrent creation at a node of an earlier release, whose session tokens can also hold it.
-    pub fn build_absent_policy_mutation(&self) -> CatalogChange {
-        let entry = Entry::SetRetention { table: self.original_id, policy: None, version: 0 };
-        (entry.build_mutation(), self.creation.clone())
-    }
 }
 
 impl Catalog {
@@ -144,12 +137,10 @@ impl PolicyChanges {
     }
 
     /// Returns the policy that keeps rows longest among the concurrent ones, or None if one is a removal.
-    /// Until the first later change, a creation without a policy counts as a removal. It does not for an
-    /// entry of the earlier form, whose release has applied that policy.
+    /// Until the first later change, a creation without a policy counts as a removal.
     pub fn choose_policy(&self) -> Option<RetentionPolicy> {
         let is_creation = |change: &PolicyChange| {
-            !change.is_ordered_by_version
-                && change.commit.is_some_and(|commit| self.creations.contains_key(&commit))
+            change.commit.is_some_and(|commit| self.creations.contains_key(&commit))
         };
         if self.current.iter().all(is_creation) && self.creations.values().contains(&false) {
             return None;

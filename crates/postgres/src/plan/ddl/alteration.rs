@@ -55,6 +55,11 @@ fn order_actions(actions: Vec<ActionPlan>) -> Vec<ActionPlan> {
             (SetDefault(column_name, Some(_)), SetDefault(name, None)) => column_name == name,
             _ => false,
         });
+        if let (Some(index), DropColumn { name, .. }) = (undone_index, &action) {
+            // These concern the dropped column, not the added one.
+            let is_obsolete = |other: &mut _| matches!(other, SetDefault(column_name, None) if column_name == name);
+            ordered_actions.extract_if(index.., is_obsolete).for_each(drop);
+        }
         ordered_actions.insert(undone_index.unwrap_or(ordered_actions.len()), action);
     }
     ordered_actions
