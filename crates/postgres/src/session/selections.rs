@@ -56,6 +56,8 @@ use crate::values::{Row, apply_assignments};
 const MAX_SELECTION_AGE: Duration = Duration::from_secs(60);
 /// The number of queries that a session remembers. Each may have a cut of its own.
 const MAX_SELECTION_COUNT: usize = 32;
+/// The number of keyed scans that it remembers of all tables. Each table has up to `MAX_SELECTION_COUNT`.
+const MAX_KEYED_SCAN_COUNT: usize = 128;
 /// The number of earlier queries by key that it remembers, and of the entries in all their cuts.
 const MAX_EARLIER_ROW_COUNT: usize = 1024;
 const MAX_EARLIER_ENTRY_COUNT: usize = 8192;
@@ -237,10 +239,11 @@ impl Selections {
         {
             Some(cut) => {
                 self.record_earlier_writes(table, buffer);
+                let scans = self.deferred_scans.iter().filter(|(scanned, _)| *scanned == table);
+                let is_full = scans.count() >= MAX_SELECTION_COUNT
+                    || self.deferred_scans.len() >= MAX_KEYED_SCAN_COUNT;
                 let access = match access {
-                    Access::KeyedScan(_) if self.deferred_scans.len() >= MAX_SELECTION_COUNT => {
-                        Access::Scan
-                    }
+                    Access::KeyedScan(_) if is_full => Access::Scan,
                     access => access,
                 };
                 match &access {
@@ -387,10 +390,8 @@ impl Selections {
                 self.keyed_scans.retain(|&(selected, ..)| selected != table);
             }
             Access::KeyedScan(keys) => {
-                if self.keyed_scans.len() >= MAX_SELECTION_COUNT {
-                    self.remove_oldest_keyed_scan();
-                }
                 self.keyed_scans.push_back((table, keys.clone(), selection.clone()));
+                self.evict_keyed_scan();
             }
             Access::Lookup(_) | Access::Aggregation => {}
         }
@@ -408,9 +409,24 @@ impl Selections {
         (self.selections, self.keyed_scans, self.earlier_rows, self.writes) = Default::default();
     }
 
-    /// Also forgets the earlier queries of the rows of that scan, which must not apply again.
-    fn remove_oldest_keyed_scan(&mut self) {
-        let Some((table, keys, scan)) = self.keyed_scans.pop_front() else { return };
+    /// Removes the oldest scan of the table with the most scans, if `keyed_scans` exceeds a limit.
+    fn evict_keyed_scan(&mut self) {
+        if self.keyed_scans.len() <= MAX_SELECTION_COUNT {
+            return;
+        }
+        let counts = self.keyed_scans.iter().counts_by(|(table, ..)| *table);
+        let max_count = counts.values().copied().max().unwrap_or(0);
+        if (max_count > MAX_SELECTION_COUNT || self.keyed_scans.len() > MAX_KEYED_SCAN_COUNT)
+            && let Some(index) =
+                self.keyed_scans.iter().position(|(table, ..)| counts[table] == max_count)
+        {
+            self.remove_keyed_scan(index);
+        }
+    }
+
+    /// Also forgets the earlier queries of the rows of the scan at `index`, which must not apply again.
+    fn remove_keyed_scan(&mut self, index: usize) {
+        let Some((table, keys, scan)) = self.keyed_scans.remove(index) else { return };
         let is_replaced = |selected: TableId, key_hash: Option<u64>, selection: &Selection| {
             selected == table
                 && selection.time < scan.time
@@ -448,7 +464,7 @@ impl Selections {
         let is_old = |time: Instant| time.elapsed() >= MAX_SELECTION_AGE;
         self.selections.retain(|(_, key), selection| key.is_some() || !is_old(selection.time));
         while self.keyed_scans.front().is_some_and(|(.., scan)| is_old(scan.time)) {
-            self.remove_oldest_keyed_scan();
+            self.remove_keyed_scan(0);
         }
         let is_empty = self.selections.is_empty()
             && self.keyed_scans.is_empty()
@@ -712,9 +728,10 @@ impl Session {
             self.selections.trailing_rows.insert((table.schema.id, key_hash));
         }
         if let Some(cut) = &self.transaction.cut {
-            if let Access::KeyedScan(keys) = &access {
-                let mut writes = self.transaction.writes.list_mutations(table.schema.id);
-                keys.record_cut(&cut.vector, writes.next().is_some());
+            if let Access::KeyedScan(keys) = &access
+                && self.transaction.writes.list_mutations(table.schema.id).next().is_none()
+            {
+                keys.cut.get_or_init(|| cut.vector.clone());
             }
             self.selections.record_table_name(table);
             let query = (table.schema.id, access);

@@ -14,6 +14,7 @@ from test_storage import restart_with_clock_offset
 from test_upserts_and_clocks import (
     connect_separate_client,
     fetch_conflicts,
+    heal_cluster,
 )
 
 
@@ -60,6 +61,25 @@ def test_insert_over_a_deletion_at_a_slow_clock_is_listed(
     inserter.execute("INSERT INTO stock VALUES (1, 5)")
     for connection in (inserter, deleter):
         connection.execute("CALL rumordb.wait_until_visible()")
+    assert fetch_conflicts(deleter), fetch_rows(deleter, "TABLE stock")
+
+
+@pytest.mark.parametrize("offset_seconds", [-60, 0], ids=["clock_behind", "control"])
+def test_insert_over_a_deletion_at_a_slow_clock_without_peers_is_listed(
+    start_cluster, offset_seconds
+):
+    """The deleting node has started behind a partition, so it has no estimate of another clock."""
+    cluster = start_cluster(memory_mib=256)
+    cluster.run_statements("CREATE TABLE stock (id int PRIMARY KEY, quantity int)")
+    inserter = connect_separate_client(cluster, 0)
+    run_until_visible(inserter, "INSERT INTO stock VALUES (1, 100)")
+    time.sleep(12)
+    cluster.partition_nodes(1)
+    inserter.execute("INSERT INTO stock VALUES (1, 5)")
+    restart_with_clock_offset(cluster, 1, offset_seconds)
+    deleter = connect_separate_client(cluster, 1)
+    assert deleter.execute("DELETE FROM stock WHERE id = 1").rowcount == 1
+    heal_cluster(cluster, inserter, deleter)
     assert fetch_conflicts(deleter), fetch_rows(deleter, "TABLE stock")
 
 

@@ -15,10 +15,10 @@ SETUP = """
 MIN_WAIT_SECONDS = 0.3
 
 
-def list_lost_values(start_cluster, statements):
-    """Another session writes row 1 between its query and `statements`, which an update of it follows."""
+def list_lost_values(start_cluster, statements, query="SELECT * FROM stock WHERE name = 'item1'"):
+    """Another session writes row 1 between `query` and `statements`, which an update of it follows."""
     editor, other = connect_two_clients(start_cluster, SETUP)
-    editor.execute("SELECT * FROM stock WHERE name = 'item1'")
+    editor.execute(query)
     run_until_visible(other, "UPDATE stock SET quantity = 50 WHERE id = 1")
     for statement in statements:
         editor.execute(statement)
@@ -43,6 +43,16 @@ def test_lost_update_is_listed_after_scans_of_another_table(start_cluster, scan_
     assert list_lost_values(start_cluster, [*scans, "SELECT count(*) FROM stock"]) == [
         ("concurrent_update", {"quantity": 50})
     ]
+
+
+def test_lost_update_is_listed_after_scans_that_follow_a_write_of_their_transaction(start_cluster):
+    statements = [
+        "BEGIN; UPDATE stock SET quantity = 0 WHERE id = 3",
+        *["SELECT total FROM orders WHERE total > 0"] * 40,
+        "SELECT * FROM stock WHERE id > 1",
+    ]
+    lost_values = list_lost_values(start_cluster, statements, "TABLE stock")
+    assert lost_values == [("concurrent_update", {"quantity": 50})]
 
 
 @pytest.mark.parametrize("columns", ["quantity", "id, quantity"], ids=["no_key", "control"])

@@ -26,6 +26,10 @@ impl Session {
         schema: &Arc<TableSchema>,
         operations: &[Operation],
     ) {
+        // After a read timeout, a read of the same rows would delay each further statement.
+        if self.transaction.read_failure.is_some() {
+            return;
+        }
         let Selections { keyed_scans, deferred_scans, .. } = &self.selections;
         let mut scans = (self.returned_rows.list_scans())
             .chain(keyed_scans.iter().map(|(table, keys, _)| (*table, keys)))

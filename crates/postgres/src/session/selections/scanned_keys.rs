@@ -36,7 +36,8 @@ pub(in crate::session) struct ScannedKeys {
     /// The hashes of those columns. `None` stands for all.
     hashes: Mutex<Option<HashSet<u64>>>,
     condition: Option<ScanCondition>,
-    /// The cut of the scan, once it has started.
+    /// The cut of the scan, once it has started. Unset if its transaction has written the table before,
+    /// because the scanned rows can then differ from the stored ones.
     pub(super) cut: OnceLock<VersionVector>,
     /// The key hashes that [`Self::exclude_rows`] has found to be absent from the result.
     excluded_keys: Mutex<HashSet<u64>>,
@@ -72,14 +73,6 @@ impl ScannedKeys {
                 excluded_keys: Mutex::default(),
             })
         })
-    }
-
-    /// Records that the scan reads `cut`. With `has_own_writes`, its values can differ from the stored ones.
-    pub fn record_cut(&self, cut: &VersionVector, has_own_writes: bool) {
-        self.cut.get_or_init(|| cut.clone());
-        if has_own_writes && self.table_columns != self.schema.primary_key {
-            *self.hashes.lock() = None;
-        }
     }
 
     pub fn add_batch(&self, batch: &RecordBatch) {
