@@ -13,6 +13,6 @@ If exactly half of the clocks are behind, as one of two, the other nodes count t
 
 **Cost.** If most clocks are ahead, the timestamps follow them even if their nodes take no write.
 
-**Limit**, by reasoning. A node has no estimates until a peer has answered after its start.
+**Open.** A node has no estimates until a peer has answered after its start. This was reproduced with a restart behind a partition. No fix was tried.
 
-**Test.** `test_insert_over_a_deletion_at_a_slow_clock_is_listed` in `test_remaining_limits.py`.
+**Test.** `test_insert_over_a_deletion_at_a_slow_clock_is_listed` in `test_remaining_limits.py`. `test_insert_over_a_deletion_at_a_slow_clock_without_peers_is_listed[clock_behind]` is expected to fail.

@@ -37,6 +37,17 @@ def test_scan_whose_condition_holds_after_an_own_increment_replaces_an_earlier_r
     assert list_lost_values(start_cluster, statements) == []
 
 
+@pytest.mark.parametrize("columns", ["quantity", "id, quantity"], ids=["no_key", "control"])
+def test_lost_update_is_listed_after_a_scan_that_follows_a_write_of_its_table(
+    start_cluster, columns
+):
+    statements = [
+        "BEGIN; UPDATE stock SET reserved = reserved + 1 WHERE id = 3",
+        f"SELECT {columns} FROM stock WHERE id > 1",
+    ]
+    assert list_lost_values(start_cluster, statements) == [("concurrent_update", {"quantity": 50})]
+
+
 @pytest.mark.parametrize("scan_count", [40, 20], ids=["many_scans", "control"])
 def test_lost_update_is_listed_after_scans_of_another_table(start_cluster, scan_count):
     scans = ["SELECT total FROM orders WHERE total > 0"] * scan_count
