@@ -10,7 +10,8 @@ use std::ops::ControlFlow;
 use roaring::RoaringBitmap;
 use rumordb_types::conflict_rule::EarlierRead;
 use rumordb_types::{
-    CommitId, HybridTimestamp, NodeId, OriginId, PartitionId, SqlResult, TableId, VersionVector,
+    CommitId, ConflictRule, HybridTimestamp, NodeId, OriginId, PartitionId, SqlResult, TableId,
+    VersionVector,
 };
 use serde::{Deserialize, Serialize};
 
@@ -208,18 +209,13 @@ impl Storage {
         Ok(summary)
     }
 
-    /// Returns the time before which the writes that `rename` has not seen count as visible to it, if a
-    /// write is visible within `delay_microseconds` unless its node is late.
-    pub fn find_visibility_time(
-        &self,
-        rename: &TableRename,
-        delay_microseconds: u64,
-    ) -> HybridTimestamp {
+    /// Returns the time before which the writes that `rename` has not seen count as visible to it.
+    pub fn find_visibility_time(&self, rename: &TableRename) -> HybridTimestamp {
         let state = self.state.load();
         let records = state.replicas.values().flat_map(|replica| replica.catalog_records.iter());
         let mut commits = records.map(|record| &record.provenance.commit);
         let commit = commits.find(|commit| Some(commit.id) == rename.commit);
-        let time = rename.timestamp.0.saturating_sub(delay_microseconds);
+        let time = rename.timestamp.0.saturating_sub(ConflictRule::VISIBILITY_DELAY_MICROSECONDS);
         match commit.map(|commit| &commit.dependencies.rule) {
             Some(rule)
                 if rule.get_earlier_reads().contains(&TableRename::build_visibility_marker()) =>
@@ -228,9 +224,8 @@ impl Storage {
                 let late_since = context.map(|context| context.late_since.0);
                 HybridTimestamp(late_since.map_or(time, |since| since.clamp(1, time.max(1))))
             }
-            // The dependencies of a rename of an earlier release can lack any visible write.
-            Some(_) => rename.timestamp,
-            None => HybridTimestamp(time),
+            // The dependencies of a rename of an earlier release can lack any visible write, also in an outage.
+            _ => HybridTimestamp(time),
         }
     }
 }

@@ -29,6 +29,8 @@ use crate::values::Row;
 const MIN_ARCHIVE_BYTE_LIMIT: usize = 8 << 20;
 /// That size if all nodes have the memory and the disk space.
 const MAX_ARCHIVE_BYTE_LIMIT: usize = 256 << 20;
+/// The size of the copies of late writes if a node has no capacity beside its reserve, or does not answer.
+const MIN_LATE_WRITE_BYTE_LIMIT: usize = 512 << 10;
 /// How long a replica waits for the cut, while all nodes are up and otherwise.
 const CUT_TIMEOUT: Duration = Duration::from_secs(3);
 const OUTAGE_CUT_TIMEOUT: Duration = Duration::from_millis(250);
@@ -141,7 +143,10 @@ impl Session {
         let replication = self.node.replication.clone();
         let search = self.plan_replica_search(cut);
         let archived = mutations.iter().filter(|mutation| mutation.schema.id == ARCHIVE_SCHEMA.id);
-        let byte_limit = MIN_ARCHIVE_BYTE_LIMIT.saturating_sub(measure_mutations(archived))
+        let archived_byte_count = measure_mutations(archived);
+        let capacity = fetch_commit_capacity(&replication).await;
+        let capacity = capacity.clamp(MIN_LATE_WRITE_BYTE_LIMIT, MIN_ARCHIVE_BYTE_LIMIT);
+        let byte_limit = capacity.saturating_sub(archived_byte_count)
             / (search.plan.layout.partitions.len() * filters.len());
         let mut all_copies = Vec::new();
         for filter in filters {

@@ -5,7 +5,7 @@
 //! `TRUNCATE` or a `DELETE` by a query asks the replicas for the late writes of each recent rename, and
 //! commits copies of those that it removes as conflicts.
 //!
-//! | the session has | the removal has not seen |
+//! | the session has | a `DROP` or `TRUNCATE` has not seen |
 //! | --- | --- |
 //! | read the table since the rename | the late writes that its first such read lacks |
 //! | not read it | those that the rename has not seen |
@@ -13,23 +13,26 @@
 //! The search ends if the table is in use under its new name. The session's last copy of it or its last
 //! read then replaces the first read.
 //!
+//! A `DELETE` has not seen the late writes that the session's first copy lacks, or else its last read.
+//! Without either it lists none, because it may be an erasure.
+//!
 //! If the copies cannot be made, the removal excludes the late writes from its read cut, and with them
-//! the later commits of their origins.
+//! the later commits of their origins. A `DELETE` prefers that if those have written no other row, because
+//! the conflicts of replay expire with their rows. Its read cut applies to all tables, so it must write only one.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use itertools::Itertools;
 use rumordb_replication::ReadCut;
 use rumordb_replication::{CommitReceipt, CommitRequest, WriteOrder};
 use rumordb_storage::{
-    CATALOG_TABLE_ID, Catalog, CatalogTable, ConflictCopies, Removal, RemovalKind, TableRename,
-    WriteFilter,
+    CATALOG_TABLE_ID, Catalog, CatalogTable, Removal, RemovalKind, TableRename, WriteFilter,
 };
 use rumordb_types::hash::hash_key;
 use rumordb_types::{
-    CommitId, ConflictRule, Cut, Mutation, MutationBody, Operation, SqlResult, TableId, Value,
-    VersionVector,
+    CommitId, Cut, Mutation, MutationBody, Operation, SqlResult, TableId, Value, VersionVector,
 };
 
 use super::Session;
@@ -63,17 +66,23 @@ pub(super) struct RenamedTableReads {
 /// The cuts of a session's reads of one table between a rename and the next.
 struct TableReadCuts {
     first: VersionVector,
-    /// That of the last transaction that has written only other tables.
+    /// That of the first transaction that has written only other tables.
+    first_copy: Option<VersionVector>,
+    /// That of the last such transaction.
     copy: Option<VersionVector>,
     last: VersionVector,
 }
 
-/// How a removal lists the late writes that it has not seen.
-enum LateWriteListing {
-    /// It commits these conflicts.
-    Copies(Vec<ConflictCopies>),
-    /// It has only seen this part of its cut.
-    ReadCut(VersionVector),
+/// The late writes that a removal has not seen.
+struct UnseenLateWrites {
+    /// The filters that select any.
+    filters: Vec<WriteFilter>,
+    /// The read cut of the removal without them and the later commits of their origins.
+    lowered_cut: VersionVector,
+    /// Whether `filters` also select inserts or updates that are not late.
+    has_timely_rows: bool,
+    /// Whether `filters` suffice to list them. Otherwise only `lowered_cut` does.
+    is_complete: bool,
 }
 
 /// Keeps `tables` in [`Node::pending_renames`].
@@ -125,7 +134,12 @@ impl RenamedTableReads {
             }
             let max_count = MAX_CUT_ENTRY_COUNT / cut.iter().len().max(1);
             self.tables.drain(..self.tables.len().saturating_sub(max_count));
-            let cuts = TableReadCuts { first: cut.clone(), copy: None, last: cut.clone() };
+            let cuts = TableReadCuts {
+                first: cut.clone(),
+                first_copy: None,
+                copy: None,
+                last: cut.clone(),
+            };
             self.tables.push_back((key, cuts));
         }
     }
@@ -136,6 +150,7 @@ impl RenamedTableReads {
             self.tables.iter_mut().filter(|(key, _)| self.transaction_keys.contains(key))
         {
             if mutations.iter().all(|mutation| mutation.schema.id != key.0) {
+                cuts.first_copy.get_or_insert_with(|| cuts.last.clone());
                 cuts.copy = Some(cuts.last.clone());
             }
         }
@@ -165,12 +180,16 @@ impl Session {
             let (kind, mut cut) = (RemovalKind::Drop, cut.clone());
             cut.vector.meet(&removal.read_cut);
             let filters = self.list_filters(catalog, (removal.table, removal.generation), kind);
-            match self.find_late_writes(kind, filters, &removal.read_cut, &cut, mutations).await {
-                LateWriteListing::Copies(copies) => mutations
+            let found = self.find_late_writes(kind, filters, &removal.read_cut, &cut).await;
+            let copies = match found.is_complete {
+                true if found.filters.is_empty() => continue,
+                true => self.copy_late_writes(kind, &found.filters, &cut, mutations).await,
+                false => None,
+            };
+            match copies {
+                Some(copies) => mutations
                     .extend(copies.into_iter().filter_map(|part| part.into_mutation(|_| true))),
-                LateWriteListing::ReadCut(read_cut) => {
-                    catalog.lower_read_cut(mutations, removal, &read_cut)?
-                }
+                None => catalog.lower_read_cut(mutations, removal, &found.lowered_cut)?,
             }
         }
         Ok(())
@@ -193,8 +212,16 @@ impl Session {
         let mut cut = Cut { vector: read_cut.clone(), timestamp: self.token.timestamp };
         cut.vector.meet(&self.token.vector);
         self.node.replication.get_view().get_seals().remove_void_commits(&mut cut.vector);
-        match self.find_late_writes(kind, filters, &read_cut, &cut, &request.mutations).await {
-            LateWriteListing::Copies(mut copies) if !copies.is_empty() => {
+        let found = self.find_late_writes(kind, filters, &read_cut, &cut).await;
+        let writes_one_table =
+            request.mutations.iter().all(|mutation| mutation.schema.id == generation);
+        let copies = match found.filters.is_empty() || (writes_one_table && !found.has_timely_rows)
+        {
+            true => None,
+            false => self.copy_late_writes(kind, &found.filters, &cut, &request.mutations).await,
+        };
+        match copies {
+            Some(mut copies) => {
                 let keys = collect_deleted_keys(request, generation);
                 copies
                     .iter_mut()
@@ -202,8 +229,8 @@ impl Session {
                 let mutations = copies.into_iter().filter_map(|part| part.into_mutation(|_| true));
                 request.mutations.extend(mutations);
             }
-            LateWriteListing::Copies(_) => {}
-            LateWriteListing::ReadCut(read_cut) => *edit_read_cut(request) = read_cut,
+            None if writes_one_table => *edit_read_cut(request) = found.lowered_cut,
+            None => {}
         }
         Ok(())
     }
@@ -216,7 +243,7 @@ impl Session {
         (table, generation): (TableId, TableId),
         kind: RemovalKind,
     ) -> Vec<Vec<WriteFilter>> {
-        let (renames, is_drop) = (catalog.list_renames(table), kind == RemovalKind::Drop);
+        let renames = catalog.list_renames(table);
         let list_rename_filters = |index: usize| {
             let ((rename, rename_cut), mut filters) = (renames[index], Vec::new());
             let build_filter = |cut: &VersionVector, max_timely_row_count| WriteFilter {
@@ -230,30 +257,33 @@ impl Session {
             let mut reads = reads.filter(|(key, _)| {
                 renames[index..].iter().any(|later| *key == (generation, later.0.id))
             });
-            if let Some((_, cuts)) = reads.next() {
+            if kind == RemovalKind::Delete {
+                let cuts = match reads.clone().find(|(_, cuts)| cuts.copy.is_some()) {
+                    Some((_, cuts)) => [cuts.first_copy.as_ref(), cuts.copy.as_ref()],
+                    None => [reads.next_back().map(|(_, cuts)| &cuts.last), None],
+                };
                 // Each `DELETE` repeats the search, so it needs a limit also after a copy.
-                let copy_limit = if is_drop { usize::MAX } else { MAX_TIMELY_ROW_COUNT };
+                let cuts = cuts.into_iter().flatten().dedup();
+                return cuts.map(|cut| build_filter(cut, MAX_TIMELY_ROW_COUNT)).collect();
+            }
+            if let Some((_, cuts)) = reads.next() {
                 filters.push(build_filter(&cuts.first, MAX_TIMELY_ROW_COUNT));
-                filters.extend(cuts.copy.as_ref().map(|copy| build_filter(copy, copy_limit)));
+                filters.extend(cuts.copy.as_ref().map(|copy| build_filter(copy, usize::MAX)));
                 filters.extend(
                     (cuts.last != cuts.first)
                         .then(|| build_filter(&cuts.last, MAX_TIMELY_ROW_COUNT)),
                 );
                 return filters;
             }
-            let storage = self.node.replication.get_storage();
-            if is_drop && index + 1 == renames.len() {
-                let min_timestamp = storage
-                    .find_visibility_time(rename, ConflictRule::VISIBILITY_DELAY_MICROSECONDS);
+            if index + 1 == renames.len() {
+                let min_timestamp =
+                    self.node.replication.get_storage().find_visibility_time(rename);
                 filters.push(WriteFilter { min_timestamp, ..build_filter(rename_cut, 0) });
             }
-            // Without an outage, the unseen writes before a rename can be the load that it has published.
+            // The unseen writes before a rename can be the load that it has published.
             if catalog.is_former_name_reused(table, rename) {
-                let min_timestamp = storage.find_visibility_time(rename, 0);
-                filters.push(WriteFilter {
-                    min_timestamp,
-                    ..build_filter(rename_cut, MAX_TIMELY_ROW_COUNT)
-                });
+                let filter = build_filter(rename_cut, MAX_TIMELY_ROW_COUNT);
+                filters.push(WriteFilter { min_timestamp: rename.timestamp, ..filter });
             }
             filters
         };
@@ -261,17 +291,20 @@ impl Session {
     }
 
     /// Finds the late writes that the first applicable filter of each of `filter_lists` selects, for a
-    /// removal of `kind` with `read_cut` in a commit of `mutations`. `cut` is the valid part of `read_cut`.
+    /// removal of `kind` with `read_cut`. `cut` is the valid part of `read_cut`.
     async fn find_late_writes(
         &mut self,
         kind: RemovalKind,
         filter_lists: Vec<Vec<WriteFilter>>,
         read_cut: &VersionVector,
         cut: &Cut,
-        mutations: &[Mutation],
-    ) -> LateWriteListing {
-        let (mut lowered_cut, mut applied_filters, mut is_complete) =
-            (read_cut.clone(), Vec::new(), true);
+    ) -> UnseenLateWrites {
+        let mut found = UnseenLateWrites {
+            filters: Vec::new(),
+            lowered_cut: read_cut.clone(),
+            has_timely_rows: false,
+            is_complete: true,
+        };
         for filters in filter_lists {
             for filter in filters {
                 if filter.excluded_commits.covers(&cut.vector) {
@@ -282,7 +315,7 @@ impl Session {
                     continue;
                 }
                 for (&origin, &sequence) in &summary.first_late_sequences {
-                    exclude_commit(&mut lowered_cut, CommitId { origin, sequence });
+                    exclude_commit(&mut found.lowered_cut, CommitId { origin, sequence });
                 }
                 // Any write in an unreachable partition may be late, unless its timestamp decides that.
                 if kind == RemovalKind::Drop
@@ -290,20 +323,17 @@ impl Session {
                     && summary.timely_row_count == 0
                     && filter.min_timestamp.0 == 0
                 {
-                    lowered_cut.meet(&filter.excluded_commits);
-                    is_complete = false;
+                    found.lowered_cut.meet(&filter.excluded_commits);
+                    found.is_complete = false;
                 }
-                applied_filters
-                    .extend((!summary.first_late_sequences.is_empty()).then_some(filter));
+                if !summary.first_late_sequences.is_empty() {
+                    found.has_timely_rows |= summary.timely_row_count > 0;
+                    found.filters.push(filter);
+                }
                 break;
             }
         }
-        let copies = match is_complete {
-            true if applied_filters.is_empty() => Some(Vec::new()),
-            true => self.copy_late_writes(kind, &applied_filters, cut, mutations).await,
-            false => None,
-        };
-        copies.map_or(LateWriteListing::ReadCut(lowered_cut), LateWriteListing::Copies)
+        found
     }
 
     /// Commits `request` with a record of the names under which it has written renamed tables.
