@@ -14,7 +14,7 @@
 //! read then replaces the first read.
 //!
 //! A `DELETE` has not seen the late writes that the session's first copy lacks, or else its last read.
-//! Without either it lists none, because it may be an erasure.
+//! Without either, one with a `WHERE` clause lists none, because it may be an erasure.
 //!
 //! If the copies cannot be made, the removal excludes the late writes from its read cut, and with them
 //! the later commits of their origins. A `DELETE` prefers that if those have written no other row, because
@@ -59,6 +59,8 @@ pub(super) struct RenamedTableReads {
     transaction_keys: BTreeSet<RenameKey>,
     /// The generation from which the statement deletes. It returns no rows, so its read does not count.
     deletion_target: Option<TableId>,
+    /// The generations of the current transaction's `DELETE` statements without a `WHERE` clause.
+    emptied_generations: BTreeSet<TableId>,
     /// In the order of their first reads.
     tables: VecDeque<(RenameKey, TableReadCuts)>,
 }
@@ -107,9 +109,12 @@ impl RenamedTableReads {
     pub fn start_statement(&mut self, plan: &PlanKind, is_first: bool) {
         if is_first {
             self.transaction_keys.clear();
+            self.emptied_generations.clear();
         }
         self.deletion_target = match plan {
             PlanKind::Modify(plan) if plan.assignments.is_none() && plan.returning.is_none() => {
+                self.emptied_generations
+                    .extend((!plan.has_selection).then_some(plan.table.schema.id));
                 Some(plan.table.schema.id)
             }
             _ => None,
@@ -264,9 +269,13 @@ impl Session {
                 };
                 // Each `DELETE` repeats the search, so it needs a limit also after a copy.
                 let cuts = cuts.into_iter().flatten().dedup();
-                return cuts.map(|cut| build_filter(cut, MAX_TIMELY_ROW_COUNT)).collect();
-            }
-            if let Some((_, cuts)) = reads.next() {
+                filters.extend(cuts.map(|cut| build_filter(cut, MAX_TIMELY_ROW_COUNT)));
+                let emptied_generations =
+                    &self.script_steps.renamed_table_reads.emptied_generations;
+                if !filters.is_empty() || !emptied_generations.contains(&generation) {
+                    return filters;
+                }
+            } else if let Some((_, cuts)) = reads.next() {
                 filters.push(build_filter(&cuts.first, MAX_TIMELY_ROW_COUNT));
                 filters.extend(cuts.copy.as_ref().map(|copy| build_filter(copy, usize::MAX)));
                 filters.extend(
@@ -274,8 +283,7 @@ impl Session {
                         .then(|| build_filter(&cuts.last, MAX_TIMELY_ROW_COUNT)),
                 );
                 return filters;
-            }
-            if index + 1 == renames.len() {
+            } else if index + 1 == renames.len() {
                 let min_timestamp =
                     self.node.replication.get_storage().find_visibility_time(rename);
                 filters.push(WriteFilter { min_timestamp, ..build_filter(rename_cut, 0) });

@@ -125,3 +125,37 @@ def test_row_from_before_the_rename_is_listed_if_another_connection_has_made_the
     for statement in statements:
         run_until_visible(cleanup, statement)
     assert [values for _, values in fetch_lost_values(cleanup)] == [{"id": 2}]
+
+
+@pytest.mark.parametrize("has_read", [True, False], ids=["earlier_reads", "no_read"])
+def test_erasure_of_a_late_row_lists_no_conflict(start_cluster, has_read):
+    """The connection has made no copy. Only the first of its two reads lacks the row."""
+    job, writer = connect_two_clients(start_cluster, FILLED_SETUP)
+    writer.execute("BEGIN; INSERT INTO orders VALUES (2)")
+    run_until_visible(job, ROTATION)
+    if has_read:
+        assert fetch_value(job, "SELECT count(*) FROM old_orders") == 1
+    run_until_visible(writer, "COMMIT")
+    pass_token(writer, job)
+    if has_read:
+        assert fetch_value(job, "SELECT count(*) FROM old_orders") == 2
+    assert job.execute(f"{DELETION} WHERE id > 1").rowcount == 1
+    assert fetch_lost_values(job) == []
+
+
+def test_deletion_after_a_copy_lists_no_row_of_another_table(start_cluster):
+    """The late rows exceed the size of the copies, and their commit also writes `customers`."""
+    job, writer = connect_two_clients(
+        start_cluster,
+        "CREATE TABLE orders (id int PRIMARY KEY, note text); INSERT INTO orders VALUES (0, ''); "
+        "CREATE TABLE archive (id int); CREATE TABLE customers (id int PRIMARY KEY)",
+    )
+    writer.execute(
+        "BEGIN; INSERT INTO customers VALUES (1); "
+        "INSERT INTO orders SELECT i, repeat('x', 10000) FROM generate_series(1, 1000) s (i)"
+    )
+    run_until_visible(job, ROTATION)
+    run_until_visible(job, "INSERT INTO archive SELECT id FROM old_orders")
+    run_until_visible(writer, "COMMIT")
+    run_until_visible(job, f"{DELETION} WHERE id < 1; DELETE FROM customers")
+    assert fetch_lost_values(job) == []
