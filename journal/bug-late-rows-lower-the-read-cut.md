@@ -30,7 +30,7 @@ A `DELETE` still lowers its read cut if its transaction writes one table, and no
 
 - A `DELETE` by a query from a renamed table takes up to two more round trips to each partition for each rename, and two more if it copies late writes.
   With the first version, and three nodes on a busy machine, a deletion of one of 5,000 rows took about 7 ms instead of 5.
-- A late row that a later copy has read is also listed by a `DELETE` of that connection.
+- A late row that a later copy has read is also listed by a `DELETE` of that connection. So is a published row that the connection's last read has missed.
 - A copied conflict does not expire, and only its deletion from `system.conflicts` lets `VACUUM` erase it. That is less harmful than the loss that it prevents.
 - There is one new request between nodes. No stored format and no rule of replay changes.
 
