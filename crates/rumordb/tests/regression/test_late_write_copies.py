@@ -159,3 +159,16 @@ def test_deletion_after_a_copy_lists_no_row_of_another_table(start_cluster):
     run_until_visible(writer, "COMMIT")
     run_until_visible(job, f"{DELETION} WHERE id < 1; DELETE FROM customers")
     assert fetch_lost_values(job) == []
+
+
+@pytest.mark.parametrize("has_deletion", [True, False], ids=["deleted_first", "control"])
+def test_drop_lists_a_late_row_once(start_cluster, has_deletion):
+    job, writer = connect_two_clients(start_cluster, FILLED_SETUP)
+    writer.execute("BEGIN; INSERT INTO orders VALUES (2)")
+    run_until_visible(job, ROTATION)
+    run_until_visible(job, COPY)
+    run_until_visible(writer, "COMMIT")
+    if has_deletion:
+        run_until_visible(job, DELETION)
+    run_until_visible(job, DROP)
+    assert [values for _, values in fetch_lost_values(job)] == [{"id": 2}]
