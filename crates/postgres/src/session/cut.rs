@@ -126,11 +126,9 @@ impl Session {
         let replication = &self.node.replication;
         let plan = match &self.transaction.cut {
             Some(cut) => self.build_fixed_read_plan(cut),
-            None if kind == ReadKind::BeforeWrite => {
-                replication.choose_lookup_cut(&self.build_read_token())
-            }
+            None if kind == ReadKind::BeforeWrite => replication.choose_lookup_cut(&self.token),
             None => {
-                let plan = replication.choose_cut(&self.build_read_token()).await?;
+                let plan = replication.choose_cut(&self.token).await?;
                 self.choose_earlier_cut().unwrap_or(plan)
             }
         };

@@ -408,11 +408,7 @@ impl Session {
         }
         let uncommitted = self.build_overlays(&query.stored_tables).await?;
         Ok(QueryRequest {
-            token: self
-                .transaction
-                .cut
-                .clone()
-                .unwrap_or_else(|| self.build_read_token().into_owned()),
+            token: self.transaction.cut.as_ref().unwrap_or(&self.token).clone(),
             is_cut_fixed: self.transaction.cut.is_some(),
             settings: self.get_settings().get_query_settings(),
             start_time: Some(self.get_transaction_time()),

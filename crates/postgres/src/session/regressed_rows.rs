@@ -3,32 +3,18 @@
 //! The readable frontier falls back if a replica lags and another one of its set fails. A connection
 //! could then update no row for a key that another connection has just selected.
 
-use std::borrow::Cow;
 use std::sync::Arc;
 
 use itertools::Itertools;
 use rumordb_execution::Executor;
 use rumordb_replication::ReadPlan;
-use rumordb_types::{Cut, NodeId, SqlResult, TableSchema};
+use rumordb_types::{NodeId, SqlResult, TableSchema};
 
 use super::Session;
 use super::key_list::KEYS_PER_READ;
 use crate::values::Row;
 
 impl Session {
-    /// Returns the commits that the first read of the transaction must include. A later write of a
-    /// transaction block cannot change its cut, so that has the regressed commits if they can be read.
-    pub(super) fn build_read_token(&self) -> Cow<'_, Cut> {
-        let may_write = self.is_in_transaction_block() && !self.get_settings().is_read_only();
-        match may_write.then(|| self.node.replication.get_view().build_shown_cut()).flatten() {
-            Some(mut cut) => {
-                cut.join(&self.token);
-                Cow::Owned(cut)
-            }
-            None => Cow::Borrowed(&self.token),
-        }
-    }
-
     /// Adds the regressed commits to the token, if they have a row of `keys` that the session would
     /// miss, its replica is reachable, and the transaction has no cut. Other sessions stay
     /// independent of those commits.
@@ -37,7 +23,7 @@ impl Session {
         let Some(mut cut) = replication.get_view().regressed_cut.clone() else { return };
         let plan = match &self.transaction.cut {
             Some(fixed_cut) => self.build_fixed_read_plan(fixed_cut),
-            None => replication.choose_lookup_cut(&self.build_read_token()),
+            None => replication.choose_lookup_cut(&self.token),
         };
         if plan.cut.vector.covers(&cut.vector) {
             return;

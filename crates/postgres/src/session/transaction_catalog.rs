@@ -397,7 +397,7 @@ impl Session {
             return cut.vector.clone();
         }
         self.join_local_client_token();
-        let mut cut = self.build_read_token().vector.clone();
+        let mut cut = self.token.vector.clone();
         cut.join(&self.node.replication.get_view().get_readable_cut().vector);
         cut
     }

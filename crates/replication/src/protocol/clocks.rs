@@ -4,10 +4,6 @@
 //! the clock of any node behind the partition. So during an outage commits take the time of the fastest
 //! clock, on both sides, and keep their order in the replay. `completeness` uses the estimates too.
 //!
-//! Timestamps never decrease, and an operator may shut a machine down to correct its clock. So a node
-//! whose process has ended does not count. If the only node that is down is far ahead, it counts only
-//! for the clients that write there.
-//!
 //! Two nodes exchange their times when one of them boots, returns or has its clock set. The questions of
 //! `gossip` carry a time too, which follows a drift. A node that boots also gets the estimates of its peers,
 //! for the nodes that it cannot reach. An estimate is too low by the delay of its report.
@@ -23,8 +19,6 @@ use super::context::Context;
 
 /// A larger change of the wall clock against the monotonic one is reported to all nodes.
 const MAX_STEP_MICROSECONDS: u64 = 500_000;
-/// The clock of the only node that is down moves the timestamps of other clients ahead by at most this.
-const MAX_FOLLOWED_LEAD_MICROSECONDS: u64 = 120_000_000;
 /// The interval and the number of the samples of the readable cut's timestamp.
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_SAMPLE_COUNT: usize = 32;
@@ -35,27 +29,13 @@ pub(super) struct Clocks {
     readable_timestamps: VecDeque<(Duration, HybridTimestamp)>,
     /// The last wall-clock time that each node has reported, and the monotonic time of its arrival.
     reports: BTreeMap<NodeId, (u64, Duration)>,
-    /// The nodes whose process has ended, and whose machines refuse connections.
-    exited_nodes: BTreeSet<NodeId>,
-    /// The nodes whose process has ended since their last report.
-    stopped_nodes: BTreeSet<NodeId>,
-}
-
-impl Clocks {
-    pub fn set_exited_nodes(&mut self, nodes: &BTreeSet<NodeId>) {
-        self.stopped_nodes.extend(nodes.difference(&self.exited_nodes));
-        self.exited_nodes.clone_from(nodes);
-    }
-
-    fn is_stopped(&self, node: NodeId) -> bool {
-        self.exited_nodes.contains(&node) || self.stopped_nodes.contains(&node)
-    }
+    /// The nodes whose process has ended. They take no write behind a partition.
+    pub exited_nodes: BTreeSet<NodeId>,
 }
 
 impl Context {
     pub fn record_clock_time(&mut self, node: NodeId, unix_microseconds: u64) {
         self.clocks.reports.insert(node, (unix_microseconds, self.now));
-        self.clocks.stopped_nodes.remove(&node);
     }
 
     /// Returns the current wall-clock time of `node`, or that of this node if it is unknown.
@@ -69,22 +49,11 @@ impl Context {
         self.estimate_latest_time_of(self.topology.list_nodes())
     }
 
-    /// Returns the same for the members whose clocks a write of any client may have followed. No commit on
-    /// this side is deferred for the only node that is down, so none needs its time.
+    /// Returns the same for the members that may be running. An operator may have stopped a node to
+    /// correct its clock, and timestamps never decrease.
     pub fn estimate_latest_writer_time(&self) -> u64 {
-        let down_nodes =
-            self.topology.list_nodes().filter(|&node| self.peers.states.down.contains(node));
-        let only_down_node = down_nodes.exactly_one().ok().filter(|&node| {
-            self.estimate_clock_time(node) > self.unix_microseconds + MAX_FOLLOWED_LEAD_MICROSECONDS
-        });
-        self.estimate_latest_running_time(
-            self.topology.list_nodes().filter(|&node| Some(node) != only_down_node),
-        )
-    }
-
-    /// Returns the same for this node and those of `nodes` that may be running.
-    pub fn estimate_latest_running_time(&self, nodes: impl Iterator<Item = NodeId>) -> u64 {
-        self.estimate_latest_time_of(nodes.filter(|&node| !self.clocks.is_stopped(node)))
+        let nodes = self.topology.list_nodes();
+        self.estimate_latest_time_of(nodes.filter(|node| !self.clocks.exited_nodes.contains(node)))
     }
 
     fn estimate_latest_time_of(&self, nodes: impl Iterator<Item = NodeId>) -> u64 {

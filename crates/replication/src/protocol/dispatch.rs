@@ -29,7 +29,7 @@ impl Protocol {
             }
             Event::MembershipChanged(down_nodes) => self.handle_membership(&down_nodes),
             Event::ExitedNodesChanged(nodes) => {
-                self.context.clocks.set_exited_nodes(&nodes);
+                self.context.clocks.exited_nodes.clone_from(&nodes);
                 self.clients.set_exited_nodes(nodes)
             }
             Event::JobFinished(lane, result) => self.handle_job_result(lane, result),

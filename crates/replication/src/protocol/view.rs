@@ -64,8 +64,6 @@ pub struct View {
     pub replicated_commits: VersionVector,
     /// The commits that have been readable and are not now, if there are any.
     pub regressed_cut: Option<Cut>,
-    /// A frontier with those commits, if responsive replicas hold it.
-    regressed_snapshot: Option<Snapshot>,
     /// Whether the reachable replicas of some partition all lack commits that have been readable.
     pub(super) has_unavailable_commits: bool,
     /// The nodes with commits that have been readable and are not now, and those that have not
@@ -103,15 +101,8 @@ impl View {
         let vector: VersionVector = regressed.collect();
         let regressed_snapshot =
             checkpointer.retained.find_covering_snapshot(&vector).filter(|_| !vector.is_empty());
-        let has_responsive_holders = |snapshot: &&Snapshot| {
-            let mut excluded_nodes = snapshot.lagging.clone();
-            excluded_nodes.unite(&context.peers.states.suspected);
-            excluded_nodes.unite(&context.peers.states.unconfirmed);
-            is_held_without(context, &excluded_nodes)
-        };
         let earlier = choice.find_earlier_frontier(context);
         Self {
-            regressed_snapshot: regressed_snapshot.filter(has_responsive_holders).cloned(),
             has_unavailable_commits: earlier.is_some()
                 || regressed_snapshot.is_some_and(|held| !is_held_without(context, &held.lagging)),
             regressed_nodes: vector.iter().map(|(origin, _)| origin.get_node()).collect(),
@@ -202,15 +193,6 @@ impl View {
         &self.readable.0
     }
 
-    /// Returns all commits that have been readable, if the readable frontier omits some of them and
-    /// responsive replicas hold those.
-    pub fn build_shown_cut(&self) -> Option<Cut> {
-        let mut cut = self.regressed_snapshot.as_ref().and(self.regressed_cut.clone())?;
-        cut.join(&self.readable.0);
-        self.seals.remove_void_commits(&mut cut.vector);
-        Some(cut)
-    }
-
     /// Returns the commits that every query at this node includes.
     pub(super) fn build_minimum_vector(&self) -> VersionVector {
         self.earlier.as_ref().unwrap_or(&self.stable.1).frontier.build_vector()
@@ -260,11 +242,7 @@ impl View {
     /// Returns `token` joined with the newest readable frontier (I5), without void commits. Equally
     /// good replicas keep the layout's order, which balances a scan.
     pub fn choose_cut(&self, token: &Cut, unix_microseconds: u64) -> ReadPlan {
-        let has_regressed_commits =
-            self.regressed_cut.as_ref().is_some_and(|cut| token.vector.covers(&cut.vector));
-        let snapshot = self.regressed_snapshot.as_ref().filter(|_| has_regressed_commits);
-        let snapshot = snapshot.unwrap_or(&self.readable.1);
-        let plan = self.build_plan(token, &self.readable.0, snapshot, |_| 0);
+        let plan = self.build_plan(token, &self.readable, |_| 0);
         let mut notices = self.build_notices(unix_microseconds);
         if let Some(time) = self.freeze_time {
             let (time, node) = (format_time(time), self.topology.get_node_name(self.node));
@@ -343,7 +321,7 @@ impl View {
     /// statements that it has begun.
     pub fn choose_stable_cut(&self, token: &Cut) -> ReadPlan {
         let get_distance = |node| self.topology.get_distance(self.node, node);
-        let mut plan = self.build_plan(token, &self.stable.0, &self.stable.1, get_distance);
+        let mut plan = self.build_plan(token, &self.stable, get_distance);
         plan.replicas.iter_mut().filter(|_| !self.is_recovered).for_each(Vec::clear);
         plan.notices.extend(self.build_disk_notice());
         plan
@@ -352,8 +330,7 @@ impl View {
     fn build_plan(
         &self,
         token: &Cut,
-        frontier_cut: &Cut,
-        snapshot: &Snapshot,
+        (frontier_cut, snapshot): &(Cut, Snapshot),
         get_distance: impl Fn(NodeId) -> u8,
     ) -> ReadPlan {
         let list_replicas = |partition: &Partition| {

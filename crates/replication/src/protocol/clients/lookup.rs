@@ -101,13 +101,6 @@ impl Lookup {
         }
     }
 
-    /// Iterates over the writers whose mirrors were asked in their place.
-    pub fn list_unanswered_writers(&self) -> impl Iterator<Item = NodeId> {
-        let writers =
-            self.writers.iter().filter(|(_, requests)| requests.unanswered_mirrors.is_some());
-        writers.map(|(&writer, _)| writer)
-    }
-
     /// Sends the missing requests with `id`, and returns whether all replies have arrived.
     pub fn send_requests(
         &mut self,

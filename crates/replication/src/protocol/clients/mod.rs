@@ -420,17 +420,11 @@ impl Clients {
             // A node that has not answered this boot may mirror the only copy of a lost write.
             let is_table_partial = may_have_lost_writes && !directory.has_all_mirrored_tokens();
             let (request, access) = (lookup.request, lookup.access);
-            let unanswered_writers: Vec<_> = lookup.list_unanswered_writers().collect();
             let mut answer =
                 lookup.build_answer(context, view, directory, (&self.table, is_table_partial));
-            // The client may have writes at those nodes that no mirror has.
-            if access == Access::Commit
-                && !(unanswered_writers.is_empty() && answer.silent_writers.is_empty())
-            {
-                let time = HybridTimestamp(match answer.silent_writers.is_empty() {
-                    true => context.estimate_latest_running_time(unanswered_writers.into_iter()),
-                    false => context.estimate_latest_time(),
-                });
+            // A writer is silent before it is down, from when on all commits take this time.
+            if access == Access::Commit && !answer.silent_writers.is_empty() {
+                let time = HybridTimestamp(context.estimate_latest_time());
                 answer.token.timestamp = time.max(answer.token.timestamp);
             }
             match request {
