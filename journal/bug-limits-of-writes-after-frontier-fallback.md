@@ -13,13 +13,15 @@ In the same state, a `DELETE` of an absent key is listed as `skipped_delete` if 
 If no reachable replica has that cut for the key, the skipped write stays. Its commit, like any other at that node, followed the unreadable ones in its origin.
 So a node now replaces its origins once commits that were readable have no reachable replica (`writer.rs`). The queries of a session that has not read those commits then succeed.
 
-**Fix of the first.** The first read of a transaction block that may write includes the regressed commits, if a responsive replica of each set holds them (`build_read_token`).
-They enter the token only if that read succeeds. A cut with those commits prefers their holders.
+**Cost.** Each replacement of the origins adds an entry to the version vectors for each new origin that takes a commit.
 
-**Cost.** Such a transaction depends on commits with one reachable copy: its writes are hidden from others until the lagging replica has caught up, and its session fails
-if that copy fails first. Each replacement of the origins adds an entry to the version vectors for each new origin that takes a commit.
+**The first is open.** All reads of a transaction see one cut, and this one lacks the row. An error would refuse a write for a fault, and a write without reading would report a row that
+the transaction cannot select.
 
-**Still open, not tried.** The write misses the row, and is listed, in an implicit transaction of several statements, and if another set has no holder. The first read of the former
-cannot know that a write follows, and the latter cannot read the newer cut of a whole table.
+**Tried in 9a9ecf8c, and undone.** The first read of a transaction block that may write included the regressed commits, if a responsive replica of each set held them. The cases passed, but each such
+transaction then depended on commits with one reachable copy. An independent, model-run test found two regressions in the default mode of psycopg:
 
-**Tests.** Also `test_transaction_reads_and_updates_all_shown_rows` and `test_session_reads_after_writes_beside_commits_without_a_replica`.
+- a session that only read old rows failed with `58R01` once that copy failed;
+- at a restarted node, [a transaction depended on a whole backlog](bug-transaction-after-a-restart-while-reconciling.md).
+
+**Tests.** Also `test_session_reads_after_writes_beside_commits_without_a_replica`. The case `second_statement` and `test_transaction_reads_and_updates_all_shown_rows` are expected failures.

@@ -12,13 +12,17 @@ reach them. A deferred commit then gets no lead from any clock, and `View::find_
 
 **Fix.** Commits do not follow the clock of a node whose process has ended and whose machine refuses connections. It takes no write behind a partition. No cost.
 
-**Second fix.** A machine that was shut down stopped refusing connections, and its clock counted again. A node whose process has ended now stays excluded until it reports a time.
-After a power loss no node sees the exit. But no commit is deferred for the only node that is down, so if its clock is over 2 minutes ahead, only the clients that write there follow it.
+**Still open.** A machine that is shut down or has lost power looks like one behind a partition, so its fast clock counts. A write at a node with a fast clock has the same effect, as in every release.
+We kept 0b2b3710, because the bugs before it included a deletion that was undone without a conflict.
 
-**Cost.** A client's first write at such a node, during its isolation, beats the client's later write on the other side, and a conflict lists that. Commit 629d09a did the same, and
-the promises require a token there. No reachable node can tell that case from the power loss. The same holds for a stopped node that restarts behind a partition with its clock still ahead.
+**Tried in 9a9ecf8c, and undone.** Each attempt passed its cases, and an independent, model-run test then found the regressions.
 
-**Still open.** A write at a node with a fast clock raises the timestamps, as in every release. So does an outage of that node together with another, and a lead of up to 2 minutes.
+| attempt | cases | regression |
+| --- | --- | --- |
+| If the only node that is down is over 2 minutes ahead, only the clients that write there follow its clock. | `power_loss` | [An insert undid a deletion without a conflict](bug-deletion-beside-a-cut-off-fast-clock.md). A client's first write at that node, or [its first for 30 s](bug-idle-client-at-a-cut-off-fast-clock.md), beat its later write on the other side. |
+| A node whose process has ended stays excluded until it reports a time. | `shutdown` | If the node restarted behind a partition, even only 60 s ahead, a client's write there beat its later write on the other side. |
+
+To exclude only stopped nodes that are over 2 minutes ahead was considered, and not built. By reasoning, the clients of one side would again follow different clocks, which is what lost the deletion.
 
 | rejected by reasoning | why |
 | --- | --- |
@@ -26,4 +30,4 @@ the promises require a token there. No reachable node can tell that case from th
 | Timestamps that are ahead advance with the monotonic clock | A restarted node would be behind the others, and its deletions would count as old. |
 
 **Tests.** `test_writes_of_a_client_keep_their_order_after_a_clock_was_corrected`, `test_notice_time_precedes_a_missing_write_after_a_clock_was_corrected`,
-`test_write_follows_that_of_its_client_at_a_cut_off_node_with_a_fast_clock`. The cases `write`, `two_silent_nodes` and `first_write` are expected failures.
+`test_write_follows_that_of_its_client_at_a_cut_off_node_with_a_fast_clock`. The cases `shutdown`, `power_loss`, `write` and `two_silent_nodes` are expected failures.
