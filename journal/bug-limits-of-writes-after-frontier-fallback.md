@@ -21,7 +21,7 @@ the transaction cannot select.
 **Tried in 9a9ecf8c, and undone.** The first read of a transaction block that may write included the regressed commits, if a responsive replica of each set held them. The cases passed, but each such
 transaction then depended on commits with one reachable copy. An independent, model-run test found two regressions in the default mode of psycopg:
 
-- a session that only read old rows failed with `58R01` once that copy failed;
+- a session that only read old rows failed with `58R01` once that copy failed (`test_session_reads_old_rows_after_a_transaction_beside_regressed_commits`);
 - at a restarted node, [a transaction depended on a whole backlog](bug-transaction-after-a-restart-while-reconciling.md).
 
 **Tests.** Also `test_session_reads_after_writes_beside_commits_without_a_replica`. The case `second_statement` and `test_transaction_reads_and_updates_all_shown_rows` are expected failures.

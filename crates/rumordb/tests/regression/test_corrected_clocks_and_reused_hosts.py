@@ -226,3 +226,19 @@ def test_session_reads_after_writes_beside_commits_without_a_replica(
             connection.execute(statement, [key])
         query = "SELECT count(*) FROM stores"
         assert fetch_rows_or_sqlstate(connection, query) == [(store_count,)]
+
+
+@needs_nftables
+def test_session_reads_old_rows_after_a_transaction_beside_regressed_commits(start_cluster):
+    """The last replica with the regressed commits fails after the transaction."""
+    cluster = start_cluster(node_count=6)
+    holder_index = find_replica_set_without_first_node(cluster)[1]
+    with regress_frontier(lambda **_: cluster, 1):
+        observer, connection = connect_with_token(cluster, 0), connect_with_token(cluster, 0)
+        query = "SELECT count(*) FROM stores"
+        with connection.transaction():
+            assert fetch_rows(connection, query) == [(50,)]
+        cluster.kill_nodes(holder_index)
+        wait_for_down_nodes(observer, 2)
+        time.sleep(1)  # n0 chooses its frontiers without that replica.
+        assert fetch_rows_or_sqlstate(connection, query) == [(50,)]

@@ -143,3 +143,17 @@ def test_write_follows_that_of_a_returning_client_at_a_cut_off_node_with_a_fast_
     assert fetch_rows(second, "SELECT state FROM orders") == [("packed",)]
     partition_cluster(cluster, [0], connect_with_token(cluster, 0), connect_with_token(cluster, 1))
     check_last_update_wins(cluster, first, second)
+
+
+def test_write_follows_that_of_its_client_at_a_fast_node_that_restarts_behind_a_partition(
+    start_cluster,
+):
+    """The other nodes have seen the process of n0 exit before the partition."""
+    cluster = start_with_fast_first_node(start_cluster, 60)
+    observer = connect_with_token(cluster, 1)
+    cluster.kill_nodes(0)
+    wait_for_down_nodes(observer, 1)
+    cluster.partition_nodes(0)
+    restart_with_clock_offset(cluster, 0, 60)
+    time.sleep(2)  # n1 notices that the machine no longer refuses connections.
+    check_last_update_wins(cluster, cluster.connect(0), cluster.connect(1))
