@@ -6,6 +6,8 @@
 
 **Cause.** `check_grant_size` in `session/catalog_limits.rs` counts every revocation, also of a privilege that the role does not hold, but refuses only grants. The history is never pruned.
 
-**Fix.** None yet. Without the limit, the seventh run takes a node past its memory limit.
+**Fix.** A `GRANT` that returns a revoked privilege is exempt from the limit.
+
+**Cost.** As before the limit, the seventh run of that script takes a node past its memory limit. Only a pruned history would prevent both.
 
 **Tests.** `test_repeated_privilege_script_keeps_the_access_of_its_roles` in `test_divided_restores_and_grants.py`.

@@ -7,6 +7,8 @@ empty, and a `duplicate_key` conflict lists them. The first node was paused behi
 
 **Cause.** `divide_refused_rows` in `load/src/upload.rs` sends the insert again although it may have committed. Two identical inserts count once only if no update lies between their timestamps.
 
-**Fix.** None yet.
+**Fix.** That insert is not sent again if it may have committed.
+
+**Cost.** The restore then fails with `40003`, and must be repeated.
 
 **Tests.** `test_restore_keeps_the_values_of_a_row_whose_insert_is_resent` in `test_divided_restores_and_grants.py`.

@@ -51,6 +51,10 @@ const MAX_ATTEMPT_COUNT: usize = 5;
 const MEMORY_RETRY_DELAY: Duration = Duration::from_millis(500);
 /// How long a load that has stopped waits until its committed rows are visible.
 const STOPPED_LOAD_TIMEOUT: Duration = Duration::from_secs(20);
+const KEYLESS_HINT: &str = "One more chunk for each connection may have been committed. It is not sent again, \
+                            because the files have no primary key that would make its rows count once.";
+const DIVIDED_ROW_HINT: &str = "The first part of a large row may have been committed. It is not sent again, \
+                                because a late copy would overwrite the other parts. Drop the restored tables, and repeat the restore.";
 
 /// The state that the connections of a load share.
 struct Upload<'a> {
@@ -158,8 +162,9 @@ impl Upload<'_> {
             let (mut attempt_count, mut progress) = (1, ChunkProgress::default());
             while let Err(error) = self.copy_chunk(session, &chunk, &mut progress).await {
                 if !self.divide_refused_rows(session, &error, &mut progress).await? {
-                    self.prepare_retry(session, chunk[0].get_schema(), error, &mut attempt_count)
-                        .await?;
+                    let hint = (!self.table.is_key_supplied(chunk[0].get_schema()))
+                        .then_some(KEYLESS_HINT);
+                    self.prepare_retry(session, hint, error, &mut attempt_count).await?;
                 }
             }
             self.progress.inc(chunk.iter().map(|piece| piece.file_byte_count).sum());
@@ -314,7 +319,8 @@ impl Upload<'_> {
             while let Err(error) =
                 self.commit_stream(session, &statement, stream::iter([Ok(buffer.clone())])).await
             {
-                self.prepare_retry(session, part.schema_ref(), error, &mut attempt_count).await?;
+                let hint = (index == 0).then_some(DIVIDED_ROW_HINT);
+                self.prepare_retry(session, hint, error, &mut attempt_count).await?;
             }
         }
         self.record_committed_rows(progress, 1);
@@ -330,10 +336,11 @@ impl Upload<'_> {
     }
 
     /// Moves the session to the next node, or returns `error` if another attempt is useless or unsafe.
+    /// `resend_hint` says why the rows must not commit twice, if that is so.
     async fn prepare_retry(
         &self,
         session: &mut Session,
-        schema: &Schema,
+        resend_hint: Option<&'static str>,
         error: SqlError,
         attempt_count: &mut usize,
     ) -> SqlResult<()> {
@@ -352,11 +359,12 @@ impl Upload<'_> {
             session.may_have_committed = false;
             tokio::time::sleep(MEMORY_RETRY_DELAY * (1 << *attempt_count)).await;
         }
-        if std::mem::take(&mut session.may_have_committed) && !self.table.is_key_supplied(schema) {
-            return Err(SqlError { state: SqlState::STATEMENT_COMPLETION_UNKNOWN, ..error }.with_hint(
-                "One more chunk for each connection may have been committed. It is not sent again, \
-                 because the files have no primary key that would make its rows count once.",
-            ));
+        if std::mem::take(&mut session.may_have_committed)
+            && let Some(hint) = resend_hint
+        {
+            return Err(
+                SqlError { state: SqlState::STATEMENT_COMPLETION_UNKNOWN, ..error }.with_hint(hint)
+            );
         }
         *attempt_count += 1;
         session.node_index += 1;

@@ -102,7 +102,11 @@ impl Session {
         let grantees: Vec<_> = names.map(find_grantee).try_collect()?;
         let permissions = self.list_permissions(&change.target, &grantees)?.into_iter();
         let mut permissions = permissions.sorted().dedup().collect_vec();
-        if change.is_grant && self.check_grant_size(permissions.len()).is_err() {
+        // To refuse the `GRANT` that follows a script's `REVOKE` would lock its roles out.
+        if change.is_grant
+            && self.check_grant_size(permissions.len()).is_err()
+            && !permissions.iter().any(|&permission| access.is_revoked(permission))
+        {
             // A script that repeats its grants still works at the limit.
             if self.check_catalog_is_complete(DdlKind::Access).is_ok() {
                 permissions.retain(|&permission| !access.has_permission(permission));

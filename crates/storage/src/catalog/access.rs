@@ -234,6 +234,12 @@ impl AccessControl {
             })
     }
 
+    /// Returns whether a revocation has removed `permission` after a grant of it.
+    pub fn is_revoked(&self, permission: Permission) -> bool {
+        self.permissions.get(&permission).is_some_and(|history| !history.grants.is_empty())
+            && !self.has_permission(permission)
+    }
+
     /// Returns the number of all grants and revocations of a permission, repeated ones included.
     pub fn get_permission_change_count(&self) -> usize {
         self.permission_change_count
