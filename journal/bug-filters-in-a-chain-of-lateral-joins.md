@@ -6,6 +6,6 @@
 
 **Cause.** From reading: `push_into_join` in `lateral_filters.rs` puts a filter between two joins. `find_domain_source` in `domain.rs` stops at it, so each domain copies more joins.
 
-**Fix.** `find_domain_source` also passes a filter above such a join. The domain is then larger, as it was before filters moved.
+**Fix.** Open. 66f5d80b let `find_domain_source` pass a filter above such a join, and was undone: it [also passed the query's `WHERE`](bug-subquery-domain-ignores-where.md).
 
 **Test.** `test_conditions_do_not_expand_a_chain_of_lateral_joins` in `test_list_memory_and_lateral_chains.py`.

@@ -11,6 +11,6 @@
 **Cause.** `find_domain_source` reduces the source of a domain to the left input of such joins. Since 66f5d80b it also skips a filter above them, which can be the query's `WHERE`.
 `push_into_join` only moves conditions that read that left input.
 
-**Fix.** None yet.
+**Fix.** That part of 66f5d80b is undone. The older case is open; no fix was tried.
 
 **Tests.** `test_filtered_subquery_domains.py`.

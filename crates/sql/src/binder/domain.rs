@@ -104,16 +104,12 @@ fn keeps_left_rows(join: &Join) -> bool {
 }
 
 /// Returns the smallest part of `source` that has all its values of `columns`. Each domain copies its
-/// source, so a chain of lateral joins would otherwise grow exponentially, also with filters between them.
+/// source, so a chain of lateral joins would otherwise grow exponentially.
 pub(super) fn find_domain_source<'a>(
     mut source: &'a LogicalPlan,
     columns: &[Column],
 ) -> &'a LogicalPlan {
-    let skip_filter = |plan: &'a LogicalPlan| match plan {
-        LogicalPlan::Filter(filter) => &*filter.input,
-        _ => plan,
-    };
-    while let LogicalPlan::Join(join) = skip_filter(source)
+    while let LogicalPlan::Join(join) = source
         && keeps_left_rows(join)
         && columns.iter().all(|column| join.left.schema().has_column(column))
     {
