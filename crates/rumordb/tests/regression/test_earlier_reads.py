@@ -162,3 +162,18 @@ def test_copy_beside_a_selected_row_does_not_conflict_with_an_own_deletion(
         with editor.cursor().copy("COPY stock FROM STDIN") as copy:
             copy.write("".join(f"{key}\t1\tsecond\n" for key in range(2, row_count)))
     assert fetch_conflicts(editor) == [(1, "concurrent_update", {"quantity": 5})] * has_lost_update
+
+
+@pytest.mark.parametrize("increment_count", [2, 1], ids=["two_increments", "control"])
+def test_vacuum_erases_the_own_increments_of_a_row_that_was_selected_before_another(
+    start_cluster, increment_count
+):
+    editor, other = connect_two_clients(start_cluster, SETUP)
+    editor.execute("TABLE stock")
+    run_until_visible(other, "DELETE FROM stock WHERE id = 3")
+    other.execute("VACUUM")
+    for _ in range(increment_count):
+        run_until_visible(editor, "UPDATE stock SET quantity = quantity - 1 WHERE id = 1")
+    run_until_visible(editor, "DELETE FROM stock WHERE id = 1")
+    other.execute("VACUUM")
+    assert fetch_conflicts(editor) == []
