@@ -1,0 +1,13 @@
+# VACUUM fills a disk with copies of expired rows
+
+**Found by** an independent, model-run test of storage maintenance.
+
+**Symptom.** A disk of 256 MiB has 36 or 60 MiB free, and 8 tables of 9 MiB with one deleted row each. Nine rows in ten have just expired.
+`VACUUM` fails with `53100`, and so do inserts into another table for about 6 s. Before commit 48f3a7f5, all succeed.
+
+**Cause.** `run_next_rewrite` in `storage/src/maintenance.rs` runs erasures before reclamation, and `plan_rewrites` omits no expired rows. So each segment is copied
+almost whole, and its input stays until the next checkpoint. The reclamation after the failed erasure fails the same `check_merge_space`.
+
+**Fix.** Open. An erasure could omit the expired rows too, or follow the reclamation if space is short.
+
+**Test.** `test_vacuum_needs_no_space_for_expired_rows` in `test_vacuum_on_small_disks.py`.
