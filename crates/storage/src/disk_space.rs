@@ -72,6 +72,15 @@ impl Storage {
         Some(DiskSpace { free_byte_count: 0, ..space })
     }
 
+    /// Returns whether space stays ample if the running erasures copy all segments of their tables.
+    pub(crate) fn is_space_ample_for_erasures(&self) -> bool {
+        let state = self.state.load();
+        let tables = state.list_tables().filter(|(_, table)| table.erasure_scope.is_some());
+        let segments = tables.flat_map(|(_, table)| &table.segments);
+        let byte_count = segments.map(|segment| segment.get_byte_count()).sum();
+        self.files.measure_space().is_none_or(|space| is_space_ample(space, byte_count))
+    }
+
     /// Fails unless `byte_count` more bytes of a merge leave room for the checkpoint that frees its inputs.
     pub(crate) fn check_merge_space(&self, byte_count: u64) -> SqlResult<()> {
         let Some(space) = self.files.measure_space() else { return Ok(()) };
@@ -87,9 +96,9 @@ impl Storage {
     }
 }
 
-/// Returns whether a log of `log_byte_count` bytes can wait for its usual checkpoint.
-fn is_space_ample(space: DiskSpace, log_byte_count: u64) -> bool {
-    space.free_byte_count >= AMPLE_RESERVE_COUNT * space.compute_reserve() + 2 * log_byte_count
+/// Returns whether `byte_count` bytes of a log or of replaced segments can wait for the usual checkpoint.
+fn is_space_ample(space: DiskSpace, byte_count: u64) -> bool {
+    space.free_byte_count >= AMPLE_RESERVE_COUNT * space.compute_reserve() + 2 * byte_count
 }
 
 /// Removes the `deltas` with rows of users' tables that do not fit in `space`, and then returns why.

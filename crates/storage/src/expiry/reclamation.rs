@@ -39,10 +39,10 @@ pub(crate) struct SegmentChecks {
 }
 
 impl SegmentChecks {
-    fn reset_if_due(&mut self, now: u64) {
+    fn reset_if_due(&mut self, now: u64, can_pause: bool) {
         let duration = self.duration_microseconds;
         let pause = (duration * CHECK_PAUSE_FACTOR).min(MAX_CHECK_PAUSE_MICROSECONDS);
-        if self.are_outdated && now.abs_diff(self.reset_time) >= duration + pause {
+        if self.are_outdated && (!can_pause || now.abs_diff(self.reset_time) >= duration + pause) {
             *self = Self { reset_time: now, ..Self::default() };
         }
     }
@@ -192,10 +192,14 @@ impl Storage {
     }
 
     /// Rewrites one segment without its erased operations, and returns false if none has enough.
-    /// So does a long search while `VACUUM` waits. It continues in the next call.
-    pub(crate) fn reclaim_segment(&self, checks: &mut SegmentChecks) -> SqlResult<bool> {
+    /// With `can_pause`, so does a long search while `VACUUM` waits. It continues in the next call.
+    pub(crate) fn reclaim_segment(
+        &self,
+        checks: &mut SegmentChecks,
+        can_pause: bool,
+    ) -> SqlResult<bool> {
         let start_time = self.clock.get_unix_microseconds();
-        checks.reset_if_due(start_time);
+        checks.reset_if_due(start_time, can_pause);
         let state = self.state.load_full();
         let tables = state.list_tables();
         let tables = tables.filter(|(_, table)| {
@@ -218,7 +222,8 @@ impl Storage {
                     let now = self.clock.get_unix_microseconds();
                     checks.segment_ids.insert(segment.id);
                     checks.duration_microseconds += now.saturating_sub(check_time);
-                    if now.abs_diff(start_time) >= SEARCH_SLICE_MICROSECONDS
+                    if can_pause
+                        && now.abs_diff(start_time) >= SEARCH_SLICE_MICROSECONDS
                         && self.is_erasure_awaited.swap(false, Ordering::Relaxed)
                     {
                         return Ok(false);
