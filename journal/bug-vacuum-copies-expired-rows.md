@@ -8,6 +8,9 @@
 **Cause.** `run_next_rewrite` in `storage/src/maintenance.rs` runs erasures before reclamation, and `plan_rewrites` omits no expired rows. So each segment is copied
 almost whole, and its input stays until the next checkpoint. The reclamation after the failed erasure fails the same `check_merge_space`.
 
-**Fix.** Open. An erasure could omit the expired rows too, or follow the reclamation if space is short.
+**Fix.** The order of 48f3a7f5 applies only while `is_space_ample_for_erasures` holds: four reserves are free, plus twice the segments of the tables with a running erasure.
+Otherwise reclamation precedes the erasure without a pause, as before that commit. In the cases above, `VACUUM` returns and no insert is refused.
+
+**Cost.** With less space, [frequent expiries can delay `VACUUM`](bug-vacuum-beside-frequent-expiries.md) again. The change has had no independent test.
 
 **Test.** `test_vacuum_needs_no_space_for_expired_rows` in `test_vacuum_on_small_disks.py`.

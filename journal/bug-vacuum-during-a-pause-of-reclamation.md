@@ -8,6 +8,6 @@
 **Cause.** The erasure [copies the expired rows](bug-vacuum-copies-expired-rows.md) and fails. `reclaim_segment` should then free them, but during the pause of
 `SegmentChecks::reset_if_due` the segment still counts as checked.
 
-**Fix.** Open. A failed erasure could end the pause.
+**Fix.** Reclamation pauses only while [disk space is ample](bug-vacuum-copies-expired-rows.md), with the cost described there.
 
 **Test.** `test_vacuum_frees_expired_rows_beside_refreshed_keys` in `test_vacuum_on_small_disks.py`.
