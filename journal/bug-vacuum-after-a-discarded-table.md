@@ -10,4 +10,4 @@
 
 **Cost.** One erasure after a `DROP` or `TRUNCATE`, also without a deletion. That `VACUUM` waits for earlier transactions, and can warn.
 
-**Test.** `test_vacuum_erases_the_deleted_values_of_discarded_tables`.
+**Tests.** `test_vacuum_erases_the_deleted_values_of_discarded_tables` and `test_vacuum_erases_a_row_that_was_deleted_before_a_truncate`.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `test_added_node_does_not_count_as_an_unreachable_one`.
+**Tests.** `test_added_node_does_not_count_as_an_unreachable_one` and `test_vacuum_warns_about_an_unreachable_node`.
