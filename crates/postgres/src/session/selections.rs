@@ -410,12 +410,14 @@ impl Selections {
     }
 
     /// Removes the oldest scan of the table with the most scans, if `keyed_scans` exceeds a limit.
+    /// The last `MAX_SELECTION_COUNT` scans stay.
     fn evict_keyed_scan(&mut self) {
         if self.keyed_scans.len() <= MAX_SELECTION_COUNT {
             return;
         }
         let counts = self.keyed_scans.iter().counts_by(|(table, ..)| *table);
-        let max_count = counts.values().copied().max().unwrap_or(0);
+        let older_scans = self.keyed_scans.iter().rev().skip(MAX_SELECTION_COUNT);
+        let max_count = older_scans.map(|(table, ..)| counts[table]).max().unwrap_or(0);
         if (max_count > MAX_SELECTION_COUNT || self.keyed_scans.len() > MAX_KEYED_SCAN_COUNT)
             && let Some(index) =
                 self.keyed_scans.iter().position(|(table, ..)| counts[table] == max_count)

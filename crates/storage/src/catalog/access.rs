@@ -234,9 +234,9 @@ impl AccessControl {
             })
     }
 
-    /// Returns whether a revocation has removed `permission` after a grant of it.
+    /// Returns whether `permission` has a revocation that no grant has followed.
     pub fn is_revoked(&self, permission: Permission) -> bool {
-        self.permissions.get(&permission).is_some_and(|history| !history.grants.is_empty())
+        self.permissions.get(&permission).is_some_and(|history| !history.revocations.is_empty())
             && !self.has_permission(permission)
     }
 
