@@ -6,6 +6,8 @@
 
 **Cause.** `check_grant_size` counts revocations of privileges that were never granted, but `is_revoked` in `catalog/access.rs` exempts only privileges that were.
 
-**Fix.** None yet.
+**Fix.** `is_revoked` holds after any revocation.
+
+**Cost.** The limit does not bound a script that revokes first.
 
 **Tests.** `test_privilege_script_keeps_the_access_of_its_roles_beside_a_new_table` and `test_privilege_script_replaces_a_grant_to_public` in `test_scan_eviction_and_grant_limits.py`.

@@ -6,6 +6,6 @@
 
 **Cause.** Above 128 scans, `evict_keyed_scan` in `session/selections.rs` removes the oldest scan of the table with the most scans, even if it is among the last 32 queries.
 
-**Fix.** None yet.
+**Fix.** Only the scans before the last 32 are candidates. No cost.
 
 **Tests.** `test_lost_update_is_listed_after_earlier_scans_of_many_tables` in `test_scan_eviction_and_grant_limits.py`.
