@@ -45,3 +45,15 @@ The same comparison, on an otherwise idle machine with 32 cores. All 240 answers
 | commit, median, ms | 2.92, 2.48, 2.51 | 2.70, 4.21, 2.56 |
 | commit, p99, ms | 14.6, 16.1, 14.8 | 16.7, 18.0, 10.2 |
 | commit, maximum, ms | 136, 101, 81 | 78, 44, 38 |
+
+## Commit cea477ef
+
+The same comparison after the last fix, on an otherwise idle machine with 32 cores. All 240 answers were exact, and all ranges overlap.
+
+| at 60,000 rows/s | 629d09a | cea477ef |
+| --- | --- | --- |
+| main query, median, ms | 25.6, 28.8, 25.2 | 29.3, 27.9, 25.4 |
+| main query, maximum, ms | 145, 159, 121 | 141, 141, 117 |
+| commit, median, ms | 1.89, 2.09, 1.86 | 2.11, 1.86, 1.71 |
+| commit, p99, ms | 15.0, 11.6, 8.8 | 9.5, 9.4, 5.8 |
+| commit, maximum, ms | 94, 70, 98 | 55, 96, 33 |
