@@ -41,4 +41,4 @@ pub const MAX_CALL_SIZE: usize = 1 << 30;
 
 /// The version of all packets and messages between nodes. Nodes with different versions treat each
 /// other as down.
-const PROTOCOL_VERSION: u8 = 7;
+const PROTOCOL_VERSION: u8 = 8;

@@ -228,5 +228,5 @@ pub async fn retire_log_files(node: &Node) -> SqlResult<bool> {
 
 async fn commit_erasure(replication: &Replication, cut: Cut) -> SqlResult<CommitReceipt> {
     let mutations = vec![build_erasure(&cut.vector)];
-    replication.commit(CommitRequest { client: None, token: cut, read_cut: None, mutations }).await
+    replication.commit(CommitRequest { token: cut, mutations, ..Default::default() }).await
 }

@@ -128,13 +128,13 @@ impl Load {
                 sleep_until(due_time).await;
             }
             let request = CommitRequest {
-                read_cut: None,
                 client: Some(ClientId(index)),
                 token,
                 mutations: vec![
                     self.get_dataset()
                         .build_sales_insertion(basket * BASKET_SIZE..(basket + 1) * BASKET_SIZE),
                 ],
+                ..Default::default()
             };
             token = node.commit(request).await.unwrap().token;
             self.record_time(0, due_time);
@@ -162,10 +162,9 @@ impl Load {
                 let load = self.clone();
                 let mutation = tokio::task::spawn_blocking(move || load.build_bulk_mutation(index));
                 let request = CommitRequest {
-                    client: None,
                     token,
-                    read_cut: None,
                     mutations: vec![mutation.await.unwrap()],
+                    ..Default::default()
                 };
                 token = node.commit(request).await.unwrap().token;
             }

@@ -7,8 +7,8 @@ use std::time::{Duration, Instant};
 
 use rumordb_types::conflict_rule::{EarlierRead, ReadValue};
 use rumordb_types::{
-    ClientId, CommitId, Cut, HybridTimestamp, Layout, Mutation, NodeId, PartitionId, TableId,
-    VersionVector,
+    ClientId, CommitId, Cut, HybridTimestamp, Layout, Metadata, Mutation, NodeId, PartitionId,
+    TableId, VersionVector,
 };
 use serde::{Deserialize, Serialize};
 
@@ -28,6 +28,8 @@ pub struct CommitRequest {
     pub read_cut: Option<ReadCut>,
     /// The writes. A commit with a [`rumordb_types::MutationBody::Blocks`] uses the bulk origin.
     pub mutations: Vec<Mutation>,
+    /// The tagged fields that replicas store with the commit.
+    pub metadata: Metadata,
 }
 
 /// What a transaction has seen.

@@ -13,8 +13,8 @@ use rumordb_types::error::build_corruption_error;
 use rumordb_types::shared_bytes::{deserialize_bytes, share_input};
 use rumordb_types::{
     ClientId, Commit, CommitId, ConflictRule, Cut, Dependencies, Distribution, HybridTimestamp,
-    Mutation, MutationBody, Operation, OriginId, RuleContext, SqlError, SqlResult, SqlState,
-    TableId, TableSchema, UpsertBranch, VersionVector,
+    Metadata, Mutation, MutationBody, Operation, OriginId, RuleContext, SqlError, SqlResult,
+    SqlState, TableId, TableSchema, UpsertBranch, VersionVector,
 };
 use serde::{Deserialize, Serialize};
 
@@ -110,6 +110,7 @@ pub struct PreparedCommit {
     /// Estimates of their bytes in replicas: of all, and of those that each further replica repeats.
     replica_sizes: [u64; 2],
     pub(crate) rule: ConflictRule,
+    pub(crate) metadata: Metadata,
     read_cut: Option<VersionVector>,
     earlier_reads: Vec<EarlierRead>,
     repeated_increments: Vec<ReadValue>,
@@ -165,6 +166,7 @@ impl PreparedCommit {
             lane: if has_blocks || size > MAX_LIVE_COMMIT_SIZE { Lane::Bulk } else { Lane::Live },
             token: request.token,
             rule: ConflictRule::default(),
+            metadata: request.metadata,
             read_cut,
             earlier_reads,
             repeated_increments,
@@ -330,6 +332,7 @@ impl Batch {
             repeated_increments: commit.repeated_increments,
             readable_commits: commit.readable_commits.unwrap_or_default(),
         });
+        let rule = rule.add_metadata(commit.metadata);
         let own_sequence = vector.remove_origin(self.origin);
         let vector_index = (vector != *self.closure).then(|| {
             if self.vectors.last().is_none_or(|last| **last != vector) {

@@ -17,8 +17,8 @@ use crate::worker::PrefixLink;
 const FORMAT_VERSION: u8 = 1;
 /// Version 2 adds the revisions of seals, and kinds of operations, catalog entries and expiries.
 /// Version 3 adds skipped writes, and version 4 the branch of an upsert and the old key of a moved row.
-/// Version 5 adds a conflict rule.
-const LOG_ENTRY_VERSION: u8 = 5;
+/// Version 5 adds a conflict rule, and version 6 tagged metadata.
+const LOG_ENTRY_VERSION: u8 = 6;
 
 /// The largest size of decompressed deltas, in bytes.
 const MAX_DELTAS_SIZE: usize = 2 << 30;

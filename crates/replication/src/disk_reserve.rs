@@ -85,7 +85,7 @@ mod tests {
     fn only_internal_commits_use_the_reserve() {
         let estimate_sizes = |mutation| {
             let (token, mutations) = (Default::default(), vec![mutation]);
-            let request = CommitRequest { client: None, token, read_cut: None, mutations };
+            let request = CommitRequest { token, mutations, ..Default::default() };
             PreparedCommit::new(request).unwrap().estimate_disk_sizes(|| 1)
         };
         assert_eq!(estimate_sizes(build_erasure(&Default::default())), None);

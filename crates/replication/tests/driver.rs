@@ -21,8 +21,12 @@ async fn commit_keys(
     payload_size: usize,
 ) -> rumordb_types::SqlResult<Cut> {
     let mutations = vec![build_insertion(keys, payload_size)];
-    let request =
-        CommitRequest { client: Some(CLIENT), token: Cut::default(), read_cut: None, mutations };
+    let request = CommitRequest {
+        client: Some(CLIENT),
+        token: Cut::default(),
+        mutations,
+        ..Default::default()
+    };
     Ok(node.commit(request).await?.token)
 }
 
@@ -103,12 +107,8 @@ async fn replicated_write_whose_copies_exceed_a_message_is_refused() {
         Block { hash_range: 0..=u64::MAX, segment: vec![0; 1 << 20].into(), may_replace: true };
     let mutation =
         Mutation { schema: Arc::new(schema), body: MutationBody::Blocks(vec![block; 350]) };
-    let request = CommitRequest {
-        client: None,
-        token: Cut::default(),
-        read_cut: None,
-        mutations: vec![mutation],
-    };
+    let request =
+        CommitRequest { token: Cut::default(), mutations: vec![mutation], ..Default::default() };
     let error = cluster.get_node(0).commit(request).await.unwrap_err();
     assert_eq!(error.state, SqlState::PROGRAM_LIMIT_EXCEEDED);
     assert!(error.message.contains("count 3 times"), "{error}");

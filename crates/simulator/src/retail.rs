@@ -85,8 +85,8 @@ impl RetailLoad {
         let request = CommitRequest {
             client: Some(ClientId(store as u64)),
             token,
-            read_cut: None,
             mutations,
+            ..Default::default()
         };
         let request = Request::Commit(PreparedCommit::new(request).unwrap());
         let id = self.cluster.send_request(node, request);

@@ -19,7 +19,8 @@ use crate::segment_delta::SegmentDelta;
 const HEADER_LENGTH: u64 = 4 + 8 + 8 + 4;
 /// Version 3 adds kinds of operations, catalog entries and expiries, and version 4 skipped writes.
 /// Version 5 adds the branch of an upsert and the old key of a moved row, and version 6 a conflict rule.
-const FORMAT_VERSION: u32 = 6;
+/// Version 7 adds tagged metadata.
+const FORMAT_VERSION: u32 = 7;
 const MIN_FORMAT_VERSION: u32 = 2;
 /// Up to this length, copying a record into one buffer costs less than a write for each segment.
 const MAX_COPIED_LENGTH: u64 = 256 << 10;

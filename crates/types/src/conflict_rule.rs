@@ -9,7 +9,10 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::hash::hash_key;
-use crate::{ColumnId, CommitId, HybridTimestamp, NodeId, TableId, Value, VersionVector};
+use crate::{
+    ColumnId, CommitId, HybridTimestamp, Metadata, MetadataField, NodeId, TableId, Value,
+    VersionVector,
+};
 
 /// The version of the conflict rule of one commit.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -27,6 +30,8 @@ pub enum ConflictRule {
     /// The same, with the readable commits of each origin, because those of one node become visible in
     /// any order. A deletion erases the writes of the columns that have no earlier read, and its own.
     Version4(Arc<(RuleContext, ReadHistory)>),
+    /// [`Self::Version4`] with tagged fields. A further fact about a commit is a field, and not a version.
+    Version5(Arc<(RuleContext, ReadHistory, Metadata)>),
 }
 
 /// What a commit has seen, where that differs from its dependencies.
@@ -100,15 +105,33 @@ impl ConflictRule {
             Self::Version2(context) => context.as_deref(),
             Self::Version3(parts) => Some(&parts.0),
             Self::Version4(parts) => Some(&parts.0),
+            Self::Version5(parts) => Some(&parts.0),
         }
+    }
+
+    fn get_history(&self) -> Option<&ReadHistory> {
+        match self {
+            Self::Version1 | Self::Version2(_) | Self::Version3(_) => None,
+            Self::Version4(parts) => Some(&parts.1),
+            Self::Version5(parts) => Some(&parts.1),
+        }
+    }
+
+    /// Decodes the commit's metadata field of type `F`.
+    pub fn get_field<F: MetadataField>(&self) -> Option<F> {
+        if let Self::Version5(parts) = self { parts.2.get_field() } else { None }
+    }
+
+    /// Returns whether the commit has a metadata field of type `F`.
+    pub fn has_field<F: MetadataField>(&self) -> bool {
+        matches!(self, Self::Version5(parts) if parts.2.contains_field::<F>())
     }
 
     /// Returns the values of which the commit has seen less than of all others.
     pub fn get_earlier_reads(&self) -> &[EarlierRead] {
         match self {
-            Self::Version1 | Self::Version2(_) => &[],
             Self::Version3(parts) => &parts.1,
-            Self::Version4(parts) => &parts.1.earlier_reads,
+            _ => self.get_history().map_or(&[], |history| &history.earlier_reads),
         }
     }
 
@@ -120,15 +143,29 @@ impl ConflictRule {
         Self::Version4(Arc::new((self.get_context().cloned().unwrap_or_default(), history)))
     }
 
+    /// Returns the rule of the same commit with `metadata`. Call it after [`Self::add_history`].
+    pub fn add_metadata(self, metadata: Metadata) -> Self {
+        if metadata.is_empty() {
+            return self;
+        }
+        let context = self.get_context().cloned().unwrap_or_default();
+        Self::Version5(Arc::new((
+            context,
+            self.get_history().cloned().unwrap_or_default(),
+            metadata,
+        )))
+    }
+
     /// Returns whether the rule records that the commit `other`, of `timestamp`, was readable.
     pub fn was_readable(&self, other: CommitId, timestamp: HybridTimestamp) -> bool {
         match self {
-            Self::Version1 | Self::Version2(_) => false,
             Self::Version3(parts) => {
                 let index = parts.2.binary_search_by_key(&other.origin.get_node(), |entry| entry.0);
                 index.is_ok_and(|index| timestamp <= parts.2[index].1)
             }
-            Self::Version4(parts) => parts.1.readable_commits.contains_commit(other),
+            _ => self
+                .get_history()
+                .is_some_and(|history| history.readable_commits.contains_commit(other)),
         }
     }
 
@@ -139,8 +176,8 @@ impl ConflictRule {
         (table, key): (TableId, impl IntoIterator<Item = &'a Value>),
         column: ColumnId,
     ) -> Option<CommitId> {
-        let Self::Version4(parts) = self else { return None };
-        let (values, cell) = (&parts.1.repeated_increments, ((table, hash_key(key)), column));
+        let values = &self.get_history()?.repeated_increments;
+        let cell = ((table, hash_key(key)), column);
         let index = values.binary_search_by_key(&cell, |value| (value.row, value.column)).ok()?;
         values[index].own_increment
     }
@@ -190,11 +227,18 @@ impl ConflictRule {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::OriginId;
+    use crate::{MetadataTag, OriginId};
 
     const TABLE: TableId = TableId(5);
     const COLUMN: ColumnId = ColumnId(6);
     const KEY: Value = Value::Integer(7);
+
+    #[derive(Debug, PartialEq, Serialize, Deserialize)]
+    struct Label(u8);
+
+    impl MetadataField for Label {
+        const TAG: MetadataTag = MetadataTag::Unassigned;
+    }
 
     fn build_commit_id(sequence: u64) -> CommitId {
         CommitId { origin: OriginId(1), sequence }
@@ -227,6 +271,18 @@ mod tests {
         let rule = rule.add_history(ReadHistory { readable_commits, ..ReadHistory::default() });
         assert!(matches!(rule, ConflictRule::Version4(_)), "{rule:?}");
         assert_eq!(rule.get_context(), Some(&RuleContext::default()));
+    }
+
+    #[test]
+    fn metadata_keeps_the_history_of_a_rule() {
+        let readable_commits = VersionVector::from_iter([(OriginId(1), 2)]);
+        let history = ReadHistory { readable_commits, ..ReadHistory::default() };
+        let rule = ConflictRule::default().add_history(history);
+        assert_eq!(rule.clone().add_metadata(Metadata::default()), rule);
+        assert!(!rule.has_field::<Label>());
+        let rule = rule.add_metadata(Metadata::from_field(&Label(3)));
+        assert_eq!(rule.get_field(), Some(Label(3)));
+        assert!(rule.was_readable(build_commit_id(2), HybridTimestamp(1)));
     }
 
     #[test]
@@ -287,12 +343,14 @@ mod tests {
             }],
             readable_commits: VersionVector::from_iter([(OriginId(1), 2)]),
         });
+        let version_5 = version_2.clone().add_metadata(Metadata::from_field(&Label(12)));
         for (rule, bytes) in [
             (ConflictRule::Version1, vec![0]),
             (ConflictRule::default(), vec![1, 0]),
             (version_2, [&[1, 1], context].concat()),
             (version_3, [&[2], context, reads, &[1, 8, 10]].concat()),
             (version_4, [&[3], context, &[0, 1, 5, 11, 6, 1, 1, 4, 1, 1, 2]].concat()),
+            (version_5, [&[4], context, &[0, 0, 0, 1, 0, 1, 12]].concat()),
         ] {
             assert_eq!(postcard::to_vec(&rule).unwrap(), bytes);
             assert_eq!(postcard::from_bytes::<ConflictRule>(&bytes).unwrap(), rule);

@@ -148,6 +148,6 @@ impl DueExpiry {
         let mut round = round.filter(|round| round.probes == self.probes)?;
         round.omitted_tables.clone_from(&self.acknowledged_commits.omitted_tables);
         let mutations = vec![storage.finish_expiry_round(&round, &self.reports, node_count)?];
-        Some(CommitRequest { client: None, token, read_cut: None, mutations })
+        Some(CommitRequest { token, mutations, ..Default::default() })
     }
 }

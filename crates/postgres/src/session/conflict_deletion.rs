@@ -63,7 +63,7 @@ impl Session {
         mutations.extend(self.build_copy_deletion(ids).await);
         self.prepare_client_commit(false).await;
         let token = self.token.clone();
-        let request = CommitRequest { client: self.client, token, read_cut: None, mutations };
+        let request = CommitRequest { client: self.client, token, mutations, ..Default::default() };
         let receipt = self.commit_after_client_writes(request).await?;
         (self.token, self.last_commit) = (receipt.token, Some(receipt.id));
         Ok(())

@@ -123,8 +123,7 @@ async fn drop_schemas(node: &Node, schemas: &HashMap<String, Cut>) -> SqlResult<
     if mutations.is_empty() {
         return Ok(());
     }
-    let request =
-        CommitRequest { client: None, token, read_cut: None, mutations: mutations.clone() };
+    let request = CommitRequest { token, mutations: mutations.clone(), ..Default::default() };
     let receipt = node.replication.commit(request).await?;
     node.run_planning(move || storage.add_committed_ddl(receipt.id, &receipt.token, &mutations))
         .await

@@ -322,6 +322,7 @@ impl Session {
                 token: self.token.clone(),
                 read_cut,
                 mutations,
+                ..Default::default()
             };
             let receipt = self.commit_after_client_writes(request).await;
             let receipt = receipt.inspect_err(|_| self.returned_rows.clear_values())?;

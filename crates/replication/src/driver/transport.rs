@@ -276,8 +276,7 @@ mod tests {
         let networks = TestNetworks::start(Layout::build_uniform(2, 1));
         let (sender, mut inputs) = start_transports(&networks);
         let mutations = vec![build_insertion(0..2, 4 * BUFFER_SIZE)];
-        let request =
-            CommitRequest { client: None, token: Cut::default(), read_cut: None, mutations };
+        let request = CommitRequest { token: Cut::default(), mutations, ..Default::default() };
         let commits = vec![(HybridTimestamp::default(), PreparedCommit::new(request).unwrap())];
         let batch = Batch::new(OriginId(1), 0, Arc::default(), commits).into();
         let message = Message::Mirror { batch, confirmed_sequence: 0 };

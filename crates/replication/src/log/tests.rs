@@ -13,12 +13,8 @@ type Ranges = Vec<(u64, u64)>;
 
 fn build_entry(origin: OriginId, from: u64, to: u64) -> LogEntry {
     let build_commit = |sequence| {
-        let request = CommitRequest {
-            client: None,
-            token: Cut::default(),
-            read_cut: None,
-            mutations: Vec::new(),
-        };
+        let request =
+            CommitRequest { token: Cut::default(), mutations: Vec::new(), ..Default::default() };
         (HybridTimestamp(sequence), PreparedCommit::new(request).unwrap())
     };
     let commits = (from..to).map(build_commit).collect();

@@ -67,6 +67,7 @@ pub enum Action {
 /// The requests behind the methods of [`crate::Replication`] with the same names.
 #[derive(Debug)]
 #[expect(missing_docs, reason = "those methods describe the variants and their fields")]
+#[expect(clippy::large_enum_variant, reason = "most requests are commits")]
 pub enum Request {
     ListLogRanges,
     ListDeferredCommits,

@@ -69,7 +69,7 @@ impl TestCluster {
     pub async fn commit_visibly(&self, mutations: Vec<Mutation>) -> Cut {
         let node = &self.list_nodes()[0];
         let request =
-            CommitRequest { client: None, token: node.get_stable_cut(), read_cut: None, mutations };
+            CommitRequest { token: node.get_stable_cut(), mutations, ..Default::default() };
         let token = node.commit(request).await.expect("the commit must succeed").token;
         node.wait_until_visible(&token, TIMEOUT).await.expect("the commit must become visible");
         token
@@ -77,7 +77,7 @@ impl TestCluster {
 
     /// Commits `mutations` after `token` at the node with `index`, and returns the new token.
     pub async fn commit_after(&self, index: usize, token: Cut, mutations: Vec<Mutation>) -> Cut {
-        let request = CommitRequest { client: None, token, read_cut: None, mutations };
+        let request = CommitRequest { token, mutations, ..Default::default() };
         self.get_node(index).commit(request).await.expect("the commit must succeed").token
     }
 

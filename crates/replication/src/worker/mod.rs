@@ -496,8 +496,7 @@ impl Workers {
 /// Has each of `changes` of the catalog committed.
 fn emit_repairs(changes: Vec<CatalogChange>, emit_result: &mut impl FnMut(JobResult)) {
     for (mutation, token) in changes {
-        let request =
-            CommitRequest { client: None, token, read_cut: None, mutations: vec![mutation] };
+        let request = CommitRequest { token, mutations: vec![mutation], ..Default::default() };
         if let Some(commit) = report_failure("repairing the catalog", PreparedCommit::new(request))
         {
             emit_result(JobResult::VoidDdlFound(commit));

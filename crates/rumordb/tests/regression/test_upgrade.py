@@ -169,7 +169,7 @@ def test_previous_release_refuses_an_upgraded_directory(start_cluster):
     with use_previous_release():
         config_path, _ = get_node_paths(cluster, 0)
         result = run_rumordb("node", "--config", config_path, check=False, timeout_seconds=20)
-    assert "has version 5" in result.stderr
+    assert "has version 6" in result.stderr
     assert read_files() == files
     cluster.start_nodes()
     assert_rows_at_all_nodes(cluster, SELECT_CARTS, [(5, 50)])

@@ -92,8 +92,8 @@ impl History {
         let request = CommitRequest {
             client: Some(get_client(node)),
             token: token.clone(),
-            read_cut: None,
             mutations,
+            ..Default::default()
         };
         let mut commit = PreparedCommit::new(request).unwrap();
         commit.order = self.choose_order.map_or(commit.order, |choose| choose(self.writes.len()));

@@ -69,7 +69,7 @@ impl Run {
         let Some(view) = self.cluster.get_view(node).filter(|view| view.is_ready()) else { return };
         let token = view.get_stable_cut().clone();
         let mutations = vec![build_erasure(&token.vector)];
-        let request = CommitRequest { client: None, token, read_cut: None, mutations };
+        let request = CommitRequest { token, mutations, ..Default::default() };
         self.cluster.get_process(node).unwrap().workers.retire_log_files();
         self.cluster.send_request(node, Request::TruncateLogs);
         self.cluster.send_request(node, Request::Commit(PreparedCommit::new(request).unwrap()));

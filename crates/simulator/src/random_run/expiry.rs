@@ -181,5 +181,5 @@ fn run_expiry_round(cluster: &Cluster, node: NodeId) -> Option<CommitRequest> {
     let reports: Vec<_> =
         peers.filter_map(|peer| peer.storage.report_times(&round.probes).ok()).collect();
     let mutations = vec![storage.finish_expiry_round(&round, &reports, nodes.len())?];
-    Some(CommitRequest { client: None, token, read_cut: None, mutations })
+    Some(CommitRequest { token, mutations, ..Default::default() })
 }

@@ -70,7 +70,7 @@ fn dependent_commit_does_not_reveal_a_deferred_one_before_the_writes_that_it_fol
     let writes = [(FAILING_NODE, WriteOrder::Known), (FIRST, WriteOrder::Deferred)];
     let [earlier, deferred] = writes.map(|(node, order)| {
         let (client, token) = (Some(client), Cut::default());
-        let request = CommitRequest { client, token, read_cut: None, mutations: Vec::new() };
+        let request = CommitRequest { client, token, mutations: Vec::new(), ..Default::default() };
         let mut commit = PreparedCommit::new(request).unwrap();
         commit.order = order;
         match cluster.execute_request(node, Request::Commit(commit)) {

@@ -53,8 +53,7 @@ pub fn list_other_nodes(cluster: &Cluster, excluded: &[NodeId]) -> Vec<NodeId> {
 
 /// Commits `mutation` with `token` at `node`, and returns the new token.
 pub fn commit_mutation(cluster: &mut Cluster, node: NodeId, write: (Mutation, Cut)) -> Cut {
-    let request =
-        CommitRequest { client: None, token: write.1, read_cut: None, mutations: vec![write.0] };
+    let request = CommitRequest { token: write.1, mutations: vec![write.0], ..Default::default() };
     let request = Request::Commit(PreparedCommit::new(request).unwrap());
     let Ok(Response::Committed(receipt)) = cluster.execute_request(node, request) else {
         panic!("expected a receipt")

@@ -3,8 +3,9 @@
 use std::sync::{Arc, LazyLock};
 
 use rumordb_types::{
-    ColumnId, ColumnType, CommitId, Cut, Dependencies, Distribution, HybridTimestamp, Mutation,
-    MutationBody, Operation, SqlError, SqlResult, TableId, TableSchema, Value, VersionVector,
+    ColumnId, ColumnType, CommitId, Cut, Dependencies, Distribution, HybridTimestamp, Metadata,
+    Mutation, MutationBody, Operation, SqlError, SqlResult, TableId, TableSchema, Value,
+    VersionVector,
 };
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -132,6 +133,11 @@ pub(super) enum Entry {
     LoadTable {
         table: TableId,
     },
+    /// Adds tagged fields to the entries of its commit on `table`, whose bytes determine ids.
+    Annotation {
+        table: TableId,
+        metadata: Metadata,
+    },
 }
 
 /// An entry with a commit that inserted it.
@@ -164,6 +170,7 @@ impl Entry {
             | Self::DropColumn { table, .. }
             | Self::ReplaceRetention { table, .. }
             | Self::LoadTable { table }
+            | Self::Annotation { table, .. }
             | Self::TruncateTable { table, .. } => *table,
             Self::ChangeAccess(_) | Self::SetSchema { .. } | Self::Omitted { .. } => {
                 CATALOG_TABLE_ID

@@ -174,6 +174,7 @@ impl Catalog {
             }
             Entry::TruncateTable { .. }
             | Entry::ReplaceGeneration { .. }
+            | Entry::Annotation { .. }
             | Entry::Omitted { .. } => {}
         }
         if self.drops.contains_key(&id) {
