@@ -10,6 +10,7 @@
 
 mod access;
 mod alteration;
+mod checkpoints;
 mod commit_preparation;
 mod conflicts;
 mod definition;
@@ -23,6 +24,7 @@ mod node_catalog;
 mod overridden_changes;
 mod removals;
 mod replay;
+mod resolution;
 mod retention;
 mod schemas;
 mod table;
@@ -31,7 +33,7 @@ mod uncommitted;
 mod view;
 mod void_ddl;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 pub use access::{
@@ -71,18 +73,20 @@ pub type CatalogChange = (Mutation, Cut);
 
 /// The tables and views at one cut. Except in `ended_generations`, an id is that of generation 0.
 ///
-/// The maps that also hold dropped tables are persistent: a copy shares them with the original.
+/// All collections are persistent, so a version shares what is unchanged with the previous one.
 #[derive(Clone, Debug, Default)]
 pub struct Catalog {
-    tables: BTreeMap<String, Arc<CatalogTable>>,
+    tables: OrdMap<String, Arc<CatalogTable>>,
+    resolution: resolution::Resolution,
+    checkpoints: checkpoints::Checkpoints,
     /// All schemas but `public`.
-    schemas: BTreeMap<String, SchemaId>,
+    schemas: OrdMap<String, SchemaId>,
     /// For each schema name: its generation, and whether that is dropped.
-    schema_versions: BTreeMap<String, (u64, bool)>,
+    schema_versions: OrdMap<String, (u64, bool)>,
     /// All tables and views, dropped ones included.
     creations: OrdMap<TableId, Arc<Creation>>,
     /// The keys of `creations` that are not in `drops`.
-    existing_ids: BTreeSet<TableId>,
+    existing_ids: OrdSet<TableId>,
     names: NameClaims<TableId>,
     alterations: OrdMap<TableId, Arc<TableAlterations>>,
     /// The dropping commits and their dependencies.
@@ -109,7 +113,7 @@ pub struct Catalog {
     indexes: OrdMap<String, (u64, Option<(TableId, IndexDefinition)>)>,
     /// The names of all indexes that each table has had.
     index_names: OrdMap<TableId, OrdSet<String>>,
-    retention_policies: BTreeMap<TableId, retention::PolicyChanges>,
+    retention_policies: OrdMap<TableId, retention::PolicyChanges>,
     access: Arc<AccessControl>,
     /// The commits that changed `access` or a schema, and their dependencies.
     access_cut: Cut,
@@ -193,18 +197,6 @@ impl Catalog {
     /// Returns the part of the version that determines what `names` refer to, and who may read them.
     pub fn get_name_version(&self, names: &[String]) -> VersionVector {
         self.name_versions.get_version(names)
-    }
-
-    /// Returns this catalog with the roles, permissions and owners of `newer`.
-    pub fn adopt_access_control(mut self, newer: &Self) -> Self {
-        let owners: BTreeMap<_, _> =
-            newer.list_tables().map(|table| (table.privilege_id, table.owner)).collect();
-        for table in self.tables.values_mut() {
-            if let Some(&owner) = owners.get(&table.privilege_id) {
-                Arc::make_mut(table).owner = owner;
-            }
-        }
-        Self { access: newer.access.clone(), access_cut: newer.access_cut.clone(), ..self }
     }
 
     /// Returns the commits that a `DROP` or `TRUNCATE` of the generation `table` has seen, or None

@@ -131,7 +131,10 @@ impl Replica {
         if cut.covers(self.catalog.get_version()) {
             return self.catalog.clone();
         }
-        Arc::new(Catalog::from_records(self.catalog_records.iter().filter(is_in_cut)))
+        Arc::new(
+            self.catalog
+                .replay_records(self.catalog_records.iter().filter(is_in_cut), &Seals::default()),
+        )
     }
 
     /// Parses the rows of the new `segments` of the table `id`, if it is an internal table of entries.
@@ -151,7 +154,8 @@ impl Replica {
         })?;
         let appended =
             self.catalog.append_records(records.skip(known_count).iter(), &Seals::default());
-        self.catalog = Arc::new(appended.unwrap_or_else(|| Catalog::from_records(records.iter())));
+        let replay = || self.catalog.replay_records(records.iter(), &Seals::default());
+        self.catalog = Arc::new(appended.unwrap_or_else(replay));
         Ok(())
     }
 }

@@ -76,10 +76,12 @@ impl State {
     /// Updates the catalog after `new_records` were added to a replica or to `fetched_records`.
     pub fn extend_catalog<'a>(&mut self, new_records: impl Iterator<Item = &'a CatalogRecord>) {
         let confirmed = new_records.filter(|record| !record.is_provisional);
-        match self.confirmed_catalog.append_records(confirmed, &self.seals) {
-            Some(catalog) => self.set_confirmed_catalog(catalog),
-            None => self.rebuild_catalog(),
-        }
+        let appended = self.confirmed_catalog.append_records(confirmed, &self.seals);
+        let replay = || {
+            let confirmed = self.list_catalog_records().filter(|record| !record.is_provisional);
+            self.confirmed_catalog.replay_records(confirmed, &self.seals)
+        };
+        self.set_confirmed_catalog(appended.unwrap_or_else(replay));
     }
 
     fn set_confirmed_catalog(&mut self, confirmed: Catalog) {
@@ -92,8 +94,8 @@ impl State {
         let provisional = self.fetched_records.iter().filter(|record| record.is_provisional);
         if provisional.clone().next().is_some() {
             let appended = self.catalog.append_records(provisional, &self.seals);
-            let rebuild = || Catalog::from_valid_records(self.list_catalog_records(), &self.seals);
-            self.catalog = Arc::new(appended.unwrap_or_else(rebuild));
+            let replay = || self.catalog.replay_records(self.list_catalog_records(), &self.seals);
+            self.catalog = Arc::new(appended.unwrap_or_else(replay));
         }
     }
 

@@ -10,7 +10,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
-use imbl::OrdMap;
+use imbl::{OrdMap, OrdSet};
 use serde::{Deserialize, Serialize};
 
 use rumordb_types::{CommitId, TableId, VersionVector};
@@ -125,10 +125,9 @@ pub struct Password {
 /// All roles and their permissions.
 #[derive(Clone, Debug, Default)]
 pub struct AccessControl {
-    roles: BTreeMap<String, BTreeSet<RoleId>>,
-    dropped_roles: BTreeSet<RoleId>,
-    passwords: BTreeMap<RoleId, BTreeMap<ChangeId, Password>>,
-    /// It is persistent, because each change of the catalog copies it.
+    roles: OrdMap<String, BTreeSet<RoleId>>,
+    dropped_roles: OrdSet<RoleId>,
+    passwords: OrdMap<RoleId, BTreeMap<ChangeId, Password>>,
     permissions: OrdMap<Permission, PermissionHistory>,
     permission_change_count: usize,
 }
@@ -282,7 +281,7 @@ impl AccessControl {
     pub(crate) fn list_lost_changes(&self) -> impl Iterator<Item = (ChangeId, &str, &str)> {
         let roles = self.roles.iter().flat_map(|(name, roles)| {
             let losers = roles.iter().rev().skip(1);
-            let losers = losers.filter(|role| !self.dropped_roles.contains(role));
+            let losers = losers.filter(|role| !self.dropped_roles.contains(*role));
             losers.map(|&role| (role, name.as_str(), "CREATE ROLE"))
         });
         let histories =

@@ -21,14 +21,14 @@ impl Storage {
         let state = self.state.load();
         let records = state.list_catalog_records().chain(changes.list_records());
         let records = records.filter(|record| cut.contains_commit(record.provenance.commit.id));
-        Catalog::from_valid_records(records, &state.seals)
+        state.confirmed_catalog.replay_records(records, &state.seals)
     }
 
     /// Returns [`Self::get_catalog`] with `changes`, for a session whose token holds their commits.
     pub fn extend_catalog(&self, changes: &TableChanges) -> Arc<Catalog> {
         let state = self.state.load();
         let records = state.list_catalog_records().chain(changes.list_records());
-        Arc::new(Catalog::from_valid_records(records, &state.seals))
+        Arc::new(state.confirmed_catalog.replay_records(records, &state.seals))
     }
 
     /// Returns the changes in the catalog or in `others` whose commits satisfy `is_selected`.

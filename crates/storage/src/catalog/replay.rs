@@ -8,17 +8,13 @@ use rumordb_types::{CommitId, Cut, Seals, TableId, VersionVector};
 
 use super::alteration::{Alteration, Change, TableAlterations, TableRename};
 use super::entry::{CatalogRecord, Entry};
-use super::{Catalog, CatalogTable, Creation, EntryCommit};
+use super::{Catalog, Creation, EntryCommit};
 use crate::encoding::{encode_value, hash_to_integer};
 use crate::operation::CommitHeader;
 
 impl Catalog {
-    /// Builds the catalog that `records` describe. They may repeat, and be in any order.
-    pub(crate) fn from_records<'a>(records: impl Iterator<Item = &'a CatalogRecord>) -> Self {
-        Self::from_valid_records(records, &Seals::default())
-    }
-
-    /// Does the same without the commits that `seals` make void.
+    /// Builds the catalog that `records` describe, without the commits that `seals` make void. They may
+    /// repeat, and be in any order.
     pub(crate) fn from_valid_records<'a>(
         records: impl Iterator<Item = &'a CatalogRecord>,
         seals: &Seals,
@@ -64,12 +60,14 @@ impl Catalog {
             catalog.name_versions.add_change(table, CommitId { sequence, ..*id });
         }
         catalog.resolve_tables();
+        catalog.add_checkpoint(self);
         Some(catalog)
     }
 
     /// Records `entry`, whose table may not be known yet, and returns the id that it names.
     pub(super) fn add_entry(&mut self, entry: &Arc<Entry>, commit: &EntryCommit) -> TableId {
         let (id, cut) = (entry.get_table_id(), &commit.cut);
+        self.mark_table_changed(id);
         let seen = match &**entry {
             Entry::DropGeneration { read_cut: Some(read_cut), .. }
             | Entry::ReplaceGeneration { read_cut: Some(read_cut), .. }
@@ -150,6 +148,9 @@ impl Catalog {
                 self.edit_alterations(id).add_column(column_id, column, cut);
             }
             Entry::SetIndex { index, exists, version, .. } => {
+                if let Some(previous_owner) = self.find_index_owner(&index.name) {
+                    self.mark_table_changed(previous_owner);
+                }
                 self.index_names.entry(id).or_default().insert(index.name.clone());
                 let current = self.indexes.entry(index.name.clone()).or_default();
                 if *version >= current.0 {
@@ -204,37 +205,23 @@ impl Catalog {
         };
         self.creations.insert(id, Arc::new(Creation { entry: entry.clone(), cut, named_sources }));
         self.existing_ids.insert(id);
-        self.privilege_heirs
-            .extend(entry.get_inherited_privilege_id().map(|inherited| (inherited, id)));
+        if let Some(inherited) = entry.get_inherited_privilege_id()
+            && let Some(previous_heir) = self.privilege_heirs.insert(inherited, id)
+        {
+            self.mark_table_changed(previous_heir);
+        }
         self.claim_for_table(name.to_owned(), id.0, id);
     }
 
     fn claim_for_table(&mut self, name: String, claim_id: u64, table: TableId) {
+        if let Some(previous_claim) = self.names.find_last_claim(&name) {
+            self.mark_table_changed(previous_claim.object);
+        }
         self.name_versions.add_name(table, &name);
         self.names.add_claim(name, claim_id, table);
     }
 
     pub(super) fn edit_alterations(&mut self, table: TableId) -> &mut TableAlterations {
         Arc::make_mut(self.alterations.entry(table).or_default())
-    }
-
-    /// Derives the existing tables, views and schemas from the entries.
-    pub(super) fn resolve_tables(&mut self) {
-        let tables =
-            self.existing_ids.iter().filter_map(|id| self.resolve_table(*id, &self.creations[id]));
-        // Of the `legacy_heirs` that share a privilege id, the one that has the name is last.
-        let tables = tables.sorted_by_key(|table| table.successor.is_none()).collect_vec();
-        let tables_by_id = tables.iter().map(|table| (table.privilege_id, table)).collect();
-        let resolve_view = |table: &CatalogTable| {
-            self.resolve_view(&self.creations[&table.original_id], &tables_by_id)
-        };
-        let views = tables.iter().map(resolve_view).collect_vec();
-        let names = tables.iter().map(|table| table.name.clone()).collect();
-        let tables = tables.into_iter().zip(views).map(|(mut table, view)| {
-            table.rename_losing_indexes(&names);
-            CatalogTable { view, ..table }
-        });
-        self.tables = tables.map(|table| (table.name.clone(), Arc::new(table))).collect();
-        self.resolve_schemas();
     }
 }

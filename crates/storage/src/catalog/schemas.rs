@@ -49,8 +49,13 @@ impl Catalog {
     }
 
     pub(super) fn add_schema_entry(&mut self, name: &str, version: (u64, bool), cut: &Cut) {
+        let previous_id = self.derive_schema_id(name);
         let current = self.schema_versions.entry(name.to_owned()).or_insert(version);
         *current = version.max(*current);
+        if self.derive_schema_id(name) != previous_id {
+            self.mark_schema_changed(name);
+        }
+        self.resolve_schema(name);
         self.access_cut.join(cut);
     }
 
@@ -62,11 +67,15 @@ impl Catalog {
         SchemaId::derive(name, generation)
     }
 
-    /// Derives the existing schemas from the entries and the existing relations.
-    pub(super) fn resolve_schemas(&mut self) {
-        let created = self.schema_versions.iter().filter(|(_, (_, is_dropped))| !is_dropped);
-        let created = created.map(|(name, _)| (name.clone(), self.derive_schema_id(name)));
-        let used = self.list_tables().map(|table| (table.sql_name.schema.clone(), table.schema_id));
-        self.schemas = created.chain(used).filter(|(name, _)| name != PUBLIC_SCHEMA).collect();
+    /// Derives from the entries and the existing relations whether the schema `name` exists.
+    pub(super) fn resolve_schema(&mut self, name: &str) {
+        let is_created = self.schema_versions.get(name).is_some_and(|(_, is_dropped)| !is_dropped);
+        let id = (is_created || self.is_schema_used(name)).then(|| self.derive_schema_id(name));
+        if name != PUBLIC_SCHEMA && self.find_schema(name) != id {
+            match id {
+                Some(id) => self.schemas.insert(name.to_owned(), id),
+                None => self.schemas.remove(name),
+            };
+        }
     }
 }

@@ -9,7 +9,7 @@
 //! An expiry gives a row that lacks its column the missing value, which may have expired. So the stored
 //! schema keeps the id of a dropped column with such a value, and new rows store NULL in it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use rumordb_types::{ColumnDefinition, ColumnId, Cut, Distribution, TableId, TableSchema, Value};
@@ -123,8 +123,8 @@ impl CatalogTable {
     }
 
     /// Renames the indexes whose names concurrent statements have given to relations.
-    pub(super) fn rename_losing_indexes(&mut self, relation_names: &BTreeSet<String>) {
-        for index in self.indexes.iter_mut().filter(|index| relation_names.contains(&index.name)) {
+    pub(super) fn rename_losing_indexes(&mut self, is_relation_name: impl Fn(&str) -> bool) {
+        for index in self.indexes.iter_mut().filter(|index| is_relation_name(&index.name)) {
             index.name = format_conflict_name(&index.name, self.original_id);
         }
     }

@@ -47,6 +47,38 @@ pub(super) struct BoundView {
     sources: BTreeMap<String, (TableId, Vec<Option<ColumnId>>)>,
 }
 
+/// The key by which a view finds one of its dependencies.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum SourceKey {
+    PrivilegeId(TableId),
+    /// The full name, for an [`Entry::CreateView`].
+    Name(String),
+}
+
+impl Creation {
+    /// Returns the query if this creates a view, and its bound form if the entry has one.
+    pub(super) fn find_query(&self) -> Option<(&ViewQuery, Option<&BoundView>)> {
+        match &*self.entry {
+            Entry::CreateView { query, .. } => Some((query, None)),
+            Entry::CreateRelation { view: Some(bound), .. } => Some((&bound.query, Some(bound))),
+            _ => None,
+        }
+    }
+
+    /// Returns all keys that [`Catalog::resolve_view`] may look up.
+    pub(super) fn list_source_keys(&self) -> Vec<SourceKey> {
+        match self.find_query() {
+            Some((_, Some(bound))) => {
+                bound.sources.values().map(|(id, _)| SourceKey::PrivilegeId(*id)).collect()
+            }
+            Some((query, None)) => (query.dependencies.keys().cloned().map(SourceKey::Name))
+                .chain(self.named_sources.values().copied().map(SourceKey::PrivilegeId))
+                .collect(),
+            None => Vec::new(),
+        }
+    }
+}
+
 impl CatalogView {
     /// Returns what `full_name` in the query refers to, unless that is dropped or no dependency.
     pub fn find_source(&self, full_name: &str) -> Option<ViewSource> {
@@ -87,17 +119,9 @@ impl Catalog {
         }
     }
 
-    /// Returns the view that `creation` declares, given the existing `tables` by privilege id.
-    pub(super) fn resolve_view(
-        &self,
-        creation: &Creation,
-        tables: &BTreeMap<TableId, &CatalogTable>,
-    ) -> Option<CatalogView> {
-        let (query, bound) = match &*creation.entry {
-            Entry::CreateView { query, .. } => (query, None),
-            Entry::CreateRelation { view: Some(bound), .. } => (&bound.query, Some(bound)),
-            _ => return None,
-        };
+    /// Returns the view that `creation` declares.
+    pub(super) fn resolve_view(&self, creation: &Creation) -> Option<CatalogView> {
+        let (query, bound) = creation.find_query()?;
         let mut view = CatalogView {
             query: query.clone(),
             has_owner_privileges: bound.is_some_and(|bound| bound.has_owner_privileges),
@@ -106,9 +130,10 @@ impl Catalog {
         };
         for (name, column_names) in &query.dependencies {
             let source = match bound {
-                Some(bound) => (bound.sources.get(name))
-                    .and_then(|(id, columns)| Some((*tables.get(id)?, columns.clone()))),
-                None => self.find_unbound_source(creation, name, column_names, tables),
+                Some(bound) => (bound.sources.get(name)).and_then(|(id, columns)| {
+                    Some((&**self.find_relation_by_privilege_id(*id)?, columns.clone()))
+                }),
+                None => self.find_unbound_source(creation, name, column_names),
             };
             let source =
                 source.map(|(table, columns)| describe_source(table, &columns, column_names));
@@ -121,17 +146,17 @@ impl Catalog {
 
     /// Finds the dependency `name` of an [`Entry::CreateView`], which stores no ids. It is the table
     /// that had the name at `creation`, or else the one that has it now.
-    fn find_unbound_source<'a>(
+    fn find_unbound_source(
         &self,
         creation: &Creation,
         name: &str,
         column_names: &[String],
-        tables: &BTreeMap<TableId, &'a CatalogTable>,
-    ) -> Option<(&'a CatalogTable, Vec<Option<ColumnId>>)> {
-        let original = creation.named_sources.get(name).and_then(|id| tables.get(id));
-        let table = *original
+    ) -> Option<(&CatalogTable, Vec<Option<ColumnId>>)> {
+        let original =
+            creation.named_sources.get(name).and_then(|id| self.find_relation_by_privilege_id(*id));
+        let table = &**original
             .filter(|table| table.successor.is_none())
-            .or_else(|| tables.values().find(|table| table.name == name))?;
+            .or_else(|| self.find_relation(name))?;
         let declared = table.declared_names.iter().zip(&table.schema.columns);
         let declared = declared.map(|(name, column)| (name, column.id));
         let added =

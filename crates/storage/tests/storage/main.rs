@@ -1,6 +1,7 @@
 //! Tests of storage through its public interface.
 
 mod catalog;
+mod catalog_versions;
 mod conflict_rule;
 mod durability;
 mod erasure;
