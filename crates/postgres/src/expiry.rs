@@ -29,6 +29,8 @@ pub const PERIOD_PARAMETER: &str = "retention_period";
 const MIN_ROUND_INTERVAL: Duration = Duration::from_secs(1);
 /// A round sends a message to each node.
 const ROUND_INTERVAL_PER_NODE: Duration = Duration::from_millis(30);
+/// The node with rank `r` takes over the work of the first after `r` times this many rounds.
+pub const TAKEOVER_ROUNDS_PER_RANK: usize = 5;
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Lower bounds of the cuts that this node's transactions read: earlier stable frontiers.
@@ -81,6 +83,7 @@ pub async fn run_expiry_rounds(node: Arc<Node>) {
         let cut = replication.get_stable_cut();
         let readable = replication.get_view().get_readable_cut().vector.clone();
         node.cut_pins.set_frontiers(cut.vector.clone(), readable);
+        replication.set_transaction_bound((*node.cut_pins.get_lower_bound()).clone()).await;
         // The nodes are asked until the rows are discarded, because one that was unreachable can return.
         if let Some(commits) = storage.list_ddl_before_discard() {
             let answers = confirm_ddl(replication, commits.clone()).await;

@@ -8,7 +8,7 @@
 //! 4. `session` runs it: reads at the transaction's cut, buffers writes, and commits them at once.
 //!
 //! `values` converts between the wire and the columns, `copy` has the formats of `COPY`, `system`
-//! has the system tables, and `expiry` runs the retention policies.
+//! has the system tables, `expiry` runs the retention policies, and `purge` destroys hidden data.
 
 mod access;
 mod config;
@@ -22,6 +22,8 @@ mod node;
 mod parser;
 mod plan;
 mod protocol;
+#[expect(dead_code, reason = "no kind of hidden data is listed yet")]
+mod purge;
 mod server;
 mod session;
 mod system;

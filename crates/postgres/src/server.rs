@@ -21,6 +21,7 @@ use crate::expiry::run_expiry_rounds;
 use crate::full_disk::run_full_disk_rounds;
 use crate::node::Node;
 use crate::protocol::{Authenticator, Connection, Handshake};
+use crate::purge::run_purge_rounds;
 use crate::session::{Session, run_temporary_table_cleanup};
 use crate::upgrade_scrub::run_upgrade_scrubs;
 
@@ -70,6 +71,7 @@ impl PostgresServer {
             SqlError::new(SqlState::IO_ERROR, message)
         })?;
         let local_address = listener.local_addr()?;
+        replication.set_transaction_bound(Default::default()).await;
         let (tasks, shutdown) = (TaskTracker::new(), CancellationToken::new());
         let endpoint = Arc::new(Endpoint {
             authenticator: Authenticator::new(
@@ -92,6 +94,7 @@ impl PostgresServer {
         let erasure_rounds = run_erasure_rounds(node.replication.clone());
         tasks.spawn(shutdown.clone().run_until_cancelled_owned(erasure_rounds));
         tasks.spawn(shutdown.clone().run_until_cancelled_owned(run_expiry_rounds(node.clone())));
+        tasks.spawn(shutdown.clone().run_until_cancelled_owned(run_purge_rounds(node.clone())));
         tasks.spawn(
             shutdown.clone().run_until_cancelled_owned(run_temporary_table_cleanup(node.clone())),
         );

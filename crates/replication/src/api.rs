@@ -77,6 +77,30 @@ pub struct CommitReceipt {
     pub token: Cut,
 }
 
+/// Asks for a frontier at which the data that some commits have hidden may be destroyed (I9).
+#[derive(Clone, Debug)]
+pub struct ConfirmationRequest {
+    /// The commits that have hidden the data.
+    pub hiding_commits: VersionVector,
+    /// Whether the reachable members are asked although another is down.
+    pub is_forced: bool,
+    /// The time until the response. Transactions that lack a hiding commit are awaited for half of it.
+    pub timeout: Duration,
+}
+
+/// The response to a [`ConfirmationRequest`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct FrontierConfirmation {
+    /// A stable frontier with the commits that the members have reported, or the readable one if the
+    /// request has failed before that.
+    pub cut: Cut,
+    /// The part of the requested commits that is confirmed. `cut` holds each acknowledged commit that a
+    /// member has accepted before it read these, unless that is void.
+    pub hiding_commits: VersionVector,
+    /// The members that have prevented the confirmation of all. If it is empty, all are confirmed.
+    pub blocking_nodes: BTreeSet<NodeId>,
+}
+
 /// The cut of one query, and the replicas that can read it.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct ReadPlan {

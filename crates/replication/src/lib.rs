@@ -24,8 +24,9 @@ pub mod testing;
 pub mod worker;
 
 pub use api::{
-    CATCH_UP_CALL_TIMEOUT, ClientToken, CommitReceipt, CommitRequest, DeferredCommits, NodeState,
-    ReadCut, ReadDeadline, ReadPlan, ReplicationOptions, WriteOrder,
+    CATCH_UP_CALL_TIMEOUT, ClientToken, CommitReceipt, CommitRequest, ConfirmationRequest,
+    DeferredCommits, FrontierConfirmation, NodeState, ReadCut, ReadDeadline, ReadPlan,
+    ReplicationOptions, WriteOrder,
 };
 pub use batch::{MAX_COMMIT_SIZE, PreparedCommit};
 pub use driver::{Replication, ThreadPriority};

@@ -158,6 +158,14 @@ impl Collector for NodeCollector {
             ["nodes", "Nodes as this node sees them", "state"],
             node_counts,
         )?;
+        let view = replication.get_view();
+        let blockers =
+            view.get_layout().nodes.iter().filter(|node| view.purge_blockers.contains(&node.id));
+        encode_family(
+            &mut encoder,
+            ["purge_blocked", "Members that keep hidden data from being destroyed", "node"],
+            blockers.map(|node| (node.name.clone(), ConstGauge::new(1_u64))),
+        )?;
         let mut encode_traffic = |name, select_count: fn(TrafficCounts) -> u64| {
             let counts = TrafficClass::ALL.map(|class| {
                 let count = select_count(replication.get_network().get_traffic_counts(class));

@@ -16,6 +16,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 enum Command {
     /// Checks the invariants under random faults, for each seed of a range. From seed 1000000000 on,
     /// nodes are also added and removed. From seed 2000000000 on, dead nodes return with their disks.
+    /// In the second half of each 1000000000 seeds, the nodes also confirm frontiers for purges.
     Faults {
         #[arg(long, default_value_t = 0)]
         first_seed: u64,

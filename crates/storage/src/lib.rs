@@ -72,6 +72,7 @@ pub use changed_rows::{ChangedRows, CutRange};
 pub use conflicts::archive::{
     ARCHIVE_SCHEMA, ConflictCopies, build_archive_deletion, build_archive_key,
 };
+pub use conflicts::forced_purges::build_forced_purge_conflicts;
 pub use conflicts::{
     Conflict, ConflictFilter, ConflictValue, build_conflict_deletion, parse_conflict_id,
 };

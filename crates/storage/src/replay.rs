@@ -57,6 +57,8 @@ pub enum ConflictKind {
     SkippedUpdate,
     /// The same for a deletion.
     SkippedDelete,
+    /// Hidden rows were destroyed although a member may have had writes that concern them.
+    ForcedPurge,
 }
 
 /// Values with the indices of their columns.
@@ -498,6 +500,7 @@ impl fmt::Display for ConflictKind {
             Self::ConcurrentKeyChange => "concurrent_key_change",
             Self::SkippedUpdate => "skipped_update",
             Self::SkippedDelete => "skipped_delete",
+            Self::ForcedPurge => "forced_purge",
         })
     }
 }

@@ -17,11 +17,13 @@ use rumordb_storage::{ExpiryRound, TimeProbe, TimeReport};
 use rumordb_types::NodeId;
 use tokio::time::Instant;
 
-use super::{compute_round_interval, find_node_rank, has_layout_majority, poll_condition};
+use super::{
+    TAKEOVER_ROUNDS_PER_RANK, compute_round_interval, find_node_rank, has_layout_majority,
+    poll_condition,
+};
 use crate::node::is_upgrading;
 use crate::system::{AcknowledgedCommits, fetch_acknowledged_commits, fetch_time_reports};
 
-const TAKEOVER_ROUNDS_PER_RANK: usize = 5;
 /// The time after which a node stops waiting for the commits of a [`DueExpiry`], and asks again.
 const VISIBILITY_TIMEOUT: Duration = Duration::from_secs(60);
 

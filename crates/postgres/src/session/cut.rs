@@ -173,7 +173,8 @@ impl Session {
         self.pin_cuts();
     }
 
-    fn pin_cuts(&mut self) {
+    /// Keeps the data that later commits hide from being destroyed, until the transaction has ended.
+    pub(super) fn pin_cuts(&mut self) {
         self.transaction.cut_pin.get_or_insert_with(|| self.node.cut_pins.pin_cuts());
     }
 

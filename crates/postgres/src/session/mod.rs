@@ -173,6 +173,7 @@ impl Session {
         self.missing_ddl.unanswered_nodes = None;
         if let Some((_, reads_rows)) = find_write_target(&statement.get_plan().kind) {
             self.node.replication.check_serving()?;
+            self.pin_cuts();
             self.fetch_ddl_before_write(reads_rows).await?;
         }
         let arguments = Arc::new(arguments);

@@ -266,7 +266,7 @@ impl Session {
         if validity.is_ok() && self.may_race_with_expiry() {
             refreshed_rows = Box::pin(self.copy_refreshed_rows()).await;
         }
-        // `writes` keeps its memory reserved until the commit has ended.
+        // `writes` keeps its memory reserved, and `cut_pin` delays purges, until the commit has ended.
         let Transaction {
             mut writes,
             catalog,
@@ -275,7 +275,7 @@ impl Session {
             dropped_names,
             created_schemas,
             deleted_conflicts,
-            cut_pin,
+            cut_pin: _cut_pin,
             assumptions,
             mut returned_row_uses,
             block,
@@ -300,7 +300,6 @@ impl Session {
                 mutations.iter().filter(|mutation| mutation.schema.id == CATALOG_TABLE_ID);
             ddl = Some(Vec::from_iter(entries.cloned())).filter(|entries| !entries.is_empty());
         }
-        drop(cut_pin);
         if !mutations.is_empty() {
             self.script_steps.record_commit(assumptions, &mutations);
             let has_client_writes = has_joined_client_writes && block == BlockState::Implicit;

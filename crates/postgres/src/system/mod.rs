@@ -21,9 +21,9 @@ pub use remote::{
     AcknowledgedCommits, cancel_abandoned_queries, cancel_queries, confirm_ddl, confirm_expiries,
     expedite_erasure, fetch_acknowledged_commits, fetch_catalog_entries, fetch_catalog_version,
     fetch_commit_capacity, fetch_conflict_copies, fetch_erasure_needs, fetch_late_write_copies,
-    fetch_peer_catalog, fetch_time_reports, fetch_write_summary, list_blocked_commits,
-    list_connections, list_history, list_queries, list_resources, list_stored_replicas,
-    register_service, signal_connection,
+    fetch_peer_catalog, fetch_time_reports, fetch_write_summary, has_full_disk,
+    list_blocked_commits, list_connections, list_history, list_queries, list_resources,
+    list_stored_replicas, register_service, signal_connection,
 };
 pub use replication::{list_region_lags, list_replication_states};
 use rumordb_query::QueryUsage;
@@ -96,6 +96,7 @@ impl SystemTable {
                 ("host", Text),
                 ("port", Integer),
                 ("protocol_version", Integer),
+                ("blocks_purge", Boolean),
             ],
             Self::Layout => &[
                 ("node", Text),
@@ -219,7 +220,7 @@ impl SystemTable {
 
 /// Returns the rows of `system.nodes`.
 pub fn list_nodes(node: &Node) -> Vec<Row> {
-    let layout = node.replication.get_network().get_layout();
+    let (layout, view) = (node.replication.get_network().get_layout(), node.replication.get_view());
     let build_row = |(id, state): (NodeId, NodeState)| {
         let (descriptor, address) = (layout.get_node(id)?, node.find_client_address(id));
         let (host, port) = address.unzip();
@@ -231,6 +232,7 @@ pub fn list_nodes(node: &Node) -> Vec<Row> {
             host.map_or(Value::Null, Value::Text),
             port.map_or(Value::Null, |port| Value::Integer(port.into())),
             version.map_or(Value::Null, |version| Value::Integer(version.into())),
+            Value::Boolean(view.purge_blockers.contains(&id)),
         ])
     };
     node.replication.list_node_states().into_iter().filter_map(build_row).collect()
@@ -309,6 +311,6 @@ pub fn format_commit_id(id: CommitId) -> String {
     format!(r#"{{"origin": "{}", "sequence": {}}}"#, id.origin, id.sequence)
 }
 
-fn get_node_name(layout: &Layout, node: NodeId) -> String {
+pub fn get_node_name(layout: &Layout, node: NodeId) -> String {
     layout.get_node(node).map_or_else(|| node.to_string(), |descriptor| descriptor.name.clone())
 }

@@ -86,6 +86,7 @@ enum Request {
         cut_timeout: Duration,
     },
     MeasureCommitCapacity,
+    CheckFullDisk,
     CopyLateWrites {
         partition: PartitionId,
         cut: CompactCut,
@@ -218,6 +219,12 @@ pub async fn cancel_abandoned_queries(replication: &Replication) -> bool {
         tokio::time::sleep(RELEASE_DELAY).await;
     }
     has_cancelled
+}
+
+/// Returns whether any node that answers has a full disk.
+pub async fn has_full_disk(replication: &Replication) -> bool {
+    let responses = call_all_nodes::<bool>(replication, Request::CheckFullDisk).await;
+    responses.into_iter().any(|(_, is_full)| is_full)
 }
 
 /// Returns the reports of the nodes that answer.
@@ -608,6 +615,9 @@ async fn answer_request(node: Weak<Node>, request: Bytes) -> SqlResult<Bytes> {
                 Ok(memory_size.min(disk_size as usize) / COPY_COUNT)
             };
             read_storage(&replication, measure_capacity).await
+        }
+        Request::CheckFullDisk => {
+            read_storage(&replication, |storage| Ok(storage.is_disk_full())).await
         }
         Request::CancelAbandonedQueries => {
             Ok(encode_message(&SqlResult::Ok(node.running_queries.cancel_abandoned_queries())))

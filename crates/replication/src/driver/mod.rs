@@ -34,8 +34,9 @@ use crate::protocol::{
 };
 use crate::worker::Workers;
 use crate::{
-    ClientToken, CommitReceipt, CommitRequest, DeferredCommits, LayoutRequest, LayoutState,
-    NodeState, ReadPlan, ReplicationHealth, ReplicationOptions, WriteOrder,
+    ClientToken, CommitReceipt, CommitRequest, ConfirmationRequest, DeferredCommits,
+    FrontierConfirmation, LayoutRequest, LayoutState, NodeState, ReadPlan, ReplicationHealth,
+    ReplicationOptions, WriteOrder,
 };
 
 /// How long a query waits for a node that is starting or recovering.
@@ -369,6 +370,23 @@ impl Replication {
         self.send_request(Request::WaitUntilVisible { vector: cut.vector.clone(), timeout })
             .await
             .map(drop)
+    }
+
+    /// Asks all members to confirm a frontier at which hidden data may be destroyed (I9).
+    pub async fn confirm_frontier(
+        &self,
+        request: ConfirmationRequest,
+    ) -> SqlResult<FrontierConfirmation> {
+        match self.send_request(Request::ConfirmFrontier(request)).await? {
+            Response::Confirmation(confirmation) => Ok(confirmation),
+            response => unreachable!("expected a confirmation, got {response:?}"),
+        }
+    }
+
+    /// Declares that the cuts of all present and future transactions of this node hold `commits`. From
+    /// the first call on, the node confirms no other hiding commits.
+    pub async fn set_transaction_bound(&self, commits: VersionVector) {
+        _ = self.send_request(Request::SetTransactionBound(commits)).await;
     }
 
     /// Makes the existing files of the commit log disappear once their commits are released. It

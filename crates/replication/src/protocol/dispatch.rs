@@ -56,6 +56,13 @@ impl Protocol {
                 Err(error) => context.send_response(id, Err(error)),
             },
             Request::ChangeLayout(request) => self.handle_layout_request(id, request),
+            Request::ConfirmFrontier(request) => {
+                self.confirmations.start_attempt(context, id, request)
+            }
+            Request::SetTransactionBound(commits) => {
+                self.confirmations.transaction_bound = Some(commits);
+                context.send_response(id, Ok(Response::Finished));
+            }
             Request::WaitForCut { partition, vector, timeout } => {
                 self.cut_waiters.add_waiter(context, id, (partition, &vector), timeout, false);
             }
@@ -461,6 +468,7 @@ impl Protocol {
                 self.visibility.add_question(context, sender, id, vector);
             }
             Message::VisibilityReply { id } => self.visibility.handle_reply(sender, id),
+            Message::Confirmation(message) => self.handle_confirmation(sender, message),
             Message::Client(message) => {
                 self.clients.handle_message(context, &self.view, sender, message)
             }

@@ -13,7 +13,10 @@ use super::{Lane, LogRange, ScrubResult, SetId, Topology, View, WriterLease};
 use crate::batch::{Batch, PreparedCommit};
 use crate::codec::CompressedDeltas;
 use crate::worker::{DeltaResults, Job};
-use crate::{ClientToken, CommitReceipt, DeferredCommits, LayoutRequest};
+use crate::{
+    ClientToken, CommitReceipt, ConfirmationRequest, DeferredCommits, FrontierConfirmation,
+    LayoutRequest,
+};
 
 /// The two clocks of a node at one moment.
 #[derive(Clone, Copy, Debug, Default)]
@@ -67,7 +70,6 @@ pub enum Action {
 /// The requests behind the methods of [`crate::Replication`] with the same names.
 #[derive(Debug)]
 #[expect(missing_docs, reason = "those methods describe the variants and their fields")]
-#[expect(clippy::large_enum_variant, reason = "most requests are commits")]
 pub enum Request {
     ListLogRanges,
     ListDeferredCommits,
@@ -80,6 +82,8 @@ pub enum Request {
     FetchClientToken(ClientId),
     FetchPrecedingWrites(ClientId),
     ChangeLayout(LayoutRequest),
+    ConfirmFrontier(ConfirmationRequest),
+    SetTransactionBound(VersionVector),
     WaitUntilVisible { vector: VersionVector, timeout: Duration },
 }
 
@@ -98,6 +102,8 @@ pub enum Response {
     Announced(WriterLease),
     /// The client's last writes.
     ClientToken(ClientToken),
+    /// The frontier for a purge.
+    Confirmation(FrontierConfirmation),
 }
 
 /// The result of one or more [`Job`]s.

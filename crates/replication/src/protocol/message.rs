@@ -13,6 +13,7 @@ use super::bases::Layers;
 use super::chains::PushedCommits;
 use super::clients::ClientMessage;
 use super::completeness::ReportRound;
+use super::confirmation::ConfirmationMessage;
 use super::deferrals::HeldCommits;
 use super::frontier::Frontier;
 use super::layout_change::{Handover, LayoutProgress};
@@ -189,6 +190,9 @@ pub enum Message {
     ClockQuestion { time: u64, estimates: Vec<(NodeId, u64)> },
     /// The sender's wall-clock time.
     ClockReply { time: u64 },
+
+    /// A message that confirms a frontier for a purge.
+    Confirmation(ConfirmationMessage),
 }
 
 impl Message {

@@ -19,7 +19,8 @@
 //! 7. `retirement` and `bases` remove its origin from messages, once that is closed.
 //!
 //! `layout_change` moves replicas when nodes are added or removed, and `log_import` and
-//! `replica_import` recover the commits of a node that returns after its removal.
+//! `replica_import` recover the commits of a node that returns after its removal. `confirmation` finds
+//! the frontiers at which hidden data may be destroyed.
 
 mod anti_entropy;
 mod bases;
@@ -28,6 +29,7 @@ mod checkpoint;
 mod clients;
 mod clocks;
 mod completeness;
+mod confirmation;
 mod context;
 mod cut_waiters;
 mod deferrals;
@@ -86,6 +88,7 @@ use self::checkpoint::{Checkpointer, CurrentState};
 pub use self::clients::{Access, ClientTable, RemoteWriters, WriterLease};
 use self::clients::{Clients, EVERY_CLIENT};
 use self::completeness::Completeness;
+use self::confirmation::Confirmations;
 use self::context::Context;
 use self::cut_waiters::CutWaiters;
 use self::deferrals::Deferrals;
@@ -161,6 +164,7 @@ pub struct Protocol {
     handovers: Handovers,
     clients: Clients,
     visibility: Visibility,
+    confirmations: Confirmations,
     view: Arc<View>,
     is_view_stale: bool,
 }
@@ -239,6 +243,7 @@ impl Protocol {
             scrubber,
             clients: Clients::new(recovered.clients, mirrored_clients),
             visibility: Visibility::default(),
+            confirmations: Confirmations::default(),
             context,
         };
         protocol.release_held_commits();
@@ -281,6 +286,7 @@ impl Protocol {
             self.advance_writes();
             self.advance_replicas();
             self.advance_frontier();
+            self.advance_confirmations();
             let is_settled = self.context.local_messages.is_empty()
                 && frontier_version == self.gossiper.get_frontier_version();
             if is_settled {
@@ -451,6 +457,7 @@ impl Protocol {
             if !context.peers.states.removed.contains(context.node) {
                 view.get_seals().remove_void_commits(&mut own_commits);
             }
+            view.purge_blockers = self.confirmations.list_blocking_nodes(context.now);
             view.report_forgotten_commits(self.recovery.get_forgotten_commits());
             view.unverified_disk =
                 self.disk_check.describe_disk(context, self.recovery.is_new_cluster);

@@ -81,6 +81,8 @@ pub struct View {
     freeze_time: Option<u64>,
     /// Whether this node's disk has stopped answering writes, so that its commits wait.
     pub is_disk_hung: bool,
+    /// The members that keep hidden data from being destroyed (I9).
+    pub purge_blockers: BTreeSet<NodeId>,
     /// The wall-clock time at which the view was built.
     build_time: u64,
 }
@@ -113,6 +115,7 @@ impl View {
             is_recovered,
             completeness_times: BTreeMap::new(),
             has_peer_commits: false,
+            purge_blockers: BTreeSet::new(),
             unreplicated_commit_count: 0,
             unverified_disk: None,
             is_serving: context.topology.query_layout.get_node(context.node).is_some(),
@@ -416,6 +419,11 @@ impl View {
     /// Returns all commits that this node knows to be published.
     pub fn build_newest_cut(&self) -> Cut {
         self.newest.frontier.build_cut()
+    }
+
+    /// Returns whether `node` is up and lacks a published commit, so that the stable frontier may wait for it.
+    pub(super) fn delays_stable_frontier(&self, node: NodeId) -> bool {
+        self.states.is_up(node) && self.newest.lagging.contains(node)
     }
 
     /// Returns whether `node` is up, and lags behind no published commit.

@@ -14,7 +14,9 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use rumordb_types::{CommitId, ConflictRule, HybridTimestamp, RuleContext, SqlError, SqlResult};
+use rumordb_types::{
+    CommitId, ConflictRule, HybridTimestamp, OriginId, RuleContext, SqlError, SqlResult,
+};
 
 use super::context::Context;
 use super::mirrors::Mirrors;
@@ -36,6 +38,8 @@ pub(super) struct Writer {
     mirrors: Mirrors,
     /// The commits without a batch, each with the wall-clock time of its arrival.
     queue: VecDeque<(RequestId, PreparedCommit, u64)>,
+    /// The number of commits that have entered `queue`.
+    pub accepted_count: u64,
     pending: VecDeque<PendingBatch>,
     /// The error of the last write, while a batch waits to be written again.
     failure: Option<SqlError>,
@@ -65,6 +69,7 @@ impl Writer {
             origins: OriginPool::new(context, lane),
             mirrors: Mirrors::new(lane),
             queue: VecDeque::new(),
+            accepted_count: 0,
             pending: VecDeque::new(),
             failure: None,
             has_unavailable_commits: false,
@@ -93,6 +98,7 @@ impl Writer {
     }
 
     pub fn queue_commit(&mut self, context: &mut Context, id: RequestId, commit: PreparedCommit) {
+        self.accepted_count += u64::from(self.failure.is_none());
         match &self.failure {
             Some(error) => context.send_response(id, Err(error.clone())),
             None => self.queue.push_back((id, commit, context.unix_microseconds)),
@@ -103,6 +109,16 @@ impl Writer {
     pub fn get_write_start_time(&self) -> Option<Duration> {
         let pending = self.pending.iter().find(|pending| pending.state == WriteState::Writing)?;
         self.failure.is_none().then_some(pending.start_time)
+    }
+
+    /// Returns the number of accepted commits that have got an id, or have failed.
+    pub fn count_dequeued_commits(&self) -> u64 {
+        self.accepted_count - self.queue.len() as u64
+    }
+
+    /// Iterates over the origin and the last sequence of each unacknowledged batch.
+    pub fn list_pending_ends(&self) -> impl Iterator<Item = (OriginId, u64)> {
+        self.pending.iter().map(|pending| (pending.batch.origin, pending.batch.get_end()))
     }
 
     /// Returns whether every commit has ended.

@@ -38,6 +38,7 @@ pub struct NetworkFaults {
 pub struct Traffic {
     pub message_count: u64,
     pub delta_message_count: u64,
+    pub confirmation_message_count: u64,
     pub byte_count: u64,
     /// The bytes by [`TrafficClass`] code, and those of membership under `None`.
     pub class_byte_counts: BTreeMap<Option<u8>, u64>,
@@ -111,6 +112,8 @@ impl Cluster {
             self.schedule_local_step(Duration::from_millis(1), sender, step);
         }
         if !is_refused {
+            self.traffic.confirmation_message_count +=
+                u64::from(matches!(message, Message::Confirmation(_)));
             self.transmit_bytes((sender, receiver), Some(class), message.encode());
         }
     }

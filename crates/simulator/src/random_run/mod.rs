@@ -10,7 +10,9 @@
 //! | I4, I6 | lookups at every replica, and scans, against the commits of the cut |
 //! | I5 | each cut against the token, and against the writes of a client without a token |
 //! | I7 | the attempts from which a scan's result derives, and its rows |
+//! | I9 | each confirmed frontier against the writes that had not seen its hiding commits |
 
+mod confirmations;
 mod erasure;
 mod expiry;
 mod faults;
@@ -28,6 +30,8 @@ use rumordb_filesystem::MemoryFileSystem;
 use rumordb_replication::WriteOrder;
 use rumordb_types::{CommitId, Cut, NodeId, SqlState};
 
+use self::confirmations::Confirmations;
+pub use self::confirmations::FIRST_CONFIRMATION_SEED;
 use self::erasure::CustomerWrite;
 use self::expiry::ExpiringTable;
 pub use self::layout_changes::{FIRST_LAYOUT_CHANGE_SEED, FIRST_RETURNING_NODE_SEED};
@@ -79,6 +83,8 @@ struct Run {
     expiring_table: Option<ExpiringTable>,
     /// It is `None` in a run without erasures.
     customer_writes: Option<Vec<CustomerWrite>>,
+    /// It is `None` in a run without confirmations.
+    confirmations: Option<Confirmations>,
     coverage: Coverage,
 }
 
@@ -140,6 +146,7 @@ pub fn run_seed(seed: u64) -> (Traffic, Coverage) {
         run.run_for(duration);
         run.run_expiry_rounds();
         run.run_erasure_round();
+        run.advance_confirmations();
         run.check_stable_cuts();
         run.check_notices();
         if run.cluster.random.random_bool(0.02) {
@@ -151,6 +158,7 @@ pub fn run_seed(seed: u64) -> (Traffic, Coverage) {
     if run.has_returning_nodes {
         run.check_returning_nodes();
     }
+    run.check_confirmations();
     run.check_last_erasure();
     run.check_catalogs();
     run.check_query_availability();
@@ -212,6 +220,8 @@ impl Run {
             convergence_time: Duration::ZERO,
             expiring_table: None,
             customer_writes: has_erasures(seed).then(Vec::new),
+            confirmations: (seed % FIRST_LAYOUT_CHANGE_SEED >= FIRST_CONFIRMATION_SEED)
+                .then(Confirmations::default),
             coverage: Coverage::new(),
         }
     }

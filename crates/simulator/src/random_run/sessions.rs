@@ -108,6 +108,7 @@ impl Run {
         let mutations = mutations.into_iter().flatten().collect();
         let writes = ((register < REGISTER_COUNT).then_some(register), mutations);
         let write = self.history.start_transaction(&mut self.cluster, node, token, shape, writes);
+        self.record_write_snapshot(node);
         self.history.announce_writer(&mut self.cluster, write);
         self.sessions[index].pending = Some(PendingRequest::Write(write));
     }

@@ -1,7 +1,8 @@
 //! A short share of the seeds that `rumordb-simulator faults` runs.
 
 use rumordb_simulator::random_run::{
-    FIRST_LAYOUT_CHANGE_SEED, FIRST_RETURNING_NODE_SEED, run_seed, run_seeds,
+    FIRST_CONFIRMATION_SEED, FIRST_LAYOUT_CHANGE_SEED, FIRST_RETURNING_NODE_SEED, run_seed,
+    run_seeds,
 };
 
 #[test]
@@ -38,6 +39,17 @@ fn promises_hold_when_dead_nodes_return() {
         run_seeds(FIRST_RETURNING_NODE_SEED..FIRST_RETURNING_NODE_SEED + 12);
     assert!(failed_seeds.is_empty(), "failed seeds: {failed_seeds:?}");
     assert!(coverage["commits of dead nodes that were imported"] > 0);
+}
+
+#[test]
+fn confirmed_frontiers_hold_all_concurrent_commits() {
+    for first_seed in [0, FIRST_RETURNING_NODE_SEED].map(|seed| seed + FIRST_CONFIRMATION_SEED) {
+        let (failed_seeds, coverage) = run_seeds(first_seed..first_seed + 8);
+        assert!(failed_seeds.is_empty(), "failed seeds: {failed_seeds:?}");
+        for event in ["blocked confirmations", "checked commits of confirmed frontiers"] {
+            assert!(coverage[event] > 0, "expected some {event}");
+        }
+    }
 }
 
 #[test]

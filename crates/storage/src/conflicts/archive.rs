@@ -82,7 +82,9 @@ pub fn build_archive_deletion(keys: Vec<Vec<Value>>) -> Option<Mutation> {
     build_archive_mutation(keys.into_iter().map(|key| Operation::Delete { key }))
 }
 
-fn build_archive_mutation(operations: impl Iterator<Item = Operation>) -> Option<Mutation> {
+pub(super) fn build_archive_mutation(
+    operations: impl Iterator<Item = Operation>,
+) -> Option<Mutation> {
     let operations = Some(operations.collect_vec()).filter(|all| !all.is_empty())?;
     Some(Mutation { schema: ARCHIVE_SCHEMA.clone(), body: MutationBody::Operations(operations) })
 }

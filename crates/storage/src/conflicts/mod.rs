@@ -7,6 +7,7 @@
 
 mod altered_columns;
 pub(crate) mod archive;
+pub(crate) mod forced_purges;
 mod operation_id;
 mod search;
 mod skipped_writes;
