@@ -32,3 +32,4 @@ mod values;
 
 pub use config::{PostgresConfig, TlsIdentity};
 pub use server::PostgresServer;
+pub use upgrade_scrub::scrub_legacy_upserts;

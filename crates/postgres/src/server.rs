@@ -23,7 +23,6 @@ use crate::node::Node;
 use crate::protocol::{Authenticator, Connection, Handshake};
 use crate::purge::run_purge_rounds;
 use crate::session::{Session, run_temporary_table_cleanup};
-use crate::upgrade_scrub::run_upgrade_scrubs;
 
 /// All stores of a chain may connect at the same moment.
 const LISTEN_BACKLOG: u32 = 4096;
@@ -89,8 +88,6 @@ impl PostgresServer {
         tasks.spawn(drain.clone().run_until_cancelled_owned(endpoint.accept_clients(listener)));
         let full_disk_rounds = run_full_disk_rounds(node.replication.clone());
         tasks.spawn(shutdown.clone().run_until_cancelled_owned(full_disk_rounds));
-        let upgrade_scrubs = run_upgrade_scrubs(node.replication.clone());
-        tasks.spawn(shutdown.clone().run_until_cancelled_owned(upgrade_scrubs));
         let erasure_rounds = run_erasure_rounds(node.replication.clone());
         tasks.spawn(shutdown.clone().run_until_cancelled_owned(erasure_rounds));
         tasks.spawn(shutdown.clone().run_until_cancelled_owned(run_expiry_rounds(node.clone())));

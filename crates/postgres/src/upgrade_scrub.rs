@@ -1,4 +1,4 @@
-//! Scrubs the replicas of a node after an upgrade, if older nodes may have discarded what those hold.
+//! Scrubs the replicas that commit 629d09a has stored, if other replicas may have discarded what they hold.
 //!
 //! Commit 629d09a discards an upsert by the time of its row alone, and later releases keep it until its
 //! assigned time has expired too. A replica that differs from both others is refilled by the scrub.
@@ -9,30 +9,22 @@ use std::time::Duration;
 use rumordb_replication::{NodeState, Replication};
 use rumordb_types::CommitId;
 
-use crate::expiry::{compute_round_interval, poll_condition};
-use crate::node::{convert_join_error, is_upgrading};
+use crate::expiry::poll_condition;
+use crate::node::convert_join_error;
 use crate::system::fetch_acknowledged_commits;
 
 /// How long the scrub waits for the nodes to answer, and then for the replicas to converge.
 const CONVERGENCE_TIMEOUT: Duration = Duration::from_secs(120);
 
-/// Runs until it is cancelled.
-pub async fn run_upgrade_scrubs(replication: Arc<Replication>) {
-    loop {
-        for expected in [true, false] {
-            while is_upgrading(&replication) != expected {
-                let node_count = replication.list_node_states().len();
-                tokio::time::sleep(compute_round_interval(node_count)).await;
-            }
-        }
-        wait_for_convergence(&replication).await;
-        let storage = replication.get_storage().clone();
-        let search = tokio::task::spawn_blocking(move || storage.has_retained_legacy_upserts());
-        match search.await.map_err(convert_join_error).flatten() {
-            Ok(true) => replication.get_storage().request_scrub(),
-            Ok(false) => {}
-            Err(error) => tracing::warn!(%error, "cannot search the upserts of earlier releases"),
-        }
+/// Runs once, at the first start on a data directory of commit 629d09a or earlier.
+pub async fn scrub_legacy_upserts(replication: Arc<Replication>) {
+    wait_for_convergence(&replication).await;
+    let storage = replication.get_storage().clone();
+    let search = tokio::task::spawn_blocking(move || storage.has_retained_legacy_upserts());
+    match search.await.map_err(convert_join_error).flatten() {
+        Ok(true) => replication.get_storage().request_scrub(),
+        Ok(false) => {}
+        Err(error) => tracing::warn!(%error, "cannot search the upserts of earlier releases"),
     }
 }
 

@@ -32,6 +32,8 @@ pub struct DataDirectory {
     path: PathBuf,
     file_system: Arc<dyn FileSystem>,
     identity: Identity,
+    /// The version that the directory had before this process opened it.
+    initial_version: u32,
     _lock: File,
 }
 
@@ -66,8 +68,9 @@ impl DataDirectory {
         };
         let mut identity = expected.clone();
         if path.join(IDENTITY_FILE).try_exists()? {
-            identity = Identity { version: IDENTITY_VERSION, ..read_identity(&path)? };
+            identity = read_identity(&path)?;
         }
+        let initial_version = std::mem::replace(&mut identity.version, IDENTITY_VERSION);
         identity
             .check_owner(&expected)
             .with_context(|| format!("cannot use data_directory {}", path.display()))?;
@@ -78,7 +81,7 @@ impl DataDirectory {
                 file_system.replace_file(name, &contents)?;
             }
         }
-        Ok(Self { path, file_system, identity, _lock: lock })
+        Ok(Self { path, file_system, identity, initial_version, _lock: lock })
     }
 
     /// Opens an existing data directory for reading. Its node cannot start meanwhile.
@@ -90,7 +93,14 @@ impl DataDirectory {
         );
         let lock = lock_directory(path, FlockOperation::NonBlockingLockShared)?;
         let file_system = Arc::new(DiskFileSystem::open(path)?);
-        Ok(Self { path: path.to_owned(), file_system, identity: read_identity(path)?, _lock: lock })
+        let identity = read_identity(path)?;
+        let initial_version = identity.version;
+        Ok(Self { path: path.to_owned(), file_system, identity, initial_version, _lock: lock })
+    }
+
+    /// Returns whether the last node on this directory ran a release before 0.2.0, which has version 5.
+    pub fn predates_release_0_2(&self) -> bool {
+        self.initial_version < 5
     }
 
     pub fn get_file_system(&self) -> Arc<dyn FileSystem> {

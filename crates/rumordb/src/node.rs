@@ -165,6 +165,9 @@ async fn serve_until_signal(
     let (replication, server) =
         start_services(config, budget, keys, &directory, transfer_runtime).await?;
     tokio::spawn(removal_marker.record_removal(replication.subscribe_layout_state()));
+    if directory.predates_release_0_2() {
+        tokio::spawn(rumordb_postgres::scrub_legacy_upserts(replication.clone()));
+    }
     let member = config.get_own_member();
     tracing::info!(node = member.name, region = member.region, address = %server.get_local_address(), "serving SQL");
     // The file may name nodes that were added to the configuration after this process started.

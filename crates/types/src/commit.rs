@@ -90,6 +90,7 @@ pub enum Operation {
     /// `UPDATE` of the primary key: removes the row. The same commit inserts it with `new_key`.
     ChangeKey { key: Vec<Value>, new_key: Vec<Value> },
     /// Writes back a stored row whose time the same commit assigns, if a concurrent expiry has removed it.
+    /// Only release 0.2.0 writes this operation.
     InsertIfExpired { row: Vec<Value> },
     /// An `UPDATE` or a `DELETE` that has found no row, and may have missed one. It changes nothing.
     Skip { key: Vec<Value>, write: Arc<SkippedWrite> },

@@ -26,7 +26,6 @@ mod outcome;
 mod parquet_export;
 mod preparation;
 mod read;
-mod refreshed_rows;
 mod regressed_rows;
 mod renamed_tables;
 mod replaced_tables;

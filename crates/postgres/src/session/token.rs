@@ -11,15 +11,13 @@ use rumordb_replication::CompactCut;
 use rumordb_storage::TableChanges;
 use rumordb_types::{SqlError, SqlResult, SqlState};
 
-/// Version 2 adds kinds of catalog entries. A token without them has version 1, so that a node which
-/// is not yet upgraded accepts it.
+/// Version 1 has the same encoding, with fewer kinds of catalog entries.
 const FORMAT_VERSION: u8 = 2;
 const MAC_LENGTH: usize = 32;
 
 /// Returns the token of `cut` and `changes`.
 pub fn encode_token(key: &[u8; 32], cut: &CompactCut, changes: &TableChanges) -> SqlResult<String> {
-    let version = if changes.fits_first_token_version() { 1 } else { FORMAT_VERSION };
-    let mut bytes = postcard::to_vec(&(version, cut, changes))
+    let mut bytes = postcard::to_vec(&(FORMAT_VERSION, cut, changes))
         .map_err(|error| SqlError::internal(format!("cannot encode the session token: {error}")))?;
     let mac = hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, key), &bytes);
     bytes.extend_from_slice(mac.as_ref());

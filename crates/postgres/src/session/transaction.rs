@@ -17,7 +17,6 @@ use rumordb_types::{
 };
 
 use super::cursor::Cursors;
-use super::refreshed_rows::RowCopies;
 use super::replaced_tables::NameAssumptions;
 use super::returned_rows::ReturnedRowUses;
 use super::selections::EarlierReads;
@@ -262,10 +261,6 @@ impl Session {
             .and(self.check_new_tables_are_unchanged())
             .and(self.check_ddl_targets())
             .and_then(|()| self.drop_transaction_tables());
-        let mut refreshed_rows = RowCopies::default();
-        if validity.is_ok() && self.may_race_with_expiry() {
-            refreshed_rows = Box::pin(self.copy_refreshed_rows()).await;
-        }
         // `writes` keeps its memory reserved, and `cut_pin` delays purges, until the commit has ended.
         let Transaction {
             mut writes,
@@ -285,7 +280,6 @@ impl Session {
         let returned_values = returned_row_uses.take_results(&writes);
         let (mut mutations, mut ddl) = (writes.take_mutations(), None);
         let mut _registration = None;
-        mutations.splice(..0, refreshed_rows.writes.take_mutations());
         if let Some(catalog) = &catalog {
             let names = self.script_steps.dropped_names.iter().chain(&dropped_names);
             let dropped_names = Vec::from_iter(names.map(String::as_str));
@@ -312,9 +306,7 @@ impl Session {
             let returned_cut =
                 cut.as_ref().filter(|_| !returned_values.is_empty()).map(|cut| cut.vector.clone());
             let read_cut = self.choose_conflict_cut(cut, &mutations, &mut earlier_reads).await;
-            let mut read_cut =
-                earlier_reads.build_read_cut(&mutations, read_cut, &self.token.vector);
-            refreshed_rows.record_copy_cut(&mut read_cut, &self.token.vector);
+            let read_cut = earlier_reads.build_read_cut(&mutations, read_cut, &self.token.vector);
             self.returned_rows.apply_mutations(&mutations);
             let request = CommitRequest {
                 client: self.client,

@@ -8,13 +8,15 @@ from test_definitions import connect_two_clients, fetch_lost_values, run_until_v
 SETUP = "CREATE TABLE stock (id int PRIMARY KEY, quantity int); INSERT INTO stock VALUES (1, 10)"
 
 
-@test_upgrade.pytestmark
+@pytest.mark.upgrade
 @pytest.mark.parametrize(
     "write", ["DELETE FROM stock", "UPDATE stock SET quantity = 0"], ids=["deleted_row", "control"]
 )
 def test_deleted_conflict_stays_deleted_after_an_upgrade(start_cluster, write):
     duplicate = f"INSERT INTO stock VALUES (1, 11); {write} WHERE id = 1"
-    cluster = test_upgrade.start_previous_cluster(start_cluster, SETUP, duplicate, node_count=1)
+    cluster = test_upgrade.start_previous_cluster(
+        start_cluster, SETUP, duplicate, node_count=1, release=test_upgrade.COMMIT_629D09A
+    )
     assert cluster.connect().execute("DELETE FROM system.conflicts").rowcount == 1
     test_upgrade.upgrade_nodes(cluster, 0)
     assert fetch_rows(cluster.connect(), "TABLE system.conflicts") == []

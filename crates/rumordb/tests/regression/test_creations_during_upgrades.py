@@ -1,12 +1,11 @@
 """Equal concurrent creations of a table at an upgraded node and at one of $PREVIOUS_RUMORDB."""
 
 import pytest
-import test_upgrade
 from conftest import fetch_rows
 from test_membership import connect_with_token
 from test_upgrade import assert_rows_at_all_nodes, start_previous_cluster, upgrade_nodes
 
-pytestmark = test_upgrade.pytestmark
+pytestmark = pytest.mark.upgrade
 
 CREATE_EVENTS = "CREATE TABLE events (id int PRIMARY KEY, day date NOT NULL)"
 POLICY = "(retention_column = day, retention_period = '1 year')"

@@ -5,17 +5,8 @@ import os
 
 import psycopg
 import pytest
-from conftest import fetch_rows, fetch_value, wait_until
+from conftest import fetch_rows, fetch_value
 from test_backup import back_up_and_restore, load_file
-from test_membership import connect_with_token
-from test_upgrade import (
-    CREATE_CARTS,
-    SELECT_CARTS,
-    SHORTEN_PERIOD,
-    assert_rows_at_all_nodes,
-    start_previous_cluster,
-    upgrade_nodes,
-)
 
 
 @pytest.mark.parametrize("key", ["PRIMARY KEY", ""], ids=["primary_key", "hidden_key"])
@@ -89,25 +80,3 @@ def test_limit_of_grants_admits_small_and_repeated_grants_and_revocations(start_
         with pytest.raises(psycopg.errors.InsufficientPrivilege):
             store.execute("TABLE sales_1")
         assert node.peak_memory_mib <= node.memory_mib
-
-
-@pytest.mark.skipif("PREVIOUS_RUMORDB" not in os.environ, reason="set PREVIOUS_RUMORDB")
-@pytest.mark.parametrize("is_expired", [False, True], ids=["stored", "expired"])
-def test_row_copy_does_not_undo_a_deletion_in_its_token(start_cluster, is_expired):
-    """The upgraded node copies rows 1 and 2, because it cannot read the deletion of row 2."""
-    cluster = start_previous_cluster(start_cluster, *CREATE_CARTS)
-    upgrade_nodes(cluster, 0)
-    upgraded, previous = connect_with_token(cluster, 0), connect_with_token(cluster, 1)
-    query = "SELECT 1 FROM system.nodes WHERE state = 'down'"
-    wait_until(lambda: len(fetch_rows(upgraded, query)) == 2)
-    previous.execute("DELETE FROM carts WHERE id IN (2, 3, 4)")
-    token = fetch_value(previous, "SHOW rumordb.session_token")
-    upgraded.execute(f"SET rumordb.session_token = '{token}'")
-    upgraded.execute("UPDATE carts SET used_at = now() WHERE id IN (1, 2)")
-    if is_expired:
-        previous.execute(SHORTEN_PERIOD)
-        wait_until(lambda: fetch_rows(previous, SELECT_CARTS) == [])
-    upgrade_nodes(cluster, 1, 2)
-    upgraded.execute("CALL rumordb.wait_until_visible()")
-    query = "SELECT id, used_at > '2001-01-01' FROM carts"
-    assert_rows_at_all_nodes(cluster, query, [(1, True)])

@@ -1,12 +1,10 @@
 """Catalogs with much text, a long history, or definitions of an earlier release."""
 
-import os
-
 import pytest
 from conftest import ROLE_PASSWORD, fetch_rows, fetch_value
 from test_backup import back_up_and_restore
 from test_membership import connect_with_token
-from test_upgrade import start_previous_cluster
+from test_upgrade import COMMIT_629D09A, start_previous_cluster, use_previous_release
 
 
 def test_backup_with_a_catalog_above_the_message_limit_restores(start_cluster, tmp_path):
@@ -54,16 +52,14 @@ def test_dropped_tables_do_not_count_towards_the_catalog_limit(start_cluster, ha
     assert fetch_value(connection, "SELECT to_regclass('scratch')") is None
 
 
-def test_definition_of_an_earlier_view_has_its_permuted_column_list(start_cluster, monkeypatch):
-    if "PREVIOUS_RUMORDB" not in os.environ:
-        pytest.skip("set PREVIOUS_RUMORDB to the binary of commit 629d09a")
+@pytest.mark.upgrade
+def test_definition_of_an_earlier_view_has_its_permuted_column_list(start_cluster):
     views = {
         "single": "(cost, price) AS SELECT * FROM items",
         "joined": "(rebate, price, cost) AS SELECT * FROM items, rebates",
         "plain": "AS SELECT * FROM items",
     }
-    with monkeypatch.context() as patch:
-        patch.setenv("RUMORDB", os.environ["PREVIOUS_RUMORDB"])
+    with use_previous_release(COMMIT_629D09A):
         cluster = start_cluster(node_count=1)
         cluster.run_statements(
             "CREATE TABLE items (price int, cost int); CREATE TABLE rebates (rebate int)",
@@ -82,13 +78,13 @@ def test_definition_of_an_earlier_view_has_its_permuted_column_list(start_cluste
     assert definition == " SELECT * FROM items;"
 
 
-@pytest.mark.skipif("PREVIOUS_RUMORDB" not in os.environ, reason="needs the previous release")
+@pytest.mark.upgrade
 @pytest.mark.parametrize(
     "removal", ["DROP VIEW report", "ALTER VIEW report RENAME TO unused"], ids=["drop", "rename"]
 )
 def test_upgrade_keeps_the_grants_of_a_losing_replacement_of_a_view(start_cluster, removal):
     cluster = start_previous_cluster(
-        start_cluster, "CREATE VIEW report AS SELECT 0 AS x", node_count=1
+        start_cluster, "CREATE VIEW report AS SELECT 0 AS x", node_count=1, release=COMMIT_629D09A
     )
     first, second = connect_with_token(cluster, 0), connect_with_token(cluster, 0)
     first.execute("BEGIN; CREATE OR REPLACE VIEW report AS SELECT 1 AS x")

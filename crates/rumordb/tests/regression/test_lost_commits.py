@@ -1,20 +1,18 @@
 """Void commits, duplicate processes and clients without a token, combined with restarts and upgrades."""
 
 import ipaddress
-import os
 import shutil
 import time
 
 import psycopg
 import pytest
-from conftest import fetch_rows, fetch_value, get_binary_path, run_rumordb, wait_until
+from conftest import fetch_rows, fetch_value, run_rumordb, wait_until
 from test_membership import (
     CREATE_TABLE,
     connect_with_token,
     count_nodes,
     count_sales,
     get_node_paths,
-    import_dead_node_log,
     is_ready,
     poll_until,
     remove_dead_nodes,
@@ -43,38 +41,6 @@ def isolate_last_node(cluster):
     observer = connect_with_token(cluster, 2)
     query = "SELECT count(*) FROM system.nodes WHERE state = 'down'"
     wait_until(lambda: fetch_value(observer, query) == 2, description="n2 is cut off")
-
-
-@pytest.mark.parametrize("is_upgraded", [True, pytest.param(False, id="control")])
-def test_upgrade_does_not_apply_a_lost_commit_that_was_repeated(
-    start_cluster, spawn_node, monkeypatch, is_upgraded
-):
-    """An increment was listed as lost and repeated. The dead node stays stopped."""
-    if "PREVIOUS_RUMORDB" not in os.environ:
-        pytest.skip("set PREVIOUS_RUMORDB to the binary of commit 629d09a")
-    current_binary, dead_processes = get_binary_path(), []
-    monkeypatch.setenv("RUMORDB", os.environ["PREVIOUS_RUMORDB"])
-    cluster = start_cluster(3, memory_mib=256)
-    cluster.run_statements(
-        CREATE_TABLE,
-        "CREATE TABLE stock (id int PRIMARY KEY, quantity int)",
-        "INSERT INTO stock VALUES (1, 0)",
-    )
-    increment = "UPDATE stock SET quantity = quantity + 10 WHERE id = 1"
-    import_dead_node_log(
-        cluster, lambda *paths: dead_processes.append(spawn_node(*paths)), increment, True
-    )
-    dead_processes[0].kill()
-    operator = connect_with_token(cluster, 0)
-    query = "SELECT kind FROM system.conflicts WHERE table_name = 'stock'"
-    wait_until(lambda: fetch_rows(operator, query) == [("lost_commit",)])
-    cluster.run_statements(increment, "DELETE FROM system.conflicts")
-    if is_upgraded:
-        monkeypatch.setenv("RUMORDB", current_binary)
-    for index in (0, 1):
-        restart_node(cluster, spawn_node, index)
-    time.sleep(12)
-    assert fetch_value(connect_with_token(cluster, 1), "SELECT quantity FROM stock") == 10
 
 
 @pytest.mark.parametrize(

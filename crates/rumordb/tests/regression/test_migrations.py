@@ -1,7 +1,6 @@
 """DDL beside open transactions, at cut-off nodes and during an upgrade."""
 
 import asyncio
-import os
 import time
 from contextlib import suppress
 
@@ -11,6 +10,7 @@ import psycopg
 import pytest
 import sqlalchemy
 from conftest import ROLE_PASSWORD, fetch_rows, fetch_value, wait_until
+from test_upgrade import use_previous_release
 
 WAIT = "CALL rumordb.wait_until_visible()"
 READ = "SELECT count(*) FROM archive"
@@ -234,15 +234,13 @@ def test_create_table_does_not_remove_rows_that_its_transaction_has_read(cluster
     ]
 
 
+@pytest.mark.upgrade
 @pytest.mark.parametrize(
     "node_order", [(0, 1), (1, 0)], ids=["previous_release_last", "upgraded_node_last"]
 )
-def test_later_reload_wins_during_an_upgrade(start_cluster, monkeypatch, node_order):
+def test_later_reload_wins_during_an_upgrade(start_cluster, node_order):
     """Only node 0 is upgraded. A table is truncated and reloaded at the nodes of `node_order`."""
-    if "PREVIOUS_RUMORDB" not in os.environ:
-        pytest.skip("set PREVIOUS_RUMORDB to the binary of commit 629d09a")
-    with monkeypatch.context() as patch:
-        patch.setenv("RUMORDB", os.environ["PREVIOUS_RUMORDB"])
+    with use_previous_release():
         cluster = start_cluster()
         cluster.run_statements("CREATE TABLE prices (version int PRIMARY KEY)")
     cluster.restart_nodes(0)

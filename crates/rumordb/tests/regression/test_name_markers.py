@@ -1,7 +1,5 @@
 """Late writes beside a commit that renames several tables, and removals of rows that follow a late write."""
 
-import os
-
 import pytest
 from conftest import fetch_rows, fetch_value
 from test_definitions import (
@@ -10,7 +8,7 @@ from test_definitions import (
     fetch_lost_values,
     run_until_visible,
 )
-from test_upgrade import start_previous_cluster, upgrade_nodes
+from test_upgrade import COMMIT_629D09A, start_previous_cluster, upgrade_nodes
 
 SETUP = "; ".join(
     f"CREATE TABLE {name} (id int PRIMARY KEY)"
@@ -90,15 +88,12 @@ def test_late_row_is_listed_after_a_statement_between_the_copy_and_the_removal(
     assert [values for _, values in fetch_lost_values(job)] == [{"id": 2}]
 
 
-@pytest.mark.skipif(
-    "PREVIOUS_RUMORDB" not in os.environ,
-    reason="set PREVIOUS_RUMORDB to the binary of commit 629d09a",
-)
+@pytest.mark.upgrade
 @pytest.mark.parametrize("is_renamed_before_upgrade", [True, False], ids=["before", "control"])
 def test_truncate_lists_no_row_that_was_visible_before_a_rename(
     start_cluster, is_renamed_before_upgrade
 ):
-    cluster = start_previous_cluster(start_cluster, SETUP)
+    cluster = start_previous_cluster(start_cluster, SETUP, release=COMMIT_629D09A)
     if not is_renamed_before_upgrade:
         upgrade_nodes(cluster, 0, 1, 2)
     run_until_visible(connect_as_own_client(cluster, 1)[0], "INSERT INTO orders VALUES (1)")

@@ -1,6 +1,5 @@
 """Reloads during a rolling upgrade from $PREVIOUS_RUMORDB, and loads during a region cut."""
 
-import os
 import subprocess
 
 import pytest
@@ -25,10 +24,7 @@ RELOAD_SCRIPTS = {
 LOAD_TIMEOUT_SECONDS = 48
 
 
-@pytest.mark.skipif(
-    "PREVIOUS_RUMORDB" not in os.environ,
-    reason="set PREVIOUS_RUMORDB to the binary of commit 629d09a",
-)
+@pytest.mark.upgrade
 @pytest.mark.parametrize(
     ("script_name", "node_indexes"),
     [

@@ -1,7 +1,5 @@
 """Rotation scripts that the rules for late writes and publications fail, or judge wrongly."""
 
-import os
-
 import pytest
 from conftest import fetch_rows, fetch_value
 from test_definitions import (
@@ -20,7 +18,7 @@ from test_rotation_scripts import (
     SWAP,
     rotate_beside_writer,
 )
-from test_upgrade import use_previous_release
+from test_upgrade import COMMIT_629D09A, use_previous_release
 
 FILLED_SETUP = f"{SETUP}; INSERT INTO orders VALUES (1)"
 CREATE_STAGING = (
@@ -135,13 +133,13 @@ def test_setup_script_keeps_the_concurrent_rows_of_a_table_with_a_time_key(start
     assert fetch_rows(first, "SELECT store FROM sales") == [(2,)], fetch_lost_values(first)
 
 
-@pytest.mark.skipif("PREVIOUS_RUMORDB" not in os.environ, reason="PREVIOUS_RUMORDB is not set")
+@pytest.mark.upgrade
 @pytest.mark.parametrize("has_policy", [False, True], ids=["one_policy", "control"])
 def test_upgrade_keeps_the_policy_of_equal_concurrent_creations(start_cluster, has_policy):
     creation = "CREATE TABLE IF NOT EXISTS events (id int PRIMARY KEY, at timestamptz NOT NULL)"
     policy = "(retention_column = at, retention_period = '1 year')"
     query = "SELECT reloptions FROM pg_class WHERE relname = 'events'"
-    with use_previous_release():
+    with use_previous_release(COMMIT_629D09A):
         cluster, first, second = connect_across_partition(start_cluster, "SELECT 1")
         first.execute(f"{creation} WITH {policy}")
         second.execute(f"{creation} WITH {policy}" if has_policy else creation)

@@ -5,7 +5,6 @@ import shutil
 from pathlib import Path
 
 import pytest
-import test_upgrade
 from conftest import fetch_rows, fetch_value, wait_until
 from test_creations_during_upgrades import CREATE_EVENTS, POLICY
 from test_definitions import (
@@ -22,8 +21,6 @@ from test_membership import connect_with_token, poll_until
 from test_rotation_scripts import COPY, DROP, LATE_ROW_CONFLICTS, ROTATION
 from test_upgrade import assert_rows_at_all_nodes, start_previous_cluster, upgrade_nodes
 
-requires_previous_release = test_upgrade.pytestmark
-
 CUSTOMER_COLUMNS = "(id int PRIMARY KEY, email text)"
 SELECT_POLICY = "SELECT reloptions FROM pg_class WHERE relname = 'events'"
 
@@ -36,7 +33,7 @@ def connect_after_all_writes(cluster, *writers):
     return connection
 
 
-@requires_previous_release
+@pytest.mark.upgrade
 @pytest.mark.parametrize("is_cut_off", [True, False], ids=["cut_off", "control"])
 def test_table_without_a_policy_keeps_its_rows_after_an_upgrade(start_cluster, is_cut_off):
     """A node that is upgraded while it is cut off does not know the versions of its peers."""
@@ -59,7 +56,7 @@ def test_table_without_a_policy_keeps_its_rows_after_an_upgrade(start_cluster, i
     assert_rows_at_all_nodes(cluster, "SELECT id FROM events", [(1,)])
 
 
-@requires_previous_release
+@pytest.mark.upgrade
 @pytest.mark.parametrize("renaming_index", [1, 0], ids=["older_rename", "control"])
 def test_row_from_before_a_rename_during_an_upgrade_is_listed(start_cluster, renaming_index):
     """Only n0 is upgraded, so the writer and the job cannot see each other."""
@@ -78,7 +75,7 @@ def test_row_from_before_a_rename_during_an_upgrade_is_listed(start_cluster, ren
     assert fetch_lost_values(cleanup) == LATE_ROW_CONFLICTS
 
 
-@requires_previous_release
+@pytest.mark.upgrade
 @pytest.mark.parametrize("has_drop", [True, False], ids=["unrelated_drop", "control"])
 def test_plain_creation_at_an_older_node_keeps_a_load(start_cluster, has_drop):
     cluster = start_previous_cluster(start_cluster, "CREATE TABLE scratch (id int)")
@@ -101,7 +98,7 @@ def test_plain_creation_at_an_older_node_keeps_a_load(start_cluster, has_drop):
     assert (1,) in fetch_rows(connect_with_token(cluster, 0), "TABLE prices")
 
 
-@requires_previous_release
+@pytest.mark.upgrade
 @pytest.mark.parametrize("altering_index", [1, 0], ids=["older", "control"])
 def test_policy_after_equal_creations_survives_an_upgrade(start_cluster, altering_index):
     cluster = start_previous_cluster(start_cluster)

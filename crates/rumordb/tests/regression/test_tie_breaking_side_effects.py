@@ -144,23 +144,24 @@ def test_statement_timeout_frees_the_query_threads(start_cluster, query):
     assert fetch_value(connection, "SELECT count(*) FROM samples") == 300_000
 
 
-@test_upgrade.pytestmark
+@pytest.mark.upgrade
 @ASSIGNED_TIMES
 def test_replicas_converge_after_older_nodes_discard_an_upsert(start_cluster, assigned_time):
-    """n0 is upgraded first. n1 and n2 expire and discard the upserts before their upgrade."""
+    """n0 is down while n1 and n2 expire and discard the upserts. Then all nodes are upgraded."""
     cluster = test_upgrade.start_previous_cluster(
         start_cluster,
         "CREATE TABLE devices (id int PRIMARY KEY, seen_at timestamptz NOT NULL)",
         f"""INSERT INTO devices SELECT i, now() - interval '80 days' FROM generate_series(1, 100) i
             ON CONFLICT (id) DO UPDATE SET seen_at = {assigned_time}""",
+        release=test_upgrade.COMMIT_629D09A,
     )
     wait_until(lambda: not fetch_unequal_partitions(connect_separate_client(cluster, 0)))
-    test_upgrade.upgrade_nodes(cluster, 0)
+    cluster.kill_nodes(0)
     connection = connect_separate_client(cluster, 1)
     wait_for_down_nodes(connection, 1)
     set_retention_period(connection, 70)
     discard_expired_rows(connection)
-    test_upgrade.upgrade_nodes(cluster, 1, 2)
+    test_upgrade.upgrade_nodes(cluster, 0, 1, 2)
     connection = connect_separate_client(cluster, 0)
     wait_for_down_nodes(connection, 0)
     wait_until(

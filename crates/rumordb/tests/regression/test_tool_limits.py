@@ -40,7 +40,7 @@ def test_vacuum_erases_a_row_that_was_deleted_before_a_truncate(start_cluster, i
     assert warnings or find_files(cluster, value) == []
 
 
-@pytest.mark.skipif("PREVIOUS_RUMORDB" not in os.environ, reason="set PREVIOUS_RUMORDB")
+@pytest.mark.upgrade
 @pytest.mark.parametrize("assignment", ["used_at = now()", "count = 1"], ids=["time", "control"])
 def test_deletion_during_an_upgrade_has_seen_the_writes_of_its_token(start_cluster, assignment):
     """The deleting transaction also updates a table with a retention policy."""

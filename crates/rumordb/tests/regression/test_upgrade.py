@@ -1,21 +1,28 @@
-"""Rolling upgrades from commit 629d09a, whose binary is $PREVIOUS_RUMORDB."""
+"""Rolling upgrades from the previous release, whose binary is $PREVIOUS_RUMORDB."""
 
-import base64
+import json
 import os
 import time
-from contextlib import contextmanager
+from contextlib import contextmanager, nullcontext
 from pathlib import Path
 
-import psycopg
 import pytest
 from conftest import fetch_rows, fetch_value, run_rumordb, wait_until
 from test_lost_commits import fetch_rows_or_sqlstate
-from test_membership import connect_with_token, get_node_paths, poll_until
-
-pytestmark = pytest.mark.skipif(
-    "PREVIOUS_RUMORDB" not in os.environ,
-    reason="set PREVIOUS_RUMORDB to the binary of commit 629d09a",
+from test_membership import (
+    CREATE_TABLE,
+    connect_with_token,
+    get_node_paths,
+    import_dead_node_log,
+    is_ready,
+    poll_until,
 )
+
+pytestmark = pytest.mark.upgrade
+
+# The environment variables with the paths of the binaries. Nodes of commit 629d09a are all stopped
+# before an upgrade, so that binary only writes stored data.
+PREVIOUS_RELEASE, COMMIT_629D09A = "PREVIOUS_RUMORDB", "RUMORDB_629D09A"
 
 CREATE_CARTS = (
     "CREATE TABLE carts (id int PRIMARY KEY, used_at timestamptz NOT NULL, item_count int)",
@@ -27,14 +34,17 @@ SELECT_CARTS = "SELECT id, item_count FROM carts ORDER BY id"
 
 
 @contextmanager
-def use_previous_release():
+def use_previous_release(release=PREVIOUS_RELEASE):
+    assert release in os.environ, f"${release} is set only for tests with the marker `upgrade`"
+    binary_path = os.environ[release]
+    assert os.path.exists(binary_path), f"{binary_path} is missing: run .ci/build-previous-releases"
     with pytest.MonkeyPatch.context() as patch:
-        patch.setenv("RUMORDB", os.environ["PREVIOUS_RUMORDB"])
+        patch.setenv("RUMORDB", binary_path)
         yield
 
 
-def start_previous_cluster(start_cluster, *statements, node_count=3):
-    with use_previous_release():
+def start_previous_cluster(start_cluster, *statements, node_count=3, release=PREVIOUS_RELEASE):
+    with use_previous_release(release):
         cluster = start_cluster(node_count, memory_mib=256)
     cluster.run_statements(*statements)
     return cluster
@@ -58,36 +68,6 @@ def assert_rows_at_all_nodes(cluster, query, expected_rows):
         assert rows == expected_rows
 
 
-@pytest.mark.parametrize("is_discarded", [False, True], ids=["hidden", "discarded"])
-def test_rows_that_an_upgraded_node_refreshes_survive_an_expiry_of_the_majority(
-    start_cluster, is_discarded
-):
-    """Rows 1 and 2 are refreshed. Row 3 is too, but concurrently deleted. Row 4 expires."""
-    cluster = start_previous_cluster(start_cluster, *CREATE_CARTS)
-    upgrade_nodes(cluster, 0)
-    upgraded, previous = connect_with_token(cluster, 0), connect_with_token(cluster, 1)
-    previous.execute("DELETE FROM carts WHERE id = 3")
-    upgraded.execute("UPDATE carts SET used_at = now() WHERE item_count IN (10, 30)")
-    for _ in range(2):
-        upgraded.execute(
-            "INSERT INTO carts VALUES (2, now(), 1) ON CONFLICT (id)"
-            " DO UPDATE SET used_at = now(), item_count = carts.item_count + 1"
-        )
-    upgraded.execute("UPDATE carts SET item_count = item_count + 1 WHERE id = 1")
-    previous.execute(SHORTEN_PERIOD)
-    wait_until(lambda: fetch_rows(previous, SELECT_CARTS) == [])
-    if is_discarded:
-        time.sleep(70)
-    upgrade_nodes(cluster, 1, 2)
-    assert_rows_at_all_nodes(cluster, SELECT_CARTS, [(1, 11), (2, 22)])
-    assert_rows_at_all_nodes(cluster, "SELECT item_count FROM carts WHERE id = 2", [(22,)])
-    query = "SELECT primary_key, kind FROM system.conflicts ORDER BY 1"
-    kinds = {1: "expired_row", 2: "expired_row", 3: "missing_row"}
-    assert_rows_at_all_nodes(cluster, query, [(f'{{"id": {id}}}', kinds[id]) for id in kinds])
-    query = "SELECT 1 FROM system.replicas GROUP BY partition_id HAVING count(DISTINCT digest) > 1"
-    assert_rows_at_all_nodes(cluster, query, [])
-
-
 def test_upgraded_majority_commits_no_expiry_before_the_last_node_is_upgraded(start_cluster):
     cluster = start_previous_cluster(start_cluster, *CREATE_CARTS)
     upgrade_nodes(cluster, 0, 1)
@@ -100,33 +80,7 @@ def test_upgraded_majority_commits_no_expiry_before_the_last_node_is_upgraded(st
     assert_rows_at_all_nodes(cluster, SELECT_CARTS, [(1, 10)])
 
 
-def test_table_is_readable_after_a_truncate_on_three_sides(start_cluster):
-    """The load of n0 loses to that of n2 for over a minute, and wins once the earlier TRUNCATE of n1 arrives."""
-    cluster = start_previous_cluster(start_cluster, "CREATE TABLE prices (node int PRIMARY KEY)")
-    upgrade_nodes(cluster, 0)
-    cluster.partition_nodes(1)
-    for index in (1, 0, 2):
-        connect_with_token(cluster, index).execute(
-            f"BEGIN; TRUNCATE prices; INSERT INTO prices VALUES ({index}); COMMIT"
-        )
-    cluster.restart_nodes(2)
-    reader = connect_with_token(cluster, 0)
-    wait_until(lambda: fetch_rows_or_sqlstate(reader, "TABLE prices") == [(2,)])
-    time.sleep(65)
-    cluster.heal_partition()
-    upgrade_nodes(cluster, 1)
-    assert_rows_at_all_nodes(cluster, "TABLE prices", [(0,)])
-    query = "SELECT kind FROM system.conflicts"
-    assert_rows_at_all_nodes(cluster, query, [("dropped_table",)] * 2)
-    cluster.kill_nodes(1)  # Its replicas have never seen the load lose.
-    assert fetch_rows(reader, "TABLE prices") == [(0,)]
-
-
-def get_token_version(token):
-    return base64.urlsafe_b64decode(token[:4])[0]
-
-
-def test_tokens_move_between_releases_unless_they_have_new_entries(start_cluster):
+def test_tokens_move_between_releases(start_cluster):
     cluster = start_previous_cluster(start_cluster, "CREATE TABLE sales (id int PRIMARY KEY)")
     upgrade_nodes(cluster, 0)
     upgraded, previous = connect_with_token(cluster, 0), connect_with_token(cluster, 1)
@@ -144,13 +98,36 @@ def test_tokens_move_between_releases_unless_they_have_new_entries(start_cluster
 
     truncating = connect_with_token(cluster, 0)
     truncating.execute("CREATE TABLE stock (id int PRIMARY KEY); TRUNCATE stock")
-    assert get_token_version(fetch_value(truncating, "SHOW rumordb.session_token")) == 2
-    with pytest.raises(psycopg.errors.InvalidParameterValue):
-        pass_token(truncating, previous)
+    pass_token(truncating, previous)
+    previous.execute("INSERT INTO stock VALUES (1)")
     upgrade_nodes(cluster, 1, 2)
     pass_token(truncating, cluster.connect(1))
     assert_rows_at_all_nodes(cluster, "TABLE items ORDER BY id", [(1, None), (2, 5)])
     assert_rows_at_all_nodes(cluster, "TABLE sales", [(1,)])
+    assert_rows_at_all_nodes(cluster, "TABLE stock", [(1,)])
+
+
+@pytest.mark.parametrize("release", [PREVIOUS_RELEASE, COMMIT_629D09A], ids=["previous", "629d09a"])
+def test_token_and_backup_of_an_earlier_release_open(start_cluster, tmp_path, release):
+    """Only the token tells n1 of the table `items`, because n0 is cut off when it creates that."""
+    cluster = start_previous_cluster(start_cluster, *CREATE_CARTS, release=release)
+    with use_previous_release(release):
+        run_rumordb("backup", "--dsn", cluster.nodes[0]["dsn"], tmp_path / "backup")
+    cluster.partition_nodes(0)
+    writer = connect_with_token(cluster, 0)
+    writer.execute("CREATE TABLE items (id int PRIMARY KEY); INSERT INTO items VALUES (1)")
+    token = fetch_value(writer, "SHOW rumordb.session_token")
+    cluster.restart_nodes()
+    writer = cluster.connect(1)
+    writer.execute(f"SET rumordb.session_token = '{token}'")
+    writer.execute("INSERT INTO items VALUES (2)")
+    cluster.heal_partition()
+    assert_rows_at_all_nodes(cluster, "TABLE items ORDER BY id", [(1,), (2,)])
+
+    restored = start_cluster(node_count=1)
+    run_rumordb("restore", "--dsn", restored.nodes[0]["dsn"], tmp_path / "backup")
+    for source in (cluster, restored):
+        assert_rows_at_all_nodes(source, SELECT_CARTS, [(1, 10), (2, 20), (3, 30), (4, 40)])
 
 
 def test_previous_release_refuses_an_upgraded_directory(start_cluster):
@@ -169,33 +146,16 @@ def test_previous_release_refuses_an_upgraded_directory(start_cluster):
     with use_previous_release():
         config_path, _ = get_node_paths(cluster, 0)
         result = run_rumordb("node", "--config", config_path, check=False, timeout_seconds=20)
-    assert "has version 6" in result.stderr
+    version = json.loads(files[directory / "identity.json"])["version"]
+    assert f"has version {version}, but" in result.stderr
     assert read_files() == files
     cluster.start_nodes()
     assert_rows_at_all_nodes(cluster, SELECT_CARTS, [(5, 50)])
 
 
-@pytest.mark.parametrize("is_expired", [True, pytest.param(False, id="control")])
-def test_returned_row_keeps_or_lists_the_writes_of_older_nodes(start_cluster, is_expired):
-    cluster = start_previous_cluster(start_cluster, *CREATE_CARTS)
-    upgrade_nodes(cluster, 0)
-    upgraded, previous = connect_with_token(cluster, 0), connect_with_token(cluster, 1)
-    previous.execute("UPDATE carts SET item_count = 99 WHERE id = 1")
-    previous.execute("UPDATE carts SET item_count = item_count + 5 WHERE id = 2")
-    upgraded.execute("UPDATE carts SET used_at = now() WHERE id IN (1, 2)")
-    if is_expired:
-        previous.execute(SHORTEN_PERIOD)
-        wait_until(lambda: fetch_rows(previous, SELECT_CARTS) == [])
-    upgrade_nodes(cluster, 1, 2)
-    time.sleep(5)
-    reader = connect_with_token(cluster, 1)
-    rows = fetch_rows(reader, SELECT_CARTS)[:2]
-    conflicts = fetch_rows(reader, "SELECT primary_key, kind, lost_values FROM system.conflicts")
-    assert rows == [(1, 99), (2, 25)] or len(conflicts) >= 2, (rows, conflicts)
-
-
 @pytest.mark.parametrize("case", ["token", "rename", "control"])
-def test_refreshed_rows_return_after_the_upgrade(start_cluster, case):
+def test_refreshed_rows_stay_during_an_upgrade(start_cluster, case):
+    """The older majority commits no expiry while n0 has another protocol version."""
     cluster = start_previous_cluster(
         start_cluster, *CREATE_CARTS, "CREATE TABLE visits (id int PRIMARY KEY)"
     )
@@ -214,20 +174,39 @@ def test_refreshed_rows_return_after_the_upgrade(start_cluster, case):
         if case == "rename":
             upgraded.execute("ALTER TABLE carts RENAME TO baskets")
     previous.execute(SHORTEN_PERIOD)
-    wait_until(lambda: fetch_rows(previous, SELECT_CARTS) == [])
+    time.sleep(10)
+    assert fetch_rows(previous, "SELECT bound FROM system.expiries") == []
     upgrade_nodes(cluster, 1, 2)
-    time.sleep(5)
     query = SELECT_CARTS.replace("carts", "baskets") if case == "rename" else SELECT_CARTS
-    assert fetch_rows(connect_with_token(cluster, 1), query) == [(1, 10), (2, 21)]
+    assert_rows_at_all_nodes(cluster, query, [(1, 10), (2, 21)])
 
 
-def test_refreshed_row_applies_beside_an_equal_column(start_cluster):
-    migration = "ALTER TABLE carts ADD created_at timestamptz DEFAULT now()"
-    cluster = start_previous_cluster(start_cluster, *CREATE_CARTS)
-    upgrade_nodes(cluster, 0)
-    first, second = connect_with_token(cluster, 0), connect_with_token(cluster, 0)
-    first.execute(f"BEGIN; {migration}")
-    second.execute(migration)
-    first.execute("UPDATE carts SET used_at = now(), item_count = 11 WHERE id = 1; COMMIT")
-    upgrade_nodes(cluster, 1, 2)
-    assert_rows_at_all_nodes(cluster, "SELECT item_count FROM carts WHERE id = 1", [(11,)])
+@pytest.mark.parametrize("is_upgraded", [True, pytest.param(False, id="control")])
+def test_upgrade_does_not_apply_a_lost_commit_that_was_repeated(
+    start_cluster, spawn_node, is_upgraded
+):
+    """An increment was listed as lost and repeated. The dead node stays stopped."""
+    dead_processes = []
+    with use_previous_release(COMMIT_629D09A):
+        cluster = start_cluster(3, memory_mib=256)
+        cluster.run_statements(
+            CREATE_TABLE,
+            "CREATE TABLE stock (id int PRIMARY KEY, quantity int)",
+            "INSERT INTO stock VALUES (1, 0)",
+        )
+        increment = "UPDATE stock SET quantity = quantity + 10 WHERE id = 1"
+        import_dead_node_log(
+            cluster, lambda *paths: dead_processes.append(spawn_node(*paths)), increment, True
+        )
+        dead_processes[0].kill()
+        operator = connect_with_token(cluster, 0)
+        query = "SELECT kind FROM system.conflicts WHERE table_name = 'stock'"
+        wait_until(lambda: fetch_rows(operator, query) == [("lost_commit",)])
+        cluster.run_statements(increment, "DELETE FROM system.conflicts")
+    cluster.kill_nodes(0, 1)
+    with nullcontext() if is_upgraded else use_previous_release(COMMIT_629D09A):
+        for index in (0, 1):
+            spawn_node(*get_node_paths(cluster, index))
+    wait_until(lambda: all(map(is_ready, cluster.nodes[:2])), description="n0 and n1 are ready")
+    time.sleep(12)
+    assert fetch_value(connect_with_token(cluster, 1), "SELECT quantity FROM stock") == 10

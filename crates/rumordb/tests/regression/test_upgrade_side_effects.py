@@ -1,19 +1,18 @@
-"""What a rolling upgrade from commit 629d09a does to session tokens and to erasures."""
+"""What a rolling upgrade from the previous release does to session tokens and to erasures."""
 
 import time
 
-import test_upgrade
+import pytest
 from conftest import fetch_rows, fetch_value
 from test_membership import connect_with_token
 from test_upgrade import (
     CREATE_CARTS,
     assert_rows_at_all_nodes,
-    get_token_version,
     start_previous_cluster,
     upgrade_nodes,
 )
 
-pytestmark = test_upgrade.pytestmark
+pytestmark = pytest.mark.upgrade
 
 
 def test_previous_release_accepts_a_token_if_the_roles_precede_the_upgrade(start_cluster):
@@ -32,7 +31,9 @@ def test_previous_release_accepts_a_token_if_the_roles_precede_the_upgrade(start
     previous.execute(f"SET rumordb.session_token = '{token}'")
     previous.execute("INSERT INTO sales VALUES (2)")
     upgraded.execute("REVOKE SELECT ON sales FROM clerk")
-    assert get_token_version(fetch_value(upgraded, "SHOW rumordb.session_token")) == 2
+    token = fetch_value(upgraded, "SHOW rumordb.session_token")
+    previous.execute(f"SET rumordb.session_token = '{token}'")
+    previous.execute("INSERT INTO sales VALUES (3)")
 
 
 def test_vacuum_erases_the_copy_of_a_concurrently_deleted_row(start_cluster):

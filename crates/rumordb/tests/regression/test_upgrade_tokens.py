@@ -4,12 +4,11 @@ import time
 
 import psycopg
 import pytest
-import test_upgrade
 from conftest import ROLE_PASSWORD, fetch_value, wait_until
 from test_membership import connect_with_token
 from test_upgrade import start_previous_cluster, upgrade_nodes
 
-pytestmark = test_upgrade.pytestmark
+pytestmark = pytest.mark.upgrade
 
 CREATE_ROLE = f"CREATE ROLE clerk LOGIN PASSWORD '{ROLE_PASSWORD}'"
 GRANT = "GRANT INSERT ON sales TO clerk"

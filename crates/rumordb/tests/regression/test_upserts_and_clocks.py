@@ -220,9 +220,9 @@ def test_replicas_converge_after_the_expiry_of_an_upsert(start_cluster, assigned
     expire_upserts_and_compare_digests(connection)
 
 
-@test_upgrade.pytestmark
-def test_replicas_converge_after_the_expiry_of_an_upsert_of_the_previous_release(start_cluster):
-    with test_upgrade.use_previous_release():
+@pytest.mark.upgrade
+def test_replicas_converge_after_the_expiry_of_an_upsert_of_commit_629d09a(start_cluster):
+    with test_upgrade.use_previous_release(test_upgrade.COMMIT_629D09A):
         cluster = start_cluster()
         upsert_expired_keys_and_refill_node(cluster, "now()")
     test_upgrade.upgrade_nodes(cluster, 0, 1, 2)

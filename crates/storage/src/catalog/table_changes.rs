@@ -143,26 +143,6 @@ impl TableChanges {
         self.0.is_empty()
     }
 
-    /// Returns whether a session token of format version 1 can hold all entries.
-    pub fn fits_first_token_version(&self) -> bool {
-        self.0.iter().all(|record| match &*record.entry {
-            Entry::AlterTable { alteration, .. } => {
-                !matches!(alteration, Alteration::DropNotNull(_))
-            }
-            Entry::CreateTable { .. }
-            | Entry::DropTable { .. }
-            | Entry::CreateView { .. }
-            | Entry::AddColumn { .. }
-            | Entry::TruncateTable { .. }
-            | Entry::SetIndex { .. }
-            | Entry::SetRetention { .. }
-            | Entry::CreateRelation { .. }
-            | Entry::AddColumnAgain { .. }
-            | Entry::SetSchema { .. } => true,
-            _ => false,
-        })
-    }
-
     /// Adds the changes of `other`.
     pub fn join(&mut self, other: &Self) {
         *self = Self::from_records(self.list_records().chain(other.list_records()));

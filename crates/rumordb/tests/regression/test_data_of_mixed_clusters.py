@@ -1,0 +1,130 @@
+"""Opens the data that nodes of release 0.2.0 and of commit 629d09a have stored beside each other.
+
+There, a commit of 0.2.0 has a copy of each row whose time it assigns, which undoes an expiry of the older nodes.
+"""
+
+import time
+
+import pytest
+from conftest import fetch_rows, fetch_value, wait_until
+from test_lost_commits import fetch_rows_or_sqlstate
+from test_membership import connect_with_token
+from test_upgrade import (
+    COMMIT_629D09A,
+    CREATE_CARTS,
+    SELECT_CARTS,
+    SHORTEN_PERIOD,
+    assert_rows_at_all_nodes,
+    start_previous_cluster,
+    upgrade_nodes,
+    use_previous_release,
+)
+
+pytestmark = pytest.mark.upgrade
+
+
+def start_mixed_cluster(start_cluster, statements=CREATE_CARTS):
+    """Start n0 with release 0.2.0, and n1 and n2 with commit 629d09a."""
+    cluster = start_previous_cluster(start_cluster, *statements, release=COMMIT_629D09A)
+    with use_previous_release():
+        upgrade_nodes(cluster, 0)
+    return cluster
+
+
+@pytest.mark.parametrize("is_discarded", [False, True], ids=["hidden", "discarded"])
+def test_rows_that_an_upgraded_node_refreshes_survive_an_expiry_of_the_majority(
+    start_cluster, is_discarded
+):
+    """Rows 1 and 2 are refreshed. Row 3 is too, but concurrently deleted. Row 4 expires."""
+    cluster = start_mixed_cluster(start_cluster)
+    upgraded, previous = connect_with_token(cluster, 0), connect_with_token(cluster, 1)
+    previous.execute("DELETE FROM carts WHERE id = 3")
+    upgraded.execute("UPDATE carts SET used_at = now() WHERE item_count IN (10, 30)")
+    for _ in range(2):
+        upgraded.execute(
+            "INSERT INTO carts VALUES (2, now(), 1) ON CONFLICT (id)"
+            " DO UPDATE SET used_at = now(), item_count = carts.item_count + 1"
+        )
+    upgraded.execute("UPDATE carts SET item_count = item_count + 1 WHERE id = 1")
+    previous.execute(SHORTEN_PERIOD)
+    wait_until(lambda: fetch_rows(previous, SELECT_CARTS) == [])
+    if is_discarded:
+        time.sleep(70)
+    upgrade_nodes(cluster, 0, 1, 2)
+    assert_rows_at_all_nodes(cluster, SELECT_CARTS, [(1, 11), (2, 22)])
+    assert_rows_at_all_nodes(cluster, "SELECT item_count FROM carts WHERE id = 2", [(22,)])
+    query = "SELECT primary_key, kind FROM system.conflicts ORDER BY 1"
+    kinds = {1: "expired_row", 2: "expired_row", 3: "missing_row"}
+    assert_rows_at_all_nodes(cluster, query, [(f'{{"id": {id}}}', kinds[id]) for id in kinds])
+    query = "SELECT 1 FROM system.replicas GROUP BY partition_id HAVING count(DISTINCT digest) > 1"
+    assert_rows_at_all_nodes(cluster, query, [])
+
+
+@pytest.mark.parametrize("is_expired", [True, pytest.param(False, id="control")])
+def test_returned_row_keeps_or_lists_the_writes_of_older_nodes(start_cluster, is_expired):
+    cluster = start_mixed_cluster(start_cluster)
+    upgraded, previous = connect_with_token(cluster, 0), connect_with_token(cluster, 1)
+    previous.execute("UPDATE carts SET item_count = 99 WHERE id = 1")
+    previous.execute("UPDATE carts SET item_count = item_count + 5 WHERE id = 2")
+    upgraded.execute("UPDATE carts SET used_at = now() WHERE id IN (1, 2)")
+    if is_expired:
+        previous.execute(SHORTEN_PERIOD)
+        wait_until(lambda: fetch_rows(previous, SELECT_CARTS) == [])
+    upgrade_nodes(cluster, 0, 1, 2)
+    time.sleep(5)
+    reader = connect_with_token(cluster, 1)
+    rows = fetch_rows(reader, SELECT_CARTS)[:2]
+    conflicts = fetch_rows(reader, "SELECT primary_key, kind, lost_values FROM system.conflicts")
+    assert rows == [(1, 99), (2, 25)] or len(conflicts) >= 2, (rows, conflicts)
+
+
+def test_refreshed_row_applies_beside_an_equal_column(start_cluster):
+    migration = "ALTER TABLE carts ADD created_at timestamptz DEFAULT now()"
+    cluster = start_mixed_cluster(start_cluster)
+    first, second = connect_with_token(cluster, 0), connect_with_token(cluster, 0)
+    first.execute(f"BEGIN; {migration}")
+    second.execute(migration)
+    first.execute("UPDATE carts SET used_at = now(), item_count = 11 WHERE id = 1; COMMIT")
+    upgrade_nodes(cluster, 0, 1, 2)
+    assert_rows_at_all_nodes(cluster, "SELECT item_count FROM carts WHERE id = 1", [(11,)])
+
+
+@pytest.mark.parametrize("is_expired", [False, True], ids=["stored", "expired"])
+def test_row_copy_does_not_undo_a_deletion_in_its_token(start_cluster, is_expired):
+    """The upgraded node copies rows 1 and 2, because it cannot read the deletion of row 2."""
+    cluster = start_mixed_cluster(start_cluster)
+    upgraded, previous = connect_with_token(cluster, 0), connect_with_token(cluster, 1)
+    query = "SELECT 1 FROM system.nodes WHERE state = 'down'"
+    wait_until(lambda: len(fetch_rows(upgraded, query)) == 2)
+    previous.execute("DELETE FROM carts WHERE id IN (2, 3, 4)")
+    token = fetch_value(previous, "SHOW rumordb.session_token")
+    upgraded.execute(f"SET rumordb.session_token = '{token}'")
+    upgraded.execute("UPDATE carts SET used_at = now() WHERE id IN (1, 2)")
+    if is_expired:
+        previous.execute(SHORTEN_PERIOD)
+        wait_until(lambda: fetch_rows(previous, SELECT_CARTS) == [])
+    token = fetch_value(upgraded, "SHOW rumordb.session_token")
+    upgrade_nodes(cluster, 0, 1, 2)
+    cluster.run_statements(f"SET rumordb.session_token = '{token}'")
+    query = "SELECT id, used_at > '2001-01-01' FROM carts"
+    assert_rows_at_all_nodes(cluster, query, [(1, True)])
+
+
+def test_table_is_readable_after_a_truncate_on_three_sides(start_cluster):
+    """The load of n0 loses to that of n2 for over a minute, and wins once the earlier TRUNCATE of n1 arrives."""
+    cluster = start_mixed_cluster(start_cluster, ["CREATE TABLE prices (node int PRIMARY KEY)"])
+    cluster.partition_nodes(1)
+    for index in (1, 0, 2):
+        connect_with_token(cluster, index).execute(
+            f"BEGIN; TRUNCATE prices; INSERT INTO prices VALUES ({index}); COMMIT"
+        )
+    cluster.restart_nodes()
+    reader = connect_with_token(cluster, 0)
+    wait_until(lambda: fetch_rows_or_sqlstate(reader, "TABLE prices") == [(2,)])
+    time.sleep(65)
+    cluster.heal_partition()
+    assert_rows_at_all_nodes(cluster, "TABLE prices", [(0,)])
+    query = "SELECT kind FROM system.conflicts"
+    assert_rows_at_all_nodes(cluster, query, [("dropped_table",)] * 2)
+    cluster.kill_nodes(1)  # Its replicas have never seen the load lose.
+    assert fetch_rows(reader, "TABLE prices") == [(0,)]
