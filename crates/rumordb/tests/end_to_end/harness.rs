@@ -262,9 +262,10 @@ impl Drop for Cluster {
     }
 }
 
-/// Returns a command that runs the built binary with `arguments`.
+/// Returns a command that runs the built binary, or that in the variable `RUMORDB`, with `arguments`.
 pub fn build_command<'a>(arguments: impl IntoIterator<Item = &'a str>) -> Command {
-    let mut command = Command::new(env!("CARGO_BIN_EXE_rumordb"));
+    let program = std::env::var_os("RUMORDB").unwrap_or(env!("CARGO_BIN_EXE_rumordb").into());
+    let mut command = Command::new(program);
     command.args(arguments);
     command
 }

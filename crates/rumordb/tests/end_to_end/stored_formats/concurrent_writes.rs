@@ -1,18 +1,13 @@
-//! Concurrent writes, a session token and a backup of version 0.1. Each commit keeps the result and
-//! the conflicts that it has in that version, also where the conflict rule has changed since.
+//! Concurrent writes, a session token and a backup of each earlier release. Each commit keeps the result and
+//! the conflicts that it has in that release, also where the conflict rule has changed since.
 
 use std::fs;
 
 use tokio_postgres::Client;
 
-use super::{create_cluster, extract_cluster, is_fixture_requested, run_tar};
+use super::{build_archive_path, create_cluster, extract_cluster, is_fixture_requested, run_tar};
 use crate::backup::build_transfer_command;
 use crate::harness::{Cluster, query_lines, query_rows, run_successfully, wait_for_lines};
-
-const ARCHIVE_PATH: &str = concat!(
-    env!("CARGO_MANIFEST_DIR"),
-    "/tests/end_to_end/stored_formats/version-0.1-concurrent-writes.tar.gz"
-);
 
 /// The tables get the same writes. In the archive, the writes to the first are reconciled, and
 /// those to the second are still on their sides of a network partition.
@@ -70,18 +65,45 @@ const EXPECTED_CONFLICTS: &[&str] = &[
     r#"{"id": 14}|insert_after_delete|{}"#,
 ];
 
+/// The rows and the conflicts of each table.
+type Results = [Vec<&'static str>; 2];
+
 #[tokio::test]
 async fn commits_token_and_backup_of_the_first_version_keep_their_results() {
+    check_release("version-0.1", [EXPECTED_ROWS.into(), EXPECTED_CONFLICTS.into()]).await;
+}
+
+#[tokio::test]
+async fn commits_token_and_backup_of_commit_629d09a_keep_their_results() {
+    check_release("commit-629d09a", build_later_results()).await;
+}
+
+#[tokio::test]
+async fn commits_token_and_backup_of_version_0_2_keep_their_results() {
+    check_release("version-0.2", build_later_results()).await;
+}
+
+/// Later releases add up the intervals of row 10, and list the conflicts of rows 2 and 15.
+fn build_later_results() -> Results {
+    let [mut rows, mut conflicts] = [EXPECTED_ROWS, EXPECTED_CONFLICTS].map(Vec::from);
+    rows[10] = "10|10|5.00|1.5|2 days 01:00:00";
+    conflicts.insert(1, r#"{"id": 2}|concurrent_update|{"quantity": 9}"#);
+    conflicts.push(r#"{"id": 15}|concurrent_key_change|{"id": 200}"#);
+    [rows, conflicts]
+}
+
+async fn check_release(name: &str, expected: Results) {
+    let archive_path = build_archive_path(&format!("{name}-concurrent-writes"));
     if is_fixture_requested() {
-        write_archive().await;
+        write_archive(&archive_path).await;
     }
-    let cluster = extract_cluster(ARCHIVE_PATH).await;
+    let cluster = extract_cluster(&archive_path).await;
     let client = cluster.connect_client(0).await;
     let token = fs::read_to_string(cluster.get_directory().join("token")).unwrap();
     cluster.wait_until_up().await;
     query_rows(&client, &format!("SET rumordb.session_token = '{token}'")).await;
     assert_eq!(query_lines(&client, "TABLE created_in_token").await, ["1"]);
-    wait_for_expected_results(&client).await;
+    wait_for_results(&client, &expected).await;
 
     // A node with an empty disk replays all commits with the current code.
     cluster.wait_until_converged().await;
@@ -93,7 +115,7 @@ async fn commits_token_and_backup_of_the_first_version_keep_their_results() {
     for table in TABLE_NAMES {
         query_rows(&client, &format!("UPDATE {table} SET quantity = quantity + 0")).await;
     }
-    wait_for_expected_results(&client).await;
+    wait_for_results(&client, &expected).await;
     cluster.assert_identical_exports().await;
 
     let restored = Cluster::start(1, 1).await;
@@ -101,21 +123,21 @@ async fn commits_token_and_backup_of_the_first_version_keep_their_results() {
     let dsn = restored.get_node(0).dsn;
     run_successfully(build_transfer_command("restore", &dsn, &backup_directory)).await;
     let client = restored.connect_client(0).await;
-    assert_eq!(query_lines(&client, "SELECT * FROM reconciled ORDER BY id").await, EXPECTED_ROWS);
+    assert_eq!(query_lines(&client, "SELECT * FROM reconciled ORDER BY id").await, expected[0]);
 }
 
-async fn wait_for_expected_results(client: &Client) {
+async fn wait_for_results(client: &Client, [rows, conflicts]: &Results) {
     for table in TABLE_NAMES {
         let sql = format!(
             "SELECT primary_key, kind, lost_values FROM system.conflicts \
              WHERE table_name = '{table}' ORDER BY length(primary_key), 1, 2"
         );
-        wait_for_lines(client, &format!("SELECT * FROM {table} ORDER BY id"), EXPECTED_ROWS).await;
-        wait_for_lines(client, &sql, EXPECTED_CONFLICTS).await;
+        wait_for_lines(client, &format!("SELECT * FROM {table} ORDER BY id"), rows).await;
+        wait_for_lines(client, &sql, conflicts).await;
     }
 }
 
-async fn write_archive() {
+async fn write_archive(archive_path: &str) {
     let cluster = create_cluster(1).await;
     cluster.run_admin_command("add-node --count 3").await;
     cluster.restart_nodes().await;
@@ -141,7 +163,7 @@ async fn write_archive() {
     let token = query_lines(&clients[0], "SHOW rumordb.session_token").await.concat();
     fs::write(directory.join("token"), token).unwrap();
     cluster.kill_nodes(&[0, 1, 2, 3]).await;
-    run_tar(&cluster, &["-czf", ARCHIVE_PATH, "n0", "n1", "n2", "n3", "backup", "token"]).await;
+    run_tar(&cluster, &["-czf", archive_path, "n0", "n1", "n2", "n3", "backup", "token"]).await;
 }
 
 /// Creates the rows for [`STATEMENT_PAIRS`], and one more whose key both `clients` change at once.

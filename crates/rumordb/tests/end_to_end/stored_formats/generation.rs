@@ -5,20 +5,20 @@ use std::time::Duration;
 
 use tokio_postgres::Client;
 
-use super::{ARCHIVE_PATH, create_cluster, run_tar};
+use super::{create_cluster, run_tar};
 use crate::harness::{commit_lines, query_rows, wait_for_lines};
 
 /// Exceeds the minute after which replicas discard expired rows and dropped tables, plus the
 /// interval of storage's checkpoints.
 const RECLAMATION_DELAY: Duration = Duration::from_secs(100);
 
-pub async fn write_archive() {
+pub async fn write_archive(archive_path: &str, added_statements: &str) {
     let cluster = create_cluster(1).await;
     cluster.run_admin_command("add-node --count 4").await;
     cluster.restart_nodes().await;
     cluster.run_admin_command("status --wait").await;
     let client = cluster.connect_client(4).await;
-    for statement in include_str!("objects.sql").split(";\n") {
+    for statement in [include_str!("objects.sql"), added_statements].concat().split(";\n") {
         query_rows(&client, statement).await;
     }
     copy_sales(&client, 1..=100, "sealed origin").await;
@@ -50,7 +50,7 @@ pub async fn write_archive() {
     copy_sales(&cluster.connect_client(3).await, 201..=300, "commit log").await;
     copy_sales(&cluster.connect_client(3).await, 301..=20_300, "bulk log").await;
     cluster.kill_nodes(&[0, 1, 2, 3]).await;
-    run_tar(&cluster, &["-czf", ARCHIVE_PATH, "n0", "n1", "n2", "n3"]).await;
+    run_tar(&cluster, &["-czf", archive_path, "n0", "n1", "n2", "n3"]).await;
 }
 
 async fn copy_sales(client: &Client, ids: impl Iterator<Item = u32>, location: &str) {

@@ -1,8 +1,8 @@
-//! Opens the data directories, tokens and backups of version 0.1, which later versions must keep reading.
+//! Opens the data directories, tokens and backups of earlier releases, which later ones must keep reading.
 //!
-//! That version (commit fdb6bb5) is released, so its archives must not be replaced with those of a
-//! later binary. With `RUMORDB_WRITE_FIXTURE=1` each test first writes its archive: use that, under a
-//! new file name, to add the archives of another release.
+//! Version 0.1 is commit fdb6bb5, and version 0.2 is commit b7bc9374. Their archives must not be replaced
+//! with those of a later binary. To add a release, add its tests, and run them once with its binary in
+//! `RUMORDB` and with `RUMORDB_WRITE_FIXTURE=1`, which makes each test write its archive first.
 
 mod concurrent_writes;
 mod generation;
@@ -15,10 +15,25 @@ use tokio_postgres::{Config, NoTls};
 
 use crate::harness::{Cluster, get_error_code, query_rows, run_successfully, wait_for_lines};
 
-const ARCHIVE_PATH: &str =
-    concat!(env!("CARGO_MANIFEST_DIR"), "/tests/end_to_end/stored_formats/version-0.1.tar.gz");
+/// A query and its lines.
+type ExpectedResult = (&'static str, &'static [&'static str]);
 
-const EXPECTED_RESULTS: [(&str, &[&str]); 14] = [
+/// The results of `objects-0.2.sql`.
+const EXPECTED_RESULTS_0_2: [ExpectedResult; 5] = [
+    (
+        "SELECT id, remark, cents FROM shop.purchases ORDER BY 1",
+        &["1|new|3", "2|upserted|2", "40|new|4"],
+    ),
+    ("TABLE shop.revenue", &["9"]),
+    ("SELECT obj_description('shop.purchases'::regclass, 'pg_class')", &["renamed"]),
+    ("TABLE shop.staging", &["2|kept"]),
+    (
+        "SELECT table_name, kind, lost_values FROM system.conflicts WHERE table_name LIKE 'shop.%'",
+        &[r#"shop.staging|duplicate_key|{"id": 1, "note": "archived"}"#],
+    ),
+];
+
+const EXPECTED_RESULTS: [ExpectedResult; 14] = [
     (
         "SELECT * FROM every_type WHERE id = 1",
         &["1|t|-32768|9223372036854775807|1.5|NaN|-12.34|12345678901234567890123|ä|tea|\\x00ff|\
@@ -49,7 +64,7 @@ const EXPECTED_RESULTS: [(&str, &[&str]); 14] = [
         &["{retention_column=day,\"retention_period=1 year\"}", "NULL"],
     ),
     (
-        "SELECT table_name, kind FROM system.conflicts ORDER BY 1",
+        "SELECT table_name, kind FROM system.conflicts WHERE table_name NOT LIKE 'shop.%' ORDER BY 1",
         &["events|expired_row", "stock|duplicate_key"],
     ),
     (
@@ -70,14 +85,35 @@ const EXPECTED_RESULTS: [(&str, &[&str]); 14] = [
 
 #[tokio::test]
 async fn data_directories_of_the_first_version_are_readable_and_writable() {
+    check_data_directories("version-0.1", "", &[]).await;
+}
+
+#[tokio::test]
+async fn data_directories_of_commit_629d09a_are_readable_and_writable() {
+    check_data_directories("commit-629d09a", "", &[]).await;
+}
+
+#[tokio::test]
+async fn data_directories_of_version_0_2_are_readable_and_writable() {
+    check_data_directories("version-0.2", include_str!("objects-0.2.sql"), &EXPECTED_RESULTS_0_2)
+        .await;
+}
+
+/// Checks the archive `name`, whose release has also run `added_statements`, with `added_results`.
+async fn check_data_directories(
+    name: &str,
+    added_statements: &str,
+    added_results: &[ExpectedResult],
+) {
+    let archive_path = build_archive_path(name);
     if is_fixture_requested() {
-        generation::write_archive().await;
+        generation::write_archive(&archive_path, added_statements).await;
     }
-    let cluster = extract_cluster(ARCHIVE_PATH).await;
+    let cluster = extract_cluster(&archive_path).await;
     cluster.run_admin_command("status --wait").await;
 
     let client = cluster.connect_client(0).await;
-    for (sql, expected) in EXPECTED_RESULTS {
+    for (sql, expected) in EXPECTED_RESULTS.iter().chain(added_results) {
         wait_for_lines(&client, sql, expected).await;
     }
     let mut config: Config = cluster.get_node(2).dsn.parse().unwrap();
@@ -94,7 +130,11 @@ async fn data_directories_of_the_first_version_are_readable_and_writable() {
     query_rows(&client, sql).await;
     wait_for_lines(&client, "TABLE totals", &["1000|500658"]).await;
     wait_for_lines(&till, "SELECT has_table_privilege('totals', 'select')", &["t"]).await;
-    assert_eq!(get_error_code(&till, "TABLE totals").await, "42501");
+    // A view of version 0.1 reads with the privileges of the session, and later ones with their owner's.
+    match name {
+        "version-0.1" => assert_eq!(get_error_code(&till, "TABLE totals").await, "42501"),
+        _ => wait_for_lines(&till, "TABLE totals", &["1000|500658"]).await,
+    }
 
     // A node skips or sets aside what it cannot decode, and recovers it from its peers.
     for node in cluster.list_nodes() {
@@ -105,6 +145,10 @@ async fn data_directories_of_the_first_version_are_readable_and_writable() {
     }
     cluster.run_admin_command("remove-node n1").await;
     cluster.assert_identical_exports().await;
+}
+
+fn build_archive_path(name: &str) -> String {
+    format!("{}/tests/end_to_end/stored_formats/{name}.tar.gz", env!("CARGO_MANIFEST_DIR"))
 }
 
 fn is_fixture_requested() -> bool {
