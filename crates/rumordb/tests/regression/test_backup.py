@@ -138,6 +138,7 @@ def test_load_of_some_columns_changes_every_row_or_fails(start_cluster, tmp_path
     )
 
 
+@pytest.mark.load_sensitive
 @pytest.mark.parametrize(
     "disk_mib", [pytest.param(64, id="full_disk"), pytest.param(1024, id="control")]
 )

@@ -84,6 +84,7 @@ def test_unprepared_statements_do_not_retain_catalog_versions(start_cluster):
     )
 
 
+@pytest.mark.load_sensitive
 def test_cpu_time_of_ddl_does_not_grow_with_unrelated_tables(start_cluster):
     """The CPU time of 30 CREATE TABLE statements beside 1,000 tables is at most 5 times that beside none."""
     cluster = start_cluster(node_count=3)

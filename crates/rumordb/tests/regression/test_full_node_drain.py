@@ -1,11 +1,13 @@
 """A layout change with a node whose disk is full."""
 
+import pytest
 from conftest import fetch_value, run_rumordb, wait_until
 from test_guards import capture_error
 from test_membership import get_node_paths
 from test_review import insert_blobs, start_cluster_with_small_disk  # noqa: F401
 
 
+@pytest.mark.load_sensitive
 def test_node_with_a_full_disk_can_be_drained(start_cluster_with_small_disk, spawn_node):  # noqa: F811
     cluster, _ = start_cluster_with_small_disk(2)
     run_rumordb("admin", "add-node", "--data-dir", cluster.directory)

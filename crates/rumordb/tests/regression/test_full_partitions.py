@@ -2,6 +2,7 @@
 
 import time
 
+import pytest
 from conftest import wait_until
 from test_full_replica import start_cluster_with_small_disks  # noqa: F401
 from test_guards import capture_error
@@ -12,6 +13,7 @@ ADD_TIME_COLUMN = "ALTER TABLE blobs ADD created_at timestamptz NOT NULL DEFAULT
 SET_RETENTION = "ALTER TABLE blobs SET (retention_column = created_at, retention_period = '1 day')"
 
 
+@pytest.mark.load_sensitive
 def test_expiry_frees_replicas_that_refuse_rows(start_cluster_with_small_disks):  # noqa: F811
     cluster = start_cluster_with_small_disks(4, [1, 2, 3])
     cluster.run_statements(ADD_TIME_COLUMN)
@@ -23,6 +25,7 @@ def test_expiry_frees_replicas_that_refuse_rows(start_cluster_with_small_disks):
     wait_until(lambda: not capture_error(full_writer, "INSERT INTO sales VALUES (1)"), 100)
 
 
+@pytest.mark.load_sensitive
 def test_conflicts_are_readable_after_a_truncate_behind_refused_rows(
     start_cluster_with_small_disks,  # noqa: F811
 ):

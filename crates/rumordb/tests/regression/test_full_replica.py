@@ -17,6 +17,7 @@ from test_review import insert_blobs, start_cluster_with_small_disk  # noqa: F40
 from test_storage import connect_session
 
 
+@pytest.mark.load_sensitive
 def test_drop_table_frees_full_disk_whose_backlog_has_rows_of_other_tables(
     start_cluster_with_small_disk,  # noqa: F811
 ):
@@ -45,6 +46,7 @@ def test_drop_table_frees_full_disk_whose_backlog_has_rows_of_other_tables(
     assert fetch_value(connection, "SELECT count(*) FROM sales") == 401
 
 
+@pytest.mark.load_sensitive
 @pytest.mark.parametrize("mib_count", [22, pytest.param(12, id="control")])
 def test_acknowledged_copy_is_readable_on_a_disk_with_free_space(
     start_cluster, tmp_path, mib_count
@@ -97,6 +99,7 @@ def copy_blobs(connection, first_id, mib_count):
             copy.write_row((first_id + index, os.urandom(64 << 10)))
 
 
+@pytest.mark.load_sensitive
 @pytest.mark.parametrize("mib_count", [1, 9])
 def test_single_node_refuses_the_commit_that_does_not_fit_and_drops_its_table(
     start_cluster_with_small_disks, mib_count
@@ -128,6 +131,7 @@ def test_single_node_refuses_the_commit_that_does_not_fit_and_drops_its_table(
     assert fetch_value(connection, "SELECT count(*) FROM sales") == 2
 
 
+@pytest.mark.load_sensitive
 def test_open_transaction_keeps_no_dropped_table_on_a_full_disk(start_cluster_with_small_disks):
     cluster = start_cluster_with_small_disks(1, [0])
     cluster.run_statements("INSERT INTO blobs VALUES (1)")
@@ -138,6 +142,7 @@ def test_open_transaction_keeps_no_dropped_table_on_a_full_disk(start_cluster_wi
     assert wait_until(lambda: capture_error(reader, "TABLE blobs"), 120).sqlstate == "40001"
 
 
+@pytest.mark.load_sensitive
 def test_drop_table_behind_rows_that_no_replica_has_room_for_frees_all_disks(
     start_cluster_with_small_disks,
 ):
@@ -155,6 +160,7 @@ def test_drop_table_behind_rows_that_no_replica_has_room_for_frees_all_disks(
     wait_for_equal_digests(reader)
 
 
+@pytest.mark.load_sensitive
 def test_drop_table_frees_the_disk_after_updates_of_wide_rows(start_cluster_with_small_disks):
     """Each small commit stores a new version of 20 MiB of rows."""
     connection = start_cluster_with_small_disks(1, [0]).connect()
@@ -173,6 +179,7 @@ def test_drop_table_frees_the_disk_after_updates_of_wide_rows(start_cluster_with
     wait_until(lambda: not capture_error(connection, "TABLE sales"), 130)
 
 
+@pytest.mark.load_sensitive
 def test_acknowledged_small_commits_are_readable_on_a_full_disk(start_cluster_with_small_disks):
     connection, row_count, refusal_count = start_cluster_with_small_disks(1, [0]).connect(), 0, 0
     while refusal_count < 8:
@@ -188,6 +195,7 @@ def test_acknowledged_small_commits_are_readable_on_a_full_disk(start_cluster_wi
     assert fetch_value(connection, "SELECT count(*) FROM blobs") == row_count
 
 
+@pytest.mark.load_sensitive
 def test_session_reads_other_tables_after_a_refusal_of_a_discarded_one(
     start_cluster_with_small_disks,
 ):

@@ -579,6 +579,7 @@ def small_disk_cluster(start_cluster):
         subprocess.run(["umount", data_directory], check=False)
 
 
+@pytest.mark.load_sensitive
 @pytest.mark.parametrize("multiplier", [pytest.param(20, id="control"), 300])
 def test_spilling_query_does_not_fail_writes(small_disk_cluster, multiplier):
     """A node that is short of disk space fails queries first, so spill files leave room for writes."""
@@ -619,6 +620,7 @@ def test_timed_out_statements_do_not_block_writes(start_cluster, query):
     assert capture_error(writer, "INSERT INTO numbers VALUES (1, 1, 'a')") is None
 
 
+@pytest.mark.load_sensitive
 @pytest.mark.parametrize(
     "query",
     [
@@ -651,6 +653,7 @@ def test_statement_timeout_frees_query_threads(start_cluster, query):
     )
 
 
+@pytest.mark.load_sensitive
 @pytest.mark.parametrize("request_count", [pytest.param(1, id="control"), 50_000])
 def test_terminate_backend_ends_connection_whose_client_does_not_read(start_cluster, request_count):
     """pg_terminate_backend frees a connection and its cursor, also if its client does not read the responses."""

@@ -218,6 +218,7 @@ def measure_failure_seconds(connection, query):
     return time.monotonic() - start_time
 
 
+@pytest.mark.load_sensitive
 @needs_nftables
 @pytest.mark.parametrize("protocols", ["tcp", "tcp, udp"], ids=["tcp_only", "control"])
 def test_key_lookup_fails_within_10_seconds_while_a_firewall_drops_the_connections_to_its_replicas(
@@ -230,6 +231,7 @@ def test_key_lookup_fails_within_10_seconds_while_a_firewall_drops_the_connectio
         assert measure_failure_seconds(cluster.connect(3), "SELECT * FROM stock WHERE id = 1") < 10
 
 
+@pytest.mark.load_sensitive
 @pytest.mark.parametrize("table", ["system.conflicts", "stock"], ids=["conflicts", "control"])
 def test_query_of_conflicts_fails_within_10_seconds(start_cluster, table):
     """The session's token has a commit of the unreachable node n5."""
@@ -359,6 +361,7 @@ def test_wait_until_visible_ends_at_a_node_that_reaches_all_others(start_cluster
             assert error.sqlstate == "58R01"
 
 
+@pytest.mark.load_sensitive
 @needs_nftables
 @pytest.mark.parametrize("other_index", [1, 0], ids=["pool", "control"])
 def test_first_insert_after_an_isolation_takes_under_one_second(start_cluster, other_index):

@@ -42,6 +42,7 @@ def test_join_with_filter_on_long_dimension_text_does_not_run_out_of_memory(
     assert fetch_rows(connection, DESCRIPTION_QUERY) == [(100_000, 200_000)]
 
 
+@pytest.mark.load_sensitive
 @pytest.mark.parametrize("join_strategy", ["auto", pytest.param("shuffle", id="control_shuffle")])
 def test_nodes_release_memory_after_join_with_filter_on_long_dimension_text(
     start_cluster, join_strategy
@@ -143,6 +144,7 @@ def test_join_with_heavy_hitter_in_smaller_table_ends_in_seconds(start_cluster, 
     assert fetch_value(connection, VISIT_QUERY) == 149_939_250
 
 
+@pytest.mark.load_sensitive
 @pytest.mark.parametrize("join_strategy", ["auto", pytest.param("shuffle", id="control_shuffle")])
 def test_statement_timeout_frees_threads_of_join_with_heavy_hitter(start_cluster, join_strategy):
     """statement_timeout frees the threads of a query on every node."""

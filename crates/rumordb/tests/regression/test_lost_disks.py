@@ -169,6 +169,7 @@ def test_commits_that_a_returned_dead_node_mirrored_apply(start_cluster, spawn_n
     assert fetch_value(reader, "SELECT count(*) FROM sales WHERE id <= 10") == 10
 
 
+@pytest.mark.load_sensitive
 def test_void_reload_does_not_empty_a_table_after_a_full_disk(start_cluster):
     """As at its own node, but the disk of n0 is full, so n0 discards the old rows at once."""
     cluster = start_with_sales(start_cluster)
@@ -279,6 +280,7 @@ def test_sequential_disk_replacements_lose_no_commit(start_cluster, has_dependen
     assert (row_count, conflicts) == (11, [])
 
 
+@pytest.mark.load_sensitive
 @pytest.mark.parametrize("subject", ["copies", "row_count"])
 def test_cut_off_node_accepts_130_mb_on_a_disk_of_300_mib(start_cluster, subject):
     cluster = start_cluster(3, memory_mib=256)

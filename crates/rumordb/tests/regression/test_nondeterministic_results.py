@@ -63,6 +63,7 @@ def open_idle_cursors(cluster, limit, cursor_count):
 LIMITS = [pytest.param("LIMIT 3000000", id="limit"), pytest.param("", id="control")]
 
 
+@pytest.mark.load_sensitive
 @pytest.mark.parametrize("limit", LIMITS)
 def test_idle_cursor_does_not_fail_writes(small_disk_cluster, limit):  # noqa: F811
     """170 MB of rows fit on the disk of 300 MiB."""

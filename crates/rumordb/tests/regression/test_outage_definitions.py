@@ -51,6 +51,7 @@ def test_table_is_readable_after_create_if_not_exists_beside_deferred_ddl(cluste
     assert fetch_rows(other, "TABLE migrations") == []
 
 
+@pytest.mark.load_sensitive
 @pytest.mark.parametrize("has_token", [False, True], ids=["deferred", "control"])
 def test_deferred_ddl_does_not_wait_for_its_visibility(cluster, has_token):
     cluster.run_statements("CREATE TABLE sales (id int)")

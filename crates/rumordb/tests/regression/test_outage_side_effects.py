@@ -137,6 +137,7 @@ def test_restarted_node_publishes_the_writes_of_a_killed_writers_client(
     assert fetch_value(cluster.connect(1), query) == 3
 
 
+@pytest.mark.load_sensitive
 @pytest.mark.parametrize("has_deferred_write", [True, False], ids=["deferred", "control"])
 def test_vacuum_returns_beside_a_deferred_write_of_another_client(
     start_cluster, has_deferred_write

@@ -43,6 +43,7 @@ def test_isolated_node_does_not_take_its_empty_catalog_for_the_database(start_cl
     assert fetch_value(connection, "SELECT count(*) FROM sales") == 1000
 
 
+@pytest.mark.load_sensitive
 @pytest.mark.parametrize("is_other_node_down", [False, True])
 def test_write_by_key_with_a_lost_commit_in_its_token_is_accepted_at_once(
     start_cluster, spawn_node, is_other_node_down

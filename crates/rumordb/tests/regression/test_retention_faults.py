@@ -41,6 +41,7 @@ def test_majority_publishes_writes_and_expiries_behind_a_partial_partition(
         assert fetch_rows(connect_session(cluster, 0), "SELECT id FROM events") == [(2,)]
 
 
+@pytest.mark.load_sensitive
 @pytest.mark.parametrize("update_count", [100, 10], ids=["shared_replay", "control"])
 def test_lookup_does_not_wait_for_the_replay_of_another_table(start_cluster, update_count):
     """After an expiry, the lookup of a small row does not wait while a long history of another table is replayed."""

@@ -172,6 +172,7 @@ def insert_blobs(connection, row_ids):
         connection.execute("INSERT INTO blobs VALUES (%s, %s)", (row_id, os.urandom(64 << 10)))
 
 
+@pytest.mark.load_sensitive
 @pytest.mark.parametrize("full_index", [0, pytest.param(2, id="control_full_disk_at_n2")])
 def test_rows_expire_while_one_disk_is_full(start_cluster_with_small_disk, full_index):
     """A row stays for its period and at most one step more, while two of three nodes are healthy."""
@@ -194,6 +195,7 @@ def test_rows_expire_while_one_disk_is_full(start_cluster_with_small_disk, full_
     )
 
 
+@pytest.mark.load_sensitive
 @pytest.mark.parametrize("mib_count", [100, pytest.param(10, id="control_below_the_reserve")])
 def test_drop_table_frees_a_disk_that_replication_has_filled(
     start_cluster_with_small_disk, mib_count

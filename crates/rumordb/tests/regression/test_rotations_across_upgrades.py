@@ -180,6 +180,7 @@ def test_conflict_of_a_deletion_expires_with_its_row(start_cluster, is_renamed):
     assert poll_until(lambda: fetch_lost_values(job), [], 30) == []
 
 
+@pytest.mark.load_sensitive
 @pytest.mark.parametrize("is_late", [True, False], ids=["late_rows", "control"])
 def test_renamed_table_can_be_dropped_on_a_full_disk(start_cluster_with_small_disks, is_late):  # noqa: F811
     cluster = start_cluster_with_small_disks(1, [0])

@@ -119,6 +119,7 @@ def test_alter_table_sets_a_default_after_it_replaces_the_column(start_cluster, 
     assert fetch_rows(connection, "INSERT INTO stock VALUES (1) RETURNING quantity") == [(5,)]
 
 
+@pytest.mark.load_sensitive
 @pytest.mark.parametrize("free_mib", [100, pytest.param(256, id="control")])
 def test_vacuum_finishes_beside_small_copies(small_cluster, free_mib):  # noqa: F811
     """No table has a retention policy. The reserve is 32 MiB."""

@@ -66,6 +66,7 @@ def test_lost_update_is_listed_after_scans_that_follow_a_write_of_their_transact
     assert lost_values == [("concurrent_update", {"quantity": 50})]
 
 
+@pytest.mark.load_sensitive
 @pytest.mark.parametrize("columns", ["quantity", "id, quantity"], ids=["no_key", "control"])
 def test_transaction_after_scans_does_not_wait_for_each_unreachable_row(start_cluster, columns):
     cluster, wait_count = start_cluster(node_count=6, memory_mib=256), 0

@@ -89,6 +89,7 @@ def test_list_of_a_lateral_join_needs_no_more_memory_than_its_result(connection,
     assert fetch_value(connection, query) == 4_000_000
 
 
+@pytest.mark.load_sensitive
 @pytest.mark.parametrize(
     "item",
     [pytest.param("max(k)", id="control"), pytest.param("cardinality(array_agg(k))", id="list")],

@@ -66,6 +66,7 @@ def test_keyword_used_as_name_does_not_hide_deep_expression(start_cluster):
         )
 
 
+@pytest.mark.load_sensitive
 def test_cancellation_frees_query_threads_when_all_are_busy(start_cluster):
     cluster = start_cluster(node_count=1)
     create_numbers(cluster, 50_000)
@@ -230,6 +231,7 @@ def test_connections_that_prepare_the_same_statements_share_their_memory(start_c
             assert not connection.pgconn.prepare(f"s{index}".encode(), query.encode()).error_message
 
 
+@pytest.mark.load_sensitive
 def test_window_over_whole_partition_runs_if_it_fits_in_process(start_cluster):
     cluster = start_cluster(node_count=1, memory_mib=512)
     create_numbers(cluster, 2_000_000)

@@ -126,6 +126,7 @@ def check_removed_policy_expires_nothing(cluster, absent_index, fault, action):
     assert fetch_value(connection, "SELECT count(*) FROM sales") == 100
 
 
+@pytest.mark.load_sensitive
 @pytest.mark.parametrize(
     "fault, action",
     [
@@ -138,6 +139,7 @@ def test_return_of_the_first_node_applies_no_replaced_policy(start_cluster, faul
     check_removed_policy_expires_nothing(start_cluster(), 0, fault, action)
 
 
+@pytest.mark.load_sensitive
 def test_control_return_of_another_node_applies_no_replaced_policy(start_cluster):
     """The same outage of n2 expires no row."""
     check_removed_policy_expires_nothing(

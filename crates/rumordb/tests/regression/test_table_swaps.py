@@ -120,6 +120,7 @@ def test_deletion_commits_with_its_own_rename_and_beside_other_ddl(start_cluster
     assert fetch_rows(first, "SELECT cents FROM prices UNION ALL TABLE old_prices") == []
 
 
+@pytest.mark.load_sensitive
 def test_deletion_beside_an_unreadable_rename_commits_after_a_timeout(start_cluster):
     """The rename at the cut-off node depends on a write of the other side, so no cut includes it."""
     cluster, majority, cleaner = connect_across_partition(start_cluster, STAGING_SETUP)

@@ -117,6 +117,7 @@ def test_joins_and_windows_keep_the_order_of_unnest(connection, body, reference_
     assert fetch_references(connection, body, reference_count) == [("z a m",)] * reference_count
 
 
+@pytest.mark.load_sensitive
 @pytest.mark.parametrize(
     "query",
     [

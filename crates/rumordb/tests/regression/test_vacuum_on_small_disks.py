@@ -50,6 +50,7 @@ def limit_free_space(cluster, free_mib):
     (cluster.directory / "other_file").write_bytes(bytes(max(0, byte_count)))
 
 
+@pytest.mark.load_sensitive
 @pytest.mark.parametrize("free_mib", [36, pytest.param(256, id="control")])
 def test_vacuum_needs_no_space_for_expired_rows(small_cluster, free_mib):
     """Each of 8 tables has 9 MiB, of which 1 MiB remains."""
@@ -71,6 +72,7 @@ def test_vacuum_needs_no_space_for_expired_rows(small_cluster, free_mib):
     assert notices == []
 
 
+@pytest.mark.load_sensitive
 @pytest.mark.parametrize("upsert_count", [200, pytest.param(0, id="control")])
 def test_vacuum_frees_expired_rows_beside_refreshed_keys(small_cluster, upsert_count):
     """`events` is one segment of 64 MiB. Maintenance checks it after the expiry of id -1."""

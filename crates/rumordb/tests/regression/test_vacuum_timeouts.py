@@ -18,6 +18,7 @@ SETUP = (
 )
 
 
+@pytest.mark.load_sensitive
 def test_vacuum_responds_in_time_while_nodes_fail_one_after_another(start_cluster):
     """An acknowledged commit depends on a cut-off node, and a partition has one reachable replica.
 
