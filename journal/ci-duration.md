@@ -35,7 +35,7 @@ with two consecutive cases, so the first would get the two longest. `durations.p
 
 **A pool for sensitive cases.** The 43 functions that assert a time or fill a disk take 2,100 s. Running them alone afterwards would add over
 4 minutes. Reserving cores with `taskset` would leave those idle most of the time. They run beside the others on 8 workers, and the others
-run at niceness 10. The nodes stay in the session of their test, so the kernel's autogroups do not cancel that priority.
+run at niceness 3, which halves their share of a busy core. The nodes stay in the session of their test, so the kernel's autogroups do not cancel that priority.
 
 **Earlier releases.** They use hard links to the compiled third-party crates. One target directory for two commits does not work, because
 Cargo takes crates with equal names and versions for the same. The first guess was that opt-level 1 would be cheap, and it was not.
