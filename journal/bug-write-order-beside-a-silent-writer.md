@@ -27,7 +27,7 @@ That needs no clock, and no order between the sides. A deferred commit is a slow
 
 Three cases give up the order, because the alternative hides other clients' writes or blocks for ever:
 
-- **DDL.** The catalog shows DDL before it is published, and each write to an altered table depends on it. So DDL publishes its client's deferred commits. [Deferring it failed](bug-ddl-ends-the-write-order.md).
+- **DDL.** The catalog shows DDL before it is published, and each write to an altered table depends on it. So DDL publishes its client's deferred commits. [Deferring it failed, and it is now refused](bug-ddl-ends-the-write-order.md).
 - **A lost log.** If all nodes answer and none has a commit of the cut, the others are published without it. Its origin is sealed only after that.
 - **A sealed origin** whose disk returns.
 

@@ -44,20 +44,17 @@ pub struct ReadCut {
 }
 
 /// How a commit is ordered after the earlier writes of its client.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum WriteOrder {
     /// Its token has all of them that can be known.
     #[default]
     Known,
     /// The client has silent writers. The commit is published once they have answered, with their writes.
     Deferred,
-    /// The client has silent writers, and other clients' commits may depend on this one. It is published
-    /// without their answers, and so are its deferred dependencies.
-    Waived,
 }
 
 /// The deferred commits of one origin in a node's log, and those that follow them.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct DeferredCommits {
     /// The commit before the first of them.
     pub predecessor: CommitId,

@@ -196,6 +196,11 @@ impl PreparedCommit {
         has_user_table.then_some([self.log_size, replica_size])
     }
 
+    /// Returns whether the commit exceeds the window of its lane.
+    pub(crate) fn is_large(&self) -> bool {
+        self.weight > self.lane.get_window_size()
+    }
+
     pub(crate) fn get_deferred_client(&self) -> Option<ClientId> {
         self.client.filter(|_| self.order == WriteOrder::Deferred)
     }
@@ -294,8 +299,12 @@ enum RecordDependencies {
     Version1Closure,
     Version1 { vector_index: usize },
     WithRule { vector_index: Option<usize>, rule: ConflictRule },
-    WithOrder { vector_index: Option<usize>, rule: ConflictRule, order: WriteOrder },
+    WithOrder { vector_index: Option<usize>, rule: ConflictRule, order: u8 },
 }
+
+/// The `order` of a deferred commit. Release 0.2.0 also stored 2, for DDL during an outage. Such a commit
+/// is published after its dependencies, as any other.
+const DEFERRED_ORDER: u8 = 1;
 
 impl Batch {
     /// Returns the batch of `commits`, which follow sequence `from` of `origin`.
@@ -355,7 +364,9 @@ impl Batch {
             own_sequence,
             dependencies: match order {
                 WriteOrder::Known => RecordDependencies::WithRule { vector_index, rule },
-                _ => RecordDependencies::WithOrder { vector_index, rule, order },
+                WriteOrder::Deferred => {
+                    RecordDependencies::WithOrder { vector_index, rule, order: DEFERRED_ORDER }
+                }
             },
             weight,
             mutations,
@@ -411,11 +422,11 @@ impl Batch {
         self.schemas.iter().map(|schema| schema.id)
     }
 
-    /// Iterates over the sequences of the deferred commits with their clients, and of the waiving ones.
-    pub(crate) fn list_deferrals(&self) -> impl Iterator<Item = (u64, Option<ClientId>)> {
+    /// Iterates over the sequences of the deferred commits with their clients.
+    pub(crate) fn list_deferrals(&self) -> impl Iterator<Item = (u64, ClientId)> {
         self.list_records().filter_map(|(sequence, record)| match record.dependencies {
-            RecordDependencies::WithOrder { order, .. } => {
-                Some((sequence, record.client.filter(|_| order == WriteOrder::Deferred)))
+            RecordDependencies::WithOrder { order: DEFERRED_ORDER, .. } => {
+                Some((sequence, record.client?))
             }
             _ => None,
         })

@@ -19,6 +19,9 @@ const ADMIN_SHUTDOWN: &str = "57P01";
 const CANNOT_CONNECT_NOW: &str = "57P03";
 /// The advice in the error of a client without a token whose writes are unreachable.
 const TOKEN_ADVICE: &str = "SET rumordb.session_token = ''";
+/// The error of DDL that follows a deferred commit, and the notice of such a commit.
+const DEFERRED_DEPENDENCY_ERROR: &str = "cannot change definitions: the session depends on a write";
+const DEFERRAL_NOTICE: &str = "other clients will see the write only after";
 /// A node counts as a mirror for at most this long after it has had a copy.
 const MIRROR_RETENTION_MILLISECONDS: u64 = 35_000;
 
@@ -178,14 +181,18 @@ impl FaultContext<'_> {
         if names_created_table && code == UNDEFINED_TABLE {
             return None;
         }
-        if !runs_query {
-            return Some(Promise::WriteAvailability);
-        }
-        if code == DATA_UNAVAILABLE && message.contains(TOKEN_ADVICE) {
-            return match self.names_silent_writer(message) {
+        let has_ddl = matches!(write, Some(Write::Table { step, .. }) if step != TableStep::Insert);
+        if (runs_query || has_ddl) && code == DATA_UNAVAILABLE && message.contains(TOKEN_ADVICE) {
+            let has_cause = self.names_silent_writer(message)
+                || (message.starts_with(DEFERRED_DEPENDENCY_ERROR)
+                    && self.may_follow_deferred_write());
+            return match has_cause {
                 true => is_late.then_some(Promise::NamedFailures),
                 false => Some(Promise::QueryAvailability),
             };
+        }
+        if !runs_query {
+            return Some(Promise::WriteAvailability);
         }
         if code == DATA_UNAVAILABLE && !self.may_lack_data() {
             Some(Promise::QueryAvailability)
@@ -206,6 +213,18 @@ impl FaultContext<'_> {
                     .iter()
                     .any(|&node| node != writer && self.may_be_mirror(node, writer))
         })
+    }
+
+    /// Returns whether the client has no token, and an earlier write of it was deferred, and a fault may
+    /// have kept that unpublished.
+    fn may_follow_deferred_write(&self) -> bool {
+        let Some(client) = self.operation.client.get_tokenless_id() else { return false };
+        let is_deferred = |write: &Operation| {
+            write.client.get_tokenless_id() == Some(client)
+                && write.start_time <= self.operation.end_time
+                && write.notices.iter().any(|notice| notice.starts_with(DEFERRAL_NOTICE))
+        };
+        !self.faults.is_empty() && self.history.operations.iter().any(is_deferred)
     }
 
     /// Returns whether `node` may have the second copy of a write at `writer`. Behind a partition any

@@ -4,18 +4,18 @@
 //! Across nodes, both promises require that the node which took a write, or its mirror, answers. So
 //! the failure of one node justifies no omission. If neither answers, a read fails, unless its node
 //! cannot know of the write: it was the client's first at that node, or had no mirror. Where a read
-//! would fail, a write stays in order, unless its client has run DDL since.
+//! would fail, a write stays in order.
 
 use std::collections::{BTreeSet, HashMap};
-use std::ops::Range;
 
 use itertools::Itertools;
+use std::ops::Range;
 
 use super::availability::{list_recent_faults, list_unreachable_nodes};
 use super::held_commits::list_last_samples;
 use super::sessions::{check_own_writes, has_omission_notice, list_read_cuts};
 use super::{Limits, Report};
-use crate::history::{Cut, FaultKind, HeldCommits, History, Operation, Write};
+use crate::history::{Cut, FaultKind, HeldCommits, History, Operation};
 
 /// The time within which a node must report a client's writes, apart from 1 ms for each node.
 const ANSWER_MILLISECONDS: u64 = 250;
@@ -49,26 +49,12 @@ pub(super) fn visit_earlier_writes(
 ) {
     for writes in index_writes(history).values() {
         let mut predecessors = HashMap::<_, Predecessors>::new();
-        let is_ddl = |operation: &&Operation| {
-            operation.client.get_tokenless_id() == writes[0].client.get_tokenless_id()
-                && operation.may_commit()
-                && matches!(operation.get_write(), Some(Write::Table { .. } | Write::Feed { .. }))
-        };
-        let ddl = history.operations.iter().filter(is_ddl).collect_vec();
         for write in writes {
-            let faults = list_recent_faults(history, write.start_time..write.end_time, limits);
-            let is_waived = ddl.iter().any(|ddl| {
-                write.start_time <= ddl.end_time
-                    && faults.iter().any(|fault| {
-                        ddl.start_time
-                            <= fault.end_time + limits.fault_grace_time.as_millis() as u64
-                    })
-            });
             let predecessors = predecessors.entry(write.client).or_default();
             predecessors.add_earlier_writes(writes, write);
             let ordered_writes = predecessors.last_writes.extract_if(|_, earlier_write| {
                 !may_miss_write(history, limits, write, earlier_write)
-                    || (!is_waived && is_known_write(history, limits, write, earlier_write))
+                    || is_known_write(history, limits, write, earlier_write)
             });
             let mut commits = Cut::default();
             for commit in ordered_writes.filter_map(|(_, write)| write.get_commit()) {

@@ -24,8 +24,8 @@ use super::catalog::CatalogSource;
 use crate::plan::build_undefined_table_error;
 
 /// How long a read waits for the nodes at which its client writes, or for their mirrors.
-const SILENT_WRITER_TIMEOUT: Duration = Duration::from_secs(5);
-const SILENT_WRITER_RETRY_INTERVAL: Duration = Duration::from_millis(50);
+pub(super) const SILENT_WRITER_TIMEOUT: Duration = Duration::from_secs(5);
+pub(super) const SILENT_WRITER_RETRY_INTERVAL: Duration = Duration::from_millis(50);
 /// A longer attempt to reach them shows that this process was paused, which does not count.
 const MAX_ATTEMPT_TIME: Duration = Duration::from_secs(1);
 /// A wait before a commit that takes longer may be for an unreachable node.
@@ -47,7 +47,7 @@ pub(super) struct Freshness {
     /// Whether the latest answer has the client's stable writes too.
     has_stable_writes: bool,
     /// The silent writers in the latest answer about the writes that precede a commit.
-    silent_commit_writers: Vec<NodeId>,
+    pub silent_commit_writers: Vec<NodeId>,
     /// It exists from the first commit of the session on.
     writer_lease: Option<WriterLease>,
     /// Whether the token has gained commits of other sessions, which may include DDL that the local
@@ -257,24 +257,17 @@ impl Session {
     }
 
     /// Commits `request` after [`Self::prepare_client_commit`]. If the client has silent writers, other
-    /// clients see the commit only with its writes there, unless it changes the catalog.
+    /// clients see the commit only with its writes there. DDL fails instead (`ddl_order`).
     pub(super) async fn commit_after_client_writes(
         &mut self,
-        request: CommitRequest,
+        mut request: CommitRequest,
     ) -> SqlResult<CommitReceipt> {
+        if request.mutations.iter().any(|mutation| mutation.schema.id == CATALOG_TABLE_ID) {
+            Box::pin(self.wait_for_ddl_order(&mut request)).await?;
+        }
         let mut writers = std::mem::take(&mut self.freshness.silent_commit_writers);
         writers.retain(|_| request.client.is_some());
-        // During an outage, the token of any session may hold deferred commits.
-        let has_outage = || {
-            let states = self.node.replication.list_node_states();
-            !writers.is_empty() || states.iter().any(|(_, state)| *state == NodeState::Down)
-        };
-        let is_ddl =
-            request.mutations.iter().any(|mutation| mutation.schema.id == CATALOG_TABLE_ID);
-        let order = if is_ddl && has_outage() {
-            self.report_unordered_writes(&writers);
-            WriteOrder::Waived
-        } else if writers.is_empty() {
+        let order = if writers.is_empty() {
             WriteOrder::Known
         } else {
             self.add_notice(format!(

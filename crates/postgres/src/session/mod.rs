@@ -16,6 +16,7 @@ mod cursor;
 mod cut;
 mod cut_retry;
 mod ddl;
+mod ddl_order;
 mod defaults;
 mod insert;
 mod key_list;

@@ -72,6 +72,7 @@ enum Request {
         version: VersionVector,
     },
     ConfirmDdl(VersionVector),
+    ListDeferredCommits,
     CopyConflicts {
         partition: PartitionId,
         cut: CompactCut,
@@ -304,6 +305,19 @@ pub async fn list_blocked_commits(replication: &Replication) -> SqlResult<Vec<De
         true => replication.list_deferred_commits().await,
         false => Ok(Vec::new()),
     }
+}
+
+/// Returns the deferred commits in the logs of those of `nodes` that answer within `timeout`.
+pub async fn fetch_deferred_commits(
+    replication: &Replication,
+    nodes: BTreeSet<NodeId>,
+    timeout: Duration,
+) -> Vec<DeferredCommits> {
+    let calls = nodes.into_iter().map(|node| async move {
+        let call = call_replica::<Vec<_>>(replication, node, &Request::ListDeferredCommits);
+        tokio::time::timeout(timeout, call).await.ok()?.ok()
+    });
+    futures::future::join_all(calls).await.into_iter().flatten().flatten().collect()
 }
 
 /// Returns, for each node that answers, the part of `commits` that all its cuts in use hold, and that
@@ -639,6 +653,9 @@ async fn answer_request(node: Weak<Node>, request: Bytes) -> SqlResult<Bytes> {
         }
         Request::ReportTimes(probes) => {
             read_storage(&replication, move |storage| storage.report_times(&probes)).await
+        }
+        Request::ListDeferredCommits => {
+            Ok(encode_message(&replication.list_deferred_commits().await))
         }
         Request::ListAcknowledgedCommits => {
             Ok(encode_message(&list_acknowledged_commits(&replication).await))

@@ -11,8 +11,8 @@
 //! 3. If the cut has a deferred commit that was unknown when its client's lookup began, step 1 repeats.
 //! 4. Once all those commits are pushed, it publishes the cut.
 //!
-//! The catalog shows DDL before its publication, and other clients' writes then depend on it. So such
-//! a commit *waives* the order: its round publishes its dependencies without a lookup.
+//! The catalog shows DDL before its publication, and other clients' writes then depend on it. So DDL is
+//! never deferred and depends on no deferred commit: its session refuses it, and `origins` keeps it apart.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -44,9 +44,9 @@ pub struct HeldCommits {
     pub(super) push_result: Option<(HybridTimestamp, NodeSet)>,
 }
 
-/// The running round of each client with deferred commits. That of `None` is for waiving commits.
+/// The running round of each client with deferred commits.
 #[derive(Default)]
-pub(super) struct Deferrals(BTreeMap<Option<ClientId>, Round>);
+pub(super) struct Deferrals(BTreeMap<ClientId, Round>);
 
 #[derive(Default)]
 struct Round {
@@ -88,8 +88,7 @@ impl Protocol {
             if round.lookup.is_some() {
                 return true;
             }
-            let unresolved_client = client.and_then(|client| round.find_unresolved_client(client));
-            if let Some(client) = unresolved_client {
+            if let Some(client) = round.find_unresolved_client(client) {
                 if context.is_due(round.request_time) {
                     let id = self.clients.start_lookup(
                         context,

@@ -21,14 +21,14 @@ pub(super) struct HeldRanges {
     pub timestamp: HybridTimestamp,
     /// The timestamp of the oldest batch that was added.
     pub first_timestamp: Option<HybridTimestamp>,
-    /// The deferred commits by client, or without one the waiving commits (`deferrals`). The second
-    /// part of a key is the sequence before the run.
-    deferred_runs: BTreeMap<(Option<ClientId>, u64), DeferredRun>,
+    /// The deferred commits by client (`deferrals`). The second part of a key is the sequence before
+    /// the run.
+    deferred_runs: BTreeMap<(ClientId, u64), DeferredRun>,
     /// The tables of the batches that were added while there were such runs.
     deferred_tables: BTreeSet<TableId>,
 }
 
-/// Consecutive commits of one client that are deferred, or consecutive waiving commits.
+/// Consecutive commits of one client that are deferred.
 #[derive(Debug)]
 pub(super) struct DeferredRun {
     end: u64,
@@ -104,16 +104,13 @@ impl HeldRanges {
         self.deferred_runs.retain(|_, run| run.end > published);
     }
 
-    /// Makes the commits of `client`, or without one the waiving commits, ordinary ones.
-    pub fn remove_deferrals(&mut self, client: Option<ClientId>) {
+    /// Makes the commits of `client` ordinary ones.
+    pub fn remove_deferrals(&mut self, client: ClientId) {
         self.deferred_runs.retain(|key, _| key.0 != client);
     }
 
     /// Iterates over the runs up to sequence `end`, each with its client.
-    pub fn list_deferred_runs(
-        &self,
-        end: u64,
-    ) -> impl Iterator<Item = (Option<ClientId>, &DeferredRun)> {
+    pub fn list_deferred_runs(&self, end: u64) -> impl Iterator<Item = (ClientId, &DeferredRun)> {
         let runs = self.deferred_runs.iter().filter(move |(_, run)| run.end <= end);
         runs.map(|(&(client, _), run)| (client, run))
     }
@@ -121,14 +118,13 @@ impl HeldRanges {
     /// Returns the last deferred sequence of each client up to `end`.
     pub fn list_deferred_sequences(&self, end: u64) -> BTreeMap<ClientId, u64> {
         let runs = self.deferred_runs.iter().filter(|((_, from), _)| *from < end);
-        runs.filter_map(|(&(client, _), run)| Some((client?, run.end.min(end)))).collect()
+        runs.map(|(&(client, _), run)| (client, run.end.min(end))).collect()
     }
 
     /// Returns the highest sequence such that all commits between `published` and it are held, and
     /// none is deferred.
     pub fn find_undeferred_end(&self, published: u64) -> u64 {
-        let runs = self.deferred_runs.iter();
-        let runs = runs.filter(|((client, _), run)| client.is_some() && run.end > published);
+        let runs = self.deferred_runs.iter().filter(|(_, run)| run.end > published);
         let starts = runs.map(|(&(_, from), _)| from.max(published));
         starts.fold(self.find_contiguous_end(published), u64::min)
     }

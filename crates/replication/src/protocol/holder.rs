@@ -242,7 +242,7 @@ impl Holder {
     pub fn list_deferred_runs(
         &mut self,
         frontier: &Frontier,
-    ) -> impl Iterator<Item = (Option<ClientId>, &DeferredRun)> {
+    ) -> impl Iterator<Item = (ClientId, &DeferredRun)> {
         let entry = frontier.get_entry(self.origin);
         let published =
             entry.map_or(0, |entry| if entry.is_sealed { u64::MAX } else { entry.sequence });

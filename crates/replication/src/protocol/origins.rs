@@ -16,6 +16,7 @@
 //!
 //! A small commit without slow dependencies always enters the *main origin*, which takes no others. If no
 //! origin admits one of the others, it enters the *overflow origin*, which is exempt from the rule.
+//! DDL never does, because other clients' writes depend on it. The node replaces its origins instead.
 //!
 //! Once commits that were readable have no reachable replica, the origins may have inherited them. So
 //! the node replaces all origins, and the sessions that have not read those commits stay independent of them.
@@ -87,7 +88,24 @@ impl OriginPool {
     pub fn replace_origins(&mut self, context: &mut Context) {
         let main_origin = self.classifier.main_origin;
         let first_slot = (main_origin.get_index() / 2) ^ ORIGIN_COUNT;
-        *self = Self::open_slots(context, Lane::of_origin(main_origin), first_slot);
+        let (batches, lane) = (self.take_batches(), Lane::of_origin(main_origin));
+        *self = Self { batches, ..Self::open_slots(context, lane, first_slot) };
+    }
+
+    /// Replaces the origins if `commit` is DDL that only the overflow origin would admit.
+    pub fn reserve_ddl_origin(
+        &mut self,
+        context: &mut Context,
+        view: &View,
+        commit: &PreparedCommit,
+    ) {
+        let list_dependencies = || self.classifier.list_slow_dependencies(&commit.token.vector);
+        if commit.is_catalog_change()
+            && self.choose_origin(commit, &list_dependencies()) == OVERFLOW_INDEX
+        {
+            self.replace_origins(context);
+            self.adopt_view(view);
+        }
     }
 
     fn open_slots(context: &mut Context, lane: Lane, first_slot: u8) -> Self {
@@ -168,11 +186,9 @@ impl OriginPool {
             );
         }
         let mut slow_dependencies = self.classifier.list_slow_dependencies(&commit.token.vector);
-        let is_large = commit.weight > commit.lane.get_window_size();
-        let index = match is_large || deferred_client.is_some() || !slow_dependencies.is_empty() {
-            true => deferred_index.unwrap_or_else(|| self.choose_origin(&commit.token.vector)),
-            false => MAIN_INDEX,
-        };
+        let is_large = commit.is_large();
+        let index =
+            deferred_index.unwrap_or_else(|| self.choose_origin(&commit, &slow_dependencies));
         slow_dependencies.retain(|&dependency| !self.origins[index].contains_commit(dependency));
         // The commits of a batch share one closure, so the earlier ones would inherit from this one.
         if is_large || !slow_dependencies.is_empty() {
@@ -224,9 +240,17 @@ impl OriginPool {
         self.origins.iter().position(|origin| origin.id == id)
     }
 
-    /// Returns the index of an origin whose slow dependencies are all in `token`. It prefers the one
-    /// with the most, which leaves the others to the sessions that lack those.
-    fn choose_origin(&self, token: &VersionVector) -> usize {
+    /// Returns the index of an origin whose slow dependencies are all in the token of `commit`, which
+    /// has `slow_dependencies`. It prefers the one with the most, which leaves the others to the sessions
+    /// that lack those.
+    fn choose_origin(&self, commit: &PreparedCommit, slow_dependencies: &[CommitId]) -> usize {
+        if !commit.is_large()
+            && commit.get_deferred_client().is_none()
+            && slow_dependencies.is_empty()
+        {
+            return MAIN_INDEX;
+        }
+        let token = &commit.token.vector;
         let get_dependencies = |index: usize| &self.origins[index].slow_dependencies;
         (MAIN_INDEX + 1..OVERFLOW_INDEX)
             .filter(|&index| {

@@ -6,7 +6,7 @@ import time
 import psycopg
 import pytest
 from conftest import fetch_rows, fetch_value, wait_until
-from test_outage_side_effects import connect_observer, wait_for_down_nodes
+from test_outage_side_effects import connect_observer, run_refused_ddl, wait_for_down_nodes
 from test_replaced_disks import try_connect
 
 
@@ -18,6 +18,15 @@ def cluster(start_cluster):
 def cut_off_first_region(cluster):
     cluster.partition_nodes(0, 3)
     wait_for_down_nodes(cluster, 1, 2)
+
+
+def run_ddl_beside_silent_writer(cluster, statement, has_token):
+    """Run `statement` at n1, without `has_token` after its refusal, and return the connection that has run it."""
+    if not has_token:
+        return run_refused_ddl(cluster, 1, cluster.connect(1), statement)
+    connection = connect_observer(cluster, 1)
+    connection.execute(statement)
+    return connection
 
 
 @pytest.mark.parametrize("store_count", [17, 16], ids=["17_stores", "control"])
@@ -33,10 +42,11 @@ def test_rename_keeps_the_write_order_of_other_clients(cluster, store_count):
     for role in roles:
         cluster.connect(0, role).execute(insert, [role, 2])
         cluster.connect(1, role).execute(insert, [role, 3])
-    cluster.connect(1, roles[-1]).execute("ALTER TABLE draft RENAME TO report")
+    run_refused_ddl(cluster, 1, cluster.connect(1, roles[-1]), "ALTER TABLE draft RENAME TO report")
     time.sleep(4)
-    query = "SELECT store, step FROM sales WHERE step > 1 AND store <> %s"
-    assert fetch_rows(connect_observer(cluster, 2), query, roles[-1:]) == []
+    query = "SELECT store, step FROM sales WHERE step > 1"
+    assert fetch_rows(connect_observer(cluster, 2), query) == []
+    assert fetch_rows(connect_observer(cluster, 2), "TABLE report") == []
 
 
 @pytest.mark.parametrize("has_token", [False, True], ids=["deferred", "control"])
@@ -44,7 +54,7 @@ def test_table_is_readable_after_create_if_not_exists_beside_deferred_ddl(cluste
     cluster.run_statements("CREATE TABLE sales (id int)")
     cut_off_first_region(cluster)
     statement = "CREATE TABLE IF NOT EXISTS migrations (version int PRIMARY KEY)"
-    (connect_observer(cluster, 1) if has_token else cluster.connect(1)).execute(statement)
+    run_ddl_beside_silent_writer(cluster, statement, has_token)
     time.sleep(4)
     other = connect_observer(cluster, 2)
     other.execute(statement)
@@ -58,6 +68,8 @@ def test_deferred_ddl_does_not_wait_for_its_visibility(cluster, has_token):
     cut_off_first_region(cluster)
     connection = connect_observer(cluster, 1) if has_token else cluster.connect(1)
     connection.execute("INSERT INTO sales VALUES (1)")
+    if not has_token:
+        connection = run_refused_ddl(cluster, 1, connection, "CREATE TEMP TABLE scratch (id int)")
     start_time = time.monotonic()
     for index in range(3):
         connection.execute(f"CREATE TEMP TABLE scratch{index} (id int)")
@@ -112,8 +124,8 @@ def test_writes_after_a_deferred_truncate_survive_the_heal(cluster, has_token):
         "CREATE TABLE stock (id int PRIMARY KEY, quantity int); INSERT INTO stock VALUES (0, 10)"
     )
     cut_off_first_region(cluster)
-    loader = connect_observer(cluster, 1) if has_token else cluster.connect(1)
-    loader.execute("TRUNCATE stock; INSERT INTO stock VALUES (0, 100)")
+    statement = "TRUNCATE stock; INSERT INTO stock VALUES (0, 100)"
+    loader = run_ddl_beside_silent_writer(cluster, statement, has_token)
     store = cluster.connect(1, "store")
     for key in range(1, 5):
         time.sleep(5)

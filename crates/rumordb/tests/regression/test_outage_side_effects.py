@@ -13,6 +13,17 @@ def connect_observer(cluster, index):
     return observer
 
 
+def run_refused_ddl(cluster, index, connection, statement):
+    """Check that `connection` cannot run `statement`. Run it on a new connection to node `index`, and return that."""
+    message = "cannot change definitions.*new connection after SET rumordb.session_token = ''"
+    with pytest.raises(psycopg.DatabaseError, match=message) as error:
+        connection.execute(statement)
+    assert error.value.sqlstate == "58R01"
+    other = connect_observer(cluster, index)
+    other.execute(statement)
+    return other
+
+
 def wait_for_down_nodes(cluster, index, node_count):
     observer = connect_observer(cluster, index)
     query = "SELECT count(*) FROM system.nodes WHERE state = 'down'"
@@ -57,7 +68,7 @@ def test_ddl_after_a_deferred_write_and_a_token_does_not_hide_other_writes(
     connection.execute("INSERT INTO sales VALUES (2)")
     if sets_token:  # The advice in the error of this connection's reads.
         connection.execute("SET rumordb.session_token = ''")
-    connection.execute("ALTER TABLE sales ADD COLUMN note text")
+    run_refused_ddl(cluster, 1, connection, "ALTER TABLE sales ADD COLUMN note text")
     time.sleep(2)
     connect_observer(cluster, 2).execute("INSERT INTO sales VALUES (3)")
     observer = connect_observer(cluster, 4)

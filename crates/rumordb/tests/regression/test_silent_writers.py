@@ -5,6 +5,7 @@ import time
 import psycopg
 import pytest
 from conftest import fetch_rows, fetch_value, run_rumordb, wait_until
+from test_outage_side_effects import run_refused_ddl
 from test_storage import restart_with_clock_offset
 
 
@@ -103,7 +104,7 @@ def test_writes_on_both_sides_of_a_region_cut_become_visible_in_order(start_clus
 def test_ddl_after_a_deferred_write_does_not_hide_the_writes_of_other_clients(start_cluster):
     cluster, connection = start_with_unreachable_writer(start_cluster, 0, 3)
     connection.execute("INSERT INTO orders VALUES (2)")
-    connection.execute("ALTER TABLE orders ADD COLUMN note text")
+    run_refused_ddl(cluster, 1, connection, "ALTER TABLE orders ADD COLUMN note text")
     connect_observer(cluster, 1).execute("INSERT INTO orders VALUES (3, 'other')")
     observer = connect_observer(cluster, 2)
     wait_until(lambda: 3 in fetch_order_ids(observer), description="order 3 is visible")
@@ -238,17 +239,34 @@ def test_write_is_not_visible_before_an_earlier_one_after_ddl_of_its_client(star
     cluster, connection = start_with_unreachable_writer(start_cluster, 0, 3)
     cluster.connect(0).execute("INSERT INTO orders VALUES (2)")
     connection.execute("INSERT INTO orders VALUES (3)")
-    connection.execute("CREATE TABLE markers (id int)")
+    run_refused_ddl(cluster, 1, connection, "CREATE TABLE markers (id int)")
     other = connect_observer(cluster, 1)
     other.execute("INSERT INTO markers DEFAULT VALUES")
     other.execute("SET statement_timeout = '30s'; CALL rumordb.wait_until_visible()")
     assert fetch_order_ids(connect_observer(cluster, 1)) == [1]
 
 
+@pytest.mark.parametrize("index", [1, 2, 4], ids=["same_node", "other_region", "mirror"])
+def test_ddl_with_a_deferred_write_in_its_token_fails_until_the_heal(start_cluster, index):
+    cluster, connection = start_with_unreachable_writer(start_cluster, 0, 3)
+    cluster.connect(0).execute("INSERT INTO orders VALUES (2)")
+    connection.execute("INSERT INTO orders VALUES (3)")
+    token = fetch_value(connection, "SHOW rumordb.session_token")
+    other = cluster.connect(index)
+    other.execute(f"SET rumordb.session_token = '{token}'")
+    run_refused_ddl(cluster, index, other, "CREATE TABLE markers (id int)")
+    wait_for_other_write(cluster, index)
+    assert fetch_order_ids(connect_observer(cluster, index)) == [1]
+    cluster.heal_partition()
+    wait_until(lambda: fetch_order_ids(connect_observer(cluster, index)) == [1, 2, 3])
+    other.execute("CREATE TABLE returns (id int)")
+    connection.execute("CREATE TABLE refunds (id int)")
+
+
 def test_renamed_table_stays_readable_beside_a_silent_writer(start_cluster):
     cluster, connection = start_with_unreachable_writer(start_cluster, 0, 3)
     connection.execute("INSERT INTO orders VALUES (2)")
-    connection.execute("ALTER TABLE orders RENAME id TO order_id")
+    run_refused_ddl(cluster, 1, connection, "ALTER TABLE orders RENAME id TO order_id")
     observer = connect_observer(cluster, 2)
     wait_until(
         lambda: observer.execute("TABLE orders", prepare=False).description[0].name == "order_id"
@@ -260,8 +278,8 @@ def test_ddl_that_no_other_client_uses_keeps_the_write_order(start_cluster):
     connect_observer(cluster, 1).execute("CREATE TABLE markers (id int)")
     cluster.connect(0).execute("INSERT INTO orders VALUES (2)")
     connection.execute("INSERT INTO orders VALUES (3)")
-    connection.execute("CREATE TABLE returns (id int); CREATE TEMP TABLE scratch (id int)")
-    connection.execute("DROP TABLE scratch")
+    statements = "CREATE TABLE returns (id int); CREATE TEMP TABLE scratch (id int)"
+    run_refused_ddl(cluster, 1, connection, statements).execute("DROP TABLE scratch")
     wait_for_other_write(cluster, 1)
     observer = connect_observer(cluster, 1)
     assert fetch_order_ids(observer) == [1]

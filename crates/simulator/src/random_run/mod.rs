@@ -331,7 +331,6 @@ impl Run {
 fn choose_write_order(index: usize) -> WriteOrder {
     match index % 101 {
         10..13 => WriteOrder::Deferred,
-        50 => WriteOrder::Waived,
         _ => WriteOrder::Known,
     }
 }

@@ -2,12 +2,14 @@
 
 use std::collections::BTreeSet;
 
+use rumordb_replication::WriteOrder;
 use rumordb_replication::protocol::{Lane, Request};
 use rumordb_replication::worker::Role;
-use rumordb_simulator::history::{BASKET, LOAD};
+use rumordb_simulator::history::{BASKET, History, LOAD};
+use rumordb_simulator::tables::build_definition;
 use rumordb_types::{Cut, NodeId, PartitionId, SqlState};
 
-use crate::support::{FIRST, MILLISECOND, SECOND, start_cluster, wait_until_visible};
+use crate::support::*;
 
 const SHARED_NODE: NodeId = NodeId(1);
 
@@ -74,6 +76,27 @@ fn origins_are_capped_and_reused_and_a_local_session_never_overflows() {
         wait_until_visible(&mut cluster, &[SHARED_NODE], &local.token.vector, 10 * SECOND);
         history.check_convergence(&mut cluster);
     }
+}
+
+#[test]
+fn ddl_never_enters_the_overflow_origin_behind_a_deferred_commit() {
+    const DEFERRED_INDEX: usize = 70 + 69;
+    let choose_order =
+        |index| if index == DEFERRED_INDEX { WriteOrder::Deferred } else { WriteOrder::Known };
+    let (mut cluster, mut history) = (start_cluster(3, 3).0, History::with_orders(choose_order));
+    cluster.partition_nodes(&[FIRST]);
+    let receipts =
+        [(); 70].map(|()| history.execute_write(&mut cluster, FIRST, &Cut::default()).unwrap());
+    for receipt in receipts.iter().rev() {
+        history.execute_write(&mut cluster, SHARED_NODE, &receipt.token).unwrap();
+    }
+    let deferred = history.writes[DEFERRED_INDEX].get_receipt().unwrap().id;
+    let recent = history.execute_write(&mut cluster, NodeId(2), &Cut::default()).unwrap();
+    let creation =
+        get_catalog(&cluster, SHARED_NODE).build_create_mutation(build_definition("returns", "id"));
+    let token = commit_mutation(&mut cluster, SHARED_NODE, (creation.unwrap().0, recent.token));
+    assert!(!token.vector.contains_commit(deferred));
+    wait_until_visible(&mut cluster, &[SHARED_NODE], &token.vector, 10 * SECOND);
 }
 
 #[test]
