@@ -210,6 +210,20 @@ impl fmt::Display for NodeState {
     }
 }
 
+/// Where a commit must have a copy before it is acknowledged.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum MirrorPlacement {
+    /// At the nearest node and in another region, while one answers in time.
+    #[default]
+    Remote,
+    /// At the nearest node only. That saves each commit a round trip between regions, and their link
+    /// one of three copies. It is not the default, because a destroyed region then loses its last
+    /// acknowledged commits. Choose it if commit latency matters more than those, or if they can be
+    /// sent again. `journal/remote-mirror.md` has the measurements.
+    Near,
+}
+
 /// The settings of a node's replication. The defaults suit production.
 #[derive(Clone, Debug)]
 pub struct ReplicationOptions {
@@ -224,6 +238,8 @@ pub struct ReplicationOptions {
     pub scrub_interval: Duration,
     /// The memory limit of the node in bytes, from which the sizes of commits and queues follow.
     pub memory_limit: u64,
+    /// Where this node's commits get their copies.
+    pub mirror_placement: MirrorPlacement,
 }
 
 impl ReplicationOptions {
@@ -246,6 +262,7 @@ impl Default for ReplicationOptions {
             log_file_size: 4 << 20,
             scrub_interval: Duration::from_secs(24 * 3600),
             memory_limit: 8 << 30,
+            mirror_placement: MirrorPlacement::default(),
         }
     }
 }

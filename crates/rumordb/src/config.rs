@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use rumordb_network::NodeKeys;
-use rumordb_replication::{LayoutState, MemberAddress, MemberRole};
+use rumordb_replication::{LayoutState, MemberAddress, MemberRole, MirrorPlacement};
 use rumordb_types::layout::MAX_NODE_COUNT;
 use rumordb_types::{Layout, NodeDescriptor, NodeId};
 use serde::{Deserialize, Serialize};
@@ -47,6 +47,10 @@ pub struct NodeConfig {
     pub memory_limit_mib: Option<usize>,
     /// The capacity of the link between two regions, in each direction. The default is 1,000.
     pub region_link_mbit_per_second: Option<NonZeroUsize>,
+    /// Where a commit must have a copy before it is acknowledged. The default is `"remote"`. With `"near"`
+    /// a commit saves a round trip between regions, but a destroyed region loses its last commits. Use it
+    /// if they can be sent again (`journal/remote-mirror.md`).
+    pub mirror: Option<MirrorPlacement>,
     /// The rows of a full segment. Tests lower it, so that small tables have many segments.
     pub segment_row_count: Option<NonZeroUsize>,
     /// The rows that justify one more thread or task in a stage. Tests lower it, so that small
@@ -283,6 +287,7 @@ mod tests {
             ("version = 1", "version = 2\nnew_setting = 1", "version is 2"),
             ("thread_count", "threads", "unknown field `threads`"),
             ("thread_count = 2", "thread_count = 0", "thread_count = 0"),
+            ("thread_count = 2", "mirror = \"far\"", "expected `remote` or `near`"),
             ("= 512", "= 1", "memory_limit_mib is 1"),
             ("name = \"a\"\n", "name = \"c\"\n", "no [[nodes]] entry"),
             ("id = 1", "id = 0", "two nodes have the id 0"),

@@ -66,6 +66,7 @@ pub fn write_cluster_files(
             segment_row_count: None,
             task_row_count: None,
             region_link_mbit_per_second: None,
+            mirror: None,
             blocked_nodes_file: None,
             nodes: members.to_vec(),
         };

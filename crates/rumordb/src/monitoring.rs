@@ -130,6 +130,11 @@ impl Collector for NodeCollector {
                 "Commits of this node that are on fewer than two replicas",
                 health.unreplicated_commit_count,
             ),
+            (
+                "remote_mirror_suspended",
+                "1 while commits are acknowledged without a copy in another region",
+                u64::from(replication.get_view().lacks_remote_mirror),
+            ),
             ("running_queries", "Queries with state on this node", self.0.count_queries() as u64),
             (
                 "query_memory_bytes",

@@ -118,6 +118,7 @@ impl ResourceBudget {
             thresholds,
             replication: ReplicationOptions {
                 memory_limit: memory_size as u64,
+                mirror_placement: config.mirror.unwrap_or_default(),
                 region_link_bytes_per_second: config
                     .region_link_mbit_per_second
                     .map_or(replication.region_link_bytes_per_second, |rate| {

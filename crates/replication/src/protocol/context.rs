@@ -17,8 +17,8 @@ use super::proxies::{Proxies, can_use_proxy};
 use super::push_routes::Grid;
 use super::rate_limiter::RateLimiter;
 use super::{Action, Lane, Message, RequestId, Response, SetId, Time, Topology};
-use crate::ReplicationOptions;
 use crate::worker::Job;
+use crate::{MirrorPlacement, ReplicationOptions};
 
 /// The id of the requests that the state machine makes itself, which get no response.
 pub(super) const INTERNAL_REQUEST: RequestId = RequestId::MAX;
@@ -35,6 +35,7 @@ pub(super) struct Context {
     pub clocks: Clocks,
     pub peers: Peers,
     pub followers: Followers,
+    pub mirror_placement: MirrorPlacement,
     pub mirror_reporter: MirrorReporter,
     pub proxies: Proxies,
     pub grid: Grid,
@@ -67,6 +68,7 @@ impl Context {
             clocks: Clocks::default(),
             peers: Peers::new(node, &topology),
             followers: Followers::default(),
+            mirror_placement: options.mirror_placement,
             mirror_reporter: MirrorReporter::default(),
             proxies: Proxies::default(),
             grid: Grid::new(node, &topology),

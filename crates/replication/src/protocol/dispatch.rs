@@ -15,6 +15,7 @@ use super::{
     Access, ApplyTicket, Event, JobResult, Lane, LogTicket, Message, Protocol, PullRequest,
     Request, RequestId, Response,
 };
+use crate::MirrorPlacement;
 use crate::batch::Batch;
 use crate::log::LogEntry;
 use crate::worker::Job;
@@ -87,11 +88,13 @@ impl Protocol {
                 self.cut_waiters.add_waiter(context, id, (partition, &vector), timeout, true);
             }
             Request::AnnounceWriter(client) => {
+                self.writers[Lane::Live as usize].get_remote_mirror().anticipate_commit(context);
                 self.clients.announce_writer(context, client, Some(id))
             }
             Request::AnticipateCommit(client) => {
                 client.inspect(|&client| self.clients.announce_writer(context, client, None));
                 self.writers[Lane::Live as usize].get_mirrors().search_early(context);
+                self.writers[Lane::Live as usize].get_remote_mirror().anticipate_commit(context);
                 context.send_response(id, Ok(Response::Finished));
             }
             Request::FetchClientToken(client) => {
@@ -189,7 +192,7 @@ impl Protocol {
         Inventory {
             log_ranges,
             replica_sequences: vectors.map(|(id, held)| (id, held.get_sequence(origin))).collect(),
-            replicated_sequence: self.checkpointer.release.get_replicated_sequence(origin),
+            replicated_sequence: self.checkpointer.release.get_releasable_sequence(origin),
         }
     }
 
@@ -200,7 +203,7 @@ impl Protocol {
         if owner != self.context.node || self.context.is_open_origin(origin) {
             return;
         }
-        let replicated = self.checkpointer.release.get_replicated_sequence(origin);
+        let replicated = self.checkpointer.release.get_releasable_sequence(origin);
         let holder = self.holders.get(&origin);
         let end = holder.map_or(replicated, |holder| holder.held.find_contiguous_end(replicated));
         if commit.sequence > end && !self.view.get_seals().is_void(commit) {
@@ -210,15 +213,27 @@ impl Protocol {
 
     /// Handles a message about mirrors, or returns it.
     fn handle_log_message(&mut self, sender: NodeId, message: Message) -> Option<Message> {
-        if matches!(message, Message::Mirror { .. } | Message::BatchReply(_) | Message::Probe)
-            && self.has_left_layout()
+        if matches!(
+            message,
+            Message::Mirror { .. }
+                | Message::RemoteMirror { .. }
+                | Message::BatchReply(_)
+                | Message::Probe
+        ) && self.has_left_layout()
         {
             return None;
         }
         let context = &mut self.context;
         match message {
             Message::Mirror { batch, confirmed_sequence } => {
-                self.mirror_batch(batch, confirmed_sequence)
+                self.store_copy(batch, confirmed_sequence, MirrorPlacement::Near)
+            }
+            Message::RemoteMirror { batch, confirmed_sequence } => {
+                self.store_copy(batch, confirmed_sequence, MirrorPlacement::Remote)
+            }
+            Message::RemoteMirrorReply { end, confirmed_sequence } => {
+                let writer = &mut self.writers[Lane::of_origin(end.origin) as usize];
+                writer.get_remote_mirror().handle_reply(end, confirmed_sequence);
             }
             Message::MirrorReply(end) => {
                 let writer = &mut self.writers[Lane::of_origin(end.origin) as usize];
@@ -232,7 +247,7 @@ impl Protocol {
                 let last = batches.last()?;
                 let end = CommitId { origin: last.origin, sequence: last.get_end() };
                 self.disk_check.mirror_refill.handle_reply(context, end);
-                batches.into_iter().for_each(|batch| self.mirror_batch(batch, 0));
+                batches.into_iter().for_each(|batch| self.mirror_batch(batch));
             }
             Message::Probe => {
                 let job =
@@ -243,6 +258,7 @@ impl Protocol {
                 context.peers.confirm_node(sender);
                 for writer in &mut self.writers {
                     writer.get_mirrors().handle_probe_reply(context, sender);
+                    writer.get_remote_mirror().handle_probe_reply(context, sender);
                 }
             }
             Message::OriginQuestion { origin, from, to } => {
@@ -269,30 +285,56 @@ impl Protocol {
         None
     }
 
+    /// Stores a batch that this node has fetched or imported, as its mirror.
+    pub(super) fn mirror_batch(&mut self, batch: Arc<Batch>) {
+        self.store_copy(batch, 0, MirrorPlacement::Near);
+    }
+
     /// Writes another node's batch, unless the log is too far behind.
-    pub(super) fn mirror_batch(&mut self, batch: Arc<Batch>, confirmed_sequence: u64) {
+    fn store_copy(
+        &mut self,
+        batch: Arc<Batch>,
+        confirmed_sequence: u64,
+        placement: MirrorPlacement,
+    ) {
         let lane = Lane::of_origin(batch.origin);
         let queued_weight = &mut self.mirror_queue_weights[lane as usize];
         if *queued_weight < lane.get_queue_size(self.context.buffer_size)
             && batch.get_end() > batch.from
         {
             *queued_weight = queued_weight.saturating_add(batch.get_weight());
-            let (ticket, entry) =
-                (LogTicket::Mirrored(batch.clone(), confirmed_sequence), LogEntry::Batch(batch));
+            let (ticket, entry) = (
+                LogTicket::Mirrored(batch.clone(), confirmed_sequence, placement),
+                LogEntry::Batch(batch),
+            );
             self.context.run_job(lane, Job::WriteLog { ticket, entry });
         }
     }
 
-    /// Holds the durable copy of `batch`, and tells its node how far the origin now has a second copy.
-    fn confirm_batch(&mut self, batch: &Batch, confirmed_sequence: u64) {
+    /// Holds the durable copy of `batch`, and tells its node how far the origin now has a copy of that kind.
+    fn confirm_batch(
+        &mut self,
+        batch: &Batch,
+        confirmed_sequence: u64,
+        placement: MirrorPlacement,
+    ) {
         self.hold_batch(batch);
         let origin = batch.origin;
-        let released = self.checkpointer.release.get_vector().get_sequence(origin);
+        let released = match placement {
+            MirrorPlacement::Near => self.checkpointer.release.get_vector().get_sequence(origin),
+            MirrorPlacement::Remote => self.checkpointer.release.get_releasable_sequence(origin),
+        };
         let (start, holder) = (confirmed_sequence.max(released), self.holders.get(&origin));
         let sequence = holder.map_or(start, |holder| holder.held.find_contiguous_end(start));
         self.clients.mirrored.add_batch(batch, self.context.now);
         self.clients.mirrored.confirm_prefix(CommitId { origin, sequence });
-        let reply = Message::MirrorReply(CommitId { origin, sequence });
+        let reply = match placement {
+            MirrorPlacement::Near => Message::MirrorReply(CommitId { origin, sequence }),
+            MirrorPlacement::Remote => {
+                let end = CommitId { origin, sequence: batch.get_end() };
+                Message::RemoteMirrorReply { end, confirmed_sequence: sequence }
+            }
+        };
         self.context.send_message(origin.get_node(), TrafficClass::Commit, reply);
     }
 
@@ -448,6 +490,9 @@ impl Protocol {
             Message::Ping => context.send_control_message(sender, Message::PingReply),
             Message::PingReply => {
                 self.lag_reports.handle_ping_reply(sender);
+                self.writers[Lane::Live as usize]
+                    .get_remote_mirror()
+                    .handle_ping_reply(context, sender);
                 self.writers
                     .iter_mut()
                     .for_each(|writer| writer.get_mirrors().handle_ping_reply(context, sender));
@@ -601,11 +646,11 @@ impl Protocol {
             LogTicket::Own(batch) => {
                 self.writers[lane as usize].handle_write(context, &batch, result)
             }
-            LogTicket::Mirrored(batch, confirmed_sequence) => {
+            LogTicket::Mirrored(batch, confirmed_sequence, placement) => {
                 let queued_weight = &mut self.mirror_queue_weights[lane as usize];
                 *queued_weight = queued_weight.saturating_sub(batch.get_weight());
                 if result.is_ok() {
-                    self.confirm_batch(&batch, confirmed_sequence);
+                    self.confirm_batch(&batch, confirmed_sequence, placement);
                 }
             }
             LogTicket::Probe(node) if result.is_ok() => {

@@ -10,6 +10,7 @@ use rumordb_types::{ClientId, NodeId, OriginId, Partition, PartitionId, SqlResul
 
 use super::message::{Message, PullRequest};
 use super::{Lane, LogRange, ScrubResult, SetId, Topology, View, WriterLease};
+use crate::MirrorPlacement;
 use crate::batch::{Batch, PreparedCommit};
 use crate::codec::CompressedDeltas;
 use crate::worker::{DeltaResults, Job};
@@ -145,8 +146,8 @@ pub enum JobResult {
 pub enum LogTicket {
     /// A batch of this node.
     Own(Arc<Batch>),
-    /// A batch of another node, and the sequence up to which its origin has a second copy.
-    Mirrored(Arc<Batch>, u64),
+    /// A batch of another node, the sequence up to which its origin has such a copy, and the kind of copy.
+    Mirrored(Arc<Batch>, u64, MirrorPlacement),
     /// A probe of this node.
     Probe(NodeId),
     /// The checkpoint of the frontier.

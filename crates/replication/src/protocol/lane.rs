@@ -72,6 +72,11 @@ impl Lane {
         Duration::from_millis(self.select_value(250, 2000) + weight / 20_000)
     }
 
+    /// Returns the divisor of a remote copy's timeout after which the node searches for another mirror.
+    pub(crate) fn get_remote_search_divisor(self) -> u32 {
+        self.select_value(4, 2)
+    }
+
     /// Returns how long a replica may take to apply forwarded deltas before it counts as lagging.
     pub(crate) fn get_forward_timeout(self) -> Duration {
         Duration::from_millis(self.select_value(600, 15_000))

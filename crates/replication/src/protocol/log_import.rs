@@ -177,7 +177,7 @@ impl Protocol {
                 return Some(message);
             }
             Message::OfferedBatches(batches) if can_import() => {
-                batches.into_iter().for_each(|batch| self.mirror_batch(batch, 0));
+                batches.into_iter().for_each(|batch| self.mirror_batch(batch));
             }
             Message::LogOfferReply(progress) => {
                 self.log_exporter.handle_reply(&mut self.context, sender, &progress);

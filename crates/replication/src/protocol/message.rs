@@ -193,6 +193,12 @@ pub enum Message {
 
     /// A message that confirms a frontier for a purge.
     Confirmation(ConfirmationMessage),
+
+    /// Asks a node of another region to store a batch of the sender's origin, whose commits up to
+    /// `confirmed_sequence` survive the sender's region.
+    RemoteMirror { batch: Arc<Batch>, confirmed_sequence: u64 },
+    /// The batch that ends at `end` is durable, and the same now holds up to `confirmed_sequence`.
+    RemoteMirrorReply { end: CommitId, confirmed_sequence: u64 },
 }
 
 impl Message {

@@ -7,7 +7,7 @@
 //! An event only records what happened. Each part then starts whatever its state calls for, so a
 //! lost message needs no other handling than a deadline. A commit passes the parts in this order:
 //!
-//! 1. `writer`, `origins` and `mirrors` make it durable twice and acknowledge it.
+//! 1. `writer`, `origins`, `mirrors` and `remote_mirror` make its copies durable and acknowledge it.
 //! 2. `holder`, `push_rounds`, `pusher`, `push_routes`, `relay` and `replicas` bring it to its replicas.
 //! 3. `frontier` and `gossip` publish it; `checkpoint`, `retained` and `view` make it visible.
 //!    Until then, `completeness` and `returns` name its node in the notices if it is overdue.
@@ -60,6 +60,7 @@ mod rate_limiter;
 mod recovery;
 mod relay;
 mod release;
+mod remote_mirror;
 mod replica_import;
 mod replicas;
 mod retained;
@@ -303,6 +304,8 @@ impl Protocol {
     /// Acknowledges complete batches, starts new ones, and pushes and publishes the held origins.
     fn advance_writes(&mut self) {
         for lane in Lane::ALL {
+            self.writers[lane as usize]
+                .advance_remote_mirror(&mut self.context, &self.checkpointer.release);
             while let Some((batch, requests)) =
                 self.writers[lane as usize].take_complete_batch(&mut self.context)
             {
@@ -370,7 +373,7 @@ impl Protocol {
         pushers.map(|pusher| pusher.get_unpushed_weight()).sum()
     }
 
-    /// Forgets the released commits, and the closed origins of which nothing remains.
+    /// Forgets the released commits, and the closed or replaced origins of which nothing remains.
     fn release_held_commits(&mut self) {
         let mut finished_origins = Vec::new();
         for (&origin, holder) in &mut self.holders {
@@ -382,7 +385,8 @@ impl Protocol {
             }
             finished_origins.extend(holder.held.get_start().is_none().then_some(origin));
         }
-        finished_origins.retain(|&origin| !self.context.is_open_origin(origin));
+        finished_origins
+            .retain(|&origin| !self.writers.iter().any(|writer| writer.is_writing_origin(origin)));
         finished_origins.iter().for_each(|origin| _ = self.holders.remove(origin));
     }
 
@@ -444,6 +448,9 @@ impl Protocol {
         }
         let commit_start_time = self.writers[Lane::Live as usize].get_write_start_time();
         self.is_view_stale |= checkpointer.update_freeze_time(context, commit_start_time);
+        let lacks_remote_mirror =
+            self.writers.iter_mut().any(|writer| writer.get_remote_mirror().is_suspended());
+        self.is_view_stale |= lacks_remote_mirror != self.view.lacks_remote_mirror;
         self.cut_waiters.is_disk_hung = checkpointer.is_disk_hung;
         if std::mem::take(&mut self.is_view_stale) {
             let mut view =
@@ -461,6 +468,7 @@ impl Protocol {
             view.report_forgotten_commits(self.recovery.get_forgotten_commits());
             view.unverified_disk =
                 self.disk_check.describe_disk(context, self.recovery.is_new_cluster);
+            view.lacks_remote_mirror = lacks_remote_mirror;
             view.unreplicated_commit_count =
                 checkpointer.release.count_unreplicated_commits(&own_commits);
             if !self.recovery.is_new_cluster {

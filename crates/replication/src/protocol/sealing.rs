@@ -11,8 +11,8 @@
 //!
 //! The disk may return after all, in its node or in a dead one (`log_import`). Its commits then raise the seal.
 //!
-//! A commit that has been on two replicas of every partition is never declared void. If those are
-//! lost too, one partition is unavailable, which must not hide the data of the others.
+//! A commit that has been on two replicas of every partition, in two regions if there are several, is never
+//! declared void. If those are lost too, one partition is unavailable, which must not hide the data of the others.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;

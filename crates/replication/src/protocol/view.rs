@@ -77,6 +77,8 @@ pub struct View {
     bases: Arc<Bases>,
     /// This node's commits that some partition holds on fewer than two replicas.
     pub(crate) unreplicated_commit_count: u64,
+    /// Whether this node acknowledges commits without their copy in another region, after a timeout.
+    pub lacks_remote_mirror: bool,
     pub(super) unverified_disk: Option<UnverifiedDisk>,
     freeze_time: Option<u64>,
     /// Whether this node's disk has stopped answering writes, so that its commits wait.
@@ -117,6 +119,7 @@ impl View {
             has_peer_commits: false,
             purge_blockers: BTreeSet::new(),
             unreplicated_commit_count: 0,
+            lacks_remote_mirror: false,
             unverified_disk: None,
             is_serving: context.topology.query_layout.get_node(context.node).is_some(),
             confirmed: gossip.layout.confirmed.clone(),

@@ -1,8 +1,8 @@
 //! Group commit for one lane (I1).
 //!
 //! Commits queue while a batch is being written, and form the next one. A batch goes to the local
-//! log and to the mirrors at once. Batches are acknowledged in order, each when it is durable here
-//! and at one mirror. New batches wait while reachable replicas are a whole window behind.
+//! log and to the mirrors at once. Batches are acknowledged in order, each when it is durable here,
+//! at one mirror and in another region (`remote_mirror`). New batches wait while reachable replicas are a whole window behind.
 //!
 //! A failed write fails all waiting commits and refuses new ones. The batch is written again until
 //! that succeeds, because mirrors may hold it and an origin has no gaps.
@@ -21,13 +21,16 @@ use rumordb_types::{
 use super::context::Context;
 use super::mirrors::Mirrors;
 use super::origins::{OriginPool, Requester};
+use super::release::Release;
+use super::remote_mirror::RemoteMirror;
 use super::{Lane, LogTicket, RequestId, Response, View};
 use crate::CommitReceipt;
 use crate::batch::{Batch, PreparedCommit};
 use crate::log::LogEntry;
 use crate::worker::Job;
 
-const MAX_UNACKNOWLEDGED_BATCH_COUNT: usize = 16;
+/// It covers a round trip between regions, during which a fast disk writes a batch each millisecond.
+const MAX_UNACKNOWLEDGED_BATCH_COUNT: usize = 64;
 /// The conflict rule allows for a wait of this length in the queue.
 const MAX_QUEUE_MICROSECONDS: u64 = 1_000_000;
 const WRITE_RETRY_INTERVAL: Duration = Duration::from_millis(500);
@@ -36,6 +39,7 @@ pub(super) struct Writer {
     lane: Lane,
     origins: OriginPool,
     mirrors: Mirrors,
+    remote_mirror: RemoteMirror,
     /// The commits without a batch, each with the wall-clock time of its arrival.
     queue: VecDeque<(RequestId, PreparedCommit, u64)>,
     /// The number of commits that have entered `queue`.
@@ -52,6 +56,8 @@ struct PendingBatch {
     /// The request of each commit. It is empty once they have failed.
     requests: Vec<Requester>,
     state: WriteState,
+    /// Whether the wait for the near mirror has ended.
+    is_mirrored: bool,
     start_time: Duration,
 }
 
@@ -68,6 +74,7 @@ impl Writer {
             lane,
             origins: OriginPool::new(context, lane),
             mirrors: Mirrors::new(lane),
+            remote_mirror: RemoteMirror::new(lane),
             queue: VecDeque::new(),
             accepted_count: 0,
             pending: VecDeque::new(),
@@ -95,6 +102,23 @@ impl Writer {
 
     pub fn get_mirrors(&mut self) -> &mut Mirrors {
         &mut self.mirrors
+    }
+
+    pub fn get_remote_mirror(&mut self) -> &mut RemoteMirror {
+        &mut self.remote_mirror
+    }
+
+    /// Handles the deadlines of the remote mirror, and replaces the origins if it returns to a backlog.
+    pub fn advance_remote_mirror(&mut self, context: &mut Context, release: &Release) {
+        if self.remote_mirror.advance_phase(context, &self.origins, release) {
+            self.origins.replace_origins(context);
+        }
+    }
+
+    /// Returns whether `origin` can get further batches.
+    pub fn is_writing_origin(&self, origin: OriginId) -> bool {
+        self.origins.contains_origin(origin)
+            || self.pending.iter().any(|pending| pending.batch.origin == origin)
     }
 
     pub fn queue_commit(&mut self, context: &mut Context, id: RequestId, commit: PreparedCommit) {
@@ -172,11 +196,13 @@ impl Writer {
         }
         for (batch, requests) in self.origins.take_batches() {
             write_batch(context, self.lane, &batch);
+            self.remote_mirror.send_batch(context, &batch);
             self.mirrors.send_batch(context, batch.clone());
             self.pending.push_back(PendingBatch {
                 batch,
                 requests,
                 state: WriteState::Writing,
+                is_mirrored: false,
                 start_time: context.now,
             });
         }
@@ -189,7 +215,10 @@ impl Writer {
         result: &SqlResult<()>,
     ) {
         let state = match result {
-            Ok(()) => WriteState::Durable,
+            Ok(()) => {
+                self.remote_mirror.record_write(context, batch);
+                WriteState::Durable
+            }
             Err(_) => WriteState::Failed { retry_time: context.now + WRITE_RETRY_INTERVAL },
         };
         if let Some(pending) =
@@ -232,14 +261,20 @@ impl Writer {
                 write_batch(context, self.lane, &pending.batch);
             }
         }
+        for pending in self.pending.iter_mut().filter(|pending| !pending.is_mirrored) {
+            pending.is_mirrored = pending.state == WriteState::Durable
+                && self.mirrors.complete_batch(context, &pending.batch);
+            if !pending.is_mirrored {
+                break;
+            }
+            if context.peers.is_alone() && !context.peers.neighbors.is_empty() {
+                context.run_job(Lane::Bulk, Job::CopyBatch(pending.batch.clone()));
+            }
+        }
         let is_complete = |pending: &mut PendingBatch| {
-            pending.state == WriteState::Durable
-                && self.mirrors.complete_batch(context, &pending.batch)
+            pending.is_mirrored && !self.remote_mirror.is_awaiting(&pending.batch)
         };
         let PendingBatch { batch, requests, .. } = self.pending.pop_front_if(is_complete)?;
-        if context.peers.is_alone() && !context.peers.neighbors.is_empty() {
-            context.run_job(Lane::Bulk, Job::CopyBatch(batch.clone()));
-        }
         Some((batch, requests))
     }
 }

@@ -384,7 +384,7 @@ impl Workers {
         emit_result: &mut impl FnMut(JobResult),
     ) {
         let measure_peer_write = |ticket: &LogTicket| match ticket {
-            LogTicket::Mirrored(batch, _) => Some(batch.measure_writes()),
+            LogTicket::Mirrored(batch, ..) => Some(batch.measure_writes()),
             LogTicket::Probe(_) => Some(0),
             LogTicket::Own(_) | LogTicket::Checkpoint => None,
         };

@@ -16,6 +16,7 @@ from test_membership import (
     is_ready,
     poll_until,
     remove_dead_nodes,
+    use_near_mirrors,
 )
 
 DATA_UNAVAILABLE = "58R01"
@@ -185,6 +186,7 @@ def start_with_partial_commit(start_cluster, statements, cut_off_indexes=(0, 1, 
     `sales` had 100 rows. If n1 is in `cut_off_indexes`, its replicas keep their part of the commit.
     """
     cluster = start_cluster(9, memory_mib=256)
+    use_near_mirrors(cluster)  # Otherwise n1 has the whole commit in its log.
     cluster.run_statements(CREATE_TABLE, "INSERT INTO sales SELECT generate_series(1, 100)")
     time.sleep(3)  # The logs release the commit.
     writer = connect_with_token(cluster, 0)

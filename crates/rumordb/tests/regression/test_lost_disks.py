@@ -18,6 +18,7 @@ from test_membership import (
     count_sales,
     is_ready,
     poll_until,
+    use_near_mirrors,
 )
 from test_retention_faults import find_files, run_vacuum
 
@@ -66,6 +67,7 @@ def test_table_is_readable_after_a_void_expiry(start_cluster):
     The replicas n1 and n4 have had the expiry, and must still have the rows.
     """
     cluster = start_with_sales(start_cluster)
+    use_near_mirrors(cluster)  # Otherwise n1 has the expiry in its log.
     cluster.partition_nodes(0, 1, 3, 4, 6)
     connect_with_token(cluster, 0).execute(
         "ALTER TABLE sales SET (retention_column = sold_at, retention_period = '1 year')"

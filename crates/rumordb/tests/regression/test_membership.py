@@ -46,6 +46,14 @@ def connect_with_token(cluster, index):
     return connection
 
 
+def use_near_mirrors(cluster):
+    """Restart all nodes with the setting that omits the copy in another region."""
+    cluster.run_command("stop")
+    for path in cluster.directory.rglob("node.toml"):
+        path.write_text('mirror = "near"\n' + path.read_text())
+    cluster.start_nodes()
+
+
 def count_sales(cluster, index):
     """Return the row count of `sales` at node `index`, or the error message."""
     try:

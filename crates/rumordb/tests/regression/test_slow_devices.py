@@ -81,8 +81,8 @@ def pause_node(cluster, index):
 
 
 @contextmanager
-def limit_uplink(cluster, index, mbit_per_second):
-    """Limit the total rate of the packets from node `index` to the other nodes."""
+def limit_uplink(cluster, index, mbit_per_second, target_indexes=None):
+    """Limit the total rate of the packets from node `index` to `target_indexes` (default: all other nodes)."""
     rate, source = f"rate {mbit_per_second}mbit", cluster.nodes[index]["address"]
     commands = [
         f"class add dev lo parent 1: classid 1:1 htb {rate}",
@@ -90,8 +90,8 @@ def limit_uplink(cluster, index, mbit_per_second):
     ]
     commands += [
         f"filter add dev lo parent 1: protocol ip u32 match ip src {source} match ip dst {node['address']} flowid 1:1"
-        for node in cluster.nodes
-        if node["address"] != source
+        for target_index, node in enumerate(cluster.nodes)
+        if node["address"] != source and (not target_indexes or target_index in target_indexes)
     ]
     run_program(*["tc", "qdisc", "add", "dev", "lo", "root", "handle", "1:", "htb"])
     try:

@@ -4,7 +4,13 @@ import shutil
 import time
 
 from conftest import fetch_rows, fetch_value, run_rumordb, wait_until
-from test_membership import CREATE_TABLE, connect_with_token, count_nodes, poll_until
+from test_membership import (
+    CREATE_TABLE,
+    connect_with_token,
+    count_nodes,
+    poll_until,
+    use_near_mirrors,
+)
 
 COUNT_CONFLICTS = "SELECT count(*) FROM system.conflicts WHERE kind = 'lost_commit'"
 LIST_DIVERGENT_PARTITIONS = (
@@ -15,6 +21,7 @@ LIST_DIVERGENT_PARTITIONS = (
 def test_lost_commit_conflicts_survive_the_removal_of_dead_nodes(start_cluster):
     """n0, n1 and n2 store the same partitions. n0 and its mirror n3 lose their disks, and n1 keeps some rows."""
     cluster = start_cluster(6, memory_mib=256)
+    use_near_mirrors(cluster)  # Otherwise n1 has the whole commit in its log.
     cluster.run_statements(CREATE_TABLE)
     cluster.partition_nodes(0, 1, 3)
     wait_until(lambda: count_nodes(cluster, 0, "down") == 3)

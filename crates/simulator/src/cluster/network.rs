@@ -18,6 +18,8 @@ use super::{Cluster, FailureDetector, LocalStep, Step};
 
 /// The time of one byte on a link of 1 Gbit/s.
 const BYTE_DURATION: Duration = Duration::from_nanos(8);
+/// Probes and the replies of mirrors have at most this many bytes, and batches have more.
+const MAX_PROBE_SIZE: usize = 64;
 
 #[derive(Default)]
 pub struct NetworkFaults {
@@ -31,6 +33,8 @@ pub struct NetworkFaults {
     pub jitter: Duration,
     /// The additional delay of reconciliation traffic between regions, as on a saturated link.
     pub reconciliation_delay: Duration,
+    /// The additional delay of batches between regions, as on a saturated link. Probes overtake them.
+    pub batch_delay: Duration,
 }
 
 /// The payloads that all nodes have sent, without the headers of frames, TLS and IP.
@@ -164,6 +168,9 @@ impl Cluster {
             let idle_time = self.link_idle_times.entry(regions).or_default();
             *idle_time = self.now.max(*idle_time) + BYTE_DURATION * size as u32;
             delay += *idle_time - self.now;
+        }
+        if class == TrafficClass::Commit && size > MAX_PROBE_SIZE {
+            delay += self.faults.batch_delay;
         }
         if class == TrafficClass::Reconciliation {
             delay += self.faults.reconciliation_delay;

@@ -42,7 +42,7 @@ pub struct Write {
     /// Whether it changes the catalog, and so depends on all earlier commits of its origin.
     pub is_ddl: bool,
     token: Cut,
-    start_time: Duration,
+    pub start_time: Duration,
     pub outcome: Option<SqlResult<CommitReceipt>>,
     pub latency: Duration,
     /// When the announcement of its client ended.

@@ -156,7 +156,9 @@ impl Run {
     }
 
     pub(super) fn can_lose_disk(&self) -> bool {
-        self.cluster.layout.nodes.len() > 1 && self.list_lost_nodes().is_empty()
+        !self.has_region_loss
+            && self.cluster.layout.nodes.len() > 1
+            && self.list_lost_nodes().is_empty()
     }
 
     /// Damages one file. A damaged commit log may lose unmirrored commits, as an old disk does.

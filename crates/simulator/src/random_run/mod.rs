@@ -17,6 +17,7 @@ mod erasure;
 mod expiry;
 mod faults;
 mod layout_changes;
+mod region_loss;
 mod sessions;
 
 use std::collections::BTreeMap;
@@ -35,6 +36,8 @@ pub use self::confirmations::FIRST_CONFIRMATION_SEED;
 use self::erasure::CustomerWrite;
 use self::expiry::ExpiringTable;
 pub use self::layout_changes::{FIRST_LAYOUT_CHANGE_SEED, FIRST_RETURNING_NODE_SEED};
+pub use self::region_loss::FIRST_REGION_LOSS_SEED;
+use self::region_loss::REGION_LOSS_SIZES;
 use self::sessions::Session;
 use crate::cached_rows::CachedTables;
 use crate::cluster::{Cluster, FailureDetector, Traffic};
@@ -72,6 +75,7 @@ struct Run {
     ddl_period: u32,
     has_layout_changes: bool,
     has_returning_nodes: bool,
+    has_region_loss: bool,
     /// The writes of the history that nodes took in isolation, just before their removal as dead.
     isolated_write_indices: Vec<usize>,
     /// A lower bound of the stable frontier of each node, while it answers queries.
@@ -117,6 +121,10 @@ pub fn run_seeds(seeds: Range<u64>) -> (Vec<u64>, Coverage) {
 /// Runs one seed, and panics at the first violation.
 pub fn run_seed(seed: u64) -> (Traffic, Coverage) {
     let mut run = Run::start(seed);
+    if run.has_region_loss {
+        run.run_region_loss();
+        return (run.cluster.traffic, run.coverage);
+    }
     if has_retention(seed) {
         run.create_expiring_table();
     }
@@ -193,7 +201,9 @@ fn has_erasures(seed: u64) -> bool {
 
 impl Run {
     fn start(seed: u64) -> Self {
+        let has_region_loss = seed >= FIRST_REGION_LOSS_SEED;
         let (node_count, region_count) = match seed % 32 {
+            _ if has_region_loss => REGION_LOSS_SIZES[seed as usize % REGION_LOSS_SIZES.len()],
             31 => LARGE_SIZES[(seed / 32) as usize % LARGE_SIZES.len()],
             _ => SMALL_SIZES[seed as usize % SMALL_SIZES.len()],
         };
@@ -212,14 +222,15 @@ impl Run {
             queries: Vec::new(),
             next_tick_time: Duration::ZERO,
             ddl_period: if seed.is_multiple_of(4) { 10 } else { 40 },
-            has_layout_changes: seed >= FIRST_LAYOUT_CHANGE_SEED,
-            has_returning_nodes: seed >= FIRST_RETURNING_NODE_SEED,
+            has_layout_changes: seed >= FIRST_LAYOUT_CHANGE_SEED && !has_region_loss,
+            has_returning_nodes: seed >= FIRST_RETURNING_NODE_SEED && !has_region_loss,
+            has_region_loss,
             isolated_write_indices: Vec::new(),
             stable_cuts: BTreeMap::new(),
             old_disk: None,
             convergence_time: Duration::ZERO,
             expiring_table: None,
-            customer_writes: has_erasures(seed).then(Vec::new),
+            customer_writes: (has_erasures(seed) && !has_region_loss).then(Vec::new),
             confirmations: (seed % FIRST_LAYOUT_CHANGE_SEED >= FIRST_CONFIRMATION_SEED)
                 .then(Confirmations::default),
             coverage: Coverage::new(),

@@ -90,7 +90,7 @@ fn a_commit_that_reached_no_other_node_does_not_block_its_dependents() {
 /// Nothing depends on the commit and no replica has it, so only its own node waits for it.
 #[test]
 fn a_notice_ends_if_a_mirror_reports_an_unacknowledged_commit_and_then_loses_it() {
-    let (mut cluster, mut history) = start_cluster(6, 3);
+    let (mut cluster, mut history) = start_with_near_mirrors(6);
     let mirror = NodeId(3);
     let valid = history.execute_write(&mut cluster, FIRST, &Cut::default()).unwrap().id;
     history.check_convergence(&mut cluster);

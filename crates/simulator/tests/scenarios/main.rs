@@ -10,6 +10,7 @@ mod origins;
 mod partial_frontiers;
 mod pooled_clients;
 mod random_runs;
+mod remote_mirror;
 mod replication;
 mod reported_faults;
 mod returning_disks;

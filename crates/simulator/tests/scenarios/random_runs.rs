@@ -1,8 +1,8 @@
 //! A short share of the seeds that `rumordb-simulator faults` runs.
 
 use rumordb_simulator::random_run::{
-    FIRST_CONFIRMATION_SEED, FIRST_LAYOUT_CHANGE_SEED, FIRST_RETURNING_NODE_SEED, run_seed,
-    run_seeds,
+    FIRST_CONFIRMATION_SEED, FIRST_LAYOUT_CHANGE_SEED, FIRST_REGION_LOSS_SEED,
+    FIRST_RETURNING_NODE_SEED, run_seed, run_seeds,
 };
 
 #[test]
@@ -49,6 +49,15 @@ fn confirmed_frontiers_hold_all_concurrent_commits() {
         for event in ["blocked confirmations", "checked commits of confirmed frontiers"] {
             assert!(coverage[event] > 0, "expected some {event}");
         }
+    }
+}
+
+#[test]
+fn a_destroyed_region_loses_no_commit_of_a_connected_node() {
+    let (failed_seeds, coverage) = run_seeds(FIRST_REGION_LOSS_SEED..FIRST_REGION_LOSS_SEED + 14);
+    assert!(failed_seeds.is_empty(), "failed seeds: {failed_seeds:?}");
+    for event in ["commits that survived their region", "removed regions"] {
+        assert!(coverage[event] > 0, "expected some {event}");
     }
 }
 

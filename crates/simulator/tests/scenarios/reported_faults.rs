@@ -104,7 +104,7 @@ fn an_old_disk_does_not_end_an_origin_before_its_mirrors_copy() {
 
 #[test]
 fn losing_an_origin_and_both_mirrors_does_not_block_later_writes() {
-    let (mut cluster, mut history) = start_cluster(9, 3);
+    let (mut cluster, mut history) = start_with_near_mirrors(9);
     let region = cluster.list_region_nodes("r0");
     let unreached = [3, 4, 5].map(NodeId);
     cluster.faults.broken_links.extend(unreached.map(|node| (FIRST, node)));

@@ -19,13 +19,14 @@ fn a_cut_off_region_keeps_working_and_reconciles_cheaply() {
     }
 }
 
-/// Each node takes as many rows as one of 300 does at the reference rate.
+/// Each node takes as many rows as one of 300 does at the reference rate. Each of its 20 commits a second
+/// costs two messages for the remote mirror, beside the budget of the other traffic.
 #[test]
 fn traffic_stays_within_its_budget() {
     let report =
         measure_scaling(12, 2, 12 * 200, StoreBehavior { is_reading: true, ..Default::default() });
     assert!(
-        report.ingest.message_count < 360 && report.ingest.byte_count < 1_000_000,
+        report.ingest.message_count < 360 + 2 * 20 && report.ingest.byte_count < 1_000_000,
         "{report:?}"
     );
     assert!(report.idle.message_count < 20 && report.staleness < SECOND, "{report:?}");

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rumordb_replication::protocol::{Request, Response};
-use rumordb_replication::{CommitRequest, PreparedCommit, ReadPlan};
+use rumordb_replication::{CommitRequest, MirrorPlacement, PreparedCommit, ReadPlan};
 use rumordb_simulator::cluster::{Cluster, FailureDetector};
 use rumordb_simulator::history::History;
 use rumordb_simulator::node::Options;
@@ -21,6 +21,13 @@ pub const FIRST: NodeId = NodeId(0);
 
 pub fn start_cluster(node_count: u16, region_count: u16) -> (Cluster, History) {
     (Cluster::start(node_count, region_count, 1), History::default())
+}
+
+/// Starts nodes in three regions, whose commits have no copy in another region's log.
+pub fn start_with_near_mirrors(node_count: u16) -> (Cluster, History) {
+    let mut options = Options::default();
+    options.replication.mirror_placement = MirrorPlacement::Near;
+    (Cluster::start_with_options(node_count, 3, 1, options), History::default())
 }
 
 /// Starts nodes in three regions, with the production failure detector.
