@@ -13,6 +13,7 @@ mod duplicate_keys;
 mod large_row;
 mod options;
 mod parquet_file;
+mod partition_columns;
 mod source;
 mod table;
 pub mod tls;
@@ -22,6 +23,7 @@ mod upload;
 mod tests;
 
 use std::fmt;
+use std::path::Path;
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt};
@@ -34,7 +36,8 @@ use crate::cluster::{Cluster, fetch_table, query_value};
 pub use crate::cluster::{connect_node, quote_literal};
 use crate::duplicate_keys::check_duplicate_keys;
 pub use crate::options::{
-    DateOrder, DecimalSeparator, EmptyRows, Escape, FormatOptions, LoadOptions, QuotedEmpty,
+    DateOrder, DecimalSeparator, EmptyRows, EmptyValue, Escape, FormatOptions, LoadOptions,
+    TextDialect,
 };
 use crate::source::{Source, stream_pieces};
 
@@ -58,6 +61,7 @@ pub async fn load_files(options: LoadOptions) -> anyhow::Result<u64> {
 }
 
 async fn run_load(mut options: LoadOptions) -> SqlResult<u64> {
+    options.files.iter().try_for_each(|path| reject_url(path))?;
     let (cluster, client) = Cluster::connect(&options.dsn).await?;
     let table = fetch_table(&cluster, &client, &options.table).await?;
     options.format.time_zone =
@@ -67,7 +71,7 @@ async fn run_load(mut options: LoadOptions) -> SqlResult<u64> {
         .collect::<SqlResult<Vec<_>>>()?;
     for source in &mut sources {
         // A table that looks empty may have rows that this node has not seen.
-        if table.is_partial_row(&source.get_mapping().schema) {
+        if table.is_partial_row(source.get_schema()) {
             source.enable_updates();
         } else {
             source.check_required_columns(&table)?;
@@ -75,7 +79,7 @@ async fn run_load(mut options: LoadOptions) -> SqlResult<u64> {
     }
     let sources = sources.into_iter().map(Arc::new).collect_vec();
     let total_weight = validate_sources(&sources).await?;
-    let is_partial = |source: &&Arc<Source>| table.is_partial_row(&source.get_mapping().schema);
+    let is_partial = |source: &&Arc<Source>| table.is_partial_row(source.get_schema());
     check_duplicate_keys(&table, &sources.iter().filter(is_partial).cloned().collect_vec()).await?;
     let connection_count = options.connections.map_or_else(get_core_count, usize::from);
     let (pieces, byte_count) = (stream_pieces(&sources).boxed(), count_bytes(&sources));
@@ -91,6 +95,18 @@ async fn run_load(mut options: LoadOptions) -> SqlResult<u64> {
     )
     .await
     .map(|(row_count, _)| row_count)
+}
+
+/// Fails if `path` is a URL or has the form `host:/path`, which the file system would take for a local path.
+fn reject_url(path: &Path) -> SqlResult<()> {
+    let text = path.to_string_lossy();
+    let has_scheme = text.split('/').next().is_some_and(|name| name.ends_with(':'));
+    if !has_scheme && !text.contains("://") {
+        return Ok(());
+    }
+    Err(SqlError::unsupported(format_args!("the URL {text}")).with_hint(
+        "Name a local path, and copy the files from or to the remote storage with its own tool.",
+    ))
 }
 
 /// Checks all values, and returns the total weight of the pieces or the first error in file order.

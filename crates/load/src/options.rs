@@ -16,7 +16,7 @@ pub struct LoadOptions {
     /// Existing table that receives the rows
     #[arg(long)]
     pub table: String,
-    /// Parquet or CSV files, whose columns are matched by name. CSV may be compressed with gzip
+    /// Parquet or CSV files, whose columns are matched by name. A directory NAME=VALUE supplies a column. CSV may be compressed with gzip
     #[arg(value_name = "FILE", required = true)]
     pub files: Vec<PathBuf>,
     /// Number of parallel connections [default: one per core]
@@ -50,6 +50,9 @@ pub struct FormatOptions {
     /// Decimal separator of numbers. The other character, or a space, may then group thousands
     #[arg(long, value_name = "SEPARATOR")]
     pub decimal_separator: Option<DecimalSeparator>,
+    /// Meaning of quotes and backslashes in a text file [default: csv, unless the file is ambiguous]
+    #[arg(long, value_name = "NAME")]
+    pub dialect: Option<TextDialect>,
     /// CSV field delimiter, or "tab" [default: detected among comma, semicolon, tab and |]
     #[arg(long, value_name = "CHARACTER", value_parser = parse_delimiter)]
     pub delimiter: Option<u8>,
@@ -64,7 +67,10 @@ pub struct FormatOptions {
     pub null_text: Option<String>,
     /// Meaning of "" in a text column [default: an empty text, unless the line quotes every field]
     #[arg(long, value_name = "MEANING")]
-    pub quoted_empty: Option<QuotedEmpty>,
+    pub quoted_empty: Option<EmptyValue>,
+    /// Meaning of an empty field in a text column [default: null, unless the file is ambiguous]
+    #[arg(long, value_name = "MEANING")]
+    pub unquoted_empty: Option<EmptyValue>,
     /// Meaning of a CSV row without values [default: skip, if the table cannot hold such a row]
     #[arg(long, value_name = "ACTION")]
     pub empty_rows: Option<EmptyRows>,
@@ -88,6 +94,17 @@ impl FormatOptions {
     }
 }
 
+/// How a text file represents delimiters and line breaks inside a value.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub enum TextDialect {
+    /// Double quotes can enclose a field
+    Csv,
+    /// Quotes and backslashes are ordinary characters
+    Unquoted,
+    /// The text format of COPY: tabs, escape sequences such as \n, and \N for NULL
+    Copy,
+}
+
 /// The order of the fields of a date that ends with its year.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
 pub enum DateOrder {
@@ -106,9 +123,9 @@ pub enum DecimalSeparator {
     Comma,
 }
 
-/// What a quoted empty field stands for.
+/// What an empty field stands for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
-pub enum QuotedEmpty {
+pub enum EmptyValue {
     /// NULL
     Null,
     /// An empty text

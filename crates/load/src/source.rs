@@ -14,7 +14,8 @@ use tokio::sync::mpsc;
 
 use crate::csv::{CsvFile, TextBlock};
 use crate::parquet_file::{ParquetFile, RowRange};
-use crate::table::{FieldMapping, Table};
+use crate::partition_columns::{PartitionColumns, list_partition_directories};
+use crate::table::Table;
 use crate::{FormatOptions, add_location, run_blocking};
 
 const PARQUET_MAGIC_NUMBER: &[u8] = b"PAR1";
@@ -34,6 +35,7 @@ pub struct Source {
     max_chunk_weight: u64,
     updates_existing_rows: bool,
     format: Format,
+    partition_columns: PartitionColumns,
 }
 
 #[derive(Debug)]
@@ -75,11 +77,13 @@ impl Source {
             }
             let (file, mut start) = (File::open(path)?, Vec::new());
             (&file).take(PARQUET_MAGIC_NUMBER.len() as u64).read_to_end(&mut start)?;
+            let directories =
+                if options.is_backup { Vec::new() } else { list_partition_directories(path)? };
             let format = if start == PARQUET_MAGIC_NUMBER {
                 Format::Parquet(Arc::new(ParquetFile::open(&file, table, options)?))
             } else {
                 // A CSV header can start with the same four letters.
-                let file = CsvFile::open(path, table, options).map_err(|error| {
+                let file = CsvFile::open(path, &directories, table, options).map_err(|error| {
                     if start == ENCRYPTED_PARQUET_MAGIC_NUMBER && has_suffix(&file, &start) {
                         SqlError::unsupported("an encrypted Parquet file")
                     } else {
@@ -88,7 +92,17 @@ impl Source {
                 });
                 Format::Csv(Arc::new(file?))
             };
+            let mapping = match &format {
+                Format::Parquet(file) => &file.mapping,
+                Format::Csv(file) => &file.mapping,
+            };
             Ok(Self {
+                partition_columns: PartitionColumns::from_directories(
+                    &directories,
+                    mapping,
+                    table,
+                    options,
+                )?,
                 path: path.to_owned(),
                 file_length: metadata.len(),
                 initial_metadata: metadata,
@@ -101,11 +115,9 @@ impl Source {
         open_file().map_err(|error| add_location(error, path.display()))
     }
 
-    pub fn get_mapping(&self) -> &FieldMapping {
-        match &self.format {
-            Format::Parquet(file) => &file.mapping,
-            Format::Csv(file) => &file.mapping,
-        }
+    /// Returns the schema of the converted rows.
+    pub fn get_schema(&self) -> &SchemaRef {
+        &self.partition_columns.schema
     }
 
     /// Makes the rows with existing keys set only the columns of the file.
@@ -116,7 +128,7 @@ impl Source {
 
     /// Checks that the file has the columns that an insert into `table` needs.
     pub fn check_required_columns(&self, table: &Table) -> SqlResult<()> {
-        let result = table.check_required_columns(&self.get_mapping().schema);
+        let result = table.check_required_columns(self.get_schema());
         result.map_err(|error| add_location(error, self.path.display()))
     }
 
@@ -171,7 +183,7 @@ impl Source {
 impl Piece {
     /// Returns the schema of the converted rows.
     pub fn get_schema(&self) -> &SchemaRef {
-        &self.source.get_mapping().schema
+        self.source.get_schema()
     }
 
     /// Returns whether a row with an existing key sets only the columns of the file.
@@ -199,7 +211,8 @@ impl Piece {
         &self,
         mut consume: impl FnMut(RecordBatch) -> SqlResult<()>,
     ) -> SqlResult<()> {
-        let Source { path, options, .. } = self.source.as_ref();
+        let Source { path, options, partition_columns, .. } = self.source.as_ref();
+        let mut consume = |batch| consume(partition_columns.extend_batch(batch)?);
         match &self.rows {
             Rows::Parquet(file, range) => file.read_batches(path, range, options, |batch| {
                 self.source.check_file_is_unchanged()?;

@@ -67,13 +67,9 @@ impl Table {
         let inexact_names = ignored_names.iter().filter(|name| !names.contains(name));
         let inexact_names: Vec<_> = inexact_names.collect();
         for (index, name) in names.iter().enumerate() {
-            let is_similar = |ignored: &&String| {
-                remove_separators(ignored) == remove_separators(name)
-                    || self.find_column(name).is_some_and(|column| column.name == **ignored)
-            };
             if name.is_empty()
                 || ignored_names.contains(name)
-                || inexact_names.iter().any(is_similar)
+                || inexact_names.iter().any(|ignored| self.is_name_of_field(ignored, name))
             {
                 continue;
             }
@@ -89,10 +85,13 @@ impl Table {
             let message = format!("the file has no column of table \"{}\"", self.name);
             return Err(SqlError::new(SqlState::UNDEFINED_COLUMN, message));
         }
-        let arrow_fields = fields
-            .iter()
-            .map(|(_, column)| Field::new(&column.name, column.column_type.to_arrow(), true));
-        Ok(FieldMapping { schema: Arc::new(Schema::new(arrow_fields.collect::<Vec<_>>())), fields })
+        Ok(FieldMapping { schema: build_schema(fields.iter().map(|(_, column)| column)), fields })
+    }
+
+    /// Returns whether `name` is `field_name` apart from case and word separators, or that of its column.
+    pub fn is_name_of_field(&self, name: &str, field_name: &str) -> bool {
+        remove_separators(name) == remove_separators(field_name)
+            || self.find_column(field_name).is_some_and(|column| column.name == name)
     }
 
     /// Checks that `schema` has each column without which a row cannot be inserted.
@@ -124,13 +123,20 @@ impl Table {
         self.columns.iter().map(|column| column.name.clone()).collect()
     }
 
-    fn build_unknown_column_error(&self, name: &str) -> SqlError {
+    pub fn build_unknown_column_error(&self, name: &str) -> SqlError {
         let message = format!("column \"{name:.100}\" of table \"{}\" does not exist", self.name);
         SqlError::new(SqlState::UNDEFINED_COLUMN, message).with_hint(format!(
             "The columns are {}. To leave this one out, pass --ignore-column '{name:.100}'.",
             self.list_column_names().join(", ")
         ))
     }
+}
+
+/// Returns the schema of the converted rows that have `columns`.
+pub fn build_schema<'a>(columns: impl IntoIterator<Item = &'a TableColumn>) -> SchemaRef {
+    let build_field =
+        |column: &TableColumn| Field::new(&column.name, column.column_type.to_arrow(), true);
+    Arc::new(Schema::new(columns.into_iter().map(build_field).collect::<Vec<_>>()))
 }
 
 /// Returns `name` in lower case and without word separators. Other punctuation stays, as in `Price %`.

@@ -70,6 +70,7 @@ pub use signed_zero::may_distinguish_zeros;
 pub use sql_type::{convert_sql_type, find_column_type};
 pub use text::array::{parse_elements, quote_element};
 pub use text::column::TextColumn;
+pub use text::copy_escapes::{TEXT_ESCAPES, read_escape};
 pub use text::interval::is_interval_exact;
 pub use text::{format_value, normalize_numeric, parse_text, parse_text_in_zone};
 pub use tie_breaking::break_ties;

@@ -31,8 +31,8 @@ use tokio_postgres::Client;
 use self::download::{Export, PartitionReader};
 use self::manifest::{CATALOG_FILE, Manifest, read_catalog};
 pub use self::restore::{RestoreOptions, restore_backup};
-use crate::LoadError;
 use crate::cluster::{Cluster, await_response, print_warning};
+use crate::{LoadError, reject_url};
 
 const TABLE_DIRECTORY: &str = "tables";
 const CONFLICT_DIRECTORY: &str = "conflicts";
@@ -100,6 +100,7 @@ struct Backup {
 /// Writes the catalog, the tables and the conflicts at one cut to a directory.
 pub async fn write_backup(options: BackupOptions) -> Result<BackupSummary> {
     let BackupOptions { dsn, directory, connections } = options;
+    reject_url(&directory).map_err(LoadError)?;
     let is_empty = directory.read_dir().map_or(true, |mut entries| entries.next().is_none());
     ensure!(is_empty, "{} is not empty; name a new directory for each backup", directory.display());
     let (cluster, client) = Cluster::connect(&dsn).await.map_err(LoadError)?;

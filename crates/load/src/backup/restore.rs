@@ -21,7 +21,7 @@ use crate::cluster::{Cluster, convert_error, print_warning, query_value, quote_l
 use crate::source::{Source, interleave_pieces};
 use crate::table::{Table, TableColumn};
 use crate::upload::upload_pieces;
-use crate::{FormatOptions, LoadError, create_progress_bar, get_core_count};
+use crate::{FormatOptions, LoadError, create_progress_bar, get_core_count, reject_url};
 
 /// The command line of `rumordb restore`.
 #[derive(clap::Args)]
@@ -38,6 +38,7 @@ pub struct RestoreOptions {
 
 /// Loads a backup into a cluster that has none of its tables, views and roles.
 pub async fn restore_backup(options: RestoreOptions) -> Result<BackupSummary> {
+    reject_url(&options.directory).map_err(LoadError)?;
     let manifest = Manifest::read_file(&options.directory)?;
     let (cluster, client) = Cluster::connect(&options.dsn).await.map_err(LoadError)?;
     verify_files(&manifest, &options.directory).await?;

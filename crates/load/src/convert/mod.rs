@@ -76,6 +76,26 @@ fn is_unlimited_text(column_type: ColumnType) -> bool {
     matches!(column_type, ColumnType::Text | ColumnType::Varchar { max_length: None })
 }
 
+/// Returns whether an empty text is a value of `column_type`.
+pub fn can_be_blank(column_type: ColumnType) -> bool {
+    use ColumnType::*;
+    matches!(column_type, Text | Varchar { .. } | Char { .. } | Bytea)
+}
+
+/// Returns whether `text` is NULL or a value of `column`, at least with a further option, as `2,49` is.
+pub fn is_plausible_value(column: &TableColumn, text: &str, options: &FormatOptions) -> bool {
+    let result = ColumnBuilder::new(column, options).append_text(Some(text));
+    text.is_empty()
+        || options.null_text.as_deref() == Some(text)
+        || result.err().is_none_or(|error| error.hint.is_some())
+}
+
+/// Returns the error for a `text` that some writers use for NULL.
+pub fn build_null_ambiguity_error(text: &str) -> SqlError {
+    SqlError::new(SqlState::BAD_COPY_FILE_FORMAT, format!("{text} can be NULL or a text"))
+        .with_hint(format!("{} Otherwise pass --null ''.", notation::build_null_hint(text)))
+}
+
 fn build_null_error() -> SqlError {
     SqlError::new(SqlState::NOT_NULL_VIOLATION, "null value violates not-null constraint")
 }

@@ -4,6 +4,7 @@ use std::borrow::Cow;
 
 use rumordb_types::{ColumnType, SqlError, SqlResult, SqlState};
 
+use crate::csv::COPY_NULL_TEXT;
 use crate::{DateOrder, DecimalSeparator, FormatOptions};
 
 const GROUP_SPACES: [char; 4] = [' ', '\u{a0}', '\u{202f}', '\''];
@@ -62,7 +63,7 @@ pub fn add_hint(
             .is_some_and(|number| number != text && number.parse::<f64>().is_ok())
     };
     if NULL_MARKERS.iter().any(|marker| marker.eq_ignore_ascii_case(text)) {
-        error.with_hint(format!("If this means NULL, pass --null '{text}'."))
+        error.with_hint(build_null_hint(text))
     } else if is_number(column_type)
         && options.decimal_separator.is_none()
         && [DecimalSeparator::Point, DecimalSeparator::Comma].into_iter().any(is_regional_number)
@@ -73,6 +74,15 @@ pub fn add_hint(
         )
     } else {
         error
+    }
+}
+
+/// Returns the options with which `text` is NULL.
+pub fn build_null_hint(text: &str) -> String {
+    let hint = format!("If this means NULL, pass --null '{text}'.");
+    match text {
+        COPY_NULL_TEXT => format!("For the text format of COPY, pass --dialect copy. {hint}"),
+        _ => hint,
     }
 }
 

@@ -134,7 +134,7 @@ fn build_read_error(error: std::io::Error) -> SqlError {
 
 /// Returns the position of the last record of `text`, which may be incomplete.
 fn find_last_record(text: &[u8], dialect: Dialect) -> usize {
-    if !text.contains(&b'"')
+    if !text.contains(if dialect.is_copy_format() { &b'\\' } else { &b'"' })
         && let Some(index) = text.iter().rposition(|&byte| byte == b'\n')
     {
         return index + 1;

@@ -10,9 +10,10 @@ use rumordb_types::{SqlError, SqlResult, SqlState};
 
 use super::blocks::count_line_breaks;
 use super::records::{Dialect, Record, RecordReader};
-use crate::convert::ColumnBuilder;
-use crate::table::Table;
-use crate::{FormatOptions, add_location};
+use crate::convert::is_plausible_value;
+use crate::partition_columns::PartitionDirectory;
+use crate::table::{Table, TableColumn};
+use crate::{FormatOptions, TextDialect, add_location};
 
 /// In ascending order of preference.
 const DELIMITERS: [u8; 4] = *b"|\t;,";
@@ -24,13 +25,23 @@ pub struct Header {
     /// The length of the text before the first record.
     pub length: usize,
     pub field_names: Vec<String>,
+    has_quoted_field: bool,
 }
 
-/// Reads the header from `text`, the start of a file.
-pub fn read_header(text: &[u8], table: &Table, options: &FormatOptions) -> SqlResult<Header> {
+/// Reads the header from `text`, the start of a file in the partition `directories`.
+pub fn read_header(
+    text: &[u8],
+    directories: &[PartitionDirectory],
+    table: &Table,
+    options: &FormatOptions,
+) -> SqlResult<Header> {
     let mut start =
         (0..options.skip_lines.min(text.len())).fold(0, |start, _| find_next_line(text, start));
-    let mut delimiters = options.delimiter.map_or(DELIMITERS.to_vec(), |delimiter| vec![delimiter]);
+    let copy_delimiter = (options.dialect == Some(TextDialect::Copy)).then_some(b'\t');
+    let mut delimiters = options
+        .delimiter
+        .or(copy_delimiter)
+        .map_or(DELIMITERS.to_vec(), |delimiter| vec![delimiter]);
     // Spreadsheets declare the delimiter in a line such as `sep=;`.
     if let [b's', b'e', b'p', b'=', delimiter, b'\r' | b'\n', ..] = text[start..] {
         delimiters = vec![options.delimiter.unwrap_or(delimiter)];
@@ -51,11 +62,23 @@ pub fn read_header(text: &[u8], table: &Table, options: &FormatOptions) -> SqlRe
     };
     if options.no_header {
         let records = (delimiters.iter())
-            .map(|&delimiter| read_first_record(text, start, Dialect::new(delimiter, options)));
-        let dialect = choose_row_dialect(records, table, options).map_err(locate_error)?;
-        return Ok(Header { dialect, length: start, field_names: table.list_column_names() });
+            .map(|&delimiter| read_first_record(text, start, Dialect::new(delimiter, options)))
+            .collect_vec();
+        let mut columns = table.columns.iter().collect_vec();
+        // The files of a partitioned data set usually lack the columns of their directories.
+        if !records.iter().flatten().any(|record| record.field_names.len() == columns.len()) {
+            for directory in directories {
+                columns.retain(|&column| table.find_column(&directory.name) != Some(column));
+            }
+        }
+        let dialect = choose_row_dialect(records, &columns, options).map_err(locate_error)?;
+        let field_names = columns.iter().map(|column| column.name.clone()).collect();
+        return Ok(Header { dialect, length: start, field_names, has_quoted_field: false });
     }
-    let header = read_best_record(start, &count_columns).map_err(locate_error)?;
+    let mut header = read_best_record(start, &count_columns).map_err(locate_error)?;
+    if header.has_quoted_field && header.dialect.declared.is_none() {
+        header.dialect = header.dialect.declare_csv();
+    }
     if count_columns(&header) > 0
         && table.map_fields(&header.field_names, &options.ignored_columns).is_ok()
     {
@@ -77,23 +100,21 @@ pub fn read_header(text: &[u8], table: &Table, options: &FormatOptions) -> SqlRe
 }
 
 /// Returns the dialect of the one of `records`, the first line under each delimiter, that is most
-/// like a row of `table`. Fails if another with different values is as good.
+/// like a row with `columns`. Fails if another with different values is as good.
 fn choose_row_dialect(
-    records: impl Iterator<Item = SqlResult<Header>>,
-    table: &Table,
+    records: Vec<SqlResult<Header>>,
+    columns: &[&TableColumn],
     options: &FormatOptions,
 ) -> SqlResult<Dialect> {
     let compute_score = |Header { field_names: values, .. }: &Header| {
-        // A value that only an option makes valid, such as 2,49, may be of the right split too.
-        let has_plausible_values = table.columns.iter().zip(values).all(|(column, value)| {
-            let result = ColumnBuilder::new(column, options).append_text(Some(value));
-            value.is_empty() || result.err().is_none_or(|error| error.hint.is_some())
-        });
+        let has_plausible_values = (columns.iter().zip(values))
+            .all(|(column, value)| is_plausible_value(column, value, options));
         let quote_count = values.iter().map(|value| value.matches('"').count()).sum::<usize>();
-        (values.len() == table.columns.len())
-            .then_some((has_plausible_values, Reverse(quote_count)))
+        (values.len() == columns.len()).then_some((has_plausible_values, Reverse(quote_count)))
     };
-    let mut records = records.max_set_by_key(|record| record.as_ref().ok().map(compute_score));
+    // Where no delimiter gives a row, a quoting error names the cause.
+    let mut records = (records.into_iter())
+        .max_set_by_key(|record| (record.as_ref().ok().and_then(compute_score), record.is_err()));
     let record = records.pop().expect("there is a delimiter")?;
     let is_different = |other: &Header| other.field_names != record.field_names;
     let other = records.into_iter().flatten().find(is_different);
@@ -119,6 +140,7 @@ fn read_first_record(text: &[u8], start: usize, dialect: Dialect) -> SqlResult<H
         let has_initial_space =
             |index| matches!(fields.get_field(index), (text, false) if text.starts_with(' '));
         if !dialect.skips_initial_spaces
+            && dialect.may_have_initial_spaces
             && names.len() > 1
             && (1..names.len()).all(has_initial_space)
         {
@@ -131,9 +153,10 @@ fn read_first_record(text: &[u8], start: usize, dialect: Dialect) -> SqlResult<H
             dialect,
             length,
             field_names: names.iter().map(|name| name.trim().to_owned()).collect(),
+            has_quoted_field: fields.has_quoted_field(),
         });
     }
-    Ok(Header { dialect, length: text.len(), field_names: Vec::new() })
+    Ok(Header { dialect, length: text.len(), field_names: Vec::new(), has_quoted_field: false })
 }
 
 fn find_next_line(text: &[u8], start: usize) -> usize {

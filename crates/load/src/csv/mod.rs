@@ -1,9 +1,10 @@
-//! Reading CSV files: one thread splits the text at record boundaries, and any thread parses a block.
+//! Reading CSV and other delimited files: one thread splits the text at record boundaries, and any thread parses a block.
 //!
 //! As in PostgreSQL, an unquoted empty field is NULL and a quoted one is an empty text. A record
 //! without any value is a spreadsheet's empty row or a row of NULLs. It is skipped if the table
 //! cannot hold it, and otherwise needs an option.
 
+mod ambiguity;
 mod blocks;
 mod header;
 mod records;
@@ -12,14 +13,16 @@ use std::path::Path;
 
 use arrow::array::RecordBatch;
 use encoding_rs::Encoding;
-use rumordb_types::{ColumnType, SqlError, SqlResult, SqlState};
+use rumordb_types::{SqlError, SqlResult, SqlState};
 
 use self::blocks::count_line_breaks;
 pub use self::blocks::{BlockReader, TextBlock};
+pub use self::records::COPY_NULL_TEXT;
 use self::records::{Dialect, Record, RecordReader};
-use crate::convert::ColumnBuilder;
+use crate::convert::{ColumnBuilder, build_null_ambiguity_error, can_be_blank};
+use crate::partition_columns::PartitionDirectory;
 use crate::table::{FieldMapping, Table, TableColumn};
-use crate::{EmptyRows, FormatOptions, QuotedEmpty, add_location};
+use crate::{EmptyRows, EmptyValue, FormatOptions, add_location};
 
 #[derive(Debug)]
 pub struct CsvFile {
@@ -34,9 +37,15 @@ pub struct CsvFile {
 }
 
 impl CsvFile {
-    pub fn open(path: &Path, table: &Table, options: &FormatOptions) -> SqlResult<Self> {
+    /// `directories` are the partition directories of `path`.
+    pub fn open(
+        path: &Path,
+        directories: &[PartitionDirectory],
+        table: &Table,
+        options: &FormatOptions,
+    ) -> SqlResult<Self> {
         let mut reader = BlockReader::open(path, options)?;
-        let header = header::read_header(reader.peek_text()?, table, options)?;
+        let header = header::read_header(reader.peek_text()?, directories, table, options)?;
         let mapping = table.map_fields(&header.field_names, &options.ignored_columns)?;
         Ok(Self {
             dialect: header.dialect,
@@ -93,17 +102,23 @@ impl CsvFile {
         loop {
             let previous_end = reader.get_position();
             let has_record = reader.read_record(&mut record);
-            // In a file of one column, NULL is written as an empty line.
+            // In a file of one column, an empty line is NULL, or an empty text in the format of COPY.
             if let ([_], [(_, column)]) = (&self.field_names[..], &self.mapping.fields[..]) {
                 let is_in_line_break =
                     text[..previous_end].ends_with('\r') && text[previous_end..].starts_with('\n');
                 let start = previous_end + usize::from(is_in_line_break);
-                let mut append_null = || match is_empty_row_loaded(column.is_nullable, options)? {
-                    true => builders[0].append_text(None),
-                    false => Ok(()),
+                let mut append_empty_row = || {
+                    if self.dialect.is_copy_format() {
+                        builders[0]
+                            .append_text((options.null_text.as_deref() != Some("")).then_some(""))
+                    } else if is_empty_row_loaded(column.is_nullable, options)? {
+                        builders[0].append_text(None)
+                    } else {
+                        Ok(())
+                    }
                 };
                 (0..count_line_breaks(&block.text[start..record.offset]))
-                    .try_for_each(|_| append_null())
+                    .try_for_each(|_| append_empty_row())
                     .map_err(|error| locate_error(error, start))?;
             }
             if !has_record {
@@ -111,14 +126,17 @@ impl CsvFile {
             }
             let line = || block.find_line(record.offset);
             let fields = record.get_fields().map_err(|error| locate_error(error, record.offset))?;
-            if fields.are_all_blank()
+            if !self.dialect.is_copy_format()
+                && fields.are_all_blank()
                 && (self.check_field_count(&fields).is_err()
                     || !is_empty_row_loaded(self.can_store_blank_fields(&fields), options)
                         .map_err(|error| locate_error(error, record.offset))?)
             {
                 continue;
             }
-            self.check_field_count(&fields).map_err(|error| locate_error(error, record.offset))?;
+            self.check_dialect(&text[record.offset..reader.get_position()], &fields, options)
+                .and_then(|()| self.check_field_count(&fields))
+                .map_err(|error| locate_error(error, record.offset))?;
             for (builder, (index, column)) in builders.iter_mut().zip(&self.mapping.fields) {
                 self.read_value(&fields, *index, column, options)
                     .and_then(|text| builder.append_text(text))
@@ -144,14 +162,18 @@ impl CsvFile {
     ) -> SqlResult<Option<&'a str>> {
         let (text, is_quoted) = fields.get_field(index);
         let is_null = match options.quoted_empty {
-            _ if text.trim_ascii().is_empty() && !can_be_blank(column.column_type) => true,
-            _ if !is_quoted && options.null_text.is_none() && matches!(text, "\\N" | "NULL") => {
-                let message = format!("{text} can be NULL or a text");
-                return Err(SqlError::new(SqlState::BAD_COPY_FILE_FORMAT, message).with_hint(
-                    format!("If this means NULL, pass --null '{text}'. Otherwise pass --null ''."),
-                ));
+            _ if self.dialect.is_copy_format() => {
+                !is_quoted && text == options.null_text.as_deref().unwrap_or(COPY_NULL_TEXT)
             }
-            _ if !is_quoted => text.is_empty() || Some(text) == options.null_text.as_deref(),
+            _ if text.trim_ascii().is_empty() && !can_be_blank(column.column_type) => true,
+            _ if !is_quoted
+                && options.null_text.is_none()
+                && matches!(text, COPY_NULL_TEXT | "NULL") =>
+            {
+                return Err(build_null_ambiguity_error(text));
+            }
+            _ if !is_quoted && text.is_empty() => self.is_empty_field_null(options)?,
+            _ if !is_quoted => Some(text) == options.null_text.as_deref(),
             _ if !text.is_empty() => false,
             None if column.is_nullable && self.is_quoted_throughout(fields) => {
                 let message =
@@ -159,7 +181,7 @@ impl CsvFile {
                 return Err(SqlError::new(SqlState::BAD_COPY_FILE_FORMAT, message)
                     .with_hint("Pass --quoted-empty null or --quoted-empty text."));
             }
-            meaning => meaning == Some(QuotedEmpty::Null),
+            meaning => meaning == Some(EmptyValue::Null),
         };
         Ok((!is_null).then_some(text))
     }
@@ -197,8 +219,9 @@ impl CsvFile {
                 index + 1,
                 fields.get_field(index).0
             );
-            return Err(SqlError::new(SqlState::BAD_COPY_FILE_FORMAT, message)
-                .with_hint("A value that contains the delimiter must be in double quotes."));
+            return Err(SqlError::new(SqlState::BAD_COPY_FILE_FORMAT, message).with_hint(
+                "In CSV, a value that contains the delimiter must be in double quotes.",
+            ));
         }
         Ok(())
     }
@@ -212,11 +235,6 @@ fn is_empty_row_loaded(is_storable: bool, options: &FormatOptions) -> SqlResult<
             .with_hint("Pass --empty-rows load or --empty-rows skip."));
     }
     Ok(options.empty_rows == Some(EmptyRows::Load))
-}
-
-fn can_be_blank(column_type: ColumnType) -> bool {
-    use ColumnType::*;
-    matches!(column_type, Text | Varchar { .. } | Char { .. } | Bytea)
 }
 
 /// Returns the error for text that continues with `invalid_bytes`.

@@ -1,22 +1,55 @@
-//! Records and fields. `csv_core` parses them; this module adds what its callers cannot see
+//! Records and fields. `csv_core` parses those of CSV; this module adds what its callers cannot see
 //! otherwise: whether a field was quoted, and whether its quotes are well-formed.
 
 use csv_core::{ReadFieldResult, Reader, ReaderBuilder};
+use rumordb_sql::read_escape;
 use rumordb_types::{SqlError, SqlResult, SqlState};
 
-use crate::{Escape, FormatOptions};
+use crate::{Escape, FormatOptions, TextDialect};
+
+/// NULL in the text format of `COPY`.
+pub const COPY_NULL_TEXT: &str = "\\N";
 
 #[derive(Clone, Copy, Debug)]
 pub struct Dialect {
     pub delimiter: u8,
     /// True if a space follows each delimiter.
     pub skips_initial_spaces: bool,
+    /// False if the file can be the output of `COPY`, whose spaces all belong to values.
+    pub may_have_initial_spaces: bool,
     escape: Option<Escape>,
+    /// The dialect that an option or a quoted header implies. Without one, the file is read as CSV.
+    pub declared: Option<TextDialect>,
 }
 
 impl Dialect {
     pub fn new(delimiter: u8, options: &FormatOptions) -> Self {
-        Self { delimiter, skips_initial_spaces: false, escape: options.escape }
+        let has_csv_option = options.escape.is_some() || options.quoted_empty.is_some();
+        let declared = options.dialect.or(has_csv_option.then_some(TextDialect::Csv));
+        let may_be_copy_output = declared
+            .map_or(delimiter == b'\t' && options.no_header, |dialect| {
+                dialect == TextDialect::Copy
+            });
+        Self {
+            delimiter,
+            skips_initial_spaces: false,
+            may_have_initial_spaces: !may_be_copy_output,
+            escape: options.escape.filter(|_| declared == Some(TextDialect::Csv)),
+            declared,
+        }
+    }
+
+    /// Returns whether this is the text format of `COPY`.
+    pub fn is_copy_format(self) -> bool {
+        self.declared == Some(TextDialect::Copy)
+    }
+
+    fn has_quoting(self) -> bool {
+        matches!(self.declared, None | Some(TextDialect::Csv))
+    }
+
+    pub fn declare_csv(self) -> Self {
+        Self { declared: Some(TextDialect::Csv), ..self }
     }
 
     pub fn skip_initial_spaces(self) -> Self {
@@ -31,6 +64,8 @@ enum QuoteError {
     Unescaped,
     /// A backslash precedes a quote, and no option says whether it is an escape character.
     AmbiguousBackslash,
+    /// In the text format of `COPY`, a backslash ends the text or precedes a point.
+    InvalidEscape,
 }
 
 /// A reusable buffer for one record.
@@ -39,7 +74,7 @@ pub struct Record {
     /// The position of the record in the text.
     pub offset: usize,
     values: Vec<u8>,
-    /// The end of each field in `values`, and whether it was quoted.
+    /// The end of each field in `values`, and whether it was quoted or had an escape sequence.
     field_ends: Vec<(usize, bool)>,
     quote_error: Option<QuoteError>,
 }
@@ -61,7 +96,11 @@ impl<'a> RecordReader<'a> {
     pub fn new(text: &'a [u8], dialect: Dialect) -> Self {
         let escape = (dialect.escape == Some(Escape::Backslash)).then_some(b'\\');
         Self {
-            reader: ReaderBuilder::new().delimiter(dialect.delimiter).escape(escape).build(),
+            reader: ReaderBuilder::new()
+                .delimiter(dialect.delimiter)
+                .escape(escape)
+                .quoting(dialect.has_quoting())
+                .build(),
             dialect,
             text,
             position: 0,
@@ -81,6 +120,10 @@ impl<'a> RecordReader<'a> {
         if self.position == self.text.len() {
             return false;
         }
+        if self.dialect.is_copy_format() {
+            self.read_copy_record(record);
+            return true;
+        }
         let mut length = 0;
         loop {
             if self.dialect.skips_initial_spaces && !record.field_ends.is_empty() {
@@ -89,8 +132,11 @@ impl<'a> RecordReader<'a> {
             let (start, value_start) = (self.position, length);
             let is_last = self.read_field(&mut record.values, &mut length);
             let raw_field = &self.text[start..self.position];
-            let is_quoted = raw_field.starts_with(b"\"");
-            record.quote_error = record.quote_error.or_else(|| self.find_quote_error(raw_field));
+            let is_quoted = self.dialect.has_quoting() && raw_field.starts_with(b"\"");
+            if self.dialect.has_quoting() {
+                record.quote_error =
+                    record.quote_error.or_else(|| self.find_quote_error(raw_field));
+            }
             if self.dialect.escape == Some(Escape::Backslash) && raw_field.contains(&b'\\') {
                 // `csv_core` ignores escapes outside quotes, and drops the backslash of `\n` inside.
                 let escaped =
@@ -104,6 +150,41 @@ impl<'a> RecordReader<'a> {
                 return true;
             }
         }
+    }
+
+    /// Reads a record in the text format of `COPY`. A field `\N` keeps that text.
+    fn read_copy_record(&mut self, record: &mut Record) {
+        let separators = [self.dialect.delimiter, b'\r', b'\n'];
+        let (mut rest, mut has_escape) = (&self.text[self.position..], false);
+        record.values.clear();
+        loop {
+            let field_start = record.field_ends.last().map_or(0, |field| field.0);
+            match rest.split_off_first() {
+                Some(b'\\')
+                    if record.values.len() == field_start
+                        && rest.starts_with(b"N")
+                        && rest.get(1).is_none_or(|byte| separators.contains(byte)) =>
+                {
+                    record.values.push(b'\\')
+                }
+                Some(b'\\') => {
+                    let is_end_marker = rest.starts_with(b".");
+                    match read_escape(&mut rest).filter(|_| !is_end_marker) {
+                        Some(byte) => record.values.push(byte),
+                        None => record.quote_error = Some(QuoteError::InvalidEscape),
+                    }
+                    has_escape = true;
+                }
+                Some(byte) if !separators.contains(byte) => record.values.push(*byte),
+                separator => {
+                    record.field_ends.push((record.values.len(), std::mem::take(&mut has_escape)));
+                    if separator != Some(&self.dialect.delimiter) {
+                        break;
+                    }
+                }
+            }
+        }
+        self.position = self.text.len() - rest.len();
     }
 
     /// Writes a field to `values` at `length`, and returns true if it ends the record.
@@ -171,13 +252,19 @@ fn remove_backslash_escapes(text: &[u8]) -> Vec<u8> {
 
 impl QuoteError {
     fn build_sql_error(self) -> SqlError {
-        const QUOTING_HINT: &str = "A field that starts with a double quote must end with one, and double those inside it.";
+        const QUOTING_HINT: &str = "A field that starts with a double quote must end with one, and double those inside it. \
+             If quotes are ordinary characters, pass --dialect unquoted, or --dialect copy for the text format of COPY.";
         let (message, hint) = match self {
             Self::Unterminated => ("unterminated CSV quoted field", QUOTING_HINT),
             Self::Unescaped => ("a quote inside a CSV quoted field is not escaped", QUOTING_HINT),
             Self::AmbiguousBackslash => (
                 "a backslash precedes a double quote, and may be an escape character",
-                "If \\\" means a quote, pass --escape backslash. Otherwise pass --escape quote.",
+                "If \\\" means a quote, pass --escape backslash. Otherwise pass --escape quote, \
+                 or --dialect copy for the text format of COPY.",
+            ),
+            Self::InvalidEscape => (
+                "a backslash ends the file or starts the end marker \\.",
+                "Remove the end marker. A backslash in a value is written as \\\\.",
             ),
         };
         SqlError::new(SqlState::BAD_COPY_FILE_FORMAT, message).with_hint(hint)
@@ -192,6 +279,12 @@ impl Record {
         let values = &self.values[..self.field_ends.last().map_or(0, |field| field.0)];
         let values = std::str::from_utf8(values)
             .map_err(|error| super::build_encoding_error(&values[error.valid_up_to()..]))?;
+        // An escape sequence can be a part of a character whose other bytes are in the next field.
+        if let Some(&(end, _)) =
+            self.field_ends.iter().find(|field| !values.is_char_boundary(field.0))
+        {
+            return Err(super::build_encoding_error(&values.as_bytes()[end..]));
+        }
         Ok(Fields { values, field_ends: &self.field_ends })
     }
 }
@@ -206,6 +299,10 @@ impl Fields<'_> {
         let start = index.checked_sub(1).map_or(0, |previous| self.field_ends[previous].0);
         let (end, is_quoted) = self.field_ends[index];
         (self.values.get(start..end).unwrap_or_default(), is_quoted)
+    }
+
+    pub fn has_quoted_field(&self) -> bool {
+        self.field_ends.iter().any(|field| field.1)
     }
 
     /// Returns true if no field has a value. A single quoted field is a value.

@@ -1,15 +1,11 @@
 //! The options of `COPY`, and the output of the text and CSV formats.
 
 use itertools::Itertools;
-use rumordb_sql::{ResultColumn, parse_text};
+use rumordb_sql::{ResultColumn, TEXT_ESCAPES, parse_text};
 use rumordb_types::{ColumnType, SqlError, SqlResult, SqlState, Value};
 
 use super::binary;
 use crate::parser::CopyOption;
-
-/// The control characters that the text format writes as a backslash and a letter.
-pub(super) const TEXT_ESCAPES: [(u8, u8); 6] =
-    [(8, b'b'), (12, b'f'), (b'\n', b'n'), (b'\r', b'r'), (b'\t', b't'), (11, b'v')];
 
 /// The value of the option `FORMAT`.
 #[derive(Clone, Copy, PartialEq)]

@@ -7,10 +7,10 @@ use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use bytes::Bytes;
-use rumordb_sql::{TimeZone, parse_text_in_zone};
+use rumordb_sql::{TimeZone, parse_text_in_zone, read_escape};
 use rumordb_types::{SqlError, SqlResult, Value};
 
-use super::format::{Encoding, Force, TEXT_ESCAPES};
+use super::format::{Encoding, Force};
 use super::{CopyDecoder, CopyFormat, build_batches, build_format_error, check_pending_size};
 use crate::limits::MAX_MESSAGE_BYTES;
 use crate::plan::ColumnMapping;
@@ -274,25 +274,4 @@ impl LineDecoder {
 /// Returns whether `data`, in the text format, ends with a backslash that escapes the next byte.
 fn ends_with_escape(data: &[u8]) -> bool {
     data.iter().rev().take_while(|&&byte| byte == b'\\').count() % 2 == 1
-}
-
-/// Consumes what follows a backslash in the text format, and returns the byte that it stands for.
-fn read_escape(rest: &mut &[u8]) -> Option<u8> {
-    let read_digits = |rest: &mut &[u8], radix: u32, max_length: usize| {
-        let digits =
-            rest.iter().take(max_length).map_while(|&byte| char::from(byte).to_digit(radix));
-        let (length, value) =
-            digits.fold((0, 0), |(length, value), digit| (length + 1, value * radix + digit));
-        *rest = &rest[length..];
-        (length > 0).then_some(value as u8)
-    };
-    if let Some(byte) = read_digits(rest, 8, 3) {
-        return Some(byte);
-    }
-    Some(match *rest.split_off_first()? {
-        b'x' => read_digits(rest, 16, 2).unwrap_or(b'x'),
-        letter => {
-            TEXT_ESCAPES.iter().find(|escape| escape.1 == letter).map_or(letter, |escape| escape.0)
-        }
-    })
 }

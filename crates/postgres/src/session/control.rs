@@ -141,7 +141,10 @@ impl Session {
     ) -> SqlResult<()> {
         let options = parameters.remove("options").unwrap_or_default();
         parameters.retain(|name, _| name != "user" && name != "database");
-        for (name, value) in parse_startup_options(&options)?.into_iter().chain(parameters) {
+        for (name, value) in parse_startup_options(&options)? {
+            self.apply_setting(&name.to_ascii_lowercase(), Some(&value), false)?;
+        }
+        for (name, value) in parameters {
             let name = name.to_ascii_lowercase();
             match self.apply_setting(&name, Some(&value), false) {
                 // Drivers send the client machine's zone, and adopt the one that the server reports.

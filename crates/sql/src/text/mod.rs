@@ -2,6 +2,7 @@
 
 pub(crate) mod array;
 pub(crate) mod column;
+pub(crate) mod copy_escapes;
 pub(crate) mod datetime;
 pub(crate) mod interval;
 pub(crate) mod number;

@@ -1,0 +1,251 @@
+"""`rumordb load` of partitioned data sets, tab-separated files and the output of COPY, and URLs in place of paths."""
+
+import datetime
+import itertools
+import subprocess
+
+import duckdb
+import psycopg
+import pyarrow
+import pyarrow.parquet
+import pytest
+from conftest import Cluster, fetch_rows, get_binary_path, run_rumordb
+from psycopg.conninfo import make_conninfo
+
+TABLE_NUMBERS = itertools.count()
+SEARCH_COLUMNS = "id int PRIMARY KEY, term text, hit_count int"
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    """One cluster for the module. Each test creates its own tables."""
+    cluster = Cluster(tmp_path_factory.mktemp("files") / "cluster", 3, 3, 512, 2)
+    try:
+        cluster.start_nodes()
+        yield cluster
+    finally:
+        cluster.close()
+
+
+def load_table(cluster, columns, *arguments, **settings):
+    """Load a new table with `columns`, and return the result of the command and the stored rows."""
+    table = f"files_{next(TABLE_NUMBERS)}"
+    cluster.run_statements(f"CREATE TABLE {table} ({columns})")
+    dsn = make_conninfo(cluster.nodes[0]["dsn"], **settings)
+    result = run_rumordb("load", "--dsn", dsn, "--table", table, *arguments, check=False)
+    with cluster.connect() as connection:
+        return result, fetch_rows(connection, f"SELECT * FROM {table} ORDER BY 1")
+
+
+def load_rows(cluster, columns, *arguments):
+    result, rows = load_table(cluster, columns, *arguments)
+    assert result.returncode == 0, result.stderr
+    return rows
+
+
+def assert_refusal(cluster, columns, *arguments, expected_message, **settings):
+    result, rows = load_table(cluster, columns, *arguments, **settings)
+    assert (result.returncode, rows) == (1, [])
+    assert expected_message in result.stderr
+
+
+def write_file(path, text):
+    path.parent.mkdir(parents=True, exist_ok=True)
+    path.write_text(text)
+    return path
+
+
+def export_query(cluster, path, query, options=""):
+    with cluster.connect().cursor().copy(f"COPY ({query}) TO STDOUT {options}") as copy:
+        path.write_bytes(b"".join(map(bytes, copy)))
+    return path
+
+
+@pytest.mark.parametrize("writer", ["pyarrow", "duckdb_parquet", "duckdb_csv"])
+def test_load_reads_the_partition_columns(cluster, tmp_path, writer):
+    instant = datetime.datetime(2026, 7, 1, 12, 30, tzinfo=datetime.UTC)
+    regions = ["north", None, "", "a/b=c%20d+ é", ".."]
+    expected = [(id, region, id % 2 or None, instant, 10 * id) for id, region in enumerate(regions)]
+    names = ["id", "Sales Region", "day", "sold_at", "amount"]
+    sales = pyarrow.table(dict(zip(names, zip(*expected, strict=True), strict=True)))
+    if writer == "pyarrow":
+        pyarrow.parquet.write_to_dataset(sales, tmp_path / "sales", partition_cols=names[1:4])
+    else:
+        options = f"""FORMAT {writer.removeprefix("duckdb_")}, PARTITION_BY ("Sales Region", day, sold_at)"""
+        duckdb.sql(f"COPY sales TO '{tmp_path}/sales' ({options})")
+    columns = "id int PRIMARY KEY, sales_region text DEFAULT 'x', day int, sold_at timestamptz NOT NULL, amount int"
+    assert load_rows(cluster, columns, *tmp_path.glob("sales/*/*/*/*")) == expected
+
+
+def test_load_reads_the_partitions_of_spark_without_a_header(cluster, tmp_path):
+    path = write_file(
+        tmp_path / "region=north east/sold_at=2026-07-01 12%3A30%3A00/part-00000.csv", "1,10\n"
+    )
+    columns = "id int, region text, sold_at timestamp, amount int, PRIMARY KEY (id, region)"
+    assert load_rows(cluster, columns, "--no-header", path) == [
+        (1, "north east", datetime.datetime(2026, 7, 1, 12, 30), 10)
+    ]
+
+
+def test_load_reads_the_partition_of_its_working_directory(cluster, tmp_path, monkeypatch):
+    write_file(tmp_path / "region=north/a.csv", "id\n1\n")
+    write_file(tmp_path / "region=south/a.csv", "id\n2\n")
+    monkeypatch.chdir(tmp_path / "region=north")
+    assert load_rows(cluster, "id int, region text", "a.csv", "../region=south/a.csv") == [
+        (1, "north"),
+        (2, "south"),
+    ]
+
+
+def test_field_of_the_file_overrides_its_directory(cluster, tmp_path):
+    path = write_file(tmp_path / "day=2026-07/a.csv", "id,day\n1,2026-07-03\n")
+    assert load_rows(cluster, "id int, day date", path) == [(1, datetime.date(2026, 7, 3))]
+
+
+def test_unknown_directory_is_an_error_only_if_a_column_has_no_value(cluster, tmp_path):
+    path = write_file(tmp_path / "area=north/a.csv", "id\n1\n")
+    assert_refusal(cluster, "id int, region text", path, expected_message="--ignore-column 'area'")
+    assert load_rows(cluster, "id int, region text", "--ignore-column", "area", path) == [(1, None)]
+    result, rows = load_table(cluster, "id int", path)
+    assert rows == [(1,)]
+    assert 'directories "area=..." are not loaded' in result.stderr
+
+
+@pytest.mark.parametrize(
+    "directory, expected_message",
+    [
+        ("day=x/region=a", 'directory of column "day": invalid input syntax'),
+        ("day=__HIVE_DEFAULT_PARTITION__/region=a", "not-null constraint"),
+        ("day=1/region=NULL", "--null 'NULL'"),
+        ("day=1/region=%FF", "not valid UTF-8"),
+        ("day=1/region=a/region=b", "two different values"),
+    ],
+)
+def test_invalid_partition_stores_no_row(cluster, tmp_path, directory, expected_message):
+    paths = [
+        write_file(tmp_path / name / "a.csv", "id\n1\n") for name in ("day=2/region=c", directory)
+    ]
+    assert_refusal(
+        cluster, "id int, day int NOT NULL, region text", *paths, expected_message=expected_message
+    )
+
+
+@pytest.mark.parametrize("delimiter", ["\t", "|", ";", ","])
+def test_rows_between_two_quotes_need_a_dialect(cluster, tmp_path, delimiter):
+    text = 'id,term,hit_count\n1,"green tea,5\n2,milk,6\n3,pizza 12",7\n'.replace(",", delimiter)
+    path = write_file(tmp_path / "searches.txt", text)
+    assert_refusal(cluster, SEARCH_COLUMNS, path, expected_message="--dialect unquoted")
+    expected = [(1, '"green tea', 5), (2, "milk", 6), (3, 'pizza 12"', 7)]
+    assert load_rows(cluster, SEARCH_COLUMNS, "--dialect", "unquoted", path) == expected
+    term = "green tea,5\n2,milk,6\n3,pizza 12".replace(",", delimiter)
+    assert load_rows(cluster, SEARCH_COLUMNS, "--dialect", "csv", path) == [(1, term, 7)]
+
+
+@pytest.mark.parametrize(
+    "text, expected_term",
+    [
+        ('id\tterm\thit_count\n1\t"a\tb"\t5\n', "a\tb"),
+        ('id\tterm\thit_count\n1\t"a\nb"\t5\n', "a\nb"),
+        ('id\tterm\thit_count\n"1"\t"a"\t"5"\n', "a"),
+        ('"id"\t"term"\t"hit_count"\n1\t"a"\t5\n', "a"),
+        ('id\tterm\thit_count\n1\tpizza 12"\t5\n', 'pizza 12"'),
+        ("id\tterm\thit_count\n1\tC:\\data\\new\t5\n", "C:\\data\\new"),
+        ('id,term,hit_count\n1,"a,b\nc,d",5\n', "a,b\nc,d"),
+    ],
+)
+def test_file_with_one_valid_reading_needs_no_dialect(cluster, tmp_path, text, expected_term):
+    assert load_rows(cluster, SEARCH_COLUMNS, write_file(tmp_path / "searches.txt", text)) == [
+        (1, expected_term, 5)
+    ]
+
+
+COPY_TEXTS = [None, "", "a\nb", "a\tb\r", "\\", "\\N", '"quoted"', '"open', 'a\\"b', "\\.", "é\\n"]
+
+
+@pytest.mark.parametrize(
+    "copy_options, arguments",
+    [("", ["--no-header"]), ("(HEADER, DELIMITER '|')", ["--delimiter", "|"])],
+)
+def test_load_reads_the_text_format_of_copy(cluster, tmp_path, copy_options, arguments):
+    texts = [*COPY_TEXTS, " a|b ", "NULL"] * 20
+    expected = [
+        (id, text, text and text.encode()) if text != "" else (id, "", b"")
+        for id, text in enumerate(texts)
+    ]
+    columns, table = "id int PRIMARY KEY, note text, content bytea", f"files_{next(TABLE_NUMBERS)}"
+    cluster.run_statements(f"CREATE TABLE {table} ({columns})")
+    cluster.connect().cursor().executemany(f"INSERT INTO {table} VALUES (%s, %s, %s)", expected)
+    path = export_query(cluster, tmp_path / "notes.txt", f"TABLE {table}", copy_options)
+    assert load_rows(cluster, columns, "--dialect", "copy", *arguments, path) == expected
+
+
+def test_empty_line_of_copy_is_an_empty_text(cluster, tmp_path):
+    path = export_query(cluster, tmp_path / "notes.txt", "VALUES (''), ('a, b'), (NULL), ('')")
+    assert load_rows(cluster, "note text", "--dialect", "copy", "--no-header", path) == [
+        ("",),
+        ("",),
+        ("a, b",),
+        (None,),
+    ]
+
+
+@pytest.mark.parametrize("text", COPY_TEXTS)
+def test_output_of_copy_is_not_misread_as_csv(cluster, tmp_path, text):
+    path = export_query(cluster, tmp_path / "notes.txt", f"VALUES (1, {psycopg.sql.quote(text)})")
+    assert_refusal(
+        cluster, "id int, note text", "--no-header", path, expected_message="--dialect copy"
+    )
+    if text is not None:
+        assert_refusal(
+            cluster,
+            "id int, note text",
+            "--no-header",
+            "--null",
+            r"\N",
+            path,
+            expected_message="--dialect copy",
+        )
+
+
+def test_empty_field_beside_the_null_text_of_copy_needs_an_option(cluster, tmp_path):
+    path = export_query(
+        cluster, tmp_path / "notes.csv", "VALUES (1, NULL), (2, '')", r"(FORMAT csv, NULL '\N')"
+    )
+    arguments = ["--no-header", "--null", r"\N", path]
+    assert_refusal(
+        cluster, "id int, note text", *arguments, expected_message="--unquoted-empty text"
+    )
+    assert load_rows(cluster, "id int, note text", "--unquoted-empty", "text", *arguments) == [
+        (1, None),
+        (2, ""),
+    ]
+    assert load_rows(cluster, "id int, note text", "--unquoted-empty", "null", *arguments) == [
+        (1, None),
+        (2, None),
+    ]
+
+
+def test_load_refuses_an_unknown_time_zone(cluster, tmp_path):
+    path = write_file(tmp_path / "visits.csv", "visited_at\n2026-07-01 12:00\n")
+    options = "-c TimeZone=Europe/Helsinky"
+    assert_refusal(
+        cluster, "visited_at timestamptz", path, expected_message="not recognized", options=options
+    )
+
+
+@pytest.mark.parametrize("command", [["backup"], ["restore"], ["load", "--table", "sales"]])
+@pytest.mark.parametrize(
+    "url",
+    [
+        "s3://backups/monday",
+        "gs:/backups/monday",
+        "abfss://backups@account/monday",
+        "file://monday",
+    ],
+)
+def test_url_is_not_a_local_path(cluster, tmp_path, command, url):
+    arguments = [get_binary_path(), *command, "--dsn", cluster.nodes[0]["dsn"], url]
+    result = subprocess.run(arguments, cwd=tmp_path, capture_output=True, text=True, check=False)
+    assert result.returncode == 1
+    assert f"the URL {url} is not supported" in result.stderr
+    assert list(tmp_path.iterdir()) == []
