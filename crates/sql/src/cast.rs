@@ -14,6 +14,7 @@ use datafusion::logical_expr::Expr;
 use rumordb_types::array::build_array;
 use rumordb_types::{ColumnType, SqlError, SqlResult, SqlState, Value};
 
+use crate::functions::decimal::check_significance;
 use crate::functions::float_cast::cast_between_decimals_and_floats;
 use crate::functions::internal::{InternalFunction, read_zone_literal};
 use crate::functions::local_time::shift_timestamps;
@@ -297,8 +298,22 @@ fn cast_to_lists(array: &ArrayRef, element: &FieldRef, zone: TimeZone) -> SqlRes
         Some(lists) => lists.clone().into_parts(),
         None => parse_lists(cast_with_arrow(array, &DataType::Utf8)?.as_string())?.into_parts(),
     };
-    let values = cast_array_in_zone(&values, element.data_type(), zone)?;
+    let values = cast_elements(&values, element.data_type(), zone)?;
     Ok(Arc::new(ListArray::try_new(element.clone(), offsets, values, nulls)?))
+}
+
+/// Converts the elements of lists. A NUMERIC without a declared scale fails where it would lose digits.
+pub(crate) fn cast_elements(
+    values: &ArrayRef,
+    target: &DataType,
+    zone: TimeZone,
+) -> SqlResult<ArrayRef> {
+    match find_column_type(target) {
+        element_type if target.is_decimal() && has_undeclared_scale(element_type) => {
+            assign_array_in_zone(values, element_type, zone)
+        }
+        _ => cast_array_in_zone(values, target, zone),
+    }
 }
 
 fn cast_with_arrow(array: &ArrayRef, target: &DataType) -> SqlResult<ArrayRef> {
@@ -327,12 +342,16 @@ fn parse_array(texts: &StringArray, target: &DataType) -> SqlResult<ArrayRef> {
     let column_type = find_column_type(target);
     if let DataType::Decimal256(precision, scale) = *target {
         let parse_cell = |text: &str| {
-            let value = parse_big_decimal(text.trim_ascii());
-            let value = value.and_then(|value| {
-                fit_big_integer(&round_for_rerounding(&value, scale), precision)
-                    .ok_or(ParseError::Range)
-            });
-            value.map_err(|error| error.describe_error(column_type, text))
+            let describe_error = |error: ParseError| error.describe_error(column_type, text);
+            let value = parse_big_decimal(text.trim_ascii()).map_err(describe_error)?;
+            let unscaled = round_for_rerounding(&value, scale);
+            if *target == ROUNDED_NUMERIC
+                && value.fractional_digit_count() > scale.into()
+                && value.normalized().fractional_digit_count() > scale.into()
+            {
+                check_significance(&unscaled)?;
+            }
+            fit_big_integer(&unscaled, precision).ok_or_else(|| describe_error(ParseError::Range))
         };
         let values = texts.iter().map(|text| text.map(parse_cell).transpose());
         return Ok(Arc::new(

@@ -13,11 +13,13 @@ use crate::functions::extraction::is_cyclic_field;
 use crate::match_arithmetic;
 
 /// The functions that have a result for all arguments.
-const TOTAL_FUNCTIONS: [&str; 9] = [
+const TOTAL_FUNCTIONS: [&str; 11] = [
     "coalesce",
     "date_part[double precision]",
     "date_trunc",
     "disjunction",
+    "first_argument",
+    "first_extreme",
     "greatest",
     "least",
     "nullif",

@@ -59,7 +59,10 @@ pub use optimizer::{
     hide_unique_keys, is_barrier, is_fence, remove_presorted_keys,
 };
 pub use parameters::{Parameter, build_array_cast, build_bpchar_array_cast};
-pub use pg_type::{OID_TYPE_OID, PG_TYPES, PgType, resolve_type_oid};
+pub use pg_type::{
+    ARRAY_FUNCTION_PREFIX, IO_FUNCTION_SUFFIXES, PG_TYPES, PgType, REGPROC_OID, list_io_functions,
+    resolve_type_oid,
+};
 pub use planning::{
     PlannedQuery, ResultColumn, TableResolver, check_result_width, infer_parameter_types,
     plan_query,

@@ -5,17 +5,26 @@
 
 use datafusion::sql::sqlparser::ast::{self, ArrayElemTypeDef};
 use rumordb_types::ColumnType::{self, *};
-use rumordb_types::SqlResult;
+use rumordb_types::{SqlError, SqlResult};
 
 use crate::convert_sql_type;
 use crate::sql_type::format_base_name;
 
 /// The OID of the type `oid`.
-pub const OID_TYPE_OID: u32 = 26;
+pub(crate) const OID_TYPE_OID: u32 = 26;
 /// A pair of an integer element and its position, as `_pg_expandarray` returns it.
 pub(crate) const RECORD_OID: u32 = 2249;
-pub(crate) const REGPROC_OID: u32 = 24;
+/// The OID of the type `regproc`.
+pub const REGPROC_OID: u32 = 24;
+pub(crate) const REGTYPE_OID: u32 = 2206;
+/// The type of a string literal whose context implies none.
+pub(crate) const UNKNOWN_OID: u32 = 705;
 pub(crate) const JSON_OID: u32 = 114;
+const FIRST_FUNCTION_OID: u32 = 10_000;
+/// The name of an input or output function is a prefix for its type and one of these.
+pub const IO_FUNCTION_SUFFIXES: [&str; 4] = ["in", "out", "recv", "send"];
+/// The prefix that all array types share.
+pub const ARRAY_FUNCTION_PREFIX: &str = "array_";
 
 /// A row of `pg_type` other than an array type.
 #[derive(Debug)]
@@ -24,7 +33,7 @@ pub struct PgType {
     pub name: &'static str,
     /// The OID of the type.
     pub oid: u32,
-    /// The OID of its arrays.
+    /// The OID of its arrays, or 0 if it has none.
     pub array_oid: u32,
     /// The size in bytes, or -1 if it varies.
     pub size: i16,
@@ -74,10 +83,14 @@ declare_types! {
     regtype 2206 2211 4 'N' BigInt;
     regnamespace 4089 4090 4 'N' BigInt;
     regrole 4096 4097 4 'N' BigInt;
-    regproc 24 1008 4 'N' Text;
+    regproc 24 1008 4 'N' BigInt;
+    xid 28 1011 4 'U' BigInt;
+    aclitem 1033 1034 12 'U' Text;
+    pg_node_tree 194 0 -1 'Z' Text;
     int2vector 22 1006 -1 'A' SmallInt;
     oidvector 30 1013 -1 'A' BigInt;
     record 2249 2287 -1 'P' BigInt;
+    anyarray 2277 0 -1 'P' Text;
 }
 
 impl PgType {
@@ -93,7 +106,8 @@ impl PgType {
 
     /// Returns the type with `oid`, or its element type, and whether it is an array.
     pub fn find_by_oid(oid: u32) -> Option<(&'static Self, bool)> {
-        let found = PG_TYPES.iter().find(|known| known.oid == oid || known.array_oid == oid)?;
+        let found =
+            PG_TYPES.iter().find(|known| known.oid == oid || known.array_oid == oid && oid != 0)?;
         Some((found, found.oid != oid))
     }
 
@@ -113,6 +127,27 @@ impl PgType {
         self.category == 'A'
     }
 
+    /// Returns the type of the elements, if this is a vector.
+    pub fn find_vector_element(&self) -> Option<&'static Self> {
+        let name = self.name.strip_suffix("vector")?;
+        PG_TYPES.iter().find(|known| known.name == name)
+    }
+
+    /// Returns whether the binary form is an unsigned 32-bit integer, as that of an OID is.
+    pub fn is_unsigned_integer(&self) -> bool {
+        self.column_type == BigInt && self.size == 4
+    }
+
+    /// Returns the start of the names of its input and output functions. ADBC identifies a type by them.
+    pub fn format_function_prefix(&self) -> String {
+        match (self.name, self.category) {
+            ("json" | "numeric" | "pg_node_tree" | "uuid", _) | (_, 'D' | 'P' | 'T') => {
+                format!("{}_", self.name)
+            }
+            _ => self.name.to_owned(),
+        }
+    }
+
     /// Returns the name that `format_type` gives it, without a length or a precision.
     pub fn format_name(&self) -> String {
         match self.name {
@@ -121,6 +156,17 @@ impl PgType {
             _ => format_base_name(self.column_type),
         }
     }
+}
+
+/// Iterates over the name and the OID of each row of `pg_proc`: the input and output functions of the types.
+pub fn list_io_functions() -> impl Iterator<Item = (String, u32)> {
+    let prefixes = PG_TYPES.iter().map(PgType::format_function_prefix);
+    std::iter::once(ARRAY_FUNCTION_PREFIX.to_owned())
+        .chain(prefixes)
+        .flat_map(|prefix| IO_FUNCTION_SUFFIXES.map(|suffix| format!("{prefix}{suffix}")))
+        // That type has no binary form.
+        .filter(|name| !["aclitemrecv", "aclitemsend"].contains(&name.as_str()))
+        .zip(FIRST_FUNCTION_OID..)
 }
 
 /// Returns the OID of the type that `data_type` names.
@@ -137,7 +183,10 @@ pub fn resolve_type_oid(data_type: &ast::DataType) -> SqlResult<u32> {
     };
     Ok(match data_type {
         ast::DataType::Array(ArrayElemTypeDef::SquareBracket(element, _)) => {
-            resolve_element(element)?.array_oid
+            match resolve_element(element)?.array_oid {
+                0 => return Err(SqlError::unsupported(format_args!("type {data_type}"))),
+                array_oid => array_oid,
+            }
         }
         _ => resolve_element(data_type)?.oid,
     })

@@ -327,12 +327,12 @@ impl Rewriter<'_> {
             self.complete_view_options(start);
         } else if self.has_phrase(previous, "using") && self.has_phrase(end + 1, "as") {
             self.move_join_alias(start, end);
-        } else if self.starts_values_query(start)
+        } else if (self.starts_values_query(start) || self.has_phrase(start + 1, "with"))
             && end > start
             && !self.has_word(end + 1, &QUERY_CONTINUATIONS)
             && [2, 4].iter().any(|&offset| self.has_phrase(start.wrapping_sub(offset), "into"))
         {
-            // In `INSERT INTO [schema.]table (VALUES (1))`, the parser expects column names.
+            // In `INSERT INTO [schema.]table (VALUES (1))` or `(WITH ...)`, the parser expects column names.
             self.deletions.extend([start, end]);
         } else if self.is_misread_subquery(start) {
             self.replace_range(

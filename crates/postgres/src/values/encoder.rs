@@ -2,11 +2,12 @@
 
 use arrow::array::{Array, ArrayRef, AsArray, Int64Array, ListArray, RecordBatch};
 use bytes::{BufMut, Bytes};
-use rumordb_sql::{OID_TYPE_OID, ResultColumn, TextColumn, TimeZone, assign_array};
+use rumordb_sql::{PgType, ResultColumn, TextColumn, TimeZone, assign_array};
 use rumordb_types::array::read_value;
 use rumordb_types::{ColumnType, SqlError, SqlResult, SqlState};
 
 use super::binary::encode_binary;
+use super::catalog_types::encode_catalog_texts;
 use super::numeric::encode_numeric;
 use super::{Format, TypeFamily, get_type_family};
 use crate::copy::CopyFormat;
@@ -128,7 +129,15 @@ impl CellEncoder {
                 )?;
                 Self::BinaryArray(lists.clone(), type_oid, elements.into())
             }
-            (Format::Binary, _) if column.type_oid == OID_TYPE_OID => {
+            (Format::Binary, TypeFamily::Character)
+                if let Some(bytes) = encode_catalog_texts(array, column.type_oid)? =>
+            {
+                Self::Binary(ColumnType::Bytea, bytes)
+            }
+            (Format::Binary, _)
+                if PgType::find_by_oid(column.type_oid)
+                    .is_some_and(|found| found.0.is_unsigned_integer()) =>
+            {
                 Self::BinaryOid(array.as_primitive().clone())
             }
             (Format::Text, _) | (_, TypeFamily::Character) => {

@@ -2,6 +2,7 @@
 
 mod argument;
 mod binary;
+mod catalog_types;
 mod encoder;
 mod numeric;
 mod parameter;

@@ -82,7 +82,7 @@ pub(crate) fn materialize_recursion_inputs(
         if !reads_stored_table(&node) || contains_node(&node, is_work_table_scan) {
             return Ok(Transformed::no(node));
         }
-        let scan = build_memory_scan(&node, run_plan(node.clone())?)?;
+        let scan = materialize_plan(node, run_plan)?;
         Ok(Transformed::new(scan, true, TreeNodeRecursion::Jump))
     };
     let rewritten = plan.transform_up(|node| match node {

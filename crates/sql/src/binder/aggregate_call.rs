@@ -13,7 +13,9 @@ use datafusion::logical_expr::{Expr, Operator, SortExpr, cast, lit, when};
 use rumordb_types::ColumnType;
 use rumordb_types::schema::MAX_NUMERIC_PRECISION;
 
+use super::array::find_array_type;
 use super::call::fail_undefined_function;
+use super::catalog::OID;
 use super::comparison::{build_comparison_key, select_by_order};
 use super::display_scale::derive_extreme_scale;
 use super::typed::{BIGINT, BOOLEAN, DOUBLE_PRECISION, INTEGER, INTERVAL, SqlType, TEXT, Typed};
@@ -23,6 +25,7 @@ use crate::functions::internal::InternalFunction;
 use crate::functions::sorted_list::ARRAY_AGG;
 use crate::functions::statistics::{REGRESSION_NAMES, VARIANCE_NAMES};
 use crate::functions::window_aggregate::build_window_aggregate;
+use crate::sql_type::QUOTIENT_COLUMN_TYPE;
 
 /// The squares of 1e10 values with this many digits have a sum of at most 38 digits.
 const MAX_NARROW_PRECISION: u8 = 14;
@@ -128,7 +131,16 @@ impl Binder<'_> {
                 );
             }
             ("min" | "max", [value]) if types[0] != BOOLEAN => {
-                let value = self.resolve_unknown(value.clone(), TEXT)?;
+                // These types have no aggregates of their own.
+                let value = match value.sql_type {
+                    known if known.is_character() && !known.is_blank_padded() => {
+                        self.convert_value(value.clone(), TEXT)?
+                    }
+                    known @ SqlType::Catalog(_) if known.to_base_type() == BIGINT => {
+                        Typed::new(value.expression.clone(), OID)
+                    }
+                    _ => value.clone(),
+                };
                 let aggregate = |values| self.build_aggregate(name, values, &unordered);
                 let extreme =
                     select_by_order(vec![value.expression.clone()], value.sql_type, aggregate)?;
@@ -168,7 +180,7 @@ impl Binder<'_> {
             }
             ("array_agg", [Typed { expression, sql_type, .. }]) => (
                 self.build_aggregate(name, vec![expression.clone()], options)?,
-                super::array::find_array_type(*sql_type)?,
+                find_array_type(*sql_type)?,
             ),
             ("grouping", [_, ..]) => (
                 self.build_aggregate(
@@ -402,7 +414,10 @@ impl Binder<'_> {
         for fraction in arguments {
             call_arguments.push(match fraction.sql_type {
                 SqlType::Array(_) => {
-                    sql_type = SqlType::Array(sql_type.to_column_type());
+                    sql_type = match sql_type {
+                        SqlType::RoundedNumeric => SqlType::Array(QUOTIENT_COLUMN_TYPE),
+                        _ => find_array_type(sql_type)?,
+                    };
                     cast(
                         fraction.expression,
                         SqlType::Array(ColumnType::DoublePrecision).to_arrow(),

@@ -29,7 +29,9 @@ pub(super) fn find_array_type(element_type: SqlType) -> Result<SqlType> {
         (SqlType::Unknown | SqlType::Scalar(_) | SqlType::Numeric { .. }, _) => {
             Ok(SqlType::Array(element_type.to_column_type()))
         }
-        (SqlType::Catalog(_), Some((found, false))) if !has_output_function(element_type) => {
+        (SqlType::Catalog(_), Some((found, false)))
+            if found.array_oid != 0 && !has_output_function(element_type) =>
+        {
             Ok(SqlType::Catalog(found.array_oid))
         }
         _ => refuse(format_args!("an array of type {element_type}")),
@@ -92,7 +94,13 @@ impl Binder<'_> {
     ) -> Result<Option<Vec<Typed>>> {
         match array {
             ast::Expr::Nested(inner) => self.bind_array_elements(inner, scope),
-            ast::Expr::Array(array) => self.bind_expressions(&array.elem, scope).map(Some),
+            ast::Expr::Array(array) => {
+                let elements = self.bind_expressions(&array.elem, scope)?;
+                if elements.iter().any(|element| element.sql_type.to_arrow().is_list()) {
+                    return refuse("an array with several dimensions");
+                }
+                Ok(Some(elements))
+            }
             ast::Expr::Cast { expr, data_type: data_type @ ast::DataType::Array(_), .. } => {
                 self.bind_cast_elements(expr, resolve_element_type(data_type)?, scope)
             }
@@ -130,7 +138,9 @@ impl Binder<'_> {
     }
 
     pub(super) fn build_array(&self, elements: Vec<Typed>) -> Result<Typed> {
-        let (expressions, element_type) = self.unify_values(elements, "ARRAY")?;
+        let elements = elements.into_iter().map(|element| self.format_type_name(element));
+        let (expressions, element_type) =
+            self.unify_values(elements.collect::<Result<_>>()?, "ARRAY")?;
         if expressions.is_empty() {
             return fail(SqlState(*b"42P18"), "cannot determine type of empty array");
         }
@@ -200,11 +210,10 @@ impl Binder<'_> {
                     }),
                 ],
             ) if !matches!(rest.last(), Some(AccessExpr::Subscript(_))) => {
-                let Typed { expression, sql_type: sql_type @ SqlType::Array(_), .. } =
-                    self.bind_access(root, rest, scope)?
-                else {
+                let Typed { expression, sql_type, .. } = self.bind_access(root, rest, scope)?;
+                if sql_type.find_element_type().is_none() || sql_type.get_first_subscript() != 1 {
                     return refuse("a slice of this type");
-                };
+                }
                 let bind_bound = |bound: &Option<ast::Expr>, default: i32| match bound {
                     Some(bound) => self
                         .convert_value(self.bind_expression(bound, scope)?, INTEGER)

@@ -159,6 +159,10 @@ impl Binder<'_> {
         }
         arguments
             .extend(self.bind_expressions(call.within_group.iter().map(|key| &key.expr), scope)?);
+        if name == "array_agg" {
+            arguments =
+                arguments.into_iter().map(|value| self.format_type_name(value)).try_collect()?;
+        }
         for argument in &arguments {
             reject_windows(&argument.expression, "the argument of an aggregate function")?;
             reject_set_calls(&argument.expression, "the argument of an aggregate function")?;

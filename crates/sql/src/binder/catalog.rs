@@ -15,11 +15,12 @@ use super::scope::{Relation, Scope, ScopeColumn};
 use super::typed::{BIGINT, BOOLEAN, INTEGER, SqlType, TEXT, Typed};
 use super::{Binder, fail, refuse};
 use crate::functions::catalog::LOOK_UP;
-use crate::pg_type::{JSON_OID, OID_TYPE_OID, RECORD_OID};
+use crate::pg_type::{JSON_OID, OID_TYPE_OID, RECORD_OID, REGPROC_OID, REGTYPE_OID};
 use crate::{resolve_type_oid, wrap_error};
 
 const RECORD: SqlType = SqlType::Catalog(RECORD_OID);
-const OID: SqlType = SqlType::Catalog(OID_TYPE_OID);
+pub(super) const OID: SqlType = SqlType::Catalog(OID_TYPE_OID);
+pub(super) const REGTYPE: SqlType = SqlType::Catalog(REGTYPE_OID);
 const JSON: SqlType = SqlType::Catalog(JSON_OID);
 
 /// Iterates over the parameter list and the expression of each defined function called `name`.
@@ -32,6 +33,15 @@ fn list_definitions(name: &str) -> impl Iterator<Item = (&'static str, &'static 
 pub(super) fn has_output_function(sql_type: SqlType) -> bool {
     matches!(sql_type, SqlType::Catalog(_))
         && (sql_type == RECORD || list_definitions(&format!("{sql_type}out")).next().is_some())
+}
+
+/// Returns the OID that describes a result column of `sql_type`. The types that are sent as the name of an
+/// object are described as TEXT, because their binary form cannot be derived from that name alone.
+pub(super) fn get_result_oid(sql_type: SqlType) -> u32 {
+    let is_object_name = has_output_function(sql_type)
+        && sql_type.to_base_type() == BIGINT
+        && sql_type.to_oid() != REGPROC_OID;
+    if is_object_name { TEXT } else { sql_type }.to_oid()
 }
 
 fn build_parser(sql: &str) -> Result<Parser<'static>> {
@@ -121,6 +131,11 @@ impl Binder<'_> {
             _ => None,
         };
         Ok(converted.map(|converted| Typed::new(converted.expression, target)))
+    }
+
+    /// Returns a `regtype` as its name, which an array can hold, and any other `value` as it is.
+    pub(super) fn format_type_name(&self, value: Typed) -> Result<Typed> {
+        if value.sql_type == REGTYPE { self.convert_value(value, TEXT) } else { Ok(value) }
     }
 
     /// Checks the range of an integer or a text. Negative ones wrap around, except of type BIGINT.

@@ -1,6 +1,6 @@
 //! Implicit and explicit conversions between types.
 
-use arrow::datatypes::DataType;
+use arrow::datatypes::{DECIMAL256_MAX_PRECISION, DataType};
 use datafusion::common::{Result, ScalarValue};
 use datafusion::logical_expr::expr::Placeholder;
 use datafusion::logical_expr::{Expr, cast, lit};
@@ -17,6 +17,7 @@ use super::{Binder, build_error, fail};
 use crate::cast::{cast_array_in_zone, depends_on_zone, is_arrow_cast_different, is_cast_defined};
 use crate::functions::decimal::find_decimal_size;
 use crate::functions::internal::InternalFunction;
+use crate::sql_type::{ROUNDED_NUMERIC, ROUNDED_NUMERIC_SCALE};
 use crate::{TimeZone, parse_elements, wrap_error};
 
 /// Types convert implicitly to those of higher rank in the same category.
@@ -172,7 +173,13 @@ impl Binder<'_> {
                 _ => {}
             }
         }
-        let expression = match value.expression {
+        let operand = match find_decimal_size(&target_type) {
+            Some((_, scale)) if !target.has_variable_scale() => {
+                prepare_rounding(value.expression, scale)?
+            }
+            _ => value.expression,
+        };
+        let expression = match operand {
             Expr::Placeholder(Placeholder { id, .. }) => {
                 self.record_parameter_type(&id, target);
                 Expr::Literal(ScalarValue::try_from(&target_type)?, None)
@@ -330,6 +337,22 @@ impl Binder<'_> {
         if let (Some(types), Ok(index)) = (&self.parameter_types, name.parse::<usize>()) {
             types.borrow_mut()[index].get_or_insert(sql_type.to_oid());
         }
+    }
+}
+
+/// Returns `operand` for a rounding to `scale`. If it is a cast to a NUMERIC without a declared scale,
+/// it then accepts the values that are too small for that type, since the rounding drops their digits.
+pub(super) fn prepare_rounding(operand: Expr, scale: i8) -> Result<Expr> {
+    const OPERAND_SCALE: i8 = ROUNDED_NUMERIC_SCALE - 1;
+    match (InternalFunction::Cast.match_call(&operand), &operand) {
+        (Some([source]), Expr::ScalarFunction(call))
+            if scale < OPERAND_SCALE
+                && call.args[1] == lit(ScalarValue::try_from(ROUNDED_NUMERIC)?) =>
+        {
+            let operand_type = DataType::Decimal256(DECIMAL256_MAX_PRECISION, OPERAND_SCALE);
+            InternalFunction::Cast.build_call(vec![source.clone()], &operand_type)
+        }
+        _ => Ok(operand),
     }
 }
 

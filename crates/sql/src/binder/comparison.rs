@@ -21,7 +21,6 @@ use crate::TimeZone;
 use crate::functions::decimal::find_decimal_size;
 use crate::functions::internal::InternalFunction;
 use crate::functions::ordering::{INTERVAL_LENGTH, PACKED_INTERVAL};
-use crate::pg_type::REGPROC_OID;
 use crate::sql_type::ROUNDED_NUMERIC_SCALE;
 
 /// A comparison with a longer list becomes one function call instead of a tree of `OR` or `AND`.
@@ -204,11 +203,6 @@ impl Binder<'_> {
         mut candidates: Vec<Typed>,
     ) -> Result<(Expr, Vec<Expr>)> {
         self.trim_varchars(candidates.iter_mut().chain([&mut left]).collect())?;
-        // A `regproc` is held as its name, and the name of OID 0 is a hyphen.
-        if left.sql_type == SqlType::Catalog(REGPROC_OID) {
-            let zeros = candidates.iter_mut().filter(|candidate| candidate.expression == lit(0));
-            zeros.for_each(|zero| *zero = Typed::from_scalar("-"));
-        }
         let context = candidates
             .iter()
             .map(|candidate| candidate.sql_type)

@@ -29,6 +29,7 @@ use super::subquery_guards::guard_subqueries;
 use super::{Binder, fail, refuse};
 use crate::fallibility::can_operation_fail;
 use crate::functions::internal::InternalFunction;
+use crate::optimizer::add_filter;
 use crate::{check_planning_limits, has_volatile_expression, match_arithmetic, wrap_error};
 
 const MAX_DECORRELATED_NODE_COUNT: usize = 5000;
@@ -124,6 +125,7 @@ impl Binder<'_> {
             let rewritten = expression.transform_down(|part| {
                 if find_subquery(&part).is_none()
                     && self.match_key_subquery(&input, &part).is_none()
+                    && InternalFunction::GuardedSubquery.match_call(&part).is_none()
                 {
                     return Ok(Transformed::no(part));
                 }
@@ -172,39 +174,45 @@ impl Binder<'_> {
         }
         let (source, name_preserver) = (input.clone(), NamePreserver::new(&node));
         let mut values = HashMap::<_, Expr>::new();
+        let mut join_part = |input: &mut LogicalPlan, part: Expr, guard: Option<&Expr>| {
+            let Some(subquery) = find_complex_subquery(&part) else {
+                return Ok(Transformed::no(part));
+            };
+            // `nullif` and `BETWEEN` repeat their operands.
+            let key = (subquery.clone(), matches!(part, Expr::Exists(_)), guard.cloned());
+            if !values.contains_key(&key) {
+                let (plan, texts) =
+                    self.encode_outer_floats(&subquery.subquery, source.schema())?;
+                let source = append_columns(add_filter(source.clone(), guard.cloned())?, &texts)?;
+                let mut domain = Domain::new(self, &source, &plan);
+                domain.outer_columns.extend(row_number.clone());
+                let outer_rows = append_columns(std::mem::take(input), &texts)?;
+                let value;
+                (*input, value) = self.join_subquery(outer_rows, domain, &plan, key.1)?;
+                values.insert(key.clone(), value);
+            }
+            let value = values[&key].clone();
+            Result::<_>::Ok(Transformed::yes(match part {
+                Expr::Exists(Exists { negated: true, .. }) => value.is_null(),
+                Expr::Exists(_) => value.is_not_null(),
+                _ => value,
+            }))
+        };
         let mut rewrite_expression = |expression: Expr| {
             let name = name_preserver.save(&expression);
             let expression = expression.transform_down(|part| {
+                if let Some([subquery, guard]) = InternalFunction::GuardedSubquery.match_call(&part)
+                {
+                    return join_part(&mut input, subquery.clone(), Some(guard));
+                }
                 let Some((joined, value)) = self.join_key_subquery(&input, &part)? else {
                     return Ok(Transformed::no(part));
                 };
                 input = joined;
                 Ok(Transformed::yes(value))
             })?;
-            let rewritten = expression.data.transform_up(|part| {
-                let Some(subquery) = find_complex_subquery(&part) else {
-                    return Ok(Transformed::no(part));
-                };
-                // `nullif` and `BETWEEN` repeat their operands.
-                let key = (subquery.clone(), matches!(part, Expr::Exists(_)));
-                if !values.contains_key(&key) {
-                    let (plan, texts) =
-                        self.encode_outer_floats(&subquery.subquery, source.schema())?;
-                    let source = append_columns(source.clone(), &texts)?;
-                    let mut domain = Domain::new(self, &source, &plan);
-                    domain.outer_columns.extend(row_number.clone());
-                    let outer_rows = append_columns(std::mem::take(&mut input), &texts)?;
-                    let value;
-                    (input, value) = self.join_subquery(outer_rows, domain, &plan, key.1)?;
-                    values.insert(key.clone(), value);
-                }
-                let value = values[&key].clone();
-                Ok(Transformed::yes(match part {
-                    Expr::Exists(Exists { negated: true, .. }) => value.is_null(),
-                    Expr::Exists(_) => value.is_not_null(),
-                    _ => value,
-                }))
-            })?;
+            let rewritten =
+                expression.data.transform_up(|part| join_part(&mut input, part, None))?;
             Ok(name.restore(rewritten.data))
         };
         let expressions =
@@ -416,12 +424,23 @@ fn has_correlated_volatile_call(plan: &LogicalPlan) -> bool {
 /// DataFusion's rewrite would also evaluate it for the rows that match no outer row.
 pub(super) fn has_fallible_output(plan: &LogicalPlan) -> bool {
     let (LogicalPlan::Projection(_) | LogicalPlan::Aggregate(_)) = plan else { return false };
-    let input = plan.inputs()[0];
+    has_fallible_output(plan.inputs()[0]) || can_fail_on_correlated_rows(plan)
+}
+
+/// Returns whether `expression` is a subquery with a domain, for some values of which it can fail.
+pub(super) fn has_fallible_domain(expression: &Expr) -> bool {
+    find_complex_subquery(expression).is_some_and(|found| {
+        found.subquery.exists(|node| Ok(can_fail_on_correlated_rows(node))).unwrap_or(true)
+    })
+}
+
+/// Returns whether the root of `plan` has one input, which is correlated, and an expression that can fail.
+fn can_fail_on_correlated_rows(plan: &LogicalPlan) -> bool {
+    let [input] = plan.inputs()[..] else { return false };
     let is_fallible =
         |part: &Expr| Ok(can_operation_fail(part, input.schema()) && !is_average(part, input));
-    has_fallible_output(input)
-        || plan.expressions().iter().any(|output| output.exists(is_fallible).unwrap_or(true))
-            && !is_uncorrelated(input)
+    plan.expressions().iter().any(|output| output.exists(is_fallible).unwrap_or(true))
+        && !is_uncorrelated(input)
 }
 
 /// Returns whether `expression` divides a sum of the aggregate `input` by the count of the same values.

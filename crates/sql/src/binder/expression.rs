@@ -1,5 +1,6 @@
 //! The dispatch on the syntax of an expression, and the forms that need no module of their own.
 
+use std::cell::RefCell;
 use std::ops::ControlFlow;
 
 use datafusion::common::Result;
@@ -18,6 +19,7 @@ use super::naming::{is_keyword_function, normalize_identifier};
 use super::scope::Scope;
 use super::set_function::reject_set_calls;
 use super::typed::{BOOLEAN, SqlType, Typed};
+use super::unused_operands::{affects_row_count, restore_operands};
 use super::{Binder, fail, refuse};
 use crate::optimizer::measure_expansion;
 use crate::shared_plans::has_volatile_call;
@@ -74,8 +76,23 @@ impl Binder<'_> {
         {
             return Ok(value.clone());
         }
-        let value = self.bind_syntax(expression, scope)?;
+        let operands = RefCell::default();
+        let mut value =
+            self.bind_syntax(expression, &Scope { row_count_operands: Some(&operands), ..*scope })?;
         check_expansion(expression, &value.expression)?;
+        let operands = operands.into_inner();
+        let may_affect_row_count =
+            !operands.is_empty() || matches!(expression, ast::Expr::Function(_));
+        // A subquery refers to the aggregates of its left operand as to outer columns.
+        if !has_subquery_operand(expression) {
+            value = restore_operands(value, operands)?;
+        }
+        if let Some(operands) = scope.row_count_operands
+            && may_affect_row_count
+            && affects_row_count(&value.expression)
+        {
+            operands.borrow_mut().push(value.expression.clone());
+        }
         if let Some(bound) =
             bound_subqueries.filter(|_| !calls_volatile_function(&value.expression))
         {

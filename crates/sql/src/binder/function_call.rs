@@ -10,16 +10,18 @@ use rumordb_types::ColumnType::{self, *};
 use rumordb_types::schema::MAX_NUMERIC_PRECISION;
 
 use super::call::fail_undefined_function;
-use super::coercion::compute_conversion_cost;
-use super::comparison::select_by_order;
+use super::catalog::REGTYPE;
+use super::coercion::{compute_conversion_cost, prepare_rounding};
 use super::display_scale::derive_case_scale;
 use super::expression::build_case;
 use super::scope::Scope;
 use super::typed::{BIGINT, DOUBLE_PRECISION, INTEGER, SqlType, TEXT, Typed};
+use super::unused_operands::attach_operands;
 use super::{Binder, refuse};
 use crate::functions::builtin::{Builtin, Implementation, list_overloads};
 use crate::functions::decimal::find_decimal_size;
 use crate::functions::internal::InternalFunction;
+use crate::pg_type::UNKNOWN_OID;
 use crate::sql_type::ROUNDED_NUMERIC_SCALE;
 use crate::tokens::REVERSED_SUBSTRING;
 use crate::volatility::number_call;
@@ -84,7 +86,15 @@ impl Binder<'_> {
                 vec![self.require_display_scale(value)?],
                 SqlType::Scalar(Integer),
             )),
-            ("pg_typeof", [value]) => Ok(Typed::from_scalar(value.sql_type.to_string().as_str())),
+            ("pg_typeof", [value]) => {
+                let oid = match value.sql_type {
+                    SqlType::Unknown => UNKNOWN_OID,
+                    known => known.to_oid(),
+                };
+                let operand = Some(value.expression.clone())
+                    .filter(|operand| !matches!(operand, Expr::Literal(..) | Expr::Placeholder(_)));
+                attach_operands(Typed::new(lit(i64::from(oid)), REGTYPE), Vec::from_iter(operand))
+            }
             ("bool" | "float4" | "float8" | "int2" | "int4" | "int8" | "text", [value])
                 if let Some(found) = PG_TYPES.iter().find(|known| known.name == name) =>
             {
@@ -104,13 +114,6 @@ impl Binder<'_> {
                     INTEGER,
                 );
                 self.call_builtin(name, vec![text.clone(), count])
-            }
-            ("decode", [_, format])
-                if format
-                    .as_text_literal()
-                    .is_some_and(|text| text.eq_ignore_ascii_case("escape")) =>
-            {
-                refuse("the encoding \"escape\"")
             }
             ("abs", [value]) if value.sql_type == SqlType::Unknown => {
                 self.call_function(name, vec![self.convert_value(value.clone(), DOUBLE_PRECISION)?])
@@ -204,9 +207,11 @@ impl Binder<'_> {
             (known, _) if known.is_blank_padded() && other.sql_type == TEXT => {
                 self.convert_value(value, TEXT)?
             }
-            (known @ SqlType::Scalar(Varchar { .. }), _) => {
-                Typed { sql_type: known.to_computed_type(), ..value }
+            // VARCHAR has no operator of its own.
+            (SqlType::Scalar(Varchar { .. }), _) if other.sql_type.is_blank_padded() => {
+                self.convert_value(value, SqlType::PaddedText)?
             }
+            (SqlType::Scalar(Varchar { .. }), _) => Typed { sql_type: TEXT, ..value },
             _ => value,
         };
         if value.expression.is_volatile() {
@@ -238,7 +243,12 @@ impl Binder<'_> {
         let selected = match name {
             "coalesce" => select(values.iter().flat_map(list_operands).collect()),
             _ if sql_type.to_arrow().is_list() => refuse(format_args!("{name} of arrays")),
-            _ => select_by_order(values.clone(), sql_type, select),
+            // Equal values of these types can differ.
+            _ if sql_type.needs_comparison_key() || sql_type.to_arrow().is_floating() => {
+                let arguments = [vec![lit(name == "greatest")], values.clone()].concat();
+                InternalFunction::FirstExtreme.build_call(arguments, &sql_type.to_arrow())
+            }
+            _ => select(values.clone()),
         }?;
         let is_selected = |value: Expr| {
             if name == "coalesce" { value.is_not_null() } else { value.eq(selected.clone()) }
@@ -304,8 +314,10 @@ impl Binder<'_> {
                 (size.0 - size.1 as u8 + 1 + scale as u8).min(MAX_NUMERIC_PRECISION)
             });
         let result_type = DataType::Decimal128(precision, scale);
-        let expression = InternalFunction::RoundNumeric
-            .build_call(vec![value.expression, lit(name), lit(digits)], &result_type)?;
+        let expression = InternalFunction::RoundNumeric.build_call(
+            vec![prepare_rounding(value.expression, scale)?, lit(name), lit(digits)],
+            &result_type,
+        )?;
         Ok(Typed::new(expression, SqlType::from_arrow(&result_type).to_numeric_type(true)))
     }
 

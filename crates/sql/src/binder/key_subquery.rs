@@ -14,8 +14,8 @@ use itertools::Itertools;
 use super::Binder;
 use super::decorrelation::has_subquery;
 use super::domain::list_outer_columns;
+use super::subquery::find_scalar_query;
 use crate::can_fail;
-use crate::functions::internal::InternalFunction;
 
 impl Binder<'_> {
     /// If `expression` is such a subquery, returns the join of `input` with its table, and its value.
@@ -38,14 +38,7 @@ impl Binder<'_> {
         input: &LogicalPlan,
         expression: &'a Expr,
     ) -> Option<(&'a Expr, &'a Filter)> {
-        let [Expr::ScalarSubquery(subquery)] =
-            InternalFunction::OnlyElement.match_call(expression)?
-        else {
-            return None;
-        };
-        // The binder has put an `array_agg`, and a projection of that, above the query.
-        let (columns, filter) =
-            self.match_key_query(input, subquery.subquery.inputs().first()?.inputs().first()?)?;
+        let (columns, filter) = self.match_key_query(input, find_scalar_query(expression)?)?;
         Some((columns.into_iter().exactly_one().ok()?, filter))
     }
 

@@ -18,9 +18,8 @@ use super::scope::Scope;
 use super::temporal_call::MIDNIGHT;
 use super::typed::{SqlType, TEXT, Typed};
 use super::{Binder, refuse};
-use crate::functions::decimal::check_significance;
 use crate::parameters::{build_undefined_error, find_parameter_index};
-use crate::sql_type::{ROUNDED_NUMERIC, ROUNDED_NUMERIC_SCALE, split_time_precision};
+use crate::sql_type::{ROUNDED_NUMERIC, split_time_precision};
 use crate::text::number::{parse_big_decimal, round_to_scale};
 use crate::{TimeZone, convert_sql_type, resolve_type_oid, wrap_error};
 
@@ -38,9 +37,6 @@ pub(super) fn build_numeric_literal(text: &str) -> Result<Typed> {
             precision as u8,
             scale as i8,
         )));
-    }
-    if value.normalized().fractional_digit_count() > ROUNDED_NUMERIC_SCALE.into() {
-        check_significance(&round_to_scale(&value, ROUNDED_NUMERIC_SCALE)).map_err(wrap_error)?;
     }
     let literal = Typed::from_scalar(cast_literal(&text.into(), &ROUNDED_NUMERIC, TimeZone::UTC)?);
     Ok(literal.attach_scale([], |_| i32::try_from(scale).ok().map(lit)))

@@ -33,6 +33,7 @@ mod outer_join;
 mod query;
 mod recursion;
 mod regex_call;
+mod row_bound;
 mod row_identity;
 mod scope;
 mod select;
@@ -43,6 +44,7 @@ mod subquery;
 mod subquery_guards;
 mod temporal_call;
 mod typed;
+mod unused_operands;
 mod volatile_keys;
 mod window;
 mod window_frame;
@@ -60,6 +62,7 @@ use rumordb_types::schema::UNCONSTRAINED_NUMERIC_SCALE;
 use rumordb_types::{ColumnType, SqlError, SqlState};
 
 pub(crate) use self::aggregate_call::sort_string_aggregate;
+use self::catalog::get_result_oid;
 pub(crate) use self::decorrelation::{find_subquery, is_uncorrelated, needs_join};
 pub(crate) use self::domain::{list_identifying_columns, list_outer_columns};
 pub(crate) use self::grouping::list_grouped_columns;
@@ -132,13 +135,15 @@ impl<'a> Binder<'a> {
     }
 
     fn plan_statement(&self, query: &ast::Query) -> Result<PlannedQuery> {
-        let Relation { plan, columns } =
-            self.apply_output_functions(self.bind_query(query, &Scope::default())?)?;
+        let result = self.bind_query(query, &Scope::default())?;
+        let type_oids: Vec<_> =
+            result.columns.iter().map(|column| get_result_oid(column.value.sql_type)).collect();
+        let Relation { plan, columns } = self.apply_output_functions(result)?;
         let describe_column =
-            |ScopeColumn { name, value: Typed { sql_type, .. }, .. }| ResultColumn {
+            |(ScopeColumn { name, value: Typed { sql_type, .. }, .. }, type_oid)| ResultColumn {
                 name,
                 column_type: sql_type.find_element_type().unwrap_or(sql_type).to_column_type(),
-                type_oid: sql_type.to_oid(),
+                type_oid,
                 is_untyped: sql_type == SqlType::Unknown,
                 storage_type: match sql_type {
                     SqlType::PaddedText => None,
@@ -153,7 +158,7 @@ impl<'a> Binder<'a> {
             };
         Ok(PlannedQuery {
             plan: divide_expanding_chains(self.decorrelate_in_source_order(plan)?)?,
-            columns: columns.into_iter().map(describe_column).collect(),
+            columns: columns.into_iter().zip(type_oids).map(describe_column).collect(),
             instant_literals: self.instant_literals.take(),
         })
     }

@@ -9,12 +9,12 @@ use datafusion::datasource::provider_as_source;
 use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder};
 use datafusion::sql::sqlparser::ast::{self, SetExpr, SetOperator, SetQuantifier};
 use itertools::Itertools;
-use rumordb_types::SqlState;
 use rumordb_types::schema::MAX_NUMERIC_PRECISION;
+use rumordb_types::{ColumnType, SqlState};
 
 use super::coercion::find_common_type;
 use super::scope::{Relation, Scope};
-use super::typed::{SqlType, Typed};
+use super::typed::{SqlType, TEXT, Typed};
 use super::{Binder, fail, refuse};
 
 const INVALID_RECURSION: SqlState = SqlState(*b"42P19");
@@ -175,6 +175,12 @@ fn adapt_numeric_types(table: &mut WorkTable, term: &Relation) -> Result<bool> {
     for ((name, initial_type), column) in table.columns.iter_mut().zip(&term.columns) {
         match find_common_type(*initial_type, column.value.sql_type) {
             Some(common) if common == *initial_type => {}
+            // The character types convert to each other, so the first one is the common type.
+            Some(TEXT)
+                if matches!(
+                    initial_type,
+                    SqlType::PaddedText | SqlType::Scalar(ColumnType::Varchar { .. })
+                ) => {}
             Some(common)
                 if common.to_arrow().is_decimal() && initial_type.to_arrow().is_decimal() =>
             {

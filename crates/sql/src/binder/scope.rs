@@ -93,7 +93,7 @@ impl Relation {
 }
 
 /// The names that one level of a query defines.
-#[derive(Default)]
+#[derive(Clone, Copy, Default)]
 pub(super) struct Scope<'a> {
     pub(super) parent: Option<&'a Scope<'a>>,
     pub(super) columns: &'a [ScopeColumn],
@@ -111,6 +111,8 @@ pub(super) struct Scope<'a> {
     /// The bound expressions with a subquery as an operand, if the query compares its expressions with
     /// keys. A second binding would have other internal names, and so be unequal.
     pub(super) bound_subqueries: Option<&'a RefCell<Vec<(ast::Expr, Typed)>>>,
+    /// Collects those operands of the enclosing expression that affect the row count of the query.
+    pub(super) row_count_operands: Option<&'a RefCell<Vec<Expr>>>,
 }
 
 impl<'a> Scope<'a> {

@@ -17,6 +17,7 @@ use super::grouping::{contains_aggregate, reject_aggregates};
 use super::inherited_order::{expose_order, order_calls};
 use super::naming::{derive_column_name, normalize_identifier};
 use super::query::build_sort_key;
+use super::row_bound::has_at_most_one_row;
 use super::scope::{Relation, Scope};
 use super::set_function::{list_set_calls, reject_set_calls};
 use super::typed::{SqlType, Typed};
@@ -147,7 +148,7 @@ impl Binder<'_> {
         let mut identity = self.list_identity_columns(&plan);
         plan = self.plan_windows(plan, &mut expressions)?;
         // The positions alone would interleave the elements of rows with equal sort keys.
-        if position_start < inherited_keys.len() && plan.max_rows().is_none_or(|count| count > 1) {
+        if position_start < inherited_keys.len() && !has_at_most_one_row(&plan) {
             if identity.is_empty() {
                 let row_number;
                 (plan, row_number) = self.add_row_identity(plan, Vec::new())?;

@@ -139,7 +139,13 @@ impl Binder<'_> {
             .into_iter()
             .map(|arguments| self.call_function(&name, arguments))
             .try_collect()?;
-        if let (Some(alias), [_]) = (alias, &values[..]) {
+        let alias = alias.clone().unwrap_or_else(|| ast::TableAlias {
+            explicit: false,
+            name: ast::Ident::with_quote('"', &name),
+            columns: Vec::new(),
+            at: None,
+        });
+        if values.len() == 1 {
             name = normalize_identifier(&alias.name);
         }
         let mut items = values.iter().map(|value| (name.clone(), value.clone())).collect_vec();
@@ -159,7 +165,7 @@ impl Binder<'_> {
             &mut expressions,
             usize::MAX,
         )?;
-        self.project_items(plan, items)?.apply_alias(alias.as_ref())
+        self.project_items(plan, items)?.apply_alias(Some(&alias))
     }
 
     /// Expands the rows of `input` by the calls in the first `source_count` of `expressions`, and

@@ -21,6 +21,7 @@ use itertools::Itertools;
 use super::domain::treats_rows_separately;
 use super::inherited_order::expose_order;
 use super::outer_floats::append_columns;
+use super::row_bound::has_at_most_one_row;
 use super::set_function::{find_series_order, is_series_scan};
 use super::subquery::split_sort;
 use super::temporal_call::build_zone_literal;
@@ -102,7 +103,7 @@ impl SourceOrderRewriter<'_> {
         if demand == KeyDemand::RowIdentity
             && keys.is_empty()
             && !matches!(plan, LogicalPlan::Subquery(_))
-            && plan.max_rows().is_none_or(|row_count| row_count > 1)
+            && !has_at_most_one_row(plan)
         {
             let (input, order) = expose_order(&rewritten)?.unwrap_or((rewritten, Vec::new()));
             let (numbered, row_number) = self.binder.add_row_identity(input, order)?;
@@ -371,7 +372,7 @@ fn is_product_with_table(plan: &LogicalPlan) -> Result<bool> {
         (false, true) => &join.left,
         _ => return Ok(false),
     };
-    Ok(source.max_rows() != Some(1) && source.exists(is_ordered_source)?)
+    Ok(!has_at_most_one_row(source) && source.exists(is_ordered_source)?)
 }
 
 /// Returns whether `plan` is a limit that the decorrelation turns into a window without sort keys.

@@ -18,6 +18,7 @@ use super::decorrelation::{has_fallible_output, is_simple_membership_test, is_un
 use super::expression::build_case;
 use super::grouping::contains_aggregate;
 use super::inherited_order::limit_rows;
+use super::row_bound::has_at_most_one_row;
 use super::scope::{Relation, Scope};
 use super::typed::{BOOLEAN, INTEGER, SqlType, Typed};
 use super::{Binder, fail, refuse};
@@ -31,6 +32,16 @@ pub(super) fn build_subquery(plan: LogicalPlan) -> Subquery {
         subquery: Arc::new(plan),
         spans: Spans::new(),
     }
+}
+
+/// Returns the query of `expression`, if that is a scalar subquery with a check for a second row.
+pub(super) fn find_scalar_query(expression: &Expr) -> Option<&LogicalPlan> {
+    let [Expr::ScalarSubquery(subquery)] = InternalFunction::OnlyElement.match_call(expression)?
+    else {
+        return None;
+    };
+    // The binder has put an `array_agg`, and a projection of that, above the query.
+    subquery.subquery.inputs().first()?.inputs().first().copied()
 }
 
 fn build_exists(plan: LogicalPlan, is_negated: bool) -> Expr {
@@ -85,7 +96,8 @@ impl Binder<'_> {
             Some((input, order)) if is_correlated => {
                 self.aggregate_subquery(input, first_value(value, order))?
             }
-            _ if is_correlated && plan.max_rows() != Some(1) => {
+            // DataFusion checks the row count by its own bound too.
+            _ if is_correlated && !(has_at_most_one_row(&plan) && plan.max_rows() == Some(1)) => {
                 let rows = self.aggregate_subquery(plan, build_list_call(value))?;
                 InternalFunction::OnlyElement.build_call(vec![rows], &sql_type.to_arrow())?
             }

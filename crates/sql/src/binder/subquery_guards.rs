@@ -1,20 +1,28 @@
-//! Correlated subqueries below `CASE`, `AND`, `OR` and `FILTER`.
+//! Correlated subqueries below `CASE`, `coalesce`, `AND`, `OR` and `FILTER`.
 //!
 //! A subquery becomes a join, which evaluates it for every outer row. In
 //! `CASE WHEN size <> 0 THEN (SELECT ... 10 / size ...) END`, that would divide by zero. So an outer
 //! column in an operation that can fail is replaced by `CASE WHEN guard THEN column END`, and is
 //! NULL in the rows whose result is not used.
+//!
+//! An operation on the subquery's own rows can fail too, as `100 / count(*)` can. Such a subquery is
+//! marked with its guard, and its domain then has only the outer rows that satisfy it.
 
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{DFSchema, Result};
 use datafusion::logical_expr::expr::{Exists, InSubquery};
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::utils::{conjunction, merge_schema};
-use datafusion::logical_expr::{BinaryExpr, Case, Expr, LogicalPlan, Operator, Subquery, when};
+use datafusion::logical_expr::{
+    BinaryExpr, Case, Expr, ExprSchemable, LogicalPlan, Operator, Subquery, when,
+};
+use itertools::Itertools;
 
-use super::decorrelation::has_subquery;
-use super::subquery::build_subquery;
+use super::decorrelation::{find_subquery, has_fallible_domain, has_subquery};
+use super::subquery::{build_subquery, find_scalar_query};
 use crate::fallibility::{can_fail, can_operation_fail};
+use crate::functions::internal::InternalFunction;
+use crate::is_nondeterministic;
 
 /// Guards the subqueries in the expressions of the root of `node`.
 pub(super) fn guard_subqueries(node: LogicalPlan) -> Result<LogicalPlan> {
@@ -38,17 +46,20 @@ fn guard_expression(
     is_filter: bool,
     schema: &DFSchema,
 ) -> Result<()> {
-    if !has_subquery(expression) {
+    if !has_subquery(expression)
+        || InternalFunction::GuardedSubquery.match_call(expression).is_some()
+    {
         return Ok(());
     }
-    let extend_guards = |guards: &[Expr], guard: Expr| {
-        let is_repeatable = !has_subquery(&guard) && !guard.is_volatile();
-        guards.iter().cloned().chain(is_repeatable.then_some(guard)).collect::<Vec<_>>()
+    let extend_guards = |guards: &[Expr], guard: Expr| [guards, &[guard]].concat();
+    let build_row_guard = || {
+        let is_repeatable = |guard: &&Expr| !has_subquery(guard) && !guard.is_volatile();
+        conjunction(guards.iter().filter(is_repeatable).cloned())
     };
     // The operand of `IN` becomes a key of the join.
     if let Expr::InSubquery(InSubquery { expr: operand, .. }) = expression
         && can_fail(operand, schema)
-        && let Some(guard) = conjunction(guards.iter().cloned())
+        && let Some(guard) = build_row_guard()
     {
         **operand = when(guard, *operand.clone()).end()?;
     }
@@ -62,25 +73,29 @@ fn guard_expression(
             op: operator @ (Operator::And | Operator::Or),
             right,
         }) => {
-            guard_expression(left, guards, false, schema)?;
             let test =
                 if *operator == Operator::And { Expr::is_not_false } else { Expr::is_not_true };
             guard_expression(right, &extend_guards(guards, test(*left.clone())), false, schema)?;
+            guard_expression(left, guards, false, schema)?;
         }
         Expr::Case(Case { expr: None, when_then_expr, else_expr }) => {
             let mut guards = guards.to_vec();
             for (condition, result) in when_then_expr {
+                let guard = *condition.clone();
                 guard_expression(condition, &guards, false, schema)?;
-                guard_expression(
-                    result,
-                    &extend_guards(&guards, *condition.clone()),
-                    false,
-                    schema,
-                )?;
-                guards = extend_guards(&guards, condition.clone().is_not_true());
+                guard_expression(result, &extend_guards(&guards, guard.clone()), false, schema)?;
+                guards.push(guard.is_not_true());
             }
             if let Some(default) = else_expr {
                 guard_expression(default, &guards, false, schema)?;
+            }
+        }
+        Expr::ScalarFunction(call) if call.name() == "coalesce" => {
+            let mut guards = guards.to_vec();
+            for argument in &mut call.args {
+                let guard = argument.clone().is_null();
+                guard_expression(argument, &guards, false, schema)?;
+                guards.push(guard);
             }
         }
         Expr::AggregateFunction(call) if call.params.filter.is_some() => {
@@ -92,8 +107,17 @@ fn guard_expression(
         Expr::Exists(Exists { subquery, .. })
         | Expr::InSubquery(InSubquery { subquery, .. })
         | Expr::ScalarSubquery(subquery) => {
-            if let Some(guard) = conjunction(guards.iter().cloned()) {
+            if let Some(guard) = build_row_guard() {
                 *subquery = guard_subquery(subquery, guard, schema)?;
+            }
+            if !guards.is_empty()
+                && has_fallible_domain(expression)
+                && let Some(guard) = build_domain_guard(guards)?
+            {
+                let data_type = expression.get_type(schema)?;
+                let arguments = vec![std::mem::take(expression), guard];
+                *expression =
+                    InternalFunction::GuardedSubquery.build_call(arguments, &data_type)?;
             }
         }
         _ => {
@@ -105,6 +129,35 @@ fn guard_expression(
         }
     }
     Ok(())
+}
+
+/// Returns the condition that the leading `guards` hold, as far as a second evaluation gives the same result.
+fn build_domain_guard(guards: &[Expr]) -> Result<Option<Expr>> {
+    let is_repeatable = |(index, guard): &(usize, &Expr)| {
+        // A guarded subquery in a guard would double the size of the plan with each further guard.
+        let has_guarded_subquery =
+            *index > 0 && guard.exists(|part| Ok(has_fallible_domain(part))).unwrap_or(true);
+        !has_guarded_subquery && !guard.contains_outer() && is_deterministic(guard)
+    };
+    let guards =
+        guards.iter().enumerate().take_while(is_repeatable).map(|pair| pair.1).collect_vec();
+    let Some((&last, earlier)) = guards.split_last() else { return Ok(None) };
+    // Unlike `AND`, `CASE` evaluates its operands in order.
+    earlier.iter().try_rfold(last.clone(), |rest, &guard| when(guard.clone(), rest).end()).map(Some)
+}
+
+fn is_deterministic(expression: &Expr) -> bool {
+    let search = expression.apply(|part| {
+        // The order of the list that collects the rows of a scalar subquery has no effect.
+        let plan = find_scalar_query(part).or_else(|| Some(&*find_subquery(part)?.subquery));
+        Ok(match plan {
+            _ if part.is_volatile_node() => TreeNodeRecursion::Stop,
+            Some(plan) if is_nondeterministic(plan) => TreeNodeRecursion::Stop,
+            Some(_) if matches!(part, Expr::ScalarFunction(_)) => TreeNodeRecursion::Jump,
+            _ => TreeNodeRecursion::Continue,
+        })
+    });
+    !matches!(search, Ok(TreeNodeRecursion::Stop) | Err(_))
 }
 
 /// `guard` is a condition on the columns of `outer_schema`.

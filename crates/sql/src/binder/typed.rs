@@ -90,6 +90,12 @@ impl SqlType {
             (Self::Catalog(oid), _) if let Some((found, true)) = PgType::find_by_oid(oid) => {
                 Some(Self::Catalog(found.oid))
             }
+            (Self::Catalog(oid), _)
+                if let Some(element) =
+                    PgType::find_by_oid(oid).and_then(|found| found.0.find_vector_element()) =>
+            {
+                Some(Self::from_oid(element.oid))
+            }
             (_, Self::Array(element_type)) => {
                 Some(Self::Scalar(element_type).to_numeric_type(false))
             }

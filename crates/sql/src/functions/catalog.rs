@@ -14,10 +14,11 @@ use rumordb_types::{ColumnType, SqlError, SqlResult, SqlState, Value};
 
 use super::apply_to_arrays;
 use super::builtin::{Arguments, declare_builtins};
+use crate::pg_type::UNKNOWN_OID;
 use crate::{PgType, quote_identifier, resolve_type_oid};
 
-/// The pseudo-type `trigger`. It has no values, but tools name it to filter `pg_proc`.
-const TRIGGER_OID: i64 = 2279;
+/// The pseudo-types without values. Tools name `trigger` to filter `pg_proc`.
+const PSEUDO_TYPES: [(&str, u32); 2] = [("trigger", 2279), ("unknown", UNKNOWN_OID)];
 
 declare_builtins! {
     quote_ident(Text) -> Text = Rows(|row| Ok(Value::Text(quote_identifier(row.get_text(0)))));
@@ -58,11 +59,8 @@ fn format_type_name(row: &Arguments) -> SqlResult<Value> {
     const HEADER_SIZE: i64 = 4;
     let (oid, size) = (row.get_integer(0), row.get_integer(1) - HEADER_SIZE);
     let Some((found, is_array)) = oid.try_into().ok().and_then(PgType::find_by_oid) else {
-        let name = match oid {
-            0 => "-",
-            TRIGGER_OID => "trigger",
-            _ => "???",
-        };
+        let pseudo_type = PSEUDO_TYPES.iter().find(|known| i64::from(known.1) == oid);
+        let name = pseudo_type.map_or(if oid == 0 { "-" } else { "???" }, |known| known.0);
         return Ok(Value::Text(name.into()));
     };
     let size = match found.column_type {
@@ -77,8 +75,8 @@ fn format_type_name(row: &Arguments) -> SqlResult<Value> {
 fn parse_type_name(row: &Arguments) -> SqlResult<Value> {
     /// Bounds the recursion over a type.
     const MAX_NAME_BYTES: usize = 100;
-    if row.get_text(0) == "trigger" {
-        return Ok(Value::Integer(TRIGGER_OID));
+    if let Some(&(_, oid)) = PSEUDO_TYPES.iter().find(|known| known.0 == row.get_text(0)) {
+        return Ok(Value::Integer(oid.into()));
     }
     let name = Some(row.get_text(0)).filter(|name| name.len() <= MAX_NAME_BYTES);
     let parser = Parser::new(&PostgreSqlDialect {}).try_with_sql(name.unwrap_or_default());
@@ -116,7 +114,10 @@ fn require_oid(row: &Arguments) -> SqlResult<Value> {
     if let Some(oid) = name.parse::<u32>().ok().or(oid.try_into().ok()) {
         return Ok(Value::Integer(oid.into()));
     }
-    let state =
-        if kind == "relation" { SqlState::UNDEFINED_TABLE } else { SqlState::UNDEFINED_OBJECT };
+    let state = match kind {
+        "function" => SqlState::UNDEFINED_FUNCTION,
+        "relation" => SqlState::UNDEFINED_TABLE,
+        _ => SqlState::UNDEFINED_OBJECT,
+    };
     Err(SqlError::new(state, format!("{kind} \"{name}\" does not exist")))
 }

@@ -395,17 +395,7 @@ impl RoundedOperation {
         let half = denominator.abs() / 2 * numerator.signum();
         let result = (&numerator * get_unit(rounding_scale) + half) / &denominator
             * get_unit(ROUNDED_NUMERIC_SCALE - rounding_scale);
-        // The difference of nearly equal quotients is a rounding error, which has no digits to lose.
-        let is_significant_operand = |index: usize| {
-            !self.is_rounded[index]
-                || is_significant(
-                    &(&operands[index] * get_unit(ROUNDED_NUMERIC_SCALE - self.scales[index])),
-                )
-        };
-        if !is_significant(&result)
-            && (0..2).all(is_significant_operand)
-            && &result * denominator != numerator * result_unit
-        {
+        if !is_significant(&result) && &result * denominator != numerator * result_unit {
             check_significance(&result).map_err(|error| ArrowError::ExternalError(error.into()))?;
         }
         fit_big_integer(&result, 76).ok_or_else(build_overflow_error)

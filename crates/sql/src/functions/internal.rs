@@ -87,10 +87,16 @@ pub(crate) enum InternalFunction {
     LogarithmicBucket,
     /// `(list of intervals)`: the sum of one interval of each length.
     DistinctIntervalSum,
+    /// `(value, operand, ...)`: `value`.
+    FirstArgument,
+    /// `(is greatest, value, ...)`: the first of the greatest or the least values. Texts are of type CHAR.
+    FirstExtreme,
+    /// `(subquery, guard)`: a subquery whose value is unused unless `guard` holds. Decorrelation removes it.
+    GuardedSubquery,
 }
 
 /// The functions with their names, in the order of their declaration.
-const FUNCTION_NAMES: [(InternalFunction, &str); 31] = [
+const FUNCTION_NAMES: [(InternalFunction, &str); 34] = [
     (InternalFunction::ArrayFunction, "array_function"),
     (InternalFunction::Cast, "cast_value"),
     (InternalFunction::OrderKey, "order_key"),
@@ -122,6 +128,9 @@ const FUNCTION_NAMES: [(InternalFunction, &str); 31] = [
     (InternalFunction::RangeIndex, "range_index"),
     (InternalFunction::LogarithmicBucket, "logarithmic_bucket"),
     (InternalFunction::DistinctIntervalSum, "list_distinct_sum"),
+    (InternalFunction::FirstArgument, "first_argument"),
+    (InternalFunction::FirstExtreme, "first_extreme"),
+    (InternalFunction::GuardedSubquery, "guarded_subquery"),
 ];
 
 pub(super) static INTERNAL_FUNCTIONS: LazyLock<[Arc<ScalarUDF>; FUNCTION_NAMES.len()]> =
@@ -199,6 +208,8 @@ impl InternalFunction {
             Self::RangeIndex => ranges::compute_range_indices(arguments),
             Self::LogarithmicBucket => ranges::compute_logarithmic_buckets(arguments),
             Self::DistinctIntervalSum => super::sum::sum_distinct_intervals(arguments[0].as_list()),
+            Self::FirstArgument | Self::GuardedSubquery => Ok(arguments[0].clone()),
+            Self::FirstExtreme => ordering::select_first_extremes(arguments),
             Self::Mode => ordered_set::compute_modes(arguments),
             Self::DiscretePercentile => {
                 ordered_set::compute_percentiles(arguments, false, result_type)

@@ -17,7 +17,8 @@ use rumordb_types::{SqlError, SqlResult, SqlState};
 use super::internal::InternalFunction;
 use super::ordering::{compute_order_keys, normalize_nan};
 use super::temporal;
-use crate::cast::cast_array;
+use crate::TimeZone;
+use crate::cast::cast_elements;
 
 /// A call of `mode`, `percentile_cont` or `percentile_disc` on the result of an `array_agg`.
 pub struct OrderedSetCall<'a> {
@@ -140,10 +141,12 @@ pub(super) fn compute_percentiles(
     });
     let percentiles =
         if is_continuous { interpolate_values(low?, high?, weights.into())? } else { low? };
-    let DataType::List(field) = result_type else { return Ok(percentiles) };
+    let (DataType::List(field), Some(_)) = (result_type, fraction_lists) else {
+        return Ok(percentiles);
+    };
     let offsets = OffsetBuffer::from_lengths(lengths.iter().map(|entry| entry.0));
     let nulls = lengths.iter().map(|entry| entry.1).collect();
-    let percentiles = cast_array(&percentiles, field.data_type())?;
+    let percentiles = cast_elements(&percentiles, field.data_type(), TimeZone::UTC)?;
     Ok(Arc::new(ListArray::try_new(field.clone(), offsets, percentiles, Some(nulls))?))
 }
 

@@ -4,9 +4,11 @@ use std::sync::Arc;
 
 use arrow::array::{
     Array, ArrayRef, AsArray, Decimal128Array, Decimal256Array, IntervalMonthDayNanoArray,
-    ListArray,
+    ListArray, StringArray,
 };
-use arrow::compute::{SortOptions, is_null, nullif};
+use arrow::compute::kernels::cmp;
+use arrow::compute::kernels::zip::zip;
+use arrow::compute::{SortOptions, is_null, nullif, or_kleene};
 use arrow::datatypes::{
     DataType, Decimal256Type, Field, Float32Type, Float64Type, IntervalMonthDayNano,
     IntervalMonthDayNanoType, i256,
@@ -42,6 +44,23 @@ pub(super) fn compute_order_keys(array: &ArrayRef) -> SqlResult<ArrayRef> {
             nullif(&rows.try_into_binary()?, &is_null(array)?)?
         }
         _ => normalize_floats(&normalize_nans(array)),
+    })
+}
+
+/// Computes [`super::internal::InternalFunction::FirstExtreme`].
+pub(super) fn select_first_extremes(arguments: &[ArrayRef]) -> SqlResult<ArrayRef> {
+    let is_greatest = arguments[0].as_boolean().has_true();
+    let compute_keys = |values: &ArrayRef| match values.as_string_opt::<i32>() {
+        Some(texts) => {
+            let keys = texts.iter().map(|text| text.map(|text| text.trim_end_matches(' ')));
+            Ok(Arc::new(keys.collect::<StringArray>()) as ArrayRef)
+        }
+        None => compute_order_keys(values),
+    };
+    arguments[2..].iter().try_fold(arguments[1].clone(), |selected, values| {
+        let compare_keys = if is_greatest { cmp::gt } else { cmp::lt };
+        let is_better = compare_keys(&compute_keys(values)?, &compute_keys(&selected)?)?;
+        Ok(zip(&or_kleene(&is_better, &is_null(&selected)?)?, values, &selected)?)
     })
 }
 

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, StringArray};
+use itertools::Itertools;
 use rumordb_types::{SqlError, SqlResult, SqlState, Value};
 use uuid::Uuid as RandomUuid;
 
@@ -17,7 +18,7 @@ declare_builtins! {
     char_length(Text) -> Integer = DataFusion("character_length");
     character_length(Text) -> Integer = DataFusion("character_length");
     chr(Integer) -> Text = Rows(convert_code_point);
-    decode(Text, Text) -> Bytea = DataFusion("decode");
+    decode(Text, Text) -> Bytea = Rows(decode_text);
     encode(Bytea, Text) -> Text = Rows(encode_bytes);
     gen_random_uuid() -> Uuid = Rows(|_| Ok(Value::Uuid(RandomUuid::new_v4().into_bytes())));
     left(Text, Integer) -> Text = DataFusion("left");
@@ -81,6 +82,26 @@ fn encode_bytes(row: &Arguments) -> SqlResult<Value> {
         )),
         other => Err(SqlError::unsupported(format_args!("the encoding \"{other}\""))),
     }
+}
+
+fn decode_text(row: &Arguments) -> SqlResult<Value> {
+    use base64::Engine;
+    use base64::engine::general_purpose::{GeneralPurpose, PAD};
+    const BASE64: GeneralPurpose =
+        GeneralPurpose::new(&base64::alphabet::STANDARD, PAD.with_decode_allow_trailing_bits(true));
+    let (format, parts) =
+        (row.get_text(1).to_ascii_lowercase(), row.get_text(0).split([' ', '\t', '\n', '\r']));
+    let bytes = match format.as_str() {
+        // A space cannot divide the two digits of a byte.
+        "hex" => {
+            parts.map(hex::decode).flatten_ok().try_collect().map_err(|error| error.to_string())
+        }
+        "base64" => BASE64.decode(parts.collect::<String>()).map_err(|error| error.to_string()),
+        other => return Err(SqlError::unsupported(format_args!("the encoding \"{other}\""))),
+    };
+    bytes.map(Value::Bytes).map_err(|reason| {
+        SqlError::new(SqlState::INVALID_PARAMETER_VALUE, format!("invalid {format} data: {reason}"))
+    })
 }
 
 /// Computes [`super::internal::InternalFunction::Format`].

@@ -15,6 +15,9 @@ pub fn parse_elements(text: &str) -> SqlResult<Vec<Option<String>>> {
             format!("malformed array literal: \"{text:.200}\""),
         )
     };
+    if text.trim_ascii_start().starts_with('[') && text.contains("]=") {
+        return Err(SqlError::unsupported("an array literal with bounds"));
+    }
     let content = text
         .trim_ascii()
         .strip_prefix('{')

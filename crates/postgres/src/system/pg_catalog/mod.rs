@@ -96,7 +96,8 @@ impl PgTable {
                 Some(ColumnOption::Default(Expr::Value(text))) => text.value.clone().into_string(),
                 _ if is_array || schema != "pg_catalog" => None,
                 _ if found.name == "char" => Some(String::new()),
-                _ => matches!(found.category, 'B' | 'N').then(|| "0".into()),
+                _ => (matches!(found.category, 'B' | 'N') || found.is_unsigned_integer())
+                    .then(|| "0".into()),
             });
             let (name, column_type) = (column.name.value.clone(), found.column_type);
             columns.push(ResultColumn { type_oid, ..ResultColumn::new(name, column_type) });

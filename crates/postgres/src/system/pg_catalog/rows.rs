@@ -4,7 +4,10 @@ use std::collections::{HashMap, HashSet};
 use std::rc::Rc;
 
 use itertools::Itertools;
-use rumordb_sql::{PG_TYPES, PgType, list_keywords, quote_identifier};
+use rumordb_sql::{
+    ARRAY_FUNCTION_PREFIX, IO_FUNCTION_SUFFIXES, PG_TYPES, PgType, list_io_functions,
+    list_keywords, quote_identifier,
+};
 use rumordb_storage::{Permission, RoleId};
 use rumordb_types::SqlResult;
 use rumordb_types::hash::hash_bytes;
@@ -60,7 +63,11 @@ impl CatalogRows {
                 build_fields!(name = name, identifier = name.to_lowercase(), setting = value),
             );
         }
-        PG_TYPES.iter().for_each(|pg_type| rows.add_type(pg_type));
+        let function_oids: HashMap<_, _> = list_io_functions().collect();
+        for (name, oid) in list_io_functions() {
+            rows.add_row("pg_proc", build_fields!(oid = oid, proname prosrc = name));
+        }
+        PG_TYPES.iter().for_each(|pg_type| rows.add_type(pg_type, &function_oids));
         rows.add_roles(context);
         rows.add_relations(context).map(|()| rows)
     }
@@ -117,33 +124,37 @@ impl CatalogRows {
         }
     }
 
-    fn add_type(&mut self, pg_type: &PgType) {
+    fn add_type(&mut self, pg_type: &PgType, function_oids: &HashMap<String, u32>) {
         let PgType { name, oid, array_oid, size, category, .. } = pg_type;
-        // ADBC identifies a type by the name of its receive function.
-        let prefix = match *name {
-            "json" | "numeric" | "record" | "uuid" => format!("{name}_"),
-            _ if matches!(category, 'D' | 'T') => format!("{name}_"),
-            _ => name.to_string(),
+        let build_function_fields = |prefix: &str| {
+            let [input, output, receive, send] = IO_FUNCTION_SUFFIXES
+                .map(|suffix| *function_oids.get(&format!("{prefix}{suffix}")).unwrap_or(&0));
+            build_fields!(
+                typinput = input,
+                typoutput = output,
+                typreceive = receive,
+                typsend = send
+            )
         };
-        let fields = build_fields!(
+        let mut fields = build_fields!(
             oid = oid,
             typname = name,
             typlen = size,
             typtype = if *category == 'P' { "p" } else { "b" },
             typcategory = category,
             typarray = array_oid,
-            typinput = format!("{prefix}in"),
-            typoutput = format!("{prefix}out"),
-            typreceive = format!("{prefix}recv"),
-            typsend = format!("{prefix}send"),
+            typelem = pg_type.find_vector_element().map_or(0, |element| element.oid),
             typstorage = get_storage_code(pg_type),
             typcollation = get_collation_oid(pg_type),
         );
+        fields.extend(build_function_fields(&pg_type.format_function_prefix()));
         self.add_row("pg_type", fields);
-        self.add_row(
-            "pg_type",
-            build_fields!(oid = array_oid, typname = format!("_{name}"), typelem = oid),
-        );
+        if *array_oid != 0 {
+            let mut fields =
+                build_fields!(oid = array_oid, typname = format!("_{name}"), typelem = oid);
+            fields.extend(build_function_fields(ARRAY_FUNCTION_PREFIX));
+            self.add_row("pg_type", fields);
+        }
     }
 
     fn add_roles(&mut self, context: &QueryContext) {

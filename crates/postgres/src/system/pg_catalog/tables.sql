@@ -3,20 +3,20 @@
 -- 0, and any other value is NULL.
 
 CREATE TABLE pg_am (oid oid, amname name, amhandler regproc, amtype "char");
-CREATE TABLE pg_attrdef (oid oid, adrelid oid, adnum int2, adbin text);
+CREATE TABLE pg_attrdef (oid oid, adrelid oid, adnum int2, adbin pg_node_tree);
 CREATE TABLE pg_attribute (attrelid oid, attname name, atttypid oid, attstattarget int4 DEFAULT '-1', attlen int2,
     attnum int2, attndims int4, attcacheoff int4 DEFAULT '-1', atttypmod int4, attbyval bool, attalign "char",
     attstorage "char", attcompression "char", attnotnull bool, atthasdef bool, atthasmissing bool,
     attidentity "char", attgenerated "char", attisdropped bool, attislocal bool DEFAULT 't', attinhcount int4,
-    attcollation oid, attacl text[], attoptions text[], attfdwoptions text[], attmissingval text[]);
+    attcollation oid, attacl aclitem[], attoptions text[], attfdwoptions text[], attmissingval anyarray);
 CREATE TABLE pg_class (oid oid, relname name, relnamespace oid, reltype oid, reloftype oid,
     relowner oid DEFAULT '10', relam oid, relfilenode oid, reltablespace oid, relpages int4,
     reltuples float4 DEFAULT '-1', relallvisible int4, reltoastrelid oid, relhasindex bool, relisshared bool,
     relpersistence "char" DEFAULT 'p', relkind "char", relnatts int2, relchecks int2, relhasrules bool,
     relhastriggers bool, relhassubclass bool, relrowsecurity bool, relforcerowsecurity bool,
     relispopulated bool DEFAULT 't', relreplident "char" DEFAULT 'd', relispartition bool, relrewrite oid,
-    relfrozenxid oid, relminmxid oid,
-    relacl text[], reloptions text[], relpartbound text);
+    relfrozenxid xid, relminmxid xid,
+    relacl aclitem[], reloptions text[], relpartbound pg_node_tree);
 CREATE TABLE pg_collation (oid oid DEFAULT '100', collname name DEFAULT 'default',
     collnamespace oid DEFAULT '11', collowner oid DEFAULT '10', collprovider "char" DEFAULT 'd',
     collisdeterministic bool DEFAULT 't', collencoding int4 DEFAULT '-1', collcollate text, collctype text);
@@ -24,11 +24,11 @@ CREATE TABLE pg_constraint (oid oid, conname name, connamespace oid DEFAULT '220
     condeferrable bool, condeferred bool, convalidated bool DEFAULT 't', conrelid oid, contypid oid, conindid oid,
     conparentid oid, confrelid oid, confupdtype "char" DEFAULT ' ', confdeltype "char" DEFAULT ' ',
     confmatchtype "char" DEFAULT ' ', conislocal bool DEFAULT 't', coninhcount int4, connoinherit bool,
-    conkey int2[], confkey int2[], conbin text);
+    conkey int2[], confkey int2[], conbin pg_node_tree);
 CREATE TABLE pg_database (oid oid DEFAULT '5', datname name DEFAULT 'rumordb', datdba oid DEFAULT '10',
     encoding int4 DEFAULT '6', datlocprovider "char" DEFAULT 'c', datistemplate bool,
     datallowconn bool DEFAULT 't', datconnlimit int4 DEFAULT '-1', dattablespace oid DEFAULT '1663',
-    datcollate text DEFAULT 'C.UTF-8', datctype text DEFAULT 'C.UTF-8', daticulocale text, datacl text[]);
+    datcollate text DEFAULT 'C.UTF-8', datctype text DEFAULT 'C.UTF-8', daticulocale text, datacl aclitem[]);
 CREATE TABLE pg_depend (classid oid, objid oid, objsubid int4, refclassid oid, refobjid oid, refobjsubid int4,
     deptype "char");
 CREATE TABLE pg_description (objoid oid, classoid oid, objsubid int4, description text);
@@ -37,10 +37,14 @@ CREATE TABLE pg_index (indexrelid oid, indrelid oid, indnatts int2, indnkeyatts 
     indnullsnotdistinct bool, indisprimary bool, indisexclusion bool, indimmediate bool DEFAULT 't',
     indisclustered bool, indisvalid bool DEFAULT 't', indcheckxmin bool, indisready bool DEFAULT 't',
     indislive bool DEFAULT 't', indisreplident bool, indkey int2vector, indcollation oidvector,
-    indclass oidvector, indoption int2vector, indexprs text, indpred text);
+    indclass oidvector, indoption int2vector, indexprs pg_node_tree, indpred pg_node_tree);
 CREATE TABLE pg_indexes (schemaname name DEFAULT 'public', tablename name, indexname name, tablespace name,
     indexdef text);
-CREATE TABLE pg_namespace (oid oid, nspname name, nspowner oid DEFAULT '10', nspacl text[]);
+CREATE TABLE pg_namespace (oid oid, nspname name, nspowner oid DEFAULT '10', nspacl aclitem[]);
+CREATE TABLE pg_proc (oid oid, proname name, pronamespace oid DEFAULT '11', proowner oid DEFAULT '10',
+    prolang oid DEFAULT '12', prokind "char" DEFAULT 'f', proretset bool, provolatile "char" DEFAULT 'i',
+    pronargs int2, prorettype oid, proargtypes oidvector, proallargtypes oid[], proargmodes "char"[],
+    proargnames text[], proargdefaults pg_node_tree, prosrc text, proacl aclitem[]);
 CREATE TABLE pg_rewrite (oid oid, rulename name DEFAULT '_RETURN', ev_class oid, ev_type "char" DEFAULT '1',
     ev_enabled "char" DEFAULT 'O', is_instead bool DEFAULT 't');
 CREATE TABLE pg_roles (rolname name, rolsuper bool, rolinherit bool DEFAULT 't', rolcreaterole bool,
@@ -52,10 +56,9 @@ CREATE TABLE pg_tables (schemaname name, tablename name, tableowner name, tables
 CREATE TABLE pg_type (oid oid, typname name, typnamespace oid DEFAULT '11', typowner oid DEFAULT '10',
     typlen int2 DEFAULT '-1', typbyval bool, typtype "char" DEFAULT 'b', typcategory "char" DEFAULT 'A',
     typispreferred bool, typisdefined bool DEFAULT 't', typdelim "char" DEFAULT ',', typrelid oid, typelem oid,
-    typarray oid, typinput regproc DEFAULT 'array_in', typoutput regproc DEFAULT 'array_out',
-    typreceive regproc DEFAULT 'array_recv', typsend regproc DEFAULT 'array_send',
+    typarray oid, typinput regproc, typoutput regproc, typreceive regproc, typsend regproc,
     typstorage "char" DEFAULT 'x', typnotnull bool,
-    typbasetype oid, typtypmod int4 DEFAULT '-1', typndims int4, typcollation oid, typdefault text, typacl text[]);
+    typbasetype oid, typtypmod int4 DEFAULT '-1', typndims int4, typcollation oid, typdefault text, typacl aclitem[]);
 CREATE TABLE pg_user (usename name, usesysid oid, usecreatedb bool, usesuper bool, userepl bool,
     usebypassrls bool, passwd text DEFAULT '********', valuntil timestamptz, useconfig text[]);
 CREATE TABLE pg_views (schemaname name, viewname name, viewowner name, definition text);
@@ -94,31 +97,31 @@ CREATE TABLE pg_amop (oid oid, amopfamily oid);
 CREATE TABLE pg_amproc (oid oid, amprocfamily oid);
 CREATE TABLE pg_cast (oid oid, castsource oid, casttarget oid, castfunc oid, castcontext "char", castmethod "char");
 CREATE TABLE pg_conversion (oid oid, conname name, connamespace oid, conowner oid);
-CREATE TABLE pg_default_acl (oid oid, defaclrole oid, defaclnamespace oid, defaclobjtype "char", defaclacl text[]);
-CREATE TABLE pg_event_trigger (oid oid, evtname name, evtevent name, evtowner oid, evtfoid regproc,
+CREATE TABLE pg_default_acl (oid oid, defaclrole oid, defaclnamespace oid, defaclobjtype "char", defaclacl aclitem[]);
+CREATE TABLE pg_event_trigger (oid oid, evtname name, evtevent name, evtowner oid, evtfoid oid,
     evtenabled "char", evttags text[]);
-CREATE TABLE pg_foreign_data_wrapper (oid oid, fdwname name, fdwowner oid, fdwhandler regproc,
-    fdwvalidator regproc, fdwacl text[], fdwoptions text[]);
+CREATE TABLE pg_foreign_data_wrapper (oid oid, fdwname name, fdwowner oid, fdwhandler oid,
+    fdwvalidator oid, fdwacl aclitem[], fdwoptions text[]);
 CREATE TABLE pg_foreign_server (oid oid, srvname name, srvowner oid, srvfdw oid, srvtype text, srvversion text,
-    srvacl text[], srvoptions text[]);
-CREATE TABLE pg_init_privs (objoid oid, classoid oid, objsubid int4, privtype "char", initprivs text[]);
+    srvacl aclitem[], srvoptions text[]);
+CREATE TABLE pg_init_privs (objoid oid, classoid oid, objsubid int4, privtype "char", initprivs aclitem[]);
 CREATE TABLE pg_language (oid oid, lanname name, lanowner oid, lanispl bool, lanpltrusted bool, lanplcallfoid oid,
-    laninline oid, lanvalidator oid, lanacl text[]);
-CREATE TABLE pg_largeobject_metadata (oid oid, lomowner oid, lomacl text[]);
+    laninline oid, lanvalidator oid, lanacl aclitem[]);
+CREATE TABLE pg_largeobject_metadata (oid oid, lomowner oid, lomacl aclitem[]);
 CREATE TABLE pg_operator (oid oid, oprname name, oprnamespace oid, oprowner oid, oprkind "char", oprleft oid,
-    oprright oid, oprcode oid);
+    oprright oid, oprcode regproc);
 CREATE TABLE pg_opfamily (oid oid, opfmethod oid, opfname name, opfnamespace oid, opfowner oid);
 CREATE TABLE pg_seclabels (objoid oid, classoid oid, objsubid int4, provider text, label text);
 CREATE TABLE pg_subscription (oid oid, subdbid oid, subname name, subowner oid, subbinary bool, substream bool,
     subtwophasestate "char", subdisableonerr bool, subconninfo text, subslotname name, subsynccommit text,
     subpublications text[]);
-CREATE TABLE pg_transform (oid oid, trftype oid, trflang oid, trffromsql oid, trftosql oid);
+CREATE TABLE pg_transform (oid oid, trftype oid, trflang oid, trffromsql regproc, trftosql regproc);
 CREATE TABLE pg_ts_config (oid oid, cfgname name, cfgnamespace oid, cfgowner oid, cfgparser oid);
 CREATE TABLE pg_ts_dict (oid oid, dictname name, dictnamespace oid, dictowner oid, dicttemplate oid,
     dictinitoption text);
-CREATE TABLE pg_ts_parser (oid oid, prsname name, prsnamespace oid, prsstart oid, prstoken oid, prsend oid,
-    prsheadline oid, prslextype oid);
-CREATE TABLE pg_ts_template (oid oid, tmplname name, tmplnamespace oid, tmplinit oid, tmpllexize oid);
+CREATE TABLE pg_ts_parser (oid oid, prsname name, prsnamespace oid, prsstart regproc, prstoken regproc, prsend regproc,
+    prsheadline regproc, prslextype regproc);
+CREATE TABLE pg_ts_template (oid oid, tmplname name, tmplnamespace oid, tmplinit regproc, tmpllexize regproc);
 CREATE TABLE pg_auth_members (roleid oid, member oid, grantor oid, admin_option bool);
 CREATE TABLE pg_enum (oid oid, enumtypid oid, enumsortorder float4, enumlabel name);
 CREATE TABLE pg_extension (oid oid, extname name, extowner oid, extnamespace oid, extversion text,
@@ -129,15 +132,11 @@ CREATE TABLE pg_matviews (schemaname name, matviewname name, matviewowner name, 
 CREATE TABLE pg_partitioned_table (partrelid oid, partstrat "char", partnatts int2, partattrs int2vector,
     partclass oidvector);
 CREATE TABLE pg_policy (oid oid, polname name, polrelid oid, polcmd "char", polpermissive bool, polroles oid[],
-    polqual text, polwithcheck text);
-CREATE TABLE pg_proc (oid oid, proname name, pronamespace oid, proowner oid, prolang oid, prokind "char",
-    proretset bool, provolatile "char", pronargs int2, prorettype oid, proargtypes oidvector,
-    proallargtypes oid[], proargmodes "char"[], proargnames text[], proargdefaults text,
-    prosrc text, proacl text[]);
+    polqual pg_node_tree, polwithcheck pg_node_tree);
 CREATE TABLE pg_publication (oid oid, pubname name, pubowner oid, puballtables bool, pubinsert bool,
     pubupdate bool, pubdelete bool, pubtruncate bool, pubviaroot bool);
 CREATE TABLE pg_publication_namespace (oid oid, pnpubid oid, pnnspid oid);
-CREATE TABLE pg_publication_rel (oid oid, prpubid oid, prrelid oid, prqual text, prattrs int2vector);
+CREATE TABLE pg_publication_rel (oid oid, prpubid oid, prrelid oid, prqual pg_node_tree, prattrs int2vector);
 CREATE TABLE pg_range (rngtypid oid, rngsubtype oid, rngmultitypid oid, rngcollation oid);
 CREATE TABLE pg_opclass (oid oid, opcmethod oid, opcname name, opcnamespace oid, opcintype oid, opcdefault bool,
     opcowner oid);
@@ -146,7 +145,7 @@ CREATE TABLE pg_sequence (seqrelid oid, seqtypid oid, seqstart int8, seqincremen
 CREATE TABLE pg_shdescription (objoid oid, classoid oid, description text);
 CREATE TABLE pg_statistic_ext (oid oid, stxrelid oid, stxname name, stxnamespace oid, stxstattarget int4,
     stxkeys int2vector, stxkind "char"[], stxowner oid);
-CREATE TABLE pg_tablespace (oid oid, spcname name, spcowner oid, spcacl text[], spcoptions text[]);
+CREATE TABLE pg_tablespace (oid oid, spcname name, spcowner oid, spcacl aclitem[], spcoptions text[]);
 CREATE TABLE pg_trigger (oid oid, tgrelid oid, tgparentid oid, tgname name, tgfoid oid, tgtype int2,
     tgenabled "char", tgisinternal bool, tgconstraint oid);
 CREATE TABLE information_schema.referential_constraints (constraint_catalog name, constraint_schema name,
