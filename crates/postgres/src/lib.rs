@@ -22,8 +22,8 @@ mod node;
 mod parser;
 mod plan;
 mod protocol;
-#[expect(dead_code, reason = "no kind of hidden data is listed yet")]
 mod purge;
+mod recycle_bin;
 mod server;
 mod session;
 mod system;

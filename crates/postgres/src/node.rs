@@ -64,8 +64,6 @@ pub struct Node {
     pub temporary_schemas: TemporarySchemas,
     /// The tables whose first loads are in `COMMIT`.
     pub first_loads: Mutex<HashSet<TableId>>,
-    /// The privilege id of the table of each rename that is in `COMMIT`, and may not be in the catalog yet.
-    pub pending_renames: Mutex<Vec<TableId>>,
     pub log_retirement: LogRetirement,
     /// One for each export of a backup file. Together they reserve at most half of the memory pool.
     pub export_permits: Arc<Semaphore>,
@@ -101,7 +99,6 @@ impl Node {
             conflict_cursors: Arc::default(),
             temporary_schemas: TemporarySchemas::default(),
             first_loads: Mutex::default(),
-            pending_renames: Mutex::default(),
             log_retirement: LogRetirement::default(),
             export_permits: Semaphore::new((memory_limit / 2 / EXPORT_BYTES).max(1)).into(),
             token_key: config.token_key,

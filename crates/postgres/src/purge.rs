@@ -57,6 +57,7 @@ pub enum ForceReason {
     FullDisk,
     Operator,
     /// An erasure has waited as long as it may.
+    #[expect(dead_code, reason = "erasures are not listed yet")]
     TimeBound,
 }
 
@@ -137,8 +138,8 @@ impl PurgeFrontier {
 }
 
 /// Returns all hidden data whose purge is not yet committed.
-async fn list_purge_jobs(_node: &Arc<Node>) -> Vec<PurgeJob> {
-    Vec::new()
+async fn list_purge_jobs(node: &Arc<Node>) -> Vec<PurgeJob> {
+    crate::recycle_bin::list_purge_jobs(node).await
 }
 
 /// Runs until it is cancelled.

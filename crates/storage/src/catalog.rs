@@ -6,7 +6,7 @@
 //! An entry refers to a table by id. [`names`] decides which table has a name that concurrent
 //! statements claim, [`alteration`] merges the changes of one table, and [`table`] applies them.
 //!
-//! `TRUNCATE` starts another of a table's [`generations`].
+//! `TRUNCATE` starts another of a table's [`generations`]. It and `DROP` move the current one to the [`recycle_bin`].
 
 mod access;
 mod alteration;
@@ -22,7 +22,8 @@ mod mutations;
 mod names;
 mod node_catalog;
 mod overridden_changes;
-mod removals;
+mod recycle_bin;
+mod renames;
 mod replay;
 mod resolution;
 mod retention;
@@ -40,8 +41,8 @@ pub use access::{
     AccessChange, AccessControl, ChangeId, DatabasePrivilege, PasswordVerifier, Permission,
     Privilege, RoleId, SchemaPrivilege,
 };
+pub use alteration::Alteration;
 pub(crate) use alteration::TableAlterations;
-pub use alteration::{Alteration, TableRename};
 pub use definition::{ColumnSpecification, IndexDefinition, TableDefinition, ViewQuery};
 pub(crate) use definition::{build_internal_schema, validate_schema};
 pub use dump::{
@@ -51,7 +52,9 @@ pub(crate) use entry::{CatalogRecord, build_entry_mutation, build_entry_schema, 
 use imbl::{OrdMap, OrdSet};
 pub use mutations::NewRelation;
 pub use names::{PUBLIC_SCHEMA, RelationName};
-pub use removals::Removal;
+pub(crate) use recycle_bin::Removal;
+pub use recycle_bin::{RetiredGeneration, build_generation_purge};
+pub(crate) use renames::TableRename;
 pub use retention::{RetentionPeriod, RetentionPolicy};
 use rumordb_types::{CommitId, Cut, Mutation, TableId, VersionVector};
 pub use schemas::{SchemaId, TEMPORARY_SCHEMA_PREFIX};
@@ -71,7 +74,7 @@ pub const CATALOG_TABLE_ID: TableId = TableId(1);
 /// The write of a DDL statement, and the cut that its commit must depend on.
 pub type CatalogChange = (Mutation, Cut);
 
-/// The tables and views at one cut. Except in `ended_generations`, an id is that of generation 0.
+/// The tables and views at one cut. Except in the maps of generations, an id is that of generation 0.
 ///
 /// All collections are persistent, so a version shares what is unchanged with the previous one.
 #[derive(Clone, Debug, Default)]
@@ -91,8 +94,10 @@ pub struct Catalog {
     alterations: OrdMap<TableId, Arc<TableAlterations>>,
     /// The dropping commits and their dependencies.
     drops: OrdMap<TableId, Cut>,
-    /// The generations that have ended, each with the commits that its `DROP` or `TRUNCATE` has seen.
+    /// The generations that have ended, each with the commits whose rows are discarded.
     ended_generations: OrdMap<TableId, VersionVector>,
+    retired_generations: OrdMap<TableId, Arc<RetiredGeneration>>,
+    purged_generations: OrdSet<TableId>,
     /// The id of generation 0, for each later generation.
     original_ids: OrdMap<TableId, TableId>,
     /// For each privilege id that views have inherited, the last of them.
@@ -148,9 +153,9 @@ impl Catalog {
         self.find_relation(name).filter(|table| table.view.is_none())
     }
 
-    /// Returns the table or the view with the full name `name`.
+    /// Returns the table, the view or the retired generation with the full name `name`.
     pub fn find_relation(&self, name: &str) -> Option<&Arc<CatalogTable>> {
-        self.tables.get(name)
+        self.find_retired_relation(name).map(|retired| &retired.relation).or(self.tables.get(name))
     }
 
     /// Returns the table or the view called `name` in `schema`.
@@ -200,9 +205,9 @@ impl Catalog {
     }
 
     /// Returns the commits that a `DROP` or `TRUNCATE` of the generation `table` has seen, or None
-    /// if it has not ended. Rows of any other commit are conflicts.
+    /// if it has not ended or is in the recycle bin. Rows of any other commit are conflicts.
     pub(crate) fn find_drop(&self, table: TableId) -> Option<&VersionVector> {
-        self.ended_generations.get(&table)
+        self.ended_generations.get(&table).filter(|_| self.find_retired_generation(table).is_none())
     }
 
     /// Returns the alterations of the table with the generation `table`, if they rename or drop anything.

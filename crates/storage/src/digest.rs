@@ -42,6 +42,7 @@ pub(crate) fn count_rows(replica: &Replica) -> SqlResult<u64> {
     let tables = replica.tables.iter().filter(|(id, table)| {
         !is_internal_table(**id)
             && replica.catalog.find_drop(**id).is_none()
+            && replica.catalog.find_retired_generation(**id).is_none()
             && table.discarded.is_none()
     });
     let tables = tables.map(|(_, table)| replica.add_expiries(table, &replica.vector));
@@ -69,7 +70,7 @@ pub(crate) fn summarize_replica(replica: &Replica) -> SqlResult<ReplicaSummary> 
     Ok(ReplicaSummary { row_count, digest: format!("{:032x}", u128::from_be_bytes(digest)) })
 }
 
-/// Returns the sum of the hashes of the operations in `cut`, without the tables dropped in it.
+/// Returns the sum of the hashes of the operations in `cut`, without the tables purged in it.
 pub(crate) fn compute_cut_digest(replica: &Replica, cut: &VersionVector) -> SqlResult<u128> {
     replica.check_cut(cut)?;
     let (catalog, mut sum) = (replica.build_catalog(cut), 0u128);

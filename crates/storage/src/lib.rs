@@ -23,6 +23,7 @@ mod conflicts;
 mod damage;
 mod delta_selection;
 mod digest;
+mod discard;
 mod disk_space;
 mod encoding;
 mod erasure;
@@ -58,20 +59,20 @@ mod stored_segment;
 mod summary;
 mod supply;
 mod versions;
+mod write_summary;
 
 pub use blocks::{BlockBuilder, build_blocks};
 pub use catalog::{
     AccessChange, AccessControl, Alteration, CATALOG_TABLE_ID, Catalog, CatalogChange, CatalogDump,
     CatalogTable, CatalogView, ChangeId, ColumnSpecification, DatabasePrivilege, GrantDump,
     IndexDefinition, NewRelation, PUBLIC_SCHEMA, PasswordVerifier, Permission, Privilege,
-    RelationDump, RelationName, Removal, RetentionDump, RetentionPeriod, RetentionPolicy, RoleDump,
-    RoleId, SchemaDump, SchemaId, SchemaPrivilege, TEMPORARY_SCHEMA_PREFIX, TableChanges,
-    TableDefinition, TableDump, TableRename, ViewQuery, ViewSource, bind_ddl_to_statement,
+    RelationDump, RelationName, RetentionDump, RetentionPeriod, RetentionPolicy, RetiredGeneration,
+    RoleDump, RoleId, SchemaDump, SchemaId, SchemaPrivilege, TEMPORARY_SCHEMA_PREFIX, TableChanges,
+    TableDefinition, TableDump, ViewQuery, ViewSource, bind_ddl_to_statement,
+    build_generation_purge,
 };
 pub use changed_rows::{ChangedRows, CutRange};
-pub use conflicts::archive::{
-    ARCHIVE_SCHEMA, ConflictCopies, build_archive_deletion, build_archive_key,
-};
+pub use conflicts::archive::{ARCHIVE_SCHEMA, build_archive_deletion, build_archive_key};
 pub use conflicts::forced_purges::build_forced_purge_conflicts;
 pub use conflicts::{
     Conflict, ConflictFilter, ConflictValue, build_conflict_deletion, parse_conflict_id,
@@ -82,7 +83,7 @@ pub use expiry::{
     ExpiryRound, ExpirySummary, TimeProbe, TimeReport, is_discarded_cut_error,
     is_discarded_table_error,
 };
-pub use late_writes::{RemovalKind, WriteFilter, WriteSummary};
+pub use late_writes::NameUse;
 pub use parallel::map_on_threads;
 pub use partitions::split_blocks;
 pub use recovery::export_stored_replica;
@@ -93,3 +94,4 @@ pub use segment_delta::SegmentDelta;
 pub use snapshot::{SnapshotPart, TableSnapshot};
 pub use statistics::{TableSize, TableStatistics};
 pub use storage::{DeltaOutcome, Storage, StorageOptions};
+pub use write_summary::{WriteFilter, WriteSummary};

@@ -413,7 +413,7 @@ impl Storage {
         self.state.store(Arc::new(State { confirmed_ddl, ..State::clone(&self.state.load()) }));
     }
 
-    /// Lets merges remove the rows that the `DROP` of their table has seen.
+    /// Lets merges remove the rows that the purge of their generation, or the `DROP` of a temporary table, discards.
     fn discard_dropped_tables(&self, maintenance: &mut Maintenance, now: u64) {
         let state = self.state.load_full();
         // A replica with a full disk holds back the stable cut until the others have discarded the table.
@@ -437,7 +437,9 @@ impl Storage {
                 continue;
             }
             let drop_time = maintenance.drop_times.entry((partition, id)).or_insert(now);
-            if now.abs_diff(*drop_time) < delay {
+            let is_awaited =
+                state.catalog.is_purged(id) && self.is_discard_awaited.load(Ordering::Relaxed);
+            if now.abs_diff(*drop_time) < delay && !is_awaited {
                 continue;
             }
             let seen = if *is_disk_full {

@@ -104,6 +104,7 @@ impl Storage {
             release_times: Mutex::default(),
             lacks_checkpoint_space: Default::default(),
             is_erasure_awaited: Default::default(),
+            is_discard_awaited: Default::default(),
         };
         for log in select_later_logs(stored_files, manifest_number) {
             let log_byte_count = replay_log(log, &storage.files, |deltas, segment_locations| {

@@ -59,6 +59,9 @@ pub enum ConflictKind {
     SkippedDelete,
     /// Hidden rows were destroyed although a member may have had writes that concern them.
     ForcedPurge,
+    /// A `DROP`, a `TRUNCATE` or a `DELETE` by a query removed the row, and it or a write of the row raced
+    /// with a rename of the table.
+    LateWrite,
 }
 
 /// Values with the indices of their columns.
@@ -501,6 +504,7 @@ impl fmt::Display for ConflictKind {
             Self::SkippedUpdate => "skipped_update",
             Self::SkippedDelete => "skipped_delete",
             Self::ForcedPurge => "forced_purge",
+            Self::LateWrite => "late_write",
         })
     }
 }

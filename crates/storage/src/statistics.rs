@@ -54,7 +54,7 @@ pub struct TableSize {
 }
 
 impl Storage {
-    /// Returns the size of each table that is not dropped in the replica of `partition`.
+    /// Returns the size of each table that is not purged in the replica of `partition`.
     pub fn measure_tables(&self, partition: PartitionId) -> SqlResult<Vec<(TableId, TableSize)>> {
         let replica = self.get_replica(partition)?;
         let measure_table = |(&id, table): (&TableId, &Arc<Table>)| {

@@ -50,10 +50,12 @@ pub struct StorageOptions {
     pub cache_byte_count: usize,
     /// The size up to which a segment has no file: it stays in memory, and is part of the manifest.
     pub embedded_byte_count: u64,
-    /// How long queries at earlier cuts can still read a dropped table, or expired rows.
+    /// How long queries at earlier cuts can still read a purged table, or expired rows.
     pub discard_delay_microseconds: u64,
     /// The shortest time between two erasures that no `VACUUM` has requested.
     pub erasure_interval: Duration,
+    /// How long a dropped or truncated table stays in the recycle bin.
+    pub recycle_bin_period: Duration,
     /// The number of threads that encode or resolve one large delta, including the caller.
     pub thread_count: usize,
 }
@@ -89,6 +91,8 @@ pub struct Storage {
     pub(crate) lacks_checkpoint_space: AtomicBool,
     /// Whether `VACUUM` has polled this node since the last interrupted search for expired rows.
     pub(crate) is_erasure_awaited: AtomicBool,
+    /// Whether a `VACUUM` waits for the discard of purged generations.
+    pub(crate) is_discard_awaited: AtomicBool,
 }
 
 /// The right to change the state.
@@ -124,6 +128,7 @@ impl Default for StorageOptions {
             embedded_byte_count: 64 << 10,
             discard_delay_microseconds: 60_000_000,
             erasure_interval: Duration::from_secs(24 * 3600),
+            recycle_bin_period: Duration::from_secs(24 * 3600),
             thread_count: 1,
         }
     }

@@ -15,6 +15,10 @@ use serde::{Deserialize, Serialize};
 pub enum MetadataTag {
     /// No stored field has this tag. Tests use it.
     Unassigned = 0,
+    /// The cut that a rename has read.
+    RenameCut = 10,
+    /// The names under which a commit has written its tables.
+    NameUse = 11,
 }
 
 /// A value that a [`Metadata`] can hold. Its encoding must never change: add another field instead.

@@ -45,7 +45,7 @@ pub(super) fn is_feed_conflict(conflict: &Row) -> bool {
     matches!(conflict[0].as_deref(), Some("feed" | "new_feed"))
         && matches!(
             conflict[2].as_deref(),
-            Some("dropped_table" | "duplicate_table" | "concurrent_alteration")
+            Some("dropped_table" | "late_write" | "duplicate_table" | "concurrent_alteration")
         )
 }
 

@@ -44,6 +44,8 @@ pub enum ControlStatement {
     /// `CALL rumordb.wait_until_visible()`.
     WaitUntilVisible,
     Vacuum,
+    /// `PURGE` of tables in the recycle bin.
+    Purge(Vec<super::syntax::TableName>),
     Backup(BackupCall),
     ChangeLayout(rumordb_replication::LayoutRequest),
 }

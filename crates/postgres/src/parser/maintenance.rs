@@ -1,4 +1,4 @@
-//! The grammar of `ANALYZE`, `VACUUM` and `LOCK`.
+//! The grammar of `ANALYZE`, `VACUUM`, `PURGE` and `LOCK`.
 
 use datafusion::sql::sqlparser::parser::Parser;
 use datafusion::sql::sqlparser::tokenizer::Token;
@@ -17,6 +17,10 @@ pub(super) fn parse_maintenance_statement(parser: &mut Parser) -> ParserResult<O
             return Ok(Some(refuse_statement(parser, "LOCK in a mode other than ACCESS SHARE")));
         }
         return Ok(Some(Statement::LockTables(tables)));
+    }
+    if consume_words(parser, "purge") {
+        let tables = parser.parse_comma_separated(|parser| parser.parse_object_name(false))?;
+        return Ok(Some(Statement::Purge(tables)));
     }
     let Some(tag) = ["ANALYZE", "VACUUM"].into_iter().find(|verb| consume_words(parser, verb))
     else {

@@ -56,6 +56,7 @@ pub enum Statement {
     LockTables(Vec<ast::ObjectName>),
     /// `ANALYZE` or `VACUUM`, with its tables.
     Maintenance(&'static str, Vec<ast::ObjectName>),
+    Purge(Vec<ast::ObjectName>),
     /// Valid in PostgreSQL, with the name of the feature.
     Unsupported(&'static str),
     Other(Box<ast::Statement>),

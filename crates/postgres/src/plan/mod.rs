@@ -184,6 +184,11 @@ fn plan_statement(statement: Statement, name_scope: &NameScope) -> SqlResult<Pla
             return Ok(PlanKind::DeclareCursor(name, query.into()));
         }
         Statement::Fetch(statement) => return Ok(PlanKind::Fetch(statement)),
+        Statement::Purge(tables) => {
+            let names =
+                tables.iter().map(parser::syntax::get_table_name).collect::<SqlResult<_>>()?;
+            return Ok(PlanKind::Control(ControlStatement::Purge(names)));
+        }
         // Storage maintains its statistics and compacts itself, so there is nothing to do.
         Statement::Maintenance(tag, tables) => {
             for table in tables {

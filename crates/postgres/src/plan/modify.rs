@@ -39,8 +39,6 @@ pub struct ModifyPlan {
     pub read_columns: Vec<usize>,
     /// Whether the statement joins other tables, so that its query can return a row several times.
     pub has_join: bool,
-    /// Whether the statement has a `WHERE` clause.
-    pub has_selection: bool,
     /// The assigned columns whose values it computes from the row that it reads itself.
     pub recomputed_columns: Vec<usize>,
     pub returning: Option<Returning>,
@@ -212,7 +210,6 @@ impl ModifyPlan {
                 Operand::match_expression(value)
             })
         });
-        let has_selection = selection.is_some();
         let query = build_query(&format!("{name} AS {alias}"), selection)?;
         let returning = Returning::build(&scope, returning, indirect_columns, name_scope)?;
         let conditions = plan_conditions(&scope.table)?;
@@ -221,7 +218,6 @@ impl ModifyPlan {
             has_join: !joined_tables.is_empty(),
             table: scope.table,
             conditions,
-            has_selection,
             assignments,
             by_key,
             key_filter,

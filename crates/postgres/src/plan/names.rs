@@ -77,7 +77,11 @@ impl NameScope {
 
     /// Does the same for a statement that changes the relation, and fails if there is none.
     pub fn get_relation(&self, name: &TableName) -> SqlResult<Arc<CatalogTable>> {
-        self.find_relation(name).cloned().ok_or_else(|| match name.schema.as_deref() {
+        // A table in the recycle bin is read-only.
+        let relation = self.find_relation(name);
+        let relation =
+            relation.filter(|table| self.catalog.find_retired_relation(&table.name).is_none());
+        relation.cloned().ok_or_else(|| match name.schema.as_deref() {
             Some(schema) if BUILTIN_SCHEMAS.contains(&schema) => SqlError::new(
                 SqlState::INSUFFICIENT_PRIVILEGE,
                 format!("permission denied for table {name}"),

@@ -29,7 +29,7 @@ impl Session {
         if plan.actions.iter().any(concerns_rows) {
             self.join_visible_rows(&[plan.name.to_string()]).await?;
         } else if plan.actions.iter().any(is_rename) {
-            // A later removal lists the writes that a rename has not seen, so this is optional.
+            // The writes that a rename has not seen are late, and no removal loses them. So this is optional.
             match self.join_visible_rows(&[plan.name.to_string()]).await {
                 Err(error) if error.state == SqlState::DATA_UNAVAILABLE => {}
                 result => result?,

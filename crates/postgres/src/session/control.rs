@@ -45,6 +45,7 @@ pub(super) fn match_commit_observer(statement: &ControlStatement) -> Option<&'st
         ControlStatement::Show(name) if name == LAST_COMMIT => Some("SHOW rumordb.last_commit"),
         ControlStatement::WaitUntilVisible => Some("CALL rumordb.wait_until_visible()"),
         ControlStatement::Vacuum => Some("VACUUM"),
+        ControlStatement::Purge(_) => Some("PURGE"),
         _ => None,
     }
 }
@@ -112,6 +113,9 @@ impl Session {
                 "CALL"
             }
             ControlStatement::Vacuum => Box::pin(self.execute_vacuum()).await.map(|()| "VACUUM")?,
+            ControlStatement::Purge(names) => {
+                Box::pin(self.execute_purge(names)).await.map(|()| "PURGE")?
+            }
             ControlStatement::UnlistenAll => "UNLISTEN",
             ControlStatement::WaitUntilVisible => {
                 self.join_client_writes().await;

@@ -168,7 +168,6 @@ impl Session {
         }
         self.join_token(&cut);
         self.last_cut = Some(cut.vector.clone());
-        self.script_steps.renamed_table_reads.finish_read(&cut.vector);
         self.transaction.cut = Some(cut);
         self.pin_cuts();
     }
@@ -277,7 +276,7 @@ impl Session {
             ));
             WriteOrder::Deferred
         };
-        self.commit_beside_renames(request, order).await
+        self.node.replication.commit_in_order(request, order).await
     }
 
     /// Returns the commits of the token that this node lacks, and whose nodes are down.

@@ -260,7 +260,7 @@ impl Session {
         check_kind(&table, false).map(|()| table)
     }
 
-    /// Makes the commit depend on the rows that a query would see. `DROP` and `TRUNCATE` discard
+    /// Makes the commit depend on the rows that a query would see. `DROP` and `TRUNCATE` remove
     /// those, and keep any others as conflicts. They name one generation of each table, so the
     /// statement's catalog must have all DDL on `names` that the commit depends on.
     pub(super) async fn join_visible_rows(&mut self, names: &[String]) -> SqlResult<()> {

@@ -8,7 +8,6 @@ mod bulk;
 mod catalog;
 mod catalog_limits;
 mod check;
-mod conflict_archive;
 mod conflict_deletion;
 mod control;
 mod copy_update;
@@ -27,8 +26,8 @@ mod outcome;
 mod parquet_export;
 mod preparation;
 mod read;
+mod recycle_bin;
 mod regressed_rows;
-mod renamed_tables;
 mod replaced_tables;
 mod restore;
 mod retention;
@@ -48,6 +47,7 @@ mod transaction_catalog;
 mod vacuum;
 mod views;
 mod write_buffer;
+mod write_summary;
 
 use std::collections::BTreeMap;
 use std::net::IpAddr;
@@ -237,9 +237,6 @@ impl Session {
         if let Some((table, _)) = find_write_target(&plan.kind) {
             self.check_write_target(table).await?;
         }
-        self.script_steps
-            .renamed_table_reads
-            .start_statement(&plan.kind, !self.transaction.has_query);
         self.transaction.has_query |=
             !matches!(plan.kind, PlanKind::Empty | PlanKind::Transaction(_) | PlanKind::Control(_));
         let mutation_count = self.transaction.writes.get_mutation_count();

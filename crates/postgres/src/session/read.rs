@@ -460,6 +460,7 @@ impl Session {
                 self.check_catalog_is_received()?;
                 system::list_expiries(&self.node.replication)
             }
+            SystemTable::RecycleBin => self.list_recycle_bin().await?,
             SystemTable::Conflicts => Vec::new(),
         })
     }

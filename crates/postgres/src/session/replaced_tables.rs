@@ -12,11 +12,12 @@ use datafusion::logical_expr::LogicalPlanBuilder;
 use futures::TryStreamExt;
 use rumordb_query::{QueryRequest, StoredTable};
 use rumordb_sql::convert_error;
-use rumordb_storage::{CATALOG_TABLE_ID, Catalog, CatalogTable, TableRename, WriteFilter};
+use rumordb_storage::{
+    CATALOG_TABLE_ID, Catalog, CatalogTable, NameUse, WriteFilter, WriteSummary,
+};
 use rumordb_types::{Cut, Mutation, SqlError, SqlResult, SqlState, TableId};
 
 use super::Session;
-use super::renamed_tables::RenamedTableReads;
 use super::transaction_catalog::build_replacement_error;
 use crate::plan::ModifyPlan;
 
@@ -37,7 +38,7 @@ pub(super) struct NameAssumptions {
     /// writes that follow that statement.
     publications: Vec<(usize, Arc<CatalogTable>, WriteFilter)>,
     /// The privilege id of each table that it writes, and the last rename before its first write of it.
-    pub written_tables: Vec<(TableId, Option<TableRename>)>,
+    written_tables: Vec<(TableId, Option<u64>)>,
 }
 
 /// What a DDL statement does to a table.
@@ -57,16 +58,18 @@ pub(super) struct ScriptSteps {
     pub dropped_names: VecDeque<String>,
     /// The id and the generation of each table that it has dropped and created, and not yet written.
     unfilled_reloads: VecDeque<(TableId, TableId)>,
-    pub renamed_table_reads: RenamedTableReads,
-    /// [`NameAssumptions::written_tables`] of the transaction that is committing.
-    pub written_tables: Vec<(TableId, Option<TableRename>)>,
-    /// The privilege ids of the tables that it renames.
-    pub renamed_tables: Vec<TableId>,
-    /// The tables from which it deletes other than by key.
-    pub cleanup_targets: Vec<Arc<CatalogTable>>,
 }
 
 impl NameAssumptions {
+    /// Returns what the commit records for the rule of late writes.
+    pub fn describe_name_use(&self) -> NameUse {
+        let targets = self.cleanup_targets.iter();
+        NameUse {
+            renames: self.written_tables.iter().filter_map(|(_, rename)| *rename).collect(),
+            cleaned_generations: targets.map(|(_, table)| table.schema.id).collect(),
+        }
+    }
+
     /// Forgets the statements after the first `mutation_count` mutations.
     pub fn truncate_mutations(&mut self, mutation_count: usize) {
         self.ddl_targets.retain(|(index, ..)| *index < mutation_count);
@@ -85,20 +88,8 @@ impl ScriptSteps {
         self.dropped_names.drain(..self.dropped_names.len().saturating_sub(MAX_DROPPED_NAME_COUNT));
     }
 
-    /// Records a transaction with `assumptions` that is about to commit `mutations`.
-    pub fn record_commit(&mut self, assumptions: NameAssumptions, mutations: &[Mutation]) {
-        self.record_reloads(mutations);
-        self.renamed_table_reads.record_copies(mutations);
-        self.cleanup_targets =
-            assumptions.cleanup_targets.into_iter().map(|(_, table)| table).collect();
-        self.written_tables = assumptions.written_tables;
-        let targets = assumptions.ddl_targets.into_iter();
-        let renames = targets.filter(|(.., table_use)| *table_use != TableUse::Removal);
-        self.renamed_tables = renames.map(|(_, table, _)| table.privilege_id).collect();
-    }
-
     /// Records the tables that the `mutations` of a transaction with DDL create for a reload.
-    fn record_reloads(&mut self, mutations: &[Mutation]) {
+    pub fn record_reloads(&mut self, mutations: &[Mutation]) {
         let reloads = &mut self.unfilled_reloads;
         reloads.extend(Catalog::list_unfilled_reloads(mutations));
         reloads.drain(..reloads.len().saturating_sub(MAX_DROPPED_NAME_COUNT));
@@ -120,8 +111,6 @@ impl Session {
                     generation: table.schema.id,
                     excluded_commits: cut.vector,
                     min_timestamp: cut.timestamp.compute_successor(time),
-                    rename: None,
-                    max_timely_row_count: 0,
                 };
                 self.transaction.assumptions.publications.push((index, committed.clone(), filter));
             }
@@ -191,8 +180,7 @@ impl Session {
             if filter.excluded_commits.covers(&cut.vector) {
                 continue;
             }
-            let (summary, _) = Box::pin(self.summarize_writes(&filter, &cut)).await;
-            if summary.has_cleanup && summary.timely_row_count == 0 {
+            if Box::pin(self.summarize_writes(&filter, &cut)).await == WriteSummary::Cleaned {
                 let search = Box::pin(self.has_committed_row(&table, cut));
                 if !matches!(tokio::time::timeout(ROW_SEARCH_TIMEOUT, search).await, Ok(Ok(true))) {
                     return Err(build_replacement_error(&table.name));
@@ -269,11 +257,6 @@ impl Session {
                 && self.transaction.writes.list_mutations(table.schema.id).next().is_some()
         });
         replaced.map_or(Ok(()), |table| Err(build_replacement_error(&table.name)))
-    }
-
-    /// Records that the next read is one of `relations`.
-    pub(super) fn record_rotated_tables(&mut self, relations: &[Arc<CatalogTable>]) {
-        self.script_steps.renamed_table_reads.start_read(relations);
     }
 }
 

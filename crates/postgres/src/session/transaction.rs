@@ -12,8 +12,8 @@ use pgwire::messages::response::TransactionStatus;
 use rumordb_replication::CommitRequest;
 use rumordb_storage::{CATALOG_TABLE_ID, Catalog, CatalogTable, Privilege};
 use rumordb_types::{
-    ColumnId, CommitId, Cut, Mutation, MutationBody, SqlError, SqlResult, SqlState, TableId,
-    TableSchema, VersionVector,
+    Clock, ColumnId, CommitId, Cut, Mutation, MutationBody, SqlError, SqlResult, SqlState,
+    SystemClock, TableId, TableSchema, VersionVector,
 };
 
 use super::cursor::Cursors;
@@ -269,7 +269,6 @@ impl Session {
             has_joined_client_writes,
             dropped_names,
             created_schemas,
-            deleted_conflicts,
             cut_pin: _cut_pin,
             assumptions,
             mut returned_row_uses,
@@ -288,14 +287,15 @@ impl Session {
                 catalog.finish_transaction(&mut mutations, &dropped_names, rand::random(), time)?;
             Box::pin(self.check_keys_are_new_at_cut(&first_loads, &mutations, cut.as_ref()))
                 .await?;
-            Box::pin(self.archive_conflicts(catalog, &mut mutations, &deleted_conflicts)).await?;
             _registration = Some(self.register_first_loads(&first_loads)?);
+            self.script_steps.record_reloads(&mutations);
+            catalog
+                .retire_removed_generations(&mut mutations, SystemClock.get_unix_microseconds())?;
             let entries =
                 mutations.iter().filter(|mutation| mutation.schema.id == CATALOG_TABLE_ID);
             ddl = Some(Vec::from_iter(entries.cloned())).filter(|entries| !entries.is_empty());
         }
         if !mutations.is_empty() {
-            self.script_steps.record_commit(assumptions, &mutations);
             let has_client_writes = has_joined_client_writes && block == BlockState::Implicit;
             self.prepare_client_commit(has_client_writes).await;
             let mut earlier_reads = EarlierReads::default();
@@ -313,7 +313,7 @@ impl Session {
                 token: self.token.clone(),
                 read_cut,
                 mutations,
-                ..Default::default()
+                metadata: assumptions.describe_name_use().build_metadata(),
             };
             let receipt = self.commit_after_client_writes(request).await;
             let receipt = receipt.inspect_err(|_| self.returned_rows.clear_values())?;
@@ -344,6 +344,12 @@ impl Session {
                 tracing::warn!(%error, "cannot add committed DDL to the catalog");
             }
         }
+        self.wait_for_ddl_visibility().await;
+    }
+
+    /// Waits until all reachable nodes have the DDL in the token.
+    pub(super) async fn wait_for_ddl_visibility(&mut self) {
+        let replication = &self.node.replication;
         let visibility = replication.wait_until_visible(&self.token, DDL_VISIBILITY_TIMEOUT).await;
         if let Err(error) = visibility {
             self.add_notice(format!(

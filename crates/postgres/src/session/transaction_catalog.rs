@@ -143,7 +143,6 @@ impl Session {
         &mut self,
         relations: &[Arc<CatalogTable>],
     ) -> SqlResult<()> {
-        self.record_rotated_tables(relations);
         if self.freshness.restricted_catalog.is_some() {
             return relations
                 .iter()

@@ -16,6 +16,7 @@ impl Session {
             Ok(()) => {
                 // An earlier statement of the same message may be the `DELETE`.
                 self.commit_implicit_transaction().await?;
+                self.vacuum_recycle_bin().await?;
                 self.join_client_writes().await;
                 erase_deleted_values(&self.node, &self.token).await?
             }

@@ -27,6 +27,11 @@ impl Session {
             move || context.name_scope.qualify_table_names(&context.add_offsets_to_query(text)?);
         let text = self.node.run_planning(format_query).await?;
         let sources = bound.relations.named.values();
+        let is_retired =
+            |name: &String| self.statement_catalog.find_retired_relation(name).is_some();
+        if bound.relations.named.keys().any(is_retired) {
+            return Err(SqlError::unsupported("a view of a table in system.recycle_bin"));
+        }
         let mut persistence = plan.persistence;
         if persistence == Persistence::Permanent
             && sources.clone().any(|table| table.is_temporary())

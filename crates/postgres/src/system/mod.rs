@@ -20,10 +20,10 @@ pub use pg_catalog::{CatalogRows, PgTable};
 pub use remote::{
     AcknowledgedCommits, cancel_abandoned_queries, cancel_queries, confirm_ddl, confirm_expiries,
     expedite_erasure, fetch_acknowledged_commits, fetch_catalog_entries, fetch_catalog_version,
-    fetch_commit_capacity, fetch_conflict_copies, fetch_deferred_commits, fetch_erasure_needs,
-    fetch_late_write_copies, fetch_peer_catalog, fetch_time_reports, fetch_write_summary,
-    has_full_disk, list_blocked_commits, list_connections, list_history, list_queries,
-    list_resources, list_stored_replicas, register_service, signal_connection,
+    fetch_deferred_commits, fetch_erasure_needs, fetch_peer_catalog, fetch_time_reports,
+    fetch_write_summary, has_full_disk, list_blocked_commits, list_connections, list_history,
+    list_queries, list_resources, list_stored_replicas, register_service, request_conflict_copies,
+    signal_connection,
 };
 pub use replication::{list_region_lags, list_replication_states};
 use rumordb_query::QueryUsage;
@@ -55,6 +55,7 @@ pub enum SystemTable {
     Resources,
     Columns,
     Expiries,
+    RecycleBin,
 }
 
 impl SystemTable {
@@ -75,14 +76,20 @@ impl SystemTable {
             "resources" => Self::Resources,
             "columns" => Self::Columns,
             "expiries" => Self::Expiries,
+            "recycle_bin" => Self::RecycleBin,
             _ => return None,
         })
     }
 
     /// Returns whether every role may read the table. Some then show only the role's own rows.
     pub fn is_public(self) -> bool {
-        use SystemTable::{Columns, Connections, LastQuery, Nodes, QueryHistory, Tables};
-        matches!(self, Columns | Connections | LastQuery | Nodes | QueryHistory | Tables)
+        use SystemTable::{
+            Columns, Connections, LastQuery, Nodes, QueryHistory, RecycleBin, Tables,
+        };
+        matches!(
+            self,
+            Columns | Connections | LastQuery | Nodes | QueryHistory | RecycleBin | Tables
+        )
     }
 
     /// Returns the columns, in the order of the values of a row.
@@ -202,6 +209,14 @@ impl SystemTable {
                 ("column_name", Text),
                 ("bound", ColumnType::TimestampTz),
                 ("commit_id", Text),
+            ],
+            Self::RecycleBin => &[
+                ("recycled_name", Text),
+                ("table_name", Text),
+                ("statement", Text),
+                ("removed_at", ColumnType::TimestampTz),
+                ("row_count", BigInt),
+                ("stored_bytes", BigInt),
             ],
             Self::Columns => &[
                 ("table_name", Text),

@@ -14,8 +14,7 @@ use rumordb_replication::{
     ReplicationHealth,
 };
 use rumordb_storage::{
-    ConflictCopies, RemovalKind, ReplicaSummary, Storage, TableSize, TimeProbe, TimeReport,
-    WriteFilter, WriteSummary,
+    ReplicaSummary, Storage, TableSize, TimeProbe, TimeReport, WriteFilter, WriteSummary,
 };
 use rumordb_types::{
     Cut, Layout, NodeId, OriginId, PartitionId, SqlError, SqlResult, SqlState, TableId, Value,
@@ -31,6 +30,7 @@ use super::connections::{RoleFilter, Signal, get_connection_node};
 use super::layout::list_local_replicas;
 use crate::erasure::{RemovalState, remove_erased_values};
 use crate::node::{Node, convert_join_error};
+use crate::recycle_bin::copy_local_conflicts;
 use crate::values::Row;
 
 const SERVICE: ServiceId = ServiceId(70);
@@ -76,9 +76,8 @@ enum Request {
     CopyConflicts {
         partition: PartitionId,
         cut: CompactCut,
+        removals: CompactCut,
         generations: Vec<TableId>,
-        byte_limit: usize,
-        cut_timeout: Duration,
     },
     SummarizeWrites {
         partition: PartitionId,
@@ -86,16 +85,7 @@ enum Request {
         filter: WriteFilter,
         cut_timeout: Duration,
     },
-    MeasureCommitCapacity,
     CheckFullDisk,
-    CopyLateWrites {
-        partition: PartitionId,
-        cut: CompactCut,
-        kind: RemovalKind,
-        filter: WriteFilter,
-        byte_limit: usize,
-        cut_timeout: Duration,
-    },
 }
 
 /// Answers the requests of this module at `node`.
@@ -387,43 +377,29 @@ pub(super) async fn fetch_conflict_page(
     call_replica(replication, node, &Request::ReadConflicts(request)).await
 }
 
-/// Returns up to `byte_limit` bytes of the conflicts of `generations` in `partition`, or the message
-/// of any error. A replica waits up to `cut_timeout` for the cut of `read_plan`.
-pub async fn fetch_conflict_copies(
+/// Lets the first of `nodes` that can do so run [`copy_local_conflicts`], and returns its result.
+pub async fn request_conflict_copies(
     replication: &Replication,
-    read_plan: &ReadPlan,
+    nodes: &[NodeId],
     partition: PartitionId,
+    cuts: [&Cut; 2],
     generations: &[TableId],
-    byte_limit: usize,
-    cut_timeout: Duration,
-) -> Result<ConflictCopies, String> {
-    let (cut, generations) = (replication.compact_cut(&read_plan.cut), generations.to_vec());
-    let request = Request::CopyConflicts { partition, cut, generations, byte_limit, cut_timeout };
-    call_any_node(replication, read_plan.get_replicas(partition), &request, SEARCH_TIMEOUT).await
-}
-
-/// Does the same for the conflicts of a removal of `kind` with the late writes that `filter` selects.
-pub async fn fetch_late_write_copies(
-    replication: &Replication,
-    read_plan: &ReadPlan,
-    partition: PartitionId,
-    (kind, filter): (RemovalKind, &WriteFilter),
-    byte_limit: usize,
-    cut_timeout: Duration,
-) -> Result<ConflictCopies, String> {
-    let (cut, filter) = (replication.compact_cut(&read_plan.cut), filter.clone());
-    let request = Request::CopyLateWrites { partition, cut, kind, filter, byte_limit, cut_timeout };
-    call_any_node(replication, read_plan.get_replicas(partition), &request, SEARCH_TIMEOUT).await
-}
-
-/// Returns the size of a commit for which every node that is not down has memory and disk space beside
-/// its reserve, or 0 if one does not answer.
-pub async fn fetch_commit_capacity(replication: &Replication) -> usize {
-    let states = replication.list_node_states();
-    let node_count = states.iter().filter(|(_, state)| *state != NodeState::Down).count();
-    let sizes = call_all_nodes::<usize>(replication, Request::MeasureCommitCapacity).await;
-    let min_size = sizes.iter().map(|(_, size)| *size).min();
-    min_size.filter(|_| sizes.len() >= node_count).unwrap_or(0)
+) -> SqlResult<Cut> {
+    let ([cut, removals], generations) =
+        (cuts.map(|cut| replication.compact_cut(cut)), generations.to_vec());
+    let request = Request::CopyConflicts { partition, cut, removals, generations };
+    let layout = replication.get_network().get_layout();
+    let build_error =
+        |cause: &str| build_unavailable_error(&layout, "system.conflicts", partition, cause);
+    let mut result = Err(build_error("no replica is reachable"));
+    for &node in nodes {
+        let response = call_node(replication, node, &request).await;
+        result = response.map_err(|error| build_error(&error.to_string())).flatten();
+        if result.is_ok() {
+            break;
+        }
+    }
+    result
 }
 
 /// Returns the summary of the writes that `filter` selects in `partition`, at the cut of `read_plan`.
@@ -616,20 +592,6 @@ async fn answer_request(node: Weak<Node>, request: Bytes) -> SqlResult<Bytes> {
             let usage = node.engine.get_executor().get_resource_usage();
             Ok(encode_message(&SqlResult::Ok(usage.memory_size > usage.memory_limit / 4)))
         }
-        Request::MeasureCommitCapacity => {
-            /// A node holds this many copies of a commit at most, in memory and on disk.
-            const COPY_COUNT: usize = 8;
-            let executor = node.engine.get_executor();
-            let memory_size =
-                executor.measure_free_memory().min(executor.get_resource_usage().memory_limit);
-            let measure_capacity = move |storage: &Storage| {
-                let disk_size = storage.measure_usable_space().map_or(u64::MAX, |space| {
-                    space.free_byte_count.saturating_sub(2 * space.compute_reserve())
-                });
-                Ok(memory_size.min(disk_size as usize) / COPY_COUNT)
-            };
-            read_storage(&replication, measure_capacity).await
-        }
         Request::CheckFullDisk => {
             read_storage(&replication, |storage| Ok(storage.is_disk_full())).await
         }
@@ -704,21 +666,11 @@ async fn answer_request(node: Weak<Node>, request: Bytes) -> SqlResult<Bytes> {
             };
             read_storage(&replication, read_entries).await
         }
-        Request::CopyConflicts { partition, cut, generations, byte_limit, cut_timeout } => {
-            let cut = replication.expand_cut(&cut)?.vector;
-            replication.catch_up_to_cut(partition, &cut, cut_timeout).await?;
-            let copy_conflicts = move |storage: &Storage| {
-                storage.copy_conflicts(partition, &cut, &generations, byte_limit)
-            };
-            read_storage(&replication, copy_conflicts).await
-        }
-        Request::CopyLateWrites { partition, cut, kind, filter, byte_limit, cut_timeout } => {
-            let cut = replication.expand_cut(&cut)?.vector;
-            replication.catch_up_to_cut(partition, &cut, cut_timeout).await?;
-            let copy_late_writes = move |storage: &Storage| {
-                storage.copy_late_writes(partition, &cut, (kind, &filter), byte_limit)
-            };
-            read_storage(&replication, copy_late_writes).await
+        Request::CopyConflicts { partition, cut, removals, generations } => {
+            let cuts = (replication.expand_cut(&cut)?.vector, replication.expand_cut(&removals)?);
+            Ok(encode_message(
+                &copy_local_conflicts(replication, partition, cuts, generations).await,
+            ))
         }
         Request::SummarizeWrites { partition, cut, filter, cut_timeout } => {
             let cut = replication.expand_cut(&cut)?.vector;

@@ -1,4 +1,4 @@
-"""The conflicts of a table stay in system.conflicts after its TRUNCATE or DROP."""
+"""The conflicts of a table stay in system.conflicts after its TRUNCATE or DROP, and after its purge."""
 
 import subprocess
 
@@ -47,6 +47,7 @@ def test_each_conflict_is_listed_once_after_reloads_and_a_restart(start_cluster,
         assert len(expected) == 3 + 50 * load_count
         run_until_visible(connection, removal)
         assert fetch_rows(connection, CONFLICT_QUERY) == expected
+    connection.execute("PURGE system.recycle_bin")
     cluster.restart_nodes()
     connection = cluster.connect()
     assert fetch_rows(connection, CONFLICT_QUERY) == expected
@@ -74,6 +75,7 @@ def test_vacuum_erases_a_deleted_conflict_of_a_dropped_table(start_cluster):
         CREATION.format("items"),
         "INSERT INTO items VALUES (0, 'other note'), (1, 'lost note'), (1, 'kept')",
         "DROP TABLE items",
+        "PURGE system.recycle_bin",
     )
     partition_ids = fetch_rows(cluster.connect(), "SELECT partition_id FROM system.replicas")
 
@@ -90,23 +92,15 @@ def test_vacuum_erases_a_deleted_conflict_of_a_dropped_table(start_cluster):
     assert b"lost note" not in export_replicas()
 
 
-def test_truncate_warns_about_conflicts_beyond_the_size_limit(start_cluster):
-    connection = start_cluster(node_count=1, memory_mib=256).connect()
-    connection.execute(CREATION.format("items"))
-    add_conflicts(connection, "items", 4000, "x" * 10_000)
-    warnings = record_warnings(connection)
-    connection.execute("TRUNCATE items")
-    [warning] = warnings
-    assert "size limit" in warning
-    assert fetch_value(connection, "SELECT count(*) FROM system.conflicts") > 700
-
-
 def test_conflicts_beyond_the_memory_of_a_commit_stay_after_a_truncate(start_cluster):
     connection = start_cluster(node_count=1, memory_mib=256).connect()
     connection.execute(CREATION.format("items"))
     add_conflicts(connection, "items", 4000, "x" * 10_000)
-    connection.execute("TRUNCATE items")
-    assert fetch_value(connection, "SELECT count(*) FROM system.conflicts") == 4000
+    warnings = record_warnings(connection)
+    for statement in ["TRUNCATE items", "VACUUM"]:
+        connection.execute(statement)
+        assert fetch_value(connection, "SELECT count(*) FROM system.conflicts") == 4000
+    assert (warnings, fetch_rows(connection, "TABLE system.recycle_bin")) == ([], [])
 
 
 def test_conflicts_beyond_the_size_limit_stay_after_a_truncate(start_cluster):

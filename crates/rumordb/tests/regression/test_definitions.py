@@ -57,6 +57,11 @@ def heal_partition(cluster, first, second):
     pass_token(second, first)
 
 
+def fetch_recycled_name(connection, table_name):
+    query = "SELECT recycled_name FROM system.recycle_bin WHERE table_name = %s"
+    return fetch_value(connection, query, [table_name])
+
+
 def fetch_lost_values(connection):
     rows = fetch_rows(connection, "SELECT kind, lost_values FROM system.conflicts ORDER BY 1, 2")
     return [(kind, json.loads(values)) for kind, values in rows]

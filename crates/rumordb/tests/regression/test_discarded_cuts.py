@@ -12,6 +12,7 @@ from test_retention import count_down_nodes
 from test_storage import connect_session, write_backlog
 
 LARGE_FILE_SIZE = 1 << 20
+PURGE = "PURGE system.recycle_bin"
 
 
 def has_large_file(cluster):
@@ -57,7 +58,7 @@ def test_transaction_reads_its_cut_over_a_minute_after_a_reload(start_cluster):
     blob, reader = os.urandom(LARGE_FILE_SIZE), cluster.connect(1)
     cluster.connect().execute("INSERT INTO dropped VALUES (0, %b)", [blob])
     reader.execute("BEGIN; SELECT count(*) FROM unrelated")
-    cluster.run_statements("TRUNCATE truncated", "DROP TABLE dropped")
+    cluster.run_statements("TRUNCATE truncated", "DROP TABLE dropped", PURGE)
     time.sleep(70)
     expected = {"truncated": 1000, "dropped": 1001, "system.conflicts": 0}
     assert {
@@ -82,6 +83,7 @@ def test_transaction_from_before_a_discarded_truncate_succeeds_when_it_is_repeat
     cluster.partition_nodes(1)
     wait_until(lambda: count_down_nodes(writer) == 1)
     writer.execute("TRUNCATE stock")
+    writer.execute(PURGE)
     time.sleep(80)
     cluster.heal_partition()
     observer = connect_session(cluster, 1)
@@ -102,11 +104,11 @@ def test_failed_transaction_keeps_dropped_rows_only_for_a_savepoint(start_cluste
     failed.execute("INSERT INTO blobs VALUES (%b)", [os.urandom(LARGE_FILE_SIZE)])
     with pytest.raises(psycopg.errors.DivisionByZero):
         failed.execute("BEGIN; TABLE stock; SELECT 1 / 0")
-    cluster.run_statements("DROP TABLE blobs")
+    cluster.run_statements("DROP TABLE blobs", PURGE)
     time.sleep(5)  # A transaction pins the frontier of the last round.
     with pytest.raises(psycopg.errors.DivisionByZero):
         recoverable.execute("BEGIN; TABLE stock; SAVEPOINT before_error; SELECT 1 / 0")
-    cluster.run_statements("TRUNCATE stock")
+    cluster.run_statements("TRUNCATE stock", PURGE)
     assert has_large_file(cluster)
     time.sleep(70)
     wait_until(lambda: not has_large_file(cluster), 50, "the rows have left the disk")
@@ -131,6 +133,7 @@ def test_transaction_reads_its_cut_after_a_pause_of_its_node(start_cluster, paus
             "TRUNCATE truncated; "
             "ALTER TABLE expired SET (retention_column = sold_at, retention_period = '1 day')"
         )
+        writer.execute(PURGE)
         wait_until(lambda: fetch_value(writer, "SELECT count(*) FROM expired") == 0)
 
     if pause_start_seconds:

@@ -1,4 +1,4 @@
-"""The conflicts that a removal commits for the late writes of a renamed table."""
+"""The conflicts of a removal with the late writes of a renamed table."""
 
 import pytest
 from conftest import fetch_rows, fetch_value
@@ -11,30 +11,30 @@ from test_definitions import (
     pass_token,
     run_until_visible,
 )
-from test_rotation_scripts import COPY, DROP, ROTATION, SETUP, rotate_beside_writer
+from test_rotation_scripts import (
+    COPY,
+    DROP,
+    LATE_ROW_CONFLICTS,
+    ROTATION,
+    SETUP,
+    rotate_beside_writer,
+)
 
 FILLED_SETUP = f"{SETUP}; INSERT INTO orders VALUES (1)"
 DELETION = "DELETE FROM old_orders"
-DELETED_ROW_CONFLICTS = [("concurrent_delete", {"id": 2})]
 
 
 @pytest.mark.parametrize(
-    ("statements", "expected_conflicts"),
+    "statements",
     [
-        pytest.param([DELETION], DELETED_ROW_CONFLICTS, id="delete"),
+        pytest.param([DELETION], id="delete"),
+        pytest.param([f"{DELETION} WHERE id < 2", DELETION], id="delete_in_batches"),
         pytest.param(
-            [f"{DELETION} WHERE id < 2", DELETION], DELETED_ROW_CONFLICTS, id="delete_in_batches"
-        ),
-        pytest.param(
-            ["ALTER TABLE old_orders RENAME TO done", "DROP TABLE done"],
-            [("dropped_table", {"id": 2})],
-            id="second_rename",
+            ["ALTER TABLE old_orders RENAME TO done", "DROP TABLE done"], id="second_rename"
         ),
     ],
 )
-def test_late_row_is_listed_by_a_connection_without_a_read(
-    start_cluster, statements, expected_conflicts
-):
+def test_late_row_is_listed_by_a_connection_without_a_read(start_cluster, statements):
     cluster = start_cluster()
     cluster.run_statements(FILLED_SETUP)
     job, writer, cleanup = [connect_as_own_client(cluster, index)[0] for index in range(3)]
@@ -45,14 +45,14 @@ def test_late_row_is_listed_by_a_connection_without_a_read(
     pass_token(job, cleanup)
     for statement in statements:
         cleanup.execute(statement, prepare=True)
-    assert fetch_lost_values(cleanup) == expected_conflicts
+    assert fetch_lost_values(cleanup) == LATE_ROW_CONFLICTS
 
 
 def test_deletion_lists_only_the_late_rows_that_it_deletes(start_cluster):
     job, writer = connect_two_clients(start_cluster, FILLED_SETUP)
     assert rotate_beside_writer(job, writer, [ROTATION, COPY], f"{DELETION} WHERE id < 2") == []
     run_until_visible(job, DELETION)
-    assert fetch_lost_values(job) == DELETED_ROW_CONFLICTS
+    assert fetch_lost_values(job) == LATE_ROW_CONFLICTS
     run_until_visible(job, "DELETE FROM system.conflicts")
     run_until_visible(job, "INSERT INTO old_orders VALUES (2)")
     run_until_visible(job, DELETION)
@@ -62,7 +62,7 @@ def test_deletion_lists_only_the_late_rows_that_it_deletes(start_cluster):
 @pytest.mark.parametrize(
     "transfer", [f"{COPY}; {DELETION}", f"{DELETION} RETURNING *"], ids=["copy", "returning"]
 )
-def test_deletion_lists_no_late_row_that_its_transaction_has_copied(start_cluster, transfer):
+def test_deletion_lists_a_late_row_that_its_transaction_has_copied(start_cluster, transfer):
     job, writer = connect_two_clients(start_cluster, FILLED_SETUP)
     writer.execute("BEGIN; INSERT INTO orders VALUES (2)")
     run_until_visible(job, ROTATION)
@@ -70,7 +70,7 @@ def test_deletion_lists_no_late_row_that_its_transaction_has_copied(start_cluste
     run_until_visible(writer, "COMMIT")
     run_until_visible(job, transfer)
     assert fetch_rows(job, "TABLE old_orders") == []
-    assert fetch_lost_values(job) == []
+    assert fetch_lost_values(job) == LATE_ROW_CONFLICTS
 
 
 @pytest.mark.parametrize("removal", [DELETION, DROP], ids=["delete", "drop"])
@@ -90,7 +90,7 @@ def test_late_update_is_listed_without_the_later_writes_of_its_node(start_cluste
 
 
 @pytest.mark.parametrize("removal", [DELETION, DROP], ids=["delete", "drop"])
-def test_late_rows_beyond_the_size_of_the_copies_are_listed(start_cluster, removal):
+def test_large_late_rows_are_listed_before_and_after_a_vacuum(start_cluster, removal):
     job, writer = connect_two_clients(
         start_cluster, "CREATE TABLE orders (id int PRIMARY KEY, note text)"
     )
@@ -101,7 +101,10 @@ def test_late_rows_beyond_the_size_of_the_copies_are_listed(start_cluster, remov
     job.execute("TABLE old_orders")
     run_until_visible(writer, "COMMIT")
     run_until_visible(job, removal)
-    assert fetch_value(job, "SELECT count(*) FROM system.conflicts") == 1000
+    query = "SELECT count(*), sum(length(lost_values) / 10000) FROM system.conflicts"
+    assert fetch_rows(job, query) == [(1000, 1000)]
+    job.execute("VACUUM")
+    assert fetch_rows(job, query) == [(1000, 1000)]
 
 
 @pytest.mark.parametrize(
@@ -128,7 +131,7 @@ def test_row_from_before_the_rename_is_listed_if_another_connection_has_made_the
 
 
 @pytest.mark.parametrize("has_read", [True, False], ids=["earlier_reads", "no_read"])
-def test_erasure_of_a_late_row_lists_no_conflict(start_cluster, has_read):
+def test_deletion_lists_a_late_row_whatever_its_connection_has_read(start_cluster, has_read):
     """The connection has made no copy. Only the first of its two reads lacks the row."""
     job, writer = connect_two_clients(start_cluster, FILLED_SETUP)
     writer.execute("BEGIN; INSERT INTO orders VALUES (2)")
@@ -140,11 +143,11 @@ def test_erasure_of_a_late_row_lists_no_conflict(start_cluster, has_read):
     if has_read:
         assert fetch_value(job, "SELECT count(*) FROM old_orders") == 2
     assert job.execute(f"{DELETION} WHERE id > 1").rowcount == 1
-    assert fetch_lost_values(job) == []
+    assert fetch_lost_values(job) == LATE_ROW_CONFLICTS
 
 
 def test_deletion_after_a_copy_lists_no_row_of_another_table(start_cluster):
-    """The late rows exceed the size of the copies, and their commit also writes `customers`."""
+    """The commit of the late rows also writes `customers`."""
     job, writer = connect_two_clients(
         start_cluster,
         "CREATE TABLE orders (id int PRIMARY KEY, note text); INSERT INTO orders VALUES (0, ''); "

@@ -69,7 +69,7 @@ def test_row_that_commits_during_the_rotating_transaction_is_the_only_conflict(s
     assert fetch_lost_values(job) == LATE_ROW_CONFLICTS
 
 
-def test_late_row_that_the_copy_has_read_is_no_conflict(start_cluster):
+def test_late_row_that_the_copy_has_read_is_listed_too(start_cluster):
     job, writer = connect_two_clients(start_cluster, FILLED_SETUP)
     writer.execute("BEGIN; INSERT INTO orders VALUES (2)")
     run_until_visible(job, ROTATION)
@@ -77,7 +77,7 @@ def test_late_row_that_the_copy_has_read_is_no_conflict(start_cluster):
     run_until_visible(job, COPY)
     run_until_visible(job, DROP)
     assert fetch_rows(job, "TABLE archive ORDER BY 1") == [(1,), (2,)]
-    assert fetch_lost_values(job) == []
+    assert fetch_lost_values(job) == LATE_ROW_CONFLICTS
 
 
 @pytest.mark.parametrize("has_query", [True, False], ids=["query", "late_writer"])
@@ -90,10 +90,10 @@ def test_rows_under_the_new_name_are_no_conflicts(start_cluster, has_query):
     run_until_visible(writer, "COMMIT")
     run_until_visible(writer, "INSERT INTO sales VALUES (3)")
     run_until_visible(job, "TRUNCATE sales")
-    assert fetch_lost_values(job) == []
+    assert fetch_lost_values(job) == ([] if has_query else LATE_ROW_CONFLICTS)
 
 
-def test_table_in_use_under_its_new_name_is_removed_without_conflicts(start_cluster):
+def test_removal_of_a_table_in_use_under_its_new_name_lists_only_the_late_row(start_cluster):
     job, writer = connect_two_clients(start_cluster, FILLED_SETUP)
     writer.execute("BEGIN; INSERT INTO orders VALUES (2)")
     run_until_visible(job, "ALTER TABLE orders RENAME TO sales")
@@ -103,7 +103,7 @@ def test_table_in_use_under_its_new_name_is_removed_without_conflicts(start_clus
         writer.execute(f"INSERT INTO sales SELECT generate_series({start}, {start + 999})")
     run_until_visible(writer, "SELECT 1")
     run_until_visible(job, "TRUNCATE sales")
-    assert fetch_lost_values(job) == []
+    assert fetch_lost_values(job) == LATE_ROW_CONFLICTS
 
 
 def test_row_of_a_cut_off_writer_is_listed_by_a_drop_after_the_heal(start_cluster):
@@ -144,7 +144,8 @@ def test_each_row_of_continuous_writers_is_stored_or_listed(
         list(writes)
     stored_ids = [id for (id,) in fetch_rows(job, "TABLE archive UNION ALL TABLE orders")]
     listed_ids = [values["id"] for _, values in fetch_lost_values(job)]
-    assert sorted(stored_ids + listed_ids) == list(range(next(ids)))
+    assert len(set(stored_ids)) == len(stored_ids) and len(set(listed_ids)) == len(listed_ids)
+    assert set(stored_ids + listed_ids) == set(range(next(ids)))
 
 
 def test_reload_whose_creation_has_lost_fails_at_its_first_write(start_cluster):
@@ -208,7 +209,7 @@ def test_late_row_of_a_transaction_with_ddl_is_listed(start_cluster):
     assert rotate_beside_writer(job, writer, [ROTATION, COPY]) == LATE_ROW_CONFLICTS
 
 
-def test_deletion_of_copied_rows_is_no_conflict(start_cluster):
+def test_deletion_of_copied_rows_lists_only_the_late_row(start_cluster):
     job, writer = connect_two_clients(start_cluster, FILLED_SETUP)
     writer.execute("BEGIN; INSERT INTO orders VALUES (2)")
     run_until_visible(job, ROTATION)
@@ -216,7 +217,7 @@ def test_deletion_of_copied_rows_is_no_conflict(start_cluster):
     run_until_visible(job, COPY)
     run_until_visible(writer, "INSERT INTO old_orders VALUES (3)")
     run_until_visible(job, "DELETE FROM old_orders")
-    assert fetch_lost_values(job) == []
+    assert fetch_lost_values(job) == LATE_ROW_CONFLICTS
 
 
 @pytest.mark.parametrize("has_ddl", [False, True], ids=["rows", "rows_and_ddl"])

@@ -32,7 +32,7 @@ def test_late_row_is_listed_if_its_transaction_writes_another_swapped_table(
     run_until_visible(writer, "COMMIT")
     run_until_visible(job, "DROP TABLE old_orders")
     assert fetch_rows(job, "TABLE archive UNION ALL TABLE orders") == []
-    assert fetch_lost_values(job) == [("dropped_table", {"id": 2})]
+    assert fetch_lost_values(job) == [("late_write", {"id": 2})]
 
 
 @pytest.mark.parametrize("is_late", [True, False], ids=["late_write", "control"])

@@ -38,7 +38,7 @@ def test_late_row_is_listed_by_a_drop_without_a_copy(start_cluster, has_write):
     run_until_visible(writer, "COMMIT")
     pass_token(job, cleanup)
     run_until_visible(cleanup, DROP)
-    assert ("dropped_table", 2) in [(kind, row["id"]) for kind, row in fetch_lost_values(cleanup)]
+    assert ("late_write", 2) in [(kind, row["id"]) for kind, row in fetch_lost_values(cleanup)]
 
 
 @pytest.mark.parametrize(

@@ -20,7 +20,7 @@ SWAP = (
 )
 COPY = "INSERT INTO archive SELECT * FROM old_orders"
 DROP = "DROP TABLE old_orders"
-LATE_ROW_CONFLICTS = [("dropped_table", {"id": 2})]
+LATE_ROW_CONFLICTS = [("late_write", {"id": 2})]
 
 
 def rotate_beside_writer(job, writer, statements, removal=DROP):

@@ -1,4 +1,4 @@
-"""Side effects of the copies of late writes, and of policies and reloads across an upgrade."""
+"""Side effects of the rule for late writes, and of policies and reloads across an upgrade."""
 
 import os
 import shutil
@@ -122,7 +122,9 @@ def test_policy_after_equal_creations_survives_an_upgrade(start_cluster, alterin
         pytest.param(["ALTER TABLE customers RENAME TO backup", "DROP TABLE backup"], id="swap"),
     ],
 )
-def test_removal_of_published_rows_lists_no_conflict(start_cluster, statements, is_name_reused):
+def test_removal_lists_the_rows_that_a_rename_has_published_unseen(
+    start_cluster, statements, is_name_reused
+):
     """The rename publishes a load that it has not seen, and nothing copies the table."""
     creation = f"CREATE TABLE staging {CUSTOMER_COLUMNS}"
     cluster, job, loader = connect_across_partition(start_cluster, creation)
@@ -135,7 +137,9 @@ def test_removal_of_published_rows_lists_no_conflict(start_cluster, statements, 
     cleanup = connect_after_all_writes(cluster, job, loader)
     for statement in statements:
         cleanup.execute(statement)
-    assert fetch_lost_values(cleanup) == []
+    expected_ids = [1] if "VACUUM" in statements else [1, 2]
+    conflicts = [(kind, values["id"]) for kind, values in fetch_lost_values(cleanup)]
+    assert conflicts == [("late_write", id) for id in expected_ids]
 
 
 @pytest.mark.parametrize("row_count", [250, 20], ids=["over_8_mib", "control"])
@@ -158,7 +162,7 @@ def test_deletion_of_a_renamed_table_lists_no_row_of_another(start_cluster, row_
 
 @pytest.mark.parametrize("is_renamed", [True, False], ids=["late_write", "control"])
 def test_conflict_of_a_deletion_expires_with_its_row(start_cluster, is_renamed):
-    """The control has the same kind of conflict from an ordinary concurrent update."""
+    """The control has a conflict from an ordinary concurrent update."""
     job, writer = connect_two_clients(
         start_cluster,
         "CREATE TABLE orders (id int PRIMARY KEY, note text, day date NOT NULL); "
@@ -175,7 +179,9 @@ def test_conflict_of_a_deletion_expires_with_its_row(start_cluster, is_renamed):
         job.execute("BEGIN; DELETE FROM orders")
         run_until_visible(writer, update)
         run_until_visible(job, "COMMIT")
-    assert [kind for kind, _ in fetch_lost_values(job)] == ["concurrent_delete"]
+    assert [kind for kind, _ in fetch_lost_values(job)] == [
+        "late_write" if is_renamed else "concurrent_delete"
+    ]
     job.execute(f"ALTER TABLE {table} SET (retention_column = day, retention_period = '1 s')")
     assert poll_until(lambda: fetch_lost_values(job), [], 30) == []
 

@@ -171,16 +171,28 @@ def publish_across_partition(start_cluster, cleanup, is_cleanup_last):
 @pytest.mark.parametrize("is_cleanup_last", [False, True])
 def test_truncate_of_a_concurrently_renamed_table_is_a_conflict(start_cluster, is_cleanup_last):
     connection = publish_across_partition(start_cluster, "TRUNCATE staging", is_cleanup_last)
-    assert fetch_lost_values(connection) == [("concurrent_alteration", {"name": "prices"})]
+    assert fetch_lost_values(connection) == [
+        ("concurrent_alteration", {"name": "prices"}),
+        ("late_write", {"cents": 200}),
+    ]
 
 
-def test_cleanup_behind_a_partition_keeps_the_published_rows(start_cluster):
-    connection = publish_across_partition(start_cluster, "TRUNCATE staging", True)
-    assert fetch_rows(connection, "TABLE prices") == [(200,)]
+@pytest.mark.parametrize("cleanup", CLEANUPS)
+def test_cleanup_behind_a_partition_keeps_the_published_rows(start_cluster, cleanup):
+    connection = publish_across_partition(start_cluster, cleanup, True)
+    assert ("late_write", {"cents": 200}) in fetch_lost_values(connection)
+    query = "SELECT recycled_name FROM system.recycle_bin"
+    tables = [fetch_rows(connection, f"TABLE {name}") for (name,) in fetch_rows(connection, query)]
+    assert sorted(tables) == [[(100,)], [(200,)]]
 
 
-def test_deletion_behind_a_partition_keeps_the_published_rows(start_cluster):
-    connection = publish_across_partition(start_cluster, "DELETE FROM staging", True)
+@pytest.mark.parametrize("is_deletion_last", [False, True])
+def test_deletion_behind_a_partition_keeps_the_published_rows(start_cluster, is_deletion_last):
+    connection = publish_across_partition(start_cluster, "DELETE FROM staging", is_deletion_last)
+    connection.execute("VACUUM")
+    [(kind, lost_values)] = fetch_lost_values(connection)
+    assert (kind, lost_values) == ("late_write", {"cents": 200})
+    connection.execute("INSERT INTO prices VALUES (%(cents)s)", lost_values)
     assert fetch_rows(connection, "TABLE prices") == [(200,)]
 
 
@@ -214,7 +226,7 @@ def test_row_that_commits_after_the_copy_of_a_rotated_table_is_listed(start_clus
     run_until_visible(writer, "COMMIT")
     job.execute(f"{removal} old_orders")
     assert fetch_rows(job, "TABLE archive") == [(1,)]
-    assert fetch_lost_values(job) == [("dropped_table", {"id": 2})]
+    assert fetch_lost_values(job) == [("late_write", {"id": 2})]
 
 
 def test_reload_script_on_both_sides_of_a_partition_counts_once(start_cluster):

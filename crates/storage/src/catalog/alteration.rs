@@ -6,16 +6,14 @@
 //! the last applies and the others are conflicts.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use rumordb_types::{ColumnId, ColumnType, CommitId, Cut, HybridTimestamp, VersionVector};
 use serde::{Deserialize, Serialize};
 
 use super::generations::Generation;
 use super::names::NameClaims;
-use super::{ColumnSpecification, EntryCommit, RelationName, RoleId};
-
-/// The number of renames before the last one whose late writes a removal lists.
-const MAX_EARLIER_RENAME_COUNT: usize = 3;
+use super::{ColumnSpecification, EntryCommit, RelationName, RoleId, TableRename};
 
 /// One change of an existing table or view. It is stored, so new kinds are appended as variants.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -59,17 +57,6 @@ pub(super) struct Change {
     pub alteration: Alteration,
 }
 
-/// A `RENAME TO` or `SET SCHEMA`.
-#[derive(Clone, Copy, Debug)]
-pub struct TableRename {
-    /// The id of its entry.
-    pub id: u64,
-    /// Its commit, unless it belongs to an open transaction.
-    pub commit: Option<CommitId>,
-    /// The timestamp of `commit`.
-    pub timestamp: HybridTimestamp,
-}
-
 /// All `ALTER TABLE` and `TRUNCATE` statements of one table, in the order of their commits.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct TableAlterations {
@@ -85,12 +72,11 @@ pub(crate) struct TableAlterations {
     pub(super) first_loads: Vec<(CommitId, HybridTimestamp)>,
     /// The commits that have renamed the table.
     pub(super) renames: VersionVector,
-    pub(super) last_rename: Option<TableRename>,
-    /// The last rename outside an open transaction, and the commits that are visible with it.
-    pub(super) committed_rename: Option<(TableRename, VersionVector)>,
-    /// The same for up to [`MAX_EARLIER_RENAME_COUNT`] renames before it, oldest first.
-    pub(super) earlier_renames: Vec<(TableRename, VersionVector)>,
-    /// The last `TRUNCATE` that has discarded rows and started the current generation.
+    /// The id of the last rename.
+    pub(super) last_rename: Option<u64>,
+    /// The renames outside an open transaction, repeated ones included.
+    pub(super) committed_renames: imbl::Vector<Arc<TableRename>>,
+    /// The last `TRUNCATE` that has removed rows and started the current generation.
     pub(super) last_truncation: Option<CommitId>,
     /// The commits of such statements that are concurrent with a rename.
     pub(super) redirected_truncations: BTreeSet<CommitId>,
@@ -149,11 +135,6 @@ impl TableAlterations {
         }
         if let Alteration::RenameColumn(column, name) = &change.alteration {
             self.column_names.add_claim(name.clone(), change.id, *column);
-        }
-        if matches!(change.alteration, Alteration::Rename(_)) && commit.id.is_some() {
-            let renames = &mut self.earlier_renames;
-            renames.extend(self.committed_rename.take());
-            renames.drain(..renames.len().saturating_sub(MAX_EARLIER_RENAME_COUNT));
         }
         changes.push(change);
         self.cut.join(&commit.cut);

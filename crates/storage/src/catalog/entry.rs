@@ -11,6 +11,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::access::AccessChange;
+use super::recycle_bin::Retirement;
 use super::table_changes::OptionalKind;
 use super::view::BoundView;
 use super::{
@@ -138,6 +139,15 @@ pub(super) enum Entry {
         table: TableId,
         metadata: Metadata,
     },
+    /// Drops or truncates a permanent table, and moves its rows to the recycle bin. A transaction has
+    /// [`Self::DropGeneration`] or [`Self::ReplaceGeneration`] in its place until it commits.
+    RetireGeneration(Retirement),
+    /// Discards the rows of `generation` that the entries which retire it have read.
+    PurgeGeneration {
+        table: TableId,
+        generation: TableId,
+        metadata: Metadata,
+    },
 }
 
 /// An entry with a commit that inserted it.
@@ -171,6 +181,8 @@ impl Entry {
             | Self::ReplaceRetention { table, .. }
             | Self::LoadTable { table }
             | Self::Annotation { table, .. }
+            | Self::RetireGeneration(Retirement { table, .. })
+            | Self::PurgeGeneration { table, .. }
             | Self::TruncateTable { table, .. } => *table,
             Self::ChangeAccess(_) | Self::SetSchema { .. } | Self::Omitted { .. } => {
                 CATALOG_TABLE_ID
@@ -180,13 +192,30 @@ impl Entry {
 
     /// Returns whether the entry drops a table or a view.
     pub fn is_drop(&self) -> bool {
-        matches!(self, Self::DropTable { .. } | Self::DropGeneration { .. })
+        matches!(
+            self,
+            Self::DropTable { .. }
+                | Self::DropGeneration { .. }
+                | Self::RetireGeneration(Retirement { successor: None, .. })
+        )
     }
 
-    /// Sets the cut whose rows or values the entry discards, if it discards any.
+    /// Returns the cut whose rows or values the entry removes, if it stores one.
+    pub fn get_read_cut(&self) -> Option<&VersionVector> {
+        match self {
+            Self::DropGeneration { read_cut, .. }
+            | Self::ReplaceGeneration { read_cut, .. }
+            | Self::RetireGeneration(Retirement { read_cut, .. })
+            | Self::DropColumn { read_cut, .. } => read_cut.as_ref(),
+            _ => None,
+        }
+    }
+
+    /// Sets that cut, if the entry removes anything.
     pub fn set_read_cut(&mut self, cut: Option<&VersionVector>) {
         if let Self::DropGeneration { read_cut, .. }
         | Self::ReplaceGeneration { read_cut, .. }
+        | Self::RetireGeneration(Retirement { read_cut, .. })
         | Self::DropColumn { read_cut, .. } = self
         {
             *read_cut = cut.cloned();

@@ -6,6 +6,7 @@
 use rumordb_types::{HybridTimestamp, TableId, VersionVector};
 
 use super::entry::Entry;
+use super::recycle_bin::Retirement;
 use super::{Catalog, EntryCommit};
 use crate::encoding::hash_to_integer;
 use crate::state::State;
@@ -39,6 +40,7 @@ impl Entry {
             }
             Self::DropGeneration { generation, .. }
             | Self::ReplaceGeneration { generation, .. } => Some(generation),
+            Self::RetireGeneration(Retirement { generation, .. }) => Some(generation),
             _ => None,
         }
     }
@@ -49,7 +51,12 @@ impl Entry {
             Self::TruncateTable { table, generation } => {
                 Some(Generation::from_number(table, generation.saturating_add(1)))
             }
-            Self::ReplaceGeneration { generation, nonce, timestamp, .. } => {
+            Self::ReplaceGeneration { generation, nonce, timestamp, .. }
+            | Self::RetireGeneration(Retirement {
+                generation,
+                successor: Some((nonce, timestamp)),
+                ..
+            }) => {
                 let id = TableId(hash_to_integer(&("successor", generation, nonce)));
                 Some(Generation { timestamp, number: 0, id })
             }
@@ -63,10 +70,16 @@ impl State {
     /// with its own cut, because its dependencies can exceed those of the stored one.
     pub fn find_committed_drop(&self, generation: TableId) -> Option<VersionVector> {
         let mut seen = self.confirmed_catalog.find_drop(generation).cloned();
+        let is_purged = self.catalog.is_purged(generation);
+        if is_purged
+            && let Some(retired) = self.confirmed_catalog.find_retired_generation(generation)
+        {
+            seen = Some(retired.join_read_cuts());
+        }
         for record in self.fetched_records.iter() {
-            if let Entry::DropGeneration { read_cut: Some(read_cut), .. }
-            | Entry::ReplaceGeneration { read_cut: Some(read_cut), .. } = &*record.entry
+            if let Some(read_cut) = record.entry.get_read_cut()
                 && record.entry.find_ended_generation() == Some(generation)
+                && (is_purged || !matches!(*record.entry, Entry::RetireGeneration(_)))
                 && !self.seals.is_void(record.provenance.commit.id)
             {
                 seen.get_or_insert_default().join(read_cut);

@@ -70,7 +70,7 @@ impl Catalog {
         let (is_repeated, is_view) = (self.has_equal_change(entry), self.is_view(table));
         let changes = &mut self.unseen_changes;
         let target = match &**entry {
-            Entry::DropTable { .. } | Entry::DropGeneration { .. } => {
+            _ if entry.is_drop() => {
                 if is_view {
                     changes.view_drops.entry(table).or_default().insert(commit);
                     changes.last_view_drop = Some((table, commit));
@@ -136,18 +136,6 @@ impl Catalog {
                 Target::Password(_) => false,
             })
         })
-    }
-
-    /// Iterates over the ids that the changes of `table` have in `system.conflicts` if a `DROP` has not
-    /// seen them, for the commits that satisfy `is_selected`.
-    pub(super) fn list_change_conflict_ids(
-        &self,
-        table: TableId,
-        is_selected: impl Fn(CommitId) -> bool,
-    ) -> impl Iterator<Item = u128> {
-        let changes = self.unseen_changes.entries.get(&Target::Table(table)).into_iter().flatten();
-        let changes = changes.filter(move |(commit, _)| is_selected(*commit));
-        changes.map(|change| u128::from(hash_to_integer(change)) << 64)
     }
 
     /// Iterates over the `DROP VIEW` statements of views that were replaced concurrently.

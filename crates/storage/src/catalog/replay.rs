@@ -6,8 +6,9 @@ use std::sync::Arc;
 use itertools::Itertools;
 use rumordb_types::{CommitId, Cut, Seals, TableId, VersionVector};
 
-use super::alteration::{Alteration, Change, TableAlterations, TableRename};
+use super::alteration::{Alteration, Change, TableAlterations};
 use super::entry::{CatalogRecord, Entry};
+use super::recycle_bin::Retirement;
 use super::{Catalog, Creation, EntryCommit};
 use crate::encoding::{encode_value, hash_to_integer};
 use crate::operation::CommitHeader;
@@ -68,12 +69,7 @@ impl Catalog {
     pub(super) fn add_entry(&mut self, entry: &Arc<Entry>, commit: &EntryCommit) -> TableId {
         let (id, cut) = (entry.get_table_id(), &commit.cut);
         self.mark_table_changed(id);
-        let seen = match &**entry {
-            Entry::DropGeneration { read_cut: Some(read_cut), .. }
-            | Entry::ReplaceGeneration { read_cut: Some(read_cut), .. }
-            | Entry::DropColumn { read_cut: Some(read_cut), .. } => read_cut,
-            _ => &commit.seen,
-        };
+        let seen = entry.get_read_cut().unwrap_or(&commit.seen);
         if let Some(commit) = commit.id {
             self.track_change(entry, commit, seen);
             if matches!(**entry, Entry::DropTable { .. }) {
@@ -84,9 +80,14 @@ impl Catalog {
                 self.legacy_heirs.insert(id);
             }
         }
-        if let Some(generation) = entry.find_ended_generation() {
+        self.track_rename(id, entry, commit);
+        if let Entry::RetireGeneration(retirement) = &**entry {
+            self.retire_generation(retirement, commit, seen);
+        } else if let Entry::PurgeGeneration { generation, .. } = **entry {
+            self.purge_generation(generation);
+        } else if let Some(generation) = entry.find_ended_generation() {
             self.end_generation(generation, seen);
-        } else if !matches!(**entry, Entry::ChangeAccess(_)) {
+        } else if !matches!(**entry, Entry::ChangeAccess(_)) && !entry.is_rename_annotation() {
             self.history_byte_count += encode_value(entry).len();
         }
         if let Some(generation) = entry.find_started_generation() {
@@ -122,12 +123,9 @@ impl Catalog {
                 {
                     self.claim_for_table(name.to_string(), change_id, id);
                     let alterations = self.edit_alterations(id);
-                    let timestamp = cut.timestamp;
-                    let rename = TableRename { id: change_id, commit: commit.id, timestamp };
-                    alterations.last_rename = Some(rename);
+                    alterations.last_rename = Some(change_id);
                     if let Some(CommitId { origin, sequence }) = commit.id {
                         alterations.renames.advance_origin(origin, sequence);
-                        alterations.committed_rename = Some((rename, cut.vector.clone()));
                     }
                     let redirected = alterations
                         .last_truncation
@@ -140,7 +138,9 @@ impl Catalog {
                 let change = Change { id: column.0, replaced_change: None, alteration };
                 self.edit_alterations(id).add_change(change, commit, seen);
             }
-            Entry::DropTable { .. } | Entry::DropGeneration { .. } => {
+            Entry::DropTable { .. }
+            | Entry::DropGeneration { .. }
+            | Entry::RetireGeneration(Retirement { successor: None, .. }) => {
                 self.drops.entry(id).or_default().join(cut);
             }
             Entry::AddColumn { column, .. } | Entry::AddColumnAgain { column, .. } => {
@@ -175,6 +175,8 @@ impl Catalog {
             }
             Entry::TruncateTable { .. }
             | Entry::ReplaceGeneration { .. }
+            | Entry::RetireGeneration(_)
+            | Entry::PurgeGeneration { .. }
             | Entry::Annotation { .. }
             | Entry::Omitted { .. } => {}
         }

@@ -14,7 +14,7 @@ use std::sync::Arc;
 
 use rumordb_types::{ColumnDefinition, ColumnId, Cut, Distribution, TableId, TableSchema, Value};
 
-use super::alteration::{Alteration, Property, TableAlterations, TableRename};
+use super::alteration::{Alteration, Property, TableAlterations};
 use super::names::{format_conflict_name, strip_conflict_suffix};
 use super::retention::can_be_retention_column;
 use super::{
@@ -68,8 +68,8 @@ pub struct CatalogTable {
     pub comments: BTreeMap<Option<ColumnId>, String>,
     /// The id in privileges. `TRUNCATE` and `CREATE OR REPLACE VIEW` preserve it.
     pub privilege_id: TableId,
-    /// The last change of its name or its schema.
-    pub last_rename: Option<TableRename>,
+    /// The id of the last change of its name or its schema.
+    pub last_rename: Option<u64>,
     /// The id of generation 0.
     pub(super) original_id: TableId,
     /// The relation that has concurrently taken its name.
@@ -208,7 +208,7 @@ impl CatalogTable {
     }
 
     /// Copies the names and types of `sql_name` and `definition` to the other fields.
-    fn propagate_names(&mut self) {
+    pub(super) fn propagate_names(&mut self) {
         self.name = self.sql_name.to_string();
         self.definition.name = self.name.clone();
         let columns = self.definition.columns.iter().zip(&self.schema.columns);

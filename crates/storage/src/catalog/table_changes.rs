@@ -71,7 +71,8 @@ impl TableChanges {
             let (table, generation) =
                 (record.entry.get_table_id(), record.entry.find_started_generation());
             if temporary.contains(&table)
-                || matches!(*record.entry, Entry::LoadTable { .. })
+                || matches!(*record.entry, Entry::LoadTable { .. } | Entry::PurgeGeneration { .. })
+                || record.entry.is_rename_annotation()
                 || superseded.contains(&table) && !record.entry.is_drop()
                 || generation.is_some_and(|generation| {
                     generation != last_generations[&(table, generation.number > 0)]
@@ -82,6 +83,9 @@ impl TableChanges {
             let mut record = CatalogRecord { is_provisional: true, ..record.clone() };
             record.provenance.commit.dependencies = Dependencies::default();
             let entry = Arc::make_mut(&mut record.entry);
+            if let Entry::RetireGeneration(retirement) = entry {
+                *entry = retirement.build_token_entry();
+            }
             entry.set_read_cut(None);
             let optional_kind = match entry {
                 Entry::ChangeAccess(change) => {

@@ -35,7 +35,12 @@ pub fn bind_ddl_to_statement(
             _ => entry.set_read_cut(Some(cut)),
         }
     }
-    *mutation = Entry::build_batch_mutation(&entries);
+    let annotate_entry = |entry: Entry| {
+        let annotation = entry.build_rename_annotation(cut);
+        std::iter::once(entry).chain(annotation)
+    };
+    *mutation =
+        Entry::build_batch_mutation(&entries.into_iter().flat_map(annotate_entry).collect_vec());
     Ok(())
 }
 

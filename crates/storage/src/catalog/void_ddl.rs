@@ -16,7 +16,7 @@ use rumordb_types::{
     VersionVector,
 };
 
-use super::entry::CatalogRecord;
+use super::entry::{CatalogRecord, Entry};
 use super::{Alteration, Catalog, CatalogChange, is_placeholder};
 use crate::encoding::hash_to_integer;
 use crate::replica::Table;
@@ -75,8 +75,12 @@ impl State {
         let tables = replica.into_iter().flat_map(|replica| replica.tables.values());
         tables.filter(lacks_valid_drop).flat_map(move |table| {
             self.list_catalog_records().filter(|record| {
+                let generation = match *record.entry {
+                    Entry::PurgeGeneration { generation, .. } => Some(generation),
+                    ref entry => entry.find_ended_generation(),
+                };
                 self.seals.is_void(record.provenance.commit.id)
-                    && record.entry.find_ended_generation() == Some(table.schema.id)
+                    && generation == Some(table.schema.id)
             })
         })
     }
@@ -108,7 +112,7 @@ impl Storage {
         Ok(changes.into_values().collect())
     }
 
-    /// Returns whether the replica of `partition` has discarded rows for a void `DROP` or `TRUNCATE`.
+    /// Returns whether the replica of `partition` has discarded rows for a void purge, `DROP` or `TRUNCATE`.
     pub fn has_void_discard(&self, partition: PartitionId) -> bool {
         self.state.load().list_irreversible_records(partition).next().is_some()
     }

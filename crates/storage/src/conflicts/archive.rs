@@ -1,9 +1,7 @@
-//! The *archive*: copies of the conflicts whose operations a `DROP TABLE` or `TRUNCATE` discards.
+//! The *archive*: copies of the conflicts whose operations a purge discards.
 //!
-//! The commit of that statement inserts them into an internal table, each in the partition that has
-//! reported it. A cut therefore has either a conflict or its copy, under the same id.
-//!
-//! It also holds the conflicts of a removal with [late writes](crate::late_writes), which replay does not derive.
+//! Commits before the purge insert them into an internal table, each in the partition that has reported it.
+//! A cut therefore has a conflict, its copy or both, under the same id. It is listed once.
 
 use std::collections::BTreeSet;
 use std::sync::{Arc, LazyLock};
@@ -12,23 +10,22 @@ use itertools::Itertools;
 use rumordb_types::hash::hash_key;
 use rumordb_types::{
     ColumnType, Distribution, Mutation, MutationBody, Operation, PartitionId, SqlError, SqlResult,
-    SqlState, TableId, TableSchema, Value, VersionVector,
+    TableId, TableSchema, Value, VersionVector,
 };
-use serde::{Deserialize, Serialize};
 
 use super::{Conflict, ConflictFilter, build_deletion_row, parse_conflict_id};
 use crate::catalog::build_internal_schema;
 use crate::encoding::{decode_value, encode_value};
 use crate::keys::MAX_KEY_BATCH_SIZE;
-use crate::late_writes::{RemovalKind, WriteFilter};
 use crate::lookup::look_up_rows;
-use crate::replay::ConflictKind;
 use crate::replica::Replica;
 use crate::storage::Storage;
 
 pub(crate) const ARCHIVE_TABLE_ID: TableId = TableId(5);
 /// The number of archived conflicts that are read together.
 const BATCH_CONFLICT_COUNT: usize = 256;
+/// The encoded size of the copies in one commit. It keeps the commit out of the bulk lane.
+const COMMIT_BYTE_COUNT: usize = 512 << 10;
 
 /// The schema of the archive. A row has the two halves of an id, and an encoded [`Conflict`].
 pub static ARCHIVE_SCHEMA: LazyLock<Arc<TableSchema>> = LazyLock::new(|| {
@@ -40,37 +37,6 @@ pub static ARCHIVE_SCHEMA: LazyLock<Arc<TableSchema>> = LazyLock::new(|| {
     let (name, distribution) = ("archived_conflicts", Distribution::Hash(vec![0]));
     build_internal_schema(ARCHIVE_TABLE_ID, name, &columns, vec![0, 1], distribution)
 });
-
-/// The conflicts that one partition contributes to the archive.
-#[derive(Default, Serialize, Deserialize)]
-pub struct ConflictCopies {
-    /// The id and the encoded form of each.
-    conflicts: Vec<(u128, Vec<u8>)>,
-    /// Whether the partition has further ones, which exceed the size limit.
-    pub has_omissions: bool,
-}
-
-impl ConflictCopies {
-    /// Keeps the conflicts whose primary keys satisfy `is_kept`.
-    pub fn retain_keys(&mut self, is_kept: impl Fn(&[Value]) -> bool) -> SqlResult<()> {
-        for (id, bytes) in std::mem::take(&mut self.conflicts) {
-            let conflict: Conflict = decode_value(&bytes, "a copy of a conflict")?;
-            let key = conflict.primary_key.into_iter().map(|column| column.value).collect_vec();
-            self.conflicts.extend(is_kept(&key).then_some((id, bytes)));
-        }
-        Ok(())
-    }
-
-    /// Returns the write that archives the conflicts whose ids satisfy `is_selected`, if there are any.
-    pub fn into_mutation(self, is_selected: impl Fn(&u128) -> bool) -> Option<Mutation> {
-        let conflicts = self.conflicts.into_iter().filter(|(id, _)| is_selected(id));
-        build_archive_mutation(conflicts.map(|(id, bytes)| {
-            let mut row = build_archive_key(id);
-            row.push(Value::Bytes(bytes));
-            Operation::Insert { row }
-        }))
-    }
-}
 
 /// Returns the key of the conflict `id` in the archive.
 pub fn build_archive_key(id: u128) -> Vec<Value> {
@@ -90,58 +56,34 @@ pub(super) fn build_archive_mutation(
 }
 
 impl Storage {
-    /// Returns up to `byte_limit` bytes of the conflicts that a `DROP` of `generations` at `cut` discards.
+    /// Passes the writes that archive the conflicts which `filter` selects in `partition` at `cut` to
+    /// `commit_copies`. Each fits a small commit, unless one conflict is larger.
     pub fn copy_conflicts(
         &self,
         partition: PartitionId,
         cut: &VersionVector,
-        generations: &[TableId],
-        byte_limit: usize,
-    ) -> SqlResult<ConflictCopies> {
-        let filter = ConflictFilter { generations: Some(generations), ..Default::default() };
-        self.copy_selected_conflicts(partition, cut, &filter, byte_limit)
-    }
-
-    /// Returns up to `byte_limit` bytes of the conflicts that a removal of `kind` at `cut` has with the
-    /// late writes that `writes` selects. A `DELETE` counts as one of all rows.
-    pub fn copy_late_writes(
-        &self,
-        partition: PartitionId,
-        cut: &VersionVector,
-        (kind, writes): (RemovalKind, &WriteFilter),
-        byte_limit: usize,
-    ) -> SqlResult<ConflictCopies> {
-        let filter = ConflictFilter {
-            generations: Some(&[writes.generation]),
-            late_writes: Some((kind, writes)),
-            ..Default::default()
-        };
-        self.copy_selected_conflicts(partition, cut, &filter, byte_limit)
-    }
-
-    fn copy_selected_conflicts(
-        &self,
-        partition: PartitionId,
-        cut: &VersionVector,
         filter: &ConflictFilter,
-        byte_limit: usize,
-    ) -> SqlResult<ConflictCopies> {
-        let (mut copies, mut byte_count) = (ConflictCopies::default(), 0);
-        let result = self.visit_conflicts(partition, cut, filter, |conflicts| {
-            // No `DROP` has seen a void commit, so its operations stay.
-            for conflict in conflicts.iter().filter(|found| found.kind != ConflictKind::LostCommit)
-            {
-                let bytes = encode_value(conflict);
+        mut commit_copies: impl FnMut(Mutation) -> SqlResult<()>,
+    ) -> SqlResult<()> {
+        let (mut operations, mut byte_count) = (Vec::new(), 0);
+        let mut commit_operations = |operations: &mut Vec<Operation>| {
+            build_archive_mutation(operations.drain(..)).map_or(Ok(()), &mut commit_copies)
+        };
+        self.visit_conflicts(partition, cut, filter, |conflicts| {
+            for conflict in conflicts {
+                let bytes = encode_value(&conflict);
                 byte_count += bytes.len();
-                if byte_count > byte_limit {
-                    copies.has_omissions = true;
-                    return Err(SqlError::new(SqlState::QUERY_CANCELED, "byte_limit is reached"));
+                if byte_count > COMMIT_BYTE_COUNT {
+                    byte_count = bytes.len();
+                    commit_operations(&mut operations)?;
                 }
-                copies.conflicts.push((parse_conflict_id(&conflict.id)?, bytes));
+                let mut row = build_archive_key(parse_conflict_id(&conflict.id)?);
+                row.push(Value::Bytes(bytes));
+                operations.push(Operation::Insert { row });
             }
             Ok(())
-        });
-        if copies.has_omissions { Ok(copies) } else { result.map(|()| copies) }
+        })?;
+        commit_operations(&mut operations)
     }
 }
 

@@ -8,6 +8,7 @@
 mod altered_columns;
 pub(crate) mod archive;
 pub(crate) mod forced_purges;
+mod late_rows;
 mod operation_id;
 mod search;
 mod skipped_writes;
@@ -24,13 +25,12 @@ use rumordb_types::{
 };
 use serde::{Deserialize, Serialize};
 
-use self::search::ConflictSearch;
+use self::search::{ConflictSearch, Scope};
 use crate::catalog::build_internal_schema;
-use crate::late_writes::{RemovalKind, WriteFilter};
 use crate::lookup::look_up_rows;
 use crate::operation::Key;
 use crate::replay::{ColumnValues, ConflictKind};
-use crate::replica::Replica;
+use crate::replica::{Replica, Table};
 
 pub(crate) const DELETION_TABLE_ID: TableId = TableId(2);
 
@@ -86,10 +86,8 @@ pub struct ConflictFilter<'a> {
     pub ids: Option<&'a BTreeSet<String>>,
     /// Selects only the primary keys for which this returns true.
     pub selects_key: Option<&'a KeyPredicate<'a>>,
-    /// Selects only the rows of these generations, unless they have ended.
-    pub generations: Option<&'a [TableId]>,
-    /// Selects instead the conflicts that a removal at the cut has with the late writes of a filter.
-    pub late_writes: Option<(RemovalKind, &'a WriteFilter)>,
+    /// Selects only the conflicts that the purge of these generations removes, and that have no copy.
+    pub purged_generations: Option<&'a [TableId]>,
 }
 
 type KeyPredicate<'a> = dyn Fn(&[ConflictValue]) -> bool + 'a;
@@ -128,29 +126,19 @@ pub(crate) fn visit_conflicts(
     if !filter.selects_hashes(&replica.partition.hash_range) {
         return Ok(());
     }
-    let mut visit_batch = |conflicts: Vec<Conflict>| {
-        let Some(table) = &deletions else { return visit_conflicts(conflicts) };
-        let keys: Vec<_> = conflicts
-            .iter()
-            .map(|conflict| parse_conflict_id(&conflict.id))
-            .map_ok(build_deletion_row)
-            .try_collect()?;
-        let deletions = look_up_rows(table, &table.schema, &keys, cut, usize::MAX)?;
-        let pairs = conflicts.into_iter().zip(deletions);
-        visit_conflicts(
-            pairs.filter(|(_, deletion)| deletion.is_none()).map(|(kept, _)| kept).collect(),
-        )
-    };
+    let archive = replica.find_readable_table(archive::ARCHIVE_TABLE_ID, cut)?;
+    let mut visit_batch =
+        |conflicts| visit_conflicts(omit_conflicts(conflicts, deletions.as_deref(), cut)?);
     let mut catalog = replica.build_catalog(cut);
     if !seals.is_empty() {
         let schemas = replica.tables.values().map(|table| &*table.schema);
         Arc::make_mut(&mut catalog).drop_undeclared_objects(schemas);
     }
-    if filter.generations.is_none() {
+    if filter.purged_generations.is_none() {
         visit_batch(catalog.list_conflicts(&replica.partition.hash_range))?;
         archive::visit_archived_conflicts(replica, cut, filter, &mut visit_batch)?;
     }
-    let is_selected = |id: TableId| match filter.generations {
+    let is_selected = |id: TableId| match filter.purged_generations {
         Some(ids) => ids.contains(&id) && catalog.find_drop(id).is_none(),
         None => id != archive::ARCHIVE_TABLE_ID,
     };
@@ -171,13 +159,44 @@ pub(crate) fn visit_conflicts(
         }
         replica.check_expiries(table, cut)?;
         let table = replica.add_erasures(replica.add_expiries(table, cut), cut);
-        let mut search = ConflictSearch::new(replica, &table, cut, seals, &catalog)?;
-        if let Some((kind, writes)) = filter.late_writes {
-            search = search.select_late_writes(kind, writes.find_late_writes(&table, cut)?);
+        let start_search =
+            |scope| ConflictSearch::new(replica, &table, cut, seals, &catalog, scope);
+        let Some(retired) = catalog.find_retired_generation(table.schema.id) else {
+            // A purge that a full disk forces can read a cut without the removal. It keeps void operations.
+            let scope = seen_by_drop.map_or(Scope::Current, Scope::UnseenRows);
+            start_search(scope)?.visit_conflicts(filter, &mut |mut conflicts| {
+                conflicts.retain(|conflict| {
+                    filter.purged_generations.is_none() || conflict.kind != ConflictKind::LostCommit
+                });
+                visit_batch(conflicts)
+            })?;
+            continue;
+        };
+        start_search(Scope::SeenRows(retired))?.visit_conflicts(filter, &mut |conflicts| {
+            visit_batch(omit_conflicts(conflicts, archive.as_deref(), cut)?)
+        })?;
+        if filter.purged_generations.is_none() {
+            let seen = retired.join_read_cuts();
+            let scope = Scope::UnseenRows(&seen);
+            let search = ConflictSearch::new(replica, &table, cut, seals, &catalog, scope)?;
+            search.visit_conflicts(filter, &mut visit_batch)?;
         }
-        search.visit_conflicts(filter, &mut visit_batch)?;
     }
     Ok(())
+}
+
+/// Returns those of `conflicts` whose ids are no keys of `table` at `cut`.
+fn omit_conflicts(
+    conflicts: Vec<Conflict>,
+    table: Option<&Table>,
+    cut: &VersionVector,
+) -> SqlResult<Vec<Conflict>> {
+    let Some(table) = table else { return Ok(conflicts) };
+    let ids = conflicts.iter().map(|conflict| parse_conflict_id(&conflict.id));
+    let keys: Vec<_> = ids.map_ok(build_deletion_row).try_collect()?;
+    let rows = look_up_rows(table, &table.schema, &keys, cut, usize::MAX)?;
+    let pairs = conflicts.into_iter().zip(rows);
+    Ok(pairs.filter(|(_, row)| row.is_none()).map(|(kept, _)| kept).collect())
 }
 
 /// Returns the hash that assigns `key` to a partition. For a replicated table it selects the one

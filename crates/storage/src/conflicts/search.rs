@@ -1,26 +1,26 @@
 //! Finds the keys of a table that may have conflicts at a cut, and replays them.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use itertools::Itertools;
 use roaring::RoaringBitmap;
 use rumordb_types::{CommitId, Seals, SqlResult, TableSchema, VersionVector};
 
+use super::late_rows::LateRow;
 use super::operation_id::{OperationId, OperationNumbering, load_numberings};
 use super::skipped_writes::SkippedWrites;
 use super::upserts::{UpsertHistory, find_ignored_assignments};
 use super::{Conflict, ConflictFilter, format_id, hash_distribution_key, name_values};
-use crate::catalog::{Catalog, TableAlterations};
+use crate::catalog::{Catalog, RetiredGeneration, TableAlterations};
 use crate::encoding::hash_to_integer;
 use crate::expiry::{ExpiryState, KeyExpiries};
 use crate::keys::{BatchSizer, KeyBatch, MAX_KEY_BATCH_SIZE, StoredOperation, visit_histories};
-use crate::late_writes::{LateWrites, RemovalKind};
+use crate::late_writes::LateWrites;
 use crate::lookup::compute_summaries;
 use crate::operation::{Action, Key, measure_heap_size};
-use crate::replay::{ConflictKind, KeyState, ReplayConflict, list_key_values, list_values};
+use crate::replay::{ConflictKind, KeyState, ReplayConflict, list_key_values};
 use crate::replica::{Replica, Table};
-use crate::stored_segment::StoredSegment;
+use crate::stored_segment::{SegmentKind, StoredSegment};
 
 /// The size of a conflict without its texts and byte strings.
 const CONFLICT_BYTE_COUNT: usize = 1024;
@@ -29,6 +29,17 @@ const KEY_CONFLICT_BYTE_COUNT: usize = 1 << 20;
 
 /// Receives conflicts in batches.
 type ConflictVisitor<'a> = dyn FnMut(Vec<Conflict>) -> SqlResult<()> + 'a;
+
+/// The conflicts of one generation that a search finds.
+#[derive(Clone, Copy)]
+pub(super) enum Scope<'a> {
+    /// All, because it has not ended.
+    Current,
+    /// Those of the operations that its removals have seen. Its purge discards them.
+    SeenRows(&'a RetiredGeneration),
+    /// Those of the operations outside the given commits, which its removals have seen.
+    UnseenRows(&'a VersionVector),
+}
 
 /// The progress of the replay of one key.
 #[derive(Default)]
@@ -40,13 +51,15 @@ struct KeyReplay {
     erasing_deletion: Option<CommitId>,
     skipped_writes: SkippedWrites,
     upserts: UpsertHistory,
+    late_row: LateRow,
 }
 
 /// The search for the conflicts of one table, in batches of rows.
 pub(super) struct ConflictSearch<'a> {
     replica: &'a Replica,
     table: &'a Table,
-    cut: &'a VersionVector,
+    /// The commits that are replayed.
+    cut: VersionVector,
     seals: &'a Seals,
     seen_by_drop: Option<&'a VersionVector>,
     alterations: Option<&'a TableAlterations>,
@@ -59,8 +72,11 @@ pub(super) struct ConflictSearch<'a> {
     has_summaries: bool,
     /// For each segment. Every key with a conflict at the cut has such a row.
     candidate_rows: Vec<RoaringBitmap>,
-    /// If present, the only conflicts are those of this removal at the cut with these commits.
-    late_commits: Option<(RemovalKind, BTreeSet<CommitId>)>,
+    /// Present if a removal may have a conflict with a late write.
+    late_writes: Option<LateWrites<'a>>,
+    is_retired: bool,
+    /// Whether a `DROP` or `TRUNCATE` of the retired generation is late.
+    has_late_removal: bool,
 }
 
 impl<'a> ConflictSearch<'a> {
@@ -70,8 +86,23 @@ impl<'a> ConflictSearch<'a> {
         cut: &'a VersionVector,
         seals: &'a Seals,
         catalog: &'a Catalog,
+        scope: Scope<'a>,
     ) -> SqlResult<Self> {
-        let seen_by_drop = catalog.find_drop(table.schema.id);
+        let erasing_commits = replica.erasures.join_frontiers(cut);
+        let (mut cut, mut seen_by_drop, mut has_late_removal) = (cut.clone(), None, false);
+        let mut late_writes = LateWrites::load(replica, catalog, table.schema.id);
+        match scope {
+            Scope::Current if late_writes.is_some() && has_deletions(table)? => {}
+            Scope::Current => late_writes = None,
+            Scope::SeenRows(retired) => {
+                cut.meet(&retired.join_read_cuts());
+                has_late_removal = late_writes.as_ref().is_some_and(|writes| {
+                    retired.removals.iter().any(|removal| writes.is_late_removal(removal))
+                });
+            }
+            Scope::UnseenRows(seen) => (seen_by_drop, late_writes) = (Some(seen), None),
+        }
+        let is_retired = matches!(scope, Scope::SeenRows(_));
         let alterations = catalog.find_alterations(table.schema.id);
         let renamed_schema =
             alterations.map_or(table.schema.clone(), |all| all.rename_schema(&table.schema));
@@ -91,7 +122,7 @@ impl<'a> ConflictSearch<'a> {
             Some(seen) => table.find_rows_after_drop(segment, seen),
             None if segment.flags.replayed.is_empty() => find_late_rows(segment),
             // An operation outside the cut may be what prevents a conflict of the others.
-            None => Ok(segment.commits.find_rows_outside(cut)? & &*segment.flags.replayed
+            None => Ok(segment.commits.find_rows_outside(&cut)? & &*segment.flags.replayed
                 | &*segment.flags.conflicting
                 | table.find_unresolved_rows(segment)?
                 | find_erasing_rows(segment)?
@@ -107,14 +138,25 @@ impl<'a> ConflictSearch<'a> {
                 | &*segment.flags.pending
                 | segment.commits.find_rows_outside(&valid)?)
         };
-        let candidate_rows = table.segments.iter().map(add_void_rows).try_collect()?;
+        let mut candidate_rows: Vec<_> = table.segments.iter().map(add_void_rows).try_collect()?;
+        let mut has_late_rows = false;
+        for (segment, rows) in table.segments.iter().zip(&mut candidate_rows) {
+            let late_rows = match &late_writes {
+                _ if !segment.has_operations() => continue,
+                Some(_) if has_late_removal => segment.list_all_rows(),
+                Some(writes) => writes.find_late_rows(segment, &cut)?,
+                None => break,
+            };
+            has_late_rows |= !late_rows.is_empty();
+            *rows |= late_rows;
+        }
         let is_erasing = table.erasure_scope.as_ref().map(|scope| scope.has_deletions(table));
-        let has_summaries = seen_by_drop.is_none()
+        let has_summaries = matches!(scope, Scope::Current)
+            && !has_late_rows
             && expiries.is_empty()
             && alterations.is_none_or(|all| all.dropped_columns.is_empty())
             && valid == replica.vector
             && is_erasing.transpose()? != Some(true);
-        let erasing_commits = replica.erasures.join_frontiers(cut);
         Ok(Self {
             replica,
             table,
@@ -126,31 +168,10 @@ impl<'a> ConflictSearch<'a> {
             erasing_commits,
             has_summaries,
             candidate_rows,
-            late_commits: None,
+            late_writes: late_writes.filter(|_| has_late_rows),
+            is_retired,
+            has_late_removal,
         })
-    }
-
-    /// Returns the search for the conflicts of a removal of `kind` that has seen all of the cut but `writes`.
-    pub fn select_late_writes(self, kind: RemovalKind, writes: LateWrites) -> Self {
-        Self {
-            seen_by_drop: (kind == RemovalKind::Drop).then_some(self.cut),
-            has_summaries: false,
-            candidate_rows: writes.rows,
-            late_commits: Some((kind, writes.commits)),
-            ..self
-        }
-    }
-
-    fn is_late_commit(&self, commit: &CommitId) -> bool {
-        self.late_commits.as_ref().is_some_and(|(_, commits)| commits.contains(commit))
-    }
-
-    /// Returns the conflict of a deletion of the row in `state`, if a late commit has contributed to it.
-    fn find_late_row(&self, state: &KeyState) -> Option<(OperationId, ReplayConflict)> {
-        let losers =
-            state.list_writers().copied().filter(|id| self.is_late_commit(id)).collect_vec();
-        let (id, values) = ((*losers.first()?, 0), list_values(state.row.as_ref()?));
-        Some((id, ReplayConflict::new(ConflictKind::ConcurrentDelete, losers, values, vec![])))
     }
 
     pub fn visit_conflicts(
@@ -195,7 +216,7 @@ impl<'a> ConflictSearch<'a> {
         if !self.has_summaries {
             return Ok(batch);
         }
-        let summaries = compute_summaries(self.table, &batch, self.cut)?;
+        let summaries = compute_summaries(self.table, &batch, &self.cut)?;
         batch.select_keys(
             &summaries.iter().positions(|summary| summary.may_have_conflict).collect_vec(),
         )
@@ -210,14 +231,13 @@ impl<'a> ConflictSearch<'a> {
             replays.iter_mut().zip(deletions).for_each(|(replay, id)| replay.erasing_deletion = id);
         }
         let mut byte_count = 0;
-        let is_deletion = matches!(self.late_commits, Some((RemovalKind::Delete, _)));
         visit_histories(self.table, batch, |operation, key_expiries| {
             let (key, replay) =
                 (&batch.keys[operation.key_index], &mut replays[operation.key_index]);
             batch.charge_bytes(operation.row.iter().map(measure_heap_size).sum())?;
             let pending_byte_count = replay.skipped_writes.byte_count;
             let found = self.replay_operation(replay, operation, key_expiries);
-            for (id, conflict) in found.into_iter().filter(|_| !is_deletion) {
+            for (id, conflict) in found {
                 let values = conflict.lost_values.iter().chain(&conflict.winning_values);
                 let heap_size: usize = values.map(|(_, value)| measure_heap_size(value)).sum();
                 batch.charge_bytes(CONFLICT_BYTE_COUNT + heap_size)?;
@@ -235,12 +255,16 @@ impl<'a> ConflictSearch<'a> {
             Ok(())
         })?;
         for (key, mut replay) in batch.keys.iter().zip(replays) {
-            let found = match is_deletion {
-                true => self.find_late_row(&replay.state),
-                false => replay.last_applied.zip(replay.state.remove_expired_row(self.table, None)),
-            };
+            let expired =
+                replay.last_applied.zip(replay.state.remove_expired_row(self.table, None));
+            let mut found = Vec::from_iter(expired);
+            if self.is_retired && found.is_empty() {
+                let last_applied = replay.last_applied.filter(|_| self.has_late_removal);
+                found.extend(replay.late_row.remove_row(&replay.state, last_applied));
+            }
+            let found = found.into_iter();
             conflicts
-                .extend(found.and_then(|(id, conflict)| self.build_conflict(key, id, conflict)));
+                .extend(found.filter_map(|(id, conflict)| self.build_conflict(key, id, conflict)));
         }
         visit_batch(conflicts)
     }
@@ -282,10 +306,19 @@ impl<'a> ConflictSearch<'a> {
                     || replay.state.has_unseen_deletion(&provenance.commit);
                 is_concurrent && !table.expiries.is_aged(commit)
             });
+            let is_deletion = self.late_writes.is_some() && provenance.action.is_deletion();
+            let removed_row = replay.state.row.as_ref().filter(|_| is_deletion).cloned();
             let found = [
                 replay.upserts.add_operation(&table.schema, provenance, row, &replay.state),
                 replay.state.apply_operation(&table.schema, provenance, row),
             ];
+            if let Some(writes) = &self.late_writes {
+                let removed_row = removed_row.filter(|_| found.iter().all(Option::is_none));
+                let (rule, state) = ((writes, table.schema.id), &mut replay.state);
+                let late =
+                    replay.late_row.add_operation(rule, (id, provenance), state, removed_row);
+                conflicts.extend(late.map(|conflict| (id, conflict)));
+            }
             // Any other retained update or change of a key lacks its row because that has expired.
             let has_expired_row = *expiry_state == ExpiryState::Retained && !has_lost_to_deletion;
             let lacks_row =
@@ -297,10 +330,10 @@ impl<'a> ConflictSearch<'a> {
             conflicts.extend(skipped_writes.add_operation(&table.schema, id, provenance, state));
         }
         let kind = match self.seen_by_drop {
-            _ if matches!(provenance.action, Action::Skip(_)) => return conflicts,
-            Some(seen) if seen.contains_commit(commit) && !self.is_late_commit(&commit) => {
+            _ if self.is_retired || matches!(provenance.action, Action::Skip(_)) => {
                 return conflicts;
             }
+            Some(seen) if seen.contains_commit(commit) => return conflicts,
             _ if self.seals.is_void(commit) => ConflictKind::LostCommit,
             Some(_) if self.cut.contains_commit(commit) => ConflictKind::DroppedTable,
             _ => return conflicts,
@@ -341,4 +374,10 @@ impl<'a> ConflictSearch<'a> {
             winning_values: name_values(schema, conflict.winning_values),
         })
     }
+}
+
+fn has_deletions(table: &Table) -> SqlResult<bool> {
+    let segments = table.segments.iter().filter(|segment| segment.kind == SegmentKind::History);
+    let deletions = segments.map(|segment| segment.commits.find_deletions());
+    deletions.process_results(|mut deletions| deletions.any(|rows| !rows.is_empty()))
 }

@@ -151,6 +151,7 @@ impl Storage {
             let scope = ErasureScope { within: cut.clone(), outside, ..Default::default() };
             for table in replica.tables.values() {
                 let mut discarded = table.discarded.clone().unwrap_or_default();
+                replica.catalog.find_drop(table.schema.id).inspect(|seen| discarded.join(seen));
                 discarded.meet(cut);
                 if !scope.outside.covers(&discarded) || scope.has_deletions(table)? {
                     return Ok(true);

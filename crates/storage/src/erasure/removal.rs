@@ -42,6 +42,7 @@ impl Storage {
         if let Some(error) = self.maintenance.try_lock().and_then(|idle| idle.get_failure()) {
             return Err(error);
         }
+        let is_discarded = self.expedite_discards();
         if !state.replicas.values().all(|found| found.erasures.finished_commits.covers(commits)) {
             let now = self.clock.get_unix_microseconds();
             let release_time = now.wrapping_sub(self.options.discard_delay_microseconds);
@@ -55,7 +56,8 @@ impl Storage {
         let Some(_exclusion) = self.checkpoint_lock.try_lock() else { return Ok(false) };
         let writer = self.writer.lock();
         let is_old_log = |file: &FileId| matches!(*file, FileId::Log(number) if number < writer.erasure_file_number);
-        Ok(writer.manifest_file_number >= writer.erasure_file_number
+        Ok(is_discarded
+            && writer.manifest_file_number >= writer.erasure_file_number
             && !self.files.list_files()?.iter().any(is_old_log))
     }
 

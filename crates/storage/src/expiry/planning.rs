@@ -54,6 +54,13 @@ pub struct TimeReport {
     lowest_times: Vec<i64>,
 }
 
+impl TimeReport {
+    /// Returns the wall time that the clocks of a majority of `node_count` nodes have reached by `reports`.
+    pub fn find_majority_time(reports: &[Self], node_count: usize) -> Option<u64> {
+        reports.iter().map(|report| report.clock_time).sorted().rev().nth(node_count / 2)
+    }
+}
+
 /// A row of `system.expiries`.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct ExpirySummary {
@@ -117,8 +124,8 @@ impl Storage {
         reports: &[TimeReport],
         node_count: usize,
     ) -> Option<Mutation> {
-        let mut clock_times = reports.iter().map(|report| report.clock_time).sorted().rev();
-        let issue_time = i64::try_from(clock_times.nth(node_count / 2)?).ok()?;
+        let issue_time =
+            i64::try_from(TimeReport::find_majority_time(reports, node_count)?).ok()?;
         let catalog = self.get_catalog();
         let entries = round.tables.iter().enumerate().filter_map(|(index, (table, _))| {
             // The policy may have changed while the round waited for a node.

@@ -14,5 +14,6 @@ mod model;
 mod random_expiries;
 mod random_histories;
 mod random_migrations;
+mod random_purges;
 mod repair;
 mod support;

@@ -1,0 +1,206 @@
+//! Purges the generations that `DROP TABLE` and `TRUNCATE` have retired, as jobs of [`crate::purge`].
+//!
+//! One replica of each partition first copies the conflicts that the purge would remove, in as many
+//! commits as they need. The purge depends on those commits, so no cut lacks a conflict.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::{StreamExt, stream};
+use itertools::Itertools;
+use parking_lot::Mutex;
+use rumordb_replication::{CommitRequest, NodeState, Replication};
+use rumordb_storage::{
+    ConflictFilter, RetiredGeneration, TimeReport, build_forced_purge_conflicts,
+    build_generation_purge,
+};
+use rumordb_types::{
+    Clock, Cut, PartitionId, SqlError, SqlResult, SqlState, SystemClock, TableId, VersionVector,
+};
+
+use crate::node::{Node, convert_join_error};
+use crate::purge::{PurgeFrontier, PurgeJob, Urgency, run_purge_jobs};
+use crate::system::{fetch_time_reports, get_node_name, request_conflict_copies};
+
+/// The number of generations in one purge, which keeps its commit small.
+const JOB_GENERATION_COUNT: usize = 1024;
+/// The number of partitions whose conflicts are copied at the same time.
+const CONCURRENT_PARTITION_COUNT: usize = 16;
+/// How long a replica waits for the cut at which it copies.
+const CUT_TIMEOUT: Duration = Duration::from_secs(3);
+/// How long a statement waits for the members to confirm its purge, while all are up and otherwise.
+const STATEMENT_TIMEOUT: Duration = Duration::from_secs(10);
+const OUTAGE_STATEMENT_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Returns the purges of the whole recycle bin. Those of recent generations are optional.
+pub async fn list_purge_jobs(node: &Arc<Node>) -> Vec<PurgeJob> {
+    let (replication, storage) = (&node.replication, node.replication.get_storage());
+    let (catalog, period) = (storage.get_catalog(), storage.get_recycle_bin_period());
+    let is_due = |retired: &RetiredGeneration, now: u64| {
+        Duration::from_micros(now.saturating_sub(retired.unix_microseconds)) >= period
+    };
+    let mut now = SystemClock.get_unix_microseconds();
+    // One clock that is ahead must not empty the bin.
+    if catalog.list_retired_generations().any(|retired| is_due(retired, now)) {
+        let reports = fetch_time_reports(replication, Vec::new()).await;
+        let node_count = replication.list_node_states().len();
+        now = TimeReport::find_majority_time(&reports, node_count).unwrap_or(0);
+    }
+    let (due, recent) =
+        catalog.list_retired_generations().cloned().partition(|retired| is_due(retired, now));
+    let groups = [(due, Urgency::Due), (recent, Urgency::Optional)].into_iter();
+    groups.flat_map(|(group, urgency)| build_jobs(node, group, urgency, &Arc::default())).collect()
+}
+
+/// Purges `generations` now. Returns the token of the purges that it has committed, and an error if
+/// any generation stays.
+pub async fn purge_generations(
+    node: &Arc<Node>,
+    generations: Vec<Arc<RetiredGeneration>>,
+    urgency: Urgency,
+) -> (Cut, SqlResult<()>) {
+    let (replication, token) = (&node.replication, Arc::default());
+    let has_outage =
+        replication.list_node_states().iter().any(|(_, state)| *state == NodeState::Down);
+    let timeout = if has_outage { OUTAGE_STATEMENT_TIMEOUT } else { STATEMENT_TIMEOUT };
+    let jobs = build_jobs(node, generations.clone(), urgency, &token);
+    let result = run_purge_jobs(node, jobs, timeout).await.and_then(|blocking_nodes| {
+        let catalog = replication.get_storage().get_catalog();
+        if blocking_nodes.is_empty()
+            || generations.iter().all(|retired| catalog.is_purged(retired.id))
+        {
+            return Ok(());
+        }
+        let layout = replication.get_network().get_layout();
+        let names = blocking_nodes.into_iter().map(|id| get_node_name(&layout, id)).join(", ");
+        let message = format!(
+            "nodes {names} are unreachable or have an earlier transaction, which only PURGE overrides"
+        );
+        Err(SqlError::new(SqlState::DATA_UNAVAILABLE, message))
+    });
+    (std::mem::take(&mut token.lock()), result)
+}
+
+/// Returns the jobs that purge `generations`. Each joins its commit into `token`.
+fn build_jobs(
+    node: &Arc<Node>,
+    mut generations: Vec<Arc<RetiredGeneration>>,
+    urgency: Urgency,
+    token: &Arc<Mutex<Cut>>,
+) -> Vec<PurgeJob> {
+    generations.sort_by_key(|retired| retired.cut.timestamp);
+    let build_job = |generations: &[Arc<RetiredGeneration>]| {
+        let commits = generations.iter().flat_map(|retired| retired.list_commits());
+        let hiding_commits = commits.map(|commit| (commit.origin, commit.sequence)).collect();
+        // A full disk can keep a removal from being published, and must still be freed.
+        let required_commits = generations[0].list_commits().filter(|_| urgency == Urgency::Due);
+        let required_commits = required_commits.map(|id| (id.origin, id.sequence)).collect();
+        let (node, generations, token) = (node.clone(), generations.to_vec(), token.clone());
+        let mut job = PurgeJob::new(
+            hiding_commits,
+            list_table_names(&generations),
+            urgency,
+            move |frontier| async move {
+                let purge = commit_purge(&node, generations, urgency, frontier).await?;
+                token.lock().join(&purge);
+                Ok(())
+            },
+        );
+        job.required_commits = required_commits;
+        job
+    };
+    generations.chunks(JOB_GENERATION_COUNT).map(build_job).collect()
+}
+
+/// Copies the conflicts of those of `generations` that `frontier` permits, purges them, and returns the
+/// token of that commit.
+async fn commit_purge(
+    node: &Node,
+    mut generations: Vec<Arc<RetiredGeneration>>,
+    urgency: Urgency,
+    frontier: PurgeFrontier,
+) -> SqlResult<Cut> {
+    let replication = &node.replication;
+    let is_blocked = !frontier.blocking_nodes.is_empty();
+    generations.retain(|retired| {
+        is_blocked || retired.list_commits().all(|id| frontier.hiding_commits.contains_commit(id))
+    });
+    if generations.is_empty() {
+        return Ok(Cut::default());
+    }
+    let mut dependencies = frontier.cut.clone();
+    generations.iter().for_each(|retired| dependencies.join(&retired.cut));
+    let ids = generations.iter().map(|retired| retired.id).collect_vec();
+    let (read_plan, removals) =
+        (replication.choose_lookup_cut(&frontier.cut), dependencies.clone());
+    let requests = read_plan.layout.partitions.iter().map(|partition| {
+        let nodes = read_plan.get_replicas(partition.id);
+        request_conflict_copies(replication, nodes, partition.id, [&frontier.cut, &removals], &ids)
+    });
+    let mut results =
+        stream::iter(requests.collect_vec()).buffer_unordered(CONCURRENT_PARTITION_COUNT);
+    let mut failure = None;
+    while let Some(result) = results.next().await {
+        match result {
+            Ok(copies) => dependencies.join(&copies),
+            Err(error)
+                if is_blocked || urgency != Urgency::Due || error.state == SqlState::DISK_FULL =>
+            {
+                failure = Some(error)
+            }
+            Err(error) => return Err(error),
+        }
+    }
+    let ddl = [build_generation_purge(&generations)];
+    let mut mutations = ddl.to_vec();
+    if let Some(error) = failure {
+        tracing::warn!(%error, "a forced purge discards conflicts that it could not copy");
+        let names = list_table_names(&generations);
+        mutations.extend(build_forced_purge_conflicts(
+            &names,
+            &removals.vector,
+            "uncopied_conflicts",
+            "",
+        ));
+    }
+    let receipt = frontier.commit_purge(replication, &dependencies, mutations).await?;
+    let (storage, token) = (replication.get_storage().clone(), receipt.token.clone());
+    node.run_planning(move || storage.add_committed_ddl(receipt.id, &receipt.token, &ddl)).await?;
+    Ok(token)
+}
+
+/// Commits copies of the conflicts that `generations` have at `cut` in the local replica of `partition`.
+/// The commits depend on `removals`. Returns their token.
+///
+/// A full disk takes only the first commit, which fits its reserve.
+pub async fn copy_local_conflicts(
+    replication: Arc<Replication>,
+    partition: PartitionId,
+    (cut, removals): (VersionVector, Cut),
+    generations: Vec<TableId>,
+) -> SqlResult<Cut> {
+    replication.catch_up_to_cut(partition, &cut, CUT_TIMEOUT).await?;
+    let runtime = tokio::runtime::Handle::current();
+    let copy_conflicts = move || {
+        let (storage, mut last_token) = (replication.get_storage(), None);
+        let filter =
+            ConflictFilter { purged_generations: Some(&generations), ..Default::default() };
+        storage.copy_conflicts(partition, &cut, &filter, |copies| {
+            if last_token.is_some() && storage.is_disk_full() {
+                let message =
+                    format!("the disk has no space for the conflicts of partition {partition}");
+                return Err(SqlError::new(SqlState::DISK_FULL, message));
+            }
+            let token = last_token.take().unwrap_or_else(|| removals.clone());
+            let request = CommitRequest { token, mutations: vec![copies], ..Default::default() };
+            last_token = Some(runtime.block_on(replication.commit(request))?.token);
+            Ok(())
+        })?;
+        Ok(last_token.unwrap_or_default())
+    };
+    tokio::task::spawn_blocking(copy_conflicts).await.map_err(convert_join_error)?
+}
+
+fn list_table_names(generations: &[Arc<RetiredGeneration>]) -> Vec<String> {
+    generations.iter().map(|retired| retired.table_name.clone()).unique().collect()
+}
