@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use rumordb_replication::{CommitReceipt, CommitRequest, Replication};
 use rumordb_storage::build_erasure;
-use rumordb_types::{Clock, CommitId, Cut, SqlResult, SystemClock, VersionVector};
+use rumordb_types::{CommitId, Cut, SqlResult, VersionVector};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep, timeout_at};
@@ -56,7 +56,8 @@ pub async fn run_erasure_rounds(replication: Arc<Replication>) {
         sleep(interval / CHECKS_PER_INTERVAL).await;
         let cut = replication.get_stable_cut();
         let is_due = replication.get_storage().find_last_erasure(&cut.vector).is_none_or(|last| {
-            Duration::from_micros(SystemClock.get_unix_microseconds().abs_diff(last.0)) >= interval
+            Duration::from_micros(replication.get_cluster_time().0.saturating_sub(last.0))
+                >= interval
         });
         due_check_count = if is_due { due_check_count + 1 } else { 0 };
         // The nodes before this one may be unable to commit, so it checks too, but less often.

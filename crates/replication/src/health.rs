@@ -35,7 +35,7 @@ impl ReplicationHealth {
         view: &View,
         storage: &Storage,
         network: &Network,
-        unix_microseconds: u64,
+        (unix_microseconds, cluster_time): (u64, u64),
     ) -> Self {
         let layout = network.get_layout();
         let mut health = Self {
@@ -47,9 +47,9 @@ impl ReplicationHealth {
         };
         let late_nodes = view.list_completeness_times(unix_microseconds);
         for node in &layout.nodes {
-            let time = late_nodes.get(&node.id).copied().unwrap_or(unix_microseconds);
+            let time = late_nodes.get(&node.id).copied().unwrap_or(cluster_time);
             let lag = health.region_lags.entry(node.region.clone()).or_default();
-            *lag = Duration::from_micros(unix_microseconds.saturating_sub(time)).max(*lag);
+            *lag = Duration::from_micros(cluster_time.saturating_sub(time)).max(*lag);
         }
         let published = view.build_newest_cut().vector;
         for partition in layout.list_node_partitions(network.get_node_id()) {

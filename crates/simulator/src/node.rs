@@ -44,6 +44,8 @@ pub struct Node {
     /// A machine with power and without a process refuses connections.
     pub has_power: bool,
     pub clock_offset: Duration,
+    /// With a period, both clocks run 200 ppm fast in its first half and as slow in the second, as under NTP.
+    pub drift_period: Option<Duration>,
     pub boot_count: u32,
     pub process: Option<Process>,
     /// The time until which the process is frozen.
@@ -103,6 +105,7 @@ impl Node {
             disk_delay,
             has_power,
             clock_offset,
+            drift_period: None,
             boot_count: 0,
             process: None,
             resume_time,
@@ -110,8 +113,12 @@ impl Node {
     }
 
     pub fn get_time(&self, now: Duration) -> Time {
-        let unix_microseconds = EPOCH_MICROSECONDS + (now + self.clock_offset).as_micros() as u64;
-        Time { monotonic: now, unix_microseconds }
+        let drift = self.drift_period.map_or(Duration::ZERO, |period| {
+            let phase = Duration::from_nanos((now.as_nanos() % period.as_nanos()) as u64);
+            phase.min(period - phase) / 5000
+        });
+        let unix_microseconds = compute_true_time(now + drift + self.clock_offset);
+        Time { monotonic: now + drift, unix_microseconds }
     }
 
     pub fn start_process(
@@ -211,6 +218,11 @@ impl Node {
         let paths = ["log/live", "log/bulk"].into_iter().flat_map(|name| self.list_files(name));
         paths.map(|path| self.get_file_length(&path)).sum()
     }
+}
+
+/// Returns the microseconds since the Unix epoch that a correct clock shows at `now`.
+pub fn compute_true_time(now: Duration) -> u64 {
+    EPOCH_MICROSECONDS + now.as_micros() as u64
 }
 
 #[derive(Debug, Default)]

@@ -21,15 +21,16 @@ impl Clock for SystemClock {
     }
 }
 
-/// Microseconds since the Unix epoch, raised above the timestamp of every causal predecessor.
+/// A time of the cluster clock in microseconds, raised above the timestamp of every causal predecessor. That
+/// clock follows the fastest wall clock that any node has had, so a timestamp is no wall-clock time.
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
 )]
 pub struct HybridTimestamp(pub u64);
 
 impl HybridTimestamp {
-    /// Returns the least timestamp that exceeds `self` and is at least `unix_microseconds`.
-    pub fn compute_successor(self, unix_microseconds: u64) -> Self {
-        Self(unix_microseconds.max(self.0.saturating_add(1)))
+    /// Returns the least timestamp that exceeds `self` and is at least `cluster_time`.
+    pub fn compute_successor(self, cluster_time: u64) -> Self {
+        Self(cluster_time.max(self.0.saturating_add(1)))
     }
 }

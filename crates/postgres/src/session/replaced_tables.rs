@@ -6,7 +6,6 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use chrono::Utc;
 use datafusion::datasource::provider_as_source;
 use datafusion::logical_expr::LogicalPlanBuilder;
 use futures::TryStreamExt;
@@ -106,7 +105,7 @@ impl Session {
             self.transaction.assumptions.ddl_targets.push((index, committed.clone(), table_use));
             if table_use == TableUse::Replacement {
                 let cut = self.build_visible_cut();
-                let time = Utc::now().timestamp_micros() as u64;
+                let time = self.node.replication.get_cluster_time().0;
                 let filter = WriteFilter {
                     generation: table.schema.id,
                     excluded_commits: cut.vector,

@@ -282,7 +282,8 @@ impl Session {
         if let Some(catalog) = &catalog {
             let names = self.script_steps.dropped_names.iter().chain(&dropped_names);
             let dropped_names = Vec::from_iter(names.map(String::as_str));
-            let time = self.token.timestamp.compute_successor(Utc::now().timestamp_micros() as u64);
+            let time =
+                self.token.timestamp.compute_successor(self.node.replication.get_cluster_time().0);
             let first_loads =
                 catalog.finish_transaction(&mut mutations, &dropped_names, rand::random(), time)?;
             Box::pin(self.check_keys_are_new_at_cut(&first_loads, &mutations, cut.as_ref()))

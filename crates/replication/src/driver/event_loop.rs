@@ -66,8 +66,8 @@ impl EventLoop {
         let mut reservations = FetchReservations::default();
         'running: loop {
             let time = Time {
-                monotonic: self.start_time.elapsed(),
                 unix_microseconds: self.clock.get_unix_microseconds(),
+                monotonic: self.start_time.elapsed(),
             };
             for action in self.protocol.handle_events(time, events.drain(..)) {
                 self.perform_action(action, &mut responders, &reservations);

@@ -15,8 +15,8 @@ use rumordb_filesystem::FileSystem;
 use rumordb_network::Network;
 use rumordb_storage::Storage;
 use rumordb_types::{
-    ClientId, Clock, CommitId, Cut, Layout, NodeId, PartitionId, SqlError, SqlResult, SqlState,
-    VersionVector,
+    ClientId, Clock, CommitId, Cut, HybridTimestamp, Layout, NodeId, PartitionId, SqlError,
+    SqlResult, SqlState, VersionVector,
 };
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::Instant;
@@ -512,8 +512,14 @@ impl Replication {
 
     /// Returns the figures that an operator watches.
     pub fn measure_health(&self) -> ReplicationHealth {
-        let time = self.clock.get_unix_microseconds();
-        ReplicationHealth::measure(&self.view.load(), &self.storage, &self.network, time)
+        let times = (self.clock.get_unix_microseconds(), self.get_cluster_time().0);
+        ReplicationHealth::measure(&self.view.load(), &self.storage, &self.network, times)
+    }
+
+    /// Returns the time of the cluster clock, which commit timestamps follow. It can be ahead of all wall
+    /// clocks by any amount, and can jump forward.
+    pub fn get_cluster_time(&self) -> HybridTimestamp {
+        self.view.load().get_cluster_time(self.start_time.elapsed())
     }
 
     /// Returns the storage of this node.

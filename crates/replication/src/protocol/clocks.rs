@@ -1,139 +1,251 @@
-//! Estimates of the wall clocks of the other nodes.
+//! Keeps the cluster clocks of the nodes equal, and across restarts. `cluster_clock` has the clock itself.
 //!
-//! A commit cannot learn the timestamps of its client's writes at an unreachable node. Those can follow
-//! the clock of any node behind the partition. So during an outage commits take the time of the fastest
-//! clock, on both sides, and keep their order in the replay. `completeness` uses the estimates too.
+//! Two nodes exchange *readings* when one of them boots, returns or has its wall clock set. A node that a
+//! reading makes jump passes it on to a few others. The questions of `gossip` and the messages about clients
+//! carry a reading too, which follows a drift. A delayed reading is too low, and so has no effect.
 //!
-//! Two nodes exchange their times when one of them boots, returns or has its clock set. The questions of
-//! `gossip` carry a time too, which follows a drift. A node that boots also gets the estimates of its peers,
-//! for the nodes that it cannot reach. An estimate is too low by the delay of its report.
+//! A node stores its clock every few seconds, and never starts below that time. It cannot tell the time for
+//! which it was stopped from a change of its wall clock. So if it had a lead, it takes the time of a peer, and
+//! only without an answer adds the stored lead to its wall clock. Its commits wait for that.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use itertools::Itertools;
-use rumordb_types::{ConflictRule, HybridTimestamp, NodeId};
+use rand::seq::IteratorRandom;
+use rumordb_types::{HybridTimestamp, NodeId};
+use serde::{Deserialize, Serialize};
 
-use super::Message;
+use super::cluster_clock::{ClusterClock, JUMP_MICROSECONDS, RunningClock, SLOWDOWN_DIVISOR};
 use super::context::Context;
+use super::{Lane, Message, Time};
+use crate::worker::Job;
 
-/// A larger change of the wall clock against the monotonic one is reported to all nodes.
-const MAX_STEP_MICROSECONDS: u64 = 500_000;
-/// The interval and the number of the samples of the readable cut's timestamp.
-const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
-const MAX_SAMPLE_COUNT: usize = 32;
+const STORE_INTERVAL: Duration = Duration::from_secs(2);
+/// How long a node that has had a lead waits for the time of a peer after its boot.
+const START_TIMEOUT: Duration = Duration::from_secs(1);
+/// The cluster clock is slowed while the lead of every member exceeds this.
+const MAX_LEAD_MICROSECONDS: u64 = 20_000;
+/// The number of nodes to which a node passes a jump on.
+const JUMP_RECEIVER_COUNT: usize = 8;
 
-#[derive(Default)]
+/// The cluster clock of the sender of a message.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ClockReading {
+    time: u64,
+    /// The sender's lead, which no delay of the message changes. It is `None` until its clock has started.
+    lead: Option<u64>,
+}
+
+/// The clock state that survives a restart.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct StoredClock {
+    time: u64,
+    lead: u64,
+    is_slowed: bool,
+    is_lower_bound: bool,
+    peer_leads: BTreeMap<NodeId, u64>,
+}
+
 pub(super) struct Clocks {
-    /// The monotonic start of each sampled interval, and the last timestamp of the readable cut in it.
-    readable_timestamps: VecDeque<(Duration, HybridTimestamp)>,
-    /// The last wall-clock time that each node has reported, and the monotonic time of its arrival.
-    reports: BTreeMap<NodeId, (u64, Duration)>,
-    /// The nodes whose process has ended. They take no write behind a partition.
-    pub exited_nodes: BTreeSet<NodeId>,
+    cluster: ClusterClock,
+    /// The wall clock of each other node that has reported its lead.
+    wall_clocks: BTreeMap<NodeId, RunningClock>,
+    /// Until the clock has started: the stored state, and the time that it implies at the boot.
+    pending_start: Option<(StoredClock, RunningClock)>,
+    /// Whether the clock has jumped to a commit's timestamp, of unknown age, and no peer has confirmed it since.
+    is_lower_bound: bool,
+    /// Whether the wall clock has jumped, or the clock has started without a peer, and the peers do not know.
+    is_exchange_due: bool,
+    store_time: Duration,
+    pub is_storing: bool,
+}
+
+/// The clocks of a node at the moment at which it has built a view.
+#[derive(Clone, Debug)]
+pub(super) struct ClockSnapshot {
+    pub clock: RunningClock,
+    pub time: u64,
+    /// It is `None` if the clock may be behind by any amount.
+    lead: Option<u64>,
+    /// The leads of other nodes that exceed `lead` by over a jump.
+    higher_leads: BTreeMap<NodeId, u64>,
+}
+
+impl ClockSnapshot {
+    /// Returns a wall-clock time that is not after the moment at which the cluster clock showed `time`, by the
+    /// clock of `node` and by that of this node. It is up to a second too late, so that it rarely changes.
+    pub fn convert_to_wall_time(&self, node: NodeId, time: u64) -> Option<u64> {
+        let lead = self.higher_leads.get(&node).copied().or(self.lead)?;
+        // A jump since then has raised the lead, and the slowdown may have lowered it.
+        let past_lead = lead.saturating_add(self.time.saturating_sub(time) / SLOWDOWN_DIVISOR);
+        Some(time.saturating_sub(past_lead - past_lead % 1_000_000))
+    }
+}
+
+impl Clocks {
+    pub fn new(stored: StoredClock, time: Time) -> Self {
+        let stored_wall_time = stored.time.saturating_sub(stored.lead);
+        let downtime = time.unix_microseconds.saturating_sub(stored_wall_time);
+        let stored_clock = RunningClock::new(stored.time, Duration::ZERO);
+        let implied_time = RunningClock { is_slowed: stored.is_slowed, ..stored_clock }
+            .get_time(Duration::from_micros(downtime));
+        Self {
+            cluster: ClusterClock::new(stored.time, time),
+            wall_clocks: BTreeMap::new(),
+            is_lower_bound: stored.is_lower_bound,
+            pending_start: Some((stored, RunningClock::new(implied_time, time.monotonic))),
+            is_exchange_due: false,
+            store_time: time.monotonic,
+            is_storing: false,
+        }
+    }
+
+    /// Returns whether commits may take timestamps.
+    pub fn is_started(&self) -> bool {
+        self.pending_start.is_none()
+    }
+
+    /// Does what [`ClusterClock::find_lowest_time`] does.
+    pub fn find_lowest_time(&self, window_microseconds: u64) -> u64 {
+        self.cluster.find_lowest_time(Duration::from_micros(window_microseconds))
+    }
 }
 
 impl Context {
-    pub fn record_clock_time(&mut self, node: NodeId, unix_microseconds: u64) {
-        self.clocks.reports.insert(node, (unix_microseconds, self.now));
-    }
-
-    /// Returns the current wall-clock time of `node`, or that of this node if it is unknown.
-    pub fn estimate_clock_time(&self, node: NodeId) -> u64 {
-        let report = self.clocks.reports.get(&node).filter(|_| node != self.node);
-        report.map_or(self.unix_microseconds, |report| self.extrapolate_report(report))
-    }
-
-    /// Returns the current time of the fastest wall clock among the members.
-    pub fn estimate_latest_time(&self) -> u64 {
-        self.estimate_latest_time_of(self.topology.list_nodes())
-    }
-
-    /// Returns the same for the members that may be running. An operator may have stopped a node to
-    /// correct its clock, and timestamps never decrease.
-    pub fn estimate_latest_writer_time(&self) -> u64 {
-        let nodes = self.topology.list_nodes();
-        self.estimate_latest_time_of(nodes.filter(|node| !self.clocks.exited_nodes.contains(node)))
-    }
-
-    fn estimate_latest_time_of(&self, nodes: impl Iterator<Item = NodeId>) -> u64 {
-        let members = nodes.filter(|&node| !self.peers.states.removed.contains(node));
-        members.map(|node| self.estimate_clock_time(node)).fold(self.unix_microseconds, u64::max)
-    }
-
-    /// Returns the microseconds by which the wall clock is ahead of those of half of the nodes.
-    pub fn estimate_clock_lead(&self) -> u64 {
-        self.estimate_median_time().map_or(0, |time| self.unix_microseconds.saturating_sub(time))
-    }
-
-    /// Returns the wall-clock time, or the time that most nodes have reached if that is much later. The
-    /// conflict rule takes a deletion with an old timestamp for one that every node has seen.
-    pub fn estimate_commit_time(&self) -> u64 {
-        let median = self.estimate_median_time();
-        let limit = self.unix_microseconds + ConflictRule::VISIBILITY_DELAY_MICROSECONDS / 2;
-        median.filter(|&time| time > limit).unwrap_or(self.unix_microseconds)
-    }
-
-    /// Returns the latest time that the clocks of more than half of the nodes have reached.
-    fn estimate_median_time(&self) -> Option<u64> {
-        let nodes = self.topology.list_nodes();
-        let mut times = nodes.map(|node| self.estimate_clock_time(node)).sorted();
-        times.nth(times.len().saturating_sub(1) / 2)
-    }
-
-    pub fn record_readable_timestamp(&mut self, timestamp: HybridTimestamp) {
-        let samples = &mut self.clocks.readable_timestamps;
-        match samples.back_mut() {
-            Some((start, last)) if self.now < *start + SAMPLE_INTERVAL => *last = timestamp,
-            _ => samples.push_back((self.now, timestamp)),
+    /// Moves all clocks to `time`.
+    pub fn set_time(&mut self, time: Time) {
+        (self.now, self.unix_microseconds) = (time.monotonic, time.unix_microseconds);
+        if self.clocks.cluster.advance_to(time) {
+            self.clocks.is_exchange_due = true;
+            self.record_clock_change();
         }
-        if samples.len() > MAX_SAMPLE_COUNT {
-            samples.pop_front();
+        let Some((stored, implied_clock)) = &self.clocks.pending_start else { return };
+        let implied_time = implied_clock.get_time(self.now);
+        let has_lead =
+            stored.lead > JUMP_MICROSECONDS || self.clocks.cluster.get_lead() > JUMP_MICROSECONDS;
+        if !has_lead || self.peers.neighbors.is_empty() {
+            self.start_clock(implied_time);
+        } else if self.now >= self.boot_time + START_TIMEOUT {
+            self.start_clock(implied_time);
+            self.clocks.is_exchange_due = true;
         }
     }
 
-    /// Returns the timestamp of the readable cut at about `unix_microseconds`, or 0 if it is unknown.
-    pub fn find_readable_timestamp(&self, unix_microseconds: u64) -> HybridTimestamp {
-        let age = Duration::from_micros(self.unix_microseconds.saturating_sub(unix_microseconds));
-        let mut samples = self.clocks.readable_timestamps.iter();
-        let sample = samples.rfind(|&&(start, _)| start + age <= self.now);
-        sample.map_or(HybridTimestamp(0), |&(_, timestamp)| timestamp)
+    /// Returns the time of the cluster clock, in microseconds. Only this time compares with timestamps.
+    pub fn get_cluster_time(&self) -> u64 {
+        self.clocks.cluster.get_time()
     }
 
-    fn extrapolate_report(&self, &(time, arrival_time): &(u64, Duration)) -> u64 {
-        time.saturating_add(self.now.saturating_sub(arrival_time).as_micros() as u64)
+    pub fn read_clock(&self) -> ClockReading {
+        let lead = self.clocks.is_started().then(|| self.clocks.cluster.get_lead());
+        ClockReading { time: self.get_cluster_time(), lead }
     }
 
-    /// Exchanges times with `node`. With `has_booted` that node also gets the estimates of this one.
-    pub fn start_clock_exchange(&mut self, node: NodeId, has_booted: bool) {
-        let reports = self.clocks.reports.iter().filter(|_| has_booted);
-        let estimates = reports.map(|(&node, report)| (node, self.extrapolate_report(report)));
-        let (time, estimates) = (self.unix_microseconds, estimates.collect());
-        self.send_control_message(node, Message::ClockQuestion { time, estimates });
-    }
-
-    pub fn answer_clock_question(
-        &mut self,
-        sender: NodeId,
-        time: u64,
-        estimates: &[(NodeId, u64)],
-    ) {
-        for &(node, time) in estimates.iter().filter(|(node, _)| *node != self.node) {
-            self.clocks.reports.entry(node).or_insert((time, self.now));
+    pub(super) fn build_clock_snapshot(&self) -> ClockSnapshot {
+        let lead = self.read_clock().lead.filter(|_| !self.clocks.is_lower_bound);
+        let is_higher = |&(_, other): &(NodeId, u64)| {
+            lead.is_some_and(|lead| other.saturating_sub(lead) > JUMP_MICROSECONDS)
+        };
+        ClockSnapshot {
+            clock: self.clocks.cluster.clock,
+            time: self.get_cluster_time(),
+            lead,
+            higher_leads: self.list_peer_leads().filter(is_higher).collect(),
         }
-        self.record_clock_time(sender, time);
-        self.send_control_message(sender, Message::ClockReply { time: self.unix_microseconds });
     }
 
-    /// Exchanges times with all nodes if the wall clock has been set since the last call.
-    pub fn detect_clock_step(&mut self) {
-        let previous = self.clocks.reports.insert(self.node, (self.unix_microseconds, self.now));
-        let expected_time = previous.map(|report| self.extrapolate_report(&report));
-        if expected_time
-            .is_some_and(|time| time.abs_diff(self.unix_microseconds) > MAX_STEP_MICROSECONDS)
+    /// Adopts the time of `sender` if it is later, and returns whether it is over a jump behind.
+    pub fn record_clock_reading(&mut self, sender: NodeId, reading: ClockReading) -> bool {
+        let ClockReading { time, lead: Some(lead) } = reading else { return false };
+        if sender == self.node {
+            return false;
+        }
+        // A peer that is behind the stored time has lost its own.
+        if self.clocks.pending_start.as_ref().is_some_and(|(stored, _)| time >= stored.time) {
+            self.start_clock(time);
+        }
+        if self.clocks.cluster.raise_to(time) {
+            self.announce_jump();
+            self.start_clock_exchange(sender);
+        }
+        let wall_time = self.get_cluster_time().saturating_sub(lead);
+        self.clocks.wall_clocks.insert(sender, RunningClock::new(wall_time, self.now));
+        let is_lagging = self.clocks.cluster.record_lagging_time(time);
+        self.clocks.is_lower_bound &= is_lagging;
+        is_lagging
+    }
+
+    /// Raises the clock to the `timestamp` of a commit if that is a jump, as for the data of a release without
+    /// this clock. Each commit of a burst adds a microsecond to the timestamps, which must not move the clock.
+    pub fn record_timestamp(&mut self, timestamp: HybridTimestamp) {
+        if self.clocks.is_started()
+            && timestamp.0.saturating_sub(self.get_cluster_time()) > JUMP_MICROSECONDS
         {
-            let nodes: Vec<_> = self.peers.list_live_neighbors().collect();
-            nodes.into_iter().for_each(|node| self.start_clock_exchange(node, false));
+            self.clocks.cluster.raise_to(timestamp.0);
+            self.clocks.is_lower_bound = true;
+            self.announce_jump();
         }
+    }
+
+    pub fn start_clock_exchange(&mut self, node: NodeId) {
+        self.send_control_message(node, Message::ClockQuestion(self.read_clock()));
+    }
+
+    pub fn answer_clock_question(&mut self, sender: NodeId, reading: ClockReading) {
+        self.record_clock_reading(sender, reading);
+        self.send_control_message(sender, Message::ClockReply(self.read_clock()));
+    }
+
+    /// Starts the exchanges and the write that are due.
+    pub fn advance_clocks(&mut self) {
+        if !self.clocks.is_started() {
+            self.is_due(self.boot_time + START_TIMEOUT);
+            return;
+        }
+        if std::mem::take(&mut self.clocks.is_exchange_due) {
+            let nodes: Vec<_> = self.peers.list_live_neighbors().collect();
+            nodes.into_iter().for_each(|node| self.start_clock_exchange(node));
+        }
+        if self.clocks.is_storing || !self.is_due(self.clocks.store_time) {
+            return;
+        }
+        let (lead, peer_leads) = (self.clocks.cluster.get_lead(), self.list_peer_leads().collect());
+        let is_slowed = lead > MAX_LEAD_MICROSECONDS
+            && self.list_peer_leads().all(|(_, lead)| lead > MAX_LEAD_MICROSECONDS);
+        self.clocks.cluster.set_slowed(is_slowed);
+        let (time, is_lower_bound) = (self.get_cluster_time(), self.clocks.is_lower_bound);
+        let stored = StoredClock { time, lead, is_slowed, is_lower_bound, peer_leads };
+        self.run_job(Lane::Live, Job::StoreClock(stored));
+        (self.clocks.store_time, self.clocks.is_storing) = (self.start_timer(STORE_INTERVAL), true);
+    }
+
+    /// Starts the clock at `time` or later. No commit has taken an earlier time, so this is no jump.
+    fn start_clock(&mut self, time: u64) {
+        let Some((stored, _)) = self.clocks.pending_start.take() else { return };
+        let now = Time { monotonic: self.now, unix_microseconds: self.unix_microseconds };
+        self.clocks.cluster = ClusterClock::new(time.max(self.get_cluster_time()), now);
+        for (node, lead) in stored.peer_leads {
+            let wall_time = self.get_cluster_time().saturating_sub(lead);
+            self.clocks.wall_clocks.insert(node, RunningClock::new(wall_time, self.now));
+        }
+        self.record_clock_change();
+    }
+
+    fn announce_jump(&mut self) {
+        for node in self.peers.list_live_neighbors().sample(&mut self.random, JUMP_RECEIVER_COUNT) {
+            self.start_clock_exchange(node);
+        }
+        self.record_clock_change();
+    }
+
+    /// Has the clock stored, and a new view built.
+    fn record_clock_change(&mut self) {
+        (self.clocks.store_time, self.peers.is_changed) = (self.now, true);
+    }
+
+    fn list_peer_leads(&self) -> impl Iterator<Item = (NodeId, u64)> {
+        let (time, clocks) = (self.get_cluster_time(), self.clocks.wall_clocks.iter());
+        (clocks.filter(|&(&node, _)| !self.peers.states.removed.contains(node)))
+            .map(move |(&node, clock)| (node, time.saturating_sub(clock.get_time(self.now))))
     }
 }

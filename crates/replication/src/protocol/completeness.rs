@@ -4,9 +4,8 @@
 //! and its stall, so it shows that the node has no other overdue commits. A node that misses the rounds
 //! is *silent*, whatever its heartbeats say. Rounds pause while the cluster is idle and has no fault.
 //!
-//! The *completeness time* of a node follows the clock for as long as no notice names it. It then
-//! stands still, so it precedes each missing write, whichever faults follow one another. The clock is
-//! that of this node or of the other one, whichever is behind.
+//! The *completeness time* of a node follows the cluster clock for as long as no notice names it. It then
+//! stands still, so it precedes each missing write, whichever faults follow one another.
 
 use std::cmp::Ordering;
 use std::collections::BTreeMap;
@@ -53,7 +52,7 @@ pub(super) struct Completeness {
     expiry_times: BTreeMap<NodeId, Duration>,
     /// The earliest time at which a node can become silent.
     check_time: Duration,
-    /// By the wall clock. A node has none until it has reported to this boot.
+    /// By the cluster clock. A node has none until it has reported to this boot.
     times: BTreeMap<NodeId, u64>,
     /// For each node without such a time, the earliest estimate so far. A later one may no longer
     /// have the start of a stall, whose commits are not yet readable.
@@ -104,17 +103,14 @@ impl Completeness {
         is_new_cluster: bool,
         estimate_time: impl Fn(NodeId) -> Option<u64>,
     ) -> BTreeMap<NodeId, u64> {
-        let latest_time = context.estimate_latest_time();
+        let clock_time = context.clocks.find_lowest_time(DETECTION_DELAY_MICROSECONDS);
+        let time = clock_time.saturating_sub(DETECTION_DELAY_MICROSECONDS);
         for node in context.topology.list_nodes() {
-            let clock_time = context.estimate_clock_time(node).min(context.unix_microseconds);
-            let time = clock_time.saturating_sub(DETECTION_DELAY_MICROSECONDS);
             if self.reported_nodes.contains(node) && !late_nodes.contains(node) {
                 self.times.insert(node, time);
             } else if is_new_cluster || is_joining(context, node) {
                 self.times.entry(node).or_insert(time);
             } else if let Some(time) = estimate_time(node) {
-                // It derives from timestamps, which can follow the fastest clock.
-                let time = time.saturating_sub(latest_time - clock_time);
                 let estimate = self.estimates.entry(node).or_insert(time);
                 *estimate = time.min(*estimate);
             }

@@ -10,7 +10,7 @@ use rumordb_network::TrafficClass;
 use rumordb_types::{NodeId, OriginId, PartitionId, SqlResult};
 
 use super::clients::MirrorReporter;
-use super::clocks::Clocks;
+use super::clocks::{Clocks, StoredClock};
 use super::followers::Followers;
 use super::peers::Peers;
 use super::proxies::{Proxies, can_use_proxy};
@@ -31,6 +31,7 @@ pub(super) struct Context {
     pub boot_time: Duration,
     pub topology: Arc<Topology>,
     pub now: Duration,
+    /// The wall clock. Timestamps follow [`Self::get_cluster_time`] instead.
     pub unix_microseconds: u64,
     pub clocks: Clocks,
     pub peers: Peers,
@@ -56,7 +57,7 @@ impl Context {
         topology: Arc<Topology>,
         options: &ReplicationOptions,
         seed: u64,
-        time: Time,
+        (time, stored_clock): (Time, StoredClock),
     ) -> Self {
         let random = Xoshiro256PlusPlus::seed_from_u64(seed);
         Self {
@@ -65,7 +66,7 @@ impl Context {
             boot_time: time.monotonic,
             now: time.monotonic,
             unix_microseconds: time.unix_microseconds,
-            clocks: Clocks::default(),
+            clocks: Clocks::new(stored_clock, time),
             peers: Peers::new(node, &topology),
             followers: Followers::default(),
             mirror_placement: options.mirror_placement,

@@ -29,10 +29,7 @@ impl Protocol {
                 message.into_iter().for_each(|message| self.handle_message(sender, message));
             }
             Event::MembershipChanged(down_nodes) => self.handle_membership(&down_nodes),
-            Event::ExitedNodesChanged(nodes) => {
-                self.context.clocks.exited_nodes.clone_from(&nodes);
-                self.clients.set_exited_nodes(nodes)
-            }
+            Event::ExitedNodesChanged(nodes) => self.clients.set_exited_nodes(nodes),
             Event::JobFinished(lane, result) => self.handle_job_result(lane, result),
             Event::SendFailed(node, id) => self.expire_transfer(node, id),
             Event::PullProgress(id) => self.anti_entropy.extend_pull(&self.context, id),
@@ -123,7 +120,7 @@ impl Protocol {
         let returned_nodes = context.peers.update_membership(down_nodes);
         for &node in &returned_nodes {
             self.returns.add_node(context, node);
-            context.start_clock_exchange(node, false);
+            context.start_clock_exchange(node);
         }
         self.clients.update_membership(context, &returned_nodes);
         if !returned_nodes.is_empty() {
@@ -458,16 +455,16 @@ impl Protocol {
         let Self { context, gossiper, .. } = self;
         match message {
             Message::Gossip(gossip) => gossiper.merge_state(context, sender, &gossip),
-            Message::ClockQuestion { time, estimates } => {
-                context.answer_clock_question(sender, time, &estimates)
-            }
-            Message::ClockReply { time } => context.record_clock_time(sender, time),
+            Message::ClockQuestion(reading) => context.answer_clock_question(sender, reading),
+            Message::ClockReply(reading) => _ = context.record_clock_reading(sender, reading),
             Message::PartialFrontier { frontier, undeferred, gossip } => {
                 gossiper.merge_state(context, sender, &gossip);
                 self.partial_frontiers.add_frontier(sender, frontier, undeferred);
             }
-            Message::GossipQuestion { time } => {
-                context.record_clock_time(sender, time);
+            Message::GossipQuestion { clock } => {
+                if context.record_clock_reading(sender, clock) {
+                    context.start_clock_exchange(sender);
+                }
                 gossiper.send_state(context, sender)
             }
             Message::FrontierQuestion(commit) => gossiper.add_question(sender, commit),
@@ -549,7 +546,7 @@ impl Protocol {
 
     fn answer_hello(&mut self, sender: NodeId) {
         self.retirement.send_layers(&mut self.context, sender);
-        self.context.start_clock_exchange(sender, true);
+        self.context.start_clock_exchange(sender);
         let mut mirrored = VersionVector::default();
         for (&origin, holder) in
             self.holders.iter_mut().filter(|(origin, _)| origin.get_node() == sender)
@@ -632,6 +629,7 @@ impl Protocol {
             JobResult::LayoutStored { topology, result } => {
                 self.handle_stored_layout(topology, result)
             }
+            JobResult::ClockStored => context.clocks.is_storing = false,
             JobResult::VoidDiscardFound => self.scrubber.record_read_failure(),
             JobResult::VoidDdlFound(commit) => {
                 self.sealer.postpone_void_ddl_search(&mut self.context);

@@ -24,7 +24,7 @@ use crate::{
 pub struct Time {
     /// The time since any fixed moment. It never decreases, and all timeouts use it.
     pub monotonic: Duration,
-    /// The wall clock, for timestamps and notices. It may be wrong.
+    /// The wall clock, which may be wrong. It is read before `monotonic`, so that a delay between the two gains no time.
     pub unix_microseconds: u64,
 }
 
@@ -133,6 +133,8 @@ pub enum JobResult {
     ReplicaScrubbed { requester: NodeId, id: u64, result: ScrubResult },
     /// The state of `topology` is durable, and `result` has all stored replicas, unless it is an error.
     LayoutStored { topology: Arc<Topology>, result: SqlResult<Vec<(Partition, VersionVector)>> },
+    /// The write of the clock file has ended, with or without success.
+    ClockStored,
     /// The repair of a replica has taken a step, or has failed.
     RepairAdvanced(Option<RepairStep>),
     /// The answer to the value request `id` of `requester`.

@@ -294,8 +294,8 @@ impl Gossiper {
             if self.fast_exchange_count > 0 {
                 self.send_state(context, node);
             }
-            let time = context.unix_microseconds;
-            context.send_control_message(node, Message::GossipQuestion { time });
+            let clock = context.read_clock();
+            context.send_control_message(node, Message::GossipQuestion { clock });
         }
     }
 

@@ -40,7 +40,7 @@ pub(super) struct Holder {
     pub unreadable_sequence: u64,
     /// The dependency that was last asked for, and when to ask again.
     awaited_dependency: Option<(CommitId, Duration)>,
-    /// A sequence that awaits its publication, when that is overdue, and the wall-clock time at
+    /// A sequence that awaits its publication, when that is overdue, and the cluster time at
     /// which the wait began.
     awaited_publication: Option<(u64, Duration, u64)>,
 }
@@ -187,7 +187,7 @@ impl Holder {
         }
     }
 
-    /// Returns the wall-clock time since which commits that this node pushes have waited for `frontier`, if
+    /// Returns the cluster time since which commits that this node pushes have waited for `frontier`, if
     /// that is longer than ordinary staleness.
     pub fn detect_stall(&mut self, context: &mut Context, frontier: &Frontier) -> Option<u64> {
         let origin = self.origin;
@@ -203,7 +203,8 @@ impl Holder {
             + compute_stall_timeout(context);
         // The commits of another boot or node have waited before this node began to push them.
         let first_timestamp = self.held.first_timestamp.filter(|_| !context.is_open_origin(origin));
-        let start_time = first_timestamp.map_or(context.unix_microseconds, |timestamp| timestamp.0);
+        let start_time =
+            first_timestamp.map_or(context.get_cluster_time(), |timestamp| timestamp.0);
         let &mut (_, deadline, start_time) =
             self.awaited_publication.get_or_insert((end, deadline, start_time));
         context.is_due(deadline).then_some(start_time)

@@ -21,7 +21,7 @@ use super::log_import::{ImportProgress, LogRange};
 use super::replica_import::{OfferedReplica, StoredCut};
 use super::retirement::CompactGossip;
 use super::sealing::Inventory;
-use super::{Lane, ScrubRequest, ScrubResult, SetId};
+use super::{ClockReading, Lane, ScrubRequest, ScrubResult, SetId};
 use crate::LayoutState;
 use crate::batch::Batch;
 use crate::codec::{CompressedDeltas, decode_value, encode_value};
@@ -76,8 +76,8 @@ pub enum Message {
     Gossip(Gossip),
     /// The sender's frontier, as its differences from a base.
     CompactGossip(Box<CompactGossip>),
-    /// Asks for the receiver's frontier. The sender's wall clock shows `time`.
-    GossipQuestion { time: u64 },
+    /// Asks for the receiver's frontier.
+    GossipQuestion { clock: ClockReading },
     /// Asks for the receiver's bases.
     LayersQuestion,
     /// The sender's bases.
@@ -186,10 +186,10 @@ pub enum Message {
     /// outside the first is deferred.
     PartialFrontier { frontier: Arc<Frontier>, undeferred: VersionVector, gossip: Gossip },
 
-    /// The sender's wall-clock time, and its estimates of those of other nodes.
-    ClockQuestion { time: u64, estimates: Vec<(NodeId, u64)> },
-    /// The sender's wall-clock time.
-    ClockReply { time: u64 },
+    /// The sender's clock. It asks for that of the receiver.
+    ClockQuestion(ClockReading),
+    /// The sender's clock.
+    ClockReply(ClockReading),
 
     /// A message that confirms a frontier for a purge.
     Confirmation(ConfirmationMessage),
@@ -314,7 +314,7 @@ pub struct Gossip {
     pub(crate) layout: LayoutProgress,
     /// How often each node has entered or left recovery: odd while it is recovering.
     pub(crate) recovery_counters: BTreeMap<NodeId, u32>,
-    /// For each node, a version and the wall-clock time since which its publication is overdue.
+    /// For each node, a version and the cluster time since which its publication is overdue.
     pub(crate) stalls: BTreeMap<NodeId, (u32, Option<u64>)>,
     pub(crate) reports: ReportRound,
 }

@@ -18,6 +18,8 @@
 //! 6. `scrub` replaces a replica whose files are damaged.
 //! 7. `retirement` and `bases` remove its origin from messages, once that is closed.
 //!
+//! Timestamps come from `cluster_clock`, which `clocks` keeps equal among the nodes.
+//!
 //! `layout_change` moves replicas when nodes are added or removed, and `log_import` and
 //! `replica_import` recover the commits of a node that returns after its removal. `confirmation` finds
 //! the frontiers at which hidden data may be destroyed.
@@ -28,6 +30,7 @@ mod chains;
 mod checkpoint;
 mod clients;
 mod clocks;
+mod cluster_clock;
 mod completeness;
 mod confirmation;
 mod context;
@@ -88,6 +91,7 @@ pub use self::checkpoint::Checkpoint;
 use self::checkpoint::{Checkpointer, CurrentState};
 pub use self::clients::{Access, ClientTable, RemoteWriters, WriterLease};
 use self::clients::{Clients, EVERY_CLIENT};
+pub use self::clocks::{ClockReading, StoredClock};
 use self::completeness::Completeness;
 use self::confirmation::Confirmations;
 use self::context::Context;
@@ -179,7 +183,8 @@ impl Protocol {
         seed: u64,
         time: Time,
     ) -> Self {
-        let mut context = Context::new(recovered.node, topology, options, seed, time);
+        let clocks = (time, recovered.clock.clone());
+        let mut context = Context::new(recovered.node, topology, options, seed, clocks);
         let scrubber = Scrubber::new(&mut context, options.scrub_interval);
         let writers = Lane::ALL.map(|lane| Writer::new(&mut context, lane));
         let frontier = recovered.checkpoint.frontiers.last().cloned().unwrap_or_default();
@@ -257,6 +262,11 @@ impl Protocol {
         &self.view
     }
 
+    /// Returns the time of the cluster clock at the last call of [`Self::handle_events`], once it has started.
+    pub fn get_cluster_time(&self) -> Option<u64> {
+        self.context.clocks.is_started().then(|| self.context.get_cluster_time())
+    }
+
     /// Returns the last writes of the clients at this node.
     pub fn get_client_table(&self) -> &Arc<ClientTable> {
         &self.clients.table
@@ -278,8 +288,7 @@ impl Protocol {
         time: Time,
         events: impl IntoIterator<Item = Event>,
     ) -> Vec<Action> {
-        (self.context.now, self.context.unix_microseconds) =
-            (time.monotonic, time.unix_microseconds);
+        self.context.set_time(time);
         events.into_iter().for_each(|event| self.handle_event(event));
         loop {
             let frontier_version = self.gossiper.get_frontier_version();
@@ -339,6 +348,7 @@ impl Protocol {
         for lane in Lane::ALL {
             self.writers[lane as usize].replace_abandoned_origins(&mut self.context, &self.view);
             if self.writers[lane as usize].can_start_batch()
+                && self.context.clocks.is_started()
                 && self.compute_unpushed_weight(lane) < lane.get_window_size()
             {
                 self.writers[lane as usize].start_batches(
@@ -453,6 +463,7 @@ impl Protocol {
         self.is_view_stale |= lacks_remote_mirror != self.view.lacks_remote_mirror;
         self.cut_waiters.is_disk_hung = checkpointer.is_disk_hung;
         if std::mem::take(&mut self.is_view_stale) {
+            context.record_timestamp(gossiper.get_frontier().build_cut().timestamp);
             let mut view =
                 View::new(context, checkpointer, gossiper.get_state(), self.recovery.is_ready());
             let own_holders = self.holders.iter().filter(|(id, _)| id.get_node() == context.node);
@@ -500,7 +511,6 @@ impl Protocol {
                         || view.get_stable_cut().vector.get_sequence(origin) >= sequence
                 });
             context.update_mirrors(&view, has_stable_boots);
-            context.record_readable_timestamp(view.get_readable_cut().timestamp);
             self.view = Arc::new(view);
             context.actions.push(Action::PublishView(self.view.clone()));
         }
@@ -528,7 +538,7 @@ impl Protocol {
         };
         checkpointer.advance_writes(context, &current, self.visibility.has_questions());
         gossiper.advance_gossip(context);
-        context.detect_clock_step();
+        context.advance_clocks();
         context.probe_suspected_nodes();
     }
 

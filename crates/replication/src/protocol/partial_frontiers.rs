@@ -49,7 +49,7 @@ pub(super) struct PartialFrontiers {
     round_cut: VersionVector,
     /// The highest timestamp among the commits by which this node has extended its frontier.
     extension_timestamp: HybridTimestamp,
-    /// The wall-clock time of the oldest commit of this node that those have overtaken. Other nodes
+    /// The timestamp of the oldest commit of this node that those have overtaken. Other nodes
     /// cannot derive it from the frontier.
     pub stall_start: Option<u64>,
     round_time: Duration,

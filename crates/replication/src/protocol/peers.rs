@@ -33,7 +33,7 @@ pub(super) struct NodeStates {
     pub silent: NodeSet,
     /// The nodes that have been down since the boot.
     pub once_down: NodeSet,
-    /// The nodes whose publication is overdue, each with the wall-clock time since which it waits.
+    /// The nodes whose publication is overdue, each with the cluster time since which it waits.
     pub stall_starts: BTreeMap<NodeId, u64>,
 }
 

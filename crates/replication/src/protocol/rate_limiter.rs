@@ -116,7 +116,7 @@ mod tests {
     use rumordb_types::Layout;
 
     use super::*;
-    use crate::protocol::{Time, Topology};
+    use crate::protocol::Topology;
 
     #[test]
     fn each_link_is_shared_by_the_nodes_that_are_catching_up() {
@@ -129,7 +129,7 @@ mod tests {
         let topology = Arc::new(Topology::new(Arc::new(state)));
         for (recovering_count, expected_seconds) in [(0, 10), (1, 2), (15, 5), (30, 10)] {
             let mut context =
-                Context::new(NodeId(0), topology.clone(), &options, 1, Time::default());
+                Context::new(NodeId(0), topology.clone(), &options, 1, Default::default());
             context.peers.states.recovering = (0..recovering_count).map(NodeId).collect();
             context.charge_transfer(NodeId(1), Duration::ZERO, 300);
             let times = [4, 2].map(|index| context.get_transfer_time(NodeId(index)).as_secs());

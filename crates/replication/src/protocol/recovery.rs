@@ -25,7 +25,7 @@ use super::frontier::{Entry, Frontier};
 use super::held_ranges::HeldRanges;
 use super::partial_frontiers::PartialFrontiers;
 use super::retained::Choice;
-use super::{Checkpoint, ClientTable, Lane, Message};
+use super::{Checkpoint, ClientTable, Lane, Message, StoredClock};
 use crate::log::LogEntry;
 
 const HELLO_INTERVAL: Duration = Duration::from_millis(100);
@@ -43,6 +43,7 @@ const CRASH_TAIL_MICROSECONDS: u64 = 2_000_000;
 pub struct RecoveredState {
     pub(crate) node: NodeId,
     pub(crate) replicas: Vec<(Partition, VersionVector)>,
+    pub(crate) clock: StoredClock,
     pub(super) checkpoint: Arc<Checkpoint>,
     pub(super) origins: BTreeMap<OriginId, HeldRanges>,
     pub(super) clients: ClientTable,
@@ -59,6 +60,7 @@ impl RecoveredState {
         Self {
             node,
             replicas,
+            clock: StoredClock::default(),
             checkpoint,
             origins,
             clients,
@@ -124,7 +126,7 @@ pub(super) struct Recovery {
     own_timestamp: HybridTimestamp,
     /// The commits of this node that peers know and it does not, until they are stable.
     forgotten: VersionVector,
-    /// While some of those are unpublished: when that is overdue, and a wall-clock time before them.
+    /// While some of those are unpublished: when that is overdue, and a cluster time before them.
     awaited_publication: Option<(Duration, u64)>,
     /// What must be visible here before the node is ready. A recovering node must also hold it.
     target: VersionVector,
@@ -312,7 +314,7 @@ impl Recovery {
         })
     }
 
-    /// Returns the wall-clock time since which forgotten commits have waited for `frontier`, if they are
+    /// Returns the cluster time since which forgotten commits have waited for `frontier`, if they are
     /// overdue. Their mirror reports a stall too, but it may be in another region. After the loss of a
     /// disk, each member that has not answered this boot may be the only mirror of further commits.
     pub fn detect_stall(

@@ -157,7 +157,7 @@ impl Protocol {
         // The seals of the members have lowered the frontier, and its timestamps.
         let mut cut = self.gossiper.get_frontier().build_cut();
         cut.timestamp =
-            cut.timestamp.max(self.last_timestamp).max(HybridTimestamp(context.unix_microseconds));
+            cut.timestamp.max(self.last_timestamp).max(HybridTimestamp(context.get_cluster_time()));
         cut.vector.join(&checkpointer.once_readable);
         cut.vector.join(checkpointer.release.get_vector());
         let mut stored = cut.vector.clone();

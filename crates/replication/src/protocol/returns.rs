@@ -232,7 +232,13 @@ mod tests {
         let topology = Arc::new(Topology::new(state.into()));
         let start_node = |node| {
             let (options, time) = (Default::default(), Time::default());
-            let mut context = Context::new(NodeId(node), topology.clone(), &options, 1, time);
+            let mut context = Context::new(
+                NodeId(node),
+                topology.clone(),
+                &options,
+                1,
+                (time, Default::default()),
+            );
             let mut returns = Returns::new(&mut context, false);
             for neighbor in context.peers.neighbors.clone() {
                 returns.add_node(&mut context, neighbor);

@@ -12,6 +12,7 @@ use rumordb_types::{
 };
 
 use super::checkpoint::Checkpointer;
+use super::clocks::ClockSnapshot;
 use super::context::Context;
 use super::message::Gossip;
 use super::node_set::NodeSet;
@@ -69,7 +70,7 @@ pub struct View {
     /// The nodes with commits that have been readable and are not now, and those that have not
     /// reported to this boot. Their missing commits may be of any age.
     pub(super) regressed_nodes: NodeSet,
-    /// The wall-clock time before which the readable frontier has had the writes of each node.
+    /// The cluster time before which the readable frontier has had the writes of each node.
     pub(super) completeness_times: BTreeMap<NodeId, u64>,
     /// Whether the replicas hold the commits that the logs of the other nodes had at this boot.
     pub(super) has_peer_commits: bool,
@@ -87,6 +88,7 @@ pub struct View {
     pub purge_blockers: BTreeSet<NodeId>,
     /// The wall-clock time at which the view was built.
     build_time: u64,
+    clock: ClockSnapshot,
 }
 
 impl View {
@@ -126,6 +128,7 @@ impl View {
             freeze_time: checkpointer.freeze_time,
             is_disk_hung: checkpointer.is_disk_hung,
             build_time: context.unix_microseconds,
+            clock: context.build_clock_snapshot(),
             states: context.peers.states.clone(),
             stable: add_cut(&choice.stable),
             readable: add_cut(&choice.readable),
@@ -182,6 +185,11 @@ impl View {
     /// Returns whether `node` has done its part of the phase of the layout change.
     pub fn has_confirmed_layout(&self, node: NodeId) -> bool {
         self.confirmed.contains(node)
+    }
+
+    /// Returns the time of the cluster clock at the `monotonic` time of the state machine.
+    pub fn get_cluster_time(&self, monotonic: Duration) -> HybridTimestamp {
+        HybridTimestamp(self.clock.clock.get_time(monotonic))
     }
 
     /// Returns the stable frontier.
@@ -251,7 +259,7 @@ impl View {
         let plan = self.build_plan(token, &self.readable, |_| 0);
         let mut notices = self.build_notices(unix_microseconds);
         if let Some(time) = self.freeze_time {
-            let (time, node) = (format_time(time), self.topology.get_node_name(self.node));
+            let (time, node) = (format_time(Some(time)), self.topology.get_node_name(self.node));
             let nodes = self.topology.layout.nodes.iter();
             let regions: BTreeSet<_> = nodes.map(|node| &node.region).collect();
             notices.extend(regions.into_iter().map(|region| {
@@ -316,7 +324,7 @@ impl View {
     fn build_disk_notice(&self) -> Option<String> {
         let UnverifiedDisk { description, last_commit_time, .. } = self.unverified_disk.as_ref()?;
         let region = &self.topology.state.members.get(&self.node)?.descriptor.region;
-        let time = format_time(last_commit_time.0);
+        let time = format_time(self.clock.convert_to_wall_time(self.node, last_commit_time.0));
         Some(format!(
             "the result may lack writes made in region {region} since {time}: {description}"
         ))
@@ -434,7 +442,7 @@ impl View {
         self.states.is_up(node) && !self.newest.lagging.contains(node)
     }
 
-    /// Maps each node whose writes a query may lack to the time before which it has them.
+    /// Maps each node whose writes a query may lack to the cluster time before which it has them.
     pub(crate) fn list_completeness_times(&self, unix_microseconds: u64) -> BTreeMap<NodeId, u64> {
         let nodes = self.collect_incomplete_nodes(unix_microseconds);
         self.topology
@@ -510,8 +518,10 @@ impl View {
             }
         }
         let build_notice = |((region, cause), nodes): (_, Vec<&NodeDescriptor>)| {
-            let time = nodes.iter().map(|node| self.find_completeness_time(node.id)).min();
-            let time = format_time(time.unwrap_or(0));
+            let find_wall_time = |node: &&NodeDescriptor| {
+                self.clock.convert_to_wall_time(node.id, self.find_completeness_time(node.id))
+            };
+            let time = format_time(nodes.iter().map(find_wall_time).min().flatten());
             let names = match nodes.as_slice() {
                 [node] => format!("node {} is", node.name),
                 _ => format!("{} of its nodes are", nodes.len()),
@@ -523,7 +533,7 @@ impl View {
         regions.into_iter().map(build_notice).collect()
     }
 
-    /// Returns a time before which the readable frontier has the writes of `node`.
+    /// Returns a cluster time before which the readable frontier has the writes of `node`.
     pub(super) fn find_completeness_time(&self, node: NodeId) -> u64 {
         let known_time = self.completeness_times.get(&node).copied();
         known_time.filter(|_| !self.regressed_nodes.contains(node)).unwrap_or_else(|| {
@@ -531,7 +541,7 @@ impl View {
             let last_commit_time = self.readable.1.frontier.find_last_timestamp(node).0;
             let stall_start = self.states.stall_starts.get(&node).copied().unwrap_or(u64::MAX);
             let gap_start = self.find_gap_start(node, last_commit_time).unwrap_or(u64::MAX);
-            let time = last_commit_time.min(stall_start).min(gap_start).min(self.build_time);
+            let time = last_commit_time.min(stall_start).min(gap_start).min(self.clock.time);
             time.saturating_sub(DETECTION_DELAY_MICROSECONDS).min(known_time.unwrap_or(u64::MAX))
         })
     }
@@ -549,7 +559,8 @@ impl View {
     }
 }
 
-fn format_time(unix_microseconds: u64) -> String {
+fn format_time(unix_microseconds: Option<u64>) -> String {
+    let Some(unix_microseconds) = unix_microseconds else { return "an unknown time".to_string() };
     let time = DateTime::from_timestamp_micros(unix_microseconds as i64).unwrap_or_default();
     time.format("%Y-%m-%d %H:%M:%S UTC").to_string()
 }

@@ -40,7 +40,7 @@ pub(super) struct Writer {
     origins: OriginPool,
     mirrors: Mirrors,
     remote_mirror: RemoteMirror,
-    /// The commits without a batch, each with the wall-clock time of its arrival.
+    /// The commits without a batch, each with the cluster time of its arrival, less the recent jumps.
     queue: VecDeque<(RequestId, PreparedCommit, u64)>,
     /// The number of commits that have entered `queue`.
     pub accepted_count: u64,
@@ -125,7 +125,11 @@ impl Writer {
         self.accepted_count += u64::from(self.failure.is_none());
         match &self.failure {
             Some(error) => context.send_response(id, Err(error.clone())),
-            None => self.queue.push_back((id, commit, context.unix_microseconds)),
+            None => {
+                context.record_timestamp(commit.token.timestamp);
+                let window = ConflictRule::VISIBILITY_DELAY_MICROSECONDS;
+                self.queue.push_back((id, commit, context.clocks.find_lowest_time(window)))
+            }
         }
     }
 
@@ -170,21 +174,14 @@ impl Writer {
         let rule = view.build_conflict_rule(context.unix_microseconds);
         // A write without a read must follow the visible ones too, whatever their nodes' clocks show.
         *last_timestamp = view.get_readable_cut().timestamp.max(*last_timestamp);
-        let time = match context.peers.states.down.is_empty() {
-            true => context.estimate_commit_time(),
-            false => context.estimate_latest_writer_time(),
-        };
-        // By a fast clock, a recent deletion at another node seems old, as it does to a long queued commit.
-        let clock_lead = match context.estimate_clock_lead() {
-            lead if lead > ConflictRule::VISIBILITY_DELAY_MICROSECONDS / 2 => lead,
-            _ => 0,
-        };
+        context.record_timestamp(*last_timestamp);
+        let time = context.get_cluster_time();
         let mut weight = 0;
         while weight < self.lane.get_transfer_size(context.buffer_size)
             && let Some((id, mut commit, arrival_time)) = self.queue.pop_front()
         {
             weight += commit.weight;
-            commit.rule = adapt_rule(context, &rule, arrival_time, clock_lead);
+            commit.rule = adapt_rule(context, &rule, arrival_time);
             if let Some(commits) = &mut commit.readable_commits {
                 *commits = view.list_readable_commits(&rule);
             }
@@ -280,20 +277,14 @@ impl Writer {
 }
 
 /// Returns `rule` for a commit that arrived at `arrival_time`. If it has long been queued, as behind a
-/// hung disk, it must not count the writes of that time as seen. The same holds for `clock_lead` microseconds.
-fn adapt_rule(
-    context: &Context,
-    rule: &ConflictRule,
-    arrival_time: u64,
-    clock_lead: u64,
-) -> ConflictRule {
-    if context.unix_microseconds + clock_lead < arrival_time + MAX_QUEUE_MICROSECONDS {
+/// hung disk, it must not count the writes of that time as seen. A jump of the clock has the same effect: it
+/// makes recent deletions seem old.
+fn adapt_rule(context: &Context, rule: &ConflictRule, arrival_time: u64) -> ConflictRule {
+    if context.get_cluster_time().saturating_sub(arrival_time) < MAX_QUEUE_MICROSECONDS {
         return rule.clone();
     }
-    let own_time = arrival_time.saturating_sub(ConflictRule::VISIBILITY_DELAY_MICROSECONDS);
-    // The timestamps of other nodes follow a fast clock, and each exceeds those that were readable before.
-    let readable_time = context.find_readable_timestamp(own_time).0 + 1;
-    let time = HybridTimestamp(readable_time.clamp(own_time.saturating_sub(clock_lead), own_time));
+    let time =
+        HybridTimestamp(arrival_time.saturating_sub(ConflictRule::VISIBILITY_DELAY_MICROSECONDS));
     let late_since = rule.get_context().map_or(time, |rule| rule.late_since.min(time));
     let mut late_nodes: Vec<_> = context.topology.list_nodes().collect();
     late_nodes.sort_unstable();

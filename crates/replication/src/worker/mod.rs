@@ -28,10 +28,11 @@ use crate::disk_reserve::check_mirror_space;
 use crate::log::{CommitLog, LogEntry};
 use crate::protocol::{
     ApplyTicket, Checkpoint, Event, JobResult, Lane, LogRange, LogTicket, PullRequest,
-    RecoveredState, ScrubRequest, ScrubResult, SetId, Topology,
+    RecoveredState, ScrubRequest, ScrubResult, SetId, StoredClock, Topology,
 };
 use crate::{CommitRequest, LayoutState, PreparedCommit};
 
+const CLOCK_FILE_NAME: &str = "clock";
 const WRITERS_FILE_NAME: &str = "writers";
 /// With less free space than this multiple of the reserve, a node gives up the second copies of batches.
 const LOW_SPACE_RESERVE_COUNT: u64 = 4;
@@ -61,6 +62,8 @@ pub enum Job {
     SetStableCut { stable: VersionVector, readable: VersionVector, irrevocable: VersionVector },
     /// Stores at which other nodes each client without a token writes.
     StoreWriters(Vec<(ClientId, NodeId)>),
+    /// Stores the cluster clock.
+    StoreClock(StoredClock),
     /// Verifies a local replica as the `request` of `requester` says.
     ScrubReplica { requester: NodeId, request: ScrubRequest },
     /// Replaces a damaged replica by an empty one.
@@ -128,7 +131,7 @@ impl Job {
             | Self::SkipRequestedSegment
             | Self::EndRepair
             | Self::ReadValues { .. } => Role::Scrub,
-            Self::StoreLayout { .. } | Self::StoreWriters(_) => Role::Layout,
+            Self::StoreLayout { .. } | Self::StoreWriters(_) | Self::StoreClock(_) => Role::Layout,
         }
     }
 }
@@ -169,6 +172,9 @@ impl Workers {
             read_value(&*file_system, WRITERS_FILE_NAME),
         );
         state.recover_writers(writers.flatten().unwrap_or_default());
+        let clock =
+            report_failure("reading the clock file", read_value(&*file_system, CLOCK_FILE_NAME));
+        state.clock = clock.flatten().unwrap_or_default();
         let (sent_prefixes, received_prefixes) = Default::default();
         Ok(Self {
             node: state.node,
@@ -252,6 +258,11 @@ impl Workers {
                 Job::StoreWriters(writers) => {
                     let result = write_value(&*self.file_system, WRITERS_FILE_NAME, &writers);
                     report_failure("writing the writers file", result);
+                }
+                Job::StoreClock(clock) => {
+                    let result = write_value(&*self.file_system, CLOCK_FILE_NAME, &clock);
+                    report_failure("writing the clock file", result);
+                    emit_result(JobResult::ClockStored);
                 }
                 Job::StoreLayout { state, dropped } => {
                     emit_result(self.store_layout(state, &dropped))

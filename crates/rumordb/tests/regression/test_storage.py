@@ -208,6 +208,11 @@ def test_insert_without_update_privilege_does_not_yield_to_an_expired_row(
 
 def restart_with_clock_offset(cluster, index, offset_seconds):
     """Restart node `index` with a wall clock that is `offset_seconds` ahead."""
+    restart_with_faketime(cluster, index, {"FAKETIME": f"{offset_seconds:+}s"})
+
+
+def restart_with_faketime(cluster, index, variables):
+    """Restart node `index` with libfaketime, which the environment `variables` configure."""
     libraries = glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")
     if not libraries:
         pytest.skip("libfaketime is not installed")
@@ -215,7 +220,7 @@ def restart_with_clock_offset(cluster, index, offset_seconds):
     environment = {
         **os.environ,
         "LD_PRELOAD": libraries[0],
-        "FAKETIME": f"{offset_seconds:+}s",
+        **variables,
         "FAKETIME_DONT_FAKE_MONOTONIC": "1",
     }
     command = [

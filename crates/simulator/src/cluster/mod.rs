@@ -1,5 +1,6 @@
 //! A seeded, single-threaded cluster on virtual time, with a faulty network.
 
+mod clocks;
 mod layout;
 mod lifecycle;
 mod membership;
@@ -21,6 +22,7 @@ use rumordb_replication::protocol::{
 use rumordb_replication::worker::{Job, Role};
 use rumordb_types::{Layout, NodeId, OriginId, Seals, SqlResult, VersionVector};
 
+use self::clocks::ClockHistory;
 pub use self::layout::list_names;
 pub use self::membership::FailureDetector;
 pub use self::network::{ConnectionState, NetworkFaults, Traffic};
@@ -59,6 +61,7 @@ pub struct Cluster {
     pub interrupted_job_count: u64,
     /// What the configuration files say about the members.
     configured_state: LayoutState,
+    clock_history: ClockHistory,
     steps: BTreeMap<(Duration, u64), (NodeId, Step)>,
     next_id: u64,
     open_requests: BTreeMap<RequestId, NodeId>,
@@ -121,6 +124,7 @@ impl Cluster {
             replaced_nodes: BTreeMap::new(),
             dead_nodes: BTreeMap::new(),
             responses: BTreeMap::new(),
+            clock_history: ClockHistory::default(),
             steps: BTreeMap::new(),
             next_id: 0,
             open_requests: BTreeMap::new(),
@@ -330,13 +334,15 @@ impl Cluster {
         let Some(process) = &mut self.get_node(node).process else { return };
         process.clock.0.store(time.unix_microseconds, Ordering::Relaxed);
         let actions = process.protocol.handle_events(time, events);
-        let wake_time = process.protocol.get_wake_time();
+        let wake_time = (process.protocol.get_wake_time())
+            .map(|wake| now + wake.saturating_sub(time.monotonic));
         if let Some(wake_time) =
             wake_time.filter(|&time| process.wake_time.is_none_or(|other| time < other))
         {
             process.wake_time = Some(wake_time);
             self.schedule_local_step(wake_time - now, node, LocalStep::Wake);
         }
+        self.check_cluster_clock(node);
         actions.into_iter().for_each(|action| self.perform_action(node, action));
     }
 

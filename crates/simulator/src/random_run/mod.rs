@@ -11,6 +11,7 @@
 //! | I5 | each cut against the token, and against the writes of a client without a token |
 //! | I7 | the attempts from which a scan's result derives, and its rows |
 //! | I9 | each confirmed frontier against the writes that had not seen its hiding commits |
+//! | the cluster clock | its bounds after each step of a node (`cluster::clocks`); equal clocks at the end |
 
 mod confirmations;
 mod erasure;
@@ -59,6 +60,9 @@ const SCRUB_INTERVAL: Duration = Duration::from_secs(20);
 
 /// A fault justifies a failed query for this long after its end, while membership catches up.
 const FAULT_GRACE_PERIOD: Duration = Duration::from_secs(5);
+
+/// The cluster clocks of connected nodes differ by about the delay of a message.
+pub const MAX_CLOCK_SPREAD: Duration = Duration::from_millis(100);
 
 /// How often each kind of event has occurred, by description.
 pub type Coverage = BTreeMap<&'static str, u64>;
@@ -171,6 +175,7 @@ pub fn run_seed(seed: u64) -> (Traffic, Coverage) {
     run.check_catalogs();
     run.check_query_availability();
     run.check_notices_end();
+    run.check_clocks_agree();
     for write in &run.history.writes {
         let state = write.outcome.as_ref().unwrap().as_ref().err().map(|error| error.state);
         let is_refused = matches!(
@@ -280,6 +285,12 @@ impl Run {
             })
         };
         self.cluster.run_until("no node has a notice", Duration::from_secs(120), has_no_notice);
+    }
+
+    fn check_clocks_agree(&mut self) {
+        let has_equal_clocks =
+            |cluster: &Cluster| cluster.measure_clock_spread() < MAX_CLOCK_SPREAD;
+        self.cluster.run_until("the clocks agree", Duration::from_secs(10), has_equal_clocks);
     }
 
     /// Checks that no seal voids a commit that a mirror has confirmed and still holds.

@@ -1,6 +1,7 @@
 //! Scripted faults. All durations are virtual, so the results are reproducible.
 
 mod cached_rows;
+mod cluster_clock;
 mod confirmed_frontiers;
 mod cut_choice;
 mod damaged_disks;

@@ -239,7 +239,7 @@ impl Announcer {
             send_message(
                 context,
                 node,
-                ClientMessage::Announcement { id, clients, clock_time: context.unix_microseconds },
+                ClientMessage::Announcement { id, clients, clock: context.read_clock() },
             );
         }
     }

@@ -30,7 +30,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use rumordb_types::{ClientId, CommitId, Cut, HybridTimestamp, NodeId, VersionVector};
+use rumordb_types::{ClientId, CommitId, Cut, NodeId, VersionVector};
 use serde::{Deserialize, Serialize};
 
 use self::announcer::Announcer;
@@ -44,7 +44,7 @@ pub(super) use self::mirrored::MirroredClients;
 pub use self::table::ClientTable;
 pub(super) use self::table::EVERY_CLIENT;
 use super::context::{Context, INTERNAL_REQUEST};
-use super::{Bases, CompactCut, Message, RequestId, Response, View};
+use super::{Bases, ClockReading, CompactCut, Message, RequestId, Response, View};
 use crate::ClientToken;
 
 /// A client is *active* at a node while it has a [`WriterLease`], and for this long after a write.
@@ -69,8 +69,8 @@ pub enum Access {
 /// A message about clients without a token. An `id` pairs a reply with its request.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ClientMessage {
-    /// `clients` are active at the sender, whose wall clock shows `clock_time`.
-    Announcement { id: u64, clients: Vec<ClientId>, clock_time: u64 },
+    /// `clients` are active at the sender.
+    Announcement { id: u64, clients: Vec<ClientId>, clock: ClockReading },
     /// The sender has recorded the announcement.
     AnnouncementReply { id: u64 },
     /// `clients` are active at `writer`. The receiver passes that on to `targets`, which have not
@@ -101,7 +101,7 @@ pub enum ClientMessage {
     /// Asks for the last writes of `client` at `writer`: the receiver, or a node that it mirrors.
     TokenRequest { id: u64, client: ClientId, writer: NodeId },
     /// Those writes.
-    TokenReply { id: u64, writer: NodeId, writes: LastWrites, clock_time: u64 },
+    TokenReply { id: u64, writer: NodeId, writes: LastWrites, clock: ClockReading },
     /// The mirrors of the sender have changed, or the receiver may not know them.
     MirrorReport(MirrorReport),
 }
@@ -219,8 +219,8 @@ impl Clients {
         self.overdue_nodes.0.remove(&sender);
         self.directory.outages.record_contact(sender);
         match message {
-            ClientMessage::Announcement { id, clients, clock_time } => {
-                context.record_clock_time(sender, clock_time);
+            ClientMessage::Announcement { id, clients, clock } => {
+                context.record_clock_reading(sender, clock);
                 let writers = clients.into_iter().map(|client| (client, sender));
                 self.directory.add_writers(context, writers);
                 send_message(context, sender, ClientMessage::AnnouncementReply { id });
@@ -273,10 +273,8 @@ impl Clients {
                     leases.extend_lease(sender, id, end_time);
                 }
             }
-            ClientMessage::TokenReply { id, writer, writes, clock_time } => {
-                if sender == writer {
-                    context.record_clock_time(sender, clock_time);
-                }
+            ClientMessage::TokenReply { id, writer, writes, clock } => {
+                context.record_clock_reading(sender, clock);
                 if let Some(lookup) = self.lookups.get_mut(&id) {
                     lookup.handle_reply(context, view, sender, writer, &writes);
                 }
@@ -339,12 +337,7 @@ impl Clients {
                     if writer == context.node && writes.is_active {
                         context.add_follower(sender);
                     }
-                    ClientMessage::TokenReply {
-                        id,
-                        writer,
-                        writes,
-                        clock_time: context.unix_microseconds,
-                    }
+                    ClientMessage::TokenReply { id, writer, writes, clock: context.read_clock() }
                 }
                 _ => continue,
             };
@@ -419,14 +412,9 @@ impl Clients {
         for (id, lookup) in self.lookups.extract_if(.., is_finished).collect::<Vec<_>>() {
             // A node that has not answered this boot may mirror the only copy of a lost write.
             let is_table_partial = may_have_lost_writes && !directory.has_all_mirrored_tokens();
-            let (request, access) = (lookup.request, lookup.access);
-            let mut answer =
+            let request = lookup.request;
+            let answer =
                 lookup.build_answer(context, view, directory, (&self.table, is_table_partial));
-            // A writer is silent before it is down, from when on all commits take this time.
-            if access == Access::Commit && !answer.silent_writers.is_empty() {
-                let time = HybridTimestamp(context.estimate_latest_time());
-                answer.token.timestamp = time.max(answer.token.timestamp);
-            }
             match request {
                 INTERNAL_REQUEST => answers.push((id, answer)),
                 _ => context.send_response(request, Ok(Response::ClientToken(answer))),
