@@ -22,8 +22,6 @@ pub struct PostgresConfig {
     pub open_file_limit: usize,
     /// The host and port at which clients reach each node, for `system.nodes`.
     pub client_addresses: BTreeMap<NodeId, (String, u16)>,
-    /// Whether an earlier process of this node has had a catalog entry, on any disk.
-    pub has_had_catalog: bool,
 }
 
 /// A certificate chain with its private key.

@@ -70,8 +70,6 @@ pub struct Node {
     pub token_key: [u8; 32],
     /// The name of the role in the configuration.
     pub administrator: Arc<str>,
-    /// See [`PostgresConfig::has_had_catalog`].
-    pub has_had_catalog: bool,
     client_addresses: BTreeMap<NodeId, (String, u16)>,
     planning_permits: Semaphore,
     slow_planning_permits: Semaphore,
@@ -103,7 +101,6 @@ impl Node {
             export_permits: Semaphore::new((memory_limit / 2 / EXPORT_BYTES).max(1)).into(),
             token_key: config.token_key,
             administrator: config.user.into(),
-            has_had_catalog: config.has_had_catalog,
             client_addresses: config.client_addresses,
             planning_permits: Semaphore::new(PLANNING_THREAD_COUNT),
             slow_planning_permits: Semaphore::new(SLOW_PLANNING_THREAD_COUNT),

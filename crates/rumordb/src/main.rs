@@ -2,7 +2,6 @@
 
 mod admin;
 mod allocator;
-mod catalog_marker;
 mod cluster;
 mod config;
 mod config_directory;

@@ -24,7 +24,6 @@ use tokio::runtime::Handle;
 use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::EnvFilter;
 
-use crate::catalog_marker::CatalogMarker;
 use crate::config::{NodeConfig, SQL_USER, describe_bind_failure};
 use crate::data_directory::DataDirectory;
 use crate::growth_marker::GrowthMarker;
@@ -240,10 +239,6 @@ async fn start_services(
     if config.nodes.len() == 1 {
         tokio::spawn(growth_marker.record_growth(replication.subscribe_layout_state()));
     }
-    if !postgres_config.has_had_catalog {
-        let storage = replication.get_storage().clone();
-        tokio::spawn(CatalogMarker::new(config).record_first_entry(storage));
-    }
     let engine = QueryEngine::start_with_thresholds(
         replication.clone(),
         budget.executor,
@@ -303,7 +298,6 @@ fn build_postgres_config(
         token_key: keys.derive_key("rumordb session tokens"),
         open_file_limit: resources::get_open_file_limit(),
         client_addresses: client_addresses.collect(),
-        has_had_catalog: CatalogMarker::new(config).is_recorded()?,
     })
 }
 

@@ -184,6 +184,11 @@ impl Catalog {
         &self.access
     }
 
+    /// Returns the write of an entry without effect, after which the catalog is no longer empty.
+    pub fn build_bootstrap_mutation() -> Mutation {
+        Entry::Annotation { table: CATALOG_TABLE_ID, metadata: Default::default() }.build_mutation()
+    }
+
     /// Returns the last commit of each origin that has an entry here. The catalog has the entries
     /// of all earlier commits too.
     pub fn get_version(&self) -> &VersionVector {

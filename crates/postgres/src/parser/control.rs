@@ -43,6 +43,8 @@ pub enum ControlStatement {
     UnlistenAll,
     /// `CALL rumordb.wait_until_visible()`.
     WaitUntilVisible,
+    /// `CALL rumordb.bootstrap()`.
+    Bootstrap,
     Vacuum,
     /// `PURGE` of tables in the recycle bin.
     Purge(Vec<super::syntax::TableName>),

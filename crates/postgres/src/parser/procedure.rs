@@ -60,6 +60,7 @@ fn match_procedure(name: &str, arguments: &[String]) -> Option<Statement> {
     };
     Some(Statement::Control(match (name, arguments) {
         ("wait_until_visible", []) => ControlStatement::WaitUntilVisible,
+        ("bootstrap", []) => ControlStatement::Bootstrap,
         ("start_backup", []) => ControlStatement::Backup(BackupCall::Start),
         ("export_catalog", [_, _]) => build_export(ExportSubject::Catalog)?,
         ("export_conflicts", [_, _]) => build_export(ExportSubject::Conflicts)?,

@@ -46,6 +46,9 @@ impl Session {
             PlanKind::Control(ControlStatement::Backup(_)) => {
                 return self.require_superuser("take a backup");
             }
+            PlanKind::Control(ControlStatement::Bootstrap) => {
+                return self.require_superuser("bootstrap the cluster");
+            }
             PlanKind::Control(ControlStatement::ChangeLayout(_)) => {
                 return self.require_superuser("add or remove nodes");
             }

@@ -108,6 +108,9 @@ impl Session {
                 return Ok(Outcome::ClosePortals(None));
             }
             ControlStatement::Backup(call) => return self.execute_backup_call(call).await,
+            ControlStatement::Bootstrap => {
+                Box::pin(self.bootstrap_cluster()).await.map(|()| "CALL")?
+            }
             ControlStatement::ChangeLayout(request) => {
                 self.node.replication.change_layout(request.clone()).await?;
                 "CALL"

@@ -23,9 +23,6 @@ const UNCONFIRMED_NODE_TIMEOUT: Duration = Duration::from_millis(350);
 const CONFIRMED_NODE_TIMEOUT: Duration = Duration::from_secs(3);
 /// After a timeout, the writes of a session ask only confirmed nodes for this long.
 const BACKOFF_TIME: Duration = Duration::from_secs(1);
-/// How long a node on an empty disk waits for the catalog of a peer.
-const FIRST_CATALOG_TIMEOUT: Duration = Duration::from_secs(5);
-const FIRST_CATALOG_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// The catalog tables whose rows depend on views, indexes or dropped tables.
 const RELATION_TABLES: &[&str] = &[
@@ -129,9 +126,6 @@ impl Session {
             // A mirror may have the commits of a node that has not answered.
             self.synchronize_catalog().await;
             Box::pin(self.wait_for_first_catalog()).await;
-            if self.lacks_catalog() && self.check_catalog_is_received().is_ok() {
-                self.add_notice("the cluster counts as new, but not all nodes have answered");
-            }
             let missing = self.node.replication.get_storage().list_missing_commits(&missing);
             self.report_missing_ddl(&subtract_vector(&missing, &self.missing_ddl.known_commits));
         }
@@ -160,49 +154,6 @@ impl Session {
             self.record_listed_relations();
         }
         Ok(())
-    }
-
-    /// Returns whether this node is on an empty disk, and has not fetched the catalog of a peer.
-    fn lacks_catalog(&self) -> bool {
-        let replication = &self.node.replication;
-        // A node is also ready if all replicas of its partitions are empty.
-        replication.get_storage().get_catalog().get_version().is_empty()
-            && (!replication.is_ready()
-                || self.node.has_had_catalog && !replication.get_view().is_disk_verified())
-            && replication.list_node_states().len() > 1
-    }
-
-    /// Waits until this node has a catalog, unless all its peers are down.
-    async fn wait_for_first_catalog(&mut self) {
-        let (replication, start_time) = (self.node.replication.clone(), Instant::now());
-        let own_node = replication.get_network().get_node_id();
-        let is_live_peer = |&(node, state): &_| node != own_node && state != NodeState::Down;
-        while self.lacks_catalog()
-            && start_time.elapsed() < FIRST_CATALOG_TIMEOUT
-            && replication.list_node_states().iter().any(is_live_peer)
-        {
-            tokio::time::sleep(FIRST_CATALOG_POLL_INTERVAL).await;
-            self.synchronize_catalog().await;
-        }
-    }
-
-    /// Fails if the catalog is empty only because the disk is. Call it after [`Self::refresh_catalog`].
-    pub(super) fn check_catalog_is_received(&self) -> SqlResult<()> {
-        // A new cluster is not ready until all its nodes have started.
-        let states = self.lacks_catalog().then(|| self.node.replication.list_node_states());
-        if states.is_none_or(|states| {
-            let live_count = states.iter().filter(|&&(_, state)| state != NodeState::Down).count();
-            !self.node.has_had_catalog && 2 * live_count > states.len()
-        }) {
-            return Ok(());
-        }
-        let own_node = self.node.replication.get_network().get_node_id();
-        let message = format!(
-            "node {} has an empty disk, and reaches no node that knows the tables",
-            self.format_node_names(&[own_node])
-        );
-        Err(SqlError::new(SqlState::DATA_UNAVAILABLE, message)
-            .with_hint("Connect to another node."))
     }
 
     /// Fails if the catalog lacks DDL of `kind` that is in the session's token, which does not carry it.

@@ -17,6 +17,7 @@ mod cut_retry;
 mod ddl;
 mod ddl_order;
 mod defaults;
+mod first_catalog;
 mod insert;
 mod key_list;
 mod memory;
@@ -317,6 +318,7 @@ fn needs_serving_node(plan: &PlanKind) -> bool {
             statement,
             ControlStatement::WaitUntilVisible
                 | ControlStatement::Backup(BackupCall::Start)
+                | ControlStatement::Bootstrap
                 | ControlStatement::ChangeLayout(_)
         ),
         PlanKind::Transaction(_) | PlanKind::Fetch(_) => false,

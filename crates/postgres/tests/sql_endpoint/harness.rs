@@ -46,7 +46,6 @@ impl SqlCluster {
             }),
             token_key: [7; 32],
             open_file_limit: usize::MAX,
-            has_had_catalog: false,
             client_addresses: Default::default(),
         };
         let (mut engines, mut servers) = (Vec::new(), Vec::new());

@@ -438,6 +438,11 @@ impl Replication {
         layout.nodes.iter().map(|node| (node.id, view.get_node_state(node.id))).collect()
     }
 
+    /// Lets this node start on its empty disk without the peers that have not answered.
+    pub async fn trust_empty_disk(&self) -> SqlResult<()> {
+        self.send_request(Request::TrustEmptyDisk).await.map(drop)
+    }
+
     /// Makes `request` durable at this node. The cluster then carries it out in the background.
     pub async fn change_layout(&self, request: LayoutRequest) -> SqlResult<()> {
         if let LayoutRequest::RemoveDeadNodes(names) = &request {

@@ -64,6 +64,10 @@ impl Protocol {
             Request::WaitForCut { partition, vector, timeout } => {
                 self.cut_waiters.add_waiter(context, id, (partition, &vector), timeout, false);
             }
+            Request::TrustEmptyDisk => {
+                self.recovery.trust_empty_disk();
+                context.send_response(id, Ok(Response::Finished));
+            }
             Request::TruncateLogs => {
                 Lane::ALL.into_iter().for_each(|lane| self.checkpointer.schedule_truncation(lane));
                 context.send_response(id, Ok(Response::Finished));

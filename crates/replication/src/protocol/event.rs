@@ -83,6 +83,7 @@ pub enum Request {
     FetchClientToken(ClientId),
     FetchPrecedingWrites(ClientId),
     ChangeLayout(LayoutRequest),
+    TrustEmptyDisk,
     ConfirmFrontier(ConfirmationRequest),
     SetTransactionBound(VersionVector),
     WaitUntilVisible { vector: VersionVector, timeout: Duration },

@@ -199,6 +199,14 @@ impl Recovery {
         }
     }
 
+    /// Stops waiting for the peers that have not answered.
+    pub fn trust_empty_disk(&mut self) {
+        if let Phase::Starting(greeting) = &mut self.phase {
+            greeting.replica_peers.clear();
+            greeting.unanswered_nodes.clear();
+        }
+    }
+
     pub fn is_ready(&self) -> bool {
         matches!(self.phase, Phase::Ready)
     }

@@ -1,4 +1,4 @@
-//! The `admin` commands, which add and remove the nodes of a running cluster, and replace their keys.
+//! The `admin` commands, which bootstrap a running cluster, add and remove its nodes, and replace their keys.
 //!
 //! A command first sends its request to any node, and then changes the files. So it can be repeated
 //! after a failure.
@@ -28,6 +28,11 @@ pub enum AdminCommand {
         location: Location,
         #[command(flatten)]
         options: AdditionOptions,
+    },
+    /// Let a new cluster take statements before all its nodes have started
+    Bootstrap {
+        #[command(flatten)]
+        location: Location,
     },
     /// Move the data of nodes to the others, and remove them
     RemoveNode {
@@ -103,6 +108,11 @@ pub async fn run_command(command: AdminCommand) -> Result<()> {
     match command {
         AdminCommand::AddNode { location, options } => {
             addition::add_nodes(&location, options).await
+        }
+        AdminCommand::Bootstrap { location } => {
+            AdminConnection::new(&location)?.call_procedure("bootstrap", &[]).await?;
+            println!("the cluster takes statements; its other nodes join when they start");
+            Ok(())
         }
         AdminCommand::RemoveNode { location, options } => remove_nodes(&location, options).await,
         AdminCommand::RotateCertificates { config_directory, step } => {

@@ -85,19 +85,3 @@ def test_write_by_key_with_a_lost_commit_in_its_token_is_accepted_at_once(
             zip(cases, executor.map(measure_update, *zip(*cases, strict=True)), strict=True)
         )
     assert max(durations.values()) < 5, f"seconds by (node index, delay): {durations}"
-
-
-def test_new_cluster_accepts_ddl_before_its_last_node_has_started(start_cluster, spawn_node):
-    cluster = start_cluster()
-    cluster.kill_nodes()
-    for node in cluster.nodes:
-        shutil.rmtree(node["data_directory"])
-    for name in ("n0", "n1"):
-        spawn_node(cluster.directory / f"config/{name}/node.toml", cluster.directory / "nodes.log")
-    wait_until(lambda: try_connect(cluster, 1))
-    connection = wait_until(lambda: try_connect(cluster, 0))
-    connection.execute("CREATE TABLE sales (id int PRIMARY KEY); INSERT INTO sales VALUES (1)")
-    spawn_node(cluster.directory / "config/n2/node.toml", cluster.directory / "nodes.log")
-    query = "SELECT count(*) FROM system.nodes WHERE state = 'up'"
-    wait_until(lambda: fetch_value(connection, query) == 3)
-    assert fetch_value(connection, "SELECT count(*) FROM sales") == 1

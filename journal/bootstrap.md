@@ -1,0 +1,23 @@
+# When an empty catalog counts
+
+**Problem.** Two of three machines are replaced, with their key directories, while the third is cut off. They listed no tables and accepted DDL.
+They have the same files, and get the same messages, as two nodes of a new cluster whose third has not started, so no rule serves both
+([the earlier attempts](bug-empty-catalog-of-a-replaced-majority.md)).
+
+| option | result |
+| --- | --- |
+| A reachable majority counts | A replaced majority answers wrongly. |
+| The same, unless a marker file beside the keys says that there was a catalog | It closed replaced disks, and not replaced machines. Deleted. |
+| Every member must have answered | Always right, but one faulty machine stops a new cluster. |
+| That, or an operator says that the cluster is new | Chosen. The operator has the one fact that the nodes lack. |
+
+**How the bootstrap is recorded.** `CALL rumordb.bootstrap()` commits a catalog entry without effect. The catalog is then not empty, so no second state is
+needed: the fact is durable, reaches the other nodes, and ends with the disks. A flag in memory would be lost at a restart and would have to be set at every node. The
+call also ends the node's wait for the other replicas, so such a cluster now answers queries too. Before, it took only DDL and writes until its last node had started.
+The call fails if the node knows of any commit.
+
+**Cost.** A cluster without any DDL needs all its nodes for the first. A statement waits up to 30 s for their answers while none is down, and 5 s otherwise.
+
+**What stays.** An outdated `node.toml` whose nodes have all been replaced looks new, as does a bootstrap during an outage.
+
+**Tests.** `test_bootstrap.py` and `test_replaced_majority.py`. The former replaces a test that expected DDL to succeed at two of three new nodes without any command.
