@@ -27,15 +27,16 @@ pub fn compute_default_memory_mib() -> usize {
 fn read_cgroup_limit(root: &Path, cgroups: &str) -> Option<usize> {
     let read_limit = |line: &str| {
         let (controller, group) = line.split_once(':')?.1.split_once(":/")?;
-        let file_name = match controller {
-            "" => "memory.max",
-            "memory" => "memory.limit_in_bytes",
+        let file_names = match controller {
+            // Above `memory.high`, the kernel throttles a process instead of ending it.
+            "" => &["memory.max", "memory.high"][..],
+            "memory" => &["memory.limit_in_bytes"],
             _ => return None,
         };
-        let groups = Path::new(group).ancestors();
-        groups
-            .filter_map(|group| read_number(root.join(controller).join(group).join(file_name), ""))
-            .min()
+        let directories =
+            Path::new(group).ancestors().map(|group| root.join(controller).join(group));
+        let paths = directories.flat_map(|path| file_names.iter().map(move |name| path.join(name)));
+        paths.filter_map(|path| read_number(path, "")).min()
     };
     cgroups.lines().filter_map(read_limit).min()
 }
@@ -71,6 +72,9 @@ mod tests {
             ("system.slice/memory.max", "3000"),
             ("system.slice/limited.service/memory.max", "2000"),
             ("system.slice/unlimited.service/memory.max", "max"),
+            ("system.slice/limited.service/memory.high", "max"),
+            ("system.slice/throttled.service/memory.high", "1500"),
+            ("user.slice/memory.high", "2500"),
             ("memory/memory.limit_in_bytes", "1000"),
         ] {
             let path = root.path().join(path);
@@ -80,6 +84,8 @@ mod tests {
         for (cgroups, expected) in [
             ("0::/system.slice/limited.service", Some(2000)),
             ("0::/system.slice/unlimited.service", Some(3000)),
+            ("0::/system.slice/throttled.service", Some(1500)),
+            ("0::/user.slice/session.scope", Some(2500)),
             ("5:cpu:/\n4:memory:/container", Some(1000)),
             ("0::/", None),
         ] {
