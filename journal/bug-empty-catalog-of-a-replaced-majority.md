@@ -16,3 +16,5 @@ a new cluster whose third has not started. While such a node is not ready, its D
 **Cost.** After all disks are erased on purpose, DDL waits for all nodes, unless the file is removed.
 
 **Test.** `test_replaced_majority_does_not_answer_from_its_empty_catalog`, whose case `machines` is expected to fail.
+
+**Later.** [The bootstrap](bootstrap.md) replaced the file, and closed that case.

@@ -13,3 +13,5 @@
 **Test.** `test_deferred_delete_follows_its_insert_beside_a_fast_clock` in `test_session_state_gaps.py`.
 
 The limit has an expected failure, `test_write_follows_that_of_its_client_after_a_restart_of_all_nodes_on_its_side`.
+
+**Later.** [The cluster clock](cluster-clock.md) replaced the estimates, and closed what is open above.

@@ -11,3 +11,5 @@ One slow report would then order it first. An attempt to show that with delayed 
 **Fix.** Open; none was tried. A margin on each estimate would also raise the timestamps on the other side of the partition.
 
 **Test.** That test is unchanged and has no mark, so it can fail again.
+
+**Later.** [The cluster clock](cluster-clock.md) replaced the estimates, and closed what is open above.

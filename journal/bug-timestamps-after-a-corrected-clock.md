@@ -32,3 +32,5 @@ To exclude only stopped nodes that are over 2 minutes ahead was considered, and 
 **Tests.** `test_writes_of_a_client_keep_their_order_after_a_clock_was_corrected`, `test_notice_time_precedes_a_missing_write_after_a_clock_was_corrected`,
 `test_write_follows_that_of_its_client_at_a_cut_off_node_with_a_fast_clock`, `test_write_follows_that_of_its_client_at_a_fast_node_that_restarts_behind_a_partition`.
 The cases `shutdown`, `power_loss`, `write` and `two_silent_nodes` are expected failures.
+
+**Later.** [The cluster clock](cluster-clock.md) replaced the estimates, and closed what is open above.
