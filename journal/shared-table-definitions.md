@@ -20,8 +20,12 @@ incremental catalog with a full replay after each of 3,000 concurrent statements
 
 Incremental resolution covers only appended records. Concurrent DDL arrives out of order, and a transaction can read the catalog of an
 earlier cut. Both replayed the whole history, which gives a full copy again. So a catalog keeps about two checkpoints for each power of
-two of their age, and a replay starts from the last one that is a prefix of its records (`catalog/checkpoints.rs`). A checkpoint retains the tables
-that were replaced since, so none is older than 1,024 records. A replay from before that, as after a long network partition, still makes one copy.
+two of their age, and a replay starts from the last one that is a prefix of its records (`catalog/checkpoints.rs`). None is older than 1,024 records.
+A replay from before that, as after a long network partition, still makes one copy.
+
+The first checkpoints were whole catalogs. Thirty comments of 2 MB on one table then took a node of 256 MiB above 500 MiB, because each checkpoint retained
+its own copy of that table and of all its alterations. A checkpoint now has no resolved tables: it adopts the newest ones, and resolves those again that have
+changed since. The alterations share their texts.
 
 ## Measurements
 

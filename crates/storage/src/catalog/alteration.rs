@@ -60,9 +60,9 @@ pub(super) struct Change {
 /// All `ALTER TABLE` and `TRUNCATE` statements of one table, in the order of their commits.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct TableAlterations {
-    pub added_columns: Vec<(ColumnId, ColumnSpecification)>,
+    pub added_columns: Vec<(ColumnId, Arc<ColumnSpecification>)>,
     pub(super) column_names: NameClaims<ColumnId>,
-    pub(super) changes: BTreeMap<Property, Vec<Change>>,
+    pub(super) changes: BTreeMap<Property, Vec<Arc<Change>>>,
     pub dropped_columns: BTreeMap<ColumnId, ColumnDrop>,
     /// The current generation, unless that is the first.
     pub(super) generation: Option<Generation>,
@@ -111,7 +111,7 @@ impl Alteration {
 impl TableAlterations {
     pub fn add_column(&mut self, id: ColumnId, column: &ColumnSpecification, cut: &Cut) {
         if self.added_columns.iter().all(|(known, _)| *known != id) {
-            self.added_columns.push((id, column.clone()));
+            self.added_columns.push((id, Arc::new(column.clone())));
             self.column_names.add_claim(column.name.clone(), id.0, id);
             self.cut.join(cut);
         }
@@ -136,7 +136,7 @@ impl TableAlterations {
         if let Alteration::RenameColumn(column, name) = &change.alteration {
             self.column_names.add_claim(name.clone(), change.id, *column);
         }
-        changes.push(change);
+        changes.push(Arc::new(change));
         self.cut.join(&commit.cut);
         true
     }
@@ -157,7 +157,7 @@ impl TableAlterations {
         let changes = self.changes.get(&property).map_or(&[][..], Vec::as_slice);
         let replaced: BTreeSet<_> =
             changes.iter().filter_map(|change| change.replaced_change).collect();
-        changes.iter().filter(move |change| !replaced.contains(&change.id))
+        changes.iter().map(Arc::as_ref).filter(move |change| !replaced.contains(&change.id))
     }
 
     /// Returns the name to which `column`, or else the table, has been renamed.

@@ -11,13 +11,13 @@ use rumordb_types::Seals;
 
 use super::{Catalog, CatalogRecord};
 
-/// The age of the oldest checkpoint, in records. It bounds the outdated tables that checkpoints retain.
+/// The age of the oldest checkpoint, in records. It bounds the outdated nodes of maps that checkpoints retain.
 const MAX_CHECKPOINT_AGE: usize = 1024;
 
 /// Earlier versions, oldest first. Their spacing doubles with their age.
 #[derive(Clone, Debug, Default)]
 pub(super) struct Checkpoints {
-    /// Each with its ordinal, and without checkpoints of its own.
+    /// Each with its ordinal, and without resolved tables or checkpoints of its own.
     versions: Vec<(u64, Arc<Catalog>)>,
     last_ordinal: u64,
 }
@@ -46,7 +46,7 @@ impl Catalog {
             .expect("the sorted records follow those of the checkpoint")
     }
 
-    /// Returns the latest version with at most `record_count` records.
+    /// Returns the latest version with at most `record_count` records. Its tables must be resolved again.
     fn restore_checkpoint(&self, record_count: usize) -> Self {
         if self.positions.len() <= record_count {
             return self.clone();
@@ -55,7 +55,9 @@ impl Catalog {
         versions.retain(|(_, version)| version.positions.len() <= record_count);
         let Some((ordinal, version)) = versions.pop() else { return Self::default() };
         let checkpoints = Checkpoints { versions, last_ordinal: ordinal - 1 };
-        Self { checkpoints, ..Self::clone(&version) }
+        let mut catalog = Self { checkpoints, ..Self::clone(&version) };
+        catalog.adopt_resolution(self);
+        catalog
     }
 
     /// Records `previous`, to which records were appended to build this catalog.
@@ -66,7 +68,7 @@ impl Catalog {
         let Checkpoints { versions, last_ordinal } = &mut self.checkpoints;
         *last_ordinal += 1;
         let version = Self { checkpoints: Checkpoints::default(), ..previous.clone() };
-        versions.push((*last_ordinal, Arc::new(version)));
+        versions.push((*last_ordinal, Arc::new(version.remove_resolution())));
         versions.retain(|(ordinal, version)| {
             *last_ordinal - ordinal < 4 << ordinal.trailing_zeros()
                 && self.positions.len() - version.positions.len() <= MAX_CHECKPOINT_AGE

@@ -175,7 +175,7 @@ impl Catalog {
             .iter()
             .map(|column| (column.derive_id(table), column));
         let added = self.alterations.get(&table).into_iter().flat_map(|all| &all.added_columns);
-        let mut columns = declared.chain(added.map(|(id, column)| (*id, column)));
+        let mut columns = declared.chain(added.map(|(id, column)| (*id, &**column)));
         columns.find(|(known, _)| *known == id).map(|(_, column)| column.name.clone())
     }
 

@@ -6,17 +6,21 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use imbl::{OrdMap, OrdSet};
+use imbl::{OrdMap, OrdSet, Vector};
 use rumordb_types::TableId;
 
 use super::view::SourceKey;
-use super::{Catalog, CatalogTable};
+use super::{Catalog, CatalogTable, Creation};
 
 /// The resolved tables and views, with the indexes that locate the effects of a change.
 #[derive(Clone, Debug, Default)]
 pub(super) struct Resolution {
     /// The tables that entries have changed since the last [`Catalog::resolve_tables`].
     changed_ids: BTreeSet<TableId>,
+    /// All earlier members of `changed_ids`, in the order of their changes.
+    change_log: Vector<TableId>,
+    /// The creations of `tables`.
+    creations: OrdMap<TableId, Arc<Creation>>,
     /// By the id of generation 0.
     tables: OrdMap<TableId, Arc<CatalogTable>>,
     ids_by_name: TableIndex<String>,
@@ -77,6 +81,23 @@ impl Catalog {
         Self { access: newer.access.clone(), access_cut: newer.access_cut.clone(), ..self }
     }
 
+    /// Returns this catalog without what [`Self::resolve_tables`] derives, so that it retains no outdated table.
+    pub(super) fn remove_resolution(self) -> Self {
+        let resolution =
+            Resolution { change_log: self.resolution.change_log, ..Default::default() };
+        Self { tables: OrdMap::new(), schemas: OrdMap::new(), resolution, ..self }
+    }
+
+    /// Reverses [`Self::remove_resolution`] with the tables of `later`, a later version. Those that differ
+    /// are marked as changed.
+    pub(super) fn adopt_resolution(&mut self, later: &Self) {
+        let change_log = std::mem::take(&mut self.resolution.change_log);
+        let changed_ids = later.resolution.change_log.skip(change_log.len()).into_iter().collect();
+        self.resolution = Resolution { changed_ids, change_log, ..later.resolution.clone() };
+        (self.tables, self.schemas) = (later.tables.clone(), later.schemas.clone());
+        later.schema_versions.keys().for_each(|name| self.resolve_schema(name));
+    }
+
     /// Makes the next [`Self::resolve_tables`] derive the table that was created with `id` again.
     pub(super) fn mark_table_changed(&mut self, id: TableId) {
         self.resolution.changed_ids.insert(id);
@@ -102,6 +123,7 @@ impl Catalog {
         // A view and the names of indexes depend on other tables, so a second pass derives them.
         let mut dependent_ids = BTreeSet::new();
         for id in std::mem::take(&mut self.resolution.changed_ids) {
+            self.resolution.change_log.push_back(id);
             let table = self.resolve_existing_table(id);
             for version in
                 self.resolution.tables.get(&id).map(Arc::as_ref).into_iter().chain(&table)
@@ -113,9 +135,11 @@ impl Catalog {
                 let views = &self.resolution.view_ids_by_source;
                 dependent_ids.extend(keys.into_iter().flat_map(|key| views.list_ids(key)));
                 dependent_ids.extend(self.find_index_owner(&version.name));
-                if !version.indexes.is_empty() || self.creations[&id].find_query().is_some() {
-                    dependent_ids.insert(id);
-                }
+            }
+            if let Some(table) = &table
+                && (!table.indexes.is_empty() || self.creations[&id].find_query().is_some())
+            {
+                dependent_ids.insert(id);
             }
             self.replace_table(id, table);
         }
@@ -134,10 +158,15 @@ impl Catalog {
     /// Stores `table` as the version of `id`, or removes that, and updates all indexes.
     fn replace_table(&mut self, id: TableId, table: Option<CatalogTable>) {
         let table = table.map(Arc::new);
-        let previous = match &table {
-            Some(table) => self.resolution.tables.insert(id, table.clone()),
-            None => self.resolution.tables.remove(&id),
+        let Resolution { tables, creations, .. } = &mut self.resolution;
+        let (previous, creation) = match &table {
+            Some(table) => {
+                let creation = self.creations[&id].clone();
+                (tables.insert(id, table.clone()), creations.insert(id, creation))
+            }
+            None => (tables.remove(&id), creations.remove(&id)),
         };
+        let creation = creation.or_else(|| self.creations.get(&id).cloned());
         let versions = [(previous, false), (table, true)];
         let versions = versions.into_iter().filter_map(|(table, exists)| Some((table?, exists)));
         for (table, exists) in versions {
@@ -145,7 +174,7 @@ impl Catalog {
             resolution.ids_by_name.set_membership(table.name.clone(), id, exists);
             resolution.ids_by_privilege_id.set_membership(table.privilege_id, id, exists);
             resolution.ids_by_schema.set_membership(table.sql_name.schema.clone(), id, exists);
-            for key in self.creations[&id].list_source_keys() {
+            for key in creation.iter().flat_map(|creation| creation.list_source_keys()) {
                 resolution.view_ids_by_source.set_membership(key, id, exists);
             }
             match resolution.choose_table(resolution.ids_by_name.list_ids(table.name.clone())) {

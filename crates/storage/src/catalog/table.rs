@@ -141,7 +141,7 @@ impl CatalogTable {
         schema.id = alterations.generation.map_or(self.original_id, |generation| generation.id);
         for (id, column) in &alterations.added_columns {
             schema.columns.push(column.build_definition(*id));
-            self.definition.columns.push(column.clone());
+            self.definition.columns.push(ColumnSpecification::clone(column));
         }
         let original_columns = schema.columns.clone();
         for (stored, declared) in schema.columns.iter_mut().zip(&mut self.definition.columns) {
