@@ -31,6 +31,9 @@ const INITIAL_TOKEN_TIMEOUT: Duration = Duration::from_secs(3);
 /// A node ends a transaction whose `COMMIT` is this late, before the loader sends its rows again.
 const COMMIT_TIMEOUT: Duration = Duration::from_secs(100);
 
+/// Commits, and returns the token of that commit. A pool runs one query string on one server connection.
+pub const COMMIT_AND_SHOW_TOKEN: &str = "COMMIT; SHOW rumordb.session_token";
+
 pub struct Cluster {
     /// The user's connection string, which may be the only one that reaches the cluster.
     entry_config: Config,
@@ -99,27 +102,16 @@ impl Cluster {
         result
     }
 
-    /// Connects as [`Self::connect_client`] does, with the join of the session tokens `tokens`.
-    /// A token makes the connection a client of its own, whose commits wait for no other's.
-    pub async fn connect_session(&self, index: usize, tokens: &[String]) -> SqlResult<Client> {
-        let client = self.connect_client(index).await?;
-        let statement =
-            format!("SET idle_in_transaction_session_timeout = {}", COMMIT_TIMEOUT.as_millis());
-        await_response(client.batch_execute(&statement)).await?;
-        for token in tokens.iter().unique() {
-            let statement = format!("SET rumordb.session_token = {}", quote_literal(token));
-            await_response(client.batch_execute(&statement)).await?;
-        }
-        Ok(client)
-    }
-
-    /// Returns the value of the read-only `query` in a session with `tokens`. It runs at the node
+    /// Returns the value of the read-only `query` in a transaction with `tokens`. It runs at the node
     /// that the user named, or after a failure at the next one.
     pub async fn query_with_failover(&self, tokens: &[String], query: &str) -> SqlResult<String> {
         let mut index = 0;
         loop {
-            let result =
-                async { query_value(&self.connect_session(index, tokens).await?, query).await };
+            let result = async {
+                let client = self.connect_client(index).await?;
+                begin_transaction(&client, tokens).await?;
+                query_value(&client, &format!("{query}; COMMIT")).await
+            };
             match result.await {
                 Err(error) if is_node_failure(&error) && index < self.get_node_count() => {
                     index += 1
@@ -163,7 +155,7 @@ impl Cluster {
         timeout: Duration,
     ) -> SqlResult<Option<String>> {
         let query = format!(
-            "SET statement_timeout = {}; CALL rumordb.wait_until_visible(); SHOW rumordb.session_token",
+            "SET LOCAL statement_timeout = {}; CALL rumordb.wait_until_visible(); SHOW rumordb.session_token",
             timeout.as_millis()
         );
         match self.query_with_failover(tokens, &query).await {
@@ -192,6 +184,20 @@ impl Cluster {
             .get_options()
             .is_some_and(|text| text.to_lowercase().contains("search_path"))
     }
+}
+
+/// Starts a transaction with the join of the session tokens `tokens`. A token makes the transaction a
+/// client of its own, whose commit waits for no other's.
+///
+/// All settings end with the transaction, because a pool may then give the connection to another client.
+pub async fn begin_transaction(client: &Client, tokens: &[String]) -> SqlResult<()> {
+    let timeout = COMMIT_TIMEOUT.as_millis();
+    let mut statements =
+        format!("BEGIN; SET LOCAL idle_in_transaction_session_timeout = {timeout}");
+    for token in tokens.iter().unique() {
+        statements += &format!("; SET LOCAL rumordb.session_token = {}", quote_literal(token));
+    }
+    await_response(client.batch_execute(&statements)).await
 }
 
 /// Returns whether `error` concerns only its node, so that another can take the request.
@@ -351,14 +357,20 @@ pub async fn query_rows<const COLUMN_COUNT: usize>(
     client: &Client,
     query: &str,
 ) -> SqlResult<Vec<[String; COLUMN_COUNT]>> {
-    let messages = await_response(client.simple_query(query)).await?;
+    Ok(parse_rows(&await_response(client.simple_query(query)).await?))
+}
+
+/// Returns the rows in `messages` as [`query_rows`] does.
+pub fn parse_rows<const COLUMN_COUNT: usize>(
+    messages: &[SimpleQueryMessage],
+) -> Vec<[String; COLUMN_COUNT]> {
     let rows = messages.iter().filter_map(|message| match message {
         SimpleQueryMessage::Row(row) => Some(std::array::from_fn(|index| {
             row.try_get(index).ok().flatten().unwrap_or_default().to_owned()
         })),
         _ => None,
     });
-    Ok(rows.collect())
+    rows.collect()
 }
 
 /// Returns the text of the only value that the statements of `query` return.

@@ -84,6 +84,7 @@ async fn run_load(mut options: LoadOptions) -> SqlResult<u64> {
     let connection_count = options.connections.map_or_else(get_core_count, usize::from);
     let (pieces, byte_count) = (stream_pieces(&sources).boxed(), count_bytes(&sources));
     let token = query_value(&client, "SHOW rumordb.session_token").await?;
+    drop(client);
     upload::upload_pieces(
         &cluster,
         &token,

@@ -21,7 +21,8 @@ use tokio::time::timeout;
 use tokio_postgres::Client;
 
 use crate::cluster::{
-    Cluster, await_response, is_node_failure, print_warning, query_value, quote_identifier,
+    COMMIT_AND_SHOW_TOKEN, Cluster, await_response, begin_transaction, is_node_failure,
+    print_warning, query_value, quote_identifier,
 };
 use crate::copy_data::{CopyData, CopyPart, StreamLimits, encode_stream};
 use crate::create_progress_bar;
@@ -169,6 +170,8 @@ impl Upload<'_> {
             }
             self.progress.inc(chunk.iter().map(|piece| piece.file_byte_count).sum());
         }
+        // Behind a pool, another session may be waiting for this connection.
+        session.client = None;
         Ok(())
     }
 
@@ -267,7 +270,7 @@ impl Upload<'_> {
     ) -> SqlResult<u64> {
         let client = self.take_client(session).await?;
         // `finish` returns before an implicit commit, and would discard that commit's error.
-        await_response(client.batch_execute("BEGIN")).await?;
+        begin_transaction(&client, std::slice::from_ref(&session.token)).await?;
         let mut sink = pin!(await_response(client.copy_in(statement)).await?);
         let mut buffers = pin!(buffers);
         while let Some(mut buffer) = buffers.try_next().await? {
@@ -278,7 +281,7 @@ impl Upload<'_> {
         }
         let row_count = await_response(sink.finish()).await?;
         session.may_have_committed = true;
-        session.token = query_value(&client, "COMMIT; SHOW rumordb.session_token").await?;
+        session.token = query_value(&client, COMMIT_AND_SHOW_TOKEN).await?;
         session.may_have_committed = false;
         session.client = Some(client);
         Ok(row_count)
@@ -327,12 +330,12 @@ impl Upload<'_> {
         Ok(true)
     }
 
-    /// Returns the session's connection, or a new one that continues from the session's token.
+    /// Returns the session's connection, or a new one.
     async fn take_client(&self, session: &mut Session) -> SqlResult<Client> {
         if let Some(client) = session.client.take() {
             return Ok(client);
         }
-        self.cluster.connect_session(session.node_index, std::slice::from_ref(&session.token)).await
+        self.cluster.connect_client(session.node_index).await
     }
 
     /// Moves the session to the next node, or returns `error` if another attempt is useless or unsafe.

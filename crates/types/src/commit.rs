@@ -161,7 +161,8 @@ pub struct Assignment {
 pub enum AssignmentAction {
     /// Replaces the value.
     Set(Value),
-    /// Adds an amount of the column's type. Concurrent increments all count.
+    /// Adds an amount of the column's type, or a [`Value::Decimal`] without a scale if that of a `BIGINT`
+    /// exceeds 64 bits. Concurrent increments all count.
     Increment(Value),
     /// An increment that is a conflict if its result is outside the bounds that a `CHECK` sets.
     BoundedIncrement {

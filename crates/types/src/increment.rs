@@ -147,7 +147,9 @@ fn get_exact_range(column_type: ColumnType, value: &Value) -> Option<(i128, i128
         (Value::Integer(_), ColumnType::Integer | ColumnType::Date) => {
             return Some((i32::MIN.into(), i32::MAX.into()));
         }
-        (Value::Integer(_), _) => return Some((i64::MIN.into(), i64::MAX.into())),
+        (Value::Integer(_), _) | (Value::Decimal(_), ColumnType::BigInt) => {
+            return Some((i64::MIN.into(), i64::MAX.into()));
+        }
         (Value::Decimal(_), ColumnType::Numeric { precision, .. }) => precision,
         (Value::Decimal(_), _) => MAX_NUMERIC_PRECISION,
         _ => return None,
@@ -161,6 +163,9 @@ fn add_values(column_type: ColumnType, left: &Value, right: &Value) -> Option<Va
     let sum = match (left, right) {
         (Value::Null, _) | (_, Value::Null) => Value::Null,
         (Value::Integer(left), Value::Integer(right)) => Value::Integer(left.checked_add(*right)?),
+        (&Value::Integer(left), Value::Decimal(right)) => {
+            Value::Integer(right.checked_add(left.into())?.try_into().ok()?)
+        }
         (Value::Decimal(left), Value::Decimal(right)) => Value::Decimal(left.checked_add(*right)?),
         (&Value::Float(left), &Value::Float(right)) => {
             let (left, right) = (f64::from_bits(left), f64::from_bits(right));

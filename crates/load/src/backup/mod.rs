@@ -31,7 +31,7 @@ use tokio_postgres::Client;
 use self::download::{Export, PartitionReader};
 use self::manifest::{CATALOG_FILE, Manifest, read_catalog};
 pub use self::restore::{RestoreOptions, restore_backup};
-use crate::cluster::{Cluster, await_response, print_warning};
+use crate::cluster::{Cluster, await_response, begin_transaction, print_warning};
 use crate::{LoadError, reject_url};
 
 const TABLE_DIRECTORY: &str = "tables";
@@ -104,6 +104,7 @@ pub async fn write_backup(options: BackupOptions) -> Result<BackupSummary> {
     let is_empty = directory.read_dir().map_or(true, |mut entries| entries.next().is_none());
     ensure!(is_empty, "{} is not empty; name a new directory for each backup", directory.display());
     let (cluster, client) = Cluster::connect(&dsn).await.map_err(LoadError)?;
+    begin_idle_transaction(&client, &[]).await?;
     let mut backup = Backup::choose_cut(Arc::new(cluster), client, directory.clone()).await?;
 
     let result = DirBuilder::new().recursive(true).mode(0o700).create(&directory);
@@ -167,15 +168,21 @@ async fn write_files(backup: &Arc<Backup>, connections: NonZeroUsize) -> Result<
     Ok(manifest.build_summary(&catalog))
 }
 
-/// Chooses a cut in a new transaction. While that is open, the replicas keep the rows of the cut.
+/// Starts a transaction with `tokens` that may stay idle until the backup ends.
+async fn begin_idle_transaction(client: &Client, tokens: &[String]) -> Result<()> {
+    begin_transaction(client, tokens).await.map_err(LoadError)?;
+    let statement = "SET LOCAL idle_in_transaction_session_timeout = DEFAULT";
+    Ok(await_response(client.batch_execute(statement)).await.map_err(LoadError)?)
+}
+
+/// Chooses a cut in the transaction of `client`. While that is open, the replicas keep the rows of the cut.
 async fn start_backup(client: &Client) -> Result<BackupPlan> {
-    await_response(client.batch_execute("BEGIN")).await.map_err(LoadError)?;
     let response = await_response(client.query_one("CALL rumordb.start_backup()", &[])).await;
     Ok(serde_json::from_slice(response.map_err(LoadError)?.try_get(0)?)?)
 }
 
 impl Backup {
-    /// Starts a backup at the cut that the node of `client` chooses.
+    /// Starts a backup at the cut that the node of `client` chooses. That must have an open transaction.
     async fn choose_cut(
         cluster: Arc<Cluster>,
         client: Client,
@@ -185,6 +192,7 @@ impl Backup {
         // These transactions start first, so that their cuts are not later than the backup's.
         let start_standby = async |index| {
             let client = cluster.connect_client(index).await.ok()?;
+            begin_idle_transaction(&client, &[]).await.ok()?;
             start_backup(&client).await.ok().map(|_| client)
         };
         let standbys = (1..cluster.get_node_count()).take(STANDBY_COUNT);
@@ -213,15 +221,15 @@ impl Backup {
         loop {
             let result = async {
                 let tokens = std::slice::from_ref(&self.plan.token);
-                let client =
-                    self.cluster.connect_session(index, tokens).await.map_err(LoadError)?;
-                // Its transaction stays idle until the backup ends.
-                let reset = client.batch_execute("RESET idle_in_transaction_session_timeout");
-                await_response(reset).await.map_err(LoadError)?;
+                let client = self.cluster.connect_client(index).await.map_err(LoadError)?;
+                begin_idle_transaction(&client, tokens).await?;
                 // The first read of a session fails if its token has a void commit, and removes that.
-                let read = await_response(client.batch_execute("CALL rumordb.start_backup()"));
-                if let Err(error) = read.await {
+                let read =
+                    client.batch_execute("SAVEPOINT first_read; CALL rumordb.start_backup()");
+                if let Err(error) = await_response(read).await {
                     print_warning(&error.message);
+                    let rollback = client.batch_execute("ROLLBACK TO first_read");
+                    await_response(rollback).await.map_err(LoadError)?;
                 }
                 Self::choose_cut(self.cluster.clone(), client, self.directory.clone()).await
             };

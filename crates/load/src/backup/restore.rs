@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
-use itertools::{Itertools, chain};
+use itertools::Itertools;
 use rumordb_storage::{CatalogDump, TableDefinition};
 use rumordb_types::{SqlResult, SqlState};
 use tokio_postgres::Client;
@@ -17,7 +17,10 @@ use tokio_postgres::Client;
 use super::BackupSummary;
 use super::catalog_calls::format_restore_calls;
 use super::manifest::{Manifest, read_catalog};
-use crate::cluster::{Cluster, convert_error, print_warning, query_value, quote_literal};
+use crate::cluster::{
+    COMMIT_AND_SHOW_TOKEN, Cluster, begin_transaction, convert_error, parse_rows, print_warning,
+    quote_literal,
+};
 use crate::source::{Source, interleave_pieces};
 use crate::table::{Table, TableColumn};
 use crate::upload::upload_pieces;
@@ -53,7 +56,7 @@ pub async fn restore_backup(options: RestoreOptions) -> Result<BackupSummary> {
         relation_schemas: catalog.relation_schemas.clone(),
         ..Default::default()
     };
-    let mut token = create_objects(&cluster, &client, &tables).await?;
+    let mut token = create_objects(&cluster, client, &[], &tables).await?;
     let definitions =
         tables.tables.iter().map(|table| describe_table(&table.definition, &catalog)).collect_vec();
     let load_tables = async {
@@ -63,8 +66,8 @@ pub async fn restore_backup(options: RestoreOptions) -> Result<BackupSummary> {
                 result.with_context(|| format!("cannot restore table \"{}\"", definition.name))?;
         }
         // With the token, no cut has the privileges without all rows.
-        let client = cluster.connect_session(0, &[token]).await.map_err(LoadError)?;
-        create_objects(&cluster, &client, &catalog).await
+        let client = cluster.connect_client(0).await.map_err(LoadError)?;
+        create_objects(&cluster, client, &[token], &catalog).await
     };
     load_tables.await.map(|_| summary).map_err(|error| {
         let names = definitions.iter().map(Table::quote_name).join(", ");
@@ -105,8 +108,9 @@ fn rename_duplicate_indexes(catalog: &mut CatalogDump) {
 
 /// Fails unless the role of `client` can create all objects of `catalog`.
 async fn check_names(client: &Client, catalog: &CatalogDump) -> Result<()> {
-    let result = execute_restore_calls(client, format_restore_calls(catalog)?, "ROLLBACK").await;
-    Ok(result.map_err(|error| match error.state {
+    let result =
+        execute_restore_calls(client, &[], format_restore_calls(catalog)?, "ROLLBACK").await;
+    Ok(result.map(drop).map_err(|error| match error.state {
         SqlState::DUPLICATE_TABLE | SqlState::DUPLICATE_OBJECT => {
             LoadError(error.with_hint("Restore into a new cluster, or drop that object first."))
         }
@@ -114,26 +118,34 @@ async fn check_names(client: &Client, catalog: &CatalogDump) -> Result<()> {
     })?)
 }
 
-/// Creates the objects of `catalog`, and returns a token for them once they are visible.
+/// Creates the objects of `catalog` after the commits of `tokens`, and returns a token for them once they are visible.
 async fn create_objects(
     cluster: &Cluster,
-    client: &Client,
+    client: Client,
+    tokens: &[String],
     catalog: &CatalogDump,
 ) -> Result<String> {
-    execute_restore_calls(client, format_restore_calls(catalog)?, "COMMIT")
-        .await
-        .map_err(LoadError)?;
-    let token = query_value(client, "SHOW rumordb.session_token").await.map_err(LoadError)?;
-    Ok(cluster.wait_until_visible(&[token], "", true).await.map_err(LoadError)?)
+    let calls = format_restore_calls(catalog)?;
+    let token = execute_restore_calls(&client, tokens, calls, COMMIT_AND_SHOW_TOKEN).await;
+    drop(client);
+    let tokens = [token.map_err(LoadError)?];
+    Ok(cluster.wait_until_visible(&tokens, "", true).await.map_err(LoadError)?)
 }
 
-/// Executes `calls` in one transaction, which ends with the statement `end`. There is no timeout, because
-/// their duration grows with the catalog. TCP keepalives detect a dead node.
-async fn execute_restore_calls(client: &Client, calls: Vec<String>, end: &str) -> SqlResult<()> {
-    for statement in chain!(["BEGIN"], calls.iter().map(String::as_str), [end]) {
-        client.batch_execute(statement).await.map_err(convert_error)?;
+/// Executes `calls` in one transaction with `tokens`, and returns the value of the statements `end`, which
+/// end it. There is no timeout, because their duration grows with the catalog. TCP keepalives detect a dead node.
+async fn execute_restore_calls(
+    client: &Client,
+    tokens: &[String],
+    calls: Vec<String>,
+    end: &str,
+) -> SqlResult<String> {
+    begin_transaction(client, tokens).await?;
+    for statement in calls {
+        client.batch_execute(&statement).await.map_err(convert_error)?;
     }
-    Ok(())
+    let messages = client.simple_query(end).await.map_err(convert_error)?;
+    Ok(parse_rows::<1>(&messages).concat().concat())
 }
 
 fn describe_table(definition: &TableDefinition, catalog: &CatalogDump) -> Table {

@@ -39,8 +39,8 @@ pub enum ControlStatement {
     Deallocate(Option<String>),
     /// `CLOSE` of one cursor or portal, or of all.
     Close(Option<String>),
-    /// `UNLISTEN *`, which connection pools send. No channel is ever listened to.
-    UnlistenAll,
+    /// A statement with which pools reset state that no session has, such as `UNLISTEN *`, by its command tag.
+    NoOperation(&'static str),
     /// `CALL rumordb.wait_until_visible()`.
     WaitUntilVisible,
     /// `CALL rumordb.bootstrap()`.
@@ -122,13 +122,17 @@ fn parse_control_statement(parser: &mut Parser) -> ParserResult<Option<ControlSt
         ControlStatement::DiscardAll
     } else if consume_any_words(parser, &["discard temp", "discard temporary"]) {
         ControlStatement::DiscardTemporary
+    } else if consume_words(parser, "discard sequences") {
+        ControlStatement::NoOperation("DISCARD SEQUENCES")
+    } else if consume_words(parser, "discard plans") {
+        ControlStatement::NoOperation("DISCARD PLANS")
     } else if consume_any_words(parser, &["deallocate prepare", "deallocate"]) {
         ControlStatement::Deallocate(parse_name_or_all(parser)?)
     } else if consume_words(parser, "close") {
         ControlStatement::Close(parse_name_or_all(parser)?)
     } else if consume_words(parser, "unlisten") {
         parser.expect_token(&Token::Mul)?;
-        ControlStatement::UnlistenAll
+        ControlStatement::NoOperation("UNLISTEN")
     } else {
         return Ok(None);
     }))
@@ -141,8 +145,12 @@ fn parse_set(parser: &mut Parser) -> ParserResult<ControlStatement> {
     } else if consume_words(parser, "transaction") {
         parse_transaction_modes(parser, "")?
     } else {
-        consume_words(parser, "session");
-        let name = parse_setting_name(parser)?;
+        let name = if consume_words(parser, "session authorization") {
+            "session_authorization".to_owned()
+        } else {
+            consume_words(parser, "session");
+            parse_setting_name(parser)?
+        };
         if !parser.consume_token(&Token::Eq) {
             consume_words(parser, "to");
         }

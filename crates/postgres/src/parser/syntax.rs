@@ -219,12 +219,12 @@ pub fn build_assigned_value(expression: Expr, target: ColumnType) -> Expr {
     if !target.to_arrow().is_string() {
         return expression;
     }
-    Expr::Cast {
-        kind: ast::CastKind::Cast,
-        expr: expression.into(),
-        data_type: ast::DataType::Text,
-        format: None,
-    }
+    build_cast(expression, ast::DataType::Text)
+}
+
+/// Returns `CAST(expression AS data_type)`.
+pub fn build_cast(expression: Expr, data_type: ast::DataType) -> Expr {
+    Expr::Cast { kind: ast::CastKind::Cast, expr: expression.into(), data_type, format: None }
 }
 
 /// Returns the `FROM` clause whose text, without the keyword, is `sql`.

@@ -2,14 +2,15 @@
 
 use arrow::array::ArrayRef;
 use datafusion::sql::sqlparser::ast::{self, AssignmentTarget, Expr};
+use itertools::Itertools;
 use rumordb_sql::TimeZone;
 use rumordb_types::{
-    Assignment, AssignmentAction, ColumnType, SqlError, SqlResult, SqlState, TableSchema, Value,
+    Assignment, AssignmentAction, SqlError, SqlResult, SqlState, TableSchema, Value,
 };
 
 use super::check::constrain_assignments;
 use super::constants::Constants;
-use super::increment::{Increment, build_tied_increment, get_amount_type};
+use super::increment::{Increment, build_tied_increment, get_amount_type, narrow_integer};
 use super::key::TableScope;
 use super::operand::get_default_expression;
 use super::row_expressions::check_row_expressions;
@@ -98,6 +99,11 @@ impl AssignmentPlan {
             AssignedValue::Increment(increment) => Some(&increment.sum),
             AssignedValue::Computed(expression) => Some(expression),
         }
+    }
+
+    /// Returns the same for a row that is unknown. It has [`Increment::wide_sum`] in place of a sum.
+    pub fn get_wide_expression(&self) -> Option<&Expr> {
+        self.get_increment().map(|increment| &increment.wide_sum).or(self.get_expression())
     }
 
     /// Returns the increment that the assignment is, unless its amount turns out to read the row.
@@ -206,7 +212,8 @@ impl AssignmentPlan {
                 }
                 Some(_) if *old_value == Value::Null => AssignmentAction::Set(Value::Null),
                 Some(_) => {
-                    let sum = check_range(column.column_type, value);
+                    let sum =
+                        check_range(column.column_type, narrow_integer(column.column_type, value));
                     AssignmentAction::Set(check_column_value(schema, plan.column, sum)?)
                 }
                 None => AssignmentAction::Set(value),
@@ -242,21 +249,6 @@ impl AssignmentPlan {
         }
     }
 
-    /// Returns the schema of a query's input whose stored values are unknown. The sum of an increment
-    /// is then its amount, which may exceed an integer type although the result does not.
-    pub fn widen_incremented_columns(plans: &[Self], schema: &TableSchema) -> TableSchema {
-        let mut schema = schema.clone();
-        for plan in plans {
-            let column_type = &mut schema.columns[plan.column].column_type;
-            if plan.get_increment().is_some_and(|sum| sum.independence_query.is_none())
-                && matches!(column_type, ColumnType::SmallInt | ColumnType::Integer)
-            {
-                *column_type = get_amount_type(*column_type);
-            }
-        }
-        schema
-    }
-
     /// Converts `arrays`, the computed values of `columns`, for [`Self::bind_list`]. The sum of an
     /// increment in `plans` may exceed its column's type: without an old value, it is only the amount.
     pub fn convert_computed_arrays(
@@ -266,15 +258,22 @@ impl AssignmentPlan {
         arrays: &[ArrayRef],
         zone: TimeZone,
     ) -> SqlResult<Vec<ArrayRef>> {
-        convert_computed_columns(schema, columns, arrays, zone).or_else(|error| {
-            let mut schema = schema.clone();
-            for plan in plans.iter().filter(|plan| plan.get_increment().is_some()) {
-                let column = &mut schema.columns[plan.column];
-                column.column_type = get_amount_type(column.column_type);
-            }
-            // The first error names the declared type.
-            convert_computed_columns(&schema, columns, arrays, zone).or(Err(error))
-        })
+        let convert_array = |(&column, array): (&usize, &ArrayRef)| {
+            let convert_for = |schema: &TableSchema| {
+                convert_computed_columns(schema, &[column], std::slice::from_ref(array), zone)
+            };
+            convert_for(schema).or_else(|error| {
+                let mut schema = schema.clone();
+                if plans.iter().any(|plan| plan.column == column && plan.get_increment().is_some())
+                {
+                    let column_type = &mut schema.columns[column].column_type;
+                    *column_type = get_amount_type(*column_type);
+                }
+                // The first error names the declared type.
+                convert_for(&schema).or(Err(error))
+            })
+        };
+        columns.iter().zip(arrays).map(convert_array).flatten_ok().collect()
     }
 
     /// Returns the column of each expression of `plans`.

@@ -6,7 +6,8 @@
 //! Drivers and ORMs spell such a sum in many ways. So the term that holds the column, its *base*, may
 //! be inside a cast that loses nothing, be the first argument of `coalesce` if it is `NOT NULL`,
 //! or be in each result of a
-//! `CASE`. For a column that is not NULL, each of those grows by as much as the column does.
+//! `CASE`. For a column that is not NULL, each of those grows by as much as the column does. A cast that
+//! rounds a sum does not, so it makes the statement an assignment that reads the row.
 
 use std::sync::Arc;
 
@@ -15,7 +16,8 @@ use arrow::datatypes::{DECIMAL256_MAX_PRECISION, DataType, Decimal256Type, i256}
 use datafusion::sql::sqlparser::ast::helpers::attached_token::AttachedToken;
 use datafusion::sql::sqlparser::ast::{self, BinaryOperator, CastKind, Expr, UnaryOperator};
 use itertools::Itertools;
-use rumordb_sql::{cast_array, convert_sql_type};
+use rumordb_sql::{ResultColumn, cast_array, convert_sql_type};
+use rumordb_types::increment::convert_to_exact;
 use rumordb_types::schema::MAX_NUMERIC_PRECISION;
 use rumordb_types::{AssignmentAction, ColumnType, SqlResult, Value};
 
@@ -31,15 +33,44 @@ pub struct Increment {
     pub operand: Option<(Operand, bool)>,
     /// The sum as the statement has it.
     pub expression: Expr,
-    /// The sum in which the column counts as zero if it is NULL, as it is in a row that could not be
-    /// read. Without an exact operand, the amount is this value minus the old one. So the result
-    /// has PostgreSQL's rounding, as in `quantity + 0.5`.
+    /// The sum in which the column counts as zero if it is NULL. Without an exact operand, the amount is
+    /// this value minus the old one. So the result has PostgreSQL's rounding, as in `quantity + 0.5`.
     pub sum: Expr,
+    /// The same for a row that could not be read. From zero, `n - 2000000000 - 2000000000` overflows an
+    /// `integer` although its result may fit, so the base and its casts have types that hold any amount.
+    pub wide_sum: Expr,
+    /// The casts around the base whose operands have further terms.
+    pub casts: Option<BaseCasts>,
     /// A query that binds only if the other terms do not read the row. It exists if a subquery has
     /// a name that only the binder can resolve, as in `quantity - (SELECT sum(quantity) FROM lines)`.
     pub independence_query: Option<Arc<ast::Statement>>,
     /// The results that the `CHECK` constraints allow.
     pub bounds: Option<Bounds>,
+}
+
+/// Casts that lose nothing only if their operands have suitable types, which the binder must infer.
+pub struct BaseCasts {
+    /// Returns the operand of each cast.
+    pub query: Arc<ast::Statement>,
+    target_types: Vec<ColumnType>,
+}
+
+impl BaseCasts {
+    /// Returns whether any cast may change its operand, given the result `columns` of the query.
+    pub fn may_round(&self, columns: &[ResultColumn]) -> bool {
+        let mut casts = columns.iter().zip(&self.target_types);
+        casts.any(|(operand, &target)| !is_lossless_cast(operand.column_type, target))
+    }
+
+    fn build(
+        scope: &TableScope,
+        casts: Vec<(Expr, ColumnType)>,
+        other_tables: &[ast::TableWithJoins],
+    ) -> SqlResult<Self> {
+        let (operands, target_types) = casts.into_iter().unzip();
+        let table = syntax::quote_relation_name(&scope.table.sql_name);
+        Ok(Self { query: build_term_query(scope, &table, operands, other_tables)?, target_types })
+    }
 }
 
 impl Increment {
@@ -59,22 +90,23 @@ impl Increment {
         if !is_number && column_type != ColumnType::Interval {
             return Ok(None);
         }
-        let mut sum = strip_assignment_cast(expression, column_type).clone();
-        // From zero, `n - 2000000000 - 2000000000` overflows an `integer`, but it leaves a NULL as it is.
-        let needs_wide_zero = matches!(column_type, ColumnType::SmallInt | ColumnType::Integer)
-            && scope.table.schema.columns[column].is_nullable
-            && split_sum(&mut sum).len() > 2
-            && !syntax::contains_expression(&sum, syntax::is_subquery);
-        let mut terms =
-            Terms { scope, column, bases: Vec::new(), others: Vec::new(), has_amount: false };
-        if !terms.add_sum(&mut sum) || terms.bases.is_empty() || !terms.has_amount {
+        let result = strip_assignment_cast(expression, column_type);
+        let (mut sum, mut wide_sum) = (result.clone(), result.clone());
+        let (Some(terms), Some(wide_terms)) = (
+            Terms::match_sum(scope, column, &mut sum),
+            Terms::match_sum(scope, column, &mut wide_sum),
+        ) else {
             return Ok(None);
-        }
+        };
         let has_old_value = Expr::IsNotNull(terms.bases[0].clone().into());
-        let zero = parser::parse_expression(if needs_wide_zero { "0::bigint" } else { "'0'" })?;
         for base in terms.bases {
-            *base = syntax::build_call("coalesce", [base.clone(), zero.clone()])?;
+            *base = replace_null_with_zero(base)?;
         }
+        let has_casts = !terms.cast_types.is_empty();
+        wide_terms.widen_types(column_type)?;
+        let casts = (!terms.cast_sums.is_empty())
+            .then(|| BaseCasts::build(scope, terms.cast_sums, other_tables))
+            .transpose()?;
 
         let uncertain_terms = terms.others.into_iter().filter(|term| scope.may_read_row(term));
         let uncertain_terms = uncertain_terms.cloned().collect_vec();
@@ -87,14 +119,22 @@ impl Increment {
         let independence_query = (!uncertain_terms.is_empty())
             .then(|| build_independence_query(scope, uncertain_terms, other_tables))
             .transpose()?;
-        if needs_wide_zero {
-            let result = strip_assignment_cast(expression, column_type).clone();
+        // A stored NULL stays NULL, whatever the other terms add up to.
+        let may_overflow = has_casts
+            || get_type_family(column_type) == TypeFamily::Integer && split_sum(&mut sum).len() > 2;
+        if may_overflow
+            && scope.table.schema.columns[column].is_nullable
+            && !syntax::contains_expression(&sum, syntax::is_subquery)
+        {
             sum = Expr::Case {
                 case_token: AttachedToken::empty(),
                 end_token: AttachedToken::empty(),
                 operand: None,
-                conditions: vec![ast::CaseWhen { condition: has_old_value, result }],
-                else_result: Some(sum.into()),
+                conditions: vec![ast::CaseWhen {
+                    condition: has_old_value,
+                    result: result.clone(),
+                }],
+                else_result: Some(wide_sum.clone().into()),
             };
         }
         let is_base = |term| scope.match_column(term) == Some(column);
@@ -110,7 +150,15 @@ impl Increment {
             _ => None,
         };
         let expression = expression.clone();
-        Ok(Some(Self { operand, expression, sum, independence_query, bounds: None }))
+        Ok(Some(Self {
+            operand,
+            expression,
+            sum,
+            wide_sum,
+            casts,
+            independence_query,
+            bounds: None,
+        }))
     }
 
     /// Returns the action if the operand is an exact amount for a column of `column_type`.
@@ -139,6 +187,7 @@ impl Increment {
     }
 
     fn build_action(&self, column_type: ColumnType, amount: Value) -> Option<AssignmentAction> {
+        let amount = narrow_integer(column_type, amount);
         let amount = match amount {
             Value::Integer(_) => amount,
             _ => check_range(get_amount_type(column_type), amount).ok()?,
@@ -187,18 +236,53 @@ pub(super) fn build_tied_increment(
     })
 }
 
-/// Returns `expression` without an outer cast to the exact type `column_type`. The assignment
-/// converts a sum in the same way, and an amount must be neither rounded nor limited by that cast.
+/// Returns `expression` without an outer cast that rounds as `column_type` does, and has at least its range.
+/// The assignment converts a sum in the same way, and an amount must be neither rounded nor limited by that cast.
 fn strip_assignment_cast(expression: &Expr, column_type: ColumnType) -> &Expr {
-    let is_exact = matches!(column_type, ColumnType::Numeric { .. })
-        || get_type_family(column_type) == TypeFamily::Integer;
+    use ColumnType::{BigInt, Integer, Numeric, SmallInt};
+    let is_redundant = |target| match (column_type, target) {
+        (SmallInt, Integer | BigInt) | (Integer, BigInt) => true,
+        (
+            Numeric { precision, scale },
+            Numeric { precision: cast_precision, scale: cast_scale },
+        ) => scale == cast_scale && precision <= cast_precision,
+        _ => target == column_type,
+    };
     match syntax::strip_parentheses(expression) {
         Expr::Cast { kind: CastKind::Cast | CastKind::DoubleColon, expr, data_type, .. }
-            if is_exact && convert_sql_type(data_type).is_ok_and(|cast| cast == column_type) =>
+            if convert_sql_type(data_type).is_ok_and(is_redundant) =>
         {
             expr
         }
         _ => expression,
+    }
+}
+
+fn replace_null_with_zero(base: &Expr) -> SqlResult<Expr> {
+    syntax::build_call("coalesce", [base.clone(), parser::parse_expression("'0'")?])
+}
+
+/// Returns a type with the scale of the exact `column_type`, that holds the amount of any of its increments.
+fn find_wide_type(column_type: ColumnType) -> Option<ast::DataType> {
+    let build_numeric = |scale: i8| {
+        let precision = MAX_NUMERIC_PRECISION.into();
+        ast::DataType::Numeric(ast::ExactNumberInfo::PrecisionAndScale(precision, scale.into()))
+    };
+    match column_type {
+        ColumnType::SmallInt | ColumnType::Integer => Some(ast::DataType::BigInt(None)),
+        ColumnType::BigInt => Some(build_numeric(0)),
+        ColumnType::Numeric { scale, .. } => Some(build_numeric(scale)),
+        _ => None,
+    }
+}
+
+/// Returns `value`, a sum or an amount for a column of `column_type`, as an integer if it is one that fits 64 bits.
+pub(super) fn narrow_integer(column_type: ColumnType, value: Value) -> Value {
+    match (get_type_family(column_type), &value) {
+        (TypeFamily::Integer, &Value::Decimal(wide)) => {
+            wide.try_into().map_or(value, Value::Integer)
+        }
+        _ => value,
     }
 }
 
@@ -208,6 +292,7 @@ pub(super) fn get_amount_type(column_type: ColumnType) -> ColumnType {
     match column_type {
         ColumnType::SmallInt => ColumnType::Integer,
         ColumnType::Integer => ColumnType::BigInt,
+        ColumnType::BigInt => ColumnType::Numeric { precision: 20, scale: 0 },
         ColumnType::Numeric { precision: precision @ ..MAX_NUMERIC_PRECISION, scale } => {
             ColumnType::Numeric { precision: precision + 1, scale }
         }
@@ -221,6 +306,10 @@ struct Terms<'a> {
     column: usize,
     /// The references to `column` to which the amount is added.
     bases: Vec<&'a mut Expr>,
+    /// The types of the casts around them.
+    cast_types: Vec<&'a mut ast::DataType>,
+    /// The operand and the type of each of those casts whose operand is more than `column`.
+    cast_sums: Vec<(Expr, ColumnType)>,
     /// The expressions that decide the amount.
     others: Vec<&'a Expr>,
     /// Whether any of them is added or subtracted. `SET c = c` is an assignment.
@@ -228,6 +317,32 @@ struct Terms<'a> {
 }
 
 impl<'a> Terms<'a> {
+    /// Returns the parts of `sum`, if it adds an amount to `column`.
+    fn match_sum(scope: &'a TableScope, column: usize, sum: &'a mut Expr) -> Option<Self> {
+        let (bases, cast_types, cast_sums, others) = Default::default();
+        let mut terms =
+            Self { scope, column, bases, cast_types, cast_sums, others, has_amount: false };
+        (terms.add_sum(sum) && !terms.bases.is_empty() && terms.has_amount).then_some(terms)
+    }
+
+    /// Turns the sum of a column of `column_type` into [`Increment::wide_sum`].
+    fn widen_types(self, column_type: ColumnType) -> SqlResult<()> {
+        let is_integer = get_type_family(column_type) == TypeFamily::Integer;
+        for base in self.bases {
+            let value = replace_null_with_zero(base)?;
+            *base = match find_wide_type(column_type).filter(|_| is_integer) {
+                Some(data_type) => syntax::build_cast(value, data_type),
+                None => value,
+            };
+        }
+        for data_type in self.cast_types {
+            if let Some(wide_type) = find_wide_type(convert_sql_type(data_type)?) {
+                *data_type = wide_type;
+            }
+        }
+        Ok(())
+    }
+
     /// Adds the parts of `expression`, and returns whether it is a base plus other terms.
     fn add_sum(&mut self, expression: &'a mut Expr) -> bool {
         let mut terms = split_sum(expression);
@@ -255,8 +370,12 @@ impl<'a> Terms<'a> {
         match term {
             Expr::Cast { expr, data_type, .. } => {
                 let source = self.scope.table.schema.columns[self.column].column_type;
-                convert_sql_type(data_type).is_ok_and(|target| is_lossless_cast(source, target))
-                    && self.add_sum(expr)
+                let Ok(target) = convert_sql_type(data_type) else { return false };
+                if self.scope.match_column(expr) != Some(self.column) {
+                    self.cast_sums.push((Expr::clone(expr), target));
+                }
+                self.cast_types.push(data_type);
+                is_lossless_cast(source, target) && self.add_sum(expr)
             }
             Expr::Function(call) => {
                 // An increment has no effect on a NULL, which a concurrent statement may write.
@@ -330,20 +449,33 @@ fn build_independence_query(
     let schema = &scope.table.schema;
     let quote_column = |&column: &usize| syntax::quote_name(&schema.columns[column].name);
     let key = schema.primary_key.iter().map(quote_column).join(", ");
-    let (name, alias) =
-        (syntax::quote_relation_name(&scope.table.sql_name), syntax::quote_name(&scope.alias));
-    let mut from = syntax::parse_from_clause(&format!("(SELECT {key} FROM {name}) AS {alias}"))?;
+    let table =
+        format!("(SELECT {key} FROM {})", syntax::quote_relation_name(&scope.table.sql_name));
+    build_term_query(scope, &table, terms, other_tables)
+}
+
+/// Returns the query of `terms` over `other_tables` and `table`, which stands for the table of `scope`.
+fn build_term_query(
+    scope: &TableScope,
+    table: &str,
+    terms: Vec<Expr>,
+    other_tables: &[ast::TableWithJoins],
+) -> SqlResult<Arc<ast::Statement>> {
+    let alias = syntax::quote_name(&scope.alias);
+    let mut from = syntax::parse_from_clause(&format!("{table} AS {alias}"))?;
     from.extend_from_slice(other_tables);
     syntax::build_select(syntax::build_projection(terms), from, None).map(Arc::new)
 }
 
 /// Returns the amount whose addition to `old_value` gives exactly `sum`. NULL counts as zero there.
+/// The difference of integers has 128 bits.
 fn compute_difference(sum: &Value, old_value: &Value) -> Option<Value> {
     match (sum, old_value) {
         (Value::Null, _) => None,
         (_, Value::Null) => Some(sum.clone()),
-        (Value::Integer(sum), Value::Integer(old)) => sum.checked_sub(*old).map(Value::Integer),
-        (Value::Decimal(sum), Value::Decimal(old)) => sum.checked_sub(*old).map(Value::Decimal),
+        (Value::Integer(_) | Value::Decimal(_), _) => {
+            convert_to_exact(sum)?.checked_sub(convert_to_exact(old_value)?).map(Value::Decimal)
+        }
         (&Value::Float(sum), &Value::Float(old)) => {
             let (sum, old) = (f64::from_bits(sum), f64::from_bits(old));
             (old + (sum - old) == sum).then(|| (sum - old).into())

@@ -393,7 +393,7 @@ fn plan_conflict_action(
     };
     let build_absent_row_value = |plan: &AssignmentPlan| match needs_row(plan) {
         true => Some(syntax::build_column_reference("excluded", &schema.columns[plan.column].name)),
-        false => plan.get_expression().cloned(),
+        false => plan.get_wide_expression().cloned(),
     };
     let has_increment = assignments.iter().any(|plan| plan.get_increment().is_some());
     let condition = update.selection.as_ref();

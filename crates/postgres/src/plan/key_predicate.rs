@@ -14,6 +14,7 @@ use rumordb_types::{ColumnType, TableSchema, Value};
 
 use super::key::TableScope;
 use super::{Bindings, Operand};
+use crate::limits::MAX_LISTED_KEY_COUNT;
 use crate::parser::syntax;
 use crate::values::{Argument, Row};
 
@@ -24,6 +25,15 @@ pub struct KeyPredicate {
     pub queries: Vec<KeyQuery>,
     /// Whether every listed key satisfies the clause. Otherwise it must be evaluated for each.
     pub is_exact: bool,
+}
+
+/// The reason why the keys of a [`KeyPredicate`] cannot be listed.
+pub enum KeyListError {
+    /// They are more than [`MAX_LISTED_KEY_COUNT`].
+    TooManyKeys,
+    /// A value is invalid, or may equal several of its column's type. A query of the table then decides
+    /// what the comparison means.
+    NeedsQuery,
 }
 
 /// A query whose result has `column_count` columns if the clause is valid.
@@ -91,20 +101,16 @@ impl KeyPredicate {
     }
 
     /// Returns the distinct keys, given the values of each of the `queries`, row after row.
-    ///
-    /// Returns `None` if its terms combine to over `max_key_count`, or if a value may equal several of its
-    /// column's type. A query of the table then decides what the comparison means.
     pub fn evaluate_keys(
         &self,
         schema: &TableSchema,
         bindings: &Bindings,
         query_values: &[Vec<Argument>],
-        max_key_count: usize,
-    ) -> Option<Vec<Row>> {
-        let mut keys = self.root.evaluate_keys(schema, bindings, query_values, max_key_count)?;
+    ) -> Result<Vec<Row>, KeyListError> {
+        let mut keys = self.root.evaluate_keys(schema, bindings, query_values)?;
         keys.sort_unstable();
         keys.dedup();
-        Some(keys)
+        Ok(keys)
     }
 
     fn list_leaves(&self) -> Vec<&Term> {
@@ -137,10 +143,29 @@ impl Term {
         schema: &TableSchema,
         bindings: &Bindings,
         query_values: &[Vec<Argument>],
-        max_key_count: usize,
+    ) -> Result<Vec<Row>, KeyListError> {
+        let evaluate_term = |term: &Self| term.evaluate_keys(schema, bindings, query_values);
+        match &self.source {
+            Source::Product(terms) => {
+                terms[1..].iter().try_fold(evaluate_term(&terms[0])?, |keys, term| {
+                    combine_keys(&keys, &evaluate_term(term)?)
+                })
+            }
+            Source::Union(terms) => terms.iter().try_fold(Vec::new(), |mut keys, term| {
+                keys.extend(evaluate_term(term)?);
+                check_key_count(keys.len()).map(|()| keys)
+            }),
+            _ => self.evaluate_leaf(schema, bindings, query_values).ok_or(KeyListError::NeedsQuery),
+        }
+    }
+
+    /// Does the same for a term without other terms.
+    fn evaluate_leaf(
+        &self,
+        schema: &TableSchema,
+        bindings: &Bindings,
+        query_values: &[Vec<Argument>],
     ) -> Option<Vec<Row>> {
-        let evaluate_term =
-            |term: &Self| term.evaluate_keys(schema, bindings, query_values, max_key_count);
         let types = self.columns.iter().map(|&column| schema.columns[column].column_type).cycle();
         let convert_arguments = |arguments: &[Argument]| -> Option<Vec<Value>> {
             let convert_argument = |(argument, target): (&Argument, _)| {
@@ -178,18 +203,7 @@ impl Term {
                 _ => return None,
             },
             Source::Query(index) => convert_arguments(&query_values[*index])?,
-            Source::Product(terms) => {
-                return terms
-                    .iter()
-                    .map(evaluate_term)
-                    .reduce(|left, right| combine_keys(&left?, &right?, max_key_count))?;
-            }
-            Source::Union(terms) => {
-                return terms.iter().try_fold(Vec::new(), |mut keys, term| {
-                    keys.extend(evaluate_term(term)?);
-                    (keys.len() <= max_key_count).then_some(keys)
-                });
-            }
+            Source::Product(_) | Source::Union(_) => return None,
         };
         let build_key = |values: &mut [Value]| {
             let take_value = |column| {
@@ -205,13 +219,18 @@ impl Term {
 }
 
 /// Returns every combination of two lists of partial keys with disjoint columns.
-fn combine_keys(left: &[Row], right: &[Row], max_key_count: usize) -> Option<Vec<Row>> {
+fn combine_keys(left: &[Row], right: &[Row]) -> Result<Vec<Row>, KeyListError> {
     // NULL is the lowest value.
     let merge_pair = |(left, right): (&Row, &Row)| {
         left.iter().zip(right).map(|(left, right)| left.max(right).clone()).collect()
     };
-    (left.len() * right.len() <= max_key_count)
-        .then(|| left.iter().cartesian_product(right).map(merge_pair).collect())
+    check_key_count(left.len() * right.len())?;
+    Ok(left.iter().cartesian_product(right).map(merge_pair).collect())
+}
+
+/// Fails if a statement may not list `key_count` keys.
+pub fn check_key_count(key_count: usize) -> Result<(), KeyListError> {
+    (key_count <= MAX_LISTED_KEY_COUNT).then_some(()).ok_or(KeyListError::TooManyKeys)
 }
 
 /// Builds terms in time linear in the clause. It recurses only where parentheses nest.

@@ -37,8 +37,8 @@ pub use insert::{
     list_discardable_columns,
 };
 pub use key::KeyLookup;
-pub use key_predicate::{KeyPredicate, KeyQuery};
-pub use modify::ModifyPlan;
+pub use key_predicate::{KeyListError, KeyPredicate, KeyQuery, check_key_count};
+pub use modify::{KeyedModification, ModifyPlan};
 pub use names::{
     BUILTIN_SCHEMAS, NameScope, SearchPath, TEMPORARY_SCHEMA_ALIAS, build_undefined_schema_error,
 };

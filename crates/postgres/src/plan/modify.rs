@@ -15,7 +15,7 @@ use super::insert::EXPRESSIONS_PER_QUERY;
 use super::joined_columns::{extract_joined_columns, format_joined_name};
 use super::key::TableScope;
 use super::query::format_input_reference;
-use super::{AssignmentPlan, KeyPredicate, Operand, PlanKind, Returning, refuse_features};
+use super::{AssignmentPlan, KeyPredicate, KeyQuery, PlanKind, Returning, refuse_features};
 use crate::parser::syntax;
 use crate::plan::NameScope;
 use crate::values::describe_columns;
@@ -29,7 +29,7 @@ pub struct ModifyPlan {
     /// Present if the statement lists its keys, may keep them, and needs no stored value.
     pub by_key: Option<KeyedModification>,
     /// Otherwise, the keys outside which no row matches, as in `id = 1 AND version = 7`.
-    pub key_filter: Option<KeyPredicate>,
+    pub key_filter: Option<KeyFilter>,
     /// Computes the [`super::constants`] of `by_key` and `assignments`.
     pub constant_query: Option<Arc<ast::Statement>>,
     /// Returns `read_columns`, the expressions of `assignments`, and then the columns of other tables
@@ -49,6 +49,15 @@ pub struct KeyedModification {
     pub predicate: KeyPredicate,
     /// [`ModifyPlan::query`] over input 0, which has the `read_columns` of the listed rows.
     pub query: Arc<ast::Statement>,
+    /// The same for an input in which some rows could not be read, and have only a key.
+    pub unread_row_query: Arc<ast::Statement>,
+}
+
+/// The keys outside which no row matches the `WHERE` of a statement that scans its table.
+pub struct KeyFilter {
+    pub predicate: KeyPredicate,
+    /// Computes the [`super::constants`] of `predicate`.
+    pub constant_query: Option<Arc<ast::Statement>>,
 }
 
 /// The clauses that both statements have.
@@ -181,36 +190,43 @@ impl ModifyPlan {
             }
             name => syntax::build_column_reference(&scope.alias, name),
         });
-        let expressions = plans.iter().filter_map(AssignmentPlan::get_expression).cloned();
         let joined_columns = match returning.as_mut().filter(|_| !joined_tables.is_empty()) {
             Some(items) => extract_joined_columns(items, &scope, &joined_tables, name_scope)?,
             None => Vec::new(),
         };
         let indirect_columns =
             list_joined_reads(&scope, &joined_columns, &joined_tables, name_scope)?;
-        let projection =
-            syntax::build_projection(references.chain(expressions).chain(joined_columns));
         let (name, alias) =
             (syntax::quote_relation_name(&scope.table.sql_name), syntax::quote_name(&scope.alias));
-        let build_query = |table: &str, selection| {
-            let mut from = syntax::parse_from_clause(table)?;
-            from.extend_from_slice(&joined_tables);
-            syntax::build_select(projection.clone(), from, selection).map(Arc::new)
-        };
-        let add_query = |key: KeyPredicate| {
+        let build_query =
+            |table: &str, get_expression: fn(&AssignmentPlan) -> Option<&Expr>, selection| {
+                let expressions = plans.iter().filter_map(get_expression).chain(&joined_columns);
+                let projection =
+                    syntax::build_projection(references.clone().chain(expressions.cloned()));
+                let mut from = syntax::parse_from_clause(table)?;
+                from.extend_from_slice(&joined_tables);
+                syntax::build_select(projection, from, selection).map(Arc::new)
+            };
+        let add_queries = |predicate: KeyPredicate| -> SqlResult<_> {
             let columns = describe_columns(schema, &read_columns);
             let input = format_input_reference(0, &columns, &[], &scope.alias);
-            let query = build_query(&input, selection.as_ref().filter(|_| !key.is_exact).cloned());
-            query.map(|query| KeyedModification { predicate: key, query })
+            let selection = selection.as_ref().filter(|_| !predicate.is_exact);
+            let query = build_query(&input, AssignmentPlan::get_expression, selection.cloned())?;
+            let unread_row_query = match plans.iter().any(|plan| plan.get_increment().is_some()) {
+                true => {
+                    build_query(&input, AssignmentPlan::get_wide_expression, selection.cloned())?
+                }
+                false => query.clone(),
+            };
+            Ok(KeyedModification { predicate, query, unread_row_query })
         };
-        let by_key = key.map(add_query).transpose()?;
-        let key_filter = selection.as_ref().filter(|_| is_self_contained && by_key.is_none());
-        let key_filter = key_filter.and_then(|selection| {
-            KeyPredicate::match_selection(&scope, selection, &joined_tables, |value, _| {
-                Operand::match_expression(value)
-            })
-        });
-        let query = build_query(&format!("{name} AS {alias}"), selection)?;
+        let by_key = key.map(add_queries).transpose()?;
+        let key_filter = match selection.as_ref().filter(|_| by_key.is_none()) {
+            Some(selection) => KeyFilter::build(&scope, selection, &joined_tables, name_scope)?,
+            None => None,
+        };
+        let query =
+            build_query(&format!("{name} AS {alias}"), AssignmentPlan::get_expression, selection)?;
         let returning = Returning::build(&scope, returning, indirect_columns, name_scope)?;
         let conditions = plan_conditions(&scope.table)?;
         Ok(Self {
@@ -226,6 +242,29 @@ impl ModifyPlan {
             read_columns,
             returning,
         })
+    }
+}
+
+impl KeyFilter {
+    /// Returns the filter if `selection` names all key columns by values that need no stored table.
+    fn build(
+        scope: &TableScope,
+        selection: &Expr,
+        joined_tables: &[ast::TableWithJoins],
+        name_scope: &NameScope,
+    ) -> SqlResult<Option<Self>> {
+        let mut constants = Constants::default();
+        let match_operand = |value: &Expr, target| constants.add_operand(value, target);
+        let is_repeatable = |query: &KeyQuery| {
+            !reads_table(&*query.statement, name_scope)
+                && !syntax::contains_expression(&*query.statement, syntax::is_volatile_call)
+        };
+        let predicate =
+            KeyPredicate::match_selection(scope, selection, joined_tables, match_operand)
+                .filter(|predicate| predicate.queries.iter().all(is_repeatable))
+                .filter(|_| constants.get_expression_count() <= EXPRESSIONS_PER_QUERY);
+        let Some(predicate) = predicate else { return Ok(None) };
+        Ok(Some(Self { predicate, constant_query: constants.build_query()? }))
     }
 }
 

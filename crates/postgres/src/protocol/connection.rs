@@ -307,6 +307,7 @@ impl Connection {
     }
 
     async fn send_ready_for_query(&mut self) -> ProtocolResult<()> {
+        self.session.end_local_client();
         self.session.report_idle_state();
         if !self.session.is_in_transaction_block() {
             self.namespace.portals.clear();

@@ -91,6 +91,7 @@ impl Session {
             ControlStatement::DiscardAll => {
                 self.drop_temporary_relations(|_| true)?;
                 self.reset_settings();
+                self.discard_client_state();
                 return Ok(Outcome::DiscardAll);
             }
             ControlStatement::DiscardTemporary => {
@@ -119,7 +120,7 @@ impl Session {
             ControlStatement::Purge(names) => {
                 Box::pin(self.execute_purge(names)).await.map(|()| "PURGE")?
             }
-            ControlStatement::UnlistenAll => "UNLISTEN",
+            ControlStatement::NoOperation(tag) => tag,
             ControlStatement::WaitUntilVisible => {
                 self.join_client_writes().await;
                 self.node.replication.wait_until_visible(&self.token, VISIBILITY_TIMEOUT).await?;
@@ -202,7 +203,7 @@ impl Session {
         is_local: bool,
     ) -> SqlResult<()> {
         if name == SESSION_TOKEN {
-            return self.set_session_token(value.unwrap_or_default());
+            return self.set_session_token(value.unwrap_or_default(), is_local);
         }
         let was_read_only = self.get_settings().is_read_only();
         let mut settings = Settings::clone(self.get_settings());
@@ -232,7 +233,7 @@ impl Session {
     }
 
     /// Joins the token `text` with the session's own, and makes the session a client of its own.
-    fn set_session_token(&mut self, text: &str) -> SqlResult<()> {
+    fn set_session_token(&mut self, text: &str, is_local: bool) -> SqlResult<()> {
         let (cut, changes) = decode_token(&self.node.token_key, text)?;
         let cut = self.node.replication.expand_cut(&cut)?;
         if self.transaction.cut.as_ref().is_some_and(|fixed| !fixed.vector.covers(&cut.vector)) {
@@ -248,7 +249,7 @@ impl Session {
         self.freshness.is_catalog_due |= self.join_token(&cut) && !self.node.replication.is_ready();
         self.token_catalog.add_changes(&changes);
         self.missing_ddl.known_commits.join(&cut.vector);
-        self.leave_shared_client();
+        self.separate_client(is_local);
         Ok(())
     }
 

@@ -231,7 +231,9 @@ impl Session {
         let direct: Option<Vec<_>> = rows.iter().map(bind_row).collect();
         let direct = direct.filter(|_| !update.has_condition);
         let is_determined = |column| update.determines_column(schema, column);
+        let dependent = self.list_dependent_columns(&update.assignments, arguments).await?;
         let is_read_required = update.reads_existing_row
+            || !dependent.is_empty()
             || !Returning::reads_only(plan.returning.as_ref(), is_determined);
         let used_columns = (direct.is_some() && plan.returning.is_none()).then_some(&[][..]);
         let old_rows = self
@@ -248,6 +250,7 @@ impl Session {
                     (&old_rows, has_read),
                     &rows,
                     arguments,
+                    &dependent,
                 )
                 .await?
             }
@@ -310,9 +313,9 @@ impl Session {
         (old_rows, has_read): (&[Option<Row>], bool),
         rows: &[Row],
         arguments: &Arguments,
+        dependent: &[usize],
     ) -> SqlResult<HashMap<usize, Vec<Assignment>>> {
         let plans = &update.assignments[..];
-        let dependent = self.list_dependent_columns(plans, arguments).await?;
         // Also without an existing row, the query reports the errors in names and types.
         let mut assignments = self
             .run_conflict_query(
@@ -321,7 +324,7 @@ impl Session {
                 (old_rows, false),
                 rows,
                 arguments,
-                &dependent,
+                dependent,
             )
             .await?;
         let absent_indices = old_rows.iter().positions(Option::is_none).collect_vec();
@@ -342,7 +345,7 @@ impl Session {
                     (&assumed_rows, true),
                     rows,
                     arguments,
-                    &dependent,
+                    dependent,
                 )
                 .await
             {
@@ -394,7 +397,7 @@ impl Session {
         }
         let query = (plans, &update.query);
         let results = match self
-            .run_conflict_query(schema, query, (&equal_rows, false), rows, arguments, &dependent)
+            .run_conflict_query(schema, query, (&equal_rows, false), rows, arguments, dependent)
             .await
         {
             Err(error) if error.state != SqlState::QUERY_CANCELED => None,
@@ -426,10 +429,8 @@ impl Session {
         let indices = old_rows.iter().positions(Option::is_some).collect_vec();
         let existing_rows = old_rows.iter().flatten().collect_vec();
         let excluded_rows = indices.iter().map(|&index| &rows[index]).collect_vec();
-        let wide_schema =
-            is_assumed.then(|| AssignmentPlan::widen_incremented_columns(plans, schema));
         let inputs = vec![
-            build_indexed_input(wide_schema.as_ref().unwrap_or(schema), &existing_rows, &indices)?,
+            build_indexed_input(schema, &existing_rows, &indices)?,
             build_indexed_input(schema, &excluded_rows, &indices)?,
         ];
         let columns = AssignmentPlan::list_computed_columns(plans);

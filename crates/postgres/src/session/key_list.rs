@@ -8,34 +8,29 @@ use rumordb_types::{ColumnType, SqlResult, TableSchema, Value};
 use super::memory::Reservation;
 use super::modify::expand_row;
 use super::write_buffer::measure_values;
-use super::{Arguments, Session};
-use crate::limits::MAX_LISTED_KEY_COUNT;
-use crate::plan::{AssignmentPlan, KeyPredicate, KeyQuery, ModifyPlan, Returning};
+use super::{Arguments, Rows, Session};
+use crate::plan::{
+    AssignmentPlan, KeyListError, KeyPredicate, KeyQuery, ModifyPlan, Returning, check_key_count,
+};
 use crate::values::{Argument, Row};
 
 /// The rows that are in memory with all their columns at one time.
 pub(super) const KEYS_PER_READ: usize = 16_384;
 
 impl Session {
-    /// Returns the keys of `predicate`, or `None` if a query of the table must find the rows. That
+    /// Returns the keys of `predicate`. After an error, a query of the table must find the rows. That
     /// query also reports any error in the predicate.
     pub(super) async fn list_keys(
         &mut self,
         schema: &TableSchema,
         predicate: &KeyPredicate,
         arguments: &Arguments,
-        max_key_count: usize,
-    ) -> Option<Vec<Row>> {
+    ) -> Result<Vec<Row>, KeyListError> {
         let mut query_values = Vec::new();
         for query in &predicate.queries {
             query_values.push(Box::pin(self.collect_key_values(query, arguments)).await?);
         }
-        predicate.evaluate_keys(
-            schema,
-            &self.build_bindings(arguments),
-            &query_values,
-            max_key_count,
-        )
+        predicate.evaluate_keys(schema, &self.build_bindings(arguments), &query_values)
     }
 
     /// Returns the rows of `keys`, in which only the `read_columns` of `plan` have values. A key
@@ -77,23 +72,22 @@ impl Session {
         Ok((rows, !unread_keys.is_empty()))
     }
 
-    /// Returns the result of `query`, row after row, unless it fails or is too large.
+    /// Returns the result of `query`, row after row.
     async fn collect_key_values(
         &mut self,
         query: &KeyQuery,
         arguments: &Arguments,
-    ) -> Option<Vec<Argument>> {
-        let rows = self.run_query(&query.statement, arguments, Vec::new()).await.ok()?;
-        let columns = Some(rows.columns).filter(|columns| columns.len() == query.column_count)?;
-        let parts = rows.source.into_stream().map(move |batch| read_arguments(&batch?, &columns));
+    ) -> Result<Vec<Argument>, KeyListError> {
+        let rows = self.run_query(&query.statement, arguments, Vec::new()).await;
+        let rows = rows.ok().filter(|rows| rows.columns.len() == query.column_count);
+        let Rows { columns, source, .. } = rows.ok_or(KeyListError::NeedsQuery)?;
+        let parts = source.into_stream().map(move |batch| read_arguments(&batch?, &columns));
         let (mut parts, mut values) = (self.node.run_stream(parts.boxed()), Vec::new());
-        while let Some(part) = parts.try_next().await.ok()? {
+        while let Some(part) = parts.try_next().await.or(Err(KeyListError::NeedsQuery))? {
             values.extend(part);
-            if values.len() > MAX_LISTED_KEY_COUNT * query.column_count {
-                return None;
-            }
+            check_key_count(values.len() / query.column_count)?;
         }
-        Some(values)
+        Ok(values)
     }
 }
 

@@ -18,6 +18,7 @@ mod ddl;
 mod ddl_order;
 mod defaults;
 mod first_catalog;
+mod identity;
 mod insert;
 mod key_list;
 mod memory;
@@ -39,6 +40,7 @@ mod schemas;
 mod search_path;
 mod selections;
 mod settings;
+mod skipped_writes;
 mod statement_memory;
 mod temporary;
 mod token;
@@ -69,6 +71,7 @@ pub use temporary::{TemporarySchemas, run_temporary_table_cleanup};
 
 use self::activity::ActivityReporter;
 use self::cut::Freshness;
+use self::identity::ScopedClient;
 use self::missing_ddl::MissingDdl;
 use self::replaced_tables::ScriptSteps;
 use self::returned_rows::ReturnedRows;
@@ -92,8 +95,9 @@ pub struct Session {
     node: Arc<Node>,
     principal: Principal,
     activity: ActivityReporter,
-    /// The identity by role and source address, until the session sets a token.
+    /// The identity by role and source address, unless the session has set a token.
     client: Option<ClientId>,
+    scoped_client: ScopedClient,
     /// What the session has written or read.
     token: Cut,
     token_catalog: TokenCatalog,
@@ -131,12 +135,14 @@ impl Session {
     ) -> SqlResult<Self> {
         let user = parameters.get("user").cloned().unwrap_or_default();
         let identity = format!("{user}\0{}", address.to_canonical());
+        let client = Some(ClientId(hash_bytes(identity.as_bytes())));
         let settings = Arc::new(Settings::new(user));
         let mut session = Self {
             activity: ActivityReporter::new(node.clone(), &principal, address, settings.clone()),
             node,
             principal,
-            client: Some(ClientId(hash_bytes(identity.as_bytes()))),
+            client,
+            scoped_client: ScopedClient::new(client),
             token: Cut::default(),
             token_catalog: TokenCatalog::default(),
             missing_ddl: MissingDdl::default(),
@@ -158,6 +164,7 @@ impl Session {
             backup_layout: None,
         };
         session.apply_startup_parameters(parameters)?;
+        session.scoped_client = ScopedClient::new(session.client);
         Ok(session)
     }
 
@@ -170,6 +177,9 @@ impl Session {
         arguments: Vec<Argument>,
     ) -> SqlResult<Outcome> {
         self.check_transaction_is_usable()?;
+        if !statement.observes_commits() {
+            self.end_local_client();
+        }
         self.freshness.start_statement();
         self.missing_ddl.unanswered_nodes = None;
         if let Some((_, reads_rows)) = find_write_target(&statement.get_plan().kind) {

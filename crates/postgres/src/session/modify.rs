@@ -16,30 +16,23 @@ use futures::{StreamExt, TryStreamExt};
 use itertools::Itertools;
 use rumordb_sql::assign_array_in_zone;
 use rumordb_types::{
-    Assignment, MutationBody, Operation, SkippedWrite, SqlError, SqlResult, SqlState, TableSchema,
-    Value,
+    Assignment, MutationBody, Operation, SqlError, SqlResult, SqlState, TableSchema, Value,
 };
 
-use super::insert::{Writes, is_caused_by_values, yield_periodically};
+use super::insert::{Writes, yield_periodically};
 use super::memory::Reservation;
 use super::write_buffer::{check_transaction_size, measure_operations, measure_values};
 use super::{Arguments, BatchStream, Outcome, Session};
-use crate::limits::MAX_LISTED_KEY_COUNT;
 use crate::plan::{AssignmentPlan, Bindings, ModifyPlan};
 use crate::values::{
     Argument, Row, apply_assignments, build_projected_batch, check_assigned_columns,
     describe_columns, extract_key, read_rows,
 };
 
-/// The number of keys that a scan looks up, or for which a query runs again, to list skipped writes.
-const MAX_SKIPPED_KEY_COUNT: usize = 16_384;
-/// The size of the resulting operations. They must not make a statement fail whose own writes fit.
-const MAX_SKIPPED_BYTE_COUNT: usize = 4 << 20;
-
 /// The writes of a statement so far.
 #[derive(Default)]
-struct Modification {
-    writes: Writes,
+pub(super) struct Modification {
+    pub writes: Writes,
     /// The rows whose key changes. They are inserted after all old keys are deleted.
     moved_rows: Vec<Operation>,
     /// The listed keys whose rows the statement may have missed. They do not count as rows.
@@ -130,9 +123,10 @@ impl Session {
         arguments: &Arguments,
     ) -> SqlResult<Option<(Modification, Arc<TableSchema>)>> {
         let (schema, Some(by_key)) = (&plan.table.schema, &plan.by_key) else { return Ok(None) };
-        let Some(keys) =
-            self.list_keys(schema, &by_key.predicate, arguments, MAX_LISTED_KEY_COUNT).await
-        else {
+        if !self.list_dependent_columns(plan.get_assignments(), arguments).await?.is_empty() {
+            return Ok(None);
+        }
+        let Ok(keys) = self.list_keys(schema, &by_key.predicate, arguments).await else {
             return Ok(None);
         };
         let bindings = self.build_bindings(arguments);
@@ -151,17 +145,13 @@ impl Session {
             result => result?,
         };
         let Some(assignments) = assignments else {
-            let input = build_keyed_input(plan, &rows, has_unread_rows)?;
+            let input = build_keyed_input(plan, &rows)?;
             drop((keys, rows));
-            let modification = self.modify_by_query(plan, &by_key.query, arguments, vec![input]);
+            let query = if has_unread_rows { &by_key.unread_row_query } else { &by_key.query };
+            let modification = self.modify_by_query(plan, query, arguments, vec![input]);
             let (modification, schema) = Box::pin(modification).await?;
-            Box::pin(self.compute_skipped_writes(
-                plan,
-                &by_key.query,
-                arguments,
-                &mut skipped_keys,
-            ))
-            .await?;
+            Box::pin(self.compute_skipped_writes(plan, by_key, arguments, &mut skipped_keys))
+                .await?;
             return Ok(Some((Modification { skipped_keys, ..modification }, schema)));
         };
         let mut modification = Modification::default();
@@ -183,93 +173,10 @@ impl Session {
     ) -> SqlResult<(Modification, Arc<TableSchema>)> {
         let (mut modification, schema) =
             self.modify_by_query(plan, &plan.query, arguments, Vec::new()).await?;
-        let predicate = plan.by_key.as_ref().map(|by_key| &by_key.predicate);
-        if let Some(predicate) = predicate.or(plan.key_filter.as_ref())
-            && !self.list_nodes_with_unseen_rows().is_empty()
-            && let Some(keys) = self
-                .list_keys(&plan.table.schema, predicate, arguments, MAX_SKIPPED_KEY_COUNT)
-                .await
-            && keys.len() <= MAX_SKIPPED_KEY_COUNT
-        {
-            let (rows, _) = Box::pin(self.read_listed_rows(plan, &keys)).await?;
-            let bindings = self.build_bindings(arguments);
-            let mut skipped_keys = self.list_skipped_keys(plan, &bindings, &keys, &rows);
-            if measure_operations(&skipped_keys) > MAX_SKIPPED_BYTE_COUNT {
-                remove_skipped_values(&mut skipped_keys);
-            }
-            if measure_operations(&skipped_keys) <= MAX_SKIPPED_BYTE_COUNT {
-                modification.skipped_keys = skipped_keys;
-            }
-        }
+        let operations = &modification.writes.operations;
+        modification.skipped_keys =
+            Box::pin(self.list_keys_skipped_by_scan(plan, arguments, operations)).await?;
         Ok((modification, schema))
-    }
-
-    /// Gives `skipped_keys` the values that `query` computes for them, and removes those that its condition
-    /// excludes. Invalid or too large values change nothing, because the statement has no row for them.
-    async fn compute_skipped_writes(
-        &mut self,
-        plan: &Arc<ModifyPlan>,
-        query: &Arc<ast::Statement>,
-        arguments: &Arguments,
-        skipped_keys: &mut Vec<Operation>,
-    ) -> SqlResult<()> {
-        let Some(Operation::Skip { write, .. }) = skipped_keys.first() else { return Ok(()) };
-        if skipped_keys.len() > MAX_SKIPPED_KEY_COUNT {
-            return Ok(());
-        }
-        let (schema, nodes) = (&plan.table.schema, write.unanswered_nodes.clone());
-        let expand_key = |skip: &Operation| {
-            expand_row(schema, &schema.primary_key, skip.iter_key(schema).cloned())
-        };
-        let input =
-            build_keyed_input(plan, &skipped_keys.iter().map(expand_key).collect_vec(), true)?;
-        let operations = match self.modify_by_query(plan, query, arguments, vec![input]).await {
-            Err(error) if is_caused_by_values(&error) => return Ok(()),
-            Err(error)
-                if [SqlState::OUT_OF_MEMORY, SqlState::PROGRAM_LIMIT_EXCEEDED]
-                    .contains(&error.state) =>
-            {
-                return Ok(());
-            }
-            result => result?.0.writes.operations,
-        };
-        if measure_operations(&operations) > MAX_SKIPPED_BYTE_COUNT {
-            return Ok(());
-        }
-        let convert_operation = |operation: Operation| {
-            let key = operation.iter_key(schema).cloned().collect();
-            let assignments = match operation {
-                Operation::Update { assignments, .. } => Some(assignments),
-                _ => None,
-            };
-            let write = Arc::new(SkippedWrite { assignments, unanswered_nodes: nodes.clone() });
-            Operation::Skip { key, write }
-        };
-        *skipped_keys = operations.into_iter().map(convert_operation).collect();
-        Ok(())
-    }
-
-    /// Returns an [`Operation::Skip`] for each of `keys` that `rows` lacks, if the client may have
-    /// inserted it at a node that did not answer, or selected it before the readable frontier fell back.
-    fn list_skipped_keys(
-        &self,
-        plan: &ModifyPlan,
-        bindings: &Bindings,
-        keys: &[Row],
-        rows: &[Row],
-    ) -> Vec<Operation> {
-        let (schema, nodes) = (&plan.table.schema, self.list_nodes_with_unseen_rows());
-        if nodes.is_empty() || plan.table.is_temporary() {
-            return Vec::new();
-        }
-        let assignments = plan.assignments.as_ref().map(|plans| {
-            let plans = plans.iter().filter(|plan| !schema.primary_key.contains(&plan.column));
-            plans.filter_map(|plan| plan.bind_directly(schema, bindings).ok()?).collect()
-        });
-        let write = Arc::new(SkippedWrite { assignments, unanswered_nodes: nodes });
-        let found_keys: HashSet<_> = rows.iter().map(|row| extract_key(schema, row)).collect();
-        let missing_keys = keys.iter().filter(|key| !found_keys.contains(*key));
-        missing_keys.map(|key| Operation::Skip { key: key.clone(), write: write.clone() }).collect()
     }
 
     /// Reserves `byte_count` bytes for rows that the statement has not yet added to its transaction.
@@ -282,7 +189,7 @@ impl Session {
         reservation.resize_buffer(&self.node, byte_count)
     }
 
-    /// Returns the columns of `plans` with a sum whose amount turns out to read the row.
+    /// Returns the columns of `plans` with a sum whose amount turns out to depend on the row.
     pub(super) async fn list_dependent_columns(
         &mut self,
         plans: &[AssignmentPlan],
@@ -290,21 +197,25 @@ impl Session {
     ) -> SqlResult<Vec<usize>> {
         let mut columns = Vec::new();
         for plan in plans {
-            if let Some(query) = plan.get_increment().and_then(|sum| sum.independence_query.clone())
-            {
+            let Some(increment) = plan.get_increment() else { continue };
+            let mut is_dependent = false;
+            if let Some(query) = increment.independence_query.clone() {
                 match Box::pin(self.bind_query(query, arguments.clone(), Vec::new())).await {
-                    Err(error) if error.state == SqlState::UNDEFINED_COLUMN => {
-                        columns.push(plan.column)
-                    }
+                    Err(error) if error.state == SqlState::UNDEFINED_COLUMN => is_dependent = true,
                     result => drop(result?),
                 }
             }
+            if let Some(casts) = &increment.casts {
+                let binding = self.bind_query(casts.query.clone(), arguments.clone(), Vec::new());
+                is_dependent |= casts.may_round(&Box::pin(binding).await?.columns);
+            }
+            columns.extend(is_dependent.then_some(plan.column));
         }
         Ok(columns)
     }
 
     /// Returns the writes to the rows of `query`, and the columns of their returned rows.
-    async fn modify_by_query(
+    pub(super) async fn modify_by_query(
         &mut self,
         plan: &Arc<ModifyPlan>,
         query: &Arc<ast::Statement>,
@@ -445,16 +356,9 @@ impl Modification {
     }
 }
 
-/// Returns `rows` as the input of the query of `plan` by key. With `has_unread_rows`, some have only a key.
-fn build_keyed_input(
-    plan: &ModifyPlan,
-    rows: &[Row],
-    has_unread_rows: bool,
-) -> SqlResult<RecordBatch> {
-    let schema = &plan.table.schema;
-    let wide_schema = has_unread_rows
-        .then(|| AssignmentPlan::widen_incremented_columns(plan.get_assignments(), schema));
-    let columns = describe_columns(wide_schema.as_ref().unwrap_or(schema), &plan.read_columns);
+/// Returns `rows` as the input of a query of `plan` by key.
+pub(super) fn build_keyed_input(plan: &ModifyPlan, rows: &[Row]) -> SqlResult<RecordBatch> {
+    let columns = describe_columns(&plan.table.schema, &plan.read_columns);
     build_projected_batch(&columns, plan.read_columns.iter().copied(), rows)
 }
 
@@ -515,15 +419,4 @@ pub(super) fn expand_row(
     let mut row = vec![Value::Null; schema.columns.len()];
     columns.iter().zip(values).for_each(|(&column, value)| row[column] = value);
     row
-}
-
-/// Removes the assignments of the updates in `skipped_keys`, whose conflicts then name only their keys.
-fn remove_skipped_values(skipped_keys: &mut [Operation]) {
-    for operation in skipped_keys {
-        if let Operation::Skip { write, .. } = operation {
-            let assignments = write.assignments.as_ref().map(|_| Vec::new());
-            let unanswered_nodes = write.unanswered_nodes.clone();
-            *write = Arc::new(SkippedWrite { assignments, unanswered_nodes });
-        }
-    }
 }

@@ -23,7 +23,6 @@ use super::memory::RowReservation;
 use super::selections::{Access, collect_scanned_keys};
 use super::write_buffer::TableIndex;
 use super::{Arguments, Outcome, RowSource, Rows, Session};
-use crate::limits::MAX_LISTED_KEY_COUNT;
 use crate::plan::KeyLookup;
 use crate::plan::query::{BoundQuery, QueryContext, SettingChange};
 use crate::system::{self, SystemTable, TableSizes};
@@ -55,8 +54,7 @@ impl Session {
     ) -> SqlResult<Outcome> {
         let bindings = self.build_bindings(arguments);
         if let Some(KeyLookup { table, key, projection }) = lookup
-            && let Some(mut keys) =
-                key.evaluate_keys(&table.schema, &bindings, &[], MAX_LISTED_KEY_COUNT)
+            && let Ok(mut keys) = key.evaluate_keys(&table.schema, &bindings, &[])
             && let Some(key) = keys.pop()
         {
             let rows = self

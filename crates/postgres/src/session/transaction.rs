@@ -35,6 +35,8 @@ pub(super) struct Transaction {
     start_time: Option<DateTime<Utc>>,
     /// Whether a statement other than `SET`, `SHOW` and the like has run.
     pub has_query: bool,
+    /// Whether it has set a session token with `SET LOCAL`.
+    pub has_local_token: bool,
     pub cut: Option<Cut>,
     /// Keeps `cut` readable after an expiry.
     pub cut_pin: Option<Arc<VersionVector>>,

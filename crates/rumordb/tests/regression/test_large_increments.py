@@ -187,9 +187,6 @@ def test_only_a_node_that_reads_the_row_reports_an_overflow_of_a_partial_sum(sta
         pytest.param(
             "numeric(10,2)", 1, "(n - 0.25)::numeric(10,2) - 0.125", Decimal("0.63"), id="outer_tie"
         ),
-        pytest.param(
-            "numeric(10,2)", 1, "(n - 0.125)::numeric(10,2) + 1", Decimal("1.88"), id="inner_tie"
-        ),
     ],
 )
 def test_cut_off_node_computes_a_rare_sum(start_cluster, column_type, old_value, value, expected):

@@ -1,6 +1,7 @@
 """A scan replaces an earlier read of a row only if it has returned that row."""
 
 import pytest
+from conftest import fetch_value
 from test_definitions import connect_two_clients, fetch_lost_values, run_until_visible
 
 SETUP = """
@@ -135,17 +136,20 @@ def test_scan_of_an_own_increment_replaces_an_earlier_read(start_cluster):
 
 
 @pytest.mark.parametrize(
-    ("columns", "row_count"),
-    [("quantity + 1", 1), ("stock.*", 2000), ("quantity", 1)],
+    ("columns", "row_count", "expected"),
+    [("quantity + 1", 1, []), ("stock.*", 2000, []), ("quantity", 1, LOST_UPDATE)],
     ids=["expression", "many_rows", "control"],
 )
-def test_lost_update_is_listed_after_a_scan_whose_limit_omits_its_row(
-    start_cluster, columns, row_count
+def test_scan_with_a_limit_hides_a_lost_update_only_outside_a_transaction(
+    start_cluster, columns, row_count, expected
 ):
+    """A scan selects all rows unless its result has at most 1,024 rows, with stored values."""
     clients = connect_two_clients(start_cluster, SETUP)
     source = "stock, generate_series(1, 2000)"
     scan = f"SELECT {columns} FROM {source} ORDER BY id DESC LIMIT {row_count}"
-    assert list_lost_values(clients, FIRST_READS["lookup"], [scan]) == LOST_UPDATE
+    assert list_lost_values(clients, FIRST_READS["lookup"], [scan]) == expected
+    assert fetch_value(clients[0], f"SELECT quantity FROM stock WHERE {FIRST_ROW}") == 9
+    assert list_lost_values(clients, f"BEGIN; {FIRST_READS['lookup']}", [scan]) == LOST_UPDATE
 
 
 def test_scan_of_a_value_of_any_type_replaces_an_earlier_read(start_cluster):

@@ -37,15 +37,21 @@ def test_scan_whose_condition_holds_after_an_own_increment_replaces_an_earlier_r
     assert list_lost_values(start_cluster, statements) == []
 
 
-@pytest.mark.parametrize("columns", ["quantity", "id, quantity"], ids=["no_key", "control"])
-def test_lost_update_is_listed_after_a_scan_that_follows_a_write_of_its_table(
-    start_cluster, columns
+@pytest.mark.parametrize(
+    ("columns", "first_statement", "is_listed"),
+    [("quantity", "", False), ("quantity", "BEGIN;", True), ("id, quantity", "", True)],
+    ids=["no_key", "one_transaction", "control"],
+)
+def test_scan_after_a_write_of_its_table_omits_an_earlier_read_only_by_its_key(
+    start_cluster, columns, first_statement, is_listed
 ):
     statements = [
         "BEGIN; UPDATE stock SET reserved = reserved + 1 WHERE id = 3",
         f"SELECT {columns} FROM stock WHERE id > 1",
     ]
-    assert list_lost_values(start_cluster, statements) == [("concurrent_update", {"quantity": 50})]
+    query = f"{first_statement} SELECT * FROM stock WHERE name = 'item1'"
+    expected = [("concurrent_update", {"quantity": 50})] if is_listed else []
+    assert list_lost_values(start_cluster, statements, query) == expected
 
 
 @pytest.mark.parametrize("scan_count", [40, 20], ids=["many_scans", "control"])

@@ -1,5 +1,6 @@
 """The exact outcome of writes by key whose rows are at a single cut-off node."""
 
+import psycopg
 import pytest
 from conftest import fetch_rows, wait_until
 
@@ -55,3 +56,48 @@ def test_skipped_conditional_update_of_a_long_key_list_is_listed(
     wait_until(lambda: fetch_rows(connection, "TABLE stock") == [(1, "new", 0)])
     query = "SELECT primary_key, kind FROM system.conflicts"
     assert fetch_rows(connection, query) == [('{"id": 1}', "skipped_update")]
+
+
+def test_skipped_write_is_listed_for_each_form_of_its_key_list(start_cluster):
+    cluster = start_cluster()
+    cluster.run_statements(
+        "CREATE TABLE stock (id int PRIMARY KEY, label text, quantity int)",
+        "CREATE TABLE thresholds AS SELECT 5 AS quantity",
+    )
+    cluster.partition_nodes(0)
+    cluster.connect(0).execute("INSERT INTO stock SELECT generate_series(1, 6), 'new', 0")
+    connection, other_keys = cluster.connect(1), list(range(100, 50_000))
+    for statement, parameters in [
+        ("DELETE FROM stock WHERE id = ANY (%s) AND quantity < 5", [[1, *other_keys]]),
+        ("UPDATE stock SET quantity = quantity * 2 WHERE id = ANY (%s)", [[2, *other_keys]]),
+        (
+            "UPDATE stock SET label = 'sold' FROM unnest(%s::int[]) key WHERE id = key AND quantity < 5",
+            [[3, *other_keys]],
+        ),
+        ("UPDATE stock SET label = 'sold' WHERE id = %s + 1 AND quantity < 5", [3]),
+        (
+            "DELETE FROM stock WHERE id = 5 AND quantity < (SELECT max(quantity) FROM thresholds)",
+            [],
+        ),
+        ("DELETE FROM stock WHERE id = 6 AND quantity < random()", []),
+    ]:
+        assert connection.execute(statement, parameters).rowcount == 0, statement
+    cluster.heal_partition()
+    wait_until(lambda: len(fetch_rows(connection, "TABLE stock")) == 6)
+    rows = fetch_rows(connection, "SELECT primary_key FROM system.conflicts ORDER BY 1")
+    assert rows == [(f'{{"id": {key}}}',) for key in range(1, 7)]
+
+
+def test_write_that_names_too_many_keys_to_list_fails_while_it_can_miss_rows(start_cluster):
+    cluster = start_cluster()
+    cluster.run_statements("CREATE TABLE stock (store int, item int, PRIMARY KEY (store, item))")
+    statement = "DELETE FROM stock WHERE store = ANY (%(ids)s) AND item = ANY (%(ids)s)"
+    connection, parameters = cluster.connect(1), {"ids": list(range(1001))}
+    assert connection.execute(statement, parameters).rowcount == 0
+    cluster.partition_nodes(0)
+    cluster.connect(0).execute("INSERT INTO stock VALUES (1, 1)")
+    with pytest.raises(psycopg.Error, match="more than 1000000 keys.*n0") as failure:
+        connection.execute(statement, parameters)
+    assert failure.value.sqlstate == "58R01"
+    connection.execute("SET rumordb.session_token = ''")
+    assert connection.execute(statement, parameters).rowcount == 0

@@ -190,21 +190,23 @@ def test_transaction_recreates_and_updates_a_row_after_a_scan_shows_its_deletion
 
 
 @pytest.mark.parametrize(
-    ("label", "expected_label"),
-    [("NULL", None), ("DEFAULT", "guest"), ("'b'", "b")],
+    ("label", "expected_conflicts"),
+    [("NULL", []), ("DEFAULT", []), ("'b'", [("skipped_insert", {"label": "b"})])],
     ids=["null", "default", "control"],
 )
-def test_discarded_null_or_default_of_an_upsert_is_listed(start_cluster, label, expected_label):
+def test_upsert_lists_its_discarded_values_except_nulls_and_defaults(
+    start_cluster, label, expected_conflicts
+):
     setup = "CREATE TABLE visitors (id int PRIMARY KEY, label text DEFAULT 'guest', visits int)"
     target, values = ("(id, visits)", "(1, 1)") if label == "DEFAULT" else ("", f"(1, {label}, 1)")
     upsert = format_upsert(values).replace("visitors VALUES", f"visitors {target} VALUES")
     assert run_concurrently(start_cluster, setup, format_upsert("(1, 'a', 1)"), upsert) == (
         [(1, "a", 2)],
-        [("skipped_insert", {"label": expected_label})],
+        expected_conflicts,
     )
 
 
-def test_unread_upserts_of_two_clients_of_one_node_are_both_listed(start_cluster):
+def test_first_unread_upsert_of_a_node_is_listed_and_all_increments_count(start_cluster):
     """The isolated node has no replica of some keys, and neither of its clients has seen the other."""
     cluster = start_cluster(node_count=6, memory_mib=256)
     cluster.run_statements(CREATION)
@@ -219,5 +221,8 @@ def test_unread_upserts_of_two_clients_of_one_node_are_both_listed(start_cluster
         second.execute(upserts[2])
         first.execute(upserts[1])
     heal_cluster(cluster, first, second, other)
-    expected = [("skipped_insert", {"label": label}) for label in ("first", "second")]
+    assert fetch_rows(other, "SELECT label, visits, count(*) FROM visitors GROUP BY 1, 2") == [
+        ("other", 3, 20)
+    ]
+    expected = [("skipped_insert", {"label": "first"})]
     assert fetch_lost_values(other) == sorted(expected * 20, key=str)

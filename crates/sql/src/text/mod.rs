@@ -96,6 +96,8 @@ pub(crate) fn format_text_in_zone(
         (Value::Decimal(value), ColumnType::Numeric { scale, .. }) => {
             number::write_decimal(value, scale, output)
         }
+        // The amount of an increment can exceed 64 bits.
+        (Value::Decimal(value), ColumnType::BigInt) => write!(output, "{value}"),
         (Value::Decimal(value), _) => {
             number::write_trimmed_decimal(value, UNCONSTRAINED_NUMERIC_SCALE, output)
         }

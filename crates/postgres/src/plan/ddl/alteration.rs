@@ -45,24 +45,43 @@ impl DdlPlan {
     }
 }
 
-/// Moves each drop before the action that it would undo, because PostgreSQL runs drops first.
-fn order_actions(actions: Vec<ActionPlan>) -> Vec<ActionPlan> {
-    use ActionPlan::{AddColumn, DropColumn, SetDefault};
-    let mut ordered_actions = Vec::new();
-    for action in actions {
-        let undone_index = ordered_actions.iter().position(|earlier| match (earlier, &action) {
-            (AddColumn { column, .. }, DropColumn { name, .. }) => column.name == *name,
-            (SetDefault(column_name, Some(_)), SetDefault(name, None)) => column_name == name,
-            _ => false,
-        });
-        if let (Some(index), DropColumn { name, .. }) = (undone_index, &action) {
-            // These concern the dropped column, not the added one.
-            let is_obsolete = |other: &mut _| matches!(other, SetDefault(column_name, None) if column_name == name);
-            ordered_actions.extract_if(index.., is_obsolete).for_each(drop);
+/// The phases in which PostgreSQL runs the actions of one statement.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Pass {
+    Drop,
+    Type,
+    Addition,
+    Default,
+    Owner,
+}
+
+impl ActionPlan {
+    fn find_column_name(&self) -> Option<&String> {
+        match self {
+            Self::AddColumn { column, .. } => Some(&column.name),
+            Self::DropColumn { name, .. } | Self::SetDefault(name, _) | Self::SetType(name, _) => {
+                Some(name)
+            }
+            _ => None,
         }
-        ordered_actions.insert(undone_index.unwrap_or(ordered_actions.len()), action);
     }
-    ordered_actions
+}
+
+/// Sorts `actions` by their passes, and keeps the written order within a pass.
+///
+/// The drop of a column that no other action names has the same result in any pass. It keeps its position
+/// among the additions and parameters, which may replace it as the only column or as the retention column.
+fn order_actions(actions: Vec<ActionPlan>) -> Vec<ActionPlan> {
+    let action_counts = actions.iter().filter_map(ActionPlan::find_column_name).cloned().counts();
+    let get_pass = |action: &ActionPlan| match action {
+        ActionPlan::DropColumn { name, .. } if action_counts[name] > 1 => Pass::Drop,
+        ActionPlan::SetDefault(_, None) => Pass::Drop,
+        ActionPlan::SetType(..) => Pass::Type,
+        ActionPlan::SetDefault(_, Some(_)) => Pass::Default,
+        ActionPlan::SetOwner(_) => Pass::Owner,
+        _ => Pass::Addition,
+    };
+    actions.into_iter().sorted_by_key(get_pass).collect()
 }
 
 fn plan_action(action: AlterAction) -> SqlResult<ActionPlan> {
