@@ -15,7 +15,7 @@ An independent, model-run test found six wrong answers. About 7,000 neighbouring
 
 - A product or quotient with an operand below 1e-29 was exempt from the check, on the guess that such an operand is a rounding error. So
   `1e-30::float8::numeric * 1e-30::float8::numeric` was 0. The exemption is gone, at the price of an error for the average of squared rounding errors.
-- The strict cast would have broken `round(exp(-200)::numeric, 4)`, which was right. A cast directly below a rounding therefore keeps the lenient form.
+- The strict cast would have broken `round(exp(-200)::numeric, 4)`, which was right. A cast directly below a rounding, or below a comparison with an exact number, therefore keeps the lenient form.
 - A cast of a computed array to `numeric[]`, and `percentile_disc` with a list of fractions, rounded to 16 places. `percentile_disc` of arrays nested its result.
 
 ## Left as it is

@@ -58,13 +58,14 @@ impl CsvFile {
 
     /// Returns whether a writer that does not quote can have written the lines of `record_text`.
     ///
-    /// Such writers are common for tabs. With another delimiter, only a reading that finds more
-    /// rows counts. With commas, the type of a column must support it, since RFC 4180 does not.
+    /// Such writers are common for tabs, and for one column without a header. Otherwise only a reading
+    /// that finds more rows counts. With commas, the type of a column must support it, since RFC 4180 does not.
     fn is_valid_without_quoting(&self, record_text: &str, options: &FormatOptions) -> bool {
         let (delimiter, columns) = (self.dialect.delimiter, &self.mapping.fields);
         let text = record_text.trim_end_matches(['\r', '\n']);
         let has_only_texts = || columns.iter().all(|(_, column)| can_be_blank(column.column_type));
         if delimiter != b'\t'
+            && !(options.no_header && self.field_names.len() == 1)
             && (memchr::memchr2(b'\r', b'\n', text.as_bytes()).is_none()
                 || delimiter == b',' && has_only_texts())
         {

@@ -189,6 +189,12 @@ def test_empty_line_of_copy_is_an_empty_text(cluster, tmp_path):
     ]
 
 
+def test_quotes_in_one_column_without_a_header_need_a_dialect(cluster, tmp_path):
+    path = export_query(cluster, tmp_path / "notes.txt", """VALUES ('"a"')""")
+    assert_refusal(cluster, "note text", "--no-header", path, expected_message="--dialect copy")
+    assert load_rows(cluster, "note text", "--no-header", "--dialect", "copy", path) == [('"a"',)]
+
+
 @pytest.mark.parametrize("text", COPY_TEXTS)
 def test_output_of_copy_is_not_misread_as_csv(cluster, tmp_path, text):
     path = export_query(cluster, tmp_path / "notes.txt", f"VALUES (1, {psycopg.sql.quote(text)})")

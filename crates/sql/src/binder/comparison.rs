@@ -8,9 +8,10 @@ use datafusion::functions_nested::expr_fn::make_array;
 use datafusion::logical_expr::{Expr, Operator, binary_expr, cast, lit};
 use datafusion::sql::sqlparser::ast::{self, BinaryOperator};
 use itertools::Itertools;
+use rumordb_types::schema::MAX_NUMERIC_PRECISION;
 use rumordb_types::{ColumnType, SqlState};
 
-use super::coercion::{cast_literal, find_common_type};
+use super::coercion::{cast_literal, find_common_type, prepare_rounding};
 use super::expression::{check_operation_count, check_repetition};
 use super::long_array::LongArray;
 use super::operator::fail_undefined_operator;
@@ -21,7 +22,7 @@ use crate::TimeZone;
 use crate::functions::decimal::find_decimal_size;
 use crate::functions::internal::InternalFunction;
 use crate::functions::ordering::{INTERVAL_LENGTH, PACKED_INTERVAL};
-use crate::sql_type::ROUNDED_NUMERIC_SCALE;
+use crate::sql_type::{ROUNDED_NUMERIC, ROUNDED_NUMERIC_SCALE};
 
 /// A comparison with a longer list becomes one function call instead of a tree of `OR` or `AND`.
 const MAX_EXPANDED_LIST_LENGTH: usize = 32;
@@ -203,6 +204,20 @@ impl Binder<'_> {
         mut candidates: Vec<Typed>,
     ) -> Result<(Expr, Vec<Expr>)> {
         self.trim_varchars(candidates.iter_mut().chain([&mut left]).collect())?;
+        // The digits beyond the highest scale of the other operands do not change a comparison.
+        let inexact_operands = candidates
+            .iter_mut()
+            .chain([&mut left])
+            .filter(|operand| find_decimal_size(&operand.sql_type.to_arrow()).is_none());
+        if let Ok(operand @ Typed { sql_type: SqlType::RoundedNumeric, .. }) =
+            inexact_operands.exactly_one()
+        {
+            let prepared =
+                prepare_rounding(operand.expression.clone(), MAX_NUMERIC_PRECISION as i8)?;
+            if prepared != operand.expression {
+                operand.expression = cast(prepared, ROUNDED_NUMERIC);
+            }
+        }
         let context = candidates
             .iter()
             .map(|candidate| candidate.sql_type)
