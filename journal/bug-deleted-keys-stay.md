@@ -18,6 +18,8 @@ The first test is expected to fail.
 
 ## An insert that lost to a concurrent write takes effect when that expires
 
+[The confirmed frontier](confirmed-frontier.md) has since fixed this, and accepts the cost that is described here.
+
 This needs an insert with a live time that the expiry has not seen, so one at a node that was cut off. An `ON CONFLICT DO NOTHING` that has reported 0 rows is not affected.
 
 In the attempt, an expiry that some node had not answered only hid its rows. `test_skipped_insert_stays_skipped_when_the_other_side_expires_the_row` then passed. But with one

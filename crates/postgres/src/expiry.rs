@@ -1,9 +1,11 @@
 //! The task that commits expiries, and lets storage discard expired rows.
 //!
-//! One node commits the expiries of all tables (`scheduler`). Each node discards rows once no node
-//! reports a transaction whose cut may lack the expiry, or the `DROP` of their table (`holds`).
+//! One node commits the expiries of all tables (`scheduler`), and the purge task erases their rows
+//! (`purging`). Each node discards those once no node reports a transaction whose cut may lack the purge,
+//! or the `DROP` of their table (`holds`).
 
 mod holds;
+mod purging;
 mod scheduler;
 
 use std::collections::BTreeSet;
@@ -17,6 +19,7 @@ use rumordb_types::{ColumnType, NodeId, Value, VersionVector};
 use tokio::time::Instant;
 
 use self::holds::CutHolds;
+pub use self::purging::list_expiry_purges;
 use self::scheduler::ExpiryScheduler;
 use crate::erasure::retire_log_files;
 use crate::node::Node;

@@ -19,7 +19,9 @@ use rumordb_replication::{CommitReceipt, CommitRequest, ConfirmationRequest, Rep
 use rumordb_storage::build_forced_purge_conflicts;
 use rumordb_types::{Cut, Mutation, NodeId, SqlResult, VersionVector};
 
-use crate::expiry::{TAKEOVER_ROUNDS_PER_RANK, compute_round_interval, find_node_rank};
+use crate::expiry::{
+    TAKEOVER_ROUNDS_PER_RANK, compute_round_interval, find_node_rank, list_expiry_purges,
+};
 use crate::node::Node;
 use crate::system::{get_node_name, has_full_disk};
 
@@ -139,7 +141,9 @@ impl PurgeFrontier {
 
 /// Returns all hidden data whose purge is not yet committed.
 async fn list_purge_jobs(node: &Arc<Node>) -> Vec<PurgeJob> {
-    crate::recycle_bin::list_purge_jobs(node).await
+    let mut jobs = list_expiry_purges(&node.replication);
+    jobs.extend(crate::recycle_bin::list_purge_jobs(node).await);
+    jobs
 }
 
 /// Runs until it is cancelled.

@@ -148,7 +148,7 @@ impl Storage {
         let replica = self.get_replica(partition)?;
         // What an erasure or an expiry erases depends on which of its dependencies a replica holds.
         let mut dependencies = replica.erasures.join_frontiers(cut);
-        replica.list_seen_vectors(cut).for_each(|seen| dependencies.join(seen));
+        replica.list_expiry_frontiers(cut).for_each(|seen| dependencies.join(seen));
         if !cut.covers(&self.state.load().seals.select_valid_commits(&dependencies)) {
             let message = format!(
                 "partition {partition} has no digest at a cut that lacks a dependency of one of \

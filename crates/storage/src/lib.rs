@@ -80,7 +80,7 @@ pub use conflicts::{
 pub use digest::ReplicaSummary;
 pub use erasure::build_erasure;
 pub use expiry::{
-    ExpiryRound, ExpirySummary, TimeProbe, TimeReport, is_discarded_cut_error,
+    ExpiryRound, ExpirySummary, TimeProbe, TimeReport, UnpurgedExpiries, is_discarded_cut_error,
     is_discarded_table_error,
 };
 pub use late_writes::NameUse;

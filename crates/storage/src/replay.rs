@@ -188,13 +188,18 @@ impl KeyState {
         }
     }
 
-    /// Removes the row if an expiry of `table` hides it from `reader`, or from a query without one.
-    /// The reader is an operation, with what the expiries have seen of its key.
-    pub fn remove_expired_row(
+    /// Removes the row if an expiry of `table` hides it from queries. Returns its conflict if it is late.
+    pub fn remove_expired_row(&mut self, table: &Table) -> Option<ReplayConflict> {
+        self.take_expired_row(table, None).and_then(|row| self.find_late_row(table, &row))
+    }
+
+    /// Removes and returns the row if an expiry of `table` hides it from `reader`, or from a query without
+    /// one. The reader is an operation, with what the expiries have seen of its key.
+    pub fn take_expired_row(
         &mut self,
         Table { schema, expiries, .. }: &Table,
         reader: Option<(&Provenance, &KeyExpiries)>,
-    ) -> Option<ReplayConflict> {
+    ) -> Option<Row> {
         let is_applicable = |(index, expiry): (usize, &Expiry)| {
             let is_covered = |&commit: &CommitId| expiries.bounds.covers_commit(expiry, commit);
             if !self.get_writers(expiry.get_column_id()).last().is_none_or(is_covered) {
@@ -208,10 +213,18 @@ impl KeyState {
             })
         };
         self.row.as_ref().filter(|row| expiries.hides_row(schema, row, is_applicable))?;
-        let row = self.row.take()?;
         self.key_change = None;
-        self.list_writers().any(|&writer| !expiries.has_seen_writer(schema, &row, writer)).then(
-            || ReplayConflict::new(ConflictKind::ExpiredRow, vec![], list_values(&row), vec![]),
+        self.row.take()
+    }
+
+    /// Returns the conflict of `row`, which has just expired, if its expiry had not seen all its writers.
+    pub fn find_late_row(
+        &self,
+        Table { schema, expiries, .. }: &Table,
+        row: &Row,
+    ) -> Option<ReplayConflict> {
+        self.list_writers().any(|&writer| !expiries.has_seen_writer(schema, row, writer)).then(
+            || ReplayConflict::new(ConflictKind::ExpiredRow, vec![], list_values(row), vec![]),
         )
     }
 

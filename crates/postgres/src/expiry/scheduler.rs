@@ -1,6 +1,6 @@
 //! Decides when this node commits an expiry.
 //!
-//! An expiry destroys rows, so its bound, its policy and the commits that it has seen must describe
+//! An expiry hides rows for good, so its bound, its policy and the commits that it has seen must describe
 //! one moment. The node first reads the clocks, then asks which commits have been acknowledged, and
 //! commits only at a cut that holds those. So an expiry has seen each update and each change of the
 //! policy that a reachable node acknowledged before the expiry's time. During an outage, a table with

@@ -231,7 +231,10 @@ def test_replicas_converge_after_the_expiry_of_an_upsert_of_commit_629d09a(start
 
 @ASSIGNED_TIMES
 def test_nodes_return_equal_rows_after_the_expiry_of_an_upsert(start_cluster, assigned_time):
-    """n4 is cut off and inserts the keys. n1 is down until the first rows have left the disks."""
+    """n4 is cut off and inserts the keys. n1 is down during the first expiry.
+
+    The upserts update the rows of n4, which expire unless they get a later time.
+    """
     cluster = start_cluster(node_count=6)
     connection, isolated = (connect_separate_client(cluster, index) for index in (0, 4))
     connection.execute(
@@ -257,6 +260,9 @@ def test_nodes_return_equal_rows_after_the_expiry_of_an_upsert(start_cluster, as
     time.sleep(3)
     query = "SELECT state FROM devices WHERE id = %s"
     readers = [connect_separate_client(cluster, index) for index in range(6)]
+    expected_rows = [("assigned",)] if assigned_time == "now()" else []
     for key in range(1, 41):
-        states = [fetch_value(reader, query, [key]) for reader in readers]
-        assert len(set(states)) == 1, f"key={key}, states by node: {states}"
+        states = [fetch_rows(reader, query, [key]) for reader in readers]
+        assert states == 6 * [expected_rows], f"key={key}, states by node: {states}"
+    query = "SELECT count(*) FROM system.conflicts WHERE lost_values LIKE '%isolated%'"
+    assert fetch_value(connection, query) == 300

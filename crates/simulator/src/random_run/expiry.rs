@@ -1,15 +1,21 @@
 //! A table with a retention policy, to which each commit of some runs also writes.
 //!
-//! The rounds of expiry ask the nodes that are reachable at that moment, without messages.
+//! The rounds of expiry ask the nodes that are reachable at that moment, without messages. Their
+//! purges use confirmations, of which every third is forced.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use rand::RngExt;
-use rumordb_replication::protocol::Request;
-use rumordb_replication::{CommitRequest, NodeState, PreparedCommit, ReadPlan};
-use rumordb_storage::{Catalog, ColumnSpecification, RetentionPeriod, RetentionPolicy, Storage};
+use rand::seq::IndexedRandom;
+use rumordb_replication::protocol::{Request, RequestId, Response};
+use rumordb_replication::{
+    CommitRequest, ConfirmationRequest, NodeState, PreparedCommit, ReadPlan,
+};
+use rumordb_storage::{
+    Catalog, ColumnSpecification, RetentionPeriod, RetentionPolicy, Storage, UnpurgedExpiries,
+};
 use rumordb_types::{
     Clock, ColumnType, CommitId, Cut, Mutation, MutationBody, NodeId, Operation, TableSchema, Value,
 };
@@ -21,6 +27,7 @@ use crate::node::Process;
 use crate::tables::{build_definition, build_nullable_column};
 
 const PERIOD_MICROSECONDS: i64 = 4_000_000;
+const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(4);
 const ROUND_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(super) struct ExpiringTable {
@@ -31,6 +38,8 @@ pub(super) struct ExpiringTable {
     /// The bound of each expiry that a replica has held.
     bounds: BTreeMap<CommitId, i64>,
     next_round_time: Duration,
+    /// The running confirmation: its node, its request, whether that is forced, and its expiries.
+    confirmation: Option<(NodeId, RequestId, bool, UnpurgedExpiries)>,
 }
 
 impl Run {
@@ -54,8 +63,14 @@ impl Run {
             self.history.start_transaction(&mut self.cluster, NodeId(0), &token, BASKET, writes);
         let creation = self.history.wait_for_outcome(&mut self.cluster, index).unwrap().token;
         let (schema, (rows, bounds, next_round_time)) = (table.schema.clone(), Default::default());
-        self.expiring_table =
-            Some(ExpiringTable { schema, creation, rows, bounds, next_round_time });
+        self.expiring_table = Some(ExpiringTable {
+            schema,
+            creation,
+            rows,
+            bounds,
+            next_round_time,
+            confirmation: None,
+        });
         self.check_convergence();
     }
 
@@ -95,6 +110,12 @@ impl Run {
         };
         table.next_round_time = cluster.now + ROUND_INTERVAL;
         table.record_bounds(cluster);
+        let has_purged = table.finish_purge(cluster);
+        if table.confirmation.is_none() && !has_purged {
+            table.start_purge(cluster);
+        }
+        self.count_event("purges of expiries", has_purged.into());
+        let cluster = &self.cluster;
         for node in cluster.list_nodes() {
             if let Some(request) = run_expiry_round(&self.cluster, node) {
                 self.cluster
@@ -134,6 +155,38 @@ impl Run {
 }
 
 impl ExpiringTable {
+    /// Asks a random node to confirm the expiries that have no purge there.
+    fn start_purge(&mut self, cluster: &mut Cluster) -> Option<()> {
+        let node = *cluster.list_nodes().choose(&mut cluster.random)?;
+        let cut = &cluster.get_view(node).filter(|view| view.is_ready())?.get_readable_cut().vector;
+        let expiries = cluster.get_process(node)?.storage.list_unpurged_expiries(cut).pop()?;
+        let (hiding_commits, is_forced) =
+            (expiries.list_commits(), cluster.random.random_ratio(1, 3));
+        let request =
+            ConfirmationRequest { hiding_commits, is_forced, timeout: CONFIRMATION_TIMEOUT };
+        let id = cluster.send_request(node, Request::ConfirmFrontier(request));
+        self.confirmation = Some((node, id, is_forced, expiries));
+        Some(())
+    }
+
+    /// Commits the purge if its confirmation has ended and permits that, and returns whether it has.
+    fn finish_purge(&mut self, cluster: &mut Cluster) -> bool {
+        let confirmation =
+            self.confirmation.take_if(|(_, id, ..)| cluster.responses.contains_key(id));
+        let Some((node, id, is_forced, expiries)) = confirmation else { return false };
+        let Some((Ok(Response::Confirmation(result)), _)) = cluster.responses.remove(&id) else {
+            return false;
+        };
+        let commits = if is_forced { &result.cut.vector } else { &result.hiding_commits };
+        if !commits.covers(&expiries.get_first_commit()) || cluster.get_process(node).is_none() {
+            return false;
+        }
+        let mutations = vec![expiries.build_purge(commits, &result.cut.vector)];
+        let request = CommitRequest { token: result.cut, mutations, ..CommitRequest::default() };
+        cluster.send_request(node, Request::Commit(PreparedCommit::new(request).unwrap()));
+        true
+    }
+
     fn record_bounds(&mut self, cluster: &Cluster) {
         let processes = cluster.nodes.iter().filter_map(|node| node.process.as_ref());
         let expiries = processes.flat_map(|process| process.storage.list_expiries());

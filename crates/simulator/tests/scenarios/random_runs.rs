@@ -13,6 +13,7 @@ fn promises_hold_under_random_faults() {
         "checked lookups of all keys",
         "checked joins with cached rows",
         "checked lookups after an expiry",
+        "purges of expiries",
         "checked customers",
         "erased values",
         "retried tasks of checked scans",

@@ -111,8 +111,7 @@ impl<'a> ConflictSearch<'a> {
             if !segment.has_operations() {
                 return Ok(RoaringBitmap::new());
             }
-            Ok(expiries.find_hidden_rows(segment)?
-                - expiries.find_individually_erased_rows(segment)?)
+            expiries.find_late_rows(segment)
         };
         let find_erasing_rows = |segment: &StoredSegment| match &table.erasure_scope {
             Some(scope) => scope.find_deletions(segment),
@@ -255,8 +254,7 @@ impl<'a> ConflictSearch<'a> {
             Ok(())
         })?;
         for (key, mut replay) in batch.keys.iter().zip(replays) {
-            let expired =
-                replay.last_applied.zip(replay.state.remove_expired_row(self.table, None));
+            let expired = replay.last_applied.zip(replay.state.remove_expired_row(self.table));
             let mut found = Vec::from_iter(expired);
             if self.is_retired && found.is_empty() {
                 let last_applied = replay.last_applied.filter(|_| self.has_late_removal);
@@ -289,7 +287,10 @@ impl<'a> ConflictSearch<'a> {
         }
         let id = replay.numbering.assign_id(provenance);
         if self.seen_by_drop.is_none() && self.cut.contains_commit(commit) {
-            let expired = replay.state.remove_expired_row(table, Some((provenance, key_expiries)));
+            let expired_row =
+                replay.state.take_expired_row(table, Some((provenance, key_expiries)));
+            let expired =
+                expired_row.as_ref().and_then(|row| replay.state.find_late_row(table, row));
             conflicts.extend(replay.last_applied.replace(id).zip(expired));
             let dropped =
                 self.alterations.and_then(|all| all.find_dropped_values(table, operation));
@@ -309,6 +310,7 @@ impl<'a> ConflictSearch<'a> {
             let is_deletion = self.late_writes.is_some() && provenance.action.is_deletion();
             let removed_row = replay.state.row.as_ref().filter(|_| is_deletion).cloned();
             let found = [
+                replay.upserts.find_expired_assignments(table, provenance, expired_row),
                 replay.upserts.add_operation(&table.schema, provenance, row, &replay.state),
                 replay.state.apply_operation(&table.schema, provenance, row),
             ];

@@ -5,7 +5,8 @@
 //! row has applied its assignments. If that row is concurrently removed, the replay only inserts.
 //!
 //! A statement that could not read its key has inserted if the row's insert is concurrent with it. Of
-//! the statements of one node, only the first can have done so.
+//! the statements of one node, only the first can have done so. If it finds a row that a concurrent expiry
+//! hides, it may have applied its assignments to that.
 
 use rumordb_types::{
     Assignment, CommitId, DefaultColumns, NodeId, TableSchema, UpsertBranch, Value,
@@ -13,15 +14,35 @@ use rumordb_types::{
 
 use crate::operation::{Action, Provenance, Row};
 use crate::replay::{ConflictKind, KeyState, ReplayConflict, list_assigned_values};
+use crate::replica::Table;
 
 /// The nodes that have upserted one key since `inserter` has inserted its row.
 #[derive(Default)]
 pub(super) struct UpsertHistory {
     inserter: Option<CommitId>,
     nodes: Vec<NodeId>,
+    /// The last row of the key, if that has expired.
+    expired_row: Option<Row>,
 }
 
 impl UpsertHistory {
+    /// Returns the assignments of the next `operation`, if it may have applied them to a row that has
+    /// expired. `expired_row` is the row that an expiry has removed just before it.
+    pub fn find_expired_assignments(
+        &mut self,
+        Table { schema, expiries, .. }: &Table,
+        operation: &Provenance,
+        expired_row: Option<Row>,
+    ) -> Option<ReplayConflict> {
+        let row = expired_row.or(self.expired_row.take())?;
+        if matches!(operation.action, Action::Update(_) | Action::Skip(_)) {
+            self.expired_row = Some(row);
+            return None;
+        }
+        let is_lost = expiries.hides_upserted_row(schema, &row, operation);
+        is_lost.then(|| build_assignment_conflict(schema, &operation.action))
+    }
+
     /// Returns the values that the next `operation`, whose stored row is `row`, loses by its branch.
     /// `state` is that before the operation.
     pub fn add_operation(

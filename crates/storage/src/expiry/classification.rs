@@ -15,7 +15,7 @@ use crate::operation::Position;
 /// The default suits the operations that no expiry has seen, if none that one has seen follows them.
 #[derive(Default)]
 pub(crate) struct KeyExpiries {
-    /// The expiries that have seen operations of the key, but none that keeps it alive.
+    /// The entries that erase, and whose frontier has operations of the key, but none that keeps it alive.
     effective: Vec<Arc<Expiry>>,
     /// For each expiry of the set: the last operation that it has seen assign a time from its bound on.
     last_refreshes: Vec<Option<Position>>,
@@ -36,17 +36,22 @@ impl ExpirySet {
             visit_history(&mut |operation @ StoredOperation { provenance, .. }| {
                 let is_erased = key.classify_operation(schema, operation) == ExpiryState::Erased;
                 for (index, entry) in self.expiries.iter().map(|expiry| &expiry.entry).enumerate() {
-                    if entry.seen.contains_commit(provenance.commit.id) {
+                    if entry.get_frontier().contains_commit(provenance.commit.id) {
                         let is_live = !is_erased && entry.is_live(schema, operation);
                         *are_alive[index].get_or_insert(false) |= is_live;
-                        if is_live && entry.assigns_live_time(provenance) {
+                        if is_live
+                            && entry.assigns_live_time(provenance)
+                            && entry.seen.contains_commit(provenance.commit.id)
+                        {
                             last_refreshes[index] = Some(provenance.get_position());
                         }
                     }
                 }
             })?;
             let indices = are_alive.iter().positions(|&is_alive| is_alive == Some(false));
-            let effective = indices.map(|index| self.expiries[index].clone()).collect_vec();
+            let effective = indices.map(|index| self.expiries[index].clone());
+            let effective =
+                effective.filter(|expiry| !expiry.entry.only_hides_rows()).collect_vec();
             let is_final =
                 effective.len() == key.effective.len() || !are_alive.contains(&Some(true));
             key = KeyExpiries { effective, last_refreshes };

@@ -3,8 +3,9 @@
 //! An expiry is a commit, so no replica consults a clock (I2). It names a bound and the commits that
 //! it has seen. At a cut that holds it, no row with a time below the bound is visible.
 //!
-//! It *erases* the operations of a key if none that it has seen writes a time from the bound on
-//! (`rule`, `classification`). Erased operations are in no replay, digest or export. Whether one is
+//! Its purge (`purging`) *erases* the operations of a key that the expiry has seen, if none in the purge's
+//! frontier writes a time from the bound on (`rule`, `classification`). An expiry of an earlier version
+//! of the rule is its own purge, and its frontier is what it has seen. Erased operations are in no replay, digest or export. Whether one is
 //! erased depends on no other erased one, so replicas can remove them in any order and at any time
 //! (`reclamation`), and still exchange ranges. `planning` decides when to commit an expiry, and `rows`
 //! finds the affected rows of a segment. A change of the time column limits earlier bounds (`bounds`).
@@ -12,6 +13,7 @@
 mod bounds;
 mod classification;
 mod planning;
+mod purging;
 mod reclamation;
 mod rows;
 mod rule;
@@ -23,6 +25,7 @@ use std::sync::{Arc, LazyLock};
 pub(crate) use classification::KeyExpiries;
 use itertools::Itertools;
 pub use planning::{ExpiryRound, ExpirySummary, TimeProbe, TimeReport};
+pub use purging::UnpurgedExpiries;
 pub(crate) use reclamation::{Reclamation, Release, ReleaseTimes, SegmentChecks};
 pub(crate) use rule::{ExpirySet, ExpiryState};
 use rumordb_types::{
@@ -44,7 +47,7 @@ static EXPIRY_SCHEMA: LazyLock<Arc<TableSchema>> =
     LazyLock::new(|| build_entry_schema(EXPIRY_TABLE_ID, "expiries"));
 
 /// A row of the table of expiries.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 struct ExpiryEntry {
     /// One generation of a table.
     table: TableId,
@@ -62,7 +65,7 @@ struct ExpiryEntry {
 }
 
 /// The version of the rule of one expiry. A stored expiry keeps its effect.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 enum ExpiryRule {
     Version1,
     /// The expiry erases no deletion, because an erasure may depend on that.
@@ -71,6 +74,14 @@ enum ExpiryRule {
     Version3,
     /// The entry has no bound, and closes the expiries of other columns (`bounds`).
     ColumnChange,
+    /// The expiry erases nothing. An insert follows it if its timestamp does.
+    Version4,
+    /// The entry repeats that of the commit `expiry`, which has version 4, and erases as version 3 does.
+    /// Any operation in `frontier` can keep its key live.
+    Purge {
+        expiry: CommitId,
+        frontier: VersionVector,
+    },
 }
 
 /// An entry with the commit that inserted it.
@@ -99,12 +110,15 @@ impl Replica {
         expiries.filter(|expiry| cut.contains_commit(expiry.commit)).cloned().collect_vec()
     }
 
-    /// Iterates over the vectors of the commits that the expiries in `cut` have seen.
-    pub fn list_seen_vectors(&self, cut: &VersionVector) -> impl Iterator<Item = &VersionVector> {
+    /// Iterates over the frontiers of the expiries in `cut`.
+    pub fn list_expiry_frontiers(
+        &self,
+        cut: &VersionVector,
+    ) -> impl Iterator<Item = &VersionVector> {
         let expiries = self.expiries.values().flatten();
         expiries
             .filter(|expiry| cut.contains_commit(expiry.commit))
-            .map(|expiry| &expiry.entry.seen)
+            .map(|expiry| expiry.entry.get_frontier())
     }
 
     /// Returns `table` with what determines its rows at `cut`: the expiries, and if it has any, the

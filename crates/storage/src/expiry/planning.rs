@@ -145,7 +145,12 @@ impl Storage {
             let valid = state.seals.select_valid_commits(&replica.vector);
             for table in catalog.list_tables() {
                 let expiries = replica.list_expiries(table.schema.id, &valid).into_iter();
-                let expiries = expiries.filter(|expiry| !expiry.is_column_change());
+                let expiries = expiries.filter(|expiry| {
+                    !matches!(
+                        expiry.entry.rule,
+                        ExpiryRule::ColumnChange | ExpiryRule::Purge { .. }
+                    )
+                });
                 summaries.extend(expiries.map(|expiry| ExpirySummary {
                     table_name: table.name.clone(),
                     column_name: expiry.entry.column.name.clone(),
@@ -183,7 +188,7 @@ impl ExpiryRound {
             issue_time,
             seen,
             aged,
-            rule: ExpiryRule::Version3,
+            rule: ExpiryRule::Version4,
         })
     }
 }

@@ -176,7 +176,9 @@ impl Storage {
             // Until the replica holds all that an expiry has seen, it cannot tell which keys are live.
             let is_complete = replica.vector.covers(&released)
                 && expiries.iter().all(|expiry| {
-                    replica.vector.covers(&state.seals.select_valid_commits(&expiry.entry.seen))
+                    replica
+                        .vector
+                        .covers(&state.seals.select_valid_commits(expiry.entry.get_frontier()))
                 });
             if is_complete {
                 let mut writer = self.writer.lock();

@@ -65,18 +65,28 @@ impl ExpirySet {
 
     /// Returns the operations of `segment` that are erased if their key has no other operation.
     /// Unlike [`Self::find_erasable_rows`], it omits those whose assigned time keeps their key live.
-    pub fn find_individually_erased_rows(
-        &self,
-        segment: &StoredSegment,
-    ) -> SqlResult<RoaringBitmap> {
+    fn find_individually_erased_rows(&self, segment: &StoredSegment) -> SqlResult<RoaringBitmap> {
         self.find_rows_in_time_ranges(segment, |entry, provenance| {
             let times = entry.find_erasable_times(provenance);
             times.filter(|_| !entry.assigns_live_time(provenance))
         })
     }
 
+    /// Returns the hidden operations of `segment` that may be conflicts if their key has no other: those
+    /// that are neither erased, nor seen by the expiry whose bound has passed them.
+    pub fn find_late_rows(&self, segment: &StoredSegment) -> SqlResult<RoaringBitmap> {
+        let timely_rows = self.find_rows_in_time_ranges(segment, |entry, provenance| {
+            let is_seen_row =
+                provenance.action.has_row() && entry.seen.contains_commit(provenance.commit.id);
+            let times = entry.find_erasable_times(provenance);
+            let times = times.or_else(|| is_seen_row.then(|| entry.times.clone()));
+            times.filter(|_| !entry.assigns_live_time(provenance))
+        })?;
+        Ok(self.find_hidden_rows(segment)? - timely_rows)
+    }
+
     /// Returns the operations of `segment` whose time is in the result of `find_times` for an expiry.
-    /// That result must be within [`ExpiryEntry::find_erasable_times`].
+    /// That result must be empty unless the expiry has seen the operation, and end at its bound at most.
     fn find_rows_in_time_ranges(
         &self,
         segment: &StoredSegment,
@@ -179,7 +189,9 @@ impl Storage {
     pub fn has_retained_legacy_upserts(&self) -> SqlResult<bool> {
         for (replica, table) in self.state.load_full().list_tables() {
             let mut expiries = replica.list_expiries(table.schema.id, &replica.vector);
-            expiries.retain(|expiry| expiry.entry.rule <= ExpiryRule::Version2);
+            expiries.retain(|expiry| {
+                matches!(expiry.entry.rule, ExpiryRule::Version1 | ExpiryRule::Version2)
+            });
             let expiries = ExpirySet::new(expiries);
             for segment in table.segments.iter().filter(|segment| segment.has_operations()) {
                 let rows = expiries.find_rows_in_time_ranges(segment, |entry, provenance| {

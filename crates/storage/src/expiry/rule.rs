@@ -8,7 +8,9 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use itertools::Itertools;
-use rumordb_types::{ColumnId, CommitId, HybridTimestamp, TableSchema, Value, VersionVector};
+use rumordb_types::{
+    ColumnId, CommitId, HybridTimestamp, TableSchema, UpsertBranch, Value, VersionVector,
+};
 
 use super::bounds::Bounds;
 use super::{Expiry, ExpiryEntry, ExpiryRule};
@@ -70,9 +72,9 @@ impl ExpirySet {
         are_open.then(|| [earlier, later].map(Self::new))
     }
 
-    /// Iterates over the vectors of the commits that the expiries have seen.
-    pub fn list_seen_vectors(&self) -> impl Iterator<Item = &VersionVector> {
-        self.expiries.iter().map(|expiry| &expiry.entry.seen)
+    /// Iterates over the frontiers of the expiries.
+    pub fn list_frontiers(&self) -> impl Iterator<Item = &VersionVector> {
+        self.expiries.iter().map(|expiry| expiry.entry.get_frontier())
     }
 
     /// Iterates over the time columns.
@@ -128,9 +130,25 @@ impl ExpirySet {
         self.expiries.iter().any(|expiry| expiry.entry.aged.contains_commit(commit))
     }
 
-    /// Returns whether any expiry has seen `commit`.
+    /// Returns whether any expiry or purge has seen `commit`.
     pub fn has_seen(&self, commit: CommitId) -> bool {
-        self.expiries.iter().any(|expiry| expiry.entry.seen.contains_commit(commit))
+        self.list_frontiers().any(|frontier| frontier.contains_commit(commit))
+    }
+
+    /// Returns whether `operation` is an upsert that could not read its key, and has seen no expiry of
+    /// `row`, so that it may have meant to update that. The versions before 4 do not keep such rows.
+    pub fn hides_upserted_row(
+        &self,
+        schema: &TableSchema,
+        row: &Row,
+        operation: &Provenance,
+    ) -> bool {
+        matches!(operation.action, Action::Upsert(_, UpsertBranch::Unknown, _))
+            && !self.hides_row(schema, row, |(_, expiry)| match expiry.entry.rule {
+                ExpiryRule::Version4 => operation.commit.has_seen(expiry.commit),
+                ExpiryRule::Purge { .. } => false,
+                _ => true,
+            })
     }
 
     /// Returns whether an expiry whose bound passed the time of `row` had seen the commit `writer`.
@@ -151,16 +169,22 @@ impl Expiry {
         is_refreshed: bool,
         is_own_row: bool,
     ) -> bool {
-        let depends_on_row = match operation.action {
+        let follows_if_unseen = match (&operation.action, &self.entry.rule) {
+            (_, ExpiryRule::Purge { .. }) => return false,
             // A concurrent update of the time would return a row that queries have seen expire.
-            Action::Update(_)
-            | Action::Upsert(..)
-            | Action::UpsertVersion1(_)
-            | Action::InsertIfExpired => true,
-            Action::InsertNew | Action::InsertIfAbsent => self.entry.rule >= ExpiryRule::Version3,
-            _ => false,
+            (
+                Action::Update(_)
+                | Action::Upsert(..)
+                | Action::UpsertVersion1(_)
+                | Action::InsertIfExpired,
+                _,
+            ) => true,
+            // A write without a read has not seen the expiry, also if that was visible at its node.
+            (_, ExpiryRule::Version4) => operation.commit.timestamp > self.timestamp,
+            (_, ExpiryRule::Version1 | ExpiryRule::Version2) => false,
+            (action, _) => matches!(action, Action::InsertNew | Action::InsertIfAbsent),
         };
-        let is_late = depends_on_row
+        let is_late = follows_if_unseen
             && !is_own_row
             && !self.entry.seen.contains_commit(operation.commit.id)
             && !is_refreshed;
@@ -169,11 +193,26 @@ impl Expiry {
 }
 
 impl ExpiryEntry {
-    /// Returns the times for which this expiry can erase an operation with `provenance`. The time of
+    /// Returns the commits whose operations can keep a key live. They include those of `seen`.
+    pub(super) fn get_frontier(&self) -> &VersionVector {
+        match &self.rule {
+            ExpiryRule::Purge { frontier, .. } => frontier,
+            _ => &self.seen,
+        }
+    }
+
+    /// Returns whether the entry only hides rows, and leaves their erasure to its purge.
+    pub(super) fn only_hides_rows(&self) -> bool {
+        self.rule == ExpiryRule::Version4
+    }
+
+    /// Returns the times for which this entry can erase an operation with `provenance`. The time of
     /// an operation without a row is `i64::MIN`.
     pub(super) fn find_erasable_times(&self, provenance: &Provenance) -> Option<Range<i64>> {
         let commit = provenance.commit.id;
-        if self.rule >= ExpiryRule::Version2 && provenance.action.is_deletion() {
+        if self.only_hides_rows()
+            || self.rule != ExpiryRule::Version1 && provenance.action.is_deletion()
+        {
             return None;
         }
         if self.aged.contains_commit(commit) {

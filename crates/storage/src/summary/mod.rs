@@ -69,7 +69,7 @@ impl KeySummary {
     /// Removes the row if an expiry hides it from queries, and returns whether one does.
     pub fn hide_expired_row(&mut self, table: &Table) -> bool {
         let had_row = self.state.row.is_some();
-        self.may_have_conflict |= self.state.remove_expired_row(table, None).is_some();
+        self.may_have_conflict |= self.state.remove_expired_row(table).is_some();
         had_row && self.state.row.is_none()
     }
 
@@ -110,7 +110,11 @@ impl KeySummary {
         key_expiries: &KeyExpiries,
     ) -> bool {
         let (schema, state) = (&*table.schema, &mut self.state);
-        let expiry_conflict = state.remove_expired_row(table, Some((provenance, key_expiries)));
+        let expired_row = state.take_expired_row(table, Some((provenance, key_expiries)));
+        let has_expiry_conflict = expired_row.is_some_and(|row| {
+            state.find_late_row(table, &row).is_some()
+                || table.expiries.hides_upserted_row(schema, &row, provenance)
+        });
         let may_change_branch = state.may_change_upsert_branch(schema, provenance);
         let kind = state.apply_operation(schema, provenance, row).map(|conflict| conflict.kind);
         match (provenance.action.get_assignments(), &state.row) {
@@ -126,7 +130,7 @@ impl KeySummary {
         self.operation_count += 1;
         // A later insert can make a skipped write a conflict.
         let has_conflict = kind.is_some()
-            || expiry_conflict.is_some()
+            || has_expiry_conflict
             || may_change_branch
             || matches!(provenance.action, Action::Skip(_));
         self.record_effect(address, has_conflict);

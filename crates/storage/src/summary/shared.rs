@@ -23,8 +23,8 @@ use crate::resolution::choose_prefix_end;
 
 /// A history with this many operations is long.
 const MIN_SHARED_OPERATION_COUNT: u64 = 64;
-/// A prefix that lacks more expiries than this is not searched for.
-const MAX_EXPIRY_LAG: usize = 16;
+/// A prefix that lacks more expiries and purges than this is not searched for.
+const MAX_EXPIRY_LAG: usize = 32;
 /// A replay within these limits waits for no other.
 const MAX_SMALL_REPLAY_LENGTH: u64 = 4096;
 pub(crate) const MAX_SMALL_REPLAY_BYTE_COUNT: usize = 2 << 20;
@@ -180,7 +180,7 @@ impl<'a> SharedReplay<'a> {
             let Some([earlier, later]) = self.table.expiries.split_off_last(lag) else { break };
             let batch = &batch.select_keys(&indices)?;
             let mut prefixes = self.load_prefixes(batch, &earlier)?;
-            for seen in later.list_seen_vectors() {
+            for seen in later.list_frontiers() {
                 let filter = OperationFilter { outside: Some(seen), ..Default::default() };
                 discard_prefixes(self.table, batch, &mut prefixes, filter)?;
             }

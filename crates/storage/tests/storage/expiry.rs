@@ -34,6 +34,18 @@ pub fn plan_expiry(nodes: &[&Node], cut: &VersionVector, node_count: usize) -> O
     nodes[0].storage.finish_expiry_round(&round, &reports.collect_vec(), node_count)
 }
 
+/// Returns the purge of the `confirmed` expiries at `frontier`, if any of them has none there.
+pub fn plan_purge(
+    node: &Node,
+    confirmed: &VersionVector,
+    frontier: &VersionVector,
+) -> Option<Mutation> {
+    let expiries = node.storage.list_unpurged_expiries(frontier).pop()?;
+    confirmed
+        .covers(&expiries.get_first_commit())
+        .then(|| expiries.build_purge(confirmed, frontier))
+}
+
 /// Two nodes with the table, whose period is 30 days. `left` writes origin 1 and `right` origin 2.
 struct Pair {
     left: Node,
@@ -59,10 +71,22 @@ impl Pair {
     }
 
     /// Advances the clock of `left` by `day_count`, and commits an expiry there.
-    fn expire_rows(&self, timestamp: u64, day_count: u64) {
+    fn hide_rows(&self, timestamp: u64, day_count: u64) {
         self.left.advance_clock(day_count * DAY);
         let expiry = plan_expiry(&[&self.left], &self.left.get_vector(), 1).unwrap();
         commit_at(&self.left, 1, timestamp, vec![expiry]);
+    }
+
+    /// Purges all expiries at the commits that `left` has.
+    fn purge_rows(&self, timestamp: u64) {
+        let cut = self.left.get_vector();
+        commit_at(&self.left, 1, timestamp, vec![plan_purge(&self.left, &cut, &cut).unwrap()]);
+    }
+
+    /// Commits an expiry, and forces its purge without the commits of `right`.
+    fn expire_rows(&self, timestamp: u64, day_count: u64) {
+        self.hide_rows(timestamp, day_count);
+        self.purge_rows(timestamp);
     }
 
     fn build_update(&self, id: i64, column: usize, value: Value) -> Operation {
@@ -240,6 +264,55 @@ fn late_rows_below_the_bound_are_conflicts_for_one_more_period() {
     pair.check_state(&[3, 6], &conflicts);
     pair.expire_rows(105, 10);
     pair.check_state(&[3], &[]);
+}
+
+#[test]
+fn expiry_frees_no_space_before_its_purge() {
+    let pair = Pair::start();
+    let rows = (0..20_000).map(|id| build_row(id, 0, &format!("{:x}", hash::hash_integer(id))));
+    commit_at(&pair.left, 1, 1, vec![build_inserts(&pair.schema, &rows.collect_vec())]);
+    pair.hide_rows(2, 35);
+    pair.check_state(&[], &[]);
+    assert!(measure_directory(&pair.left) > 100_000);
+    pair.purge_rows(3);
+    assert!(pair.left.storage.list_unpurged_expiries(&pair.left.get_vector()).is_empty());
+    pair.check_state(&[], &[]);
+    assert!(measure_directory(&pair.left) < 8192);
+    assert_eq!(pair.left.storage.list_expiries().len(), 1);
+}
+
+#[test]
+fn concurrent_writes_meet_the_hidden_row_before_and_after_a_confirmed_purge() {
+    use ConflictKind::{MissingRow, SkippedInsert};
+    let pair = Pair::start();
+    let build_live_row = |id| build_row(id, 90 * DAY as i64, "");
+    let build_upsert = |id| {
+        let (column, action) =
+            (pair.schema.columns[NOTE].id, AssignmentAction::Set(Value::Text("new".into())));
+        let (assignments, branch) = (vec![Assignment { column, action }], UpsertBranch::Unknown);
+        Operation::Upsert {
+            row: build_live_row(id),
+            assignments,
+            branch,
+            defaults: Default::default(),
+        }
+    };
+    pair.write_left(1, (1..=6).map(|id| build_insert(id, 0)).collect());
+    exchange_commits(&pair.left, &pair.right);
+    let update = pair.build_update(3, NOTE, Value::Text("late".into()));
+    let skipped_insert = Operation::InsertNew { row: build_live_row(1) };
+    pair.write_right(
+        2,
+        vec![skipped_insert, build_upsert(2), update, build_upsert(3), build_upsert(7)],
+    );
+    pair.hide_rows(3, 35);
+    // These follow the expiry by their timestamps, and the last one has also seen it.
+    pair.write_right(4, vec![Operation::InsertNew { row: build_live_row(4) }, build_insert(5, 90)]);
+    pair.write_left(5, vec![build_upsert(6)]);
+    let conflicts = [(1, SkippedInsert), (2, MissingRow), (3, MissingRow), (3, MissingRow)];
+    pair.check_state(&[2, 3, 4, 5, 6, 7], &conflicts);
+    pair.purge_rows(6);
+    pair.check_state(&[2, 3, 4, 5, 6, 7], &conflicts);
 }
 
 #[test]

@@ -8,7 +8,9 @@ use rand::prelude::{IndexedRandom, RngExt, SeedableRng, SliceRandom, StdRng};
 use rumordb_storage::*;
 use rumordb_types::*;
 
-use crate::expiry::{TIME, create_expiring_table, get_integer, plan_expiry, reclaim_space};
+use crate::expiry::{
+    TIME, create_expiring_table, get_integer, plan_expiry, plan_purge, reclaim_space,
+};
 use crate::model::{ModelConflict, UPSERT_BRANCHES, replay_model};
 use crate::random_histories::{convert_conflict, list_seeds, start_random_node};
 use crate::support::*;
@@ -20,8 +22,23 @@ struct ModelExpiry {
     times: Range<i64>,
     seen: VersionVector,
     aged: VersionVector,
-    /// Whether it has version 2 of the rule, in which a concurrent insert yields to an expired row.
-    has_earlier_rule: bool,
+    timestamp: HybridTimestamp,
+    /// The version of its rule. In 2, a concurrent insert yields to an expired row, and in 4 only an
+    /// earlier one does.
+    version: u8,
+    /// The commit and the frontier of each purge. Before version 4, the expiry is its own.
+    purges: Vec<(CommitId, VersionVector)>,
+}
+
+/// Which expiries the writers commit.
+#[derive(Clone, Copy, PartialEq)]
+enum PurgeMode {
+    /// Those of versions 2 and 3, which erase at once.
+    Immediate,
+    /// Mostly those of version 4, with purges at any frontier.
+    Forced,
+    /// Those of version 4, with purges that all writers have confirmed.
+    Confirmed,
 }
 
 struct History {
@@ -37,6 +54,7 @@ struct History {
     /// The commit and the frontier of each erasure.
     erasures: Vec<(CommitId, VersionVector)>,
     has_expiries: bool,
+    purge_mode: PurgeMode,
     has_erasures: bool,
     /// Makes most writes upserts, which an expiry erases at once, and gives key 0 a long history.
     has_frequent_upserts: bool,
@@ -58,6 +76,7 @@ impl History {
             expiries: Vec::new(),
             erasures: Vec::new(),
             has_expiries: true,
+            purge_mode: PurgeMode::Immediate,
             has_erasures: false,
             has_frequent_upserts: false,
             has_independent_times: false,
@@ -73,6 +92,7 @@ impl History {
             let peer_cut = self.writer_cuts[peer].clone();
             self.writer_cuts[writer].join(&peer_cut);
         }
+        let purge = (!is_drop).then(|| self.choose_purge(writer, random)).flatten();
         let (seen, origin) = (self.writer_cuts[writer].clone(), OriginId(writer as u64 + 2));
         let id = CommitId { origin, sequence: seen.get_sequence(origin) + 1 };
         let operations =
@@ -86,6 +106,15 @@ impl History {
             let catalog = self.reference.storage.get_catalog();
             (mutation, _) = catalog.build_drop_mutation(catalog.find_table("t").unwrap());
             operations.clear();
+        } else if let Some((purge, confirmed)) = purge {
+            (mutation, operations) = (purge, Vec::new());
+            for expiry in &mut self.expiries {
+                let is_purged =
+                    expiry.purges.iter().any(|(commit, _)| seen.contains_commit(*commit));
+                if confirmed.contains_commit(expiry.commit) && !is_purged {
+                    expiry.purges.push((id, seen.clone()));
+                }
+            }
         } else if self.has_erasures && random.random_ratio(1, 10) {
             (mutation, operations) = (build_erasure(&seen), Vec::new());
             self.erasures.push((id, seen.clone()));
@@ -99,22 +128,54 @@ impl History {
                 earlier.clone().next_back().map_or(i64::MIN, |last| last.times.end)..time - PERIOD;
             let last_old = earlier.rev().find(|other| other.times.end + PERIOD <= times.end);
             let aged = last_old.map(|old| old.seen.clone()).unwrap_or_default();
-            let has_earlier_rule = self.commits.len().is_multiple_of(2);
-            if has_earlier_rule {
-                set_earlier_rule(&mut mutation);
+            let version = match self.purge_mode {
+                PurgeMode::Immediate => 2 + (self.commits.len() % 2) as u8,
+                PurgeMode::Forced if random.random_ratio(1, 8) => 3,
+                _ => 4,
+            };
+            let purges = Vec::from_iter((version < 4).then(|| (id, seen.clone())));
+            if version < 4 {
+                set_earlier_rule(&mut mutation, version);
             }
             self.expiries.push(ModelExpiry {
                 commit: id,
                 times,
                 seen: seen.clone(),
                 aged,
-                has_earlier_rule,
+                timestamp: HybridTimestamp(time as u64),
+                version,
+                purges,
             });
         }
         let commit = build_commit((origin.0, id.sequence), time as u64, &seen, vec![mutation]);
         self.reference.apply_commit(&commit);
         self.writer_cuts[writer].advance_origin(origin, id.sequence);
         self.commits.push((commit, operations, self.writer_cuts[writer].clone()));
+    }
+
+    /// Sometimes returns a purge at the cut of `writer`, and the expiries that it may purge. A confirmed
+    /// one first extends that cut by the commits that have not seen those.
+    fn choose_purge(
+        &mut self,
+        writer: usize,
+        random: &mut StdRng,
+    ) -> Option<(Mutation, VersionVector)> {
+        if self.purge_mode == PurgeMode::Immediate || !random.random_ratio(1, 12) {
+            return None;
+        }
+        let mut confirmed = self.writer_cuts[writer].clone();
+        if self.purge_mode == PurgeMode::Confirmed {
+            self.writer_cuts.iter().for_each(|cut| confirmed.meet(cut));
+            let expiries =
+                self.expiries.iter().filter(|expiry| confirmed.contains_commit(expiry.commit));
+            for (expiry, (.., cut)) in expiries.cartesian_product(&self.commits) {
+                if !cut.contains_commit(expiry.commit) {
+                    self.writer_cuts[writer].join(cut);
+                }
+            }
+        }
+        plan_purge(&self.reference, &confirmed, &self.writer_cuts[writer])
+            .map(|purge| (purge, confirmed))
     }
 
     fn generate_operation(&self, now: i64, random: &mut StdRng) -> Operation {
@@ -215,7 +276,13 @@ impl History {
         let compute_row = |mut operations: Vec<(&Commit, &Operation)>| {
             let mut previous_count = usize::MAX;
             while std::mem::replace(&mut previous_count, operations.len()) > operations.len() {
-                expiries.clone().for_each(|expiry| self.erase_operations(expiry, &mut operations));
+                for expiry in expiries.clone() {
+                    let purges =
+                        expiry.purges.iter().filter(|(purge, _)| cut.contains_commit(*purge));
+                    purges.for_each(|(_, frontier)| {
+                        self.erase_operations(expiry, frontier, &mut operations)
+                    });
+                }
             }
             let replay_row =
                 |operations: &[_]| replay_model(&self.schema, operations.iter().copied()).0.pop();
@@ -234,12 +301,15 @@ impl History {
                 );
                 // A write that depends on the row follows a concurrent expiry, unless its own commit
                 // has written the row.
-                let depends_on_row = is_update
-                    || matches!(
-                        operation,
-                        Operation::InsertIfAbsent { .. } | Operation::InsertNew { .. }
-                    );
-                let may_be_late = depends_on_row && last_writer != Some(commit.id);
+                let may_yield = matches!(
+                    operation,
+                    Operation::InsertIfAbsent { .. } | Operation::InsertNew { .. }
+                );
+                let follows_expiry = |expiry: &ModelExpiry| match expiry.version {
+                    2 => is_update,
+                    3 => is_update || may_yield,
+                    _ => is_update || commit.timestamp > expiry.timestamp,
+                };
                 // It also precedes an expiry that has seen a later assignment of a live time.
                 let keeps_row = |expiry: &ModelExpiry| {
                     operations[index + 1..].iter().any(|(later, operation)| {
@@ -248,8 +318,8 @@ impl History {
                     })
                 };
                 let row = read_row(&operations[start..index], &|expiry| {
-                    let is_late = may_be_late
-                        && (is_update || !expiry.has_earlier_rule)
+                    let is_late = last_writer != Some(commit.id)
+                        && follows_expiry(expiry)
                         && !expiry.seen.contains_commit(commit.id);
                     commit.has_seen(expiry.commit) || (is_late && !keeps_row(expiry))
                 });
@@ -265,9 +335,13 @@ impl History {
         self.list_histories(cut, erasure_cut).into_iter().filter_map(compute_row).sorted().collect()
     }
 
-    fn erase_operations(&self, expiry: &ModelExpiry, operations: &mut Vec<(&Commit, &Operation)>) {
-        let mut seen =
-            operations.iter().filter(|(commit, _)| expiry.seen.contains_commit(commit.id));
+    fn erase_operations(
+        &self,
+        expiry: &ModelExpiry,
+        frontier: &VersionVector,
+        operations: &mut Vec<(&Commit, &Operation)>,
+    ) {
+        let mut seen = operations.iter().filter(|(commit, _)| frontier.contains_commit(commit.id));
         if seen.all(|(_, operation)| self.get_times(operation).1 < expiry.times.end) {
             operations.retain(|(commit, operation)| {
                 let is_timely = self.get_times(operation).0 >= Some(expiry.times.start);
@@ -377,14 +451,14 @@ fn split_upsert(operation: Operation) -> Vec<Operation> {
     vec![update, Operation::UpsertVersion1 { row, assignments: Vec::new() }]
 }
 
-/// Makes `expiry` the write of commit 629d09a, whose entries end in the byte 1.
-fn set_earlier_rule(expiry: &mut Mutation) {
+/// Makes `expiry` the write of an earlier release. The last byte of an entry has the `version` of its rule.
+fn set_earlier_rule(expiry: &mut Mutation, version: u8) {
     let MutationBody::Operations(operations) = &mut expiry.body else {
         panic!("expected operations")
     };
     let [Operation::Insert { row }] = &mut operations[..] else { panic!("expected one insert") };
     let [Value::Uuid(key), Value::Bytes(entry)] = &mut row[..] else { panic!("expected an entry") };
-    (key[0], *entry.last_mut().unwrap()) = (!key[0], 1);
+    (key[0], *entry.last_mut().unwrap()) = (key[0] ^ version, version - 1);
 }
 
 fn is_deletion(operation: &Operation) -> bool {
@@ -443,6 +517,71 @@ fn replicas_with_upserts_that_assign_another_time_match_the_model_and_converge()
     });
 }
 
+#[test]
+fn replicas_with_forced_purges_and_erasures_match_the_model_and_converge() {
+    check_random_replicas(4, |history| History {
+        purge_mode: PurgeMode::Forced,
+        has_erasures: true,
+        ..history
+    });
+}
+
+#[test]
+fn replicas_with_forced_purges_and_upserts_match_the_model_and_converge() {
+    check_random_replicas(4, |history| History {
+        purge_mode: PurgeMode::Forced,
+        has_frequent_upserts: true,
+        has_independent_times: true,
+        key_count: 100,
+        ..history
+    });
+}
+
+#[test]
+fn replicas_with_confirmed_purges_and_erasures_match_the_model_and_converge() {
+    check_random_replicas(4, |history| History {
+        purge_mode: PurgeMode::Confirmed,
+        has_erasures: true,
+        ..history
+    });
+}
+
+/// Does not use the model: a second node gets an empty commit in place of each purge and erasure.
+#[test]
+fn confirmed_purges_and_erasures_change_no_row() {
+    let mut purge_count = 0;
+    for seed in list_seeds(20) {
+        println!("seed {seed}");
+        let random = &mut StdRng::seed_from_u64(seed);
+        let mut history = History {
+            purge_mode: PurgeMode::Confirmed,
+            has_erasures: true,
+            has_frequent_upserts: seed % 2 == 1,
+            has_independent_times: seed % 4 >= 2,
+            ..History::start(random)
+        };
+        let control = Node::start_default();
+        control.pull_all(&history.reference, 1 << 20);
+        for _ in 0..120 {
+            history.add_commit(random, false);
+            let (commit, operations, _) = history.commits.last().unwrap();
+            let mut commit = commit.clone();
+            if operations.is_empty()
+                && history.expiries.iter().all(|expiry| expiry.commit != commit.id)
+            {
+                commit.mutations.clear();
+            }
+            control.apply_commit(&commit);
+            assert_eq!(
+                history.reference.read_table(&history.schema),
+                control.read_table(&history.schema)
+            );
+        }
+        purge_count += history.expiries.iter().map(|expiry| expiry.purges.len()).sum::<usize>();
+    }
+    assert!(purge_count > 0);
+}
+
 fn check_random_replicas(seed_count: u64, configure_history: fn(History) -> History) {
     let mut answer_counts = [0; 2];
     for seed in list_seeds(seed_count) {
@@ -497,10 +636,11 @@ fn check_random_replicas(seed_count: u64, configure_history: fn(History) -> Hist
 
 #[test]
 fn expiries_change_no_live_row_and_updates_return_no_expired_one() {
-    for seed in list_seeds(40) {
+    let purge_modes = [PurgeMode::Immediate, PurgeMode::Forced];
+    for (seed, purge_mode) in list_seeds(40).cartesian_product(purge_modes) {
         println!("seed {seed}");
         let random = &mut StdRng::seed_from_u64(seed);
-        let mut history = History::start(random);
+        let mut history = History { purge_mode, ..History::start(random) };
         for _ in 0..40 {
             history.add_commit(random, false);
             history.check_promises(&history.commits.choose(random).unwrap().2);
