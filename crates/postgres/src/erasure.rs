@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use rumordb_replication::{CommitReceipt, CommitRequest, Replication};
 use rumordb_storage::build_erasure;
-use rumordb_types::{CommitId, Cut, SqlResult, VersionVector};
+use rumordb_types::{CommitId, Cut, SqlError, SqlResult, SqlState, VersionVector};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep, timeout_at};
@@ -172,7 +172,10 @@ async fn wait_for_removal(
         if unfinished_count + blocked_count == 0 {
             return Ok((!void_log_nodes.is_empty()).then(|| {
                 let names = void_log_nodes.join(", ");
-                format!("the values of void commits stay in the commit logs of nodes {names}")
+                format!(
+                    "the values of void commits stay in the commit logs of nodes {names}, until \
+                         `rumordb admin discard-void-commits` removes them"
+                )
             }));
         } else if unfinished_count == 0 {
             let has_deferrals =
@@ -225,6 +228,20 @@ pub async fn retire_log_files(node: &Node) -> SqlResult<bool> {
         handled.join(&erasures);
     }
     Ok(!handled.is_empty() && node.replication.truncate_retired_log_files().await?)
+}
+
+/// Removes the void commits from this node's commit log, and waits until its files are gone.
+pub async fn discard_void_commits(replication: &Replication) -> SqlResult<()> {
+    let deadline = Instant::now() + VACUUM_TIMEOUT;
+    while !replication.discard_void_commits().await? {
+        if Instant::now() >= deadline {
+            let message = "its log files also hold commits that have not reached two replicas of each \
+                           partition; repeat the command when all nodes are up";
+            return Err(SqlError::new(SqlState::DATA_UNAVAILABLE, message));
+        }
+        sleep(compute_round_interval(1) / 4).await;
+    }
+    Ok(())
 }
 
 async fn commit_erasure(replication: &Replication, cut: Cut) -> SqlResult<CommitReceipt> {

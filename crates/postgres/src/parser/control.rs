@@ -46,6 +46,8 @@ pub enum ControlStatement {
     /// `CALL rumordb.bootstrap()`.
     Bootstrap,
     Vacuum,
+    /// `CALL rumordb.discard_void_commits(node, ...)`.
+    DiscardVoidCommits(Vec<String>),
     /// `PURGE` of tables in the recycle bin.
     Purge(Vec<super::syntax::TableName>),
     Backup(BackupCall),

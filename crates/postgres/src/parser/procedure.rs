@@ -74,6 +74,9 @@ fn match_procedure(name: &str, arguments: &[String]) -> Option<Statement> {
         ("remove_dead_node", [_, ..]) => {
             ControlStatement::ChangeLayout(LayoutRequest::RemoveDeadNodes(arguments.to_vec()))
         }
+        ("discard_void_commits", [_, ..]) => {
+            ControlStatement::DiscardVoidCommits(arguments.to_vec())
+        }
         ("restore_catalog", [json]) => return Some(Statement::RestoreCatalog(json.clone())),
         _ => return None,
     }))

@@ -49,6 +49,9 @@ impl Session {
             PlanKind::Control(ControlStatement::Bootstrap) => {
                 return self.require_superuser("bootstrap the cluster");
             }
+            PlanKind::Control(ControlStatement::DiscardVoidCommits(_)) => {
+                return self.require_superuser("discard void commits");
+            }
             PlanKind::Control(ControlStatement::ChangeLayout(_)) => {
                 return self.require_superuser("add or remove nodes");
             }

@@ -117,6 +117,9 @@ impl Session {
                 "CALL"
             }
             ControlStatement::Vacuum => Box::pin(self.execute_vacuum()).await.map(|()| "VACUUM")?,
+            ControlStatement::DiscardVoidCommits(names) => {
+                self.discard_void_commits(names).await.map(|()| "CALL")?
+            }
             ControlStatement::Purge(names) => {
                 Box::pin(self.execute_purge(names)).await.map(|()| "PURGE")?
             }

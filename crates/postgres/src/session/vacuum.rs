@@ -1,9 +1,10 @@
 //! Executes `VACUUM`, which erases the deleted values of all tables.
 
-use rumordb_types::{SqlResult, SqlState};
+use rumordb_types::{SqlError, SqlResult, SqlState};
 
 use super::Session;
 use crate::erasure::erase_deleted_values;
+use crate::system::request_void_discard;
 
 impl Session {
     /// As in PostgreSQL, what cannot be done now is a warning and not an error.
@@ -22,6 +23,24 @@ impl Session {
             }
         };
         warning.into_iter().for_each(|message| self.add_warning(SqlState::WARNING, message));
+        Ok(())
+    }
+
+    /// Removes the void commits from the commit logs of the nodes with `names`.
+    pub(super) async fn discard_void_commits(&mut self, names: &[String]) -> SqlResult<()> {
+        let layout = self.node.replication.get_network().get_layout();
+        let find_node = |name: &String| {
+            layout.nodes.iter().find(|node| node.name == *name).ok_or_else(|| {
+                SqlError::new(SqlState::UNDEFINED_OBJECT, format!("node \"{name}\" does not exist"))
+            })
+        };
+        for node in names.iter().map(find_node).collect::<SqlResult<Vec<_>>>()? {
+            request_void_discard(&self.node.replication, node.id).await.map_err(|cause| {
+                let message =
+                    format!("cannot discard the void commits of node {}: {cause}", node.name);
+                SqlError::new(SqlState::DATA_UNAVAILABLE, message)
+            })?;
+        }
         Ok(())
     }
 }

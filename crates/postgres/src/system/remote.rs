@@ -28,7 +28,7 @@ use super::activity::build_resource_row;
 use super::conflicts::{Page, PageRequest};
 use super::connections::{RoleFilter, Signal, get_connection_node};
 use super::layout::list_local_replicas;
-use crate::erasure::{RemovalState, remove_erased_values};
+use crate::erasure::{RemovalState, discard_void_commits, remove_erased_values};
 use crate::node::{Node, convert_join_error};
 use crate::recycle_bin::copy_local_conflicts;
 use crate::values::Row;
@@ -66,6 +66,7 @@ enum Request {
     CancelAbandonedQueries,
     NeedsErasure(CompactCut),
     ExpediteErasure(VersionVector),
+    DiscardVoidCommits,
     ListAcknowledgedCommits,
     ReadCatalogEntries {
         commits: VersionVector,
@@ -340,6 +341,11 @@ pub async fn expedite_erasure(
     commits: VersionVector,
 ) -> Vec<(NodeId, SqlResult<RemovalState>)> {
     call_all_nodes(replication, Request::ExpediteErasure(commits)).await
+}
+
+/// Removes the void commits from the log of `node`, or returns the message of any error.
+pub async fn request_void_discard(replication: &Replication, node: NodeId) -> Result<(), String> {
+    call_replica(replication, node, &Request::DiscardVoidCommits).await
 }
 
 /// Returns the rows with which each node answers `request`, with its name as their first value.
@@ -640,6 +646,9 @@ async fn answer_request(node: Weak<Node>, request: Bytes) -> SqlResult<Bytes> {
         }
         Request::ExpediteErasure(commits) => {
             Ok(encode_message(&SqlResult::Ok(remove_erased_values(&node, commits).await)))
+        }
+        Request::DiscardVoidCommits => {
+            Ok(encode_message(&discard_void_commits(&replication).await))
         }
         Request::SummarizeReplica(partition) => {
             read_storage(&replication, move |storage| storage.summarize_replica(partition)).await

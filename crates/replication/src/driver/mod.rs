@@ -406,6 +406,20 @@ impl Replication {
         Ok(has_files)
     }
 
+    /// Starts to remove the void commits from this node's log, which may have their only copy. Returns
+    /// whether they have left its files. Until then it must be called again.
+    pub async fn discard_void_commits(&self) -> SqlResult<bool> {
+        let (workers, seals) = (self.workers.clone(), self.get_view().get_seals().clone());
+        let discard =
+            tokio::task::spawn_blocking(move || (workers.discard_void_batches(&seals), seals));
+        let (has_batches, seals) =
+            discard.await.map_err(|error| SqlError::internal(error.to_string()))?;
+        if self.truncate_retired_log_files().await? || has_batches {
+            return Ok(false);
+        }
+        self.send_request(Request::DiscardVoidCommits(seals)).await.map(|_| true)
+    }
+
     /// Returns the sequences `(from, to]` of each origin that this node's log holds, ascending.
     pub async fn list_log_ranges(&self) -> SqlResult<Vec<(rumordb_types::OriginId, u64, u64)>> {
         match self.send_request(Request::ListLogRanges).await? {

@@ -21,12 +21,13 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use crossbeam_channel::{Receiver, Sender};
+use itertools::Itertools;
 use parking_lot::Mutex;
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 use rumordb_filesystem::{File, FileSystem};
 use rumordb_types::shared_bytes::share_input;
-use rumordb_types::{OriginId, SqlResult, VersionVector};
+use rumordb_types::{OriginId, Seals, SqlResult, VersionVector};
 use serde::{Deserialize, Serialize};
 
 use self::frame::{Frame, FrameWriter, find_next_marker};
@@ -79,6 +80,8 @@ struct Writer {
     next_number: u64,
     /// The files with lower numbers are retired: they are neither appended to nor reused.
     first_reusable_number: u64,
+    /// The seals whose void commits an operator has discarded.
+    discarded_seals: Seals,
     random: Xoshiro256PlusPlus,
 }
 
@@ -108,6 +111,7 @@ impl CommitLog {
             active: None,
             spare_files: Vec::new(),
             first_reusable_number: 0,
+            discarded_seals: Seals::default(),
             next_number: names.last().map_or(0, |name| name.number + 1),
             random: Xoshiro256PlusPlus::seed_from_u64(seed),
         };
@@ -270,8 +274,9 @@ impl CommitLog {
         let first_number = self.writer.lock().first_reusable_number;
         let mut names = self.list_droppable_files(&released_or_void);
         names.retain(|name| name.number < first_number && !droppable_names.contains(name));
+        let discarded = self.writer.lock().discarded_seals.clone();
         for name in names {
-            for (origin, end) in seals.iter() {
+            for (origin, end) in seals.iter().filter(|seal| !discarded.iter().contains(seal)) {
                 let extents = self.index.lock().find_extents(origin, end, u64::MAX);
                 for (_, extent) in extents.iter().filter(|(file, _)| *file == name) {
                     let batches = self.read_extent(name, extent, origin, end)?;
@@ -289,6 +294,18 @@ impl CommitLog {
         let writer = &mut *self.writer.lock();
         (writer.active, writer.first_reusable_number) = (None, writer.next_number);
         writer.spare_files.drain(..).for_each(|name| _ = self.dropped_files.0.send(name));
+    }
+
+    /// Makes truncation remove the commits that `seals` make void, and returns whether the log has any.
+    pub fn discard_void_batches(&self, seals: &Seals) -> bool {
+        self.writer.lock().discarded_seals = seals.clone();
+        let has_batches =
+            |(origin, end)| !self.index.lock().find_extents(origin, end, u64::MAX).is_empty();
+        let has_void_batches = seals.iter().any(has_batches);
+        if has_void_batches {
+            self.retire_files();
+        }
+        has_void_batches
     }
 
     /// Removes the files that are kept for reuse.

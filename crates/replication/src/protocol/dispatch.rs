@@ -72,6 +72,13 @@ impl Protocol {
                 Lane::ALL.into_iter().for_each(|lane| self.checkpointer.schedule_truncation(lane));
                 context.send_response(id, Ok(Response::Finished));
             }
+            Request::DiscardVoidCommits(seals) => {
+                for (origin, end) in seals.iter() {
+                    self.holders.entry(origin).and_modify(|holder| holder.held.remove_suffix(end));
+                }
+                self.release_held_commits();
+                self.context.send_response(id, Ok(Response::Finished));
+            }
             Request::ListLogRanges => {
                 let ranges = self.holders.iter().flat_map(|(&origin, holder)| {
                     holder.held.list_ranges().into_iter().map(move |(from, to)| (origin, from, to))

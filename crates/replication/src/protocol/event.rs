@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use rumordb_network::TrafficClass;
 use rumordb_storage::{RepairStep, ValueReply};
-use rumordb_types::{ClientId, NodeId, OriginId, Partition, PartitionId, SqlResult, VersionVector};
+use rumordb_types::{
+    ClientId, NodeId, OriginId, Partition, PartitionId, Seals, SqlResult, VersionVector,
+};
 
 use super::message::{Message, PullRequest};
 use super::{Lane, LogRange, ScrubResult, SetId, Topology, View, WriterLease};
@@ -75,6 +77,7 @@ pub enum Request {
     ListLogRanges,
     ListDeferredCommits,
     TruncateLogs,
+    DiscardVoidCommits(Seals),
     Commit(PreparedCommit),
     CatchUpToCut { partition: PartitionId, vector: VersionVector, timeout: Duration },
     WaitForCut { partition: PartitionId, vector: VersionVector, timeout: Duration },

@@ -148,6 +148,14 @@ impl HeldRanges {
         }
     }
 
+    /// Forgets the commits after `sequence`.
+    pub fn remove_suffix(&mut self, sequence: u64) {
+        self.ranges.retain(|&from, to| {
+            *to = sequence.min(*to);
+            from < sequence
+        });
+    }
+
     pub fn list_ranges(&self) -> Vec<(u64, u64)> {
         self.ranges.iter().map(|(&from, &to)| (from, to)).collect()
     }

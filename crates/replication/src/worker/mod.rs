@@ -319,6 +319,12 @@ impl Workers {
         Ok(self.live_log.has_retired_files()? || self.bulk_log.has_retired_files()?)
     }
 
+    /// Retires the log files if they hold commits that `seals` make void, so that truncation removes
+    /// those. Returns whether they hold any.
+    pub fn discard_void_batches(&self, seals: &Seals) -> bool {
+        self.live_log.discard_void_batches(seals) | self.bulk_log.discard_void_batches(seals)
+    }
+
     /// Returns whether merges have fallen behind the writes.
     pub fn has_merge_backlog(&self) -> bool {
         self.storage.has_merge_backlog()

@@ -41,6 +41,14 @@ pub enum AdminCommand {
         #[command(flatten)]
         options: RemovalOptions,
     },
+    /// Remove the void commits from the logs of nodes. Those may be their only copies
+    DiscardVoidCommits {
+        #[command(flatten)]
+        location: Location,
+        /// The names of the nodes, as in the warning of VACUUM
+        #[arg(required = true, value_name = "NODE")]
+        names: Vec<String>,
+    },
     /// Replace the certificate authority and the nodes' keys, in three steps
     RotateCertificates {
         /// The directory that `rumordb init` wrote, or `config` in that of a local cluster
@@ -115,6 +123,11 @@ pub async fn run_command(command: AdminCommand) -> Result<()> {
             Ok(())
         }
         AdminCommand::RemoveNode { location, options } => remove_nodes(&location, options).await,
+        AdminCommand::DiscardVoidCommits { location, names } => {
+            AdminConnection::new(&location)?.call_procedure("discard_void_commits", &names).await?;
+            println!("discarded the void commits of {}", names.join(", "));
+            Ok(())
+        }
         AdminCommand::RotateCertificates { config_directory, step } => {
             rotation::rotate_certificates(&config_directory, step)
         }

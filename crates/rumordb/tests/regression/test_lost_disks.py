@@ -9,7 +9,7 @@ from pathlib import Path
 
 import psycopg
 import pytest
-from conftest import fetch_rows, fetch_value, run_rumordb, wait_until
+from conftest import ROLE_PASSWORD, fetch_rows, fetch_value, run_rumordb, wait_until
 from test_lost_commits import fetch_rows_or_sqlstate, isolate_last_node
 from test_membership import (
     CREATE_TABLE,
@@ -225,9 +225,41 @@ def test_vacuum_erases_the_values_of_void_commits_from_the_log(start_cluster):
     writer = connect_with_token(cluster, 1)
     writer.execute(insert, (2, secret))
     writer.execute("DELETE FROM customers WHERE id = 2")
-    run_vacuum(writer)
+    (warning,) = run_vacuum(writer)
+    assert "nodes n0, until `rumordb admin discard-void-commits`" in warning
+    assert find_files(cluster, secret)
+
+    run_rumordb("admin", "discard-void-commits", "--data-dir", cluster.directory, "n0")
+    assert find_files(cluster, secret) == []
+    assert run_vacuum(writer) == []
+    cluster.restart_nodes(0)
+    cluster.run_statements("INSERT INTO customers VALUES (3)")
+    assert run_vacuum(writer) == []
+    assert fetch_rows(writer, "SELECT id FROM customers") == [(3,)]
     cluster.kill_nodes()
     assert find_files(cluster, secret) == []
+
+
+def test_discard_of_void_commits_keeps_valid_ones_and_refuses_bad_calls(start_cluster):
+    cluster = start_cluster(memory_mib=256)
+    cluster.run_statements("CREATE TABLE customers (id int PRIMARY KEY)")
+    cluster.run_statements(f"CREATE ROLE clerk LOGIN PASSWORD '{ROLE_PASSWORD}'")
+    call = "CALL rumordb.discard_void_commits('{}')"
+    with pytest.raises(psycopg.errors.InsufficientPrivilege):
+        cluster.connect(role="clerk").execute(call.format("n0"))
+    writer = connect_with_token(cluster, 0)
+    with pytest.raises(psycopg.errors.UndefinedObject, match='node "n9"'):
+        writer.execute(call.format("n9"))
+    cluster.partition_nodes(0)
+    writer.execute("INSERT INTO customers VALUES (1)")
+    writer.execute(call.format("n0"))
+    with pytest.raises(psycopg.Error, match="cannot discard the void commits of node n1"):
+        writer.execute(call.format("n1"))
+    cluster.kill_nodes(0)
+    cluster.heal_partition()
+    cluster.start_nodes()
+    reader = connect_with_token(cluster, 1)
+    wait_until(lambda: fetch_rows(reader, "TABLE customers") == [(1,)])
 
 
 def test_replicas_that_are_damaged_in_different_pages_are_combined(start_cluster):
