@@ -1,4 +1,4 @@
-# Open: an erasure lists a row that never existed
+# An erasure lists a row that never existed
 
 **Found by** an independent, model-run test of recent fixes.
 
@@ -8,3 +8,5 @@
 **Cause**, by reading. The erasure removes the row's insert, so the replay of the upsert inserts its row, which the deletion then removes.
 
 **Test.** `test_erasure_lists_only_the_assignment_of_a_concurrent_write` in `test_changed_conflicts.py`.
+
+**Fixed later** by [the erasure of unseen writes](erasure-of-unseen-writes.md).

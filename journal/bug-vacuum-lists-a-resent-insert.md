@@ -1,4 +1,4 @@
-# VACUUM lists the values of a resent and deleted row (not fixed)
+# VACUUM lists the values of a resent and deleted row
 
 **Found by** an independent, model-run check of the promises under faults.
 
@@ -10,3 +10,5 @@ No fix was tried. Erasing an unseen insert that equals a seen one makes the rule
 The deletion would have to keep a hash of the row, which is a new format, and reveals values that can be guessed.
 
 **Test.** `test_resent_inserts.py`, of which the resent case is expected to fail.
+
+**Fixed later** by [the erasure of unseen writes](erasure-of-unseen-writes.md).

@@ -1,29 +1,30 @@
-//! Commits erasures, which remove deleted values from all files: once a day, and for `VACUUM`.
+//! Runs the erasure of a `VACUUM`, which removes deleted values from all files, and reports its progress.
 //!
 //! An erasure names the stable frontier, and applies to the deletions in it. Each node removes the
 //! values once no transaction reads an earlier cut, as for an expiry (`expiry`). It also retires the
 //! files of its commit log, which hold the same values.
 
+pub mod preparation;
+
 use std::collections::HashSet;
-use std::sync::Arc;
 use std::time::Duration;
 
-use rumordb_replication::{CommitReceipt, CommitRequest, Replication};
+use itertools::Itertools;
+use rumordb_replication::{CommitRequest, Replication};
 use rumordb_storage::build_erasure;
 use rumordb_types::{CommitId, Cut, SqlError, SqlResult, SqlState, VersionVector};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep, timeout_at};
 
-use crate::expiry::{compute_round_interval, find_node_rank, poll_condition};
+use self::preparation::prepare_erasure;
+use crate::expiry::{compute_round_interval, poll_condition};
 use crate::node::{Node, convert_join_error};
 use crate::system::{
     confirm_expiries, expedite_erasure, fetch_acknowledged_commits, fetch_erasure_needs,
     list_blocked_commits,
 };
 
-/// The number of times in each interval at which the first node checks whether an erasure is due.
-const CHECKS_PER_INTERVAL: u32 = 24;
 /// How long `VACUUM` waits for a commit to become stable, for earlier transactions, and for the log.
 const VACUUM_TIMEOUT: Duration = Duration::from_secs(10);
 /// How much longer than for one of those it waits for all of them together.
@@ -48,78 +49,88 @@ pub enum RemovalState {
 #[derive(Default)]
 pub struct LogRetirement(Mutex<VersionVector>);
 
-/// Commits an erasure once in each interval in which rows were deleted. Runs until it is cancelled.
-pub async fn run_erasure_rounds(replication: Arc<Replication>) {
-    let interval = replication.get_storage().get_erasure_interval();
-    let (mut postponement_count, mut due_check_count) = (0, 0);
-    loop {
-        sleep(interval / CHECKS_PER_INTERVAL).await;
-        let cut = replication.get_stable_cut();
-        let is_due = replication.get_storage().find_last_erasure(&cut.vector).is_none_or(|last| {
-            Duration::from_micros(replication.get_cluster_time().0.saturating_sub(last.0))
-                >= interval
-        });
-        due_check_count = if is_due { due_check_count + 1 } else { 0 };
-        // The nodes before this one may be unable to commit, so it checks too, but less often.
-        if !is_due
-            || find_node_rank(&replication).is_none_or(|rank| due_check_count % (rank + 1) != 0)
-        {
-            continue;
-        }
-        let needs = fetch_erasure_needs(&replication, &cut).await;
-        // A node that has missed the erased rows cannot read their table while it catches up.
-        let has_absent_node = needs.len() < replication.list_node_states().len();
-        if has_absent_node && postponement_count < CHECKS_PER_INTERVAL {
-            postponement_count += 1;
-        } else if needs.contains(&true) {
-            match commit_erasure(&replication, cut).await {
-                Ok(_) => postponement_count = 0,
-                Err(error) => tracing::warn!(%error, "cannot commit an erasure"),
-            }
-        } else if !has_absent_node {
-            postponement_count = 0;
-        }
-    }
+/// Returns how long `VACUUM` waits for one step.
+fn compute_step_timeout(replication: &Replication) -> Duration {
+    VACUUM_TIMEOUT + 3 * compute_round_interval(replication.list_node_states().len())
 }
 
-/// Erases what the deletions in `token` and all other acknowledged ones have seen, and waits until that
-/// has left the files of all nodes. If it has not, the result is the text of a warning.
-pub async fn erase_deleted_values(node: &Node, token: &Cut) -> SqlResult<Option<String>> {
-    let replication = &node.replication;
-    // Nodes can be added meanwhile, and their answers must not count as those of others.
-    let count_nodes = || replication.list_node_states().len();
-    let timeout = VACUUM_TIMEOUT + 3 * compute_round_interval(count_nodes());
-    let start_time = Instant::now();
-    let deadline = start_time + timeout + TOTAL_TIMEOUT_MARGIN;
+fn is_stable(replication: &Replication, commits: &VersionVector) -> bool {
+    let view = replication.get_view();
+    let valid_commits = view.get_seals().select_valid_commits(commits);
+    view.is_ready() && view.get_stable_cut().vector.covers(&valid_commits)
+}
+
+/// Waits until `own_commits` and the commits that reachable nodes have acknowledged are stable. Returns
+/// whether they are, and no node can have acknowledged others.
+pub async fn wait_for_acknowledged_commits(
+    replication: &Replication,
+    own_commits: &VersionVector,
+) -> bool {
+    let deadline = Instant::now() + compute_step_timeout(replication);
     let mut acknowledged = fetch_acknowledged_commits(replication).await;
-    acknowledged.commits.join(&token.vector);
-    let is_stable = |commits: &VersionVector| {
-        let view = replication.get_view();
-        let valid_commits = view.get_seals().select_valid_commits(commits);
-        view.is_ready() && view.get_stable_cut().vector.covers(&valid_commits)
-    };
-    let remaining_time = timeout.saturating_sub(start_time.elapsed());
-    let has_all_deletions =
-        poll_condition(remaining_time, || async { is_stable(&acknowledged.commits) }).await;
-    if !is_stable(&token.vector) {
+    acknowledged.commits.join(own_commits);
+    let remaining_time = deadline.saturating_duration_since(Instant::now());
+    poll_condition(remaining_time, || async { is_stable(replication, &acknowledged.commits) }).await
+        && acknowledged.omitted_tables.is_empty()
+        && acknowledged.current_disk_count >= replication.list_node_states().len()
+}
+
+/// Erases what precedes the deletions in `token` and all other acknowledged ones, and waits until that
+/// has left the files of all nodes. Returns the warnings about values that stay.
+pub async fn erase_deleted_values(node: &Node, token: &Cut) -> SqlResult<Vec<String>> {
+    let replication = &node.replication;
+    let deadline = Instant::now() + compute_step_timeout(replication) + TOTAL_TIMEOUT_MARGIN;
+    let has_all_deletions = wait_for_acknowledged_commits(replication, &token.vector).await;
+    if !is_stable(replication, &token.vector) {
         let message =
             "nothing was erased, because this session's writes have not reached all replicas";
-        return Ok(Some(message.into()));
+        return Ok(vec![message.into()]);
     }
-    let omission_warning = (!has_all_deletions
-        || !acknowledged.omitted_tables.is_empty()
-        || acknowledged.current_disk_count < count_nodes())
-    .then(|| "deletions that have not reached all replicas were not erased".to_owned());
-    let cut = replication.get_stable_cut();
+    let (cut_pin, cut) = (node.cut_pins.pin_cuts(), replication.get_stable_cut());
+    let (needs, preparation) =
+        tokio::join!(fetch_erasure_needs(replication, &cut), prepare_erasure(replication, &cut));
+    drop(cut_pin);
+    let (report, token) = match preparation {
+        Ok(preparation) => preparation,
+        Err(error) => return Ok(vec![format!("nothing was erased: {}", error.message)]),
+    };
     let mut commits = replication.get_storage().list_erasures(&cut.vector);
-    let needs = fetch_erasure_needs(replication, &cut).await;
     // A node that does not answer may hold a deletion, and a needless erasure is harmless.
-    if needs.contains(&true) || needs.len() < count_nodes() {
-        let CommitId { origin, sequence } = commit_erasure(replication, cut).await?.id;
+    if report.has_unseen_writes
+        || needs.contains(&true)
+        || needs.len() < replication.list_node_states().len()
+    {
+        let mutations = vec![build_erasure(&cut.vector, &report.base)];
+        let request = CommitRequest { token, mutations, ..Default::default() };
+        let CommitId { origin, sequence } = replication.commit(request).await?.id;
         commits.advance_origin(origin, sequence);
-    } else if commits.is_empty() {
-        return Ok(omission_warning);
     }
+    let removal_warning = match commits.is_empty() {
+        true => None,
+        false => release_and_remove(replication, commits, deadline).await?,
+    };
+    let omission_warning = (!has_all_deletions)
+        .then(|| "deletions that have not reached all replicas were not erased".to_owned());
+    let conflict_warning = (!report.table_names.is_empty()).then(|| {
+        let names = report.table_names.iter().map(|name| format!("\"{name}\"")).join(", ");
+        format!(
+            "values of removed rows stay in the conflicts of {names}; delete those from \
+             system.conflicts and repeat VACUUM, with FULL and the table if this warning remains"
+        )
+    });
+    Ok(removal_warning.or(omission_warning).into_iter().chain(conflict_warning).collect())
+}
+
+/// Waits until no transaction reads a cut without the erasures in `commits`, and then for
+/// [`wait_for_removal`]. Returns the text of a warning if values stay.
+async fn release_and_remove(
+    replication: &Replication,
+    commits: VersionVector,
+    deadline: Instant,
+) -> SqlResult<Option<String>> {
+    // Nodes can be added meanwhile, and their answers must not count as those of others.
+    let count_nodes = || replication.list_node_states().len();
+    let timeout = compute_step_timeout(replication);
     let is_released = || async {
         let confirmations = confirm_expiries(replication, commits.clone()).await;
         confirmations.len() > count_nodes() / 2
@@ -130,7 +141,7 @@ pub async fn erase_deleted_values(node: &Node, token: &Cut) -> SqlResult<Option<
                        ended, and more than half of the nodes and two replicas of each partition are reachable";
         return Ok(Some(message.into()));
     }
-    Ok(wait_for_removal(replication, commits, timeout, deadline).await?.or(omission_warning))
+    wait_for_removal(replication, commits, timeout, deadline).await
 }
 
 /// Waits until the values of the erasures in `commits` have left the files of all nodes, or returns
@@ -242,9 +253,4 @@ pub async fn discard_void_commits(replication: &Replication) -> SqlResult<()> {
         sleep(compute_round_interval(1) / 4).await;
     }
     Ok(())
-}
-
-async fn commit_erasure(replication: &Replication, cut: Cut) -> SqlResult<CommitReceipt> {
-    let mutations = vec![build_erasure(&cut.vector)];
-    replication.commit(CommitRequest { token: cut, mutations, ..Default::default() }).await
 }

@@ -12,6 +12,7 @@
 
 mod access;
 mod config;
+mod conflict_copies;
 mod copy;
 mod erasure;
 mod expiry;

@@ -24,6 +24,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::PostgresConfig;
 use crate::erasure::LogRetirement;
+use crate::erasure::preparation::ErasureSchedule;
 use crate::expiry::CutPins;
 use crate::metrics::RequestMetrics;
 use crate::plan::PlanCache;
@@ -65,6 +66,7 @@ pub struct Node {
     /// The tables whose first loads are in `COMMIT`.
     pub first_loads: Mutex<HashSet<TableId>>,
     pub log_retirement: LogRetirement,
+    pub erasure_schedule: ErasureSchedule,
     /// One for each export of a backup file. Together they reserve at most half of the memory pool.
     pub export_permits: Arc<Semaphore>,
     pub token_key: [u8; 32],
@@ -98,6 +100,7 @@ impl Node {
             temporary_schemas: TemporarySchemas::default(),
             first_loads: Mutex::default(),
             log_retirement: LogRetirement::default(),
+            erasure_schedule: ErasureSchedule::default(),
             export_permits: Semaphore::new((memory_limit / 2 / EXPORT_BYTES).max(1)).into(),
             token_key: config.token_key,
             administrator: config.user.into(),

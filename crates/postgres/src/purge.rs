@@ -59,7 +59,6 @@ pub enum ForceReason {
     FullDisk,
     Operator,
     /// An erasure has waited as long as it may.
-    #[expect(dead_code, reason = "erasures are not listed yet")]
     TimeBound,
 }
 
@@ -143,6 +142,7 @@ impl PurgeFrontier {
 async fn list_purge_jobs(node: &Arc<Node>) -> Vec<PurgeJob> {
     let mut jobs = list_expiry_purges(&node.replication);
     jobs.extend(crate::recycle_bin::list_purge_jobs(node).await);
+    jobs.extend(crate::erasure::preparation::list_purge_jobs(node).await);
     jobs
 }
 

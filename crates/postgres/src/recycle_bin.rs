@@ -9,7 +9,7 @@ use std::time::Duration;
 use futures::{StreamExt, stream};
 use itertools::Itertools;
 use parking_lot::Mutex;
-use rumordb_replication::{CommitRequest, NodeState, Replication};
+use rumordb_replication::{NodeState, Replication};
 use rumordb_storage::{
     ConflictFilter, RetiredGeneration, TimeReport, build_forced_purge_conflicts,
     build_generation_purge,
@@ -18,16 +18,13 @@ use rumordb_types::{
     Clock, Cut, PartitionId, SqlError, SqlResult, SqlState, SystemClock, TableId, VersionVector,
 };
 
-use crate::node::{Node, convert_join_error};
+use crate::conflict_copies::{CONCURRENT_PARTITION_COUNT, commit_local_copies};
+use crate::node::Node;
 use crate::purge::{PurgeFrontier, PurgeJob, Urgency, run_purge_jobs};
 use crate::system::{fetch_time_reports, get_node_name, request_conflict_copies};
 
 /// The number of generations in one purge, which keeps its commit small.
 const JOB_GENERATION_COUNT: usize = 1024;
-/// The number of partitions whose conflicts are copied at the same time.
-const CONCURRENT_PARTITION_COUNT: usize = 16;
-/// How long a replica waits for the cut at which it copies.
-const CUT_TIMEOUT: Duration = Duration::from_secs(3);
 /// How long a statement waits for the members to confirm its purge, while all are up and otherwise.
 const STATEMENT_TIMEOUT: Duration = Duration::from_secs(10);
 const OUTAGE_STATEMENT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -169,36 +166,20 @@ async fn commit_purge(
     Ok(token)
 }
 
-/// Commits copies of the conflicts that `generations` have at `cut` in the local replica of `partition`.
-/// The commits depend on `removals`. Returns their token.
-///
-/// A full disk takes only the first commit, which fits its reserve.
+/// Commits copies of the conflicts that `generations` have at the first of `cuts` in the local replica of `partition`.
+/// The commits depend on the second of `cuts`. Returns their token.
 pub async fn copy_local_conflicts(
     replication: Arc<Replication>,
     partition: PartitionId,
-    (cut, removals): (VersionVector, Cut),
+    cuts: (VersionVector, Cut),
     generations: Vec<TableId>,
 ) -> SqlResult<Cut> {
-    replication.catch_up_to_cut(partition, &cut, CUT_TIMEOUT).await?;
-    let runtime = tokio::runtime::Handle::current();
-    let copy_conflicts = move || {
-        let (storage, mut last_token) = (replication.get_storage(), None);
+    let copies = commit_local_copies(replication, partition, cuts, move |storage, cut, commit| {
         let filter =
             ConflictFilter { purged_generations: Some(&generations), ..Default::default() };
-        storage.copy_conflicts(partition, &cut, &filter, |copies| {
-            if last_token.is_some() && storage.is_disk_full() {
-                let message =
-                    format!("the disk has no space for the conflicts of partition {partition}");
-                return Err(SqlError::new(SqlState::DISK_FULL, message));
-            }
-            let token = last_token.take().unwrap_or_else(|| removals.clone());
-            let request = CommitRequest { token, mutations: vec![copies], ..Default::default() };
-            last_token = Some(runtime.block_on(replication.commit(request))?.token);
-            Ok(())
-        })?;
-        Ok(last_token.unwrap_or_default())
-    };
-    tokio::task::spawn_blocking(copy_conflicts).await.map_err(convert_join_error)?
+        storage.copy_conflicts(partition, cut, &filter, commit)
+    });
+    Ok(copies.await?.1)
 }
 
 fn list_table_names(generations: &[Arc<RetiredGeneration>]) -> Vec<String> {

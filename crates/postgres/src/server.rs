@@ -16,7 +16,6 @@ use tokio_util::task::TaskTracker;
 
 use crate::PostgresConfig;
 use crate::access::{Principal, RoleDirectory};
-use crate::erasure::run_erasure_rounds;
 use crate::expiry::run_expiry_rounds;
 use crate::full_disk::run_full_disk_rounds;
 use crate::node::Node;
@@ -88,8 +87,6 @@ impl PostgresServer {
         tasks.spawn(drain.clone().run_until_cancelled_owned(endpoint.accept_clients(listener)));
         let full_disk_rounds = run_full_disk_rounds(node.replication.clone());
         tasks.spawn(shutdown.clone().run_until_cancelled_owned(full_disk_rounds));
-        let erasure_rounds = run_erasure_rounds(node.replication.clone());
-        tasks.spawn(shutdown.clone().run_until_cancelled_owned(erasure_rounds));
         tasks.spawn(shutdown.clone().run_until_cancelled_owned(run_expiry_rounds(node.clone())));
         tasks.spawn(shutdown.clone().run_until_cancelled_owned(run_purge_rounds(node.clone())));
         tasks.spawn(

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use rumordb_storage::{CATALOG_TABLE_ID, is_internal_table, map_on_threads};
+use rumordb_storage::{CATALOG_TABLE_ID, ResendRule, is_internal_table, map_on_threads};
 use rumordb_types::conflict_rule::{EarlierRead, ReadHistory, ReadValue};
 use rumordb_types::error::build_corruption_error;
 use rumordb_types::shared_bytes::{deserialize_bytes, share_input};
@@ -137,13 +137,18 @@ impl PreparedCommit {
     ) -> SqlResult<Self> {
         let (mut has_blocks, mut operation_count, mut size, mut replicated_size) = (false, 0, 0, 0);
         let mut mutations = Vec::with_capacity(request.mutations.len());
-        let mut has_unread_upsert = false;
+        let (mut has_unread_upsert, mut metadata) = (false, request.metadata);
         for Mutation { schema, body } in request.mutations {
             match &body {
                 MutationBody::Operations(operations) => {
                     operation_count += operations.len() as u64;
                     has_unread_upsert |=
                         operations.iter().any(|operation| may_discard_values(&schema, operation));
+                    if operations.iter().any(|operation| {
+                        matches!(operation, Operation::Delete { .. } | Operation::ChangeKey { .. })
+                    }) {
+                        metadata.insert_field(&ResendRule);
+                    }
                 }
                 _ => has_blocks = true,
             }
@@ -166,7 +171,7 @@ impl PreparedCommit {
             lane: if has_blocks || size > MAX_LIVE_COMMIT_SIZE { Lane::Bulk } else { Lane::Live },
             token: request.token,
             rule: ConflictRule::default(),
-            metadata: request.metadata,
+            metadata,
             read_cut,
             earlier_reads,
             repeated_increments,

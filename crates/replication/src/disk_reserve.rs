@@ -88,7 +88,7 @@ mod tests {
             let request = CommitRequest { token, mutations, ..Default::default() };
             PreparedCommit::new(request).unwrap().estimate_disk_sizes(|| 1)
         };
-        assert_eq!(estimate_sizes(build_erasure(&Default::default())), None);
+        assert_eq!(estimate_sizes(build_erasure(&Default::default(), &Default::default())), None);
         let sizes = estimate_sizes(build_insertion(0..1, 1)).unwrap();
         for (total_mib, free_mib, is_full) in
             [(80, 11, false), (80, 10, true), (1 << 20, 257, false), (1 << 20, 256, true)]

@@ -61,8 +61,15 @@ pub(crate) fn decompress_extended_value<T: DeserializeOwned, E: DeserializeOwned
     bytes: &[u8],
     description: &str,
 ) -> SqlResult<(T, Option<E>)> {
-    let encoded = decompress_bytes(bytes, description)?;
-    let (value, extension) = postcard::take_from_bytes(&encoded)
+    decode_extended_value(&decompress_bytes(bytes, description)?, description)
+}
+
+/// Decodes a pair that [`encode_value`] wrote. An older format has only the first value.
+pub(crate) fn decode_extended_value<T: DeserializeOwned, E: DeserializeOwned>(
+    bytes: &[u8],
+    description: &str,
+) -> SqlResult<(T, Option<E>)> {
+    let (value, extension) = postcard::take_from_bytes(bytes)
         .map_err(|error| build_corruption_error(description, error))?;
     Ok((value, (!extension.is_empty()).then(|| decode_value(extension, description)).transpose()?))
 }

@@ -74,6 +74,7 @@ pub use catalog::{
 pub use changed_rows::{ChangedRows, CutRange};
 pub use conflicts::archive::{ARCHIVE_SCHEMA, build_archive_deletion, build_archive_key};
 pub use conflicts::forced_purges::build_forced_purge_conflicts;
+pub use conflicts::search::erased_writes::ErasureReport;
 pub use conflicts::{
     Conflict, ConflictFilter, ConflictValue, build_conflict_deletion, parse_conflict_id,
 };
@@ -88,7 +89,7 @@ pub use parallel::map_on_threads;
 pub use partitions::split_blocks;
 pub use recovery::export_stored_replica;
 pub use repair::{RepairStep, ReplicaRepair, ValueReply, ValueRequest};
-pub use replay::ConflictKind;
+pub use replay::{ConflictKind, ResendRule};
 pub use replica::is_internal_table;
 pub use segment_delta::SegmentDelta;
 pub use snapshot::{SnapshotPart, TableSnapshot};

@@ -7,8 +7,8 @@
 use std::fmt;
 
 use rumordb_types::{
-    Assignment, ColumnId, CommitId, ConflictRule, HybridTimestamp, OriginId, TableSchema,
-    UpsertBranch, Value,
+    Assignment, ColumnId, CommitId, ConflictRule, HybridTimestamp, MetadataField, MetadataTag,
+    OriginId, TableSchema, UpsertBranch, Value,
 };
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -64,6 +64,15 @@ pub enum ConflictKind {
     LateWrite,
 }
 
+/// Marks a commit whose deletions have seen an insert if they have seen an equal one that followed it.
+/// A client that resends an insert elsewhere, and deletes the row there, then causes no conflict.
+#[derive(Serialize, Deserialize)]
+pub struct ResendRule;
+
+impl MetadataField for ResendRule {
+    const TAG: MetadataTag = MetadataTag::ResendRule;
+}
+
 /// Values with the indices of their columns.
 pub(crate) type ColumnValues = Vec<(usize, Value)>;
 
@@ -99,6 +108,10 @@ pub(crate) struct KeyState {
     /// The timestamp of `inserter`. Without it, as in a stored summary, the insert counts as recent.
     #[serde(skip)]
     insert_timestamp: Option<HybridTimestamp>,
+    /// The first commit of each origin that has repeated that insert. Without them, as in a stored
+    /// summary, a deletion reports at least its true conflicts.
+    #[serde(skip)]
+    resends: Vec<CommitId>,
     column_writers: Vec<(ColumnId, Writers)>,
     /// Whether an update has applied since `row` was inserted.
     pub is_updated: bool,
@@ -152,6 +165,7 @@ impl KeyState {
                 // Its assignments are writes, which a concurrent update can still lose.
                 self.update_row(schema, commit, assignments);
                 self.is_updated = false;
+                self.add_resend(commit.id);
                 None
             }
             (
@@ -161,7 +175,11 @@ impl KeyState {
                 Some(_),
             ) => self.update_row(schema, commit, assignments),
             (_, Some(current)) if current == row && !self.is_other_key_change(commit, action) => {
-                self.find_merged_row(commit, action, row)
+                let conflict = self.find_merged_row(commit, action, row);
+                if conflict.is_none() {
+                    self.add_resend(commit.id);
+                }
+                conflict
             }
             (Action::InsertNew | Action::InsertIfAbsent, Some(current)) => {
                 let differing = (0..row.len()).filter(|&index| row[index] != current[index]);
@@ -320,6 +338,12 @@ impl KeyState {
             .then(|| ReplayConflict::new(kind, vec![], list_values(row), list_values(row)))
     }
 
+    fn add_resend(&mut self, commit: CommitId) {
+        if self.inserter.iter().chain(&self.resends).all(|known| known.origin != commit.origin) {
+            self.resends.push(commit);
+        }
+    }
+
     fn get_writers(&self, column: ColumnId) -> &[CommitId] {
         let entry = self.column_writers.iter().find(|(id, _)| *id == column);
         entry.map_or(self.inserter.as_slice(), |(_, writers)| writers)
@@ -362,6 +386,7 @@ impl KeyState {
         self.insert_timestamp = Some(commit.timestamp);
         (self.row_change, self.inserter) = (Some(RowChange::Replaced), Some(commit.id));
         self.column_writers.clear();
+        self.resends.clear();
     }
 
     /// Removes the row, for a deletion or for the change of its key to `new_key`.
@@ -380,6 +405,15 @@ impl KeyState {
                     losers.extend(self.get_writers(column).iter().filter(|&&writer| {
                         follows_earlier_read(writer, commit, (schema, &row), Some(column))
                     }));
+                }
+                let is_seen = |&resend: &CommitId| {
+                    commit.has_seen(resend)
+                        && !follows_earlier_read(resend, commit, (schema, &row), None)
+                };
+                if self.resends.iter().any(is_seen)
+                    && commit.dependencies.rule.has_field::<ResendRule>()
+                {
+                    losers.retain(|&loser| Some(loser) != self.inserter);
                 }
                 let kind = ConflictKind::ConcurrentDelete;
                 (!losers.is_empty())

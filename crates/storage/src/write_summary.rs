@@ -21,9 +21,11 @@ pub struct WriteFilter {
 /// The operations that a [`WriteFilter`] selects. Of several partitions, the greatest applies.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum WriteSummary {
-    /// There are none but deletions by key.
+    /// There are none.
     #[default]
     Unchanged,
+    /// All are deletions by key.
+    Deleted,
     /// All are deletions, and one is by a query.
     Cleaned,
     /// One is an insert or an update.
@@ -60,6 +62,7 @@ impl Storage {
                     } else if has_deletion_by_query(commit, filter.generation) {
                         summary = WriteSummary::Cleaned;
                     }
+                    summary = summary.max(WriteSummary::Deleted);
                 }
             }
         }

@@ -19,6 +19,8 @@ pub enum MetadataTag {
     RenameCut = 10,
     /// The names under which a commit has written its tables.
     NameUse = 11,
+    /// A deletion has seen an insert if it has seen a resend of that.
+    ResendRule = 60,
 }
 
 /// A value that a [`Metadata`] can hold. Its encoding must never change: add another field instead.

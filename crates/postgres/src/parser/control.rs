@@ -45,7 +45,8 @@ pub enum ControlStatement {
     WaitUntilVisible,
     /// `CALL rumordb.bootstrap()`.
     Bootstrap,
-    Vacuum,
+    /// `VACUUM`, with the tables that `FULL` rewrites.
+    Vacuum(Vec<super::syntax::TableName>),
     /// `CALL rumordb.discard_void_commits(node, ...)`.
     DiscardVoidCommits(Vec<String>),
     /// `PURGE` of tables in the recycle bin.

@@ -26,15 +26,27 @@ pub(super) fn parse_maintenance_statement(parser: &mut Parser) -> ParserResult<O
     else {
         return Ok(None);
     };
+    let mut is_full = false;
     if parser.peek_token_ref().token == Token::LParen {
-        parser.parse_utility_options()?;
+        let mut options = parser.parse_utility_options()?.into_iter();
+        let full = options.rfind(|option| option.name.value.eq_ignore_ascii_case("full"));
+        is_full = full.is_some_and(|option| {
+            let value =
+                option.arg.map(|value| value.to_string().to_lowercase()).unwrap_or_default();
+            !["false", "off", "0"].contains(&value.trim_matches('\''))
+        });
     }
-    while consume_any_words(parser, &["full", "freeze", "verbose", "analyze"]) {}
+    loop {
+        is_full |= consume_words(parser, "full");
+        if !consume_any_words(parser, &["freeze", "verbose", "analyze"]) {
+            break;
+        }
+    }
     let parse_table = |parser: &mut Parser| {
         let name = parser.parse_object_name(false)?;
         parser.maybe_parse(parse_name_list).map(|_| name)
     };
     let tables =
         if is_at_end(parser) { Vec::new() } else { parser.parse_comma_separated(parse_table)? };
-    Ok(Some(Statement::Maintenance(tag, tables)))
+    Ok(Some(Statement::Maintenance { tag, is_full, tables }))
 }

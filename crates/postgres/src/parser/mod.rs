@@ -55,7 +55,11 @@ pub enum Statement {
     /// `LOCK TABLE ... IN ACCESS SHARE MODE`.
     LockTables(Vec<ast::ObjectName>),
     /// `ANALYZE` or `VACUUM`, with its tables.
-    Maintenance(&'static str, Vec<ast::ObjectName>),
+    Maintenance {
+        tag: &'static str,
+        is_full: bool,
+        tables: Vec<ast::ObjectName>,
+    },
     Purge(Vec<ast::ObjectName>),
     /// Valid in PostgreSQL, with the name of the feature.
     Unsupported(&'static str),

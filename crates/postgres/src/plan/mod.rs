@@ -190,12 +190,19 @@ fn plan_statement(statement: Statement, name_scope: &NameScope) -> SqlResult<Pla
             return Ok(PlanKind::Control(ControlStatement::Purge(names)));
         }
         // Storage maintains its statistics and compacts itself, so there is nothing to do.
-        Statement::Maintenance(tag, tables) => {
+        Statement::Maintenance { tag, is_full, tables } => {
+            let mut names = Vec::new();
             for table in tables {
-                name_scope.get_table(&parser::syntax::get_table_name(&table)?)?;
+                let name = parser::syntax::get_table_name(&table)?;
+                name_scope.get_table(&name)?;
+                names.extend(is_full.then_some(name));
             }
             if tag == "VACUUM" {
-                return Ok(PlanKind::Control(ControlStatement::Vacuum));
+                if is_full && names.is_empty() {
+                    return Err(SqlError::unsupported("VACUUM FULL without a table")
+                        .with_hint("Name the tables to rewrite, or omit FULL."));
+                }
+                return Ok(PlanKind::Control(ControlStatement::Vacuum(names)));
             }
             return Ok(PlanKind::Control(ControlStatement::Set {
                 assignments: Vec::new(),

@@ -44,7 +44,7 @@ pub(super) fn match_commit_observer(statement: &ControlStatement) -> Option<&'st
         ControlStatement::Show(name) if name == SESSION_TOKEN => Some("SHOW rumordb.session_token"),
         ControlStatement::Show(name) if name == LAST_COMMIT => Some("SHOW rumordb.last_commit"),
         ControlStatement::WaitUntilVisible => Some("CALL rumordb.wait_until_visible()"),
-        ControlStatement::Vacuum => Some("VACUUM"),
+        ControlStatement::Vacuum(_) => Some("VACUUM"),
         ControlStatement::Purge(_) => Some("PURGE"),
         _ => None,
     }
@@ -116,7 +116,9 @@ impl Session {
                 self.node.replication.change_layout(request.clone()).await?;
                 "CALL"
             }
-            ControlStatement::Vacuum => Box::pin(self.execute_vacuum()).await.map(|()| "VACUUM")?,
+            ControlStatement::Vacuum(names) => {
+                Box::pin(self.execute_vacuum(names)).await.map(|()| "VACUUM")?
+            }
             ControlStatement::DiscardVoidCommits(names) => {
                 self.discard_void_commits(names).await.map(|()| "CALL")?
             }

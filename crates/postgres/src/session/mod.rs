@@ -48,6 +48,7 @@ mod token_catalog;
 mod transaction;
 mod transaction_catalog;
 mod vacuum;
+mod vacuum_full;
 mod views;
 mod write_buffer;
 mod write_summary;

@@ -4,25 +4,33 @@ use rumordb_types::{SqlError, SqlResult, SqlState};
 
 use super::Session;
 use crate::erasure::erase_deleted_values;
+use crate::parser::syntax::TableName;
 use crate::system::request_void_discard;
 
 impl Session {
     /// As in PostgreSQL, what cannot be done now is a warning and not an error.
-    pub(super) async fn execute_vacuum(&mut self) -> SqlResult<()> {
-        let warning = match self.require_superuser("erase deleted values with VACUUM") {
-            Err(error) => Some(error.message),
+    pub(super) async fn execute_vacuum(&mut self, rewritten_tables: &[TableName]) -> SqlResult<()> {
+        if !rewritten_tables.is_empty() && self.is_in_transaction_block() {
+            let message = "VACUUM FULL cannot run inside a transaction block";
+            return Err(SqlError::new(SqlState::ACTIVE_SQL_TRANSACTION, message));
+        }
+        let warnings = match self.require_superuser("erase deleted values with VACUUM") {
+            Err(error) => vec![error.message],
             Ok(()) if self.is_in_transaction_block() => {
-                Some("VACUUM has no effect inside a transaction block".into())
+                vec!["VACUUM has no effect inside a transaction block".into()]
             }
             Ok(()) => {
                 // An earlier statement of the same message may be the `DELETE`.
                 self.commit_implicit_transaction().await?;
+                for name in rewritten_tables {
+                    Box::pin(self.rewrite_table(name)).await?;
+                }
                 self.vacuum_recycle_bin().await?;
                 self.join_client_writes().await;
                 erase_deleted_values(&self.node, &self.token).await?
             }
         };
-        warning.into_iter().for_each(|message| self.add_warning(SqlState::WARNING, message));
+        warnings.into_iter().for_each(|message| self.add_warning(SqlState::WARNING, message));
         Ok(())
     }
 

@@ -14,7 +14,8 @@ use rumordb_replication::{
     ReplicationHealth,
 };
 use rumordb_storage::{
-    ReplicaSummary, Storage, TableSize, TimeProbe, TimeReport, WriteFilter, WriteSummary,
+    ErasureReport, ReplicaSummary, Storage, TableSize, TimeProbe, TimeReport, WriteFilter,
+    WriteSummary,
 };
 use rumordb_types::{
     Cut, Layout, NodeId, OriginId, PartitionId, SqlError, SqlResult, SqlState, TableId, Value,
@@ -28,6 +29,7 @@ use super::activity::build_resource_row;
 use super::conflicts::{Page, PageRequest};
 use super::connections::{RoleFilter, Signal, get_connection_node};
 use super::layout::list_local_replicas;
+use crate::erasure::preparation::prepare_local_erasure;
 use crate::erasure::{RemovalState, discard_void_commits, remove_erased_values};
 use crate::node::{Node, convert_join_error};
 use crate::recycle_bin::copy_local_conflicts;
@@ -66,6 +68,7 @@ enum Request {
     CancelAbandonedQueries,
     NeedsErasure(CompactCut),
     ExpediteErasure(VersionVector),
+    PrepareErasure(PartitionId, CompactCut),
     DiscardVoidCommits,
     ListAcknowledgedCommits,
     ReadCatalogEntries {
@@ -333,6 +336,20 @@ pub async fn fetch_erasure_needs(replication: &Replication, cut: &Cut) -> Vec<bo
     let responses =
         call_all_nodes(replication, Request::NeedsErasure(replication.compact_cut(cut)));
     responses.await.into_iter().map(|(_, needs_erasure)| needs_erasure).collect()
+}
+
+/// Lets a replica of `partition` in `read_plan` run [`prepare_local_erasure`], and returns its result.
+pub async fn request_erasure_preparation(
+    replication: &Replication,
+    read_plan: &ReadPlan,
+    partition: PartitionId,
+    cut: &Cut,
+) -> SqlResult<(ErasureReport, Cut)> {
+    let request = Request::PrepareErasure(partition, replication.compact_cut(cut));
+    let nodes = read_plan.get_replicas(partition);
+    (call_any_node(replication, nodes, &request, CATCH_UP_CALL_TIMEOUT).await).map_err(|cause| {
+        build_unavailable_error(&read_plan.layout, "system.conflicts", partition, &cause)
+    })
 }
 
 /// Returns each node that answers, with its progress in the erasures in `commits`.
@@ -643,6 +660,10 @@ async fn answer_request(node: Weak<Node>, request: Bytes) -> SqlResult<Bytes> {
             // The first search of a long history can take minutes, and a needless erasure is harmless.
             let response = tokio::time::timeout(NODE_TIMEOUT / 2, search).await;
             response.unwrap_or_else(|_| Ok(encode_message(&SqlResult::Ok(true))))
+        }
+        Request::PrepareErasure(partition, cut) => {
+            let cut = replication.expand_cut(&cut)?;
+            Ok(encode_message(&prepare_local_erasure(replication, partition, cut).await))
         }
         Request::ExpediteErasure(commits) => {
             Ok(encode_message(&SqlResult::Ok(remove_erased_values(&node, commits).await)))

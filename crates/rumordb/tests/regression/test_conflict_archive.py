@@ -100,7 +100,9 @@ def test_conflicts_beyond_the_memory_of_a_commit_stay_after_a_truncate(start_clu
     for statement in ["TRUNCATE items", "VACUUM"]:
         connection.execute(statement)
         assert fetch_value(connection, "SELECT count(*) FROM system.conflicts") == 4000
-    assert (warnings, fetch_rows(connection, "TABLE system.recycle_bin")) == ([], [])
+    (warning,) = warnings
+    assert 'values of removed rows stay in the conflicts of "items"' in warning
+    assert fetch_rows(connection, "TABLE system.recycle_bin") == []
 
 
 def test_conflicts_beyond_the_size_limit_stay_after_a_truncate(start_cluster):

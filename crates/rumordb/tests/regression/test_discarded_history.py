@@ -75,7 +75,7 @@ def test_vacuum_erases_the_unreadable_values_of_a_live_row(start_cluster, statem
         "CREATE TABLE customers (id int PRIMARY KEY, secret bytea)",
         f"INSERT INTO customers VALUES (1, '\\x{secret.hex()}')",
         statement,
-        "VACUUM",
+        "VACUUM FULL customers",
     )
     cluster.kill_nodes()
     assert find_files(cluster, secret) == []

@@ -26,7 +26,7 @@ def test_vacuum_erases_the_key_of_a_deleted_row(start_cluster):
         "CREATE TABLE customers (id text PRIMARY KEY)",
         "INSERT INTO customers VALUES ('Ada')",
         "DELETE FROM customers",
-        "VACUUM",
+        "VACUUM FULL customers",
     )
     assert fetch_value(cluster.connect(), "SELECT pg_table_size('customers')") == 0
 

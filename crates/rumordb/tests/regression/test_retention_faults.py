@@ -95,14 +95,14 @@ def find_files(cluster, secret):
     ]
 
 
-def run_vacuum(connection):
-    """Run VACUUM, and return its warnings."""
+def run_vacuum(connection, statement="VACUUM"):
+    """Run `statement`, and return its warnings."""
     notices = []
     connection.add_notice_handler(
         lambda notice: notices.append((notice.severity, notice.message_primary))
     )
     connection.execute("SET statement_timeout = '45s'")
-    connection.execute("VACUUM")
+    connection.execute(statement)
     return [message for severity, message in notices if severity == "WARNING"]
 
 

@@ -61,14 +61,25 @@ impl Run {
         nodes.iter().for_each(|&node| _ = release_commits(&self.cluster, node));
         if self.cluster.random.random_bool(ERASURE_PROBABILITY) {
             let node = *nodes.choose(&mut self.cluster.random).unwrap();
-            self.commit_erasure(node);
+            self.commit_erasure(node, false);
         }
     }
 
-    fn commit_erasure(&mut self, node: NodeId) {
+    /// With `erases_unseen_writes`, the first replica of each partition must hold the stable frontier.
+    fn commit_erasure(&mut self, node: NodeId, erases_unseen_writes: bool) {
         let Some(view) = self.cluster.get_view(node).filter(|view| view.is_ready()) else { return };
         let token = view.get_stable_cut().clone();
-        let mutations = vec![build_erasure(&token.vector)];
+        let (mut base, mut mutations) = (token.vector.clone(), Vec::new());
+        let layout = view.choose_stable_cut(&token).layout;
+        for partition in layout.partitions.iter().filter(|_| erases_unseen_writes) {
+            let storage = &self.cluster.get_process(partition.replicas[0]).unwrap().storage;
+            let report = storage.prepare_erasure(partition.id, &token.vector, |copies| {
+                mutations.push(copies);
+                Ok(())
+            });
+            base.meet(&report.unwrap().base);
+        }
+        mutations.push(build_erasure(&token.vector, &base));
         let request = CommitRequest { token, mutations, ..Default::default() };
         self.cluster.get_process(node).unwrap().workers.retire_log_files();
         self.cluster.send_request(node, Request::TruncateLogs);
@@ -125,7 +136,7 @@ impl Run {
         if self.customer_writes.is_none() {
             return;
         }
-        self.commit_erasure(self.cluster.list_nodes()[0]);
+        self.commit_erasure(self.cluster.list_nodes()[0], true);
         self.run_for(Duration::from_secs(5));
         self.check_convergence();
         let plan = self.cluster.get_first_view().choose_stable_cut(&Cut::default());

@@ -13,6 +13,7 @@ use rumordb_types::{
     TableId, TableSchema, Value, VersionVector,
 };
 
+use super::search::ConflictVisitor;
 use super::{Conflict, ConflictFilter, build_deletion_row, parse_conflict_id};
 use crate::catalog::build_internal_schema;
 use crate::encoding::{decode_value, encode_value};
@@ -63,28 +64,36 @@ impl Storage {
         partition: PartitionId,
         cut: &VersionVector,
         filter: &ConflictFilter,
-        mut commit_copies: impl FnMut(Mutation) -> SqlResult<()>,
+        commit_copies: impl FnMut(Mutation) -> SqlResult<()>,
     ) -> SqlResult<()> {
-        let (mut operations, mut byte_count) = (Vec::new(), 0);
-        let mut commit_operations = |operations: &mut Vec<Operation>| {
-            build_archive_mutation(operations.drain(..)).map_or(Ok(()), &mut commit_copies)
-        };
-        self.visit_conflicts(partition, cut, filter, |conflicts| {
-            for conflict in conflicts {
-                let bytes = encode_value(&conflict);
-                byte_count += bytes.len();
-                if byte_count > COMMIT_BYTE_COUNT {
-                    byte_count = bytes.len();
-                    commit_operations(&mut operations)?;
-                }
-                let mut row = build_archive_key(parse_conflict_id(&conflict.id)?);
-                row.push(Value::Bytes(bytes));
-                operations.push(Operation::Insert { row });
-            }
-            Ok(())
-        })?;
-        commit_operations(&mut operations)
+        commit_in_parts(commit_copies, |visit| self.visit_conflicts(partition, cut, filter, visit))
     }
+}
+
+/// Passes the writes that archive the conflicts of `visit_conflicts` to `commit_copies`.
+pub(super) fn commit_in_parts(
+    mut commit_copies: impl FnMut(Mutation) -> SqlResult<()>,
+    visit_conflicts: impl FnOnce(&mut ConflictVisitor) -> SqlResult<()>,
+) -> SqlResult<()> {
+    let (mut operations, mut byte_count) = (Vec::new(), 0);
+    let mut commit_operations = |operations: &mut Vec<Operation>| {
+        build_archive_mutation(operations.drain(..)).map_or(Ok(()), &mut commit_copies)
+    };
+    visit_conflicts(&mut |conflicts| {
+        for conflict in conflicts {
+            let bytes = encode_value(&conflict);
+            byte_count += bytes.len();
+            if byte_count > COMMIT_BYTE_COUNT {
+                byte_count = bytes.len();
+                commit_operations(&mut operations)?;
+            }
+            let mut row = build_archive_key(parse_conflict_id(&conflict.id)?);
+            row.push(Value::Bytes(bytes));
+            operations.push(Operation::Insert { row });
+        }
+        Ok(())
+    })?;
+    commit_operations(&mut operations)
 }
 
 /// Passes the archived conflicts at `cut` to `visit_batch`. They include all that `filter` selects.

@@ -10,7 +10,7 @@ pub(crate) mod archive;
 pub(crate) mod forced_purges;
 mod late_rows;
 mod operation_id;
-mod search;
+pub(crate) mod search;
 mod skipped_writes;
 mod upserts;
 
@@ -26,7 +26,7 @@ use rumordb_types::{
 use serde::{Deserialize, Serialize};
 
 use self::search::{ConflictSearch, Scope};
-use crate::catalog::build_internal_schema;
+use crate::catalog::{Catalog, build_internal_schema};
 use crate::lookup::look_up_rows;
 use crate::operation::Key;
 use crate::replay::{ColumnValues, ConflictKind};
@@ -129,11 +129,7 @@ pub(crate) fn visit_conflicts(
     let archive = replica.find_readable_table(archive::ARCHIVE_TABLE_ID, cut)?;
     let mut visit_batch =
         |conflicts| visit_conflicts(omit_conflicts(conflicts, deletions.as_deref(), cut)?);
-    let mut catalog = replica.build_catalog(cut);
-    if !seals.is_empty() {
-        let schemas = replica.tables.values().map(|table| &*table.schema);
-        Arc::make_mut(&mut catalog).drop_undeclared_objects(schemas);
-    }
+    let catalog = replica.build_conflict_catalog(cut, seals);
     if filter.purged_generations.is_none() {
         visit_batch(catalog.list_conflicts(&replica.partition.hash_range))?;
         archive::visit_archived_conflicts(replica, cut, filter, &mut visit_batch)?;
@@ -168,7 +164,7 @@ pub(crate) fn visit_conflicts(
                 conflicts.retain(|conflict| {
                     filter.purged_generations.is_none() || conflict.kind != ConflictKind::LostCommit
                 });
-                visit_batch(conflicts)
+                visit_batch(omit_conflicts(conflicts, archive.as_deref(), cut)?)
             })?;
             continue;
         };
@@ -183,6 +179,18 @@ pub(crate) fn visit_conflicts(
         }
     }
     Ok(())
+}
+
+impl Replica {
+    /// Returns the catalog at `cut`, in which the objects of void DDL count as dropped.
+    fn build_conflict_catalog(&self, cut: &VersionVector, seals: &Seals) -> Arc<Catalog> {
+        let mut catalog = self.build_catalog(cut);
+        if !seals.is_empty() {
+            let schemas = self.tables.values().map(|table| &*table.schema);
+            Arc::make_mut(&mut catalog).drop_undeclared_objects(schemas);
+        }
+        catalog
+    }
 }
 
 /// Returns those of `conflicts` whose ids are no keys of `table` at `cut`.

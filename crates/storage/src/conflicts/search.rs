@@ -1,5 +1,7 @@
 //! Finds the keys of a table that may have conflicts at a cut, and replays them.
 
+pub(crate) mod erased_writes;
+
 use std::sync::Arc;
 
 use itertools::Itertools;
@@ -28,7 +30,7 @@ const CONFLICT_BYTE_COUNT: usize = 1024;
 const KEY_CONFLICT_BYTE_COUNT: usize = 1 << 20;
 
 /// Receives conflicts in batches.
-type ConflictVisitor<'a> = dyn FnMut(Vec<Conflict>) -> SqlResult<()> + 'a;
+pub(super) type ConflictVisitor<'a> = dyn FnMut(Vec<Conflict>) -> SqlResult<()> + 'a;
 
 /// The conflicts of one generation that a search finds.
 #[derive(Clone, Copy)]
@@ -178,6 +180,15 @@ impl<'a> ConflictSearch<'a> {
         filter: &ConflictFilter,
         visit_batch: &mut ConflictVisitor,
     ) -> SqlResult<()> {
+        self.visit_candidate_keys(filter, |batch| self.replay_keys(batch, visit_batch))
+    }
+
+    /// Passes each key that `filter` selects, and that may have a conflict, to `visit_keys` once.
+    fn visit_candidate_keys(
+        &self,
+        filter: &ConflictFilter,
+        mut visit_keys: impl FnMut(&KeyBatch) -> SqlResult<()>,
+    ) -> SqlResult<()> {
         let (schema, hash_range) = (&self.table.schema, &self.replica.partition.hash_range);
         let is_selected = |key: &Key| {
             let hash = hash_distribution_key(schema, key);
@@ -193,7 +204,7 @@ impl<'a> ConflictSearch<'a> {
                 let row_indices = row_indices.collect_vec();
                 let keys = self.table.segments[segment_index].read_keys(&row_indices)?.into_iter();
                 sizer.process_keys(schema, keys.dedup().filter(is_selected), |batch| {
-                    self.replay_keys(&self.select_keys(batch, &visited_rows)?, visit_batch)
+                    visit_keys(&self.select_keys(batch, &visited_rows)?)
                 })?;
                 visited_rows[segment_index].extend(row_indices);
             }
@@ -221,15 +232,28 @@ impl<'a> ConflictSearch<'a> {
         )
     }
 
-    fn replay_keys(&self, batch: &KeyBatch, visit_batch: &mut ConflictVisitor) -> SqlResult<()> {
+    fn start_replays(&self, batch: &KeyBatch) -> SqlResult<Vec<KeyReplay>> {
         let numberings = load_numberings(self.table, batch)?.into_iter();
         let replays = numberings.map(|numbering| KeyReplay { numbering, ..KeyReplay::default() });
-        let (mut replays, mut conflicts) = (replays.collect_vec(), Vec::new());
+        let mut replays = replays.collect_vec();
         if !self.table.expiries.is_empty() {
             let deletions = self.table.find_last_deletions(batch, &self.erasing_commits)?;
             replays.iter_mut().zip(deletions).for_each(|(replay, id)| replay.erasing_deletion = id);
         }
-        let mut byte_count = 0;
+        Ok(replays)
+    }
+
+    fn is_erased(&self, operation: &StoredOperation) -> bool {
+        let Table { schema, expiries, .. } = self.table;
+        match self.seen_by_drop {
+            Some(_) => operation.is_deleted || expiries.can_erase(schema, operation),
+            None => operation.expiry_state == ExpiryState::Erased,
+        }
+    }
+
+    fn replay_keys(&self, batch: &KeyBatch, visit_batch: &mut ConflictVisitor) -> SqlResult<()> {
+        let (mut replays, mut conflicts, mut byte_count) =
+            (self.start_replays(batch)?, Vec::new(), 0);
         visit_histories(self.table, batch, |operation, key_expiries| {
             let (key, replay) =
                 (&batch.keys[operation.key_index], &mut replays[operation.key_index]);
@@ -278,11 +302,7 @@ impl<'a> ConflictSearch<'a> {
         key_expiries: &KeyExpiries,
     ) -> Vec<(OperationId, ReplayConflict)> {
         let (table, commit, mut conflicts) = (self.table, provenance.commit.id, Vec::new());
-        let is_erased = match self.seen_by_drop {
-            Some(_) => operation.is_deleted || table.expiries.can_erase(&table.schema, operation),
-            None => *expiry_state == ExpiryState::Erased,
-        };
-        if is_erased {
+        if self.is_erased(operation) {
             return conflicts;
         }
         let id = replay.numbering.assign_id(provenance);

@@ -84,9 +84,17 @@ pub(super) fn find_ignored_assignments(
     action: &Action,
     row: &Row,
 ) -> Option<ReplayConflict> {
-    (matches!(action, Action::Upsert(_, UpsertBranch::Unknown, _))
-        && assigns_other_values(schema, action, row))
-    .then(|| build_assignment_conflict(schema, action))
+    matches!(action, Action::Upsert(_, UpsertBranch::Unknown, _))
+        .then(|| find_other_assignments(schema, action, row))?
+}
+
+/// Returns the assignments of the upsert `action` as a conflict, unless its `row` has their values.
+pub(super) fn find_other_assignments(
+    schema: &TableSchema,
+    action: &Action,
+    row: &Row,
+) -> Option<ReplayConflict> {
+    assigns_other_values(schema, action, row).then(|| build_assignment_conflict(schema, action))
 }
 
 /// Returns whether `action` sets a value or adds an amount that differs from that column of `row`.

@@ -2,7 +2,7 @@
 //!
 //! Storage keeps every operation, so a `DELETE` alone removes nothing from the disk. An *erasure* is
 //! a commit that names a stable frontier. Each deletion in that frontier then *erases* the earlier
-//! operations of its key that it had seen (`rule`). For example, a customer is inserted, updated and
+//! operations of its key (`rule`). For example, a customer is inserted, updated and
 //! deleted. At a cut with the erasure, only the deletion remains of that key.
 //!
 //! Erased operations are in no replay, conflict, digest or export. Deletions are never erased, so
@@ -18,12 +18,15 @@ use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use rumordb_types::{
-    CommitId, HybridTimestamp, Mutation, SqlResult, TableId, TableSchema, VersionVector,
+    CommitId, HybridTimestamp, Mutation, SqlError, SqlResult, TableId, TableSchema, Value,
+    VersionVector,
 };
 
 pub(crate) use self::removal::Rewrite;
+use self::rule::ErasedRange;
 pub(crate) use self::rule::{Deletions, ErasureScope};
-use crate::catalog::{build_entry_mutation, build_entry_schema, parse_entry_row};
+use crate::catalog::{Catalog, build_entry_mutation, build_entry_schema};
+use crate::encoding::decode_extended_value;
 use crate::replica::{Replica, Table, visit_operations};
 use crate::storage::Storage;
 use crate::stored_segment::StoredSegment;
@@ -39,6 +42,8 @@ struct Erasure {
     commit: CommitId,
     timestamp: HybridTimestamp,
     frontier: VersionVector,
+    /// The base of its [`ErasedRange`]. The entries of release 0.2 and earlier end before it.
+    base: Option<VersionVector>,
 }
 
 /// The erasures that a replica holds, and its progress in removing their operations.
@@ -51,10 +56,12 @@ pub(crate) struct Erasures {
     started_commits: Option<VersionVector>,
 }
 
-/// Returns the write that erases what the deletions in the stable `frontier` have seen, in all
-/// tables. Its commit must depend on `frontier`.
-pub fn build_erasure(frontier: &VersionVector) -> Mutation {
-    build_entry_mutation(&ERASURE_SCHEMA, &[frontier])
+/// Returns the write that erases what precedes the deletions in the stable `frontier`, in all tables.
+/// Those in `base` erase only what they have seen, so that no replica must read their keys again.
+///
+/// Its commit must depend on `frontier`, and on the copies of the conflicts that it removes.
+pub fn build_erasure(frontier: &VersionVector, base: &VersionVector) -> Mutation {
+    build_entry_mutation(&ERASURE_SCHEMA, &[(frontier, base)])
 }
 
 impl Erasures {
@@ -62,8 +69,11 @@ impl Erasures {
     pub fn add_segments(&mut self, segments: &[Arc<StoredSegment>]) -> SqlResult<()> {
         visit_operations(segments, |provenance, row| {
             let (commit, timestamp) = (provenance.commit.id, provenance.commit.timestamp);
-            let frontier = parse_entry_row(&row)?;
-            self.erasures.push(Arc::new(Erasure { commit, timestamp, frontier }));
+            let [_, Value::Bytes(entry)] = &row[..] else {
+                return Err(SqlError::internal("a row of the table of erasures has no entry"));
+            };
+            let (frontier, base) = decode_extended_value(entry, "an erasure")?;
+            self.erasures.push(Arc::new(Erasure { commit, timestamp, frontier, base }));
             Ok(())
         })
     }
@@ -92,9 +102,17 @@ impl Erasures {
     /// Returns the scope of the unfinished erasures in `cut`, if there are any.
     fn build_scope(&self, cut: &VersionVector) -> Option<Arc<ErasureScope>> {
         self.list_unfinished_commits(cut).next()?;
-        let [within, outside] = [cut, &self.finished_commits].map(|cut| self.join_frontiers(cut));
+        let [within, mut outside] =
+            [cut, &self.finished_commits].map(|cut| self.join_frontiers(cut));
         let timestamp = self.list_erasures(cut).map(|erasure| erasure.timestamp).max()?;
-        Some(Arc::new(ErasureScope { within, outside, timestamp }))
+        let build_range = |erasure: &Arc<Erasure>| {
+            let is_finished = self.finished_commits.contains_commit(erasure.commit);
+            let base = erasure.base.as_ref().filter(|_| !is_finished)?.clone();
+            Some(ErasedRange { base, frontier: erasure.frontier.clone() })
+        };
+        let ranges: Vec<_> = self.list_erasures(cut).filter_map(build_range).collect();
+        ranges.iter().for_each(|range| outside.meet(&range.base));
+        Some(Arc::new(ErasureScope { within, outside, ranges, timestamp }))
     }
 }
 
@@ -106,10 +124,20 @@ impl Replica {
         cut: &VersionVector,
     ) -> Cow<'a, Table> {
         if let Some(scope) = self.erasures.build_scope(cut) {
-            let table = table.to_mut();
+            let (id, table) = (table.schema.id, table.to_mut());
+            let scope = scope.limit_to_removal(self.find_removal(id, cut));
             (table.erasure_scope, table.versions) = (Some(scope), Arc::default());
         }
         table
+    }
+
+    /// Returns the commits that the removals of the generation `id` in `cut` have seen, if it has any.
+    fn find_removal(&self, id: TableId, cut: &VersionVector) -> Option<VersionVector> {
+        let find_in_catalog = |catalog: &Catalog| {
+            let retired = catalog.find_retired_generation(id);
+            retired.map(|found| found.join_read_cuts()).or_else(|| catalog.find_drop(id).cloned())
+        };
+        find_in_catalog(&self.catalog).and_then(|_| find_in_catalog(&self.build_catalog(cut)))
     }
 }
 
@@ -148,7 +176,7 @@ impl Storage {
     pub fn needs_erasure(&self, cut: &VersionVector) -> SqlResult<bool> {
         for replica in self.state.load_full().replicas.values() {
             let outside = replica.erasures.join_frontiers(cut);
-            let scope = ErasureScope { within: cut.clone(), outside, ..Default::default() };
+            let scope = ErasureScope { outside, ..ErasureScope::from_cut(cut) };
             for table in replica.tables.values() {
                 let mut discarded = table.discarded.clone().unwrap_or_default();
                 replica.catalog.find_drop(table.schema.id).inspect(|seen| discarded.join(seen));

@@ -1,8 +1,13 @@
 //! Which operations the deletions of a table erase.
 //!
-//! A deletion erases an insert or an update of its key if it follows that in replay order and has
-//! seen it. A change of the primary key counts as a deletion of the old key. A write that the
-//! deletion has not seen stays, and so stays a conflict: no concurrent write is lost silently.
+//! A deletion erases an insert or an update of its key that precedes it in replay order, if it has seen
+//! that, or if the frontier of its erasure holds both. A change of the primary key counts as a deletion of
+//! the old key. Commits before the erasure copy the conflicts of the unseen writes, so none is lost silently.
+//!
+//! An unseen write outside the frontier stays, and is a conflict. So does each unseen write under an
+//! erasure of release 0.2 or earlier, which has no [`ErasedRange`].
+
+use std::sync::Arc;
 
 use itertools::Itertools;
 use roaring::RoaringBitmap;
@@ -18,13 +23,22 @@ use crate::operation::{Action, CommitHeader, Key, Position, Provenance};
 use crate::replica::Table;
 use crate::stored_segment::{SegmentKind, StoredSegment};
 
+/// The deletions in `(base, frontier]` erase all earlier operations of their keys in `frontier`.
+#[derive(Clone, Debug, Serialize)]
+pub(super) struct ErasedRange {
+    pub base: VersionVector,
+    pub frontier: VersionVector,
+}
+
 /// Selects the deletions whose erased operations may still be stored.
-#[derive(Debug, Default, Serialize)]
+#[derive(Clone, Debug, Default, Serialize)]
 pub(crate) struct ErasureScope {
     /// The frontiers of all erasures.
     pub(super) within: VersionVector,
-    /// The frontiers of the finished ones.
+    /// The frontiers of the finished ones, up to the bases of `ranges`.
     pub(super) outside: VersionVector,
+    /// Those of the unfinished erasures.
+    pub(super) ranges: Vec<ErasedRange>,
     /// The timestamp of the last erasure, which follows all the deletions.
     pub timestamp: HybridTimestamp,
 }
@@ -32,11 +46,26 @@ pub(crate) struct ErasureScope {
 /// The deletions in the scope of a table, for each key of a batch and in replay order.
 pub(crate) struct Deletions<'a> {
     table: TableId,
+    ranges: &'a [ErasedRange],
     keys: &'a [Key],
     lists: Vec<Vec<(Position, CommitHeader)>>,
 }
 
 impl ErasureScope {
+    /// Returns the scope of all deletions in `cut`, without a range.
+    pub fn from_cut(cut: &VersionVector) -> Self {
+        Self { within: cut.clone(), ..Self::default() }
+    }
+
+    /// Returns the scope for a table whose `DROP` or `TRUNCATE` has seen `seen`. Its purge discards the
+    /// deletions in that, so they must not decide about the unseen operations that outlast them.
+    pub(super) fn limit_to_removal(self: Arc<Self>, seen: Option<VersionVector>) -> Arc<Self> {
+        let Some(seen) = seen else { return self };
+        let mut scope = Arc::unwrap_or_clone(self);
+        scope.ranges.iter_mut().for_each(|range| range.frontier.meet(&seen));
+        Arc::new(scope)
+    }
+
     /// Returns whether `operation` is one of the deletions.
     pub fn contains_deletion(&self, operation: &Provenance) -> bool {
         operation.action.is_deletion()
@@ -64,7 +93,7 @@ impl ErasureScope {
 }
 
 impl<'a> Deletions<'a> {
-    pub fn load(table: &Table, batch: &'a KeyBatch) -> SqlResult<Self> {
+    pub fn load(table: &'a Table, batch: &'a KeyBatch) -> SqlResult<Self> {
         let mut deletions = Vec::<Vec<_>>::new();
         table.visit_deletions(batch, |found| {
             let commit = &found.run.first.commit;
@@ -75,7 +104,8 @@ impl<'a> Deletions<'a> {
             batch.charge_bytes(size_of::<(Position, CommitHeader)>())
         })?;
         deletions.iter_mut().for_each(|list| list.sort_by_key(|(position, _)| *position));
-        Ok(Self { table: table.schema.id, keys: &batch.keys, lists: deletions })
+        let ranges = table.erasure_scope.as_ref().map_or(&[][..], |scope| &scope.ranges);
+        Ok(Self { table: table.schema.id, ranges, keys: &batch.keys, lists: deletions })
     }
 
     /// Returns whether `operation`, at `position` among those of the key with `key_index`, is erased.
@@ -86,7 +116,20 @@ impl<'a> Deletions<'a> {
             commit.has_seen(operation.commit.id)
                 && !follows_earlier_read(operation, commit, (self.table, &self.keys[key_index]))
         };
-        !operation.action.is_deletion() && later.iter().any(has_seen)
+        let shares_range = |(_, commit): &(Position, CommitHeader)| {
+            self.ranges.iter().any(|ErasedRange { base, frontier }| {
+                !base.contains_commit(commit.id)
+                    && frontier.contains_commit(commit.id)
+                    && frontier.contains_commit(operation.commit.id)
+            })
+        };
+        !operation.action.is_deletion()
+            && (later.iter().any(has_seen) || later.iter().any(shares_range))
+    }
+
+    /// Returns the position of the last deletion of the key with `key_index`.
+    pub fn find_last_position(&self, key_index: usize) -> Option<Position> {
+        Some(self.lists.get(key_index)?.last()?.0)
     }
 }
 

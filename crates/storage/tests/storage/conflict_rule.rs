@@ -278,6 +278,35 @@ fn resent_insert_over_an_unseen_deletion_is_a_conflict() {
 }
 
 #[test]
+fn deletion_has_seen_an_insert_whose_resend_it_has_seen_unless_an_earlier_release_wrote_it() {
+    let schema = build_schema(build_definition("t"));
+    let resend_rule = ConflictRule::default().add_metadata(Metadata::from_field(&ResendRule));
+    for (rule, has_seen_resend, conflict_count) in [
+        (resend_rule.clone(), true, 0),
+        (resend_rule, false, 1),
+        (ConflictRule::default(), true, 1),
+    ] {
+        let node = Node::start_default();
+        let insert = vec![build_inserts(&schema, &[build_row(1, 10, "resent")])];
+        for origin in [1, 2] {
+            node.apply_commit(&build_commit(
+                (origin, 1),
+                origin,
+                &Default::default(),
+                insert.clone(),
+            ));
+        }
+        let seen = has_seen_resend.then_some((OriginId(2), 1)).into_iter().collect();
+        let deletion =
+            build_mutation(&schema, vec![Operation::Delete { key: vec![Value::Integer(1)] }]);
+        let mut commit = build_commit((3, 1), 3, &seen, vec![deletion]);
+        commit.dependencies.rule = rule;
+        node.apply_commit(&commit);
+        assert_eq!(node.read_conflicts().len(), conflict_count);
+    }
+}
+
+#[test]
 fn deleted_conflict_stays_deleted_but_a_further_lost_write_is_reported() {
     let sides = Sides::start();
     let (_, conflicts) = sides.write_concurrently(sides.build_increment(1), sides.build_set(0));

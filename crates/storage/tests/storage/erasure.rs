@@ -23,7 +23,7 @@ fn row_that_a_commit_inserts_after_deleting_its_key_survives_an_interrupted_eras
         ];
         commit_at(&node, 1, 2, vec![build_mutation(&schema, operations)]);
         assert_eq!(node.read_conflicts().len(), 1);
-        commit_at(&node, 1, 3, vec![build_erasure(&node.get_vector())]);
+        commit_at(&node, 1, 3, vec![build_erasure(&node.get_vector(), &Default::default())]);
         node.finish_maintenance();
 
         node.storage.expedite_erasures(&node.storage.list_erasures(&node.get_vector())).unwrap();
@@ -48,9 +48,9 @@ fn row_that_a_commit_inserts_after_deleting_its_key_survives_an_interrupted_eras
 fn cut_that_lacks_a_dependency_of_its_erasure_has_no_digest() {
     let node = Node::start(1, StorageOptions::default());
     let compute_digest = || node.storage.compute_cut_digest(PartitionId(0), &node.get_vector());
-    commit_at(&node, 1, 1, vec![build_erasure(&node.get_vector())]);
+    commit_at(&node, 1, 1, vec![build_erasure(&node.get_vector(), &Default::default())]);
     compute_digest().unwrap();
     let frontier = VersionVector::from_iter([(OriginId(1 << 40), 1)]);
-    commit_at(&node, 1, 2, vec![build_erasure(&frontier)]);
+    commit_at(&node, 1, 2, vec![build_erasure(&frontier, &Default::default())]);
     assert_eq!(compute_digest().unwrap_err().state, SqlState::DATA_UNAVAILABLE);
 }

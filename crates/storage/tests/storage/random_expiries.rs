@@ -1,5 +1,7 @@
 //! Random writes with concurrent expiries and erasures, at replicas that discard rows at different times.
 
+mod erasure_promises;
+
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -51,8 +53,12 @@ struct History {
     /// Each commit with its operations, and with the cut that ends in it.
     commits: Vec<(Commit, Vec<Operation>, VersionVector)>,
     expiries: Vec<ModelExpiry>,
-    /// The commit and the frontier of each erasure.
-    erasures: Vec<(CommitId, VersionVector)>,
+    /// The commit, the frontier and the base of each erasure. One of release 0.2 has its frontier as its base.
+    erasures: Vec<(CommitId, VersionVector, VersionVector)>,
+    /// Makes most erasures remove unseen writes too, and the others those of release 0.2.
+    erases_unseen_writes: bool,
+    /// The conflicts that erasures have copied, each with the erasure's commit.
+    copies: Vec<(CommitId, Conflict)>,
     has_expiries: bool,
     purge_mode: PurgeMode,
     has_erasures: bool,
@@ -75,6 +81,8 @@ impl History {
             commits: Vec::new(),
             expiries: Vec::new(),
             erasures: Vec::new(),
+            erases_unseen_writes: false,
+            copies: Vec::new(),
             has_expiries: true,
             purge_mode: PurgeMode::Immediate,
             has_erasures: false,
@@ -93,6 +101,13 @@ impl History {
             self.writer_cuts[writer].join(&peer_cut);
         }
         let purge = (!is_drop).then(|| self.choose_purge(writer, random)).flatten();
+        // Replicas can differ in the conflicts of a table whose `DROP` is concurrent with such an erasure.
+        let is_ordered_drop = is_drop && self.erases_unseen_writes;
+        if is_ordered_drop {
+            let erasures = self.erasures.iter().map(|(id, ..)| *id).collect_vec();
+            let commits = self.commits.iter().filter(|(commit, ..)| erasures.contains(&commit.id));
+            commits.for_each(|(.., cut)| self.writer_cuts[writer].join(cut));
+        }
         let (seen, origin) = (self.writer_cuts[writer].clone(), OriginId(writer as u64 + 2));
         let id = CommitId { origin, sequence: seen.get_sequence(origin) + 1 };
         let operations =
@@ -102,6 +117,7 @@ impl History {
             operations = operations.into_iter().flat_map(split_upsert).collect();
         }
         let mut mutation = build_mutation(&self.schema, operations.clone());
+        let (mut copies, mut removes_unseen_writes) = (Vec::new(), false);
         if is_drop {
             let catalog = self.reference.storage.get_catalog();
             (mutation, _) = catalog.build_drop_mutation(catalog.find_table("t").unwrap());
@@ -116,8 +132,21 @@ impl History {
                 }
             }
         } else if self.has_erasures && random.random_ratio(1, 10) {
-            (mutation, operations) = (build_erasure(&seen), Vec::new());
-            self.erasures.push((id, seen.clone()));
+            let mut base = seen.clone();
+            (mutation, operations) = (build_earlier_erasure(&seen), Vec::new());
+            removes_unseen_writes = self.erases_unseen_writes && random.random_ratio(4, 5);
+            if removes_unseen_writes {
+                let reports = self.reference.list_partitions().map(|partition| {
+                    let add_copies = |mutation| {
+                        copies.push(mutation);
+                        Ok(())
+                    };
+                    self.reference.storage.prepare_erasure(partition, &seen, add_copies).unwrap()
+                });
+                base = reports.reduce(ErasureReport::merge_report).unwrap().base;
+                mutation = build_erasure(&seen, &base);
+            }
+            self.erasures.push((id, seen.clone(), base));
         } else if self.has_expiries
             && random.random_ratio(1, 5)
             && let Some(expiry) = plan_expiry(&[&self.reference], &seen, 1)
@@ -147,10 +176,30 @@ impl History {
                 purges,
             });
         }
-        let commit = build_commit((origin.0, id.sequence), time as u64, &seen, vec![mutation]);
+        let copied_rows = copies.iter().flat_map(|copies| match &copies.body {
+            MutationBody::Operations(operations) => operations,
+            MutationBody::Blocks(_) => panic!("expected operations"),
+        });
+        let parse_copy = |operation: &Operation| match operation {
+            Operation::Insert { row } if let [.., Value::Bytes(bytes)] = &row[..] => {
+                (id, postcard::from_bytes(bytes).unwrap())
+            }
+            _ => panic!("expected the insert of a copy"),
+        };
+        self.copies.extend(copied_rows.map(parse_copy));
+        copies.push(mutation);
+        let commit = build_commit((origin.0, id.sequence), time as u64, &seen, copies);
         self.reference.apply_commit(&commit);
         self.writer_cuts[writer].advance_origin(origin, id.sequence);
-        self.commits.push((commit, operations, self.writer_cuts[writer].clone()));
+        let cut = self.writer_cuts[writer].clone();
+        self.commits.push((commit, operations, cut.clone()));
+        if is_ordered_drop {
+            self.writer_cuts.iter_mut().for_each(|other| other.join(&cut));
+        }
+        let is_dropped = self.reference.storage.get_catalog().find_table("t").is_none();
+        if removes_unseen_writes && !self.has_expiries && !is_dropped {
+            self.check_erasure(&seen, &cut);
+        }
     }
 
     /// Sometimes returns a purge at the cut of `writer`, and the expiries that it may purge. A confirmed
@@ -247,19 +296,23 @@ impl History {
         });
         let keys =
             operations.into_group_map_by(|(_, operation)| operation.iter_key(&self.schema).next());
-        let is_erasing = |deletion: &Commit| {
-            self.erasures.iter().any(|(erasure, frontier)| {
-                erasure_cut.contains_commit(*erasure) && frontier.contains_commit(deletion.id)
+        let is_erasing = |deletion: &Commit, write: &Commit| {
+            self.erasures.iter().any(|(erasure, frontier, base)| {
+                let has_seen = deletion.id == write.id || deletion.has_seen(write.id);
+                let is_in_range =
+                    frontier.contains_commit(write.id) && !base.contains_commit(deletion.id);
+                erasure_cut.contains_commit(*erasure)
+                    && frontier.contains_commit(deletion.id)
+                    && (has_seen || is_in_range)
             })
         };
         let mut histories = keys.into_values().collect_vec();
         for history in &mut histories {
             for index in (0..history.len()).rev() {
                 let (commit, operation) = history[index];
-                let is_erased = history[index + 1..].iter().any(|(later, operation)| {
-                    let has_seen = later.id == commit.id || later.has_seen(commit.id);
-                    is_deletion(operation) && is_erasing(later) && has_seen
-                });
+                let is_erased = history[index + 1..]
+                    .iter()
+                    .any(|(later, operation)| is_deletion(operation) && is_erasing(later, commit));
                 if is_erased && !is_deletion(operation) {
                     history.remove(index);
                 }
@@ -425,7 +478,11 @@ impl History {
                     && kind != "concurrent_key_change"
             };
             let conflicts = actual.1.iter().map(convert_conflict).sorted().filter(is_compared);
-            let expected = replay_model(&self.schema, operations).1.into_iter().filter(is_compared);
+            let copies = self.copies.iter().filter(|(commit, _)| cut.contains_commit(*commit));
+            let copies =
+                copies.map(|(_, copy)| copy).unique_by(|copy| &copy.id).map(convert_conflict);
+            let derived = replay_model(&self.schema, operations).1.into_iter();
+            let expected = derived.chain(copies).sorted().filter(is_compared);
             let is_dropped = self.reference.storage.get_catalog().find_table("t").is_none();
             assert!(is_dropped || conflicts.eq(expected), "the conflicts differ from the model");
         }
@@ -459,6 +516,18 @@ fn set_earlier_rule(expiry: &mut Mutation, version: u8) {
     let [Operation::Insert { row }] = &mut operations[..] else { panic!("expected one insert") };
     let [Value::Uuid(key), Value::Bytes(entry)] = &mut row[..] else { panic!("expected an entry") };
     (key[0], *entry.last_mut().unwrap()) = (key[0] ^ version, version - 1);
+}
+
+/// Returns the erasure of release 0.2, whose entry ends before the base.
+fn build_earlier_erasure(frontier: &VersionVector) -> Mutation {
+    let mut erasure = build_erasure(frontier, frontier);
+    let MutationBody::Operations(operations) = &mut erasure.body else {
+        panic!("expected operations")
+    };
+    let [Operation::Insert { row }] = &mut operations[..] else { panic!("expected one insert") };
+    let [Value::Uuid(key), Value::Bytes(entry)] = &mut row[..] else { panic!("expected an entry") };
+    (key[0], *entry) = (!key[0], postcard::to_vec(frontier).unwrap());
+    erasure
 }
 
 fn is_deletion(operation: &Operation) -> bool {
@@ -495,6 +564,35 @@ fn replicas_that_erase_at_different_times_keep_all_rows_and_converge() {
 #[test]
 fn replicas_with_both_expiries_and_erasures_match_the_model_and_converge() {
     check_random_replicas(4, |history| History { has_erasures: true, ..history });
+}
+
+#[test]
+fn replicas_that_erase_unseen_writes_list_the_lost_ones_and_converge() {
+    check_random_replicas(8, |history| History {
+        has_expiries: false,
+        has_erasures: true,
+        erases_unseen_writes: true,
+        ..history
+    });
+}
+
+#[test]
+fn replicas_that_erase_unseen_writes_beside_expiries_match_the_model_and_converge() {
+    check_random_replicas(4, |history| History {
+        has_erasures: true,
+        erases_unseen_writes: true,
+        ..history
+    });
+}
+
+#[test]
+fn replicas_that_erase_unseen_writes_beside_purges_match_the_model_and_converge() {
+    check_random_replicas(4, |history| History {
+        has_erasures: true,
+        erases_unseen_writes: true,
+        purge_mode: PurgeMode::Confirmed,
+        ..history
+    });
 }
 
 #[test]

@@ -1,0 +1,318 @@
+//! Copies the lost writes that an [erasure](crate::erasure) would remove without a trace.
+//!
+//! A write that a deletion has seen disappears with its conflicts. An unseen one disappears too. If a
+//! listed conflict names it, a copy with only its own values first enters the archive. So an erasure
+//! lists no write that was no conflict, such as a resent insert, and hides none that was one.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use itertools::Itertools;
+use rumordb_types::{
+    CommitId, Mutation, PartitionId, Seals, SqlResult, TableSchema, UpsertBranch, VersionVector,
+};
+use serde::{Deserialize, Serialize};
+
+use super::{
+    CONFLICT_BYTE_COUNT, ConflictSearch, ConflictVisitor, KEY_CONFLICT_BYTE_COUNT, Scope,
+    has_deletions,
+};
+use crate::conflicts::archive::{
+    ARCHIVE_TABLE_ID, build_archive_deletion, build_archive_key, commit_in_parts,
+    visit_archived_conflicts,
+};
+use crate::conflicts::operation_id::load_numberings;
+use crate::conflicts::upserts::find_other_assignments;
+use crate::conflicts::{
+    Conflict, ConflictFilter, ConflictValue, DELETION_TABLE_ID, omit_conflicts, parse_conflict_id,
+};
+use crate::erasure::{Deletions, ErasureScope};
+use crate::keys::{KeyBatch, visit_histories};
+use crate::operation::{Action, Provenance, Row, measure_values};
+use crate::replay::{ConflictKind, ReplayConflict, list_assigned_values, list_values};
+use crate::replica::{Replica, Table};
+use crate::storage::Storage;
+
+/// What replicas have found in the preparation of an erasure.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ErasureReport {
+    /// The deletions that precede no stored write, as the base for [`crate::build_erasure`].
+    pub base: VersionVector,
+    /// Whether a deletion precedes a write that it has not seen, so that an erasure is needed.
+    pub has_unseen_writes: bool,
+    /// The tables with conflicts that keep values of removed rows after the erasure.
+    pub table_names: BTreeSet<String>,
+}
+
+/// The commits that the listed conflicts of one key name.
+#[derive(Clone, Default)]
+struct NamedCommits {
+    /// Those of the operations that have the conflicts.
+    owners: BTreeSet<CommitId>,
+    losers: BTreeSet<CommitId>,
+}
+
+/// The search for the unseen writes of one table.
+struct UnseenWrites<'a> {
+    search: ConflictSearch<'a>,
+    /// The table with all deletions of the cut as its erasure scope.
+    erased_table: Table,
+    deleted_conflicts: Option<&'a Table>,
+    /// Unlike that of `search`, it also holds the commits that a `DROP` of the table has not seen.
+    cut: &'a VersionVector,
+}
+
+impl ErasureReport {
+    /// Adds the report of another partition.
+    pub fn merge_report(mut self, other: Self) -> Self {
+        self.base.meet(&other.base);
+        self.has_unseen_writes |= other.has_unseen_writes;
+        self.table_names.extend(other.table_names);
+        self
+    }
+
+    fn add_unseen_write(&mut self, CommitId { origin, sequence }: CommitId) {
+        let base_sequence = self.base.remove_origin(origin);
+        self.base.advance_origin(origin, base_sequence.min(sequence - 1));
+        self.has_unseen_writes = true;
+    }
+
+    fn add_kept_conflict(&mut self, conflict: &Conflict) {
+        let is_key = |value: &ConflictValue| {
+            conflict.primary_key.iter().any(|key| key.column_name == value.column_name)
+        };
+        if conflict.kind != ConflictKind::ForcedPurge
+            && !conflict.lost_values.iter().chain(&conflict.winning_values).all(is_key)
+        {
+            self.table_names.insert(conflict.table_name.clone());
+        }
+    }
+}
+
+impl NamedCommits {
+    /// Returns whether `operation` has lost. Of the increments of one node, a conflict names only the last.
+    fn contains_operation(&self, Provenance { commit, action, .. }: &Provenance) -> bool {
+        let CommitId { origin, sequence } = commit.id;
+        let mut assignments = action.get_assignments().unwrap_or_default().iter();
+        let may_follow = |loser: &CommitId| match loser.origin == origin {
+            true => loser.sequence > sequence,
+            false => loser.origin.get_node() == origin.get_node(),
+        };
+        self.owners.contains(&commit.id)
+            || self.losers.contains(&commit.id)
+            || assignments.any(|assignment| assignment.action.is_increment())
+                && self.losers.iter().any(may_follow)
+    }
+}
+
+impl Storage {
+    /// Passes the writes that must precede an erasure of `partition` with the frontier `cut` to
+    /// `commit_mutation`. They archive the lost writes that it removes.
+    pub fn prepare_erasure(
+        &self,
+        partition: PartitionId,
+        cut: &VersionVector,
+        mut commit_mutation: impl FnMut(Mutation) -> SqlResult<()>,
+    ) -> SqlResult<ErasureReport> {
+        let (replica, seals) = (self.get_replica(partition)?, self.state.load().seals.clone());
+        let deleted_conflicts = replica.find_readable_table(DELETION_TABLE_ID, cut)?;
+        let (base, table_names) = (replica.erasures.join_frontiers(cut), BTreeSet::new());
+        let mut report = ErasureReport { base, has_unseen_writes: false, table_names };
+        visit_archived_conflicts(&replica, cut, &ConflictFilter::default(), |copies| {
+            copies.iter().for_each(|copy| report.add_kept_conflict(copy));
+            // A user can delete a conflict while it is being copied, and then cannot select the copy.
+            let mut ids: BTreeSet<_> = copies.iter().map(|copy| copy.id.clone()).collect();
+            for listed in omit_conflicts(copies, deleted_conflicts.as_deref(), cut)? {
+                ids.remove(&listed.id);
+            }
+            let keys = ids.iter().map(|id| parse_conflict_id(id).map(build_archive_key));
+            build_archive_deletion(keys.try_collect()?).map_or(Ok(()), &mut commit_mutation)
+        })?;
+        commit_in_parts(commit_mutation, |visit_copies| {
+            let deleted_conflicts = deleted_conflicts.as_deref();
+            visit_tables(&replica, cut, &seals, deleted_conflicts, |writes| {
+                writes.search.visit_candidate_keys(&ConflictFilter::default(), |batch| {
+                    writes.copy_lost_writes(batch, &mut report, visit_copies)
+                })
+            })
+        })?;
+        Ok(report)
+    }
+}
+
+/// Passes the search of each table in which deletions can erase unseen writes to `visit_table`.
+fn visit_tables(
+    replica: &Replica,
+    cut: &VersionVector,
+    seals: &Seals,
+    deleted_conflicts: Option<&Table>,
+    mut visit_table: impl FnMut(&UnseenWrites) -> SqlResult<()>,
+) -> SqlResult<()> {
+    let (stored_catalog, catalog) =
+        (replica.build_catalog(cut), replica.build_conflict_catalog(cut, seals));
+    for (&id, table) in &replica.tables {
+        if id == ARCHIVE_TABLE_ID
+            || stored_catalog.find_drop(id).is_some()
+            || !has_deletions(table)?
+        {
+            continue;
+        }
+        let Some(table) = replica.find_readable_table(id, cut)? else { continue };
+        let table = replica.add_erasures(table, cut);
+        let scope = match catalog.find_retired_generation(id) {
+            Some(retired) => Scope::SeenRows(retired),
+            None => catalog.find_drop(id).map_or(Scope::Current, Scope::UnseenRows),
+        };
+        let search = ConflictSearch::new(replica, &table, cut, seals, &catalog, scope)?;
+        let erasure_scope = Some(Arc::new(ErasureScope::from_cut(&search.cut)));
+        let erased_table = Table { erasure_scope, ..Table::clone(&table) };
+        visit_table(&UnseenWrites { search, erased_table, deleted_conflicts, cut })?;
+    }
+    Ok(())
+}
+
+impl UnseenWrites<'_> {
+    /// Passes the copies for the keys of `batch` to `visit_copies`.
+    fn copy_lost_writes(
+        &self,
+        batch: &KeyBatch,
+        report: &mut ErasureReport,
+        visit_copies: &mut ConflictVisitor,
+    ) -> SqlResult<()> {
+        let (search, table) = (&self.search, self.search.table);
+        let deletions = Deletions::load(&self.erased_table, batch)?;
+        let is_deleted = |&index: &usize| deletions.find_last_position(index).is_some();
+        let batch = &batch.select_keys(&(0..batch.keys.len()).filter(is_deleted).collect_vec())?;
+        if batch.keys.is_empty() {
+            return Ok(());
+        }
+        let deletions = Deletions::load(&self.erased_table, batch)?;
+        let (named_commits, mut copies) = self.replay_conflicts(batch, &deletions, report)?;
+        let (mut numberings, mut byte_count) = (load_numberings(table, batch)?, 0);
+        let mut flush_copies = |copies: &mut Vec<_>, report: &mut ErasureReport| {
+            let copies = omit_conflicts(std::mem::take(copies), self.deleted_conflicts, self.cut)?;
+            copies.iter().for_each(|copy| report.add_kept_conflict(copy));
+            visit_copies(copies)
+        };
+        visit_histories(table, batch, |operation, _| {
+            let (index, provenance) = (operation.key_index, &operation.provenance);
+            if search.is_erased(operation) {
+                return Ok(());
+            }
+            let (id, position) =
+                (numberings[index].assign_id(provenance), provenance.get_position());
+            let Some((_, deletion, _)) =
+                deletions.find_last_position(index).filter(|&last| position < last)
+            else {
+                return Ok(());
+            };
+            if provenance.action.is_deletion()
+                || !search.cut.contains_commit(provenance.commit.id)
+                || deletions.is_erased(index, provenance, position)
+            {
+                return Ok(());
+            }
+            report.add_unseen_write(deletion);
+            if named_commits[index].contains_operation(provenance) {
+                let size = CONFLICT_BYTE_COUNT
+                    + measure_values(&operation.row)
+                    + provenance.action.measure_assignments();
+                batch.charge_bytes(size)?;
+                byte_count += size;
+                let dropped =
+                    search.alterations.and_then(|all| all.find_dropped_values(table, operation));
+                let own = list_own_values(&table.schema, &provenance.action, &operation.row);
+                let found = own.into_iter().chain([dropped]).flatten();
+                copies.extend(
+                    found.filter_map(|found| search.build_conflict(&batch.keys[index], id, found)),
+                );
+            }
+            // A batch that may be repeated in parts must not report anything yet.
+            if !batch.is_divisible && byte_count >= KEY_CONFLICT_BYTE_COUNT {
+                byte_count = 0;
+                flush_copies(&mut copies, report)?;
+            }
+            Ok(())
+        })?;
+        flush_copies(&mut copies, report)
+    }
+
+    /// Returns the commits that the listed conflicts of each key of `batch` name, and the conflicts of
+    /// its `deletions` with late rows. Those are lost whole, although their writes were seen.
+    fn replay_conflicts(
+        &self,
+        batch: &KeyBatch,
+        deletions: &Deletions,
+        report: &mut ErasureReport,
+    ) -> SqlResult<(Vec<NamedCommits>, Vec<Conflict>)> {
+        let (search, mut late_rows, mut named) = (&self.search, Vec::new(), Vec::new());
+        let mut replays = search.start_replays(batch)?;
+        visit_histories(search.table, batch, |operation, key_expiries| {
+            let (index, position) = (operation.key_index, operation.provenance.get_position());
+            let row_size = measure_values(&operation.row);
+            batch.charge_bytes(row_size)?;
+            for (id, found) in search.replay_operation(&mut replays[index], operation, key_expiries)
+            {
+                batch.charge_bytes(CONFLICT_BYTE_COUNT + row_size)?;
+                let losers = found.losers.clone();
+                let Some(mut conflict) = search.build_conflict(&batch.keys[index], id, found)
+                else {
+                    continue;
+                };
+                let follows_deletions = deletions.find_last_position(index) < Some(position);
+                match conflict.kind {
+                    ConflictKind::LateWrite => late_rows.push(conflict),
+                    // No deletion erases these writes, also if their conflicts are deleted.
+                    ConflictKind::LostCommit => report.add_kept_conflict(&conflict),
+                    ConflictKind::MissingRow if follows_deletions => {
+                        report.add_kept_conflict(&conflict)
+                    }
+                    _ => {
+                        (conflict.lost_values, conflict.winning_values) = Default::default();
+                        named.push((conflict, (index, id.0, losers)));
+                    }
+                }
+            }
+            Ok(())
+        })?;
+        let (conflicts, commits): (Vec<_>, Vec<_>) = named.into_iter().unzip();
+        let ids = conflicts.iter().map(|conflict| conflict.id.clone()).collect_vec();
+        let listed = omit_conflicts(conflicts, self.deleted_conflicts, self.cut)?;
+        let listed_ids: BTreeSet<_> = listed.into_iter().map(|conflict| conflict.id).collect();
+        let mut named_commits = vec![NamedCommits::default(); batch.keys.len()];
+        for (id, (index, owner, losers)) in ids.into_iter().zip(commits) {
+            if listed_ids.contains(&id) {
+                named_commits[index].owners.insert(owner);
+                named_commits[index].losers.extend(losers);
+            }
+        }
+        Ok((named_commits, late_rows))
+    }
+}
+
+/// Returns the conflicts that list what the statement of `action`, whose stored row is `row`, has supplied.
+fn list_own_values(
+    schema: &TableSchema,
+    action: &Action,
+    row: &Row,
+) -> [Option<ReplayConflict>; 2] {
+    let build_conflict = |kind, values| Some(ReplayConflict::new(kind, vec![], values, vec![]));
+    let list_assignments =
+        |kind, assigned| build_conflict(kind, list_assigned_values(schema, assigned));
+    let inserted = || build_conflict(ConflictKind::ConcurrentDelete, list_values(row));
+    match action {
+        Action::Update(assigned) | Action::Upsert(assigned, UpsertBranch::Update, _) => {
+            [list_assignments(ConflictKind::MissingRow, assigned), None]
+        }
+        Action::Upsert(_, UpsertBranch::Unknown, _) | Action::UpsertVersion1(_) => {
+            [inserted(), find_other_assignments(schema, action, row)]
+        }
+        Action::Skip(write) => match &write.assignments {
+            Some(assigned) => [list_assignments(ConflictKind::SkippedUpdate, assigned), None],
+            None => [build_conflict(ConflictKind::SkippedDelete, Vec::new()), None],
+        },
+        // Its row is a copy of stored values.
+        Action::InsertIfExpired => [None, None],
+        _ => [inserted(), None],
+    }
+}
