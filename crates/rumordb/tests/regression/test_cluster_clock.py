@@ -9,12 +9,15 @@ from datetime import UTC, datetime, timedelta
 import pytest
 from conftest import fetch_rows, fetch_value, wait_until
 from test_history import block_links, needs_nftables
+from test_outage_limits import check_last_update_wins
 from test_storage import connect_session, restart_with_clock_offset, restart_with_faketime
+from test_upgrade import start_previous_cluster, upgrade_nodes, use_previous_release
 from test_upserts_and_clocks import (
     connect_separate_client,
     fetch_conflicts,
     heal_cluster,
     partition_cluster,
+    wait_for_down_nodes,
 )
 
 HOUR = timedelta(hours=1)
@@ -130,3 +133,23 @@ def test_notice_and_lag_keep_wall_time_after_a_clock_was_corrected(start_cluster
     notice_time = datetime.fromisoformat(time_text).replace(tzinfo=UTC)
     assert partition_time - HOUR < notice_time <= partition_time
     assert 15 <= fetch_value(reader, "SELECT max(lag_seconds) FROM system.replication_lag") < 3600
+
+
+@pytest.mark.upgrade
+def test_writes_keep_their_order_after_an_upgrade_with_timestamps_that_are_ahead(start_cluster):
+    """The previous release has no clock file, so each upgraded node starts from the stored timestamps."""
+    cluster = start_previous_cluster(
+        start_cluster, "CREATE TABLE orders (id int PRIMARY KEY, state text)"
+    )
+    with use_previous_release():
+        restart_with_clock_offset(cluster, 2, 86_400)
+        cluster.run_statements("INSERT INTO orders VALUES (1, 'new')", index=2)
+        cluster.restart_nodes(2)
+    for index in range(3):
+        upgrade_nodes(cluster, index)
+    first, second = cluster.connect(0), cluster.connect(1)
+    wait_for_down_nodes(first, 0)
+    partition_cluster(cluster, [0], first, second)
+    for _ in range(10):
+        first.execute("UPDATE orders SET state = 'packed' WHERE id = 1")
+    check_last_update_wins(cluster, first, second)
