@@ -32,6 +32,14 @@ machine (32 cores) a load average near 50. The settings alternated, and each cel
 So a commit costs 31 to 33 ms more, of which 30 are the link. A store commits about four baskets a second, and does not notice. A writer with one connection does: `mirror = "near"` is for it.
 A node may now have 64 unacknowledged batches instead of 16, because a fast disk writes 30 during one round trip. That change was not measured by itself.
 
+`rumordb-simulator scaling --nodes N` gives the traffic of one node at 60,000 rows/s. The figures before are the ones recorded earlier, not new runs.
+
+| nodes | messages/s before, after | kB/s before, after |
+| --: | --- | --- |
+| 12 | 1,021, 1,918 | 2,383, 3,373 |
+| 99 | 255, 376 | 440, 562 |
+| 300 | 122, 160 | 259, 293 |
+
 ## One timeout
 
 A batch waits for 500 ms from its local fsync. After 125 ms the node probes two nodes of each other region, and the first to answer gets the batches, so the failure of the mirror or of its
@@ -76,3 +84,6 @@ The first version still let such a commit count as replicated, which forbids its
 `random_run/region_loss.rs` runs random faults, heals them, and destroys a region as soon as its nodes await remote mirrors again or after a further fault outside it. Every commit since must become stable.
 `scenarios/remote_mirror.rs` counts the stalls behind a cut and on a saturated link. `test_remote_mirror.py` destroys processes and disks under load.
 Scenarios that need a commit to lose all its logs while another region is reachable now set `mirror = "near"`.
+
+The simulator passed the 300 seeds from 9000000100 on, and 130 seeds of its other kinds. At 2,000 rows/s and more, `rumordb-checker run` held its promises with the seeds 880301 and 880302, and
+`check_history.py` found nothing with 880303. The first 300 seeds are those that found the two bugs above.

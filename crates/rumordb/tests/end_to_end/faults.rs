@@ -277,6 +277,8 @@ async fn side_of_six_regions_that_lacks_partitions_names_them_and_takes_writes()
     let cluster = start_in_regions(6, 6).await;
     let clients = [cluster.connect_client(0).await, cluster.connect_client(5).await];
     insert_baskets(&clients[0], 0..10).await;
+    // The digests are also equal between two pushes.
+    query_rows(&clients[0], "CALL rumordb.wait_until_visible()").await;
     let partitions = cluster.wait_until_converged().await;
 
     cluster.partition_network(&[0, 1]).await;

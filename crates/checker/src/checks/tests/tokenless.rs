@@ -135,6 +135,23 @@ fn finds_failure_of_a_client_whose_writes_are_reachable() {
 }
 
 #[test]
+fn finds_refused_ddl_of_a_client_without_unreachable_writes() {
+    let silent_writer_error = "cannot change definitions: no answer from n0";
+    let deferral_error = "cannot change definitions: the session depends on a write";
+    for error in [silent_writer_error, deferral_error] {
+        assert_planted(&[QueryAvailability], |history, is_bad| {
+            add_basket(history, if is_bad { OTHER_POOL } else { FIRST_CONNECTION }, 0, 1);
+            history.operations.last_mut().unwrap().notices =
+                vec!["other clients will see the write only after those at n3".into()];
+            add_fault(history, FaultKind::Partition, &[0, 3]);
+            let write = Write::Table { id: 7, step: TableStep::Create };
+            add_write(history, SECOND_CONNECTION, 1, write).outcome =
+                build_failure("58R01", &format!("{error}; SET rumordb.session_token = ''"));
+        });
+    }
+}
+
+#[test]
 fn finds_failure_after_the_kill_of_a_writer_and_of_a_node_that_is_not_its_mirror() {
     assert_planted(&[QueryAvailability], |history, is_bad| {
         add_basket(history, FIRST_CONNECTION, 0, 1);
