@@ -12,6 +12,7 @@ mod stored_table;
 #[cfg(test)]
 mod tests;
 mod usage;
+mod work_table;
 
 pub use distribute::Thresholds;
 pub use engine::{QueryEngine, QueryOutput, QueryRequest};

@@ -32,6 +32,7 @@ use crate::rewrite::{
     materialize_shared_groups, remove_needless_distincts, rewrite_plan, separate_distinct_counts,
 };
 use crate::stored_table::{contains_node, reads_stored_table};
+use crate::work_table::plan_with_work_table_copies;
 
 /// The result of planning.
 pub(crate) struct PlannedStages {
@@ -196,7 +197,9 @@ impl Coordinator for QueryPlanner {
     }
 
     fn plan_locally(&self, plan: &LogicalPlan) -> Result<Arc<dyn ExecutionPlan>> {
-        self.wait_for(self.session.query_planner().create_physical_plan(plan, &self.session))
+        plan_with_work_table_copies(plan, |plan| {
+            self.wait_for(self.session.query_planner().create_physical_plan(plan, &self.session))
+        })
     }
 }
 

@@ -68,7 +68,9 @@ pub use planning::{
     plan_query,
 };
 pub use session::build_session_state;
-pub use shared_plans::{find_root_aggregate, is_nondeterministic, stabilize_shared_plans};
+pub use shared_plans::{
+    count_work_table_scans, find_root_aggregate, is_nondeterministic, stabilize_shared_plans,
+};
 pub use signed_zero::may_distinguish_zeros;
 pub use sql_type::{convert_sql_type, find_column_type};
 pub use text::array::{parse_elements, quote_element};

@@ -10,7 +10,9 @@ use std::collections::HashMap;
 use datafusion::common::Result;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::logical_expr::expr::AggregateFunction;
-use datafusion::logical_expr::{Aggregate, Expr, ExprSchemable, LogicalPlan, LogicalPlanBuilder};
+use datafusion::logical_expr::{
+    Aggregate, Expr, ExprSchemable, LogicalPlan, LogicalPlanBuilder, RecursiveQuery,
+};
 use rumordb_types::SqlError;
 
 use crate::binder::is_uncorrelated;
@@ -26,10 +28,41 @@ pub fn stabilize_shared_plans(
     if counts.is_empty() {
         return Ok(plan);
     }
+    plan.apply_with_subqueries(reject_unstable_copies)?;
     let replacements = counts.into_keys().map(|node| (node, None)).collect();
     let mut stabilizer = Stabilizer { materialize, replacements, row_limits: HashMap::new() };
     stabilizer.collect_row_limits(&plan, None)?;
     Ok(stabilizer.rewrite_node(plan)?.data)
+}
+
+/// Returns how many scans in the recursive term of `query` read its work table.
+pub fn count_work_table_scans(query: &RecursiveQuery) -> usize {
+    count_scans(&query.recursive_term, &query.name)
+}
+
+fn count_scans(plan: &LogicalPlan, table_name: &str) -> usize {
+    let mut count = 0;
+    let _ = plan.apply_with_subqueries(|node| {
+        count += usize::from(
+            matches!(node, LogicalPlan::TableScan(scan) if scan.table_name.table() == table_name),
+        );
+        Ok(TreeNodeRecursion::Continue)
+    });
+    count
+}
+
+/// Fails if the recursive term of `node` has copies of an operator that must run once in each iteration.
+fn reject_unstable_copies(node: &LogicalPlan) -> Result<TreeNodeRecursion> {
+    if let LogicalPlan::RecursiveQuery(query) = node
+        && count_unstable_nodes(&query.recursive_term).iter().any(|(part, count)| {
+            *count > 1 && must_run_once(part) && count_scans(part, &query.name) > 0
+        })
+    {
+        return Err(wrap_error(SqlError::unsupported(
+            "a second use of rows that a recursive term computes with LIMIT, a volatile function or a floating-point aggregate",
+        )));
+    }
+    Ok(TreeNodeRecursion::Continue)
 }
 
 /// Returns the aggregate that has one group for each row of `plan`, with only projections above it.

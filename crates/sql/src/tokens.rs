@@ -327,13 +327,8 @@ impl Rewriter<'_> {
             self.complete_view_options(start);
         } else if self.has_phrase(previous, "using") && self.has_phrase(end + 1, "as") {
             self.move_join_alias(start, end);
-        } else if (self.starts_values_query(start) || self.has_phrase(start + 1, "with"))
-            && end > start
-            && !self.has_word(end + 1, &QUERY_CONTINUATIONS)
-            && [2, 4].iter().any(|&offset| self.has_phrase(start.wrapping_sub(offset), "into"))
-        {
-            // In `INSERT INTO [schema.]table (VALUES (1))` or `(WITH ...)`, the parser expects column names.
-            self.deletions.extend([start, end]);
+        } else if let Some(query_start) = self.find_misread_insert_query(start) {
+            self.expose_insert_query(start, query_start);
         } else if self.is_misread_subquery(start) {
             self.replace_range(
                 start + 1..start + 1,
@@ -457,6 +452,37 @@ impl Rewriter<'_> {
             && !self.has_word(start.wrapping_sub(2), &QUERY_CONTINUATIONS)
             && self.tokens.get(start + 1) == Some(&Token::LParen)
             && self.has_word(self.group_ends[start + 1] + 1, &QUERY_CONTINUATIONS)
+    }
+
+    /// In `INSERT INTO table (VALUES (1))` or `(WITH ...)`, the parser expects column names. If the
+    /// parenthesis at `start` opens such a query, returns the index of its innermost parenthesis.
+    fn find_misread_insert_query(&self, start: usize) -> Option<usize> {
+        let mut name = start.checked_sub(1)?;
+        if self.has_phrase(name.wrapping_sub(1), "as") {
+            name = name.checked_sub(2)?;
+        }
+        while self.tokens.get(name.wrapping_sub(1)) == Some(&Token::Period) {
+            name = name.checked_sub(2)?;
+        }
+        self.has_phrase(name.wrapping_sub(2), "insert into").then_some(())?;
+        let depth =
+            self.tokens[start..].iter().take_while(|token| **token == Token::LParen).count();
+        let query_start = start + depth.checked_sub(1)?;
+        let is_query =
+            self.starts_values_query(query_start) || self.has_phrase(query_start + 1, "with");
+        (is_query && self.group_ends[start] > start).then_some(query_start)
+    }
+
+    /// Makes the query of an `INSERT` begin with a keyword. Its parentheses open at `start..=query_start`.
+    fn expose_insert_query(&mut self, start: usize, query_start: usize) {
+        let pairs =
+            (start..=query_start).map(|index| [index, self.group_ends[index]]).collect_vec();
+        if pairs.iter().any(|[_, end]| self.has_word(end + 1, &QUERY_CONTINUATIONS)) {
+            let prefix = [Token::make_keyword("SELECT"), Token::Mul, Token::make_keyword("FROM")];
+            self.replace_range(start..start, prefix);
+        } else {
+            self.deletions.extend(pairs.into_iter().flatten());
+        }
     }
 
     /// Returns whether `VALUES (` follows the parenthesis at `start`.

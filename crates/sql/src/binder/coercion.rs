@@ -82,6 +82,10 @@ pub(super) fn find_common_type(left: SqlType, right: SqlType) -> Option<SqlType>
         ) => SqlType::Array(
             find_common_type(SqlType::Scalar(left), SqlType::Scalar(right))?.to_column_type(),
         ),
+        (SqlType::Array(Text), SqlType::Array(Varchar { .. })) => left,
+        (SqlType::Array(Varchar { .. }), SqlType::Array(Text | Varchar { .. })) => {
+            SqlType::Array(Varchar { max_length: None })
+        }
         _ if left_category != right_category => return None,
         _ if left_category == Category::Character => TEXT,
         (SqlType::Catalog(_), SqlType::Catalog(_)) => left.to_base_type(),

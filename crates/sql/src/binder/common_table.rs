@@ -111,18 +111,19 @@ pub(super) fn reads_common_table(node: &impl ast::Visit, scope: &Scope) -> bool 
 
 /// Returns whether the name of `table`, whose definition has `scope`, occurs twice outside that definition.
 fn has_several_references(table: &ast::Cte, scope: &Scope) -> bool {
-    let table_name = normalize_identifier(&table.alias.name);
-    let count_references = |query: &ast::Query| {
-        let mut count = 0;
-        let _ = ast::visit_relations(query, |name| {
-            if let [ast::ObjectNamePart::Identifier(name)] = &name.0[..] {
-                count += usize::from(normalize_identifier(name) == table_name);
-            }
-            ControlFlow::<()>::Continue(())
-        });
-        count
-    };
-    scope
-        .defining_query
-        .is_some_and(|query| count_references(query) > count_references(&table.query) + 1)
+    scope.defining_query.is_some_and(|query| {
+        count_references(table, query) > count_references(table, &table.query) + 1
+    })
+}
+
+/// Returns how many table names in `query` equal that of `table`.
+pub(super) fn count_references(table: &ast::Cte, query: &ast::Query) -> usize {
+    let (table_name, mut count) = (normalize_identifier(&table.alias.name), 0);
+    let _ = ast::visit_relations(query, |name| {
+        if let [ast::ObjectNamePart::Identifier(name)] = &name.0[..] {
+            count += usize::from(normalize_identifier(name) == table_name);
+        }
+        ControlFlow::<()>::Continue(())
+    });
+    count
 }

@@ -8,13 +8,16 @@ use datafusion::catalog::cte_worktable::CteWorkTable;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{Column, Result};
 use datafusion::datasource::provider_as_source;
+use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::{
-    Expr, Join, JoinType, LogicalPlan, LogicalPlanBuilder, RecursiveQuery,
+    Distinct, Expr, Join, JoinType, LogicalPlan, LogicalPlanBuilder, RecursiveQuery,
 };
 use itertools::Itertools;
 
 use super::decorrelation::is_uncorrelated;
+use super::domain::add_partition_keys;
 use super::refuse;
+use crate::count_work_table_scans;
 
 /// Returns `query` with the first term `initial`, whose last columns are `keys`. Each row of the
 /// recursive term gets the keys of the row that it derives from.
@@ -25,6 +28,9 @@ pub(super) fn add_recursion_keys(
 ) -> Result<LogicalPlan> {
     if !is_uncorrelated(&query.recursive_term) {
         return refuse("an outer column in the recursive term of a WITH query");
+    }
+    if count_work_table_scans(query) > 1 {
+        return refuse("a correlated recursion that reads its previous rows twice");
     }
     let fields = initial.schema().fields();
     let key_fields = fields[fields.len() - keys.len()..].iter();
@@ -48,8 +54,24 @@ pub(super) fn add_recursion_keys(
                     )?
                     .build()?
             }
-            LogicalPlan::Filter(_) | LogicalPlan::Join(Join { join_type: JoinType::Inner, .. }) => {
+            LogicalPlan::Join(Join { join_type, ref left, .. })
+                if join_type == JoinType::Inner
+                    || join_type
+                        == if has_keys(&&**left) { JoinType::Left } else { JoinType::Right } =>
+            {
                 node.recompute_schema()?
+            }
+            LogicalPlan::Filter(_) | LogicalPlan::Distinct(Distinct::All(_)) => {
+                node.recompute_schema()?
+            }
+            LogicalPlan::Window(ref window) => {
+                let names = NamePreserver::new(&node);
+                let calls = window.window_expr.iter().map(|call| {
+                    Ok(names.save(call).restore(add_partition_keys(call.clone(), keys)?))
+                });
+                LogicalPlanBuilder::new_from_arc(window.input.clone())
+                    .window(calls.collect::<Result<Vec<_>>>()?)?
+                    .build()?
             }
             _ => return refuse(format_args!("a correlated recursion with {}", node.display())),
         }))

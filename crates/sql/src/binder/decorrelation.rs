@@ -23,6 +23,7 @@ use rumordb_types::SqlState;
 
 use super::domain::{Domain, list_outer_columns};
 use super::grouping::{refer_to_output, replace_subexpressions};
+use super::inherited_order::limit_rows;
 use super::lateral_filters::LateralFilterPushdown;
 use super::outer_floats::append_columns;
 use super::subquery_guards::guard_subqueries;
@@ -183,7 +184,12 @@ impl Binder<'_> {
             if !values.contains_key(&key) {
                 let (plan, texts) =
                     self.encode_outer_floats(&subquery.subquery, source.schema())?;
-                let source = append_columns(add_filter(source.clone(), guard.cloned())?, &texts)?;
+                let mut source = add_filter(source.clone(), guard.cloned())?;
+                // The guard becomes a join, below which the subquery's conditions must not move.
+                if guard.is_some_and(has_subquery) {
+                    source = limit_rows(source, 0, None)?;
+                }
+                let source = append_columns(source, &texts)?;
                 let mut domain = Domain::new(self, &source, &plan);
                 domain.outer_columns.extend(row_number.clone());
                 let outer_rows = append_columns(std::mem::take(input), &texts)?;
@@ -424,23 +430,46 @@ fn has_correlated_volatile_call(plan: &LogicalPlan) -> bool {
 /// DataFusion's rewrite would also evaluate it for the rows that match no outer row.
 pub(super) fn has_fallible_output(plan: &LogicalPlan) -> bool {
     let (LogicalPlan::Projection(_) | LogicalPlan::Aggregate(_)) = plan else { return false };
-    has_fallible_output(plan.inputs()[0]) || can_fail_on_correlated_rows(plan)
+    let input = plan.inputs()[0];
+    has_fallible_output(input)
+        || !list_fallible_operations(plan).is_empty() && !is_uncorrelated(input)
 }
 
 /// Returns whether `expression` is a subquery with a domain, for some values of which it can fail.
 pub(super) fn has_fallible_domain(expression: &Expr) -> bool {
-    find_complex_subquery(expression).is_some_and(|found| {
-        found.subquery.exists(|node| Ok(can_fail_on_correlated_rows(node))).unwrap_or(true)
-    })
+    find_complex_subquery(expression).is_some_and(|found| can_subquery_fail(&found.subquery))
 }
 
-/// Returns whether the root of `plan` has one input, which is correlated, and an expression that can fail.
-fn can_fail_on_correlated_rows(plan: &LogicalPlan) -> bool {
-    let [input] = plan.inputs()[..] else { return false };
-    let is_fallible =
-        |part: &Expr| Ok(can_operation_fail(part, input.schema()) && !is_average(part, input));
-    plan.expressions().iter().any(|output| output.exists(is_fallible).unwrap_or(true))
-        && !is_uncorrelated(input)
+/// Returns whether the subquery `plan` can fail for some outer rows and succeed for others.
+pub(super) fn can_subquery_fail(plan: &LogicalPlan) -> bool {
+    use TreeNodeRecursion::{Continue, Stop};
+    let search = plan.apply_with_subqueries(|node| {
+        let is_correlated = |operation: &Expr| {
+            operation.contains_outer()
+                || needs_join(operation)
+                || !node.inputs().into_iter().all(is_uncorrelated)
+        };
+        Ok(if list_fallible_operations(node).iter().any(is_correlated) { Stop } else { Continue })
+    });
+    !matches!(search, Ok(Continue)) && !is_uncorrelated(plan)
+}
+
+/// Returns the outermost operations that can fail in the expressions of the root of `plan`.
+pub(super) fn list_fallible_operations(plan: &LogicalPlan) -> Vec<Expr> {
+    let (inputs, mut operations) = (plan.inputs(), Vec::new());
+    let schema = merge_schema(&inputs);
+    let _ = plan.apply_expressions(|expression| {
+        expression.apply(|part| {
+            if !can_operation_fail(part, &schema)
+                || inputs.first().is_some_and(|input| is_average(part, input))
+            {
+                return Ok(TreeNodeRecursion::Continue);
+            }
+            operations.push(part.clone());
+            Ok(TreeNodeRecursion::Jump)
+        })
+    });
+    operations
 }
 
 /// Returns whether `expression` divides a sum of the aggregate `input` by the count of the same values.

@@ -474,7 +474,7 @@ impl<'a> Domain<'a> {
     }
 }
 
-fn add_partition_keys(call: Expr, keys: &[Column]) -> Result<Expr> {
+pub(super) fn add_partition_keys(call: Expr, keys: &[Column]) -> Result<Expr> {
     let partitioned = call.transform_down(|mut part| {
         if let Expr::WindowFunction(window) = &mut part {
             window.params.partition_by.extend(chain_columns([], keys));

@@ -20,6 +20,7 @@ mod from_clause;
 mod function_call;
 mod group_keys;
 mod grouping;
+mod guard_condition;
 mod inherited_order;
 mod key_subquery;
 mod lateral_filters;

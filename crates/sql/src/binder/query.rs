@@ -38,26 +38,7 @@ impl Binder<'_> {
         if !query.locks.is_empty() {
             return refuse("FOR UPDATE or FOR SHARE");
         }
-        let (common_tables, is_recursive) = query
-            .with
-            .as_ref()
-            .map_or((&[][..], false), |with| (&with.cte_tables[..], with.recursive));
-        if common_tables.iter().any(|table| {
-            matches!(
-                *table.query.body,
-                SetExpr::Insert(_) | SetExpr::Update(_) | SetExpr::Delete(_) | SetExpr::Merge(_)
-            )
-        }) {
-            return refuse("a data-modifying statement in WITH");
-        }
-        let scope = Scope {
-            parent: Some(parent),
-            common_tables,
-            defining_query: Some(query),
-            is_recursive,
-            returns_scales,
-            ..Scope::default()
-        };
+        let scope = open_query_scope(query, parent, returns_scales)?;
         if let Some(merged) = merge_outer_clauses(query) {
             return self.bind_query_with_scales(&merged, &scope, returns_scales);
         }
@@ -180,6 +161,32 @@ impl Binder<'_> {
     ) -> Result<Typed> {
         find_item(key, items)?.map_or_else(|| self.bind_expression(key, scope), Ok)
     }
+}
+
+/// Returns the scope of the body of `query`, which has its common table expressions.
+pub(super) fn open_query_scope<'a>(
+    query: &'a ast::Query,
+    parent: &'a Scope<'a>,
+    returns_scales: bool,
+) -> Result<Scope<'a>> {
+    let (common_tables, is_recursive) =
+        query.with.as_ref().map_or((&[][..], false), |with| (&with.cte_tables[..], with.recursive));
+    if common_tables.iter().any(|table| {
+        matches!(
+            *table.query.body,
+            SetExpr::Insert(_) | SetExpr::Update(_) | SetExpr::Delete(_) | SetExpr::Merge(_)
+        )
+    }) {
+        return refuse("a data-modifying statement in WITH");
+    }
+    Ok(Scope {
+        parent: Some(parent),
+        common_tables,
+        defining_query: Some(query),
+        is_recursive,
+        returns_scales,
+        ..Scope::default()
+    })
 }
 
 /// If `query` is a parenthesized query followed by `ORDER BY`, `LIMIT`, `OFFSET` or `FETCH`, returns

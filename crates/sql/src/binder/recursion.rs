@@ -13,6 +13,8 @@ use rumordb_types::schema::MAX_NUMERIC_PRECISION;
 use rumordb_types::{ColumnType, SqlState};
 
 use super::coercion::find_common_type;
+use super::common_table::count_references;
+use super::query::open_query_scope;
 use super::scope::{Relation, Scope};
 use super::typed::{SqlType, TEXT, Typed};
 use super::{Binder, fail, refuse};
@@ -44,7 +46,11 @@ impl Binder<'_> {
         {
             definition.reference_count += 1;
             return match &definition.work_table {
-                Some(work_table) if definition.reference_count == 1 => {
+                // One reference is bound again for each use of a `WITH` query that contains it.
+                Some(work_table)
+                    if definition.reference_count == 1
+                        || count_references(table, &table.query) == 1 =>
+                {
                     self.scan_work_table(work_table)
                 }
                 _ => {
@@ -67,16 +73,18 @@ impl Binder<'_> {
     }
 
     /// Returns `None` unless `query` is a union whose right term refers to the innermost definition.
+    #[recursive::recursive]
     fn bind_recursive_union(&self, query: &ast::Query, scope: &Scope) -> Result<Option<Relation>> {
-        let (
-            SetExpr::SetOperation { left, op: SetOperator::Union, set_quantifier, right },
-            None,
-            None,
-            None,
-            None,
-        ) = (&*query.body, &query.with, &query.order_by, &query.limit_clause, &query.fetch)
-        else {
+        if query.order_by.is_some() || query.limit_clause.is_some() || query.fetch.is_some() {
             return Ok(None);
+        }
+        let scope = &open_query_scope(query, scope, scope.returns_scales)?;
+        let (left, set_quantifier, right) = match &*query.body {
+            SetExpr::Query(inner) => return self.bind_recursive_union(inner, scope),
+            SetExpr::SetOperation { left, op: SetOperator::Union, set_quantifier, right } => {
+                (left, set_quantifier, right)
+            }
+            _ => return Ok(None),
         };
         let initial = self.bind_query_body(left, scope)?.apply_alias(None)?;
         let columns = initial
@@ -85,6 +93,7 @@ impl Binder<'_> {
             .map(|column| (column.name.clone(), widen_type(column.value.sql_type)));
         let mut work_table =
             WorkTable { name: self.create_name("work"), columns: columns.collect() };
+        let shared_table_count = self.shared_tables.borrow().len();
         let recursive = loop {
             let Some(recursive) = self.bind_recursive_term(right, &work_table, scope)? else {
                 return Ok(None);
@@ -92,6 +101,8 @@ impl Binder<'_> {
             if !adapt_numeric_types(&mut work_table, &recursive)? {
                 break recursive;
             }
+            // These can have read the work table with its former types.
+            self.shared_tables.borrow_mut().truncate(shared_table_count);
         };
         let is_distinct = *set_quantifier != SetQuantifier::All;
         if is_distinct && work_table.columns.iter().any(|column| column.1.needs_comparison_key()) {

@@ -44,7 +44,7 @@ pub(super) fn find_scalar_query(expression: &Expr) -> Option<&LogicalPlan> {
     subquery.subquery.inputs().first()?.inputs().first().copied()
 }
 
-fn build_exists(plan: LogicalPlan, is_negated: bool) -> Expr {
+pub(super) fn build_exists(plan: LogicalPlan, is_negated: bool) -> Expr {
     Expr::Exists(Exists::new(build_subquery(plan), is_negated))
 }
 

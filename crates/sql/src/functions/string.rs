@@ -9,6 +9,7 @@ use uuid::Uuid as RandomUuid;
 
 use super::builtin::{Arguments, declare_builtins};
 use super::result_size::ResultSize;
+use crate::text::parse_escaped_bytes;
 
 declare_builtins! {
     ascii(Text) -> Integer = DataFusion("ascii");
@@ -80,8 +81,21 @@ fn encode_bytes(row: &Arguments) -> SqlResult<Value> {
         "base64" => Ok(Value::Text(
             row.get_bytes(0).chunks(BASE64_LINE_BYTE_COUNT).map(encode_line).collect(),
         )),
-        other => Err(SqlError::unsupported(format_args!("the encoding \"{other}\""))),
+        "escape" => Ok(Value::Text(row.get_bytes(0).iter().copied().map(escape_byte).collect())),
+        other => Err(build_encoding_error(other)),
     }
+}
+
+fn escape_byte(byte: u8) -> String {
+    match byte {
+        0 | 0x80.. => format!("\\{byte:03o}"),
+        b'\\' => r"\\".into(),
+        _ => char::from(byte).into(),
+    }
+}
+
+fn build_encoding_error(name: &str) -> SqlError {
+    SqlError::new(SqlState::INVALID_PARAMETER_VALUE, format!("unrecognized encoding: \"{name}\""))
 }
 
 fn decode_text(row: &Arguments) -> SqlResult<Value> {
@@ -97,7 +111,13 @@ fn decode_text(row: &Arguments) -> SqlResult<Value> {
             parts.map(hex::decode).flatten_ok().try_collect().map_err(|error| error.to_string())
         }
         "base64" => BASE64.decode(parts.collect::<String>()).map_err(|error| error.to_string()),
-        other => return Err(SqlError::unsupported(format_args!("the encoding \"{other}\""))),
+        "escape" => {
+            return parse_escaped_bytes(row.get_text(0)).map(Value::Bytes).ok_or_else(|| {
+                let message = "invalid escape data: a backslash must precede a backslash or three octal digits";
+                SqlError::new(SqlState::INVALID_TEXT_REPRESENTATION, message)
+            });
+        }
+        other => return Err(build_encoding_error(other)),
     };
     bytes.map(Value::Bytes).map_err(|reason| {
         SqlError::new(SqlState::INVALID_PARAMETER_VALUE, format!("invalid {format} data: {reason}"))

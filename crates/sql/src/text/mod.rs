@@ -212,6 +212,11 @@ fn parse_bytea(text: &str) -> Option<Vec<u8>> {
     if let Some(digits) = text.strip_prefix("\\x") {
         return hex::decode(digits.split_ascii_whitespace().collect::<String>()).ok();
     }
+    parse_escaped_bytes(text)
+}
+
+/// Parses the `escape` format of a BYTEA.
+pub(crate) fn parse_escaped_bytes(text: &str) -> Option<Vec<u8>> {
     let (mut bytes, mut rest) = (Vec::new(), text.as_bytes());
     loop {
         let (byte, tail) = match rest {
