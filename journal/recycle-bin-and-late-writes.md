@@ -33,6 +33,7 @@ Late writes are derived by replay, like every other conflict. So they need no me
 | A conflict and its copy are both in a cut | The search of a retired generation omits the ids that the archive has. That also resumes an interrupted copy. | One commit for all copies is the old size limit. |
 | The name of a recycled table | `system.recycled_<id>`, because that schema is reserved. | A schema `recycle_bin` may exist already. `UNDROP` is one more change of a name that can race. |
 | Its definition and owner | Those at the removal. | The current ones would show old rows to a new owner, and hide a column that a faulty migration has dropped. |
+| When is space short? | When it is not *ample* beside the bin, by the rule that erasures use. The oldest tables go first, at a confirmed frontier. | Only on a full disk, as first landed: the reload of a table that takes half of the disk then fails with `53100` before the purge starts, and empties the whole bin. |
 | An entry of b7bc9374 ends the same generation | It discards its own rows, and the others are conflicts. | Discarding both cuts loses the conflicts that only the new side had. |
 
 A first draft dropped the retirement from the catalog when such an old entry arrived. The discarded set could then shrink with the order of arrival, after a replica had acted on
@@ -42,7 +43,9 @@ it. The catalog now keeps both, and the set only grows.
 
 - A rotation lists the late rows that the copy has too. Seven test functions that expected no conflict now expect exactly the late row.
 - `system.conflicts` reads the commit index of a renamed table that has deletions or is retired, and replays all keys of a generation whose removal is late.
-- A dropped table holds its disk space for a day.
+- A dropped table holds its disk space for a day. Segments under 64 KiB stay in memory, so the bin is also limited to a sixteenth of that.
+- The first version resolved the definition of each retired generation in every copy of the catalog, and failed the test that 200 dropped tables of 60 columns retain under 30 MiB.
+  It now shares the entries of the table, and resolves them at the first read.
 
 ## Checks
 

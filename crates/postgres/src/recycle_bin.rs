@@ -3,6 +3,7 @@
 //! One replica of each partition first copies the conflicts that the purge would remove, in as many
 //! commits as they need. The purge depends on those commits, so no cut lacks a conflict.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -21,20 +22,28 @@ use rumordb_types::{
 use crate::conflict_copies::{CONCURRENT_PARTITION_COUNT, commit_local_copies};
 use crate::node::Node;
 use crate::purge::{PurgeFrontier, PurgeJob, Urgency, run_purge_jobs};
-use crate::system::{fetch_time_reports, get_node_name, request_conflict_copies};
+use crate::system::{
+    fetch_excess_generations, fetch_time_reports, get_node_name, request_conflict_copies,
+};
 
 /// The number of generations in one purge, which keeps its commit small.
 const JOB_GENERATION_COUNT: usize = 1024;
-/// How long a statement waits for the members to confirm its purge, while all are up and otherwise.
+/// How long a statement waits for the members to confirm its purge.
 const STATEMENT_TIMEOUT: Duration = Duration::from_secs(10);
-const OUTAGE_STATEMENT_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// Returns the purges of the whole recycle bin. Those of recent generations are optional.
+/// Returns the purges of the whole recycle bin. Those of recent generations are optional while space is ample.
 pub async fn list_purge_jobs(node: &Arc<Node>) -> Vec<PurgeJob> {
     let (replication, storage) = (&node.replication, node.replication.get_storage());
     let (catalog, period) = (storage.get_catalog(), storage.get_recycle_bin_period());
+    if catalog.list_retired_generations().next().is_none() {
+        return Vec::new();
+    }
+    // The wall clock of a removal's node may have been behind. The cluster clock is not, but it can jump.
+    let cluster_time = replication.get_cluster_time().0;
     let is_due = |retired: &RetiredGeneration, now: u64| {
-        Duration::from_micros(now.saturating_sub(retired.unix_microseconds)) >= period
+        let wall_age = now.saturating_sub(retired.unix_microseconds);
+        let cluster_age = cluster_time.saturating_sub(retired.cut.timestamp.0);
+        Duration::from_micros(wall_age.min(cluster_age)) >= period
     };
     let mut now = SystemClock.get_unix_microseconds();
     // One clock that is ahead must not empty the bin.
@@ -43,8 +52,11 @@ pub async fn list_purge_jobs(node: &Arc<Node>) -> Vec<PurgeJob> {
         let node_count = replication.list_node_states().len();
         now = TimeReport::find_majority_time(&reports, node_count).unwrap_or(0);
     }
-    let (due, recent) =
-        catalog.list_retired_generations().cloned().partition(|retired| is_due(retired, now));
+    let excess_ids = fetch_excess_generations(replication).await;
+    let (due, recent) = catalog
+        .list_retired_generations()
+        .cloned()
+        .partition(|retired| is_due(retired, now) || excess_ids.contains(&retired.id));
     let groups = [(due, Urgency::Due), (recent, Urgency::Optional)].into_iter();
     groups.flat_map(|(group, urgency)| build_jobs(node, group, urgency, &Arc::default())).collect()
 }
@@ -57,11 +69,16 @@ pub async fn purge_generations(
     urgency: Urgency,
 ) -> (Cut, SqlResult<()>) {
     let (replication, token) = (&node.replication, Arc::default());
-    let has_outage =
-        replication.list_node_states().iter().any(|(_, state)| *state == NodeState::Down);
-    let timeout = if has_outage { OUTAGE_STATEMENT_TIMEOUT } else { STATEMENT_TIMEOUT };
-    let jobs = build_jobs(node, generations.clone(), urgency, &token);
-    let result = run_purge_jobs(node, jobs, timeout).await.and_then(|blocking_nodes| {
+    let states = replication.list_node_states().into_iter();
+    let down_nodes: BTreeSet<_> =
+        states.filter(|(_, state)| *state == NodeState::Down).map(|(id, _)| id).collect();
+    let result = if urgency == Urgency::Due && !down_nodes.is_empty() {
+        Ok(down_nodes)
+    } else {
+        let jobs = build_jobs(node, generations.clone(), urgency, &token);
+        run_purge_jobs(node, jobs, STATEMENT_TIMEOUT).await
+    };
+    let result = result.and_then(|blocking_nodes| {
         let catalog = replication.get_storage().get_catalog();
         if blocking_nodes.is_empty()
             || generations.iter().all(|retired| catalog.is_purged(retired.id))

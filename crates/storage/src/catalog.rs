@@ -155,7 +155,9 @@ impl Catalog {
 
     /// Returns the table, the view or the retired generation with the full name `name`.
     pub fn find_relation(&self, name: &str) -> Option<&Arc<CatalogTable>> {
-        self.find_retired_relation(name).map(|retired| &retired.relation).or(self.tables.get(name))
+        self.find_retired_relation(name)
+            .map(|retired| retired.get_relation())
+            .or(self.tables.get(name))
     }
 
     /// Returns the table or the view called `name` in `schema`.

@@ -1,12 +1,57 @@
-//! Lets `VACUUM` wait until the rows of purged generations have left the files.
+//! The space of retired generations: which are purged early, and when their rows have left the files.
 
+use std::collections::BTreeMap;
 use std::sync::atomic::Ordering;
 
+use rumordb_types::TableId;
+
+use crate::disk_space::is_space_ample;
 use crate::replica::Table;
 use crate::state::State;
 use crate::storage::Storage;
 
+/// The memory of the recycle bin is limited to the capacity of the caches, divided by this.
+const MEMORY_DIVISOR: u64 = 4;
+/// An estimate of the memory of an open segment without its rows.
+const SEGMENT_MEMORY_BYTE_COUNT: u64 = 4 << 10;
+
 impl Storage {
+    /// Returns the oldest generations of the recycle bin, until the disk has ample space beside the others,
+    /// and those fit their share of memory. A small segment has no file, and stays in memory.
+    pub fn list_excess_generations(&self) -> Vec<TableId> {
+        let (mut space, state) = (self.files.measure_space(), self.state.load());
+        let (mut sizes, mut purged_size) = (BTreeMap::<_, (u64, u64)>::new(), 0);
+        for (_, table) in state.list_tables() {
+            let id = table.schema.id;
+            let byte_counts = table.segments.iter().map(|segment| segment.get_byte_count());
+            if let Some(retired) = state.catalog.find_retired_generation(id) {
+                let (disk, memory) = sizes.entry((retired.cut.timestamp, id)).or_default();
+                for byte_count in byte_counts {
+                    let is_embedded = !self.files.needs_file(byte_count);
+                    *disk += byte_count;
+                    *memory += SEGMENT_MEMORY_BYTE_COUNT + u64::from(is_embedded) * byte_count;
+                }
+            } else if state.has_purged_rows(table) {
+                purged_size += byte_counts.sum::<u64>();
+            }
+        }
+        space.iter_mut().for_each(|space| space.free_byte_count += purged_size);
+        let mut disk_size: u64 = sizes.values().map(|(disk, _)| disk).sum();
+        let mut memory_size: u64 = sizes.values().map(|(_, memory)| memory).sum();
+        let mut ids = Vec::new();
+        for ((_, id), (disk, memory)) in sizes {
+            if space.is_none_or(|space| is_space_ample(space, disk_size))
+                && memory_size <= self.options.cache_byte_count as u64 / MEMORY_DIVISOR
+            {
+                break;
+            }
+            (disk_size, memory_size) = (disk_size - disk, memory_size - memory);
+            space.iter_mut().for_each(|space| space.free_byte_count += disk);
+            ids.push(id);
+        }
+        ids
+    }
+
     /// Lets maintenance discard the purged generations without the usual delay, and returns whether their
     /// rows have left all segments. The files then go with the checkpoint that an erasure waits for.
     pub(crate) fn expedite_discards(&self) -> bool {

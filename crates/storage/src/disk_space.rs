@@ -1,6 +1,6 @@
 //! Keeps replicated rows from filling the disk, and lets a `DROP` free a disk that is nearly full.
 //!
-//! The files of a dropped table go only after a checkpoint, which must write. So a replica refuses rows
+//! The files of a purged table go only after a checkpoint, which must write. So a replica refuses rows
 //! that would leave less than half of the reserve, and fetches them again once there is room. Close to
 //! that limit it also keeps the next checkpoint small: large segments stay in the log, and the others
 //! are copied early.
@@ -96,8 +96,8 @@ impl Storage {
     }
 }
 
-/// Returns whether `byte_count` bytes of a log or of replaced segments can wait for the usual checkpoint.
-fn is_space_ample(space: DiskSpace, byte_count: u64) -> bool {
+/// Returns whether `byte_count` bytes of a log, of replaced segments or of the recycle bin can wait for their usual removal.
+pub(crate) fn is_space_ample(space: DiskSpace, byte_count: u64) -> bool {
     space.free_byte_count >= AMPLE_RESERVE_COUNT * space.compute_reserve() + 2 * byte_count
 }
 

@@ -24,10 +24,10 @@ impl Session {
         self.check_catalog_is_received()?;
         let sizes = TableSizes::fetch_sizes(&self.node.replication).await.ok();
         let build_row = |retired: Arc<RetiredGeneration>| {
-            let size = sizes.as_ref().map(|sizes| sizes.get_size(&retired.relation));
+            let size = sizes.as_ref().map(|sizes| sizes.get_size(retired.get_relation()));
             let counts = [size.map(|size| size.row_count), size.map(|size| size.byte_count)];
             let mut row = vec![
-                Value::Text(retired.relation.name.clone()),
+                Value::Text(retired.get_relation().name.clone()),
                 Value::Text(retired.table_name.clone()),
                 Value::Text(if retired.is_truncated { "TRUNCATE" } else { "DROP TABLE" }.into()),
                 Value::Integer(retired.unix_microseconds as i64),
@@ -58,7 +58,7 @@ impl Session {
                 build_undefined_table_error(&name)
                     .with_hint("PURGE takes a recycled_name of system.recycle_bin, or that table.")
             })?;
-            self.require_ownership(&retired.relation)?;
+            self.require_ownership(retired.get_relation())?;
             generations.push(retired.clone());
         }
         let generations = generations.into_iter().unique_by(|retired| retired.id).collect();
@@ -101,7 +101,8 @@ impl Session {
     fn list_own_generations(&self) -> Vec<Arc<RetiredGeneration>> {
         let catalog = self.get_catalog();
         let generations = catalog.list_retired_generations();
-        let owned = generations.filter(|retired| self.require_ownership(&retired.relation).is_ok());
+        let owned =
+            generations.filter(|retired| self.require_ownership(retired.get_relation()).is_ok());
         owned.cloned().sorted_by_key(|retired| retired.cut.timestamp).collect()
     }
 }

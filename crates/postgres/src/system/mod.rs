@@ -20,10 +20,10 @@ pub use pg_catalog::{CatalogRows, PgTable};
 pub use remote::{
     AcknowledgedCommits, cancel_abandoned_queries, cancel_queries, confirm_ddl, confirm_expiries,
     expedite_erasure, fetch_acknowledged_commits, fetch_catalog_entries, fetch_catalog_version,
-    fetch_deferred_commits, fetch_erasure_needs, fetch_peer_catalog, fetch_time_reports,
-    fetch_write_summary, has_full_disk, list_blocked_commits, list_connections, list_history,
-    list_queries, list_resources, list_stored_replicas, register_service, request_conflict_copies,
-    request_erasure_preparation, request_void_discard, signal_connection,
+    fetch_deferred_commits, fetch_erasure_needs, fetch_excess_generations, fetch_peer_catalog,
+    fetch_time_reports, fetch_write_summary, has_full_disk, list_blocked_commits, list_connections,
+    list_history, list_queries, list_resources, list_stored_replicas, register_service,
+    request_conflict_copies, request_erasure_preparation, request_void_discard, signal_connection,
 };
 pub use replication::{list_region_lags, list_replication_states};
 use rumordb_query::QueryUsage;

@@ -90,6 +90,7 @@ enum Request {
         cut_timeout: Duration,
     },
     CheckFullDisk,
+    ListExcessGenerations,
 }
 
 /// Answers the requests of this module at `node`.
@@ -400,6 +401,12 @@ pub(super) async fn fetch_conflict_page(
     call_replica(replication, node, &Request::ReadConflicts(request)).await
 }
 
+/// Returns the generations of the recycle bin for which a node that answers is short of disk space or memory.
+pub async fn fetch_excess_generations(replication: &Replication) -> BTreeSet<TableId> {
+    let responses = call_all_nodes::<Vec<_>>(replication, Request::ListExcessGenerations).await;
+    responses.into_iter().flat_map(|(_, ids)| ids).collect()
+}
+
 /// Lets the first of `nodes` that can do so run [`copy_local_conflicts`], and returns its result.
 pub async fn request_conflict_copies(
     replication: &Replication,
@@ -614,6 +621,9 @@ async fn answer_request(node: Weak<Node>, request: Bytes) -> SqlResult<Bytes> {
         Request::CheckMemoryPressure => {
             let usage = node.engine.get_executor().get_resource_usage();
             Ok(encode_message(&SqlResult::Ok(usage.memory_size > usage.memory_limit / 4)))
+        }
+        Request::ListExcessGenerations => {
+            read_storage(&replication, |storage| Ok(storage.list_excess_generations())).await
         }
         Request::CheckFullDisk => {
             read_storage(&replication, |storage| Ok(storage.is_disk_full())).await

@@ -15,6 +15,7 @@ mod many_conflicts;
 mod ownership;
 mod partitioned_ddl;
 mod protocol;
+mod recycle_bin;
 mod restarts;
 mod retention;
 mod statements;

@@ -2,6 +2,7 @@
 
 import os
 import shutil
+import time
 from pathlib import Path
 
 import pytest
@@ -221,6 +222,33 @@ def test_empty_disk_receives_the_recycled_rows_and_their_conflicts(start_cluster
     name = fetch_recycled_name(connection, "items")
     assert fetch_rows(connection, f"TABLE {name} ORDER BY 1") == ROWS
     assert fetch_lost_values(connection) == expected_conflicts
+
+
+def test_short_disk_space_purges_the_oldest_tables(start_cluster_with_small_disks):  # noqa: F811
+    """The disk has 64 MiB, and its reserve is 8 MiB. It does not become full."""
+    connection = start_cluster_with_small_disks(1, [0]).connect()
+    for index in range(12):
+        connection.execute("INSERT INTO blobs VALUES (%s, %b)", [index, os.urandom(1 << 20)])
+    connection.execute(SETUP)
+    connection.execute("TRUNCATE blobs")
+    connection.execute("TRUNCATE items")
+    wait_until(lambda: fetch_rows(connection, LISTING) == [("items", "TRUNCATE", 2)])
+    time.sleep(5)
+    assert fetch_rows(connection, LISTING) == [("items", "TRUNCATE", 2)]
+    assert fetch_lost_values(connection) == []
+
+
+def test_small_tables_beyond_the_share_of_memory_are_purged_oldest_first(start_cluster):
+    """The share is at most 16 MiB, and the tables have 24 MiB."""
+    connection = start_cluster(node_count=1, memory_mib=256).connect()
+    connection.execute("CREATE TABLE blobs (id int PRIMARY KEY, data bytea)")
+    for index in range(500):
+        connection.execute("INSERT INTO blobs VALUES (%s, %b)", [index, os.urandom(48 << 10)])
+        connection.execute("TRUNCATE blobs")
+    query = "SELECT recycled_name FROM system.recycle_bin ORDER BY removed_at"
+    wait_until(lambda: len(fetch_rows(connection, query)) < 340)
+    names = [name for (name,) in fetch_rows(connection, query)]
+    assert fetch_value(connection, f"SELECT id FROM {names[-100]}") == 400
 
 
 @pytest.mark.parametrize("is_node_down", [False, True], ids=["confirmed", "forced"])

@@ -6,7 +6,7 @@
 //!
 //! The entries of earlier releases, and those of temporary tables, discard these rows at once.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use itertools::Itertools;
@@ -16,7 +16,10 @@ use rumordb_types::{
 use serde::{Deserialize, Serialize};
 
 use super::entry::Entry;
-use super::{Catalog, CatalogTable, EntryCommit, RelationName, TEMPORARY_SCHEMA_PREFIX};
+use super::{
+    Catalog, CatalogTable, Creation, EntryCommit, RelationName, SchemaId, TEMPORARY_SCHEMA_PREFIX,
+    TableAlterations,
+};
 use crate::encoding::hash_to_integer;
 use crate::storage::Storage;
 
@@ -50,12 +53,22 @@ pub struct RetiredGeneration {
     pub is_truncated: bool,
     /// The wall time of that statement, in microseconds since the Unix epoch.
     pub unix_microseconds: u64,
-    /// The table by which queries read it. It has the columns and the owner of that time, and no grants.
-    pub relation: Arc<CatalogTable>,
     /// The commits that have retired it, and their dependencies.
     pub cut: Cut,
     /// The statements that have retired it. Several are concurrent.
     pub(crate) removals: Vec<Removal>,
+    definition: FormerTable,
+    /// A node has several copies of the catalog, and few generations are ever read.
+    relation: OnceLock<Arc<CatalogTable>>,
+}
+
+/// The entries of a table at its removal.
+#[derive(Clone, Debug)]
+struct FormerTable {
+    id: TableId,
+    creation: Arc<Creation>,
+    alterations: Option<Arc<TableAlterations>>,
+    schema_id: SchemaId,
 }
 
 /// One `DROP TABLE` or `TRUNCATE` of a [`RetiredGeneration`].
@@ -81,6 +94,26 @@ impl Retirement {
 }
 
 impl RetiredGeneration {
+    /// Returns the table by which queries read it. That has the columns and the owner of the time of its
+    /// removal, and no grants.
+    pub fn get_relation(&self) -> &Arc<CatalogTable> {
+        self.relation.get_or_init(|| {
+            let FormerTable { id, creation, alterations, schema_id } = &self.definition;
+            let alterations = alterations.iter().map(|all| (*id, all.clone())).collect();
+            let catalog = Catalog { alterations, ..Catalog::default() };
+            let mut relation = catalog.resolve_table(*id, creation).expect("the entry creates one");
+            let name = format!("{NAME_PREFIX}{:016x}", self.id.0);
+            relation.sql_name = RelationName::from_full_name("system", &name);
+            relation.schema_id = *schema_id;
+            relation.privilege_id = TableId(hash_to_integer(&("retired", self.id)));
+            relation.creation.join(&self.cut);
+            Arc::make_mut(&mut relation.schema).id = self.id;
+            relation.propagate_names();
+            relation.stored_schema = relation.schema.clone();
+            Arc::new(relation)
+        })
+    }
+
     /// Iterates over the commits that have retired it.
     pub fn list_commits(&self) -> impl Iterator<Item = CommitId> {
         self.removals.iter().filter_map(|removal| removal.commit)
@@ -98,7 +131,7 @@ impl RetiredGeneration {
 /// copies of their conflicts.
 pub fn build_generation_purge(generations: &[Arc<RetiredGeneration>]) -> Mutation {
     let build_entry = |retired: &Arc<RetiredGeneration>| Entry::PurgeGeneration {
-        table: retired.relation.original_id,
+        table: retired.definition.id,
         generation: retired.id,
         metadata: Metadata::default(),
     };
@@ -128,7 +161,8 @@ impl Catalog {
     /// Returns the generation in the recycle bin whose relation has the full name `name`.
     pub fn find_retired_relation(&self, name: &str) -> Option<&Arc<RetiredGeneration>> {
         let id = u64::from_str_radix(name.strip_prefix(NAME_PREFIX)?, 16).ok()?;
-        self.find_retired_generation(TableId(id)).filter(|retired| retired.relation.name == name)
+        self.find_retired_generation(TableId(id))
+            .filter(|retired| retired.get_relation().name == name)
     }
 
     /// Returns whether the generation `id` has been purged.
@@ -194,8 +228,7 @@ impl Catalog {
             return self.end_generation(id, seen);
         }
         let known = self.retired_generations.get(&id).map(|known| RetiredGeneration::clone(known));
-        let Some(mut retired) = known.or_else(|| self.describe_retirement(retirement, &commit.cut))
-        else {
+        let Some(mut retired) = known.or_else(|| self.describe_retirement(retirement)) else {
             // The creation of the table is void, so all its rows are conflicts.
             return self.end_generation(id, &VersionVector::default());
         };
@@ -212,26 +245,19 @@ impl Catalog {
         }
     }
 
-    fn describe_retirement(&self, retirement: &Retirement, cut: &Cut) -> Option<RetiredGeneration> {
-        let Retirement { table, generation: id, unix_microseconds, .. } = *retirement;
-        let mut relation = self.resolve_table(table, self.creations.get(&table)?)?;
-        let table_name = relation.name.clone();
-        relation.sql_name =
-            RelationName::from_full_name("system", &format!("{NAME_PREFIX}{:016x}", id.0));
-        relation.privilege_id = TableId(hash_to_integer(&("retired", id)));
-        relation.creation.join(cut);
-        (relation.indexes, relation.comments, relation.retention) = Default::default();
-        Arc::make_mut(&mut relation.schema).id = id;
-        relation.propagate_names();
-        relation.stored_schema = relation.schema.clone();
+    fn describe_retirement(&self, retirement: &Retirement) -> Option<RetiredGeneration> {
+        let (id, creation) = (retirement.table, self.creations.get(&retirement.table)?.clone());
+        let CatalogTable { name, schema_id, .. } = self.resolve_table(id, &creation)?;
+        let alterations = self.alterations.get(&id).cloned();
         Some(RetiredGeneration {
-            id,
-            table_name,
+            id: retirement.generation,
+            table_name: name,
             is_truncated: retirement.successor.is_some(),
-            unix_microseconds,
-            relation: Arc::new(relation),
+            unix_microseconds: retirement.unix_microseconds,
             cut: Cut::default(),
             removals: Vec::new(),
+            definition: FormerTable { id, creation, alterations, schema_id },
+            relation: OnceLock::new(),
         })
     }
 }

@@ -193,7 +193,7 @@ impl Cluster {
             if let Some(retired) = retired {
                 let (rows, _) =
                     replay_model(schema, writes.iter().map(|write| (&write.0, &write.1)));
-                assert_eq!(node.read_table(&retired.relation.schema), rows);
+                assert_eq!(node.read_table(&retired.get_relation().schema), rows);
             }
         }
         let mut conflicts = node.read_conflicts();
