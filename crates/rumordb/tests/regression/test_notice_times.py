@@ -27,8 +27,8 @@ def collect_notice_times(connection):
     return notice_times
 
 
-@pytest.mark.parametrize("offset_seconds", [86_400, 0], ids=["fast", "control"])
-def test_notice_has_the_time_of_an_outage_just_after_a_jump(start_cluster, offset_seconds):
+@pytest.mark.parametrize("offset_seconds", [86_400, -86_400, 0], ids=["fast", "slow", "control"])
+def test_notice_has_the_time_of_an_outage_just_after_a_clock_was_set(start_cluster, offset_seconds):
     start_time = datetime.now(UTC)
     cluster = start_cluster(memory_mib=256)
     cluster.run_statements(CREATE_SALES)
