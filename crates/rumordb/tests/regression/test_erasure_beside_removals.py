@@ -1,0 +1,92 @@
+"""An erasure beside a concurrent rename, DROP TABLE or TRUNCATE of its table."""
+
+import subprocess
+
+import pytest
+from conftest import fetch_rows, get_binary_path
+from test_clients import wait_for_node_state
+from test_conflict_archive import record_warnings
+from test_definitions import connect_across_partition, fetch_lost_values, heal_partition
+from test_membership import connect_with_token, poll_until
+
+SETUP = "CREATE TABLE items (id int PRIMARY KEY, note text); INSERT INTO items VALUES (1, 'a')"
+UPDATE = "UPDATE items SET note = 'secret' WHERE id = 1"
+DELETE = "DELETE FROM items WHERE id = 1"
+REMOVALS = {"truncate": "TRUNCATE items", "drop": "DROP TABLE items"}
+SELECT_DIVERGENT_PARTITIONS = """
+    SELECT partition_id FROM system.replicas
+    GROUP BY partition_id HAVING count(*) < 3 OR count(DISTINCT digest) > 1"""
+
+
+def run_concurrently(cluster, earlier_statement, later_statement):
+    """Commit the two statements at n0 in this order. Neither sees the other."""
+    earlier, later = (connect_with_token(cluster, 0) for _ in range(2))
+    with later.transaction():
+        later.execute(later_statement)
+        earlier.execute(earlier_statement)
+    later.execute("CALL rumordb.wait_until_visible()")
+
+
+def export_replicas(cluster, index):
+    """Stop node `index`, and return the canonical bytes of all its replicas."""
+    query = "SELECT DISTINCT partition_id FROM system.replicas"
+    partition_ids = fetch_rows(connect_with_token(cluster, index), query)
+    cluster.kill_nodes(index)
+    directory = cluster.nodes[index]["data_directory"]
+    command = [get_binary_path(), "replica", "export", "--data-dir", directory, "--partition"]
+    return b"".join(
+        subprocess.check_output([*command, str(partition_id)]) for (partition_id,) in partition_ids
+    )
+
+
+@pytest.mark.parametrize("has_vacuum", [True, False], ids=["vacuum", "control"])
+def test_rows_that_a_cut_off_node_has_published_survive_a_deletion(start_cluster, has_vacuum):
+    cluster, cleaner, publisher = connect_across_partition(start_cluster, SETUP)
+    publisher.execute("ALTER TABLE items RENAME TO published_items")
+    cleaner.execute("DELETE FROM items")
+    if has_vacuum:
+        cleaner.execute("VACUUM")
+    heal_partition(cluster, cleaner, publisher)
+    rows = fetch_rows(cleaner, "SELECT note FROM published_items")
+    lost_notes = [(values.get("note"),) for _, values in fetch_lost_values(cleaner)]
+    assert rows + lost_notes == [("a",)]
+
+
+@pytest.mark.parametrize("removal", REMOVALS.values(), ids=REMOVALS)
+def test_vacuum_warns_about_the_values_of_a_dropped_table_conflict(start_cluster, removal):
+    cluster = start_cluster(node_count=1)
+    cluster.run_statements(SETUP)
+    run_concurrently(cluster, removal, UPDATE)
+    connection = connect_with_token(cluster, 0)
+    warnings = record_warnings(connection)
+    connection.execute("VACUUM")
+    assert fetch_lost_values(connection) == [("dropped_table", {"note": "secret"})]
+    assert warnings
+
+
+@pytest.mark.parametrize("is_seen", [False, True], ids=["unseen", "control"])
+def test_replicas_converge_after_an_erasure_beside_a_truncate(start_cluster, is_seen):
+    """The replicas of n2 have the lost update. Unless `is_seen`, the cut of its TRUNCATE does not."""
+    cluster = start_cluster()
+    cluster.run_statements(SETUP)
+    eraser, remover = (connect_with_token(cluster, index) for index in (0, 2))
+    remover.execute("BEGIN")
+    if not is_seen:
+        remover.execute("SELECT count(*) FROM items")
+    run_concurrently(cluster, UPDATE, DELETE)
+    cluster.partition_nodes(2)
+    wait_for_node_state(eraser, "n2", "down")
+    remover.execute("TRUNCATE items; COMMIT")
+    eraser.execute("VACUUM")
+    heal_partition(cluster, eraser, remover)
+    assert poll_until(lambda: fetch_rows(eraser, SELECT_DIVERGENT_PARTITIONS), [], 120) == []
+
+
+@pytest.mark.parametrize("removal", REMOVALS.values(), ids=REMOVALS)
+def test_vacuum_erases_a_deleted_dropped_table_conflict(start_cluster, removal):
+    cluster = start_cluster(node_count=1)
+    cluster.run_statements(SETUP)
+    run_concurrently(cluster, removal, UPDATE)
+    cluster.run_statements("VACUUM", "DELETE FROM system.conflicts", "VACUUM")
+    assert fetch_lost_values(cluster.connect()) == []
+    assert b"secret" not in export_replicas(cluster, 0)
