@@ -1,9 +1,9 @@
-"""An erasure beside a concurrent rename, DROP TABLE or TRUNCATE of its table."""
+"""An erasure beside a rename, an expiry, a DROP TABLE or a TRUNCATE of its table."""
 
 import subprocess
 
 import pytest
-from conftest import fetch_rows, get_binary_path
+from conftest import fetch_rows, get_binary_path, wait_until
 from test_clients import wait_for_node_state
 from test_conflict_archive import record_warnings
 from test_definitions import connect_across_partition, fetch_lost_values, heal_partition
@@ -90,3 +90,18 @@ def test_vacuum_erases_a_deleted_dropped_table_conflict(start_cluster, removal):
     cluster.run_statements("VACUUM", "DELETE FROM system.conflicts", "VACUUM")
     assert fetch_lost_values(cluster.connect()) == []
     assert b"secret" not in export_replicas(cluster, 0)
+
+
+def test_conflict_of_an_expired_row_does_not_return_with_a_vacuum(start_cluster):
+    cluster = start_cluster(node_count=1)
+    cluster.run_statements(
+        "CREATE TABLE items (id int PRIMARY KEY, note text, day date NOT NULL)",
+        "INSERT INTO items VALUES (1, 'a', '2000-01-01'), (2, 'b', '2000-01-01')",
+    )
+    run_concurrently(cluster, DELETE, UPDATE)
+    connection = cluster.connect()
+    assert fetch_lost_values(connection) == [("missing_row", {"note": "secret"})]
+    connection.execute("ALTER TABLE items SET (retention_column = day, retention_period = '1 day')")
+    wait_until(lambda: not fetch_lost_values(connection), description="the conflict is purged")
+    connection.execute("VACUUM")
+    assert fetch_lost_values(connection) == []
