@@ -21,3 +21,9 @@ on three nodes, the digests were equal 1.4 s after the upgrade, and no query of 
 **Still open**, by reading. If two replicas keep the upsert and the third has discarded it, or the upgraded node restarts before its scrub, only the daily scrub repairs that.
 
 **Test.** `test_replicas_converge_after_older_nodes_discard_an_upsert` in `test_tie_breaking_side_effects.py`.
+
+## The scrub at the first start could be skipped
+
+The replicas stayed unequal in about one of five simultaneous starts. The first guess, the new expiry rule, was wrong: the failing binary did not have it.
+A log line showed all three nodes as up while only the starting node had answered. It then waited only for its own commits, lacked the expiry, and found nothing to scrub.
+The wait now needs an answer of every member. It has no timeout any more, because a region that was upgraded two minutes after the first had the same effect.

@@ -14,3 +14,9 @@ Otherwise reclamation precedes the erasure without a pause, as before that commi
 **Cost.** With less space, [frequent expiries can delay `VACUUM`](bug-vacuum-beside-frequent-expiries.md) again. The change has had no independent test.
 
 **Test.** `test_vacuum_needs_no_space_for_expired_rows` in `test_vacuum_on_small_disks.py`.
+
+## The same failure after expiries came to only hide rows
+
+An expiry now needs a purge, which the purge task commits 1 to 3 seconds later, and later under load. An erasure that was committed in between copied the hidden rows.
+With a 64 MiB segment and 48 MiB free, a `VACUUM` right after the expiry failed with 53100, and took 3.3 s with b7bc9374. The existing tests sleep 3 seconds there, which hid it on an idle machine.
+`VACUUM` now runs the purges of the pending expiries first, within its usual deadline. That costs about one round if there are any, and nothing otherwise.

@@ -18,8 +18,9 @@ use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use self::preparation::prepare_erasure;
-use crate::expiry::{compute_round_interval, poll_condition};
+use crate::expiry::{compute_round_interval, list_expiry_purges, poll_condition};
 use crate::node::{Node, convert_join_error};
+use crate::purge::run_purge_jobs;
 use crate::system::{
     confirm_expiries, expedite_erasure, fetch_acknowledged_commits, fetch_erasure_needs,
     list_blocked_commits,
@@ -80,6 +81,11 @@ pub async fn wait_for_acknowledged_commits(
 pub async fn erase_deleted_values(node: &Node, token: &Cut) -> SqlResult<Vec<String>> {
     let replication = &node.replication;
     let deadline = Instant::now() + compute_step_timeout(replication) + TOTAL_TIMEOUT_MARGIN;
+    // An erasure copies the expired rows whose purge it precedes, and the disk may have no room for them.
+    let purges = run_purge_jobs(node, list_expiry_purges(replication), VACUUM_TIMEOUT).await;
+    if let Err(error) = purges {
+        tracing::warn!(%error, "cannot purge expired rows before an erasure");
+    }
     let has_all_deletions = wait_for_acknowledged_commits(replication, &token.vector).await;
     if !is_stable(replication, &token.vector) {
         let message =

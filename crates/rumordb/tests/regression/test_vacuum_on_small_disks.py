@@ -73,6 +73,23 @@ def test_vacuum_needs_no_space_for_expired_rows(small_cluster, free_mib):
 
 
 @pytest.mark.load_sensitive
+def test_vacuum_needs_no_space_for_rows_that_have_just_expired(small_cluster):
+    """The segment has 64 MiB, and the purge task has not yet erased its expired rows."""
+    connection, notices = connect_with_notices(small_cluster, 0, has_token=True)
+    create_events(connection, "events")
+    for first_id in range(0, 16384, 2048):
+        copy_events(connection, "events", range(first_id, first_id + 2048), "2000-01-01")
+    # Maintenance merges the segments.
+    time.sleep(8)
+    connection.execute("DELETE FROM events WHERE id % 200 = 0")
+    limit_free_space(small_cluster, 48)
+    connection.execute(f"ALTER TABLE events SET ({RETENTION})")
+    wait_for_expiry(connection, "events")
+    connection.execute("VACUUM")
+    assert notices == []
+
+
+@pytest.mark.load_sensitive
 @pytest.mark.parametrize("upsert_count", [200, pytest.param(0, id="control")])
 def test_vacuum_frees_expired_rows_beside_refreshed_keys(small_cluster, upsert_count):
     """`events` is one segment of 64 MiB. Maintenance checks it after the expiry of id -1."""
