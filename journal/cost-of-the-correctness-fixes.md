@@ -57,3 +57,26 @@ The same comparison after the last fix, on an otherwise idle machine with 32 cor
 | commit, median, ms | 1.89, 2.09, 1.86 | 2.11, 1.86, 1.71 |
 | commit, p99, ms | 15.0, 11.6, 8.8 | 9.5, 9.4, 5.8 |
 | commit, maximum, ms | 94, 70, 98 | 55, 96, 33 |
+
+## Commit 44e9eeec, against release 0.2.0
+
+This commit has the recycle bin, the confirmed frontier, the new expiry and erasure rules, the cluster clock and the remote mirror. It and b7bc9374 ran
+alternately, three times each, on an otherwise idle AMD EPYC with 32 cores, with the same cluster and new data. All figures are measured, and all 720 answers were exact.
+
+```sh
+rumordb-bench drive --cluster cluster.json --scale 0.01 --seed 4711 --seconds 30 --queries-per-second 4 --price-updates-per-second 100
+```
+
+| at 60,000 rows/s | b7bc9374 | 44e9eeec |
+| --- | --- | --- |
+| main query, median, ms | 47.6, 48.0, 44.3 | 47.8, 46.2, 45.2 |
+| main query, p99 of 120, ms | 136, 110, 119 | 117, 127, 119 |
+| main query, maximum, ms | 230, 240, 235 | 227, 254, 222 |
+| commit, median, ms | 2.73, 2.95, 2.54 | 2.94, 3.07, 3.00 |
+| commit, p99, ms | 8.4, 10.0, 9.0 | 9.2, 9.2, 9.5 |
+| commit, maximum, ms | 34, 31, 61 | 72, 43, 43 |
+| `rumordb load` of the sales, s | 2.2, 1.9, 1.8 | 2.2, 2.1, 2.0 |
+| CPU time of the whole run, with generation, load and clients, s | 406, 395, 373 | 448, 443, 431 |
+
+The query is unchanged. The CPU time rose by 12%, although that of a query did not. The likely cause is the third copy of each commit, but no fix was timed alone.
+Loopback hides the main cost of that copy, a round trip between regions for each commit: [its journal](remote-mirror.md) has that figure.
