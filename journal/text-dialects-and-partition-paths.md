@@ -21,14 +21,23 @@ A reading is valid if each line has the right number of fields and each value fi
 record, so blocks are still parsed in parallel. The first design refused every quoted field that is also valid unquoted, for all
 delimiters. That would refuse nearly every CSV file with quotes, so for delimiters other than the tab only a reading with more rows counts.
 
-One case stays undecidable without a refusal of ordinary files: `COPY ... (HEADER)` with empty texts and without any backslash has the same bytes
+The second design still refused ordinary files that the release had loaded rightly: each tab-separated export of pandas, DuckDB or Excel with a quoted
+field, and a CSV file with `C:\new` and no header. Accepting every well-formed quoted field would strip the quotes of `"tea"` in the output of `COPY`
+or of an unquoted writer. So a line below a header is CSV if each quoted value is one that those writers quote by default: it is empty, or has a quote, a
+separator, `#` or outer spaces. Tabs without a header and `--null '\N'` are the defaults of `COPY`, and stay strict. Escape sequences no longer count beside commas or semicolons.
+
+This has a price: `COPY ... (HEADER)` of the text `"a, b"` has the bytes that Excel writes for `a, b`, and `COPY ... (DELIMITER ',')` of a line break has those of a
+CSV file with `\n`. Both are read as CSV, as the release documented. Another case stays undecidable without a refusal of ordinary files: `COPY ... (HEADER)` with empty texts and without any backslash has the same bytes
 as a tab-separated file from pandas with NULLs. It is read as CSV, and the manual says so.
 
 ## Paths
 
 The value comes from the absolute path, so the working directory does not matter. The marker of NULL is compared before percent-decoding,
-because DuckDB writes the text `__HIVE_DEFAULT_PARTITION__` with an escaped first character. An unknown name cannot always be an error: a job under
-`/exports/date=2026-01-01/` that supplies every column has lost nothing of the table. It is an error only if a column would get no value.
+because DuckDB writes the text `__HIVE_DEFAULT_PARTITION__` with an escaped first character. An unknown name was at first an error if some column would get no value.
+That refused a feed `id,price` under `dt=2026-01-01/`, which is a documented update of some columns, so it is now always a warning.
+
+The first version read only the path as written, so `latest -> region=north` gave NULL. The canonical path alone would miss `region=north/a.csv -> blobs/1`.
+The loader therefore reads the names on both sides of each symbolic link.
 
 ## Time zone
 

@@ -208,6 +208,8 @@ pub fn is_node_failure(error: &SqlError) -> bool {
         SqlState::CANNOT_CONNECT_NOW,
         SqlState::IDLE_IN_TRANSACTION_SESSION_TIMEOUT,
         SqlState::STATEMENT_COMPLETION_UNKNOWN,
+        // PgBouncer reports the loss of its server connection with this state.
+        SqlState::PROTOCOL_VIOLATION,
     ]
     .contains(&error.state)
 }

@@ -1,8 +1,10 @@
 //! The columns of a partitioned data set, which are in the directory names of a file's path, as in
 //! `sales/region=north/part-0.parquet`. Hive, Spark, DuckDB and PyArrow write that layout.
 
+use std::ffi::OsString;
+use std::io;
 use std::os::unix::ffi::OsStrExt;
-use std::path::{Component, Path};
+use std::path::Path;
 
 use arrow::array::{ArrayRef, RecordBatch, UInt32Array};
 use arrow::compute::take;
@@ -35,16 +37,31 @@ pub struct PartitionColumns {
     pub schema: SchemaRef,
 }
 
-/// Returns the directories `name=value` of the absolute form of `path`, outermost first.
-pub fn list_partition_directories(path: &Path) -> SqlResult<Vec<PartitionDirectory>> {
-    let (absolute_path, mut names) = (std::path::absolute(path)?, Vec::new());
-    for component in absolute_path.parent().into_iter().flat_map(Path::components) {
-        match component {
-            Component::Normal(name) => names.push(name.as_bytes()),
-            Component::ParentDir => drop(names.pop()),
-            _ => {}
-        }
+/// Returns the names of the directories that lead to the absolute `path`, and to the target of each
+/// symbolic link in it. They include the last component if `is_directory`.
+fn list_directory_names(path: &Path, is_directory: bool) -> io::Result<Vec<OsString>> {
+    let Some(parent) = path.parent() else { return Ok(Vec::new()) };
+    let Some(name) = path.file_name() else {
+        // The last component is `..`.
+        return match parent.parent() {
+            Some(ancestor) if parent.file_name().is_some() && !parent.is_symlink() => {
+                list_directory_names(ancestor, true)
+            }
+            _ => list_directory_names(&path.canonicalize()?, true),
+        };
+    };
+    let mut names = list_directory_names(parent, true)?;
+    names.extend(is_directory.then(|| name.to_owned()));
+    if path.is_symlink() {
+        let target = parent.canonicalize()?.join(path.read_link()?);
+        names.extend(list_directory_names(&target, is_directory)?);
     }
+    Ok(names)
+}
+
+/// Returns the directories `name=value` that lead to the existing file `path`.
+pub fn list_partition_directories(path: &Path) -> SqlResult<Vec<PartitionDirectory>> {
+    let names = list_directory_names(&std::path::absolute(path)?, false)?;
     let parse_name = |name: &[u8]| {
         let index = name.iter().position(|&byte| byte == b'=').filter(|&index| index > 0)?;
         Some(PartitionDirectory {
@@ -52,7 +69,7 @@ pub fn list_partition_directories(path: &Path) -> SqlResult<Vec<PartitionDirecto
             encoded_value: name[index + 1..].to_vec(),
         })
     };
-    Ok(names.into_iter().filter_map(parse_name).collect())
+    Ok(names.iter().map(|name| name.as_bytes()).filter_map(parse_name).collect())
 }
 
 impl PartitionDirectory {
@@ -85,14 +102,17 @@ impl PartitionColumns {
         options: &FormatOptions,
     ) -> SqlResult<Self> {
         let mut columns: Vec<_> = mapping.fields.iter().map(|(_, column)| column).collect();
-        let (mut values, mut unknown_names) = (Vec::new(), Vec::new());
+        let mut values = Vec::new();
         for directory in directories {
             let name = &directory.name;
             if options.ignored_columns.iter().any(|ignored| table.is_name_of_field(ignored, name)) {
                 continue;
             }
             let Some(column) = table.find_column(name) else {
-                unknown_names.push(name);
+                print_warning(&format!(
+                    "the values of the directories \"{name}=...\" are not loaded, because table \"{}\" has no such column",
+                    table.name
+                ));
                 continue;
             };
             let locate_error =
@@ -110,17 +130,6 @@ impl PartitionColumns {
                     return Err(locate_error(SqlError::new(SqlState::DUPLICATE_COLUMN, message)));
                 }
             }
-        }
-        for name in unknown_names {
-            // The value may belong to a column that would otherwise get its default.
-            if columns.len() < table.columns.len() {
-                let location = format_args!("directory \"{name}=...\"");
-                return Err(add_location(table.build_unknown_column_error(name), location));
-            }
-            print_warning(&format!(
-                "the values of the directories \"{name}=...\" are not loaded, because table \"{}\" has no such column",
-                table.name
-            ));
         }
         Ok(Self { values, schema: build_schema(columns) })
     }

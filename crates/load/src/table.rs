@@ -123,7 +123,7 @@ impl Table {
         self.columns.iter().map(|column| column.name.clone()).collect()
     }
 
-    pub fn build_unknown_column_error(&self, name: &str) -> SqlError {
+    fn build_unknown_column_error(&self, name: &str) -> SqlError {
         let message = format!("column \"{name:.100}\" of table \"{}\" does not exist", self.name);
         SqlError::new(SqlState::UNDEFINED_COLUMN, message).with_hint(format!(
             "The columns are {}. To leave this one out, pass --ignore-column '{name:.100}'.",

@@ -21,7 +21,9 @@ impl CsvFile {
             return Ok(());
         }
         let (message, hint) = if fields.has_quoted_field() {
-            if !self.is_valid_without_quoting(record_text, options) {
+            if !self.is_valid_without_quoting(record_text, options)
+                || is_minimally_quoted_line(record_text, fields, options)
+            {
                 return Ok(());
             }
             (
@@ -29,9 +31,7 @@ impl CsvFile {
                 "If quotes enclose fields, pass --dialect csv. Otherwise pass --dialect unquoted, \
                  or --dialect copy for the text format of COPY.",
             )
-        } else if (self.dialect.delimiter == b'\t' || options.no_header || has_copy_nulls(options))
-            && has_copy_escapes(record_text)
-        {
+        } else if self.may_have_copy_escapes(options) && has_copy_escapes(record_text) {
             (
                 "a backslash can start an escape sequence or be a part of the value",
                 "For the text format of COPY, pass --dialect copy. Otherwise pass --dialect csv.",
@@ -40,6 +40,13 @@ impl CsvFile {
             return Ok(());
         };
         Err(SqlError::new(SqlState::BAD_COPY_FILE_FORMAT, message).with_hint(hint))
+    }
+
+    /// Returns whether the layout is usual for the text format of `COPY`. Commas and semicolons imply CSV.
+    fn may_have_copy_escapes(&self, options: &FormatOptions) -> bool {
+        self.dialect.delimiter == b'\t'
+            || has_copy_nulls(options)
+            || options.no_header && (self.dialect.delimiter == b'|' || self.field_names.len() == 1)
     }
 
     /// Returns whether an unquoted empty field of a text column is NULL.
@@ -80,6 +87,25 @@ impl CsvFile {
                 })
         })
     }
+}
+
+/// Returns whether `record_text` is one line below a header, has no sign of `COPY`, and has quotes only
+/// around the `fields` that CSV writers quote by default.
+fn is_minimally_quoted_line(record_text: &str, fields: &Fields, options: &FormatOptions) -> bool {
+    // Excel also quotes the list separators of its locales, and DuckDB its comment character.
+    let needs_quotes = |value: &str| {
+        value.is_empty()
+            || value.contains(['"', ',', ';', '#', '\t'])
+            || value.trim_ascii() != value
+            || value == options.null_text.as_deref().unwrap_or("NULL")
+    };
+    !options.no_header
+        && !has_copy_nulls(options)
+        && !has_copy_escapes(record_text)
+        && !record_text.trim_end_matches(['\r', '\n']).contains(['\r', '\n'])
+        && (0..fields.get_count())
+            .map(|index| fields.get_field(index))
+            .all(|(value, is_quoted)| !is_quoted || needs_quotes(value))
 }
 
 fn has_copy_nulls(options: &FormatOptions) -> bool {

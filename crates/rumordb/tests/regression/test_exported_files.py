@@ -1,5 +1,6 @@
 """`rumordb load` of partitioned data sets, tab-separated files and the output of COPY, and URLs in place of paths."""
 
+import csv
 import datetime
 import itertools
 import subprocess
@@ -102,13 +103,34 @@ def test_field_of_the_file_overrides_its_directory(cluster, tmp_path):
     assert load_rows(cluster, "id int, day date", path) == [(1, datetime.date(2026, 7, 3))]
 
 
-def test_unknown_directory_is_an_error_only_if_a_column_has_no_value(cluster, tmp_path):
-    path = write_file(tmp_path / "area=north/a.csv", "id\n1\n")
-    assert_refusal(cluster, "id int, region text", path, expected_message="--ignore-column 'area'")
-    assert load_rows(cluster, "id int, region text", "--ignore-column", "area", path) == [(1, None)]
-    result, rows = load_table(cluster, "id int", path)
-    assert rows == [(1,)]
-    assert 'directories "area=..." are not loaded' in result.stderr
+def test_directory_without_a_column_is_skipped_with_a_warning(cluster, tmp_path):
+    path = write_file(tmp_path / "dt=2026-01-01/a.csv", "id,price\n1,5\n")
+    columns = "id int PRIMARY KEY, name text DEFAULT 'x', price int"
+    for arguments in [[], ["--ignore-column", "dt"]]:
+        result, rows = load_table(cluster, columns, *arguments, path)
+        assert (result.returncode, rows) == (0, [(1, "x", 5)])
+        assert ('directories "dt=..." are not loaded' in result.stderr) == (not arguments)
+
+
+@pytest.mark.parametrize(
+    "path", ["latest/a.csv", "latest.csv", "latest/b.csv", "chain.csv", "days/../a.csv"]
+)
+def test_load_reads_the_partition_behind_a_symbolic_link(cluster, tmp_path, path):
+    write_file(tmp_path / "sales/region=north/a.csv", "id\n1\n")
+    (tmp_path / "sales/region=north/b.csv").symlink_to(write_file(tmp_path / "blob", "id\n1\n"))
+    (tmp_path / "sales/region=north/days").mkdir()
+    (tmp_path / "days").symlink_to("sales/region=north/days")
+    (tmp_path / "latest").symlink_to("sales/region=north")
+    (tmp_path / "latest.csv").symlink_to("sales/region=north/a.csv")
+    (tmp_path / "chain.csv").symlink_to("latest/b.csv")
+    assert load_rows(cluster, "id int, region text", tmp_path / path) == [(1, "north")]
+
+
+def test_symbolic_link_to_another_partition_is_refused(cluster, tmp_path):
+    write_file(tmp_path / "region=north/a.csv", "id\n1\n")
+    (tmp_path / "region=south").symlink_to("region=north")
+    path = tmp_path / "region=south/a.csv"
+    assert_refusal(cluster, "id int, region text", path, expected_message="two different values")
 
 
 @pytest.mark.parametrize(
@@ -157,6 +179,45 @@ def test_file_with_one_valid_reading_needs_no_dialect(cluster, tmp_path, text, e
     assert load_rows(cluster, SEARCH_COLUMNS, write_file(tmp_path / "searches.txt", text)) == [
         (1, expected_term, 5)
     ]
+
+
+@pytest.mark.parametrize("writer", ["csv", "duckdb", "excel"])
+def test_quoted_fields_of_a_tab_separated_export_need_no_dialect(cluster, tmp_path, writer):
+    terms = ['12" pizza', '"a"', "a, b", "a\tb", "a\nb", "#1", None]
+    expected = [(id, term, 5) for id, term in enumerate(terms)]
+    names, path = ["id", "term", "hit_count"], tmp_path / "searches.txt"
+    if writer == "duckdb":
+        columns = dict(zip(names, zip(*expected, strict=True), strict=True))
+        duckdb.from_arrow(pyarrow.table(columns)).write_csv(str(path), sep="\t", header=True)
+    elif writer == "excel":
+        lines = ["id\tterm\thit_count"]
+        for id, term, _ in expected:
+            field = '"' + term.replace('"', '""') + '"' if term else ""
+            lines.append(f"{id}\t{field}\t5")
+        path.write_bytes("\r\n".join([*lines, ""]).encode("utf-16"))
+    else:
+        # pandas writes through this module.
+        with path.open("w", newline="") as file:
+            csv.writer(file, delimiter="\t").writerows([names, *expected])
+    assert load_rows(cluster, SEARCH_COLUMNS, path) == expected
+
+
+@pytest.mark.parametrize("delimiter", [",", ";"])
+def test_backslash_in_csv_without_a_header_needs_no_dialect(cluster, tmp_path, delimiter):
+    path = write_file(tmp_path / "paths.csv", f"1{delimiter}C:\\new\n")
+    assert load_rows(cluster, "id int, path text", "--no-header", path) == [(1, "C:\\new")]
+
+
+@pytest.mark.parametrize(
+    "text, arguments",
+    [('"quoted"', []), ("a\nb", []), ('"a,\nb"', []), ('"a, b"', ["--null", r"\N"])],
+)
+def test_output_of_copy_with_a_header_needs_a_dialect(cluster, tmp_path, text, arguments):
+    query = f"SELECT 1 AS id, {psycopg.sql.quote(text)} AS note"
+    path = export_query(cluster, tmp_path / "notes.txt", query, "(HEADER)")
+    assert_refusal(
+        cluster, "id int, note text", *arguments, path, expected_message="--dialect copy"
+    )
 
 
 COPY_TEXTS = [None, "", "a\nb", "a\tb\r", "\\", "\\N", '"quoted"', '"open', 'a\\"b', "\\.", "é\\n"]
