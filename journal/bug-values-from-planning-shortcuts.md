@@ -32,3 +32,14 @@ conditions. A later guard that itself has a fallible subquery is not used, since
 ## Tests
 
 `folded_values.slt`, `catalog_types.slt`, `recursive_joins.slt`, `guarded_subqueries.slt` and `test_catalog_types.py`.
+
+## Later corrections
+
+A comparison with PostgreSQL 15 found three more differences.
+
+- The error for a float below 1e-29 also refused `round(100 * w::numeric, 2)` and `round(sum(w::numeric), 2)`. Reading such a float as 0 would be wrong for a
+  large factor, and for a sum that is otherwise a tie, such as 0.005 - 1e-50. A product is instead estimated in floats, and is 0 if it is far below the last digit.
+  A sum counts its tiny operands, rounds both ends of its error interval, and fails if they differ. The cost was not measured.
+  The rule for products runs after grouping: the earlier rewrite of `round(w::numeric, 2)` had hidden the key of `GROUP BY w::numeric`.
+- `indkey::int2[]` lost the lower bound 0. A bound in each value would change every array function, so it is a part of the type, and mixing both bounds is `0A000`.
+- An outer join with a subquery in `ON` joined its matches back by equality, under which 0 and -0 are one value. It now joins by the text of a float.

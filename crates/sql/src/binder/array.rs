@@ -12,6 +12,7 @@ use super::coercion::find_common_type;
 use super::comparison::convert_comparison_operator;
 use super::literal::{is_bpchar, resolve_type_name};
 use super::long_array::LongArray;
+use super::lower_bound::{copy_lower_bound, erase_lower_bound};
 use super::naming::normalize_identifier;
 use super::operator::fail_undefined_operator;
 use super::scope::{Relation, Scope};
@@ -133,7 +134,11 @@ impl Binder<'_> {
             {
                 refuse("a cast of a computed array to a character type with a length")
             }
-            None => self.convert_value(self.bind_expression(operand, scope)?, target),
+            None => {
+                let value = self.bind_expression(operand, scope)?;
+                let source_type = value.sql_type;
+                copy_lower_bound(self.convert_value(erase_lower_bound(value), target)?, source_type)
+            }
         }
     }
 
@@ -210,15 +215,21 @@ impl Binder<'_> {
                     }),
                 ],
             ) if !matches!(rest.last(), Some(AccessExpr::Subscript(_))) => {
-                let Typed { expression, sql_type, .. } = self.bind_access(root, rest, scope)?;
+                let array = self.bind_access(root, rest, scope)?;
+                let first = array.sql_type.get_first_subscript();
+                let Typed { expression, sql_type, .. } = erase_lower_bound(array);
                 if sql_type.find_element_type().is_none() || sql_type.get_first_subscript() != 1 {
                     return refuse("a slice of this type");
                 }
-                let bind_bound = |bound: &Option<ast::Expr>, default: i32| match bound {
-                    Some(bound) => self
-                        .convert_value(self.bind_expression(bound, scope)?, INTEGER)
-                        .map(|bound| bound.expression),
-                    None => Ok(lit(default)),
+                let bind_bound = |bound: &Option<ast::Expr>, default: i32| {
+                    let Some(bound) = bound else { return Ok(lit(default)) };
+                    let bound = self.convert_value(self.bind_expression(bound, scope)?, INTEGER)?;
+                    let bound = bound.expression;
+                    match first {
+                        1 => Ok(bound),
+                        _ => when(bound.clone().eq(lit(i32::MAX)), lit(i32::MAX))
+                            .otherwise(bound + lit(1)),
+                    }
                 };
                 build_call(
                     "slice",
@@ -272,18 +283,28 @@ impl Binder<'_> {
 
     /// Binds `left || right`, of which at least one is an array.
     pub(super) fn concatenate_arrays(&self, left: Typed, right: Typed) -> Result<Typed> {
-        let convert_operand = |operand: Typed| match operand.sql_type {
-            known if known == SqlType::Unknown || known.to_arrow().is_list() => Ok(operand),
-            _ => self.build_array(vec![operand]),
+        let is_array = |known: SqlType| known == SqlType::Unknown || known.to_arrow().is_list();
+        let first_array_type = if is_array(left.sql_type) { left.sql_type } else { right.sql_type };
+        // The result would have the lower bound of `right` only if `left` is empty.
+        if first_array_type.get_first_subscript() > right.sql_type.get_first_subscript() {
+            return refuse("appending an array with the lower bound 0");
+        }
+        let convert_operand = |operand: Typed| match is_array(operand.sql_type) {
+            true => Ok(erase_lower_bound(operand)),
+            false => self.build_array(vec![operand]),
         };
         let (arrays, array_type) =
             self.unify_values(vec![convert_operand(left)?, convert_operand(right)?], "||")?;
-        build_call("array_cat", arrays, array_type.to_base_type())
+        copy_lower_bound(
+            build_call("array_cat", arrays, array_type.to_base_type())?,
+            first_array_type,
+        )
     }
 
     /// Binds `left @> right` or `left && right`.
     pub(super) fn match_arrays(&self, left: Typed, symbol: &str, right: Typed) -> Result<Typed> {
-        let (arrays, array_type) = self.unify_values(vec![left, right], symbol)?;
+        let (arrays, array_type) =
+            self.unify_values([left, right].map(erase_lower_bound).into(), symbol)?;
         if !has_comparable_elements(array_type) {
             return refuse(format_args!("the operator {symbol} for type {array_type}"));
         }
@@ -342,7 +363,11 @@ impl Binder<'_> {
                 let common = find_common_type(require_element_type(array)?, value.sql_type)
                     .unwrap_or(value.sql_type);
                 let (elements, value) = self.unify_with_element(array.clone(), value)?;
-                build_call(name, vec![elements, value], find_array_type(common.to_base_type())?)?
+                let array_type = find_array_type(common.to_base_type())?;
+                copy_lower_bound(
+                    build_call(name, vec![elements, value], array_type)?,
+                    array.sql_type,
+                )?
             }
             ("cardinality", [array]) => Typed::new(self.count_elements(array)?, INTEGER),
             ("array_length" | "array_lower" | "array_upper", [array, dimension]) => {
@@ -416,7 +441,7 @@ impl Binder<'_> {
             return refuse(format_args!("a search in a computed array of type {common}"));
         }
         Ok((
-            self.convert_value(array, array_type)?.expression,
+            self.convert_value(erase_lower_bound(array), array_type)?.expression,
             self.convert_value(value, common)?.expression,
         ))
     }

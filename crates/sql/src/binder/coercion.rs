@@ -11,6 +11,7 @@ use rumordb_types::schema::MAX_NUMERIC_PRECISION;
 use super::array::reject_variable_elements;
 use super::comparison::build_comparison_key;
 use super::literal::build_numeric_literal;
+use super::lower_bound::check_lower_bound;
 use super::temporal_call::build_zone_literal;
 use super::typed::{BOOLEAN, SqlType, TEXT, TIMESTAMP_TZ, Typed};
 use super::{Binder, build_error, fail};
@@ -111,6 +112,7 @@ pub(super) fn find_common_type(left: SqlType, right: SqlType) -> Option<SqlType>
 impl Binder<'_> {
     /// Converts `value` to `target` with an explicit cast, except that no text is truncated.
     pub(super) fn convert_value(&self, value: Typed, target: SqlType) -> Result<Typed> {
+        check_lower_bound(&value, target)?;
         if let Some(converted) = self.convert_catalog_value(&value, target)? {
             return Ok(converted);
         }
@@ -189,9 +191,13 @@ impl Binder<'_> {
                 Expr::Literal(ScalarValue::try_from(&target_type)?, None)
             }
             expression if source_type == target_type => expression,
-            Expr::Literal(literal, _) => {
-                Expr::Literal(cast_literal(&literal, &target_type, zone)?, None)
-            }
+            Expr::Literal(literal, _) => match cast_literal(&literal, &target_type, zone) {
+                // An enclosing rounding can accept the float. Otherwise the evaluation fails.
+                Err(_) if source_type.is_floating() && target == SqlType::RoundedNumeric => {
+                    InternalFunction::Cast.build_call(vec![lit(literal)], &target_type)?
+                }
+                result => Expr::Literal(result?, None),
+            },
             // The zone argument also tells a cast to TIMESTAMPTZ from one to TIMESTAMP.
             expression
                 if target == TIMESTAMP_TZ || depends_on_zone(&source_type, &target_type, zone) =>
@@ -348,16 +354,29 @@ impl Binder<'_> {
 /// it then accepts the values that are too small for that type, since the rounding drops their digits.
 pub(super) fn prepare_rounding(operand: Expr, scale: i8) -> Result<Expr> {
     const OPERAND_SCALE: i8 = ROUNDED_NUMERIC_SCALE - 1;
-    match (InternalFunction::Cast.match_call(&operand), &operand) {
-        (Some([source]), Expr::ScalarFunction(call))
-            if scale < OPERAND_SCALE
-                && call.args[1] == lit(ScalarValue::try_from(ROUNDED_NUMERIC)?) =>
-        {
+    match match_numeric_cast(&operand) {
+        Some(source) if scale < OPERAND_SCALE => {
             let operand_type = DataType::Decimal256(DECIMAL256_MAX_PRECISION, OPERAND_SCALE);
             InternalFunction::Cast.build_call(vec![source.clone()], &operand_type)
         }
         _ => Ok(operand),
     }
+}
+
+/// Returns the operand if `expression` casts a float or a text to a NUMERIC without a declared scale.
+pub(super) fn match_numeric_cast(expression: &Expr) -> Option<&Expr> {
+    let (Some([source]), Expr::ScalarFunction(call)) =
+        (InternalFunction::Cast.match_call(expression), expression)
+    else {
+        return None;
+    };
+    (call.args[1].as_literal()?.data_type() == ROUNDED_NUMERIC).then_some(source)
+}
+
+/// Returns whether `expression` results from [`prepare_rounding`] of the cast `original`.
+pub(super) fn is_prepared_cast(expression: &Expr, original: &Expr) -> bool {
+    match_numeric_cast(original).is_some()
+        && prepare_rounding(original.clone(), 0).is_ok_and(|prepared| prepared == *expression)
 }
 
 fn is_conversion_defined(source: &DataType, target: &DataType) -> bool {

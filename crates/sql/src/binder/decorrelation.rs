@@ -27,6 +27,7 @@ use super::inherited_order::limit_rows;
 use super::lateral_filters::LateralFilterPushdown;
 use super::outer_floats::append_columns;
 use super::subquery_guards::guard_subqueries;
+use super::tiny_floats::skip_tiny_products;
 use super::{Binder, fail, refuse};
 use crate::fallibility::can_operation_fail;
 use crate::functions::internal::InternalFunction;
@@ -50,7 +51,7 @@ impl Binder<'_> {
                 let message = format!("the subqueries expand to more than {MAX_DECORRELATED_NODE_COUNT} plan operators");
                 return fail(SqlState::STATEMENT_TOO_COMPLEX, message);
             }
-            let node = filter_pushdown.rewrite_node(node)?;
+            let node = skip_tiny_products(filter_pushdown.rewrite_node(node)?)?;
             let is_lateral_join = matches!(&node, LogicalPlan::Join(join) if matches!(*join.right, LogicalPlan::Subquery(_)));
             let has_subquery = node.expressions().iter().any(has_subquery);
             if !is_lateral_join && !has_subquery && !node.contains_outer_reference() {

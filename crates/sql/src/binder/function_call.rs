@@ -15,6 +15,7 @@ use super::coercion::{compute_conversion_cost, prepare_rounding};
 use super::display_scale::derive_case_scale;
 use super::expression::build_case;
 use super::scope::Scope;
+use super::tiny_floats::round_sum;
 use super::typed::{BIGINT, DOUBLE_PRECISION, INTEGER, SqlType, TEXT, Typed};
 use super::unused_operands::attach_operands;
 use super::{Binder, refuse};
@@ -314,10 +315,14 @@ impl Binder<'_> {
                 (size.0 - size.1 as u8 + 1 + scale as u8).min(MAX_NUMERIC_PRECISION)
             });
         let result_type = DataType::Decimal128(precision, scale);
-        let expression = InternalFunction::RoundNumeric.build_call(
-            vec![prepare_rounding(value.expression, scale)?, lit(name), lit(digits)],
-            &result_type,
-        )?;
+        let round = |operand| {
+            let arguments = vec![operand, lit(name), lit(digits)];
+            InternalFunction::RoundNumeric.build_call(arguments, &result_type)
+        };
+        let expression = match round_sum(&value.expression, &result_type, round)? {
+            Some(rounded) => rounded,
+            None => round(prepare_rounding(value.expression, scale)?)?,
+        };
         Ok(Typed::new(expression, SqlType::from_arrow(&result_type).to_numeric_type(true)))
     }
 

@@ -14,6 +14,7 @@ use datafusion::logical_expr::{
 use itertools::Itertools;
 use rumordb_types::{ColumnType, SqlState};
 
+use super::coercion::is_prepared_cast;
 use super::comparison::build_order_key;
 use super::decorrelation::{find_subquery, has_subquery, list_subquery_columns};
 use super::domain::list_outer_columns;
@@ -395,8 +396,9 @@ pub(super) fn replace_subexpressions(
     check_column: impl Fn(&Column) -> Result<()>,
 ) -> Result<()> {
     let rewritten = std::mem::take(expression).transform_down(|part| {
+        let is_replaced = |original: &Expr| *original == part || is_prepared_cast(&part, original);
         if let Some((_, output)) =
-            replacements.iter().find(|pair| pair.0 == part && part.as_literal().is_none())
+            replacements.iter().find(|pair| is_replaced(&pair.0) && part.as_literal().is_none())
         {
             return Ok(Transformed::new(output.clone(), true, TreeNodeRecursion::Jump));
         }

@@ -5,7 +5,7 @@
 
 use arrow::datatypes::{DataType, Field};
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
-use datafusion::common::{Column, DFSchema, Result};
+use datafusion::common::{Column, DFSchema, ExprSchema, Result};
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder};
 
@@ -27,9 +27,7 @@ impl Binder<'_> {
                 if holds_floats(field.data_type()) && source.has_column(column) =>
             {
                 let name = self.create_name("text");
-                let text = InternalFunction::Cast
-                    .build_call(vec![column.clone().into()], &DataType::Utf8)?;
-                texts.push(text.alias(&name));
+                texts.push(build_exact_key(column, source)?.alias(&name));
                 let text_field = Field::new(&name, DataType::Utf8, true).into();
                 let reference =
                     Expr::OuterReferenceColumn(text_field, Column::new_unqualified(name));
@@ -52,6 +50,15 @@ impl Binder<'_> {
         })?;
         Ok((rewritten.data, texts))
     }
+}
+
+/// Returns a key that is equal only for identical values of `column`: for floats, that is their text.
+pub(super) fn build_exact_key(column: &Column, schema: &DFSchema) -> Result<Expr> {
+    let value = Expr::Column(column.clone());
+    if !holds_floats(schema.data_type(column)?) {
+        return Ok(value);
+    }
+    InternalFunction::Cast.build_call(vec![value], &DataType::Utf8)
 }
 
 pub(super) fn holds_floats(data_type: &DataType) -> bool {

@@ -14,6 +14,7 @@ use itertools::Itertools;
 
 use super::decorrelation::find_subquery;
 use super::domain::list_outer_columns;
+use super::outer_floats::build_exact_key;
 use super::{Binder, refuse};
 
 impl Binder<'_> {
@@ -37,12 +38,14 @@ impl Binder<'_> {
         let [left_keys, right_keys] = [&left, &right].map(|input| {
             let own_columns = columns.iter().filter(|column| input.schema().has_column(column));
             let equalities = own_columns.map(|column| {
-                let (value, name) = (Expr::Column(column.clone()), self.create_name("match"));
+                let value = build_exact_key(column, input.schema())?;
+                let name = self.create_name("match");
                 outputs.push(value.clone().alias(&name));
                 let key = Expr::Column(Column::new_unqualified(name));
-                binary_expr(value, Operator::IsNotDistinctFrom, key)
+                Ok(binary_expr(value, Operator::IsNotDistinctFrom, key))
             });
-            conjunction(equalities).unwrap_or_else(|| lit(true))
+            let equalities = equalities.collect::<Result<Vec<_>>>();
+            equalities.map(|equalities| conjunction(equalities).unwrap_or_else(|| lit(true)))
         });
         let result_columns = [&left, &right].map(|input| input.schema().columns()).concat();
         let product = LogicalPlanBuilder::new(left.clone()).cross_join(right.clone())?;
@@ -50,8 +53,8 @@ impl Binder<'_> {
         let first_type =
             if join_type == JoinType::Right { JoinType::Inner } else { JoinType::Left };
         LogicalPlanBuilder::new(left)
-            .join_on(matches, first_type, [left_keys])?
-            .join_on(right, join_type, [right_keys, Expr::Column(marker)])?
+            .join_on(matches, first_type, [left_keys?])?
+            .join_on(right, join_type, [right_keys?, Expr::Column(marker)])?
             .project(result_columns.into_iter().map(Expr::Column))?
             .build()
     }
