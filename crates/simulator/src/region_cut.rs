@@ -49,7 +49,7 @@ pub fn simulate_region_cut(
     minute_count: u64,
     row_count: u64,
 ) -> RegionCutReport {
-    let mut load = RetailLoad::start(node_count, region_count);
+    let mut load = RetailLoad::start(node_count, region_count, Default::default());
     let region = load.cluster.list_region_nodes("r0");
     let (region, others) =
         load.cluster.list_nodes().into_iter().partition(|node| region.contains(node));

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use rand::RngExt;
 use rumordb_replication::protocol::{Request, RequestId, Response};
-use rumordb_replication::{CommitRequest, PreparedCommit, ReplicationOptions};
+use rumordb_replication::{CommitRequest, MirrorPlacement, PreparedCommit, ReplicationOptions};
 use rumordb_storage::{SnapshotPart, StorageOptions};
 use rumordb_types::{ClientId, Cut, NodeId, PartitionId, SqlResult, VersionVector};
 use rumordb_workload::{Dataset, SALES_SCHEMA, STORE_COUNT};
@@ -38,10 +38,14 @@ pub struct RetailLoad {
 }
 
 impl RetailLoad {
-    pub fn start(node_count: u16, region_count: u16) -> Self {
+    pub fn start(node_count: u16, region_count: u16, mirror_placement: MirrorPlacement) -> Self {
         // Smaller log files and checkpoints than in production let all nodes fit in one process.
         let options = Options {
-            replication: ReplicationOptions { log_file_size: 256 << 10, ..Default::default() },
+            replication: ReplicationOptions {
+                log_file_size: 256 << 10,
+                mirror_placement,
+                ..Default::default()
+            },
             storage: StorageOptions { checkpoint_byte_count: 2 << 20, ..Default::default() },
             failure_detector: FailureDetector::Production,
         };

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use rumordb_network::TrafficClass;
+use rumordb_replication::MirrorPlacement;
 use rumordb_types::NodeId;
 use rustix::time::{ClockId, clock_gettime};
 
@@ -23,6 +24,9 @@ pub struct StoreBehavior {
     /// Cuts region r0 off during the writes.
     #[arg(long = "cut-region")]
     pub is_region_cut: bool,
+    /// Acknowledges each commit without a copy in another region.
+    #[arg(long = "near-mirror")]
+    pub has_near_mirrors: bool,
 }
 
 /// The means per node and second.
@@ -61,7 +65,9 @@ pub fn measure_scaling(
     rows_per_second: u64,
     behavior: StoreBehavior,
 ) -> ScalingReport {
-    let mut load = RetailLoad::start(node_count, 3);
+    let placement =
+        if behavior.has_near_mirrors { MirrorPlacement::Near } else { MirrorPlacement::default() };
+    let mut load = RetailLoad::start(node_count, 3, placement);
     load.behavior = behavior;
     let write_for = |load: &mut RetailLoad, seconds| {
         load.write_rows(rows_per_second * seconds, Duration::from_secs(seconds))

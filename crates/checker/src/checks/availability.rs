@@ -3,6 +3,8 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
+use itertools::Itertools;
+
 use super::feed::may_fail_after_swap;
 use super::held_commits::{find_commit_without_copy, list_last_samples};
 use super::requirements::{Requirements, collect_requirements};
@@ -215,12 +217,23 @@ impl FaultContext<'_> {
         })
     }
 
-    /// Returns whether the client has no token, and an earlier write of it was deferred, and a fault may
-    /// have kept that unpublished.
+    /// Returns whether the client has no token, and an earlier write of it was deferred, and faults
+    /// have lasted since then, with gaps of at most the grace time.
     fn may_follow_deferred_write(&self) -> bool {
         let Some(client) = self.operation.client.get_tokenless_id() else { return false };
+        let grace_time = self.operation.start_time - self.earliest_time;
+        let mut outage_start_time = self.operation.end_time;
+        let mut earliest_end_time = self.earliest_time;
+        for fault in self.history.faults.iter().sorted_by_key(|fault| fault.end_time).rev() {
+            if fault.end_time >= earliest_end_time && fault.start_time < outage_start_time {
+                outage_start_time = fault.start_time;
+                earliest_end_time =
+                    earliest_end_time.min(outage_start_time.saturating_sub(grace_time));
+            }
+        }
         let is_deferred = |write: &Operation| {
             write.client.get_tokenless_id() == Some(client)
+                && write.end_time >= outage_start_time
                 && write.start_time <= self.operation.end_time
                 && write.notices.iter().any(|notice| notice.starts_with(DEFERRAL_NOTICE))
         };

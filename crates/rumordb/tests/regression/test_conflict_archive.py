@@ -47,6 +47,9 @@ def test_each_conflict_is_listed_once_after_reloads_and_a_restart(start_cluster,
         assert len(expected) == 3 + 50 * load_count
         run_until_visible(connection, removal)
         assert fetch_rows(connection, CONFLICT_QUERY) == expected
+    cluster.restart_nodes()
+    connection = cluster.connect()
+    assert fetch_rows(connection, CONFLICT_QUERY) == expected
     connection.execute("PURGE system.recycle_bin")
     cluster.restart_nodes()
     connection = cluster.connect()

@@ -134,10 +134,13 @@ def test_each_row_of_continuous_writers_is_stored_or_listed(
             writer.execute("COMMIT")
         run_until_visible(writer, "SELECT 1")
 
+    ids_before_swaps = set()
     with ThreadPoolExecutor(3) as executor:
         writes = executor.map(insert_rows, range(writer_count))
         try:
             for statement in [SWAP, COPY, "SELECT count(*) FROM old_orders", DROP] * swap_count:
+                if statement == SWAP:
+                    ids_before_swaps.update(id for (id,) in fetch_rows(job, "TABLE orders"))
                 run_until_visible(job, statement)
         finally:
             is_finished.set()
@@ -146,6 +149,9 @@ def test_each_row_of_continuous_writers_is_stored_or_listed(
     listed_ids = [values["id"] for _, values in fetch_lost_values(job)]
     assert len(set(stored_ids)) == len(stored_ids) and len(set(listed_ids)) == len(listed_ids)
     assert set(stored_ids + listed_ids) == set(range(next(ids)))
+    # Only a row that the rename has not seen may be both stored and listed.
+    current_ids = {id for (id,) in fetch_rows(job, "TABLE orders")}
+    assert ids_before_swaps and (ids_before_swaps | current_ids).isdisjoint(listed_ids)
 
 
 def test_reload_whose_creation_has_lost_fails_at_its_first_write(start_cluster):

@@ -48,14 +48,16 @@ def destroy_directories(cluster, killed_indexes, directories):
     time.sleep(5)
 
 
-def test_void_reload_does_not_empty_a_table_at_its_own_node(start_cluster):
+@pytest.mark.parametrize("is_purged", [True, False], ids=["purged", "recycled"])
+def test_void_reload_does_not_empty_a_table_at_its_own_node(start_cluster, is_purged):
     """n0 keeps its replicas. Its log is lost, and so are the other disks of its region."""
     cluster = start_with_sales(start_cluster)
     cluster.partition_nodes(0, 3, 6)
-    connect_with_token(cluster, 0).execute(
-        "BEGIN; TRUNCATE sales; INSERT INTO sales VALUES (101, now()); COMMIT"
-    )
+    writer = connect_with_token(cluster, 0)
+    writer.execute("BEGIN; TRUNCATE sales; INSERT INTO sales VALUES (101, now()); COMMIT")
     wait_until(lambda: count_sales(cluster, 0) == 1)
+    if is_purged:
+        writer.execute("PURGE system.recycle_bin")
     time.sleep(DISCARD_DELAY_SECONDS)
     destroy_directories(cluster, (0, 3, 6), ("n0/log", "n3", "n6"))
     assert [poll_until(lambda i=i: count_sales(cluster, i), 100, 20) for i in (0, 1)] == [100] * 2

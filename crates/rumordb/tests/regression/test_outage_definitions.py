@@ -69,7 +69,9 @@ def test_deferred_ddl_does_not_wait_for_its_visibility(cluster, has_token):
     connection = connect_observer(cluster, 1) if has_token else cluster.connect(1)
     connection.execute("INSERT INTO sales VALUES (1)")
     if not has_token:
+        start_time = time.monotonic()
         connection = run_refused_ddl(cluster, 1, connection, "CREATE TEMP TABLE scratch (id int)")
+        assert time.monotonic() - start_time < 10  # The limit for the failure of a read.
     start_time = time.monotonic()
     for index in range(3):
         connection.execute(f"CREATE TEMP TABLE scratch{index} (id int)")

@@ -6,6 +6,7 @@ from pathlib import Path
 
 import pytest
 from conftest import fetch_rows, fetch_value, wait_until
+from test_conflict_archive import record_warnings
 from test_creations_during_upgrades import CREATE_EVENTS, POLICY
 from test_definitions import (
     connect_across_partition,
@@ -135,9 +136,13 @@ def test_removal_lists_the_rows_that_a_rename_has_published_unseen(
     heal_partition(cluster, job, loader)
     assert_rows_at_all_nodes(cluster, "SELECT count(*) FROM customers", [(2,)])
     cleanup = connect_after_all_writes(cluster, job, loader)
+    warnings = record_warnings(cleanup)
     for statement in statements:
         cleanup.execute(statement)
     expected_ids = [1] if "VACUUM" in statements else [1, 2]
+    # The conflict keeps the deleted values, so VACUUM must not report their erasure.
+    assert len(warnings) == statements.count("VACUUM")
+    assert all('stay in the conflicts of "customers"' in warning for warning in warnings)
     conflicts = [(kind, values["id"]) for kind, values in fetch_lost_values(cleanup)]
     assert conflicts == [("late_write", id) for id in expected_ids]
 

@@ -26,7 +26,7 @@ def test_load_reads_or_refuses_the_fraction_of_an_interval(start_cluster, tmp_pa
 
 @pytest.mark.parametrize("is_discarded", [True, False], ids=["discarded", "control"])
 def test_vacuum_erases_a_row_that_was_deleted_before_a_truncate(start_cluster, is_discarded):
-    """The replica discards the truncated table after a minute."""
+    """The replica discards the truncated table a minute after its purge."""
     cluster, value = start_cluster(node_count=1), os.urandom(24)
     connection = cluster.connect()
     connection.execute("CREATE TABLE customers (id int PRIMARY KEY, address bytea)")
@@ -34,6 +34,7 @@ def test_vacuum_erases_a_row_that_was_deleted_before_a_truncate(start_cluster, i
     connection.execute("DELETE FROM customers WHERE id = 1")
     connection.execute("TRUNCATE customers")
     if is_discarded:
+        connection.execute("PURGE system.recycle_bin")
         time.sleep(70)
     warnings = run_vacuum(connection)
     cluster.kill_nodes()

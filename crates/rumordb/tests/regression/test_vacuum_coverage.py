@@ -11,7 +11,7 @@ from test_membership import connect_with_token, get_node_paths
 from test_regressed_frontier import limit_incoming_bandwidth
 from test_retention_faults import find_files
 
-# The replicas discard a table a minute after its removal.
+# The replicas discard a table a minute after its purge.
 DISCARD_DELAY_SECONDS = 70
 
 
@@ -30,6 +30,7 @@ def test_vacuum_erases_the_deleted_values_of_discarded_tables(start_cluster):
         connection.execute(f"INSERT INTO customers_{index} VALUES (1, %s)", [secrets[index]])
         connection.execute(f"DELETE FROM customers_{index} WHERE id = 1")
         connection.execute(f"{command} customers_{index}")
+    connection.execute("PURGE system.recycle_bin")
     time.sleep(DISCARD_DELAY_SECONDS)
     assert all(find_files(cluster, secret) for secret in secrets)
     connection.execute("VACUUM")

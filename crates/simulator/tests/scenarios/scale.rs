@@ -23,13 +23,15 @@ fn a_cut_off_region_keeps_working_and_reconciles_cheaply() {
 /// costs two messages for the remote mirror, beside the budget of the other traffic.
 #[test]
 fn traffic_stays_within_its_budget() {
-    let report =
-        measure_scaling(12, 2, 12 * 200, StoreBehavior { is_reading: true, ..Default::default() });
-    assert!(
-        report.ingest.message_count < 360 + 2 * 20 && report.ingest.byte_count < 1_000_000,
-        "{report:?}"
-    );
-    assert!(report.idle.message_count < 20 && report.staleness < SECOND, "{report:?}");
+    for (has_near_mirrors, max_message_count) in [(true, 360), (false, 360 + 2 * 20)] {
+        let behavior = StoreBehavior { is_reading: true, has_near_mirrors, ..Default::default() };
+        let report = measure_scaling(12, 2, 12 * 200, behavior);
+        assert!(
+            report.ingest.message_count < max_message_count && report.ingest.byte_count < 1_000_000,
+            "{report:?}"
+        );
+        assert!(report.idle.message_count < 20 && report.staleness < SECOND, "{report:?}");
+    }
 }
 
 #[test]

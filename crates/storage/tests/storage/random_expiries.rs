@@ -57,6 +57,8 @@ struct History {
     erasures: Vec<(CommitId, VersionVector, VersionVector)>,
     /// Makes most erasures remove unseen writes too, and the others those of release 0.2.
     erases_unseen_writes: bool,
+    /// Lets the `DROP` be concurrent with the erasures of unseen writes.
+    has_concurrent_drop: bool,
     /// The conflicts that erasures have copied, each with the erasure's commit.
     copies: Vec<(CommitId, Conflict)>,
     has_expiries: bool,
@@ -82,6 +84,7 @@ impl History {
             expiries: Vec::new(),
             erasures: Vec::new(),
             erases_unseen_writes: false,
+            has_concurrent_drop: false,
             copies: Vec::new(),
             has_expiries: true,
             purge_mode: PurgeMode::Immediate,
@@ -102,7 +105,7 @@ impl History {
         }
         let purge = (!is_drop).then(|| self.choose_purge(writer, random)).flatten();
         // Replicas can differ in the conflicts of a table whose `DROP` is concurrent with such an erasure.
-        let is_ordered_drop = is_drop && self.erases_unseen_writes;
+        let is_ordered_drop = is_drop && self.erases_unseen_writes && !self.has_concurrent_drop;
         if is_ordered_drop {
             let erasures = self.erasures.iter().map(|(id, ..)| *id).collect_vec();
             let commits = self.commits.iter().filter(|(commit, ..)| erasures.contains(&commit.id));
@@ -572,6 +575,18 @@ fn replicas_that_erase_unseen_writes_list_the_lost_ones_and_converge() {
         has_expiries: false,
         has_erasures: true,
         erases_unseen_writes: true,
+        ..history
+    });
+}
+
+#[test]
+#[ignore = "a known issue of docs/known-issues.md: the digests of the replicas differ"]
+fn replicas_that_erase_unseen_writes_beside_a_concurrent_drop_converge() {
+    check_random_replicas(40, |history| History {
+        has_expiries: false,
+        has_erasures: true,
+        erases_unseen_writes: true,
+        has_concurrent_drop: true,
         ..history
     });
 }

@@ -152,6 +152,25 @@ fn finds_refused_ddl_of_a_client_without_unreachable_writes() {
 }
 
 #[test]
+fn finds_refused_ddl_after_a_deferred_write_of_an_earlier_outage() {
+    assert_planted(&[QueryAvailability], |history, is_bad| {
+        add_basket(history, FIRST_CONNECTION, 0, 1);
+        history.operations.last_mut().unwrap().notices =
+            vec!["other clients will see the write only after those at n3".into()];
+        add_fault(history, FaultKind::Partition, &[0, 3]);
+        add_fault(history, FaultKind::Partition, &[0, 3]);
+        let fault = history.faults.last_mut().unwrap();
+        (fault.start_time, fault.end_time) = (if is_bad { 100_000 } else { 200 }, 100_100);
+        let write = Write::Table { id: 7, step: TableStep::Create };
+        let ddl = add_write(history, SECOND_CONNECTION, 1, write);
+        (ddl.start_time, ddl.end_time) = (100_010, 100_015);
+        let message = "cannot change definitions: the session depends on a write; \
+                       SET rumordb.session_token = ''";
+        ddl.outcome = build_failure("58R01", message);
+    });
+}
+
+#[test]
 fn finds_failure_after_the_kill_of_a_writer_and_of_a_node_that_is_not_its_mirror() {
     assert_planted(&[QueryAvailability], |history, is_bad| {
         add_basket(history, FIRST_CONNECTION, 0, 1);
