@@ -28,6 +28,7 @@ All were compared by reasoning; only the chosen one was built.
 - **Dropped tables.** A purge discards the deletions that its `DROP` has seen, so those must not decide about unseen writes that outlast it. The rule is limited to what
   the removal has seen. One race remains: a replica that finishes the erasure before it hears of a concurrent `DROP` removes such a write, and another keeps it
   as a `dropped_table` conflict. No value is lost, because the copy exists, but the digests differ. Keeping the deletions would fix it, and keep every deleted key of every dropped table.
+  **Fixed later** by [markers](erasure-beside-a-removal.md).
 - **Updates after the deletion** are not erased. Whether one has found a row depends on inserts that an expiry can remove at different times. `VACUUM` warns, and `VACUUM FULL` erases them.
 
 ## A wrong guess: the resent insert

@@ -1,5 +1,6 @@
 //! Lets a replica commit copies of its conflicts, before a purge or an erasure removes their operations.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -20,7 +21,7 @@ type CopyCommitter<'a> = dyn FnMut(Mutation) -> SqlResult<()> + 'a;
 /// Runs `copy_conflicts` once the local replica of `partition` holds `cut`, and commits its writes after
 /// `dependencies`. Returns its result, and the token of those commits.
 ///
-/// A full disk takes only the first commit, which fits its reserve.
+/// A full disk takes only the first commit to each table, which fits its reserve.
 pub async fn commit_local_copies<T: Send + 'static>(
     replication: Arc<Replication>,
     partition: PartitionId,
@@ -33,8 +34,9 @@ pub async fn commit_local_copies<T: Send + 'static>(
     let runtime = tokio::runtime::Handle::current();
     let commit_copies = move || {
         let (storage, mut last_token) = (replication.get_storage(), None);
+        let mut written_tables = BTreeSet::new();
         let result = copy_conflicts(storage, &cut, &mut |copies| {
-            if last_token.is_some() && storage.is_disk_full() {
+            if !written_tables.insert(copies.schema.id) && storage.is_disk_full() {
                 let message =
                     format!("the disk has no space for the conflicts of partition {partition}");
                 return Err(SqlError::new(SqlState::DISK_FULL, message));

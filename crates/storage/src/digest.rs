@@ -55,12 +55,13 @@ pub(crate) fn summarize_replica(replica: &Replica) -> SqlResult<ReplicaSummary> 
         let seen_by_drop = replica.catalog.find_drop(*id);
         let table = replica.add_expiries(table, &replica.vector);
         let table = replica.add_erasures(table, &replica.vector);
+        let marked = replica.find_marked_operations(&table, seen_by_drop, &replica.vector)?;
         let segments = table.segments.iter().zip(table.find_deleted_operations()?);
         for (index, (segment, deleted)) in segments.enumerate() {
             sum = sum.wrapping_add(match seen_by_drop {
                 Some(seen) => sum_operation_hashes(
                     segment,
-                    Some(&(table.find_rows_after_drop(segment, seen)? - deleted)),
+                    Some(&(table.find_rows_after_drop(segment, seen)? - deleted - &marked[index])),
                 )?,
                 None => sum_other_hashes(segment, table.find_erased_rows(index)? | deleted)?,
             });

@@ -71,9 +71,11 @@ pub(crate) fn export_replica(
     })?;
     for (&id, table) in &replica.tables {
         let mut sorter = ExternalSorter::new(files, memory_limit);
-        for (index, deleted) in table.find_deleted_operations()?.iter().enumerate() {
+        let seen_by_drop = replica.catalog.find_drop(id);
+        let marked = replica.find_marked_operations(table, seen_by_drop, &replica.vector)?;
+        for (index, deleted) in table.find_deleted_operations()?.into_iter().enumerate() {
             if table.segments[index].kind != SegmentKind::Summaries {
-                add_rows(table, (index, deleted), replica.catalog.find_drop(id), &mut sorter)?;
+                add_rows(table, (index, &(deleted | &marked[index])), seen_by_drop, &mut sorter)?;
             }
         }
         write_table(id, sorter, &mut write_record)?;

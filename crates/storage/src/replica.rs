@@ -13,7 +13,9 @@ use rumordb_types::{
 use crate::catalog::{CATALOG_TABLE_ID, Catalog, CatalogRecord};
 use crate::conflicts::DELETION_TABLE_ID;
 use crate::conflicts::archive::ARCHIVE_TABLE_ID;
-use crate::erasure::{ERASURE_TABLE_ID, ErasureScope, Erasures};
+use crate::erasure::{
+    ERASURE_TABLE_ID, ErasureScope, Erasures, MARKER_TABLE_ID, REPLICATED_MARKER_TABLE_ID,
+};
 use crate::expiry::{DISCARDED_TABLE_PHRASE, EXPIRY_TABLE_ID, Expiry, ExpirySet, Reclamation};
 use crate::operation::{Key, Provenance, Row};
 use crate::stored_segment::StoredSegment;
@@ -228,8 +230,16 @@ impl Table {
 
 /// Returns whether storage itself defines the table `id`, and no user.
 pub fn is_internal_table(id: TableId) -> bool {
-    [CATALOG_TABLE_ID, DELETION_TABLE_ID, EXPIRY_TABLE_ID, ERASURE_TABLE_ID, ARCHIVE_TABLE_ID]
-        .contains(&id)
+    [
+        CATALOG_TABLE_ID,
+        DELETION_TABLE_ID,
+        EXPIRY_TABLE_ID,
+        ERASURE_TABLE_ID,
+        ARCHIVE_TABLE_ID,
+        MARKER_TABLE_ID,
+        REPLICATED_MARKER_TABLE_ID,
+    ]
+    .contains(&id)
 }
 
 /// Passes each operation of `segments`, which are small, to `visit_operation`.

@@ -3,12 +3,14 @@
 There, a commit of 0.2.0 has a copy of each row whose time it assigns, which undoes an expiry of the older nodes.
 """
 
+import os
 import time
 
 import pytest
 from conftest import fetch_rows, fetch_value, wait_until
 from test_lost_commits import fetch_rows_or_sqlstate
 from test_membership import connect_with_token
+from test_retention_faults import find_files, run_vacuum
 from test_upgrade import (
     COMMIT_629D09A,
     CREATE_CARTS,
@@ -108,6 +110,29 @@ def test_row_copy_does_not_undo_a_deletion_in_its_token(start_cluster, is_expire
     cluster.run_statements(f"SET rumordb.session_token = '{token}'")
     query = "SELECT id, used_at > '2001-01-01' FROM carts"
     assert_rows_at_all_nodes(cluster, query, [(1, True)])
+
+
+def test_vacuum_erases_the_row_copy_that_a_deletion_has_not_seen(start_cluster):
+    """Only the copy in the commit of n0 gives the conflict the value of `secret`."""
+    secret = os.urandom(32)
+    cluster = start_mixed_cluster(
+        start_cluster,
+        (
+            *CREATE_CARTS,
+            "ALTER TABLE carts ADD secret bytea",
+            f"UPDATE carts SET secret = '\\x{secret.hex()}' WHERE id = 1",
+        ),
+    )
+    upgraded, previous = connect_with_token(cluster, 0), connect_with_token(cluster, 1)
+    upgraded.execute("UPDATE carts SET used_at = now() WHERE id = 1")
+    previous.execute("DELETE FROM carts WHERE id = 1")
+    upgrade_nodes(cluster, 0, 1, 2)
+    query = f"SELECT kind, lost_values LIKE '%{secret.hex()}%' FROM system.conflicts"
+    assert_rows_at_all_nodes(cluster, query, [("concurrent_delete", True)])
+    assert find_files(cluster, secret)
+    run_vacuum(connect_with_token(cluster, 0))
+    assert_rows_at_all_nodes(cluster, query, [("missing_row", False)])
+    assert find_files(cluster, secret) == []
 
 
 def test_table_is_readable_after_a_truncate_on_three_sides(start_cluster):

@@ -9,6 +9,7 @@ import pytest
 from conftest import ROLE_PASSWORD, fetch_rows, fetch_value, wait_until
 from test_membership import connect_with_token
 from test_retention_faults import find_files, run_vacuum
+from test_retention_model import wait_for_equal_digests
 
 CREATION = "CREATE TABLE customers (id int PRIMARY KEY, secret bytea, visits int DEFAULT 0)"
 INSERT = "INSERT INTO customers VALUES (%s, %s)"
@@ -69,6 +70,32 @@ def test_lost_write_stays_listed_until_its_conflict_is_deleted(start_cluster, is
     query = "SELECT DISTINCT partition_id, digest FROM system.replicas"
     partition_count = len({partition for partition, _ in fetch_rows(office, query)})
     wait_until(lambda: len(fetch_rows(office, query)) == partition_count)
+
+
+@pytest.mark.parametrize("distribution", ["", "DISTRIBUTED REPLICATED"], ids=["hash", "replicated"])
+@pytest.mark.parametrize("statement", ["TRUNCATE", "DROP TABLE"])
+def test_replicas_converge_after_a_removal_beside_the_erasure_of_a_lost_write(
+    start_cluster, statement, distribution
+):
+    """The removal at n2 has seen the deletion, and not the update that n0 and n1 erase."""
+    cluster, lost = start_cluster(memory_mib=256), os.urandom(32)
+    cluster.run_statements(f"{CREATION} {distribution}", "INSERT INTO customers VALUES (1)")
+    updater, deleter, remover = (connect_with_token(cluster, index) for index in range(3))
+    cluster.partition_nodes(0)
+    updater.execute(UPDATE, (lost, 1))
+    deleter.execute("DELETE FROM customers WHERE id = 1")
+    wait_until(lambda: fetch_rows(remover, "SELECT id FROM customers") == [])
+    cluster.partition_nodes(2)
+    remover.execute(f"{statement} customers")
+    wait_until(lambda: list_conflicts(deleter))
+    wait_until(lambda: CONFLICT_WARNING in " ".join(run_vacuum(deleter)))
+    heal_and_publish(cluster, remover, updater, deleter)
+    for is_purged in False, True:
+        if is_purged:
+            assert_conflict_warning(deleter)
+        wait_for_equal_digests(deleter)
+        for connection in updater, deleter, remover:
+            assert list_conflicts(connection) == [("missing_row", {"secret": format_bytes(lost)})]
 
 
 def test_each_lost_increment_is_listed(start_cluster):

@@ -209,7 +209,7 @@ fn omit_conflicts(
 
 /// Returns the hash that assigns `key` to a partition. For a replicated table it selects the one
 /// partition that reports the key's conflicts.
-fn hash_distribution_key(schema: &TableSchema, key: &Key) -> u64 {
+pub(crate) fn hash_distribution_key(schema: &TableSchema, key: &Key) -> u64 {
     let Distribution::Hash(columns) = &schema.distribution else { return hash_key(key) };
     let find_position = |column| schema.primary_key.iter().position(|index| index == column);
     hash_key(columns.iter().filter_map(find_position).map(|position| &key[position]))

@@ -16,13 +16,15 @@ use super::{Conflict, ConflictFilter, format_id, hash_distribution_key, name_val
 use crate::catalog::{Catalog, RetiredGeneration, TableAlterations};
 use crate::encoding::hash_to_integer;
 use crate::expiry::{ExpiryState, KeyExpiries};
-use crate::keys::{BatchSizer, KeyBatch, MAX_KEY_BATCH_SIZE, StoredOperation, visit_histories};
+use crate::keys::{
+    BatchSizer, KeyBatch, MAX_KEY_BATCH_SIZE, RowAddress, StoredOperation, visit_histories,
+};
 use crate::late_writes::LateWrites;
 use crate::lookup::compute_summaries;
 use crate::operation::{Action, Key, measure_heap_size};
 use crate::replay::{ConflictKind, KeyState, ReplayConflict, list_key_values};
 use crate::replica::{Replica, Table};
-use crate::stored_segment::{SegmentKind, StoredSegment};
+use crate::stored_segment::StoredSegment;
 
 /// The size of a conflict without its texts and byte strings.
 const CONFLICT_BYTE_COUNT: usize = 1024;
@@ -74,6 +76,8 @@ pub(super) struct ConflictSearch<'a> {
     has_summaries: bool,
     /// For each segment. Every key with a conflict at the cut has such a row.
     candidate_rows: Vec<RoaringBitmap>,
+    /// For each segment, the writes that markers erase.
+    marked_rows: Vec<RoaringBitmap>,
     /// Present if a removal may have a conflict with a late write.
     late_writes: Option<LateWrites<'a>>,
     is_retired: bool,
@@ -91,10 +95,12 @@ impl<'a> ConflictSearch<'a> {
         scope: Scope<'a>,
     ) -> SqlResult<Self> {
         let erasing_commits = replica.erasures.join_frontiers(cut);
+        let marked_rows =
+            replica.find_marked_operations(table, catalog.find_drop(table.schema.id), cut)?;
         let (mut cut, mut seen_by_drop, mut has_late_removal) = (cut.clone(), None, false);
         let mut late_writes = LateWrites::load(replica, catalog, table.schema.id);
         match scope {
-            Scope::Current if late_writes.is_some() && has_deletions(table)? => {}
+            Scope::Current if late_writes.is_some() && table.has_deletions()? => {}
             Scope::Current => late_writes = None,
             Scope::SeenRows(retired) => {
                 cut.meet(&retired.join_read_cuts());
@@ -169,6 +175,7 @@ impl<'a> ConflictSearch<'a> {
             erasing_commits,
             has_summaries,
             candidate_rows,
+            marked_rows,
             late_writes: late_writes.filter(|_| has_late_rows),
             is_retired,
             has_late_removal,
@@ -246,7 +253,12 @@ impl<'a> ConflictSearch<'a> {
     fn is_erased(&self, operation: &StoredOperation) -> bool {
         let Table { schema, expiries, .. } = self.table;
         match self.seen_by_drop {
-            Some(_) => operation.is_deleted || expiries.can_erase(schema, operation),
+            Some(_) => {
+                let RowAddress { segment_index, row_index } = operation.address;
+                operation.is_deleted
+                    || self.marked_rows[segment_index].contains(row_index)
+                    || expiries.can_erase(schema, operation)
+            }
             None => operation.expiry_state == ExpiryState::Erased,
         }
     }
@@ -396,10 +408,4 @@ impl<'a> ConflictSearch<'a> {
             winning_values: name_values(schema, conflict.winning_values),
         })
     }
-}
-
-fn has_deletions(table: &Table) -> SqlResult<bool> {
-    let segments = table.segments.iter().filter(|segment| segment.kind == SegmentKind::History);
-    let deletions = segments.map(|segment| segment.commits.find_deletions());
-    deletions.process_results(|mut deletions| deletions.any(|rows| !rows.is_empty()))
 }

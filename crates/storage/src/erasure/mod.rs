@@ -8,8 +8,10 @@
 //! Erased operations are in no replay, conflict, digest or export. Deletions are never erased, so
 //! the rule gives the same result whichever erased operations a replica still has. Replicas can
 //! therefore rewrite their files at any time (`removal`), and still exchange ranges and converge (I2).
-//! No row changes either, because a deletion removes the row whatever preceded it.
+//! No row changes either, because a deletion removes the row whatever preceded it. Only a purge
+//! discards deletions, and `markers` then take their part.
 
+mod markers;
 mod removal;
 mod rule;
 
@@ -22,14 +24,15 @@ use rumordb_types::{
     VersionVector,
 };
 
+pub(crate) use self::markers::{MARKER_TABLE_ID, REPLICATED_MARKER_TABLE_ID};
 pub(crate) use self::removal::Rewrite;
 use self::rule::ErasedRange;
 pub(crate) use self::rule::{Deletions, ErasureScope};
-use crate::catalog::{Catalog, build_entry_mutation, build_entry_schema};
+use crate::catalog::{build_entry_mutation, build_entry_schema};
 use crate::encoding::decode_extended_value;
 use crate::replica::{Replica, Table, visit_operations};
 use crate::storage::Storage;
-use crate::stored_segment::StoredSegment;
+use crate::stored_segment::{SegmentKind, StoredSegment};
 
 pub(crate) const ERASURE_TABLE_ID: TableId = TableId(4);
 
@@ -46,6 +49,13 @@ struct Erasure {
     base: Option<VersionVector>,
 }
 
+impl Erasure {
+    /// Returns whether it erases unseen writes, so that all those in its frontier have markers.
+    fn has_markers(&self) -> bool {
+        self.base.as_ref().is_some_and(|base| *base != self.frontier)
+    }
+}
+
 /// The erasures that a replica holds, and its progress in removing their operations.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Erasures {
@@ -59,7 +69,7 @@ pub(crate) struct Erasures {
 /// Returns the write that erases what precedes the deletions in the stable `frontier`, in all tables.
 /// Those in `base` erase only what they have seen, so that no replica must read their keys again.
 ///
-/// Its commit must depend on `frontier`, and on the copies of the conflicts that it removes.
+/// Its commit must depend on `frontier`, and on the writes of [`Storage::prepare_erasure`].
 pub fn build_erasure(frontier: &VersionVector, base: &VersionVector) -> Mutation {
     build_entry_mutation(&ERASURE_SCHEMA, &[(frontier, base)])
 }
@@ -124,20 +134,34 @@ impl Replica {
         cut: &VersionVector,
     ) -> Cow<'a, Table> {
         if let Some(scope) = self.erasures.build_scope(cut) {
-            let (id, table) = (table.schema.id, table.to_mut());
-            let scope = scope.limit_to_removal(self.find_removal(id, cut));
+            let table = table.to_mut();
+            let scope = self.limit_scope(scope, table);
             (table.erasure_scope, table.versions) = (Some(scope), Arc::default());
         }
         table
     }
 
-    /// Returns the commits that the removals of the generation `id` in `cut` have seen, if it has any.
-    fn find_removal(&self, id: TableId, cut: &VersionVector) -> Option<VersionVector> {
-        let find_in_catalog = |catalog: &Catalog| {
-            let retired = catalog.find_retired_generation(id);
-            retired.map(|found| found.join_read_cuts()).or_else(|| catalog.find_drop(id).cloned())
-        };
-        find_in_catalog(&self.catalog).and_then(|_| find_in_catalog(&self.build_catalog(cut)))
+    /// Returns `scope` with the ranges that apply to `table`.
+    fn limit_scope(&self, scope: Arc<ErasureScope>, table: &Table) -> Arc<ErasureScope> {
+        let mut scope = Arc::unwrap_or_clone(scope);
+        // The catalog at a frontier can cost a replay, which a table without deletions does not need.
+        if table.segments.iter().any(|segment| segment.kind == SegmentKind::History) {
+            for range in &mut scope.ranges {
+                range.frontier = self.limit_to_removal(table.schema.id, &range.frontier);
+            }
+        }
+        Arc::new(scope)
+    }
+
+    /// Returns the commits of `frontier` that the removals of the generation `id` in it have seen, or all
+    /// if it has none. The other writes are `dropped_table` conflicts, which no erasure copies.
+    ///
+    /// A removal outside `frontier` must not count, because a replica can erase before it holds that.
+    fn limit_to_removal(&self, id: TableId, frontier: &VersionVector) -> VersionVector {
+        let (catalog, mut commits) = (self.build_catalog(frontier), frontier.clone());
+        let retired = catalog.find_retired_generation(id).map(|found| found.join_read_cuts());
+        retired.as_ref().or(catalog.find_drop(id)).inspect(|seen| commits.meet(seen));
+        commits
     }
 }
 

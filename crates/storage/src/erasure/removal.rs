@@ -182,9 +182,7 @@ impl Storage {
         let mut table = replica.apply_expiries(&replica.tables[&id], &expiry_cut)?;
         table.reclamation.expiry_commits.join(&table.expiries.commits);
         table.reclamation.expiry_commits.join(commits);
-        let valid_commits = self.state.load().seals.select_valid_commits(&replica.vector);
-        table.erasure_scope =
-            Some(scope.clone().limit_to_removal(replica.find_removal(id, &valid_commits)));
+        table.erasure_scope = Some(replica.limit_scope(scope.clone(), &table));
         self.change_table(&mut writer, partition, id, |stored| *stored = table.clone());
         Ok(table)
     }

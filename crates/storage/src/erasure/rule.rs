@@ -7,8 +7,6 @@
 //! An unseen write outside the frontier stays, and is a conflict. So does each unseen write under an
 //! erasure of release 0.2 or earlier, which has no [`ErasedRange`].
 
-use std::sync::Arc;
-
 use itertools::Itertools;
 use roaring::RoaringBitmap;
 use rumordb_types::{
@@ -57,15 +55,6 @@ impl ErasureScope {
         Self { within: cut.clone(), ..Self::default() }
     }
 
-    /// Returns the scope for a table whose `DROP` or `TRUNCATE` has seen `seen`. Its purge discards the
-    /// deletions in that, so they must not decide about the unseen operations that outlast them.
-    pub(super) fn limit_to_removal(self: Arc<Self>, seen: Option<VersionVector>) -> Arc<Self> {
-        let Some(seen) = seen else { return self };
-        let mut scope = Arc::unwrap_or_clone(self);
-        scope.ranges.iter_mut().for_each(|range| range.frontier.meet(&seen));
-        Arc::new(scope)
-    }
-
     /// Returns whether `operation` is one of the deletions.
     pub fn contains_deletion(&self, operation: &Provenance) -> bool {
         operation.action.is_deletion()
@@ -106,6 +95,12 @@ impl<'a> Deletions<'a> {
         deletions.iter_mut().for_each(|list| list.sort_by_key(|(position, _)| *position));
         let ranges = table.erasure_scope.as_ref().map_or(&[][..], |scope| &scope.ranges);
         Ok(Self { table: table.schema.id, ranges, keys: &batch.keys, lists: deletions })
+    }
+
+    /// Returns the keys of `batch` that have a deletion in the scope of `table`.
+    pub fn select_deleted_keys(table: &Table, batch: &KeyBatch) -> SqlResult<KeyBatch> {
+        let deletions = Deletions::load(table, batch)?;
+        batch.select_keys(&deletions.lists.iter().positions(|list| !list.is_empty()).collect_vec())
     }
 
     /// Returns whether `operation`, at `position` among those of the key with `key_index`, is erased.
@@ -153,6 +148,13 @@ fn follows_earlier_read(
 }
 
 impl Table {
+    /// Returns whether it stores any deletion.
+    pub fn has_deletions(&self) -> SqlResult<bool> {
+        let segments = self.segments.iter().filter(|segment| segment.kind == SegmentKind::History);
+        let deletions = segments.map(|segment| segment.commits.find_deletions());
+        deletions.process_results(|mut deletions| deletions.any(|rows| !rows.is_empty()))
+    }
+
     /// Returns the operations of each segment that the deletions in the table's scope erase.
     pub fn find_deleted_operations(&self) -> SqlResult<Vec<RoaringBitmap>> {
         let mut rows = vec![RoaringBitmap::new(); self.segments.len()];

@@ -1,6 +1,7 @@
 //! Random writes with concurrent expiries and erasures, at replicas that discard rows at different times.
 
 mod erasure_promises;
+mod removals;
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -57,10 +58,14 @@ struct History {
     erasures: Vec<(CommitId, VersionVector, VersionVector)>,
     /// Makes most erasures remove unseen writes too, and the others those of release 0.2.
     erases_unseen_writes: bool,
-    /// Lets the `DROP` be concurrent with the erasures of unseen writes.
-    has_concurrent_drop: bool,
     /// The conflicts that erasures have copied, each with the erasure's commit.
     copies: Vec<(CommitId, Conflict)>,
+    /// The catalog before any removal of the table.
+    catalog: Arc<Catalog>,
+    /// Each commit that drops, truncates or purges the table.
+    removals: Vec<removals::ModelRemoval>,
+    /// Makes writers drop, truncate and purge the table at several steps, and not at most once.
+    has_concurrent_removals: bool,
     has_expiries: bool,
     purge_mode: PurgeMode,
     has_erasures: bool,
@@ -79,12 +84,14 @@ impl History {
             schema: create_expiring_table(&reference, period),
             key_count: *[1, 10, 40, 300].choose(random).unwrap(),
             writer_cuts: std::array::from_fn(|_| reference.get_vector()),
+            catalog: reference.storage.get_catalog(),
+            removals: Vec::new(),
+            has_concurrent_removals: false,
             reference,
             commits: Vec::new(),
             expiries: Vec::new(),
             erasures: Vec::new(),
             erases_unseen_writes: false,
-            has_concurrent_drop: false,
             copies: Vec::new(),
             has_expiries: true,
             purge_mode: PurgeMode::Immediate,
@@ -104,13 +111,6 @@ impl History {
             self.writer_cuts[writer].join(&peer_cut);
         }
         let purge = (!is_drop).then(|| self.choose_purge(writer, random)).flatten();
-        // Replicas can differ in the conflicts of a table whose `DROP` is concurrent with such an erasure.
-        let is_ordered_drop = is_drop && self.erases_unseen_writes && !self.has_concurrent_drop;
-        if is_ordered_drop {
-            let erasures = self.erasures.iter().map(|(id, ..)| *id).collect_vec();
-            let commits = self.commits.iter().filter(|(commit, ..)| erasures.contains(&commit.id));
-            commits.for_each(|(.., cut)| self.writer_cuts[writer].join(cut));
-        }
         let (seen, origin) = (self.writer_cuts[writer].clone(), OriginId(writer as u64 + 2));
         let id = CommitId { origin, sequence: seen.get_sequence(origin) + 1 };
         let operations =
@@ -122,9 +122,7 @@ impl History {
         let mut mutation = build_mutation(&self.schema, operations.clone());
         let (mut copies, mut removes_unseen_writes) = (Vec::new(), false);
         if is_drop {
-            let catalog = self.reference.storage.get_catalog();
-            (mutation, _) = catalog.build_drop_mutation(catalog.find_table("t").unwrap());
-            operations.clear();
+            (mutation, operations) = (self.build_removal(id, &seen, random), Vec::new());
         } else if let Some((purge, confirmed)) = purge {
             (mutation, operations) = (purge, Vec::new());
             for expiry in &mut self.expiries {
@@ -179,7 +177,8 @@ impl History {
                 purges,
             });
         }
-        let copied_rows = copies.iter().flat_map(|copies| match &copies.body {
+        let archive_writes = copies.iter().filter(|write| write.schema.id == ARCHIVE_SCHEMA.id);
+        let copied_rows = archive_writes.flat_map(|copies| match &copies.body {
             MutationBody::Operations(operations) => operations,
             MutationBody::Blocks(_) => panic!("expected operations"),
         });
@@ -196,11 +195,7 @@ impl History {
         self.writer_cuts[writer].advance_origin(origin, id.sequence);
         let cut = self.writer_cuts[writer].clone();
         self.commits.push((commit, operations, cut.clone()));
-        if is_ordered_drop {
-            self.writer_cuts.iter_mut().for_each(|other| other.join(&cut));
-        }
-        let is_dropped = self.reference.storage.get_catalog().find_table("t").is_none();
-        if removes_unseen_writes && !self.has_expiries && !is_dropped {
+        if removes_unseen_writes && !self.has_expiries && !self.has_removal(&seen) {
             self.check_erasure(&seen, &cut);
         }
     }
@@ -302,8 +297,11 @@ impl History {
         let is_erasing = |deletion: &Commit, write: &Commit| {
             self.erasures.iter().any(|(erasure, frontier, base)| {
                 let has_seen = deletion.id == write.id || deletion.has_seen(write.id);
-                let is_in_range =
-                    frontier.contains_commit(write.id) && !base.contains_commit(deletion.id);
+                let is_in_range = frontier.contains_commit(write.id)
+                    && !base.contains_commit(deletion.id)
+                    && [write.id, deletion.id]
+                        .iter()
+                        .all(|&id| self.precedes_removals(id, frontier));
                 erasure_cut.contains_commit(*erasure)
                     && frontier.contains_commit(deletion.id)
                     && (has_seen || is_in_range)
@@ -486,7 +484,7 @@ impl History {
                 copies.map(|(_, copy)| copy).unique_by(|copy| &copy.id).map(convert_conflict);
             let derived = replay_model(&self.schema, operations).1.into_iter();
             let expected = derived.chain(copies).sorted().filter(is_compared);
-            let is_dropped = self.reference.storage.get_catalog().find_table("t").is_none();
+            let is_dropped = !self.removals.is_empty();
             assert!(is_dropped || conflicts.eq(expected), "the conflicts differ from the model");
         }
         let expected = read_all(&self.reference.storage).unwrap();
@@ -575,18 +573,6 @@ fn replicas_that_erase_unseen_writes_list_the_lost_ones_and_converge() {
         has_expiries: false,
         has_erasures: true,
         erases_unseen_writes: true,
-        ..history
-    });
-}
-
-#[test]
-#[ignore = "a known issue of docs/known-issues.md: the digests of the replicas differ"]
-fn replicas_that_erase_unseen_writes_beside_a_concurrent_drop_converge() {
-    check_random_replicas(40, |history| History {
-        has_expiries: false,
-        has_erasures: true,
-        erases_unseen_writes: true,
-        has_concurrent_drop: true,
         ..history
     });
 }
@@ -704,7 +690,11 @@ fn check_random_replicas(seed_count: u64, configure_history: fn(History) -> Hist
         let mut nodes: [_; 3] = std::array::from_fn(|_| start_random_node(random));
         nodes.iter().for_each(|node| node.pull_all(&history.reference, 1 << 20));
         for step in 0..160 {
-            history.add_commit(random, seed % 4 == 3 && step == 120);
+            let is_drop = match history.has_concurrent_removals {
+                true => step > 20 + seed as usize % 5 * 25 && random.random_ratio(1, 8),
+                false => seed % 4 == 3 && step == 120,
+            };
+            history.add_commit(random, is_drop);
             nodes.shuffle(random);
             let [node, other, _] = &mut nodes;
             let partition = node.layout.partitions.choose(random).unwrap().id;
@@ -732,9 +722,14 @@ fn check_random_replicas(seed_count: u64, configure_history: fn(History) -> Hist
             let cuts =
                 history.commits.iter().rev().map(|(.., cut)| cut).filter(|cut| held.covers(cut));
             for cut in cuts.step_by(2).take(2) {
-                answer_counts[usize::from(history.check_cut(node, partition, cut))] += 1;
+                let has_answer = history.check_cut(node, partition, cut);
+                // A node refuses all cuts of a table that it has discarded.
+                if has_answer || !history.has_concurrent_removals || history.removals.is_empty() {
+                    answer_counts[usize::from(has_answer)] += 1;
+                }
             }
         }
+        history.check_writes_after_removals();
         let expected = history.reference.export_replicas();
         for (source, node) in [&history.reference].into_iter().chain(&nodes).tuple_windows() {
             node.pull_all(source, 3000);

@@ -13,10 +13,7 @@ use rumordb_types::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::{
-    CONFLICT_BYTE_COUNT, ConflictSearch, ConflictVisitor, KEY_CONFLICT_BYTE_COUNT, Scope,
-    has_deletions,
-};
+use super::{CONFLICT_BYTE_COUNT, ConflictSearch, ConflictVisitor, KEY_CONFLICT_BYTE_COUNT, Scope};
 use crate::conflicts::archive::{
     ARCHIVE_TABLE_ID, build_archive_deletion, build_archive_key, commit_in_parts,
     visit_archived_conflicts,
@@ -107,7 +104,7 @@ impl NamedCommits {
 
 impl Storage {
     /// Passes the writes that must precede an erasure of `partition` with the frontier `cut` to
-    /// `commit_mutation`. They archive the lost writes that it removes.
+    /// `commit_mutation`. They archive the lost writes that it removes, and then mark all unseen ones.
     pub fn prepare_erasure(
         &self,
         partition: PartitionId,
@@ -128,7 +125,7 @@ impl Storage {
             let keys = ids.iter().map(|id| parse_conflict_id(id).map(build_archive_key));
             build_archive_deletion(keys.try_collect()?).map_or(Ok(()), &mut commit_mutation)
         })?;
-        commit_in_parts(commit_mutation, |visit_copies| {
+        commit_in_parts(&mut commit_mutation, |visit_copies| {
             let deleted_conflicts = deleted_conflicts.as_deref();
             visit_tables(&replica, cut, &seals, deleted_conflicts, |writes| {
                 writes.search.visit_candidate_keys(&ConflictFilter::default(), |batch| {
@@ -136,6 +133,7 @@ impl Storage {
                 })
             })
         })?;
+        replica.mark_unseen_writes(cut, commit_mutation)?;
         Ok(report)
     }
 }
@@ -153,7 +151,7 @@ fn visit_tables(
     for (&id, table) in &replica.tables {
         if id == ARCHIVE_TABLE_ID
             || stored_catalog.find_drop(id).is_some()
-            || !has_deletions(table)?
+            || !table.has_deletions()?
         {
             continue;
         }
@@ -180,9 +178,7 @@ impl UnseenWrites<'_> {
         visit_copies: &mut ConflictVisitor,
     ) -> SqlResult<()> {
         let (search, table) = (&self.search, self.search.table);
-        let deletions = Deletions::load(&self.erased_table, batch)?;
-        let is_deleted = |&index: &usize| deletions.find_last_position(index).is_some();
-        let batch = &batch.select_keys(&(0..batch.keys.len()).filter(is_deleted).collect_vec())?;
+        let batch = &Deletions::select_deleted_keys(&self.erased_table, batch)?;
         if batch.keys.is_empty() {
             return Ok(());
         }

@@ -1,0 +1,202 @@
+//! The *markers* of the writes that an erasure removes although no deletion has seen them.
+//!
+//! A `DROP` or `TRUNCATE` on the other side of a network partition can have seen such a deletion, and
+//! not the write. Its purge then discards the deletion, at some replicas before the erasure arrives.
+//! Those could not tell that the others have erased the write. So commits before each erasure insert a
+//! marker for it into an internal table, and in a discarded generation a marked write counts as erased.
+//!
+//! A marker has two hashes and no values. It follows the copy of its write, if that is a conflict.
+
+use std::borrow::Cow;
+use std::collections::BTreeSet;
+use std::sync::{Arc, LazyLock};
+
+use itertools::Itertools;
+use roaring::RoaringBitmap;
+use rumordb_types::hash::invert_integer_hash;
+use rumordb_types::{
+    ColumnType, CommitId, Distribution, Mutation, MutationBody, Operation, SqlResult, TableId,
+    TableSchema, Value, VersionVector,
+};
+
+use super::{Deletions, ErasureScope};
+use crate::catalog::build_internal_schema;
+use crate::conflicts::hash_distribution_key;
+use crate::encoding::hash_to_integer;
+use crate::keys::{BatchSizer, KeyBatch, MAX_KEY_BATCH_SIZE, OperationFilter, visit_operations};
+use crate::lookup::look_up_rows;
+use crate::operation::Key;
+use crate::replica::{Replica, Table, is_internal_table};
+
+pub(crate) const MARKER_TABLE_ID: TableId = TableId(6);
+pub(crate) const REPLICATED_MARKER_TABLE_ID: TableId = TableId(7);
+/// The number of markers in one commit. It keeps the commit out of the bulk lane.
+const COMMIT_MARKER_COUNT: usize = 8192;
+
+static MARKER_SCHEMAS: LazyLock<[Arc<TableSchema>; 2]> = LazyLock::new(|| {
+    let columns = [("key", ColumnType::BigInt), ("write_hash", ColumnType::BigInt)];
+    [
+        (MARKER_TABLE_ID, "erased_writes", Distribution::Hash(vec![0])),
+        (REPLICATED_MARKER_TABLE_ID, "erased_replicated_writes", Distribution::Replicated),
+    ]
+    .map(|(id, name, placement)| build_internal_schema(id, name, &columns, vec![0, 1], placement))
+});
+
+/// Returns the schema that stores the markers of `table` in the partitions that store its rows.
+fn get_marker_schema(table: &Table) -> &'static Arc<TableSchema> {
+    &MARKER_SCHEMAS[usize::from(table.schema.distribution == Distribution::Replicated)]
+}
+
+/// Returns the marker of the writes of `commit` to `key`.
+fn build_marker(table: &Table, key: &Key, commit: CommitId) -> Key {
+    let key_hash = hash_distribution_key(&table.schema, key);
+    let write_hash = hash_to_integer(&(table.schema.id, key, commit));
+    vec![Value::Integer(invert_integer_hash(key_hash)), Value::Integer(write_hash as i64)]
+}
+
+impl Replica {
+    /// Passes the writes that insert the missing markers for an erasure with the frontier `cut` to
+    /// `commit_markers`.
+    pub(crate) fn mark_unseen_writes(
+        &self,
+        cut: &VersionVector,
+        mut commit_markers: impl FnMut(Mutation) -> SqlResult<()>,
+    ) -> SqlResult<()> {
+        let catalog = self.build_catalog(cut);
+        for schema in &*MARKER_SCHEMAS {
+            let mut markers = BTreeSet::new();
+            let mut flush_markers = |markers: &mut BTreeSet<Key>| -> SqlResult<()> {
+                let markers = std::mem::take(markers).into_iter().collect_vec();
+                let are_stored = self.contains_markers(schema, &markers, cut)?;
+                let missing = markers.into_iter().zip(are_stored).filter(|(_, stored)| !stored);
+                let inserts = missing.map(|(row, _)| Operation::Insert { row });
+                inserts.chunks(COMMIT_MARKER_COUNT).into_iter().try_for_each(|inserts| {
+                    let body = MutationBody::Operations(inserts.collect());
+                    commit_markers(Mutation { schema: schema.clone(), body })
+                })
+            };
+            for (&id, table) in &self.tables {
+                if get_marker_schema(table).id == schema.id
+                    && !is_internal_table(id)
+                    && catalog.find_drop(id).is_none()
+                    && table.has_deletions()?
+                    && let Some(table) = self.find_readable_table(id, cut)?
+                {
+                    self.visit_markers(table, cut, |found| {
+                        markers.extend(found);
+                        match markers.len() < COMMIT_MARKER_COUNT {
+                            true => Ok(()),
+                            false => flush_markers(&mut markers),
+                        }
+                    })?;
+                }
+            }
+            flush_markers(&mut markers)?;
+        }
+        Ok(())
+    }
+
+    /// Passes the markers that `table` needs at `cut` to `visit_batch`, some repeatedly. It skips the keys
+    /// without an operation since the last erasure that had markers.
+    fn visit_markers(
+        &self,
+        mut table: Cow<Table>,
+        cut: &VersionVector,
+        mut visit_batch: impl FnMut(Vec<Key>) -> SqlResult<()>,
+    ) -> SqlResult<()> {
+        let (id, mut sizer) = (table.schema.id, BatchSizer::default());
+        let erasures = self.erasures.list_erasures(cut).filter(|erasure| erasure.has_markers());
+        let previous = erasures.max_by_key(|erasure| erasure.timestamp);
+        let marked = previous.map(|erasure| self.limit_to_removal(id, &erasure.frontier));
+        let (marked, frontier) = (marked.unwrap_or_default(), self.limit_to_removal(id, cut));
+        table.to_mut().erasure_scope = Some(Arc::new(ErasureScope::from_cut(&frontier)));
+        let is_selected = |key: &Key| {
+            self.partition.hash_range.contains(&hash_distribution_key(&table.schema, key))
+        };
+        for segment in table.segments.iter().filter(|segment| segment.has_operations()) {
+            let (commits, flags) = (&segment.commits, &segment.flags);
+            if commits.get_summary().is_covered_by(&marked) {
+                continue;
+            }
+            let rows = (&*flags.replayed | &*flags.pending) & commits.find_rows_outside(&marked)?;
+            for rows in &rows.iter().chunks(MAX_KEY_BATCH_SIZE) {
+                let keys = segment.read_keys(&rows.collect_vec())?.into_iter().dedup();
+                sizer.process_keys(&table.schema, keys.filter(is_selected), |batch| {
+                    visit_batch(list_markers(&table, batch, &frontier)?)
+                })?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the rows of each segment of `table` that the markers in `cut` erase. `seen_by_drop` is the
+    /// result of [`crate::Catalog::find_drop`] at `cut`.
+    pub(crate) fn find_marked_operations(
+        &self,
+        table: &Table,
+        seen_by_drop: Option<&VersionVector>,
+        cut: &VersionVector,
+    ) -> SqlResult<Vec<RoaringBitmap>> {
+        let (schema, segments) = (get_marker_schema(table), &table.segments);
+        let mut marked_rows = vec![RoaringBitmap::new(); segments.len()];
+        let Some(seen) = seen_by_drop.filter(|_| self.tables.contains_key(&schema.id)) else {
+            return Ok(marked_rows);
+        };
+        for (segment, marked) in segments.iter().zip(&mut marked_rows) {
+            if !segment.has_operations() {
+                continue;
+            }
+            let commits = &segment.commits;
+            let writes = commits.find_rows_outside(seen)? - commits.find_deletions()?;
+            for rows in &writes.iter().chunks(MAX_KEY_BATCH_SIZE) {
+                let rows = rows.collect_vec();
+                let writes =
+                    segment.read_keys(&rows)?.into_iter().zip(segment.read_provenances(&rows)?);
+                let markers = writes.map(|(key, write)| build_marker(table, &key, write.commit.id));
+                let are_stored = self.contains_markers(schema, &markers.collect_vec(), cut)?;
+                marked.extend(
+                    are_stored.into_iter().positions(|stored| stored).map(|index| rows[index]),
+                );
+            }
+        }
+        Ok(marked_rows)
+    }
+
+    /// Returns whether the table with `schema` has each of `markers` at `cut`.
+    fn contains_markers(
+        &self,
+        schema: &TableSchema,
+        markers: &[Key],
+        cut: &VersionVector,
+    ) -> SqlResult<Vec<bool>> {
+        let Some(table) = self.find_readable_table(schema.id, cut)? else {
+            return Ok(vec![false; markers.len()]);
+        };
+        let rows = look_up_rows(&table, schema, markers, cut, usize::MAX)?;
+        Ok(rows.iter().map(Option::is_some).collect())
+    }
+}
+
+/// Returns the markers of the writes in `frontier` to the keys of `batch` that precede a deletion in the
+/// scope of `table`, and that none has seen.
+fn list_markers(table: &Table, batch: &KeyBatch, frontier: &VersionVector) -> SqlResult<Vec<Key>> {
+    let batch = &Deletions::select_deleted_keys(table, batch)?;
+    let (deletions, mut markers) = (Deletions::load(table, batch)?, Vec::new());
+    let filter = OperationFilter { within: Some(frontier), ..Default::default() };
+    visit_operations(table, batch, &filter, |chunk| {
+        for found in chunk.operations {
+            let (index, write, position) =
+                (found.key_index, &found.run.first, found.get_position());
+            let is_later = |last @ (_, commit, _)| position < last && commit != write.commit.id;
+            if !write.action.is_deletion()
+                && deletions.find_last_position(index).is_some_and(is_later)
+                && !deletions.is_erased(index, write, position)
+            {
+                batch.charge_bytes(size_of::<(Key, [Value; 2])>())?;
+                markers.push(build_marker(table, &batch.keys[index], write.commit.id));
+            }
+        }
+        Ok(())
+    })?;
+    Ok(markers)
+}
