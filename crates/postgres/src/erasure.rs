@@ -204,7 +204,8 @@ async fn wait_for_removal(
         } else if progress_time.elapsed() >= progress_timeout || Instant::now() >= deadline {
             return Ok(Some(format!(
                 "{} of {node_count} nodes keep the deleted values until they have rewritten their \
-                 files, and each partition has two reachable replicas",
+                 files, and each partition has two reachable replicas, in different regions if there \
+                 are several",
                 blocked_count + unfinished_count
             )));
         }

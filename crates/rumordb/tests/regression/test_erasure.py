@@ -7,7 +7,7 @@ import threading
 import psycopg
 import pytest
 from conftest import ROLE_PASSWORD, fetch_rows, fetch_value, wait_until
-from test_membership import connect_with_token
+from test_membership import connect_with_token, remove_dead_nodes
 from test_retention_faults import find_files, run_vacuum
 from test_retention_model import wait_for_equal_digests
 
@@ -236,3 +236,23 @@ def test_vacuum_full_fails_beside_a_writer_and_loses_no_write(start_cluster, wri
         thread.join()
     assert abs(fetch_value(writer, "SELECT count(*) FROM customers") - row_count) == write_count
     assert list_conflicts(writer) == []
+
+
+@pytest.mark.parametrize("is_removed", [False, True], ids=["returns", "removed"])
+def test_vacuum_warns_while_the_only_replica_of_a_region_is_down(start_cluster, is_removed):
+    """Among four nodes in two regions, n3 has the only replica of some partition in its region."""
+    cluster, secret = start_cluster(4, region_count=2, memory_mib=256), os.urandom(32)
+    cluster.run_statements(CREATION)
+    cluster.kill_nodes(3)
+    office = connect_with_token(cluster, 0)
+    office.execute(INSERT, (1, secret))
+    office.execute("DELETE FROM customers WHERE id = 1")
+    (warning,) = run_vacuum(office)
+    assert "two reachable replicas, in different regions" in warning
+    assert find_files(cluster, secret)
+    if is_removed:
+        remove_dead_nodes(cluster, 0, [3]).check_returncode()
+    else:
+        cluster.start_nodes()
+    wait_until(lambda: not find_files(cluster, secret), 120)
+    assert run_vacuum(office) == []
