@@ -16,7 +16,19 @@ needed: the fact is durable, reaches the other nodes, and ends with the disks. A
 call also ends the node's wait for the other replicas, so such a cluster now answers queries too. Before, it took only DDL and writes until its last node had started.
 The call fails if the node knows of any commit.
 
-**Cost.** A cluster without any DDL needs all its nodes for the first. A statement waits up to 30 s for their answers while none is down, and 5 s otherwise.
+**A restart before the first DDL.** The first version required the answers in each process. An upgraded node cannot talk to the older ones, so it refused all DDL
+in a cluster without tables, and seven upgrade tests failed. A node that restarted during a network partition did the same.
+
+| option | result |
+| --- | --- |
+| A directory counts once its node has been ready (`is_established`) | Among nine nodes, replaced ones become ready without the survivor, so their restart would bring the wrong answer back. |
+| A file in the data directory records that all members have answered while no commit was known | Chosen. It ends with the disk, unlike the marker beside the keys. |
+
+A directory of an earlier release has no such file. It gets one at the upgrade if it is established and the key directory lacks `cluster_has_catalog`, which is when 0.2.0
+trusted it. That refuses replaced disks, and replaced machines that never became ready. A replaced machine that became ready under 0.2.0 has the files of a new cluster's node.
+A copy of a directory from before the first DDL counts as any other old disk does: its answers have a notice.
+
+**Cost.** A node needs one answer of every member before the cluster's first DDL. A statement waits up to 30 s for their answers while none is down, and 5 s otherwise.
 
 **What stays.** An outdated `node.toml` whose nodes have all been replaced looks new, as does a bootstrap during an outage.
 

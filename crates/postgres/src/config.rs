@@ -22,6 +22,8 @@ pub struct PostgresConfig {
     pub open_file_limit: usize,
     /// The host and port at which clients reach each node, for `system.nodes`.
     pub client_addresses: BTreeMap<NodeId, (String, u16)>,
+    /// Whether an earlier process on this data directory has seen the whole cluster without a commit.
+    pub has_joined_new_cluster: bool,
 }
 
 /// A certificate chain with its private key.

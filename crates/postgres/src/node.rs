@@ -72,6 +72,8 @@ pub struct Node {
     pub token_key: [u8; 32],
     /// The name of the role in the configuration.
     pub administrator: Arc<str>,
+    /// See [`PostgresConfig::has_joined_new_cluster`].
+    pub has_joined_new_cluster: bool,
     client_addresses: BTreeMap<NodeId, (String, u16)>,
     planning_permits: Semaphore,
     slow_planning_permits: Semaphore,
@@ -104,6 +106,7 @@ impl Node {
             export_permits: Semaphore::new((memory_limit / 2 / EXPORT_BYTES).max(1)).into(),
             token_key: config.token_key,
             administrator: config.user.into(),
+            has_joined_new_cluster: config.has_joined_new_cluster,
             client_addresses: config.client_addresses,
             planning_permits: Semaphore::new(PLANNING_THREAD_COUNT),
             slow_planning_permits: Semaphore::new(SLOW_PLANNING_THREAD_COUNT),

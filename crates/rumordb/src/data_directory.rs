@@ -103,6 +103,11 @@ impl DataDirectory {
         self.initial_version < 5
     }
 
+    /// Returns whether the last node on this directory ran release 0.2.0 or an earlier one.
+    pub fn predates_new_cluster_marker(&self) -> bool {
+        self.initial_version < 6
+    }
+
     pub fn get_file_system(&self) -> Arc<dyn FileSystem> {
         self.file_system.clone()
     }

@@ -10,6 +10,7 @@ mod demo;
 mod growth_marker;
 mod init;
 mod monitoring;
+mod new_cluster_marker;
 mod node;
 mod peer_addresses;
 mod removal_marker;

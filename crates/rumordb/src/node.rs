@@ -33,7 +33,7 @@ use crate::peer_addresses::{
 };
 use crate::removal_marker::RemovalMarker;
 use crate::resident_memory::ResidentMemory;
-use crate::resources;
+use crate::{new_cluster_marker, resources};
 
 /// The time that running statements and open transactions get to finish at a shutdown.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(10);
@@ -206,7 +206,7 @@ async fn start_services(
     let mut addresses = resolve_startup_addresses(config).await;
     let listen_address = choose_listen_address(config, &addresses)?;
     let sql_address = SocketAddr::new(listen_address, member.sql_port);
-    let postgres_config = build_postgres_config(config, &keys, sql_address)?;
+    let mut postgres_config = build_postgres_config(config, &keys, sql_address)?;
 
     let ports = [member.peer_port, member.sql_port, member.http_port];
     wait_for_free_ports(listen_address, ports).await;
@@ -234,6 +234,8 @@ async fn start_services(
         budget.replication,
     )
     .context("cannot open the commit log")?;
+    postgres_config.has_joined_new_cluster =
+        new_cluster_marker::open_marker(config, directory, &replication)?;
     let addresses = config.nodes.iter().map(|member| (member.id, member.build_address())).collect();
     tokio::spawn(update_peer_addresses(network, addresses, replication.subscribe_layout_state()));
     if config.nodes.len() == 1 {
@@ -298,6 +300,7 @@ fn build_postgres_config(
         token_key: keys.derive_key("rumordb session tokens"),
         open_file_limit: resources::get_open_file_limit(),
         client_addresses: client_addresses.collect(),
+        has_joined_new_cluster: false,
     })
 }
 

@@ -239,6 +239,7 @@ mod tests {
             tls: None,
             token_key: [7; 32],
             open_file_limit: usize::MAX,
+            has_joined_new_cluster: false,
             client_addresses: BTreeMap::new(),
         };
         let roles = RoleDirectory::new(&config, cluster.get_node(0).clone()).unwrap();

@@ -1,8 +1,9 @@
 //! Decides whether an empty catalog is that of a new cluster, or only that of an empty disk.
 //!
 //! Replaced machines that reach only each other have the same files and get the same messages as the first
-//! nodes of a new cluster. So an empty catalog counts only once every member has answered. An operator who
-//! knows that the cluster is new can *bootstrap* it instead, which gives the catalog its first entry.
+//! nodes of a new cluster. So an empty catalog counts only once every member has answered this process,
+//! or an earlier one on the same data directory. An operator who knows that the cluster is new can
+//! *bootstrap* it instead, which gives the catalog its first entry.
 
 use std::time::{Duration, Instant};
 
@@ -25,8 +26,10 @@ impl Session {
     pub(super) fn lacks_catalog(&self) -> bool {
         let replication = &self.node.replication;
         // A node is also ready if all replicas of its partitions are empty.
+        let is_verified =
+            || self.node.has_joined_new_cluster || replication.get_view().is_disk_verified();
         replication.get_storage().get_catalog().get_version().is_empty()
-            && !(replication.is_ready() && replication.get_view().is_disk_verified())
+            && !(replication.is_ready() && is_verified())
             && replication.list_node_states().len() > 1
     }
 

@@ -46,6 +46,7 @@ impl SqlCluster {
             }),
             token_key: [7; 32],
             open_file_limit: usize::MAX,
+            has_joined_new_cluster: false,
             client_addresses: Default::default(),
         };
         let (mut engines, mut servers) = (Vec::new(), Vec::new());

@@ -69,6 +69,7 @@ pub struct Replication {
     start_time: Instant,
     max_commit_size: usize,
     disk_admission: DiskAdmission,
+    is_initial_disk_established: bool,
 }
 
 impl Replication {
@@ -98,6 +99,7 @@ impl Replication {
             &mut recovered,
         )?;
         let workers = Arc::new(workers);
+        let is_initial_disk_established = recovered.is_established();
         let time =
             Time { monotonic: Duration::ZERO, unix_microseconds: clock.get_unix_microseconds() };
         let protocol = Protocol::new(recovered, topology, &options, rand::random(), time);
@@ -136,7 +138,13 @@ impl Replication {
             start_time,
             max_commit_size,
             disk_admission: DiskAdmission::default(),
+            is_initial_disk_established,
         }))
+    }
+
+    /// Returns whether the last process on this disk had become ready, and was not recovering at its end.
+    pub fn has_started_on_established_disk(&self) -> bool {
+        self.is_initial_disk_established
     }
 
     /// Commits `request`, and returns once it is durable (I1).

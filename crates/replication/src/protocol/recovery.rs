@@ -71,6 +71,10 @@ impl RecoveredState {
         }
     }
 
+    pub(crate) fn is_established(&self) -> bool {
+        self.checkpoint.is_established
+    }
+
     /// Adds the stored entries of the directory of clients.
     pub(crate) fn recover_writers(&mut self, writers: Vec<(ClientId, NodeId)>) {
         self.mirrored_clients.stored_writers = writers;

@@ -1,12 +1,21 @@
 """The first statements of a new cluster, before and after all its nodes have started."""
 
 import shutil
+import time
+from contextlib import nullcontext
+from pathlib import Path
 
 import psycopg
 import pytest
 from conftest import ROLE_PASSWORD, fetch_rows, fetch_value, run_rumordb, wait_until
-from test_membership import get_node_paths
+from test_membership import connect_with_token, get_node_paths, is_ready
 from test_replaced_disks import try_connect
+from test_upgrade import (
+    assert_rows_at_all_nodes,
+    start_previous_cluster,
+    upgrade_nodes,
+    use_previous_release,
+)
 
 CREATION = "CREATE TABLE sales (id int PRIMARY KEY); INSERT INTO sales VALUES (1)"
 
@@ -81,3 +90,68 @@ def test_bootstrap_needs_a_superuser_and_a_cluster_without_commits(start_cluster
     spawn_node(*get_node_paths(cluster, 2))
     with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState):
         wait_until(lambda: try_connect(cluster, 2)).execute("CALL rumordb.bootstrap()")
+
+
+@pytest.mark.parametrize("node_count", [3, 6])
+def test_node_of_a_new_cluster_takes_ddl_after_a_restart_in_a_partition(start_cluster, node_count):
+    cluster = start_cluster(node_count, memory_mib=256)
+    wait_until((Path(cluster.nodes[0]["data_directory"]) / "joined_new_cluster").exists)
+    cluster.partition_nodes(0)
+    cluster.restart_nodes(0)
+    connect_with_token(cluster, 0).execute(CREATION)
+    cluster.heal_partition()
+    assert_rows_at_all_nodes(cluster, "TABLE sales", [(1,)])
+
+
+@pytest.mark.upgrade
+def test_upgraded_node_of_a_new_cluster_takes_ddl_after_a_second_restart(start_cluster):
+    cluster = start_previous_cluster(start_cluster)
+    upgrade_nodes(cluster, 0)
+    upgrade_nodes(cluster, 0)
+    connect_with_token(cluster, 0).execute(CREATION)
+    upgrade_nodes(cluster, 1, 2)
+    assert_rows_at_all_nodes(cluster, "TABLE sales", [(1,)])
+
+
+@pytest.mark.parametrize(
+    ("use_first_release", "node_count", "replaces_keys"),
+    [
+        pytest.param(nullcontext, 9, True, id="machines"),
+        pytest.param(use_previous_release, 3, True, id="older_machines", marks=pytest.mark.upgrade),
+        pytest.param(use_previous_release, 9, False, id="older_disks", marks=pytest.mark.upgrade),
+    ],
+)
+def test_replaced_majority_refuses_ddl_after_a_restart(
+    start_cluster, spawn_node, use_first_release, node_count, replaces_keys
+):
+    """Only n0, which is down, has the table. Among nine nodes, the others become ready without it."""
+    indexes = range(1, node_count)
+
+    def start_replaced_nodes():
+        processes = [spawn_node(*get_node_paths(cluster, index)) for index in indexes]
+        return processes, [wait_until(lambda i=index: try_connect(cluster, i)) for index in indexes]
+
+    def list_catalog_markers():
+        return list(cluster.directory.glob("config/*/**/cluster_has_catalog"))
+
+    with use_first_release():
+        cluster = start_cluster(node_count, memory_mib=256, thread_count=1)
+        cluster.run_statements(CREATION)
+        if not replaces_keys:
+            wait_until(lambda: len(list_catalog_markers()) == node_count)
+        cluster.kill_nodes()
+        for path in list_catalog_markers() if replaces_keys else []:
+            path.unlink()
+        for index in indexes:
+            shutil.rmtree(cluster.nodes[index]["data_directory"])
+        processes, _ = start_replaced_nodes()
+        time.sleep(3)  # Longer than the greeting and the first checkpoint.
+        if node_count == 9:
+            wait_until(lambda: is_ready(cluster.nodes[-1]))
+        for process in processes:
+            process.terminate()
+        for process in processes:
+            process.wait()
+    _, connections = start_replaced_nodes()
+    for connection in connections[-2:]:
+        check_creation_is_refused(connection)
