@@ -47,7 +47,8 @@ impl ReplicationHealth {
         };
         let late_nodes = view.list_completeness_times(unix_microseconds);
         for node in &layout.nodes {
-            let time = late_nodes.get(&node.id).copied().unwrap_or(cluster_time);
+            let is_late = late_nodes.contains_key(&node.id);
+            let time = if is_late { view.find_outage_start(node.id) } else { cluster_time };
             let lag = health.region_lags.entry(node.region.clone()).or_default();
             *lag = Duration::from_micros(cluster_time.saturating_sub(time)).max(*lag);
         }

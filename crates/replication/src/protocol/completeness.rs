@@ -14,6 +14,7 @@ use std::time::Duration;
 use rumordb_types::NodeId;
 use serde::{Deserialize, Serialize};
 
+use super::Time;
 use super::context::Context;
 use super::node_set::NodeSet;
 use super::view::DETECTION_DELAY_MICROSECONDS;
@@ -42,6 +43,15 @@ impl ReportRound {
     }
 }
 
+/// A moment before which the readable frontier has the writes of a node, by the cluster clock.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct CompletenessTime {
+    /// It precedes the timestamp of each missing write, also if the writer has missed a recent jump of the clock.
+    pub timestamp: u64,
+    /// The same moment with the jumps up to now added, so that its distance from the current time is a real duration.
+    pub clock_time: u64,
+}
+
 #[derive(Default)]
 pub(super) struct Completeness {
     /// The round whose reports have been recorded.
@@ -52,8 +62,8 @@ pub(super) struct Completeness {
     expiry_times: BTreeMap<NodeId, Duration>,
     /// The earliest time at which a node can become silent.
     check_time: Duration,
-    /// By the cluster clock. A node has none until it has reported to this boot.
-    times: BTreeMap<NodeId, u64>,
+    /// By the cluster clock, with the time of its recording. A node has none until it has reported to this boot.
+    times: BTreeMap<NodeId, (u64, Time)>,
     /// For each node without such a time, the earliest estimate so far. A later one may no longer
     /// have the start of a stall, whose commits are not yet readable.
     estimates: BTreeMap<NodeId, u64>,
@@ -102,9 +112,10 @@ impl Completeness {
         late_nodes: &NodeSet,
         is_new_cluster: bool,
         estimate_time: impl Fn(NodeId) -> Option<u64>,
-    ) -> BTreeMap<NodeId, u64> {
-        let clock_time = context.clocks.find_lowest_time(DETECTION_DELAY_MICROSECONDS);
-        let time = clock_time.saturating_sub(DETECTION_DELAY_MICROSECONDS);
+    ) -> BTreeMap<NodeId, CompletenessTime> {
+        let lowest_time = context.clocks.find_lowest_time(DETECTION_DELAY_MICROSECONDS);
+        let now = Time { monotonic: context.now, unix_microseconds: context.unix_microseconds };
+        let time = (lowest_time.saturating_sub(DETECTION_DELAY_MICROSECONDS), now);
         for node in context.topology.list_nodes() {
             if self.reported_nodes.contains(node) && !late_nodes.contains(node) {
                 self.times.insert(node, time);
@@ -115,8 +126,17 @@ impl Completeness {
                 *estimate = time.min(*estimate);
             }
         }
-        let mut times = self.estimates.clone();
-        times.extend(&self.times);
+        let mut times: BTreeMap<_, _> = (self.estimates.iter())
+            .map(|(&node, &time)| (node, CompletenessTime { timestamp: time, clock_time: time }))
+            .collect();
+        times.extend(self.times.iter().map(|(&node, &(timestamp, recording_time))| {
+            // The monotonic clock omits a suspension of the machine, and the wall clock can be set back.
+            let age = (now.monotonic.saturating_sub(recording_time.monotonic).as_micros() as u64)
+                .max(now.unix_microseconds.saturating_sub(recording_time.unix_microseconds));
+            let clock_time =
+                context.get_cluster_time().saturating_sub(age + DETECTION_DELAY_MICROSECONDS);
+            (node, CompletenessTime { timestamp, clock_time: clock_time.max(timestamp) })
+        }));
         times
     }
 }

@@ -13,6 +13,7 @@ use rumordb_types::{
 
 use super::checkpoint::Checkpointer;
 use super::clocks::ClockSnapshot;
+use super::completeness::CompletenessTime;
 use super::context::Context;
 use super::message::Gossip;
 use super::node_set::NodeSet;
@@ -71,7 +72,7 @@ pub struct View {
     /// reported to this boot. Their missing commits may be of any age.
     pub(super) regressed_nodes: NodeSet,
     /// The cluster time before which the readable frontier has had the writes of each node.
-    pub(super) completeness_times: BTreeMap<NodeId, u64>,
+    pub(super) completeness_times: BTreeMap<NodeId, CompletenessTime>,
     /// Whether the replicas hold the commits that the logs of the other nodes had at this boot.
     pub(super) has_peer_commits: bool,
     seals: Seals,
@@ -519,7 +520,7 @@ impl View {
         }
         let build_notice = |((region, cause), nodes): (_, Vec<&NodeDescriptor>)| {
             let find_wall_time = |node: &&NodeDescriptor| {
-                self.clock.convert_to_wall_time(node.id, self.find_completeness_time(node.id))
+                self.clock.convert_to_wall_time(node.id, self.find_outage_start(node.id))
             };
             let time = format_time(nodes.iter().map(find_wall_time).min().flatten());
             let names = match nodes.as_slice() {
@@ -533,9 +534,16 @@ impl View {
         regions.into_iter().map(build_notice).collect()
     }
 
+    /// Returns the moment of [`Self::find_completeness_time`] for notices and lags, which compare it with no timestamp.
+    pub(crate) fn find_outage_start(&self, node: NodeId) -> u64 {
+        let known_time =
+            self.completeness_times.get(&node).filter(|_| !self.regressed_nodes.contains(node));
+        known_time.map_or_else(|| self.find_completeness_time(node), |time| time.clock_time)
+    }
+
     /// Returns a cluster time before which the readable frontier has the writes of `node`.
     pub(super) fn find_completeness_time(&self, node: NodeId) -> u64 {
-        let known_time = self.completeness_times.get(&node).copied();
+        let known_time = self.completeness_times.get(&node).map(|time| time.timestamp);
         known_time.filter(|_| !self.regressed_nodes.contains(node)).unwrap_or_else(|| {
             // A commit of another origin of the node can precede the last one and be published later.
             let last_commit_time = self.readable.1.frontier.find_last_timestamp(node).0;
