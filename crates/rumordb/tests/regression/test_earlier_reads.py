@@ -177,3 +177,19 @@ def test_vacuum_erases_the_own_increments_of_a_row_that_was_selected_before_anot
     run_until_visible(editor, "DELETE FROM stock WHERE id = 1")
     other.execute("VACUUM")
     assert fetch_conflicts(editor) == []
+
+
+@pytest.mark.parametrize("statement", ["VACUUM", "SELECT 1"], ids=["vacuum", "control"])
+def test_vacuum_erases_the_own_computed_value_of_a_selected_and_deleted_row(
+    start_cluster, statement
+):
+    """A `VACUUM` as `statement` makes the cut of the query unreadable before the deletion."""
+    editor, other = connect_two_clients(start_cluster, SETUP)
+    editor.execute("SELECT sum(quantity) FROM stock")
+    run_until_visible(other, "DELETE FROM stock WHERE id = 3")
+    run_until_visible(editor, "UPDATE stock SET quantity = quantity * 3 WHERE id % 2 = 1")
+    other.execute(statement)
+    run_until_visible(editor, "DELETE FROM stock WHERE id % 2 = 1")
+    conflicts_before_erasure = fetch_conflicts(editor)
+    other.execute("VACUUM")
+    assert (conflicts_before_erasure, fetch_conflicts(editor)) == ([], [])
