@@ -3,7 +3,8 @@
 //! In PostgreSQL a rename waits for the table's writers, so a copy after it has all their rows. Here they
 //! can commit later. An operation is *late* if it has used the former name, and the cut that the rename has
 //! read lacks it. A `DROP`, a `TRUNCATE` or a `DELETE` by a query has a conflict with each late row that it
-//! removes. If it is late itself, it has one with every row that it removes.
+//! removes. If it is late itself, it has one with every row that it removes. An erasure that precedes the
+//! arrival of the rename leaves only the key of that row.
 //!
 //! A commit records the renames whose names it has used. Its dependencies cannot tell, because a session
 //! inherits commits before their DDL is in its catalog.

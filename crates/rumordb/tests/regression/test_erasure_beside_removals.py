@@ -1,5 +1,6 @@
 """An erasure beside a rename, an expiry, a DROP TABLE or a TRUNCATE of its table."""
 
+import json
 import subprocess
 
 import pytest
@@ -12,6 +13,7 @@ from test_membership import connect_with_token, poll_until
 SETUP = "CREATE TABLE items (id int PRIMARY KEY, note text); INSERT INTO items VALUES (1, 'a')"
 UPDATE = "UPDATE items SET note = 'secret' WHERE id = 1"
 DELETE = "DELETE FROM items WHERE id = 1"
+DELETE_OTHER_ROW = "DELETE FROM published_items WHERE id = 2"
 REMOVALS = {"truncate": "TRUNCATE items", "drop": "DROP TABLE items"}
 SELECT_DIVERGENT_PARTITIONS = """
     SELECT partition_id FROM system.replicas
@@ -40,16 +42,44 @@ def export_replicas(cluster, index):
 
 
 @pytest.mark.parametrize("has_vacuum", [True, False], ids=["vacuum", "control"])
-def test_rows_that_a_cut_off_node_has_published_survive_a_deletion(start_cluster, has_vacuum):
+def test_deletion_lists_the_rows_that_a_cut_off_node_has_published(start_cluster, has_vacuum):
+    """An erasure before the arrival of the rename leaves only the key. Later ones change nothing."""
     cluster, cleaner, publisher = connect_across_partition(start_cluster, SETUP)
     publisher.execute("ALTER TABLE items RENAME TO published_items")
     cleaner.execute("DELETE FROM items")
     if has_vacuum:
         cleaner.execute("VACUUM")
     heal_partition(cluster, cleaner, publisher)
-    rows = fetch_rows(cleaner, "SELECT note FROM published_items")
-    lost_notes = [(values.get("note"),) for _, values in fetch_lost_values(cleaner)]
-    assert rows + lost_notes == [("a",)]
+    assert fetch_rows(cleaner, "SELECT note FROM published_items") == []
+    lost_values = {} if has_vacuum else {"id": 1, "note": "a"}
+    assert fetch_lost_values(cleaner) == [("late_write", lost_values)]
+    query = "SELECT conflict_id, primary_key::text, lost_values::text FROM system.conflicts"
+    expected_conflicts = fetch_rows(cleaner, query)
+    assert json.loads(expected_conflicts[0][1]) == {"id": 1}
+    assert fetch_rows(publisher, query) == expected_conflicts
+    for statement in ["SELECT 1", "INSERT INTO published_items VALUES (2, 'b')", DELETE_OTHER_ROW]:
+        cleaner.execute(statement)
+        cleaner.execute("VACUUM")
+        assert fetch_rows(cleaner, query) == expected_conflicts
+    cleaner.execute("DROP TABLE published_items")
+    assert fetch_rows(cleaner, query) == expected_conflicts
+    cleaner.execute("VACUUM")
+    assert fetch_rows(cleaner, query) == expected_conflicts
+
+
+@pytest.mark.parametrize("vacuum_time", ["before_heal", "after_heal", "after_resolution"])
+def test_deleted_conflict_of_a_late_deletion_does_not_return(start_cluster, vacuum_time):
+    cluster, cleaner, publisher = connect_across_partition(start_cluster, SETUP)
+    publisher.execute("ALTER TABLE items RENAME TO published_items")
+    cleaner.execute("DELETE FROM items")
+    if vacuum_time == "before_heal":
+        cleaner.execute("VACUUM")
+    heal_partition(cluster, cleaner, publisher)
+    if vacuum_time == "after_heal":
+        cleaner.execute("VACUUM")
+    assert cleaner.execute("DELETE FROM system.conflicts").rowcount == 1
+    cleaner.execute("VACUUM")
+    assert fetch_lost_values(cleaner) == []
 
 
 @pytest.mark.parametrize("removal", REMOVALS.values(), ids=REMOVALS)

@@ -36,9 +36,7 @@ impl LateRow {
             return None;
         }
         let was_late = self.0.take().is_some();
-        if operation.action == Action::Delete
-            && has_deletion_by_query(&operation.commit, generation)
-        {
+        if is_deletion_by_query(operation, generation) {
             return removed_row
                 .filter(|_| was_late || is_late)
                 .map(|row| build_conflict(Some(&row)));
@@ -60,6 +58,22 @@ impl LateRow {
         let id = late.map(|late| late.id).or(last_applied.filter(|_| state.row.is_some()))?;
         Some((id, build_conflict(state.row.as_ref())))
     }
+}
+
+/// Returns the conflict of the deletion `operation` on `generation` with a row whose values are erased.
+///
+/// The erasure has not copied the conflict if its frontier lacks the rename. The id is that of the conflict
+/// with the values, so a copy or a user's deletion of that hides this one.
+pub(super) fn find_erased_row(
+    (writes, generation): (&LateWrites, TableId),
+    operation: &Provenance,
+) -> Option<ReplayConflict> {
+    (is_deletion_by_query(operation, generation) && writes.is_late_commit(&operation.commit))
+        .then(|| build_conflict(None))
+}
+
+fn is_deletion_by_query(operation: &Provenance, generation: TableId) -> bool {
+    operation.action == Action::Delete && has_deletion_by_query(&operation.commit, generation)
 }
 
 fn build_conflict(row: Option<&Row>) -> ReplayConflict {

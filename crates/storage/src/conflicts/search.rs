@@ -8,7 +8,7 @@ use itertools::Itertools;
 use roaring::RoaringBitmap;
 use rumordb_types::{CommitId, Seals, SqlResult, TableSchema, VersionVector};
 
-use super::late_rows::LateRow;
+use super::late_rows::{LateRow, find_erased_row};
 use super::operation_id::{OperationId, OperationNumbering, load_numberings};
 use super::skipped_writes::SkippedWrites;
 use super::upserts::{UpsertHistory, find_ignored_assignments};
@@ -56,6 +56,9 @@ struct KeyReplay {
     skipped_writes: SkippedWrites,
     upserts: UpsertHistory,
     late_row: LateRow,
+    /// The conflict of the last operation with an erased row. The preparation of an erasure must not
+    /// copy it, because it would replace an earlier copy that has the values.
+    erased_row: Option<(OperationId, ReplayConflict)>,
 }
 
 /// The search for the conflicts of one table, in batches of rows.
@@ -243,7 +246,7 @@ impl<'a> ConflictSearch<'a> {
         let numberings = load_numberings(self.table, batch)?.into_iter();
         let replays = numberings.map(|numbering| KeyReplay { numbering, ..KeyReplay::default() });
         let mut replays = replays.collect_vec();
-        if !self.table.expiries.is_empty() {
+        if !self.table.expiries.is_empty() || self.late_writes.is_some() {
             let deletions = self.table.find_last_deletions(batch, &self.erasing_commits)?;
             replays.iter_mut().zip(deletions).for_each(|(replay, id)| replay.erasing_deletion = id);
         }
@@ -272,7 +275,7 @@ impl<'a> ConflictSearch<'a> {
             batch.charge_bytes(operation.row.iter().map(measure_heap_size).sum())?;
             let pending_byte_count = replay.skipped_writes.byte_count;
             let found = self.replay_operation(replay, operation, key_expiries);
-            for (id, conflict) in found {
+            for (id, conflict) in found.into_iter().chain(replay.erased_row.take()) {
                 let values = conflict.lost_values.iter().chain(&conflict.winning_values);
                 let heap_size: usize = values.map(|(_, value)| measure_heap_size(value)).sum();
                 batch.charge_bytes(CONFLICT_BYTE_COUNT + heap_size)?;
@@ -341,6 +344,12 @@ impl<'a> ConflictSearch<'a> {
             });
             let is_deletion = self.late_writes.is_some() && provenance.action.is_deletion();
             let removed_row = replay.state.row.as_ref().filter(|_| is_deletion).cloned();
+            // The deletion that erases the row can also be a later, concurrent one.
+            let is_row_erased = is_deletion
+                && removed_row.is_none()
+                && replay.erasing_deletion.is_some()
+                && !replay.state.has_unseen_deletion(&provenance.commit)
+                && !table.expiries.is_aged(commit);
             let found = [
                 replay.upserts.find_expired_assignments(table, provenance, expired_row),
                 replay.upserts.add_operation(&table.schema, provenance, row, &replay.state),
@@ -352,6 +361,8 @@ impl<'a> ConflictSearch<'a> {
                 let late =
                     replay.late_row.add_operation(rule, (id, provenance), state, removed_row);
                 conflicts.extend(late.map(|conflict| (id, conflict)));
+                let erased_row = is_row_erased.then(|| find_erased_row(rule, provenance));
+                replay.erased_row = erased_row.flatten().map(|conflict| (id, conflict));
             }
             // Any other retained update or change of a key lacks its row because that has expired.
             let has_expired_row = *expiry_state == ExpiryState::Retained && !has_lost_to_deletion;

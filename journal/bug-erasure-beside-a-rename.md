@@ -1,0 +1,22 @@
+# An erasure beside a rename lost rows silently
+
+One side of a network partition renamed a table. The other ran `DELETE FROM t; VACUUM`. After the heal the rows were in no table, recycle bin or conflict. The `late_write` of a
+deletion is derived from the row that it removes. The erasure copies that conflict first, but this one did not hold the rename, so it saw none.
+
+| option | result |
+| --- | --- |
+| The erasure waits for a confirmed frontier. | Rejected: it must keep its time bound while a node is down (I9). |
+| It keeps the values of each deletion by a query, or the renaming side keeps its own. | Rejected: the first erases nothing, and with the second replicas differ and erased values return. |
+| It lists every such deletion while a node is unreachable. | Rejected: almost all of those conflicts are false. |
+| Replay lists a late deletion whose row is erased, with its key and without values. | Chosen. |
+
+A deletion is never erased, and its commit has all that decides whether it is late. So the conflict is a function of the replica's commits, and needs no new stored data.
+Its id hashes neither values nor erased operations, and equals that of the conflict with the values. A copy in the archive, or a user's deletion, therefore hides it.
+Of concurrent deletions only the first lists the key, as before the erasure. Under a retention policy the conflict ends after a retention period, like a write that has lost to a deletion.
+
+The preparation of an erasure must not see this conflict. It copies each `late_write`, so a second `VACUUM` would replace the copy that has the values. The search passes it on separately.
+
+## What remains
+
+The values are lost, and only the keys say what to reload. Replay also cannot tell why a row is missing, so an erasure can add a conflict with a key in three cases:
+the row had expired, a lost update had listed it under another kind, or the transaction had also deleted by key a row that did not exist.
