@@ -6,7 +6,7 @@
 
 pub mod preparation;
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 use std::time::Duration;
 
 use itertools::Itertools;
@@ -117,14 +117,21 @@ pub async fn erase_deleted_values(node: &Node, token: &Cut) -> SqlResult<Vec<Str
     };
     let omission_warning = (!has_all_deletions)
         .then(|| "deletions that have not reached all replicas were not erased".to_owned());
+    let format_names =
+        |names: &BTreeSet<String>| names.iter().map(|name| format!("\"{name}\"")).join(", ");
     let conflict_warning = (!report.table_names.is_empty()).then(|| {
-        let names = report.table_names.iter().map(|name| format!("\"{name}\"")).join(", ");
+        let names = format_names(&report.table_names);
         format!(
             "values of removed rows stay in the conflicts of {names}; delete those from \
              system.conflicts and repeat VACUUM, with FULL and the table if this warning remains"
         )
     });
-    Ok(removal_warning.or(omission_warning).into_iter().chain(conflict_warning).collect())
+    let dropped_table_warning = (!report.dropped_table_names.is_empty()).then(|| {
+        let names = format_names(&report.dropped_table_names);
+        format!("the values of the dropped_table conflicts of {names} stay on disk, also if those are deleted")
+    });
+    let warnings = [removal_warning.or(omission_warning), conflict_warning, dropped_table_warning];
+    Ok(warnings.into_iter().flatten().collect())
 }
 
 /// Waits until no transaction reads a cut without the erasures in `commits`, and then for

@@ -39,6 +39,8 @@ pub struct ErasureReport {
     pub has_unseen_writes: bool,
     /// The tables with conflicts that keep values of removed rows after the erasure.
     pub table_names: BTreeSet<String>,
+    /// The tables with `dropped_table` conflicts, also deleted ones. No erasure removes their values.
+    pub dropped_table_names: BTreeSet<String>,
 }
 
 /// The commits that the listed conflicts of one key name.
@@ -65,6 +67,7 @@ impl ErasureReport {
         self.base.meet(&other.base);
         self.has_unseen_writes |= other.has_unseen_writes;
         self.table_names.extend(other.table_names);
+        self.dropped_table_names.extend(other.dropped_table_names);
         self
     }
 
@@ -75,15 +78,42 @@ impl ErasureReport {
     }
 
     fn add_kept_conflict(&mut self, conflict: &Conflict) {
-        let is_key = |value: &ConflictValue| {
-            conflict.primary_key.iter().any(|key| key.column_name == value.column_name)
-        };
-        if conflict.kind != ConflictKind::ForcedPurge
-            && !conflict.lost_values.iter().chain(&conflict.winning_values).all(is_key)
-        {
+        if conflict.kind != ConflictKind::ForcedPurge && has_values(conflict) {
             self.table_names.insert(conflict.table_name.clone());
         }
     }
+}
+
+/// Returns whether `conflict` has a value outside its primary key.
+fn has_values(conflict: &Conflict) -> bool {
+    let is_key = |value: &ConflictValue| {
+        conflict.primary_key.iter().any(|key| key.column_name == value.column_name)
+    };
+    !conflict.lost_values.iter().chain(&conflict.winning_values).all(is_key)
+}
+
+/// Returns the names of the tables that keep values of writes which their removals in `cut` have not seen.
+fn list_dropped_tables_with_values(
+    replica: &Replica,
+    cut: &VersionVector,
+    seals: &Seals,
+) -> SqlResult<BTreeSet<String>> {
+    let (catalog, mut names) = (replica.build_conflict_catalog(cut, seals), BTreeSet::new());
+    for (&id, table) in &replica.tables {
+        let retired = catalog.find_retired_generation(id).map(|found| found.join_read_cuts());
+        let Some(seen) = retired.as_ref().or(catalog.find_drop(id)) else { continue };
+        let table = replica.add_erasures(replica.add_expiries(table, cut), cut);
+        let search =
+            ConflictSearch::new(replica, &table, cut, seals, &catalog, Scope::UnseenRows(seen))?;
+        search.visit_conflicts(&ConflictFilter::default(), &mut |conflicts| {
+            let kept = conflicts
+                .into_iter()
+                .filter(|found| found.kind == ConflictKind::DroppedTable && has_values(found));
+            names.extend(kept.map(|conflict| conflict.table_name));
+            Ok(())
+        })?;
+    }
+    Ok(names)
 }
 
 impl NamedCommits {
@@ -114,7 +144,9 @@ impl Storage {
         let (replica, seals) = (self.get_replica(partition)?, self.state.load().seals.clone());
         let deleted_conflicts = replica.find_readable_table(DELETION_TABLE_ID, cut)?;
         let (base, table_names) = (replica.erasures.join_frontiers(cut), BTreeSet::new());
-        let mut report = ErasureReport { base, has_unseen_writes: false, table_names };
+        let dropped_table_names = list_dropped_tables_with_values(&replica, cut, &seals)?;
+        let mut report =
+            ErasureReport { base, has_unseen_writes: false, table_names, dropped_table_names };
         visit_archived_conflicts(&replica, cut, &ConflictFilter::default(), |copies| {
             copies.iter().for_each(|copy| report.add_kept_conflict(copy));
             // A user can delete a conflict while it is being copied, and then cannot select the copy.
