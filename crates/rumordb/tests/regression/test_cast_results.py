@@ -74,12 +74,23 @@ def test_array_from_a_vector_keeps_its_lower_bound(start_cluster):
         ("(keys || 3::int2)[2]", 3),
         ("(array_remove(keys, 1::int2))[0]", 2),
         ("2 = ANY (keys)", True),
+        ("coalesce(keys, ARRAY[1::int2])", [1, 2]),
         ("keys @> ARRAY[2::int2] AND keys <@ '{1,2,3}'", True),
         ("array_to_string(keys, ' ')", "1 2"),
         ("ARRAY(SELECT unnest(keys) ORDER BY 1)", [1, 2]),
         ("ARRAY(SELECT generate_subscripts(keys, 1) ORDER BY 1)", [0, 1]),
     ]:
         assert fetch_value(connection, f"SELECT {expression} FROM {source}") == expected, expression
-    for expression in ["keys::text", "keys = '{1,2}'", "coalesce(keys, ARRAY[1::int2])"]:
+    for expression in ["keys::text", "keys = '{1,2}'", "coalesce(keys, '{1}')"]:
         with pytest.raises(psycopg.errors.FeatureNotSupported):
             connection.execute(f"SELECT {expression} FROM {source}")
+
+
+def test_coalesce_of_a_vector_and_an_array_keeps_the_lower_bound(start_cluster):
+    cluster = start_cluster(node_count=1)
+    cluster.run_statements("CREATE TABLE stock (store int, item int, PRIMARY KEY (store, item))")
+    query = (
+        "SELECT (coalesce(indkey::int2[], ARRAY[9::int2]))[0] "
+        "FROM pg_index WHERE indrelid = 'stock'::regclass"
+    )
+    assert fetch_value(cluster.connect(), query) == 1

@@ -15,6 +15,16 @@ pub(super) fn erase_lower_bound(array: Typed) -> Typed {
     }
 }
 
+/// Gives all `arrays` the lower bound 1 if their bounds differ.
+pub(super) fn unify_lower_bounds(arrays: &[Typed]) -> Vec<Typed> {
+    match arrays.iter().any(|array| {
+        array.sql_type.get_first_subscript() == 1 && array.sql_type != SqlType::Unknown
+    }) {
+        true => arrays.iter().cloned().map(erase_lower_bound).collect(),
+        false => arrays.to_vec(),
+    }
+}
+
 /// Gives `array` the lower bound of `source_type`.
 pub(super) fn copy_lower_bound(array: Typed, source_type: SqlType) -> Result<Typed> {
     if source_type.get_first_subscript() == array.sql_type.get_first_subscript() {
