@@ -58,3 +58,8 @@ Release 0.2.0 commits no expiry beside a node of another protocol version, so an
 removed, and their replay stays, because 0.2.0 has stored them. The scrub for upserts that 629d09a discards could not go entirely:
 a node that was down during such an expiry keeps those upserts after an upgrade with all nodes stopped. Release 0.2.0 fails
 `test_replicas_converge_after_older_nodes_discard_an_upsert` in that form. The scrub now runs once, at the first start on such a directory.
+
+## Result
+
+`.ci/run` took 797 s (measured, one run) in a fresh clone of commit 253e50f1 on 32 cores, with the Debian packages present and a light load beside its builds.
+The release build took 498 s, and the three pools of Python cases then took 299 s.

@@ -84,13 +84,7 @@ def test_array_from_a_vector_keeps_its_lower_bound(start_cluster):
     for expression in ["keys::text", "keys = '{1,2}'", "coalesce(keys, '{1}')"]:
         with pytest.raises(psycopg.errors.FeatureNotSupported):
             connection.execute(f"SELECT {expression} FROM {source}")
-
-
-def test_coalesce_of_a_vector_and_an_array_keeps_the_lower_bound(start_cluster):
-    cluster = start_cluster(node_count=1)
-    cluster.run_statements("CREATE TABLE stock (store int, item int, PRIMARY KEY (store, item))")
-    query = (
-        "SELECT (coalesce(indkey::int2[], ARRAY[9::int2]))[0] "
-        "FROM pg_index WHERE indrelid = 'stock'::regclass"
-    )
-    assert fetch_value(cluster.connect(), query) == 1
+    mixed = "coalesce(keys, ARRAY[9::int2])"
+    for expression in [f"({mixed})[0]", f"({mixed}::int[])[1]", f"array_lower({mixed}, 1)"]:
+        with pytest.raises(psycopg.errors.FeatureNotSupported):
+            connection.execute(f"SELECT {expression} FROM {source}")

@@ -12,7 +12,7 @@ use super::coercion::find_common_type;
 use super::comparison::convert_comparison_operator;
 use super::literal::{is_bpchar, resolve_type_name};
 use super::long_array::LongArray;
-use super::lower_bound::{copy_lower_bound, erase_lower_bound};
+use super::lower_bound::{copy_lower_bound, erase_lower_bound, require_first_subscript};
 use super::naming::normalize_identifier;
 use super::operator::fail_undefined_operator;
 use super::scope::{Relation, Scope};
@@ -216,9 +216,11 @@ impl Binder<'_> {
                 ],
             ) if !matches!(rest.last(), Some(AccessExpr::Subscript(_))) => {
                 let array = self.bind_access(root, rest, scope)?;
-                let first = array.sql_type.get_first_subscript();
+                let first = require_first_subscript(&array)?;
                 let Typed { expression, sql_type, .. } = erase_lower_bound(array);
-                if sql_type.find_element_type().is_none() || sql_type.get_first_subscript() != 1 {
+                if sql_type.find_element_type().is_none()
+                    || sql_type.get_first_subscript() != Some(1)
+                {
                     return refuse("a slice of this type");
                 }
                 let bind_bound = |bound: &Option<ast::Expr>, default: i32| {
@@ -354,7 +356,7 @@ impl Binder<'_> {
             }
             ("array_position", [array, value]) => {
                 let (elements, value) = self.unify_with_element(array.clone(), value.clone())?;
-                let offset = lit(array.sql_type.get_first_subscript() - 1);
+                let offset = lit(require_first_subscript(array)? - 1);
                 build_call(name, vec![elements, value], INTEGER)?
                     .map_expression(|position| position + offset)
             }
@@ -371,8 +373,7 @@ impl Binder<'_> {
             }
             ("cardinality", [array]) => Typed::new(self.count_elements(array)?, INTEGER),
             ("array_length" | "array_lower" | "array_upper", [array, dimension]) => {
-                let (count, first) =
-                    (self.count_elements(array)?, array.sql_type.get_first_subscript());
+                let (count, first) = (self.count_elements(array)?, require_first_subscript(array)?);
                 let result = match name {
                     "array_length" => count.clone(),
                     "array_lower" => lit(first),
@@ -419,8 +420,7 @@ impl Binder<'_> {
     fn select_element(&self, array: Typed, subscript: Typed) -> Result<Typed> {
         let element_type = require_element_type(&array)?;
         let subscript = self.convert_value(self.convert_value(subscript, INTEGER)?, BIGINT)?;
-        let position =
-            subscript.expression + lit(i64::from(1 - array.sql_type.get_first_subscript()));
+        let position = subscript.expression + lit(i64::from(1 - require_first_subscript(&array)?));
         // DataFusion counts a negative position from the end, and returns NULL for 0.
         let position = self.call_datafusion("greatest", vec![position, lit(0i64)])?;
         Ok(Typed::new(

@@ -14,7 +14,7 @@ use super::catalog::REGTYPE;
 use super::coercion::{compute_conversion_cost, prepare_rounding};
 use super::display_scale::derive_case_scale;
 use super::expression::build_case;
-use super::lower_bound::unify_lower_bounds;
+use super::lower_bound::{copy_lower_bound, erase_lower_bound, has_mixed_lower_bounds};
 use super::scope::Scope;
 use super::tiny_floats::round_sum;
 use super::typed::{BIGINT, DOUBLE_PRECISION, INTEGER, SqlType, TEXT, Typed};
@@ -235,8 +235,15 @@ impl Binder<'_> {
 
     /// Binds `coalesce`, `greatest` or `least`.
     fn select_argument(&self, name: &str, arguments: &[Typed]) -> Result<Typed> {
-        let (values, sql_type) =
-            self.unify_values(unify_lower_bounds(arguments), &name.to_uppercase())?;
+        if has_mixed_lower_bounds(arguments) {
+            let arrays = Vec::from_iter(arguments.iter().cloned().map(erase_lower_bound));
+            if !has_mixed_lower_bounds(&arrays) {
+                let selected = self.select_argument(name, &arrays)?;
+                let mixed_type = SqlType::MixedBoundArray(selected.sql_type.to_oid());
+                return copy_lower_bound(selected, mixed_type);
+            }
+        }
+        let (values, sql_type) = self.unify_values(arguments.to_vec(), &name.to_uppercase())?;
         let select = |values| self.call_datafusion(name, values);
         // The optimizer repeats the operands of each call, so nested calls would grow exponentially.
         let list_operands = |value: &Expr| match value {

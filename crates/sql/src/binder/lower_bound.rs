@@ -1,6 +1,6 @@
 //! The lower bound 0 of the catalog's vectors, such as `pg_index.indkey`, and of arrays computed from them.
 //!
-//! The bound belongs to the type and not to the value, so an expression cannot mix it with the bound 1.
+//! The bound belongs to the type and not to the value, so an expression that mixes it with the bound 1 has no subscripts.
 
 use datafusion::common::Result;
 
@@ -10,18 +10,26 @@ use super::typed::{SqlType, Typed};
 /// Returns `array` for an operation that does not depend on its lower bound.
 pub(super) fn erase_lower_bound(array: Typed) -> Typed {
     match array.sql_type {
-        SqlType::ZeroBasedArray(oid) => Typed { sql_type: SqlType::from_oid(oid), ..array },
+        SqlType::ZeroBasedArray(oid) | SqlType::MixedBoundArray(oid) => {
+            Typed { sql_type: SqlType::from_oid(oid), ..array }
+        }
         _ => array,
     }
 }
 
-/// Gives all `arrays` the lower bound 1 if their bounds differ.
-pub(super) fn unify_lower_bounds(arrays: &[Typed]) -> Vec<Typed> {
-    match arrays.iter().any(|array| {
-        array.sql_type.get_first_subscript() == 1 && array.sql_type != SqlType::Unknown
-    }) {
-        true => arrays.iter().cloned().map(erase_lower_bound).collect(),
-        false => arrays.to_vec(),
+/// Returns whether `arrays` have different lower bounds, or one that depends on the value.
+pub(super) fn has_mixed_lower_bounds(arrays: &[Typed]) -> bool {
+    let types =
+        arrays.iter().map(|array| array.sql_type).filter(|&known| known != SqlType::Unknown);
+    let bounds = Vec::from_iter(types.map(SqlType::get_first_subscript));
+    bounds.iter().any(|bound| bound.is_none() || *bound != bounds[0])
+}
+
+/// Returns the lower bound of `array`, and refuses one that depends on the value.
+pub(super) fn require_first_subscript(array: &Typed) -> Result<i32> {
+    match array.sql_type.get_first_subscript() {
+        Some(first_subscript) => Ok(first_subscript),
+        None => refuse("a subscript of an array whose lower bound can be 0 or 1"),
     }
 }
 
@@ -30,7 +38,10 @@ pub(super) fn copy_lower_bound(array: Typed, source_type: SqlType) -> Result<Typ
     if source_type.get_first_subscript() == array.sql_type.get_first_subscript() {
         return Ok(array);
     }
-    let sql_type = SqlType::ZeroBasedArray(array.sql_type.to_oid());
+    let sql_type = match source_type {
+        SqlType::MixedBoundArray(_) => SqlType::MixedBoundArray(array.sql_type.to_oid()),
+        _ => SqlType::ZeroBasedArray(array.sql_type.to_oid()),
+    };
     if sql_type.to_arrow() != array.sql_type.to_arrow() {
         return refuse(format_args!("the lower bound 0 for type {}", array.sql_type));
     }
@@ -40,8 +51,9 @@ pub(super) fn copy_lower_bound(array: Typed, source_type: SqlType) -> Result<Typ
 /// Refuses a conversion of `value` to `target` whose result depends on a lower bound that it changes.
 pub(super) fn check_lower_bound(value: &Typed, target: SqlType) -> Result<()> {
     let types = [value.sql_type, target];
-    if types.iter().any(|sql_type| matches!(sql_type, SqlType::ZeroBasedArray(_)))
-        && value.sql_type.get_first_subscript() != target.get_first_subscript()
+    if types.iter().any(|sql_type| {
+        matches!(sql_type, SqlType::ZeroBasedArray(_) | SqlType::MixedBoundArray(_))
+    }) && value.sql_type.get_first_subscript() != target.get_first_subscript()
         && !value.expression.as_literal().is_some_and(|literal| literal.is_null())
     {
         return refuse("this use of an array with the lower bound 0");

@@ -31,6 +31,8 @@ pub(super) enum SqlType {
     Catalog(u32),
     /// The array type with this OID, for values with the lower bound 0, which come from a vector.
     ZeroBasedArray(u32),
+    /// The array type with this OID, for values whose lower bound is 0 or 1.
+    MixedBoundArray(u32),
 }
 
 pub(super) const BOOLEAN: SqlType = SqlType::Scalar(ColumnType::Boolean);
@@ -64,7 +66,7 @@ impl SqlType {
 
     pub(super) fn to_oid(self) -> u32 {
         match self {
-            Self::Catalog(oid) | Self::ZeroBasedArray(oid) => oid,
+            Self::Catalog(oid) | Self::ZeroBasedArray(oid) | Self::MixedBoundArray(oid) => oid,
             Self::PaddedText => Self::Scalar(ColumnType::Char { length: 1 }).to_oid(),
             Self::Array(element_type) => PgType::from_column_type(element_type).array_oid,
             _ => PgType::from_column_type(self.to_column_type()).oid,
@@ -73,7 +75,10 @@ impl SqlType {
 
     /// Returns the type that holds the values of a catalog type, or else this type.
     pub(super) fn to_base_type(self) -> Self {
-        let (Self::Catalog(oid) | Self::ZeroBasedArray(oid)) = self else { return self };
+        let (Self::Catalog(oid) | Self::ZeroBasedArray(oid) | Self::MixedBoundArray(oid)) = self
+        else {
+            return self;
+        };
         let Some((found, is_array)) = PgType::find_by_oid(oid) else { return TEXT };
         let column_type = match found.column_type {
             // An OID does not tell the length.
@@ -89,7 +94,9 @@ impl SqlType {
 
     pub(super) fn find_element_type(self) -> Option<Self> {
         match (self, self.to_base_type()) {
-            (Self::ZeroBasedArray(oid), _) => Self::from_oid(oid).find_element_type(),
+            (Self::ZeroBasedArray(oid) | Self::MixedBoundArray(oid), _) => {
+                Self::from_oid(oid).find_element_type()
+            }
             (Self::Catalog(oid), _) if let Some((found, true)) = PgType::find_by_oid(oid) => {
                 Some(Self::Catalog(found.oid))
             }
@@ -106,14 +113,21 @@ impl SqlType {
         }
     }
 
-    pub(super) fn get_first_subscript(self) -> i32 {
+    /// Returns the lower bound, or `None` if it depends on the value.
+    pub(super) fn get_first_subscript(self) -> Option<i32> {
         let is_vector = PgType::find_by_oid(self.to_oid()).is_some_and(|found| found.0.is_vector());
-        (!is_vector && !matches!(self, Self::ZeroBasedArray(_))).into()
+        match self {
+            Self::MixedBoundArray(_) => None,
+            Self::ZeroBasedArray(_) => Some(0),
+            _ => Some((!is_vector).into()),
+        }
     }
 
     pub(super) fn to_arrow(self) -> DataType {
         match self {
-            Self::Catalog(_) | Self::ZeroBasedArray(_) => self.to_base_type().to_arrow(),
+            Self::Catalog(_) | Self::ZeroBasedArray(_) | Self::MixedBoundArray(_) => {
+                self.to_base_type().to_arrow()
+            }
             Self::Unknown | Self::PaddedText => DataType::Utf8,
             Self::Numeric { precision, scale, .. } => DataType::Decimal128(precision, scale),
             Self::Scalar(column_type) => column_type.to_arrow(),
@@ -128,7 +142,9 @@ impl SqlType {
             Self::Unknown | Self::PaddedText | Self::Array(_) => ColumnType::Text,
             Self::Numeric { .. } => find_column_type(&self.to_arrow()),
             Self::Scalar(column_type) => column_type,
-            Self::Catalog(_) | Self::ZeroBasedArray(_) => self.to_base_type().to_column_type(),
+            Self::Catalog(_) | Self::ZeroBasedArray(_) | Self::MixedBoundArray(_) => {
+                self.to_base_type().to_column_type()
+            }
             Self::RoundedNumeric => ColumnType::UnconstrainedNumeric,
         }
     }
@@ -197,7 +213,9 @@ impl fmt::Display for SqlType {
             Self::Catalog(oid) if let Some((found, is_array)) = PgType::find_by_oid(oid) => {
                 write!(formatter, "{}{}", found.format_name(), if is_array { "[]" } else { "" })
             }
-            Self::ZeroBasedArray(oid) => Self::from_oid(oid).fmt(formatter),
+            Self::ZeroBasedArray(oid) | Self::MixedBoundArray(oid) => {
+                Self::from_oid(oid).fmt(formatter)
+            }
             Self::Array(element_type) => write!(formatter, "{}[]", format_base_name(element_type)),
             _ => formatter.write_str(&format_base_name(self.to_column_type())),
         }
