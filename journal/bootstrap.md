@@ -32,4 +32,4 @@ A copy of a directory from before the first DDL counts as any other old disk doe
 
 **What stays.** An outdated `node.toml` whose nodes have all been replaced looks new, as does a bootstrap during an outage.
 
-**Tests.** `test_bootstrap.py` and `test_replaced_majority.py`. The former replaces a test that expected DDL to succeed at two of three new nodes without any command.
+**Tests.** `cluster/test_bootstrap.py` and `cluster/test_lost_disks.py`. The former replaces a test that expected DDL to succeed at two of three new nodes without any command.

@@ -8,4 +8,4 @@ Found by an independent, model-run test of renamed tables and upgrades.
 
 **Fix.** 9db21c48 is undone.
 
-**Test.** `test_rotations_across_upgrades.py::test_policy_after_equal_creations_survives_an_upgrade`. It passes before that commit.
+**Test.** `cluster/test_upgrade_ddl.py::test_policy_after_equal_creations_survives_an_upgrade`. It passes before that commit.

@@ -14,4 +14,4 @@ has the row, and otherwise by the replicas (`failed_increment`). Formats and rep
 
 **Cost.** None measured. Only a conversion that has failed is repeated with the wider type.
 
-**Tests.** `test_large_increments.py`.
+**Tests.** `writes/test_increment_types.py`.

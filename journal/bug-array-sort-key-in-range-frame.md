@@ -10,4 +10,4 @@ rejects the added array key in that frame.
 
 **Fix.** `detach_frame` gives those calls, and each call whose frame is the whole partition, the equivalent `ROWS` frame.
 
-**Test.** In `test_tie_breaking_side_effects.py`: `test_row_number_accepts_an_array_column` and `test_window_frames_accept_an_array_column`.
+**Test.** In `sql/test_window_functions.py`: `test_row_number_accepts_an_array_column` and `test_window_frames_accept_an_array_column`.

@@ -10,4 +10,4 @@
 
 **Cost.** One more call for each new cut.
 
-**Test.** `test_backup_succeeds_after_the_loss_of_the_disk_of_its_node` in `test_session_state_gaps.py`.
+**Test.** `test_backup_succeeds_after_the_loss_of_the_disk_of_its_node` in `tools/test_backup.py`.

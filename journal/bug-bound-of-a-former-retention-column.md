@@ -15,4 +15,4 @@ If the policy returns to that column, its bound starts again. Stored expiries wi
 once after the change, and its reads replay them for the minute until then. A late write that is concurrent with the change keeps its row, although a query
 may have missed it. A table whose column an earlier release has changed needs the `SET` once more.
 
-**Tests.** `test_row_stays_for_the_period_of_the_current_retention_column` and `test_former_retention_column.py`.
+**Tests.** `test_row_stays_for_the_period_of_the_current_retention_column` and `storage/test_retention_policies.py`.

@@ -12,4 +12,4 @@ the whole commit, and that cut lacks the deletion.
 
 **Cost.** Two reads of the selected rows in such a commit.
 
-**Test.** `test_bulk_insert_does_not_conflict_with_a_deletion_of_its_connection` in `test_hung_disks_and_joining_nodes.py`, and `test_copy_beside_a_selected_row_does_not_conflict_with_an_own_deletion` in `test_earlier_reads.py`.
+**Test.** `test_bulk_insert_does_not_conflict_with_a_deletion_of_its_connection` in `writes/test_own_writes.py`, and `test_copy_beside_a_selected_row_does_not_conflict_with_an_own_deletion` in `writes/test_earlier_reads.py`.

@@ -13,5 +13,5 @@ one row. Each commit raises that limit by an eighth. The node discards the store
 
 **Cost.** A load into a wide table has more and smaller commits. A row that is too large by itself stops the load only after the rows before it in its chunk are committed.
 
-**Tests.** `test_load_of_some_columns_fills_a_table_with_many_others` and `test_price_list_updates_rows_with_other_large_values` in `test_tool_limits.py`.
-`test_load_with_large_defaults_stores_each_row_once` and `test_load_divides_a_chunk_whose_defaults_exceed_the_commit_limit` in `test_divided_commits.py`.
+**Tests.** `test_load_of_some_columns_fills_a_table_with_many_others` and `test_price_list_updates_rows_with_other_large_values` in `tools/test_load.py`.
+`test_load_with_large_defaults_stores_each_row_once` and `test_load_divides_a_chunk_whose_defaults_exceed_the_commit_limit` in `tools/test_load.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** The check takes the later of the wall clock and that start (`network/src/keys.rs`). The node's commits take [the time of most nodes](bug-deletion-at-a-slow-clock.md). No cost.
 
-**Test.** `test_node_with_a_clock_in_1970_reaches_its_peers` in `test_outage_limits.py`.
+**Test.** `test_node_with_a_clock_in_1970_reaches_its_peers` in `consistency/test_clocks.py`.

@@ -29,4 +29,4 @@ or by 0.25 s during an outage. The copies do not expire, and a later `DELETE` of
 
 ## Tests
 
-`test_conflict_stays_after_a_reload` and `test_conflict_archive.py`, in which `test_conflicts_beyond_the_memory_of_a_commit_stay_after_a_truncate` is expected to fail.
+`test_conflict_stays_after_a_reload` and `catalog/test_conflict_archive.py`, in which `test_conflicts_beyond_the_memory_of_a_commit_stay_after_a_truncate` is expected to fail.

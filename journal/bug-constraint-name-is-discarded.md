@@ -10,4 +10,4 @@ SQLAlchemy sends that form for a named `constraint=table.primary_key`. The catal
 
 **Fix.** Open; none was attempted. The catalog must store the name and the kind of the constraint.
 
-**Test.** In `test_client_statements.py`: `test_upsert_accepts_the_name_of_its_constraint`.
+**Test.** In `writes/test_upserts.py`: `test_upsert_accepts_the_name_of_its_constraint`.

@@ -15,6 +15,6 @@ their arrays still correspond. A list that only a percentile, `mode` or a scalar
 **Cost.** A sorted list needs more time and memory. Over 1.1 million rows on 4 nodes, a self-join on 206 lists took 115 ms and
 now takes 180 ms. Two references to one list of all rows took 62 ms and now take 604 ms.
 
-**Test.** In `crates/rumordb/tests/regression/test_repeated_subplans.py`:
+**Test.** In `tests/system/sql/test_repeated_subplans.py`:
 `test_correlated_subquery_reads_the_result_of_array_agg` and `test_references_to_a_string_agg_have_equal_values`.
 `test_arrays_of_one_aggregate_keep_corresponding_elements` checks the common keys.

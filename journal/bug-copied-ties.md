@@ -21,7 +21,7 @@ rejected, because the coordinator would hold all their rows. The first build pro
 **Cost.** The self-join of a `DISTINCT ON` over 1.1 million rows on 4 nodes took 43 ms and now takes 81 ms (medians of 5 runs,
 on a shared machine). The plan of a query without such copies has no further sort keys.
 
-**Test.** In `crates/rumordb/tests/regression/test_repeated_subplans.py`:
+**Test.** In `tests/system/sql/test_repeated_subplans.py`:
 `test_references_to_a_distinct_on_query_have_equal_rows`, `test_lateral_aggregate_keeps_the_rows_of_distinct_on`,
 `test_lateral_aggregate_keeps_the_rows_of_a_lateral_limit`,
 `test_references_to_a_scalar_subquery_with_a_limit_have_equal_values`, `test_references_to_a_row_number_have_equal_values` and

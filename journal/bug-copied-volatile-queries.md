@@ -15,6 +15,6 @@ operator that could run once. Sharing a domain among references at different dep
 **Cost.** The coordinator holds the rows of such a recursion, so an endless one with two references no longer ends by an outer `LIMIT`. The refusal also
 applies if no two references read the volatile column.
 
-**Test.** In `test_repeated_subplans.py`: `test_references_to_a_volatile_query_have_equal_values` and
-`test_second_reference_to_a_correlated_volatile_query_is_refused`. In `test_subquery_results.py`:
+**Test.** In `sql/test_repeated_subplans.py`: `test_references_to_a_volatile_query_have_equal_values` and
+`test_second_reference_to_a_correlated_volatile_query_is_refused`. In `sql/test_repeated_subplans.py`:
 `test_references_to_a_volatile_query_of_a_recursion_have_equal_values`.

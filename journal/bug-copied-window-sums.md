@@ -14,6 +14,6 @@ The sums of the domain differ from those of the outer rows in the last digits, s
 **Cost.** One thread sorts and holds each partition of such a sum, also for a user's `ORDER BY` with an unbounded frame. So a very
 large one can reach the memory limit. Two references to `sum(x) OVER ()` of 1.1 million rows took 87 ms and now take 433 ms.
 
-**Test.** In `crates/rumordb/tests/regression/test_repeated_subplans.py`: `test_correlated_count_over_a_window_sum_is_not_null`.
+**Test.** In `tests/system/sql/test_repeated_subplans.py`: `test_correlated_count_over_a_window_sum_is_not_null`.
 Also `test_references_to_order_dependent_window_functions_have_equal_values` and
 `test_references_to_a_large_global_float_sum_have_equal_values`.

@@ -8,4 +8,4 @@ Found by an independent, model-run test of renamed tables and upgrades.
 
 **Fix.** The copies are limited to the free capacity of the nodes, or 512 KiB. Beyond that the removal lowers its read cut. [The journal of late rows](bug-late-rows-lower-the-read-cut.md) has the rule and its cost.
 
-**Test.** `test_rotations_across_upgrades.py::test_renamed_table_can_be_dropped_on_a_full_disk`. It passes before that commit.
+**Test.** `storage/test_full_disk.py::test_renamed_table_can_be_dropped_on_a_full_disk`. It passes before that commit.

@@ -10,4 +10,4 @@
 
 **Cost.** Two references to such an operator can again differ in the order of the table's rows. Its `LIMIT` can return other elements than PostgreSQL's, as a single reference does.
 
-**Test.** In `test_source_order_side_effects.py`: `test_correlated_query_with_two_references_keeps_the_order_of_unnest`.
+**Test.** In `sql/test_list_order.py`: `test_correlated_query_with_two_references_keeps_the_order_of_unnest`.

@@ -20,4 +20,4 @@ The keys stay, because without them lists of three elements silently had another
 
 **Cost.** Every grouped `array_agg` and `string_agg` with `ORDER BY` uses the new accumulator. The row format of its keys is not reserved while it sorts.
 
-**Test.** In `test_source_order_side_effects.py`: `test_list_of_a_lateral_join_needs_no_more_memory_than_its_result`, `test_lists_of_many_groups_take_at_most_10_times_the_cpu_time_of_a_count`. In `test_lateral_filters_and_list_order.py`: `test_long_list_of_lateral_values_needs_no_more_memory_than_its_result`, `test_long_list_of_a_union_of_series_needs_no_more_memory_than_its_result`.
+**Test.** In `sql/test_list_order.py`: `test_list_of_a_lateral_join_needs_no_more_memory_than_its_result`, `test_lists_of_many_groups_take_at_most_10_times_the_cpu_time_of_a_count`. In `sql/test_list_order.py`: `test_long_list_of_lateral_values_needs_no_more_memory_than_its_result`, `test_long_list_of_a_union_of_series_needs_no_more_memory_than_its_result`.

@@ -10,4 +10,4 @@ merged. `fetch_catalog_entries` in `postgres/src/system/remote.rs` awaits that m
 
 **Fix.** None yet. The fetched records need no disk, so they need not wait for that lock.
 
-**Test.** `test_query_at_a_node_with_a_hung_disk_follows_ddl` in `test_hung_disks_and_joining_nodes.py`.
+**Test.** `test_query_at_a_node_with_a_hung_disk_follows_ddl` in `storage/test_hung_disks.py`.

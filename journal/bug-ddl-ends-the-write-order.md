@@ -30,5 +30,5 @@ depends on neither, and can run it. `WriteOrder::Waived` and its rounds are gone
 DDL whose token has unpublished commits of other nodes costs one more round trip.
 
 **Tests.** `test_ddl_that_no_other_client_uses_keeps_the_write_order`, `test_write_is_not_visible_before_an_earlier_one_after_ddl_of_its_client`, `test_rename_keeps_the_write_order_of_other_clients`,
-`test_ddl_with_a_deferred_write_in_its_token_fails_until_the_heal` and `ddl_never_enters_the_overflow_origin_behind_a_deferred_commit`. `test_outage_definitions.py` has the three bugs of the attempt.
+`test_ddl_with_a_deferred_write_in_its_token_fails_until_the_heal` and `ddl_never_enters_the_overflow_origin_behind_a_deferred_commit`. `consistency/test_deferred_writes.py` has the three bugs of the attempt.
 The history checker no longer excuses a wrong order after DDL.

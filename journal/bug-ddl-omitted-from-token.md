@@ -59,4 +59,4 @@ The same test found two costs. The first remains, with an expected failure.
 - `test_table_created_after_its_drop_survives_the_heal`
 - `test_table_survives_if_the_token_omits_the_drop_of_an_equal_one`
 - `test_catalog_query_reflects_the_ddl_of_its_token_or_fails`
-- `test_token_ddl.py`
+- `consistency/test_token_ddl.py`

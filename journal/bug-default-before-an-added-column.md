@@ -8,4 +8,4 @@
 
 **Fix.** None yet.
 
-**Tests.** `test_alter_table_sets_a_default_after_it_replaces_the_column` in `test_scan_eviction_and_grant_limits.py`.
+**Tests.** `test_alter_table_sets_a_default_after_it_replaces_the_column` in `catalog/test_alter_table.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** A `DROP DEFAULT` between the addition and the drop of its column concerns the dropped column, so it is left out. No cost.
 
-**Test.** `test_alter_table_drops_a_default_before_it_adds_a_column` in `test_list_memory_and_lateral_chains.py`.
+**Test.** `test_alter_table_drops_a_default_before_it_adds_a_column` in `catalog/test_alter_table.py`.

@@ -17,4 +17,4 @@ the timestamps also if its node takes no write.
 
 **Limits**, by reasoning. An estimate is too low by the delay of a message, so two writes within that delay can still swap. A clock that is set behind the partition is unknown.
 
-**Test.** `test_deferred_delete_follows_its_insert_beside_a_third_clock` in `test_upserts_and_clocks.py`.
+**Test.** `test_deferred_delete_follows_its_insert_beside_a_third_clock` in `consistency/test_clocks.py`.

@@ -20,7 +20,7 @@ Resolving every write at the cut was rejected: after a swap, the write would go 
 `INSERT` after a reload would become a conflict. If the DDL is not readable at the node, a repetition would fail too, so the write is accepted then.
 
 A model-run test of this fix found two more cases, which are now `40001` too: a transaction without a read whose inserts spanned a swap,
-and one that wrote a column from after its cut and then copied the row without it. Their tests are in `test_migrations.py`.
+and one that wrote a column from after its cut and then copied the row without it. Their tests are in `catalog/test_concurrent_creations.py`.
 
 ## Cost
 

@@ -7,4 +7,4 @@ In two random workloads, 30 of 782 and 43 of 674 conflicts changed their ids.
 
 **Cause**, by reading. [An earlier fix](bug-conflict-id-after-erasure.md) renumbers the operations before a deletion, also in stored commits. The deletion of a conflict stores only its former id.
 
-**Test.** `test_deleted_conflict_stays_deleted_after_an_upgrade` in `test_changed_conflicts.py`.
+**Test.** `test_deleted_conflict_stays_deleted_after_an_upgrade` in `cluster/test_upgrade_writes.py`.

@@ -15,6 +15,6 @@ If exactly half of the clocks are behind, as one of two, the other nodes count t
 
 **Open.** A node has no estimates until a peer has answered after its start. This was reproduced with a restart behind a partition. No fix was tried.
 
-**Test.** `test_insert_over_a_deletion_at_a_slow_clock_is_listed` in `test_remaining_limits.py`. `test_insert_over_a_deletion_at_a_slow_clock_without_peers_is_listed[clock_behind]` is expected to fail.
+**Test.** `test_insert_over_a_deletion_at_a_slow_clock_is_listed` in `consistency/test_clocks.py`. `test_insert_over_a_deletion_at_a_slow_clock_without_peers_is_listed[clock_behind]` is expected to fail.
 
 **Later.** [The cluster clock](cluster-clock.md) replaced the estimates, and closed what is open above.

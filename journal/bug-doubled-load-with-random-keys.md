@@ -13,4 +13,4 @@ So did a script that drops the table first, in separate commits.
 
 **Cost.** Such tables share the costs of those guards, also if the statements supply equal keys: a `40001`, a conflict for equal first loads, and `dropped_table` conflicts for one side's inserts after two reloads.
 
-**Tests.** `test_generated_keys.py`.
+**Tests.** `catalog/test_first_loads.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** Such tables share the [costs of random keys](bug-doubled-load-with-random-keys.md).
 
-**Test.** `test_first_loads_with_a_generated_key_do_not_add_up_silently` in `test_conflict_and_repair_gaps.py`.
+**Test.** `test_first_loads_with_a_generated_key_do_not_add_up_silently` in `catalog/test_first_loads.py`.

@@ -9,4 +9,4 @@ nothing, and the copy lacks the row.
 
 **Fix.** Undone: a rename without the marker has the window of 10 s again, with its false conflicts. [The journal of late rows](bug-late-rows-lower-the-read-cut.md) has the rule and its cost.
 
-**Test.** `test_rotations_across_upgrades.py::test_row_from_before_a_rename_during_an_upgrade_is_listed`. It passes before that commit.
+**Test.** `cluster/test_upgrade_ddl.py::test_row_from_before_a_rename_during_an_upgrade_is_listed`. It passes before that commit.

@@ -9,5 +9,5 @@
 **Fix.** A removal lowers its read cut [only for a late write](bug-row-after-a-rotation.md). If that cut then lacks an alteration which the statement has seen,
 its commit deletes that conflict. This costs nothing.
 
-**Test.** `test_drop_does_not_conflict_with_the_rename_of_its_session` in `test_conflict_and_repair_gaps.py`, `test_rotation_of_a_single_connection_is_no_conflict` and
+**Test.** `test_drop_does_not_conflict_with_the_rename_of_its_session` in `catalog/test_table_swaps.py`, `test_rotation_of_a_single_connection_is_no_conflict` and
 `test_row_that_commits_during_the_rotating_transaction_is_the_only_conflict`.

@@ -15,4 +15,4 @@ frontier stands still and all nodes answer, and every second idle exchange goes 
 
 **Cost.** At most 32 test connections a second for each node, one bitmap in each gossip message, and peer protocol 4.
 
-**Test.** `test_answer_has_a_notice_while_tcp_to_a_node_is_dropped`, and the two firewall cases of `test_history.py`.
+**Test.** `test_answer_has_a_notice_while_tcp_to_a_node_is_dropped`, and the two firewall cases of `cluster/test_partitions.py`.

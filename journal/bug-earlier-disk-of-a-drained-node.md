@@ -11,4 +11,4 @@ no conflicts. Neither did the writes of a drained node that started on a snapsho
 
 **Cost.** None.
 
-**Tests.** `test_drained_node_disk.py`.
+**Tests.** `cluster/test_membership.py`.

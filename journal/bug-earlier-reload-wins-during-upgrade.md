@@ -15,4 +15,4 @@ gives the timestamp 0, so it loses to any other.
 that commit, so that the later run applied. An independent, model-run test of that fix showed that a plain `CREATE TABLE IF NOT EXISTS` at an older node then emptied the table, if
 that node had ever dropped another. The entries of an earlier release do not tell a reload from a creation: if the table is new, its `DROP TABLE IF EXISTS` writes none. The bug is open.
 
-**Tests:** `test_later_reload_applies_after_an_upgrade` in `test_reloads_during_outages.py`, and `test_later_reload_in_separate_commits_applies_after_an_upgrade`.
+**Tests:** `test_later_reload_applies_after_an_upgrade` in `cluster/test_upgrade_ddl.py`, and `test_later_reload_in_separate_commits_applies_after_an_upgrade`.

@@ -15,4 +15,4 @@ found its row counts as an update. Deletions of version 3 erase as before, becau
 
 **Limit.** If the connection has incremented the changed value itself in an earlier commit, that amount can stay as a `missing_row`.
 
-**Test.** `test_vacuum_erases_the_assignment_of_the_deleting_transaction` and `test_vacuum_keeps_only_the_write_that_the_deleting_connection_has_not_read` in `test_earlier_reads_and_readable_times.py`.
+**Test.** `test_vacuum_erases_the_assignment_of_the_deleting_transaction` and `test_vacuum_keeps_only_the_write_that_the_deleting_connection_has_not_read` in `writes/test_earlier_reads.py`.

@@ -7,6 +7,6 @@
 
 **Cause**, by reading. The erasure removes the row's insert, so the replay of the upsert inserts its row, which the deletion then removes.
 
-**Test.** `test_erasure_lists_only_the_assignment_of_a_concurrent_write` in `test_changed_conflicts.py`.
+**Test.** `test_erasure_lists_only_the_assignment_of_a_concurrent_write` in `storage/test_erasure.py`.
 
 **Fixed later** by [the erasure of unseen writes](erasure-of-unseen-writes.md).

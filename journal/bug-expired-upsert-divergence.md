@@ -22,6 +22,6 @@ is deleted and erased. By reading, the daily scrub also refills a replica that d
 **Cost.** Such an upsert stays on disk until an expiry has passed its assigned time and has aged it. One that assigns an increment stays until its key is deleted.
 By reading, digests that were equal can differ during an upgrade while such an upsert is stored, and after it if only some replicas had discarded it. A scrub then refills one replica.
 
-**Tests.** In `test_upserts_and_clocks.py`, the three tests with `after_the_expiry_of_an_upsert` in their names, one of them with upserts of 629d09a.
+**Tests.** In `writes/test_upsert_conflicts.py`, the three tests with `after_the_expiry_of_an_upsert` in their names, one of them with upserts of 629d09a.
 The storage model never assigned another time than that of the row. `replicas_with_upserts_that_assign_another_time_match_the_model_and_converge`
 does, in both stored forms, and fails without either half of the fix.

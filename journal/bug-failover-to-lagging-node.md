@@ -35,4 +35,4 @@ During an outage, a mirror keeps one token for each client and writer. The reply
 
 ## Tests
 
-`test_failover_to_lagging_node.py` has one case for each cause.
+`consistency/test_tokenless.py` has one case for each cause.

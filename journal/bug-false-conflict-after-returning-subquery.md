@@ -9,4 +9,4 @@ another session's earlier value as `concurrent_update`, although the clause has 
 
 **Fix.** A subquery counts only for the columns that it names, or selects with `table.*`. This costs nothing.
 
-**Test.** In `test_list_order_and_returning.py`: `test_returning_subquery_of_another_table_causes_no_conflict`.
+**Test.** In `writes/test_returning.py`: `test_returning_subquery_of_another_table_causes_no_conflict`.

@@ -8,4 +8,4 @@
 
 **Fix.** The comparison returns rows with their columns. This costs nothing.
 
-**Test.** `test_connection_does_not_conflict_with_its_computed_value` in `test_session_state_gaps.py`.
+**Test.** `test_connection_does_not_conflict_with_its_computed_value` in `writes/test_own_writes.py`.

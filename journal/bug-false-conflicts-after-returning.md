@@ -10,4 +10,4 @@
 
 The earlier cut [applies only to the changed value](bug-false-conflicts-beside-a-lost-update.md).
 
-**Test.** `test_value_that_returning_has_not_shown_is_no_conflict` and `test_own_value_is_not_listed_beside_a_lost_update` in `test_conflict_and_repair_gaps.py`.
+**Test.** `test_value_that_returning_has_not_shown_is_no_conflict` and `test_own_value_is_not_listed_beside_a_lost_update` in `writes/test_returning.py`.

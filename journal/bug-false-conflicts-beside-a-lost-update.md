@@ -14,4 +14,4 @@ commit's dependencies. A commit that writes only the values of one query still t
 **Cost.** A new variant in the peer protocol, the commit log, the storage log and the commit index. Each partition of such a commit stores its list. Beyond 4,096 values and cut entries, or 2^22 divided by the
 number of operations, the earlier cut applies to the whole commit, as before. The comparison no longer ends at the first changed value.
 
-**Tests.** `test_earlier_reads.py`, `test_session_history.py`, `test_connection_does_not_conflict_with_itself_at_a_cut_off_node`.
+**Tests.** `writes/test_earlier_reads.py`, `consistency/test_tokens.py`, `test_connection_does_not_conflict_with_itself_at_a_cut_off_node`.

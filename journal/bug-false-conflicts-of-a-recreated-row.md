@@ -13,4 +13,4 @@ Without the scan, the conflicts are older than that commit.
 
 **Cost.** After a scan of other rows, an upsert over an unseen deletion of a selected row is not listed, as before that commit. Inserted keys count towards the scan's limit of 1,024.
 
-**Test.** `test_recreated_row_is_no_conflict_after_a_query_shows_its_deletion` and `test_vacuum_erases_a_recreated_row_after_a_query_shows_its_deletion` in `test_branch_and_scan_side_effects.py`.
+**Test.** `test_recreated_row_is_no_conflict_after_a_query_shows_its_deletion` and `test_vacuum_erases_a_recreated_row_after_a_query_shows_its_deletion` in `writes/test_own_writes.py`.

@@ -13,4 +13,4 @@
 
 **Cost.** The conditions are evaluated twice, for the rows and for the domain, which they also make smaller.
 
-**Test.** `test_filter_precedes_the_argument_of_a_lateral_function` and `test_join_before_lateral_values_uses_its_equality` in `test_filters_of_numbered_rows.py`, and `test_filter_of_a_view_precedes_its_lateral_join` in `test_lateral_filters_and_list_order.py`.
+**Test.** `test_filter_precedes_the_argument_of_a_lateral_function` and `test_join_before_lateral_values_uses_its_equality` in `sql/test_lateral_joins.py`, and `test_filter_of_a_view_precedes_its_lateral_join` in `sql/test_lateral_joins.py`.

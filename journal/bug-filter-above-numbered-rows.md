@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `test_filter_precedes_a_cast_below_a_list_with_two_references` in `test_filters_of_numbered_rows.py`.
+**Test.** `test_filter_precedes_a_cast_below_a_list_with_two_references` in `sql/test_lateral_joins.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** Open. 66f5d80b let `find_domain_source` pass a filter above such a join, and was undone: it [also passed the query's `WHERE`](bug-subquery-domain-ignores-where.md).
 
-**Test.** `test_conditions_do_not_expand_a_chain_of_lateral_joins` in `test_list_memory_and_lateral_chains.py`.
+**Test.** `test_conditions_do_not_expand_a_chain_of_lateral_joins` in `sql/test_lateral_joins.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** The limit does not bound a script that revokes first.
 
-**Tests.** `test_privilege_script_keeps_the_access_of_its_roles_beside_a_new_table` and `test_privilege_script_replaces_a_grant_to_public` in `test_scan_eviction_and_grant_limits.py`.
+**Tests.** `test_privilege_script_keeps_the_access_of_its_roles_beside_a_new_table` and `test_privilege_script_replaces_a_grant_to_public` in `catalog/test_grants.py`.

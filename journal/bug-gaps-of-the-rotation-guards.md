@@ -1,6 +1,6 @@
 # The guards of rotations, reload scripts and key changes have gaps
 
-**Found by:** an independent, model-run test of those fixes. Its cases are in `test_rotation_scripts.py`, and the open ones are expected to fail.
+**Found by:** an independent, model-run test of those fixes. Its cases are in `catalog/test_rotations.py`, and the open ones are expected to fail.
 
 | symptom | cause | state |
 | --- | --- | --- |

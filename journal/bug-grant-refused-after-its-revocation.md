@@ -10,4 +10,4 @@
 
 **Cost.** As before the limit, the seventh run of that script takes a node past its memory limit. Only a pruned history would prevent both.
 
-**Tests.** `test_repeated_privilege_script_keeps_the_access_of_its_roles` in `test_divided_restores_and_grants.py`.
+**Tests.** `test_repeated_privilege_script_keeps_the_access_of_its_roles` in `catalog/test_grants.py`.

@@ -14,5 +14,5 @@ The test of this fix showed that a `REVOKE` from more than 250 roles failed with
 **Cost.** At 256 MiB the limit is about 70,000 privileges for a single node, and 42,000 for a node with three replicas: four privileges on seven tables for 1,400 roles. It grows in proportion to
 `memory_limit_mib`. The history is never pruned, so privileges on dropped tables count. Very many exempt statements, or the restore of a backup with more privileges, still pass the memory limit.
 
-**Tests.** `test_grants_stay_within_the_memory_limit` in `test_tool_limits.py`.
-`test_limit_of_grants_admits_small_and_repeated_grants_and_revocations` in `test_divided_commits.py`.
+**Tests.** `test_grants_stay_within_the_memory_limit` in `catalog/test_grants.py`.
+`test_limit_of_grants_admits_small_and_repeated_grants_and_revocations` in `catalog/test_grants.py`.

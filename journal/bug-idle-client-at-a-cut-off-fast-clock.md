@@ -9,4 +9,4 @@ The earlier update wins, and a conflict lists the later one.
 
 **Fix.** That part of 9a9ecf8c is undone, so all commits follow the clock of a cut-off node. Cost: [the fast clock of a machine that loses power](bug-timestamps-after-a-corrected-clock.md) moves the timestamps ahead again.
 
-**Test.** `test_write_follows_that_of_a_returning_client_at_a_cut_off_node_with_a_fast_clock` in `test_writer_clocks_and_restarts.py`.
+**Test.** `test_write_follows_that_of_a_returning_client_at_a_cut_off_node_with_a_fast_clock` in `consistency/test_clocks.py`.

@@ -8,4 +8,4 @@ Found by an independent, model-run test of clients and connectors.
 
 **Fix.** Open; none was attempted. The catalog must store the direction of each column.
 
-**Test.** In `test_client_statements.py`: `test_reflected_index_has_its_direction`.
+**Test.** In `tools/test_drivers.py`: `test_reflected_index_has_its_direction`.

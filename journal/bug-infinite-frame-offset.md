@@ -10,4 +10,4 @@ Found by an independent, model-run test of clients, and reproduced against Postg
 
 **Cost.** Such a window holds a whole partition.
 
-**Test.** In `test_subquery_results.py`: `test_infinite_frame_offset_includes_an_infinite_key`.
+**Test.** In `sql/test_window_functions.py`: `test_infinite_frame_offset_includes_an_infinite_key`.

@@ -12,4 +12,4 @@ A select list with `unnest` and `ORDER BY` had the same mistake: it sorted rows 
 
 **Cost.** One more window for such an input. `SELECT id, unnest(...) FROM (subquery) ORDER BY id LIMIT 5` over a million rows takes 0.19 s instead of 0.06 s (one run each, 3 nodes on a shared machine).
 
-**Test.** In `test_source_order_side_effects.py`: `test_list_keeps_the_elements_of_one_row_adjacent`, `test_list_above_a_window_keeps_the_elements_of_one_row_adjacent`. In `test_lateral_filters_and_list_order.py`: `test_sort_keeps_the_elements_of_equal_rows_adjacent`.
+**Test.** In `sql/test_list_order.py`: `test_list_keeps_the_elements_of_one_row_adjacent`, `test_list_above_a_window_keeps_the_elements_of_one_row_adjacent`. In `sql/test_list_order.py`: `test_sort_keeps_the_elements_of_equal_rows_adjacent`.

@@ -9,4 +9,4 @@ pgjdbc then has no base column name, and quotes an empty one in its `UPDATE`.
 
 **Fix.** Open; none was attempted. A result column that is a plain column of a table needs both values.
 
-**Test.** In `test_client_statements.py`: `test_jdbc_updates_a_selected_row`.
+**Test.** In `tools/test_drivers.py`: `test_jdbc_updates_a_selected_row`.

@@ -35,4 +35,4 @@ that two equal changes of one row listed a false `duplicate_key`. The replay did
 change is visible. So loading an export over its own table also lists the rows whose keys were changed. An equal row from the same old key is not. The cost is one more key for each moved row, in the formats of
 [the upsert's branch](bug-unlisted-upsert-values.md). Earlier changes replay as before.
 
-Tests: `test_key_change_beside_an_equal_insert_is_listed`, `test_equal_key_changes_of_one_row_are_no_duplicate_key`, and the last two of `test_upsert_branches.py`.
+Tests: `test_key_change_beside_an_equal_insert_is_listed`, `test_equal_key_changes_of_one_row_are_no_duplicate_key`, and the last two of `writes/test_upsert_conflicts.py`.

@@ -11,4 +11,4 @@ A copy is a transaction that reads the table and writes only others. Without one
 
 **Cost.** Up to two more searches in such a removal, and two more cuts per renamed table in a session. With a late row, all later writes of its origin to the table are listed.
 
-**Test.** `test_late_row_is_listed_if_the_job_updates_the_table_before_the_copy` in `test_rotation_side_effects.py`.
+**Test.** `test_late_row_is_listed_if_the_job_updates_the_table_before_the_copy` in `catalog/test_rotations.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** One version vector per renamed table in the catalog's memory.
 
-**Test.** `test_late_row_is_listed_if_the_truncated_table_is_reused` in `test_rotation_side_effects.py`.
+**Test.** `test_late_row_is_listed_if_the_truncated_table_is_reused` in `catalog/test_rotations.py`.

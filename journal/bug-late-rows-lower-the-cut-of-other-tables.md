@@ -8,4 +8,4 @@ Found by an independent, model-run test of renamed tables and upgrades.
 
 **Fix.** A `DELETE` again lowers its read cut only if its commit writes no other table. [The journal of late rows](bug-late-rows-lower-the-read-cut.md) has the rule and its cost.
 
-**Test.** `test_rotations_across_upgrades.py::test_deletion_of_a_renamed_table_lists_no_row_of_another`. It passes before that commit.
+**Test.** `catalog/test_rotations.py::test_deletion_of_a_renamed_table_lists_no_row_of_another`. It passes before that commit.

@@ -43,6 +43,6 @@ A `DELETE` still lowers its read cut if its transaction writes one table, and no
 - A `DELETE` with `WHERE` lists nothing if its connection has not read the table: a batch of a cleanup looks like an erasure.
 - Another `DELETE` without a read, or a removal after a second rename, lists only the writes that follow the rename. An earlier one can be a whole load that the rename has published.
 
-**Tests.** `test_late_write_copies.py`, `test_rotations_across_upgrades.py`, `test_removal_lists_no_row_that_its_session_has_inserted_and_read`, `test_late_row_is_listed_after_a_statement_between_the_copy_and_the_removal`,
+**Tests.** `catalog/test_late_row_deletions.py`, `cluster/test_upgrade_ddl.py`, `test_removal_lists_no_row_that_its_session_has_inserted_and_read`, `test_late_row_is_listed_after_a_statement_between_the_copy_and_the_removal`,
 `test_late_row_is_listed_by_a_deletion_that_writes_another_table` and `test_late_row_is_listed_by_a_drop_without_a_copy`.
 Two cases of `test_row_from_before_the_rename_is_listed_if_another_connection_has_made_the_copy` are expected to fail.

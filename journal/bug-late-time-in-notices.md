@@ -13,7 +13,7 @@ it is late, and the time is 15 s before its last visible commit.
 **Cost.** The time and `replication_lag_seconds` are at least 15 s in the past. After a restart they can be much earlier than the outage,
 and 1970 for a peer that has never written.
 
-**Test.** `test_staleness_notice_starts_before_the_missing_write`, and the two cases with a restart in a partition in `test_storage.py`.
+**Test.** `test_staleness_notice_starts_before_the_missing_write`, and the two cases with a restart in a partition in `storage/test_retention.py`.
 
 **A second cause,** found by `check_history.py --seed 7302`. For a node that had been late since the boot, the time was estimated anew for each query, from the start of its
 stall. At the heal the stall ended before its commits were readable, and the time jumped past them. The earliest estimate now stays.

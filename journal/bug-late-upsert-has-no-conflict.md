@@ -27,4 +27,4 @@ These options were rejected by reasoning:
 | Start the commit with a copy of the row, as [during an upgrade](bug-expiry-during-an-upgrade.md) | Expired values would return. |
 | Write only the `Update` | The key would have no row after an acknowledged upsert. |
 
-**Tests.** `test_upserts_beside_expiry.py`. `test_refreshes_of_unreachable_rows_are_listed` is expected to fail.
+**Tests.** `storage/test_upserts_beside_expiry.py`. `test_refreshes_of_unreachable_rows_are_listed` is expected to fail.

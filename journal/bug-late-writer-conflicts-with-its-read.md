@@ -10,4 +10,4 @@
 
 **Cost.** That of the marker.
 
-**Test.** `test_late_writer_does_not_conflict_with_a_value_that_it_has_read` in `test_rotation_side_effects.py`.
+**Test.** `test_late_writer_does_not_conflict_with_a_value_that_it_has_read` in `catalog/test_rotations.py`.

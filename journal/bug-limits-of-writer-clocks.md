@@ -10,7 +10,7 @@
 
 **Limit**, by reasoning. The estimates are only in memory, so they are lost if all nodes on one side of a partition restart together.
 
-**Test.** `test_deferred_delete_follows_its_insert_beside_a_fast_clock` in `test_session_state_gaps.py`.
+**Test.** `test_deferred_delete_follows_its_insert_beside_a_fast_clock` in `consistency/test_clocks.py`.
 
 The limit has an expected failure, `test_write_follows_that_of_its_client_after_a_restart_of_all_nodes_on_its_side`.
 

@@ -12,5 +12,5 @@ reorders the input of all calls, and the optimizer removes that call from the co
 **Fix.** `has_ordered_groups` rejects an aggregate with a sorted call or a `DISTINCT` list. Its unordered lists are then
 [sorted by their positions](bug-sorted-correlated-arrays.md) in all copies.
 
-**Test.** In `test_list_order_and_returning.py`: `test_references_have_equal_lists_beside_another_aggregate` and
+**Test.** In `sql/test_list_order.py`: `test_references_have_equal_lists_beside_another_aggregate` and
 `test_correlated_count_reads_a_list_beside_another_aggregate`.

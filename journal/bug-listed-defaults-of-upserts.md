@@ -12,4 +12,4 @@ such as a random id, still is, because the client may rely on it. So is a column
 
 **Cost.** One more stored byte for each upsert, and the ids of those columns if it inserts. An operation takes about 8 more bytes in memory. The formats are those of [the branch](bug-unlisted-upsert-values.md).
 
-**Test.** `test_concurrent_upserts_of_different_counters_do_not_list_defaults` in `test_branch_and_scan_side_effects.py`.
+**Test.** `test_concurrent_upserts_of_different_counters_do_not_list_defaults` in `writes/test_upserts.py`.

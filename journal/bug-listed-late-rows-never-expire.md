@@ -8,4 +8,4 @@ Found by an independent, model-run test of renamed tables and upgrades.
 
 **Fix.** Partial. A `DELETE` of one table without writes under its new name lowers its read cut again, so its conflict expires. Any other still makes a copy. [The journal of late rows](bug-late-rows-lower-the-read-cut.md) has the rule and its cost.
 
-**Test.** `test_rotations_across_upgrades.py::test_conflict_of_a_deletion_expires_with_its_row`. It passes before that commit.
+**Test.** `catalog/test_rotations.py::test_conflict_of_a_deletion_expires_with_its_row`. It passes before that commit.

@@ -13,4 +13,4 @@ of 9 to 10 s ago count as late.
 
 **Cost.** 32 samples in memory. In the first 10 s after its start, a node with a fast clock still lists old deletions.
 
-**Test.** `test_insert_over_an_old_deletion_is_no_conflict` in `test_branch_and_scan_side_effects.py`.
+**Test.** `test_insert_over_an_old_deletion_is_no_conflict` in `writes/test_inserts.py`.

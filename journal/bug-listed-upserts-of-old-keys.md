@@ -13,4 +13,4 @@ After a restart, the time of a node is that of its last commit, so one idle node
 **Cost.** Such a commit stores about 10 bytes for each late node that has committed since `late_since`, in version 3 of the conflict rule. An insert that becomes readable
 between the failed read and the commit is not listed. Nor is one that a later commit of another origin of its node has overtaken.
 
-**Test.** `test_upserts_of_old_keys_at_a_cut_off_node_are_no_conflict` in `test_branch_and_scan_side_effects.py`.
+**Test.** `test_upserts_of_old_keys_at_a_cut_off_node_are_no_conflict` in `writes/test_upserts.py`.

@@ -18,4 +18,4 @@ its rows are committed. The rows must keep that dependency: the earlier write ca
 
 **Cost.** That failure takes 43 s.
 
-**Test:** `test_load_ends_during_a_region_cut` in `crates/rumordb/tests/regression/test_reloads_during_outages.py`.
+**Test:** `test_load_ends_during_a_region_cut` in `tests/system/tools/test_load.py`.

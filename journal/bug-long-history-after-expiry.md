@@ -31,6 +31,6 @@ and for many. The same test peaks at 110 MiB. The replay itself streams, in pass
 
 **Cost.** A cache of 8 MiB. A replay of over 16 MiB reads the history at least twice. A lookup with a large replay repeats its first 2 MiB, and waits for other such lookups.
 
-**Tests.** The cases of `test_long_histories.py`,
-`test_updates_of_a_hot_row_stay_within_the_memory_limit_after_an_expiry`, the two cases on long histories in `test_guards.py`,
+**Tests.** The cases of `limits/test_long_histories.py`,
+`test_updates_of_a_hot_row_stay_within_the_memory_limit_after_an_expiry`, the two cases on long histories in `limits/test_memory.py`,
 `test_lookup_does_not_wait_for_the_replay_of_another_table` and `further_expiries_make_no_read_or_write_replay_a_refreshed_row`.

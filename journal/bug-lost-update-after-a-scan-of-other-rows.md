@@ -15,7 +15,7 @@ result the hashes of its plain columns. Before it overwrites a row that another 
 that fails the condition or has other values than each result row. If the read or the condition fails, the scan counts for the row. To add the key to the query's plan was rejected by reasoning: it can change
 the plan, and so the order of a result.
 
-**Regressions of that fix.** An independent, model-run test of writes found three, all repaired (`test_scans_without_keys.py`).
+**Regressions of that fix.** An independent, model-run test of writes found three, all repaired (`writes/test_scans.py`).
 
 - At a node that was just cut off, each `UPDATE` of a transaction waited 0.35 s for that read. It is now skipped after the statement's own read has timed out.
 - The condition was applied to the stored row, although the scan had seen its transaction's own increment, so a false conflict was listed. A scan that follows a write of its table in the transaction
@@ -29,5 +29,5 @@ row before another's write, also if it has scanned other rows since.
 **Open.** A scan still counts for a row that only its `LIMIT`, a join or a subquery omits, if it has over 1,024 rows, or lacks the key and returns equal or only computed values. So does a query that scans
 the table twice, and a scan without the key or of over 1,024 rows after its transaction's write of the table. Nothing further was tried.
 
-**Tests.** `test_scanned_keys.py`, of which two cases of `test_lost_update_is_listed_after_a_scan_whose_limit_omits_its_row` are expected to fail, `test_lost_update_is_listed_after_a_scan_that_follows_a_write_of_its_table`, of which one is, and
+**Tests.** `writes/test_scans.py`, of which two cases of `test_lost_update_is_listed_after_a_scan_whose_limit_omits_its_row` are expected to fail, `test_lost_update_is_listed_after_a_scan_that_follows_a_write_of_its_table`, of which one is, and
 `test_lost_update_is_listed_after_a_scan_that_omits_its_row`.

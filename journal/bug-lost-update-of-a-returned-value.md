@@ -17,4 +17,4 @@ writes of a pool conflicts. For that reason a constant that an `UPDATE` itself a
 **Cost.** Such a commit reads its rows twice more, which adds 350 ms if their replicas are unreachable. If a pooled connection has returned a column, another has changed it, and the first then sets it without a query, that is listed, as after a `SELECT`.
 A clause with an expression counts for all columns.
 
-**Tests.** `test_returned_values.py`.
+**Tests.** `writes/test_returning.py`.

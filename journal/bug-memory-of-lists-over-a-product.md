@@ -8,4 +8,4 @@
 
 **Fix.** Open; none was tried. The change stays, because without it such lists have a wrong order, and a clear error is the lesser harm.
 
-**Test.** `test_grouped_list_over_a_product_fits_in_memory` in `test_list_memory_and_lateral_chains.py`.
+**Test.** `test_grouped_list_over_a_product_fits_in_memory` in `sql/test_list_order.py`.

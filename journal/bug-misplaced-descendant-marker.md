@@ -20,4 +20,4 @@ None.
 
 ## Tests
 
-`test_descendant_markers.py`, which also passes on PostgreSQL 15.
+`sql/test_syntax.py`, which also passes on PostgreSQL 15.

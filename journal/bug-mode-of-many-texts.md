@@ -11,7 +11,7 @@ That applies from 50,000 estimated rows on, unless a percentile or a mode of the
 
 **Cost.** One sort of the distinct values.
 
-**Test.** `test_mode_of_many_distinct_texts_spills` in `test_query_results.py`, and `test_mode_of_texts_in_a_large_table` in `test_subquery_results.py`.
+**Test.** `test_mode_of_many_distinct_texts_spills` in `sql/test_aggregates.py`, and `test_mode_of_texts_in_a_large_table` in `sql/test_aggregates.py`.
 
 **Under load.** The first test failed in 11 of 300 runs on an overloaded machine. The check of `repeat` in `result_size.rs` counts the pending allocations of other threads, which end within milliseconds.
 `wait_for_allocation` now waits up to 1 s for them, so a true `53200` can come that much later. Before, 3 of 194 runs failed, and then none of 189 beside them. With its final condition, none of 146 failed.

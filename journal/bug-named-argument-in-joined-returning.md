@@ -10,4 +10,4 @@ Found by an independent, model-run test of clients, and reproduced against Postg
 
 **Cost.** None.
 
-**Test.** In `test_subquery_results.py`: `test_returning_of_a_joined_write_has_a_named_argument`.
+**Test.** In `writes/test_returning.py`: `test_returning_of_a_joined_write_has_a_named_argument`.

@@ -10,4 +10,4 @@
 
 **Cost.** If that aggregate also reads an outer column directly, and no local one, it is computed in the inner query, as before the refusal.
 
-**Test.** In `test_source_order_side_effects.py`: `test_correlated_query_with_two_references_reads_an_uncorrelated_sample`, `test_aggregate_has_a_subquery_of_a_correlated_query`.
+**Test.** In `sql/test_repeated_subplans.py`: `test_correlated_query_with_two_references_reads_an_uncorrelated_sample`, `test_aggregate_has_a_subquery_of_a_correlated_query`.

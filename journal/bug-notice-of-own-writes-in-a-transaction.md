@@ -10,4 +10,4 @@ the read plan in later reads, but not this one.
 
 **Fix.** The first read adds the notice to `cut_notices`. No cost.
 
-**Test.** `test_read_that_misses_a_write_of_its_client_has_a_notice` in `test_hung_disks_and_joining_nodes.py`.
+**Test.** `test_read_that_misses_a_write_of_its_client_has_a_notice` in `consistency/test_notices.py`.

@@ -12,4 +12,4 @@ timestamps is lowered by the lead of the fastest clock.
 
 **Cost.** A writer's slow clock, or a delayed report, makes the time earlier than necessary.
 
-**Test.** `test_notice_time_precedes_a_missing_write_at_a_fast_clock` in `test_upserts_and_clocks.py`.
+**Test.** `test_notice_time_precedes_a_missing_write_at_a_fast_clock` in `consistency/test_notices.py`.

@@ -11,4 +11,4 @@ the frontier. If any node lags behind an origin's last commit, all commits of th
 
 **Undone.** An independent, model-run test showed that after a second restart the token also lacked newer changes, so that an acknowledged `GRANT` lost to the client's earlier `REVOKE`. The error is the lesser bug.
 
-**Tests.** `test_previous_release_accepts_a_token_if_the_roles_precede_the_upgrade` is expected to fail. `test_upgrade_tokens.py` has the regression.
+**Tests.** `test_previous_release_accepts_a_token_if_the_roles_precede_the_upgrade` is expected to fail. `cluster/test_upgrade.py` has the regression.

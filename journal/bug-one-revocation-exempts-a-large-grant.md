@@ -8,4 +8,4 @@
 
 **Fix.** Open. The exemption is deliberate: to refuse that statement would lock its roles out. No other fix was tried.
 
-**Tests.** `test_large_grant_with_one_revoked_privilege_stays_within_the_memory_limit` in `test_scan_eviction_and_grant_limits.py`.
+**Tests.** `test_large_grant_with_one_revoked_privilege_stays_within_the_memory_limit` in `catalog/test_grants.py`.

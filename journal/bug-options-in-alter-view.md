@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `test_alter_view_succeeds_or_is_unsupported` in `test_filters_of_numbered_rows.py`.
+**Test.** `test_alter_view_succeeds_or_is_unsupported` in `catalog/test_alter_table.py`.

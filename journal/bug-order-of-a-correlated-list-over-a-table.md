@@ -10,4 +10,4 @@
 
 **Cost.** 30,000 correlated lists with 2 million elements take 0.8 s instead of 0.2 s (one run each, 3 nodes on a shared machine).
 
-**Test.** `test_correlated_array_over_a_table_keeps_the_order_of_unnest` in `test_filters_of_numbered_rows.py`, and `test_correlated_limit_over_a_table_returns_the_first_elements` in `test_lateral_filters_and_list_order.py`.
+**Test.** `test_correlated_array_over_a_table_keeps_the_order_of_unnest` in `sql/test_list_order.py`, and `test_correlated_limit_over_a_table_returns_the_first_elements` in `sql/test_list_order.py`.

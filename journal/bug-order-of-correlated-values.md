@@ -9,4 +9,4 @@ changes between runs. So does `string_agg`. PostgreSQL does not guarantee the or
 
 **Fix and cost.** The index of the input is a sort key: see [bug-sorted-correlated-arrays.md](bug-sorted-correlated-arrays.md).
 
-**Test.** In `test_list_order_and_returning.py`: `test_array_keeps_the_order_of_correlated_values`.
+**Test.** In `sql/test_list_order.py`: `test_array_keeps_the_order_of_correlated_values`.

@@ -10,4 +10,4 @@
 
 **Cost.** Such a list is sorted. With 3 million elements, a million groups take 0.8 s instead of 0.2 s, and one list 2.0 s instead of 0.03 s (one run each, 3 nodes on a shared machine).
 
-**Test.** In `test_source_order_side_effects.py`: `test_list_of_a_join_with_a_constant_array_keeps_its_order`.
+**Test.** In `sql/test_list_order.py`: `test_list_of_a_join_with_a_constant_array_keeps_its_order`.

@@ -10,4 +10,4 @@ the replica has learned of the columns. Only the export sorts them.
 
 **Fix.** Open.
 
-**Test.** `test_replicas_list_lost_values_in_one_order` in `test_vacuum_on_small_disks.py`.
+**Test.** `test_replicas_list_lost_values_in_one_order` in `storage/test_erasure.py`.

@@ -10,4 +10,4 @@ Found by an independent, model-run test of clients.
 
 **Cost.** One sort of the returned rows.
 
-**Test.** In `test_subquery_results.py`: `test_returning_with_a_subquery_keeps_the_order_of_values`.
+**Test.** In `sql/test_list_order.py`: `test_returning_with_a_subquery_keeps_the_order_of_values`.

@@ -8,4 +8,4 @@
 
 **Fix.** Open; none was tried. The link to the first increment is in the second, which an earlier rewrite can already have erased, so replicas could disagree.
 
-**Test.** `test_vacuum_erases_the_own_increments_of_a_row_that_was_selected_before_another` in `test_earlier_reads.py`.
+**Test.** `test_vacuum_erases_the_own_increments_of_a_row_that_was_selected_before_another` in `writes/test_earlier_reads.py`.

@@ -13,4 +13,4 @@ two writers of each origin, so two exempt ones would hide the write of another s
 
 **Still open.** Further values, and a computed value such as `quantity * 2`. Nothing was tried for those.
 
-**Tests.** `test_connection_does_not_conflict_with_two_own_increments_after_a_vacuum` and `test_only_a_write_of_another_session_among_own_increments_is_listed_after_a_vacuum` in `test_earlier_reads.py`.
+**Tests.** `test_connection_does_not_conflict_with_two_own_increments_after_a_vacuum` and `test_only_a_write_of_another_session_among_own_increments_is_listed_after_a_vacuum` in `writes/test_earlier_reads.py`.

@@ -14,5 +14,5 @@ A build without that condition in replay brought back a row that the token had d
 
 **Cost.** One more version vector in such a commit, only during an upgrade. Commits that are already stored keep their conflicts.
 
-**Tests.** `test_deletion_during_an_upgrade_has_seen_the_writes_of_its_token` in `test_tool_limits.py`.
-`test_row_copy_does_not_undo_a_deletion_in_its_token` in `test_divided_commits.py`.
+**Tests.** `test_deletion_during_an_upgrade_has_seen_the_writes_of_its_token` in `cluster/test_upgrade_writes.py`.
+`test_row_copy_does_not_undo_a_deletion_in_its_token` in `tools/test_load.py`.

@@ -11,4 +11,4 @@ day'` and `'24 hours'`.
 
 **Cost.** One more sort key in such unions.
 
-**Test.** In `test_subquery_results.py`: `test_union_keeps_the_padding_of_its_left_query`.
+**Test.** In `sql/test_types.py`: `test_union_keeps_the_padding_of_its_left_query`.

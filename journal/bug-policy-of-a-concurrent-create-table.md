@@ -16,4 +16,4 @@ nodes of release 629d09a refuse. A table id that includes the policy would turn 
 
 **Cost.** A commit id in memory for each creation. No format changes. The rule [does not apply](bug-upgrade-removes-a-policy.md) to the policies of 629d09a.
 
-**Tests.** `test_policy_of_a_concurrent_create_table_keeps_the_rows_of_a_table_without_policy` and `test_concurrent_creation_policies.py`.
+**Tests.** `test_policy_of_a_concurrent_create_table_keeps_the_rows_of_a_table_without_policy` and `storage/test_retention_policies.py`.

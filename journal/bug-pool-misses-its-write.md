@@ -39,4 +39,4 @@ Two cases have no fix, and keep their notice. A write is never refused, so a nod
 
 ## Tests
 
-`test_tokenless.py`, `test_pool_updates_own_insert_behind_a_partial_partition`, and the simulator's `pooled_clients`.
+`consistency/test_tokenless.py`, `test_pool_updates_own_insert_behind_a_partial_partition`, and the simulator's `pooled_clients`.

@@ -12,4 +12,4 @@ which `may_read_column` (`postgres/src/plan/projection.rs`) matches with no colu
 
 **Cost.** A column that only the condition of a joined subquery names counts as read too.
 
-**Test.** In `test_returning_previous_values.py`: `test_lost_update_is_listed_after_returning_a_self_join`.
+**Test.** In `writes/test_returning.py`: `test_lost_update_is_listed_after_returning_a_self_join`.

@@ -13,4 +13,4 @@ or a list of column aliases, it counts for all (`postgres/src/plan/indirect_read
 
 **Cost.** In those three cases, a column that the client has not read can be listed if another session changes it and this one then sets it.
 
-**Test.** In `test_returning_previous_values.py`: `test_lost_update_is_listed_after_returning_a_subquery`.
+**Test.** In `writes/test_returning.py`: `test_lost_update_is_listed_after_returning_a_subquery`.

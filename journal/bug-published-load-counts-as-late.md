@@ -11,4 +11,4 @@ for a staging name.
 
 **Fix.** b47e9d16 is undone. A `DELETE` still lists a late row that its connection's first copy or last read lacks. [The journal of late rows](bug-late-rows-lower-the-read-cut.md) has the rule and its cost.
 
-**Test.** `test_rotations_across_upgrades.py::test_removal_of_published_rows_lists_no_conflict`. It passes before that commit.
+**Test.** `cluster/test_upgrade_ddl.py::test_removal_of_published_rows_lists_no_conflict`. It passes before that commit.

@@ -15,5 +15,5 @@ without keys groups by the SHA-256 digest of the outer arrays, so its `unnest` d
 **Cost.** One digest for each outer row. A query that reads the array beside each element, or an array of floats in a subquery, still takes time that is
 quadratic in its length, but can be cancelled.
 
-**Test.** In `crates/rumordb/tests/regression/test_repeated_subplans.py`:
+**Test.** In `tests/system/sql/test_repeated_subplans.py`:
 `test_unnest_of_an_outer_array_stays_within_the_memory_limit`.

@@ -12,4 +12,4 @@ cut that it has seen. Only its judgment of late rows uses the cut of the copy.
 
 **Cost.** None. The [search for late writes](bug-row-after-a-rotation.md) has replaced the cut of the copy, and also covers an export with `SELECT`.
 
-**Test.** `test_truncate_keeps_the_conflicts_of_a_renamed_table`, `test_truncate_keeps_the_conflicts_that_follow_a_copy` and `test_removal_of_selected_rows_is_no_conflict` in `test_session_state_gaps.py`.
+**Test.** `test_truncate_keeps_the_conflicts_of_a_renamed_table`, `test_truncate_keeps_the_conflicts_that_follow_a_copy` and `test_removal_of_selected_rows_is_no_conflict` in `catalog/test_conflict_archive.py`.

@@ -14,7 +14,7 @@
 some partition, and keeping them for an unreachable node would let one dead node stop all erasure and expiry. But its `58R01` told the client that nodes were missing, and
 a repetition failed in the same way if it first read another table. It now fails with `40001`, and its session continues at the newest frontier. The refusal of a dropped or
 truncated table gets the same code, and is retried if the cut is not fixed. It leaves the token as it was: another model-run test found that
-full disks discard a table for a `TRUNCATE` that no query can see yet, so that the newest frontier made all later queries of the session fail. A query that has already returned rows still fails with `58R01`. `test_discarded_cuts.py` has the tests.
+full disks discard a table for a `TRUNCATE` that no query can see yet, so that the newest frontier made all later queries of the session fail. A query that has already returned rows still fails with `58R01`. `storage/test_discarded_cuts.py` has the tests.
 
 **Test.** `test_node_that_missed_a_vacuum_answers_queries_while_it_catches_up`.
 

@@ -13,4 +13,4 @@ Of its 30 upserts of those keys, the 13 that could not read lost their inserted 
 **Cost.** A commit with such an upsert stores one entry for each origin instead of each node. That exceeded the size limit of `a_hundred_restarts_leave_small_messages_and_nothing_to_reconcile`,
 so an upsert that sets or increments all its inserted values, and therefore can discard none, stores no entries. The [formats](bug-erasure-after-earlier-read.md) have new versions.
 
-**Test.** `test_upsert_without_a_read_conflicts_with_an_invisible_insert` in `test_earlier_reads_and_readable_times.py`.
+**Test.** `test_upsert_without_a_read_conflicts_with_an_invisible_insert` in `writes/test_earlier_reads.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** Only the scans before the last 32 are candidates. No cost.
 
-**Tests.** `test_lost_update_is_listed_after_earlier_scans_of_many_tables` in `test_scan_eviction_and_grant_limits.py`.
+**Tests.** `test_lost_update_is_listed_after_earlier_scans_of_many_tables` in `writes/test_scans.py`.

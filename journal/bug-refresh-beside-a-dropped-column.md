@@ -8,4 +8,4 @@
 
 **Fix.** It is one upsert again, which [stores its branch](bug-unlisted-upsert-values.md). That saves an operation. Stored pairs keep both conflicts.
 
-**Test.** `test_upsert_beside_a_dropped_column_is_listed_once` in `test_conflict_and_repair_gaps.py`.
+**Test.** `test_upsert_beside_a_dropped_column_is_listed_once` in `writes/test_upserts.py`.

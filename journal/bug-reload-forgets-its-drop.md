@@ -8,4 +8,4 @@
 
 **Fix.** A transaction forgets those names at its first DDL statement, not at its commit. This costs nothing.
 
-**Test.** `test_reload_replaces_a_load_that_precedes_its_commit` in `test_session_state_gaps.py`.
+**Test.** `test_reload_replaces_a_load_that_precedes_its_commit` in `catalog/test_reloads.py`.

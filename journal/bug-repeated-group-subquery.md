@@ -14,5 +14,5 @@ The comparison is by syntax, so `stores` and
 
 **Cost.** None.
 
-**Test.** In `crates/rumordb/tests/regression/test_repeated_subplans.py`: `test_group_by_repeats_a_select_item_with_a_subquery`.
-In `test_subquery_results.py`: `test_keys_repeat_a_select_item_with_a_subquery` and `test_subquery_of_an_ungrouped_column_is_a_grouping_error`.
+**Test.** In `tests/system/sql/test_repeated_subplans.py`: `test_group_by_repeats_a_select_item_with_a_subquery`.
+In `sql/test_subqueries.py`: `test_keys_repeat_a_select_item_with_a_subquery` and `test_subquery_of_an_ungrouped_column_is_a_grouping_error`.

@@ -8,4 +8,4 @@
 
 **Fix.** The check skips the ISO form. No cost.
 
-**Test.** `test_iso_interval_adds_the_amounts_of_a_unit` in `test_list_memory_and_lateral_chains.py`.
+**Test.** `test_iso_interval_adds_the_amounts_of_a_unit` in `sql/test_types.py`.

@@ -7,4 +7,4 @@ Each statement with an unreachable row waits 0.35 s until the other nodes count 
 
 **Cause**, by reading. `record_omitted_rows` reads the written rows at the cuts of the scans in each statement, also after a read of the transaction has failed.
 
-**Test.** `test_transaction_after_scans_does_not_wait_for_each_unreachable_row` in `test_scans_without_keys.py`.
+**Test.** `test_transaction_after_scans_does_not_wait_for_each_unreachable_row` in `writes/test_scans.py`.

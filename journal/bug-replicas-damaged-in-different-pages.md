@@ -26,6 +26,6 @@ ends, those files stay open, and their recent rows in memory.
 **Still open.** A replica with a damaged commit index cannot name its operations, and one with a damaged manifest supplies nothing. A commit stays missing if it is in the range of
 a segment with a damaged footer at all three replicas.
 
-**Tests.** `test_replicas_that_are_damaged_in_different_pages_are_combined`, `test_damaged_replicas.py`, and `repair.rs` of the storage tests.
+**Tests.** `test_replicas_that_are_damaged_in_different_pages_are_combined`, `storage/test_damage.py`, and `repair.rs` of the storage tests.
 
 `test_replicas_with_damaged_manifests_are_combined` is an expected failure.

@@ -12,6 +12,6 @@
 
 **Still open, not tried.** A scan that starts in those 2 s fails, and so does one that meets a damaged page of the local copy.
 
-**Test.** `test_node_with_a_hung_disk_scans_a_replicated_table` in `test_slow_devices.py`.
+**Test.** `test_node_with_a_hung_disk_scans_a_replicated_table` in `storage/test_hung_disks.py`.
 The open cases are `test_scan_at_a_node_with_a_hung_disk_uses_another_replica` and `test_scan_of_a_damaged_page_continues_at_another_replica` in
-`test_hung_disks_and_joining_nodes.py`.
+`storage/test_hung_disks.py`.

@@ -46,7 +46,7 @@ of expiry. A commit is refused once twice its size no longer fits above the rese
 
 The size of a commit in the replicas is an estimate: an update of a wide row also stores that row. If it is too low by half of the reserve, the commit waits for space.
 An expiry waits until every acknowledged commit is visible, so it frees nothing while all replicas of a partition refuse rows. And `system.conflicts` fails from
-the discarding of a table until its `DROP` is visible. Both cases of `test_full_partitions.py` are expected to fail. These fixes were rejected by reasoning:
+the discarding of a table until its `DROP` is visible. Both cases of `storage/test_full_disk.py` are expected to fail. These fixes were rejected by reasoning:
 
 | option | why not |
 | --- | --- |
@@ -56,4 +56,4 @@ the discarding of a table until its `DROP` is visible. Both cases of `test_full_
 
 ## Tests
 
-`test_drop_table_frees_a_disk_that_replication_has_filled`, and the cases of `test_full_replica.py`.
+`test_drop_table_frees_a_disk_that_replication_has_filled`, and the cases of `storage/test_full_disk.py`.

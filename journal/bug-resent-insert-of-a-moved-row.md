@@ -11,4 +11,4 @@ but also say that a resent `INSERT` of an identical row is never listed. It bega
 
 **Cost.** Of several concurrent identical inserts, one is listed.
 
-**Test.** `test_resent_insert_of_an_identical_row_adds_no_conflict` in `test_branch_and_scan_side_effects.py`.
+**Test.** `test_resent_insert_of_an_identical_row_adds_no_conflict` in `writes/test_inserts.py`.

@@ -11,4 +11,4 @@ empty, and a `duplicate_key` conflict lists them. The first node was paused behi
 
 **Cost.** The restore then fails with `40003`, and must be repeated.
 
-**Tests.** `test_restore_keeps_the_values_of_a_row_whose_insert_is_resent` in `test_divided_restores_and_grants.py`.
+**Tests.** `test_restore_keeps_the_values_of_a_row_whose_insert_is_resent` in `tools/test_backup.py`.

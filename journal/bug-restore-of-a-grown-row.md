@@ -12,5 +12,5 @@ of its own (`load/src/large_row.rs`). The option `RESTORE` exempts those updates
 **Cost.** One refused commit for each such row. A row can still grow to twice the limit. With two rows of 54 MB at 256 MiB, the restore succeeded, but its node peaked at 300 MiB, and that of the backup at 324 MiB.
 A single value above the limit still needs a higher `memory_limit_mib`.
 
-**Tests.** `test_backup_of_a_grown_row_restores` in `test_tool_limits.py`.
-`test_restore_keeps_each_value_of_a_row_above_the_commit_limit` in `test_divided_commits.py`.
+**Tests.** `test_backup_of_a_grown_row_restores` in `tools/test_backup.py`.
+`test_restore_keeps_each_value_of_a_row_above_the_commit_limit` in `tools/test_backup.py`.

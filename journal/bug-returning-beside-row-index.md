@@ -10,4 +10,4 @@
 
 **Cost.** A user column with that name still collides.
 
-**Test.** In `test_source_order_side_effects.py`: `test_returning_has_an_expression_beside_any_column_name`.
+**Test.** In `writes/test_returning.py`: `test_returning_has_an_expression_beside_any_column_name`.

@@ -12,5 +12,5 @@ although the clause needs no stored value. `RETURNING id` is accepted.
 
 **Cost.** None.
 
-**Test.** In `test_client_statements.py`: `test_cut_off_node_accepts_returning_without_stored_values` and `test_cut_off_node_accepts_a_delete_that_returns_no_stored_value`. In `test_subquery_results.py`:
+**Test.** In `writes/test_isolated_writes.py`: `test_cut_off_node_accepts_returning_without_stored_values` and `test_cut_off_node_accepts_a_delete_that_returns_no_stored_value`. In `writes/test_isolated_writes.py`:
 `test_cut_off_node_returns_no_expression_of_an_unread_column` and `test_cut_off_node_accepts_an_upsert_that_returns_a_constant`.

@@ -19,5 +19,5 @@ an update had raised the row's time. No repair can bring that row back.
 **Cost.** That replay, once. Inserts into a table with expiries and updates probe more segments. Neither was measured.
 
 **Tests.** `reused_key_has_one_row_although_its_expired_row_outlasts_its_operations`, `test_reused_key_of_an_expired_row_has_exactly_one_row`,
-`test_update_of_a_reused_key_ends_no_node`, and `test_reused_key_repair.py`, whose directories commit 629d09a has written.
+`test_update_of_a_reused_key_ends_no_node`, and `storage/test_reused_keys.py`, whose directories commit 629d09a has written.
 `test_table_with_retention_matches_the_model` fails on that commit with seed 0.

@@ -12,4 +12,4 @@ The commit of such a `DELETE` has a marker in its read cut, like a [name marker]
 **Cost.** One more entry in those read cuts, and a scan for one row before the error. A partial cleanup of a staging table, or one at a node of an earlier release, does not fail its publication.
 A rotation still fails if such a `DELETE` empties its table.
 
-**Test.** `test_rotation_commits_beside_a_deletion_from_the_live_table` in `test_rotation_side_effects.py`.
+**Test.** `test_rotation_commits_beside_a_deletion_from_the_live_table` in `catalog/test_rotations.py`.

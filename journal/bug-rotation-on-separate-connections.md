@@ -12,4 +12,4 @@ It ignores those from over 10 s before the rename, because a rename of an earlie
 **Cost.** A rename checks the catalog at its cut. Rows that another client has loaded, and that were not yet visible to the rename, are listed by a removal whose connection has not read the table.
 Call `rumordb.wait_until_visible()` after the load, or pass its token.
 
-**Test.** `test_row_that_was_not_yet_visible_to_the_copy_is_listed` in `test_rotation_side_effects.py`.
+**Test.** `test_row_that_was_not_yet_visible_to_the_copy_is_listed` in `catalog/test_rotations.py`.

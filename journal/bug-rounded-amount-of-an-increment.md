@@ -36,5 +36,5 @@ Both need a new kind of assignment in commits.
 
 ## Tests
 
-`test_isolated_node_rounds_the_sum_of_an_increment_and_not_its_amount`, `test_large_increments.py`, `tied_increment_rounds_its_sum` and
+`test_isolated_node_rounds_the_sum_of_an_increment_and_not_its_amount`, `writes/test_increment_types.py`, `tied_increment_rounds_its_sum` and
 `counters_with_tied_increments_match_the_model_and_converge`. Two cases of `test_cut_off_node_computes_a_rare_sum` are expected to fail.

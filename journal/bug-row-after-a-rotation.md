@@ -25,5 +25,5 @@ Failing the writer was rejected: it would fail plain inserts at each rotation, a
 **Cost.** One more round trip to every partition in the removal of a renamed table. A late row is also listed if another connection or a later read has copied it.
 With a late row, the later writes of its origin to that table are listed too.
 
-**Tests.** `test_late_writers.py`, `test_late_row_is_listed_by_each_form_of_a_rotation`, `test_every_run_of_a_swap_lists_a_late_row`,
+**Tests.** `catalog/test_late_rows.py`, `test_late_row_is_listed_by_each_form_of_a_rotation`, `test_every_run_of_a_swap_lists_a_late_row`,
 `test_row_that_commits_after_the_copy_of_a_rotated_table_is_listed` and `test_row_that_a_copy_has_missed_is_listed_by_a_later_drop`.

@@ -8,4 +8,4 @@ A scan that shows the value only through a window function, such as `lag`, has t
 
 **Cause**, by reading. `ScannedKeys::exclude_rows` evaluates the condition on the stored row. With own writes, `record_cut` discards only the hashes of the values.
 
-**Test.** `test_scan_whose_condition_holds_after_an_own_increment_replaces_an_earlier_read` in `test_scans_without_keys.py`.
+**Test.** `test_scan_whose_condition_holds_after_an_own_increment_replaces_an_earlier_read` in `writes/test_scans.py`.

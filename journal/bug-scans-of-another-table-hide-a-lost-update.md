@@ -8,4 +8,4 @@ and overwrites the value. No conflict lists it. `docs/guarantees.md` promises th
 **Cause**, by reading. Each such scan now takes one of the 32 entries of `keyed_scans`, which all tables share. Before, all of one table took one entry of `selections`.
 After `remove_oldest_keyed_scan`, the first scan counts as an aggregation, which the count replaces.
 
-**Test.** `test_lost_update_is_listed_after_scans_of_another_table` in `test_scans_without_keys.py`.
+**Test.** `test_lost_update_is_listed_after_scans_of_another_table` in `writes/test_scans.py`.

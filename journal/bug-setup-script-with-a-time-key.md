@@ -11,4 +11,4 @@
 Each side chooses the generation of its rows before it knows of the other. Two reloads must choose different ones, so `IF NOT EXISTS` cannot share that of both, and a table reads only one.
 A reload that has no rows could yield, but the catalog does not know which generations have rows.
 
-**Test.** `test_setup_script_keeps_the_concurrent_rows_of_a_table_with_a_time_key` in `test_rotation_side_effects.py`.
+**Test.** `test_setup_script_keeps_the_concurrent_rows_of_a_table_with_a_time_key` in `catalog/test_concurrent_creations.py`.

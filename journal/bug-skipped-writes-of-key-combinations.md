@@ -13,4 +13,4 @@ The same limits apply to the second query of a statement by key, whose conflicts
 
 **Still open.** A statement with nothing but key lists stores a skipped write for each absent combination.
 
-**Test.** `test_conditional_update_of_two_key_lists_succeeds_during_an_outage` in `test_branch_and_scan_side_effects.py`.
+**Test.** `test_conditional_update_of_two_key_lists_succeeds_during_an_outage` in `writes/test_isolated_writes.py`.

@@ -13,7 +13,7 @@ deterministic order.
 **Fix.** A call without `ORDER BY` gets no sort keys if `has_ordered_groups` finds that each group comes from `VALUES`, a series, or the arrays of
 one row, without a join. One thread produces such rows, so all copies read them in the same order.
 
-**Test.** In `test_tie_breaking_side_effects.py`: `test_aggregates_keep_the_order_of_unnest_values_and_series`,
+**Test.** In `sql/test_list_order.py`: `test_aggregates_keep_the_order_of_unnest_values_and_series`,
 `test_ordinality_follows_the_order_of_an_array` and `test_references_to_many_unnested_arrays_keep_their_order`.
 
 A window, a correlated `OFFSET` and an aggregate of a join, as in `FROM items, unnest(tags) GROUP BY id`, are sorted by the element's position: see

@@ -15,5 +15,5 @@ before the decorrelation. They become the sort keys of an unordered list aggrega
 **Cost.** A statement that gets such keys is decorrelated twice, and its lists are sorted. Two references to 50,000 lists of 23 elements took 1.8 s
 and now take 9.2 s (one run each, 3 nodes on a shared machine).
 
-**Test.** `test_correlated_array_keeps_the_order_of_its_source` in `test_list_order_and_returning.py`, and `test_lists_keep_the_order_of_their_source` and
-`test_list_of_a_lateral_join_keeps_the_order_of_unnest` in `test_subquery_results.py`.
+**Test.** `test_correlated_array_keeps_the_order_of_its_source` in `sql/test_list_order.py`, and `test_lists_keep_the_order_of_their_source` and
+`test_list_of_a_lateral_join_keeps_the_order_of_unnest` in `sql/test_list_order.py`.

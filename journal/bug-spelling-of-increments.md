@@ -32,5 +32,5 @@ Under a `CHECK` that is not a range, `schema.table.c + 1` is now refused with `0
 
 ## Tests
 
-`test_writes_by_key.py`, `test_concurrent_increments_of_a_qualified_column_all_count`, `test_increment_with_a_named_argument_counts`,
+`writes/test_increments.py`, `test_concurrent_increments_of_a_qualified_column_all_count`, `test_increment_with_a_named_argument_counts`,
 `test_isolated_node_accepts_a_write_that_needs_no_stored_value`.

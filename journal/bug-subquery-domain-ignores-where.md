@@ -13,4 +13,4 @@
 
 **Fix.** That part of 66f5d80b is undone. The older case is open; no fix was tried.
 
-**Tests.** `test_filtered_subquery_domains.py`.
+**Tests.** `sql/test_subqueries.py`.

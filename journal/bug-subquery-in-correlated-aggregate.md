@@ -13,4 +13,4 @@ an aggregate's query ignored the columns that its subqueries read.
 
 **Cost.** None beyond the domain.
 
-**Test.** In `test_subquery_results.py`: `test_correlated_aggregate_reads_a_correlated_subquery` and `test_outer_aggregate_of_a_subquery_is_refused`.
+**Test.** In `sql/test_subqueries.py`: `test_correlated_aggregate_reads_a_correlated_subquery` and `test_outer_aggregate_of_a_subquery_is_refused`.

@@ -12,4 +12,4 @@ Those of a shared `WITH` query stay as they are, and run once.
 
 **Cost.** Those operators sort by all columns that they return, so an uncorrelated `LIMIT` there reads its whole input.
 
-**Test.** In `test_subquery_results.py`: `test_references_to_a_correlated_query_choose_the_same_ties` and `test_references_to_a_correlated_query_share_an_uncorrelated_limit`.
+**Test.** In `sql/test_repeated_subplans.py`: `test_references_to_a_correlated_query_choose_the_same_ties` and `test_references_to_a_correlated_query_share_an_uncorrelated_limit`.

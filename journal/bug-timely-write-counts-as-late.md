@@ -11,4 +11,4 @@ Its sequence tells which name the write has used. No commit has that origin, so 
 
 **Cost.** One more entry in the read cut of such a commit.
 
-**Test.** `test_inserts_under_the_new_name_are_no_conflicts_of_a_truncate` and `test_update_under_the_new_name_is_no_conflict_of_a_truncate` in `test_rotation_side_effects.py`.
+**Test.** `test_inserts_under_the_new_name_are_no_conflicts_of_a_truncate` and `test_update_under_the_new_name_is_no_conflict_of_a_truncate` in `catalog/test_rotations.py`.

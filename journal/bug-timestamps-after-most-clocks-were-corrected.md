@@ -8,6 +8,6 @@
 
 **Open, not tried.** We kept the median, because without it an insert undoes a deletion without a conflict.
 
-**Test.** `test_writes_of_a_client_keep_their_order_after_most_clocks_were_corrected` in `test_writer_clocks_and_restarts.py`.
+**Test.** `test_writes_of_a_client_keep_their_order_after_most_clocks_were_corrected` in `consistency/test_clocks.py`.
 
 **Later.** [The cluster clock](cluster-clock.md) replaced the estimates, and closed what is open above.

@@ -11,4 +11,4 @@ which the token and some node lack. Adding it after every catalog query had [mad
 
 **Cost.** After such DDL, the token depends on that cut, as it does after any other query.
 
-**Test.** `test_token_covers_a_table_that_its_session_has_listed` in `test_session_state_gaps.py`.
+**Test.** `test_token_covers_a_table_that_its_session_has_listed` in `consistency/test_tokens.py`.

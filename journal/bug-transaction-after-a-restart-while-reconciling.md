@@ -9,5 +9,5 @@ If the link to the backlog's node fails again, all queries of that client fail w
 
 **Fix.** That part of 9a9ecf8c is undone. Cost: [a write by key after a transaction's first read](bug-limits-of-writes-after-frontier-fallback.md) can miss a shown row again.
 
-**Test.** `test_transaction_stays_independent_of_a_backlog_that_its_node_has_not_shown` in `test_writer_clocks_and_restarts.py`.
+**Test.** `test_transaction_stays_independent_of_a_backlog_that_its_node_has_not_shown` in `consistency/test_visibility.py`.
 If the backlog changes a table's definition, the transaction's read of that table failed without a further fault: `test_transaction_reads_a_table_that_a_backlog_truncates`.

@@ -12,4 +12,4 @@ for cancellation. Neither does `Evaluator::evaluate_all` in `custom_frame.rs`.
 
 **Cost.** One such handover for each 8 million rows that the frames read. That was not timed.
 
-**Test,** in `test_tie_breaking_side_effects.py`: `test_statement_timeout_frees_the_query_threads`.
+**Test,** in `limits/test_timeouts.py`: `test_statement_timeout_frees_the_query_threads`.

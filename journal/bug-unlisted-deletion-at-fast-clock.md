@@ -20,4 +20,4 @@ from the fast clock. The deletion therefore counts as over 10 s old, and as earl
 
 **Remaining.** The last part does not apply if half of the clocks or more are fast, or to a deletion at a node whose clock is behind. Neither was tried.
 
-**Tests.** `test_upsert_over_an_unseen_deletion_is_listed` and `test_insert_over_an_unseen_deletion_is_listed` in `test_upserts_and_clocks.py`.
+**Tests.** `test_upsert_over_an_unseen_deletion_is_listed` and `test_insert_over_an_unseen_deletion_is_listed` in `writes/test_upsert_conflicts.py`.

@@ -49,4 +49,4 @@ Found by an independent, model-run test of these fixes.
 
 A further test found that `ROLLBACK TO` made the first fix skip the next write, whose lost update was then not listed. The writes are now examined again after it.
 
-The tests are in `test_queries_after_writes.py`.
+The tests are in `writes/test_read_tracking.py`.

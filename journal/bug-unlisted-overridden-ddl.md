@@ -29,4 +29,4 @@ A commit id and a pointer in memory for each grant and alteration. Earlier concu
 
 ## Tests
 
-`test_overridden_ddl.py` and `test_upgrade_keeps_the_grants_of_a_losing_replacement_of_a_view`.
+`catalog/test_overridden_ddl.py` and `test_upgrade_keeps_the_grants_of_a_losing_replacement_of_a_view`.

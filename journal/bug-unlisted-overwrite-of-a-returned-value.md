@@ -13,4 +13,4 @@ with the stored value. The rule covers each write that is not computed from the 
 a conflict if another connection has changed the row, as it is after a `SELECT`. The case `savepoint` of `test_write_that_does_not_use_an_outdated_value_is_no_conflict` expected no
 conflict for such a `DELETE`, and now ends with a computed assignment.
 
-**Test.** `test_lost_update_is_listed_if_it_precedes_the_commit_of_the_read` and `test_lost_update_is_listed_after_an_own_increment` in `test_conflict_and_repair_gaps.py`.
+**Test.** `test_lost_update_is_listed_if_it_precedes_the_commit_of_the_read` and `test_lost_update_is_listed_after_an_own_increment` in `writes/test_lost_updates.py`.

@@ -14,4 +14,4 @@ No `skipped_update` lists it if it names over 16,384 keys, or if its keys and va
 **Still open.** Over 16,384 keys, or 4 MiB of keys. Without that limit (commit b5b4675b), an update of two lists of 1,000 values failed with `53200` during an outage.
 A fix needs an operation that holds the lists instead of their combinations, which was not tried.
 
-**Test.** `test_skipped_conditional_update_of_a_long_key_list_is_listed` in `test_skipped_writes.py`, whose case `many_keys` is expected to fail.
+**Test.** `test_skipped_conditional_update_of_a_long_key_list_is_listed` in `writes/test_skipped_writes.py`, whose case `many_keys` is expected to fail.

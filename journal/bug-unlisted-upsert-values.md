@@ -21,4 +21,4 @@ would be listed, and it cannot fix the upserts beside [`TRUNCATE`](bug-upsert-be
 Earlier upserts replay as before. A summary flags the key of each such upsert without comparing values, so `system.conflicts` replays the keys that
 an unread upsert has written, unless it increments all their other columns. That was not measured.
 
-**Tests.** `test_inserted_value_of_an_upsert_is_stored_or_listed`, `test_upsert_branches.py`, and the random histories of the storage tests, whose model has the rule.
+**Tests.** `test_inserted_value_of_an_upsert_is_stored_or_listed`, `writes/test_upsert_conflicts.py`, and the random histories of the storage tests, whose model has the rule.

@@ -16,5 +16,5 @@
 2. The node's first upsert has inserted the row there, so at a connected node the later ones would have found it and updated it. A statement that cannot read has not learnt its branch. To list each one that has not seen
    the first would give a new key one conflict for each connection of a cut-off store. That was rejected by reasoning, and not tried.
 
-**Tests.** `test_discarded_null_or_default_of_an_upsert_is_listed` and `test_unread_upserts_of_two_clients_of_one_node_are_both_listed` in `test_upsert_branches.py` are expected to fail.
+**Tests.** `test_discarded_null_or_default_of_an_upsert_is_listed` and `test_unread_upserts_of_two_clients_of_one_node_are_both_listed` in `writes/test_upsert_conflicts.py` are expected to fail.
 A fix of the first also changes the case `null` of `test_concurrent_counter_upserts_list_only_discarded_values`, and `test_concurrent_upserts_of_different_counters_do_not_list_defaults`.

@@ -8,4 +8,4 @@
 
 **Fix.** The planner drops the assignment, and the statement's query reads that key column by its unqualified name, so an ambiguous one still fails. This costs nothing.
 
-**Test.** `test_cut_off_node_accepts_a_joined_update_that_assigns_the_key_to_itself` in `test_session_state_gaps.py`.
+**Test.** `test_cut_off_node_accepts_a_joined_update_that_assigns_the_key_to_itself` in `writes/test_isolated_writes.py`.

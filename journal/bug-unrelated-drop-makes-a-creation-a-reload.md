@@ -9,4 +9,4 @@ Found by an independent, model-run test of renamed tables and upgrades.
 
 **Fix.** 9db21c48 is undone.
 
-**Test.** `test_rotations_across_upgrades.py::test_plain_creation_at_an_older_node_keeps_a_load`. It passes before that commit.
+**Test.** `cluster/test_upgrade_ddl.py::test_plain_creation_at_an_older_node_keeps_a_load`. It passes before that commit.

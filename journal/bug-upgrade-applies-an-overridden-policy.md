@@ -10,4 +10,4 @@ that is written only if `is_upgrading`, which is false while the versions of the
 
 **Fix.** 9db21c48 is undone.
 
-**Test.** `test_rotations_across_upgrades.py::test_table_without_a_policy_keeps_its_rows_after_an_upgrade`. It passes before that commit.
+**Test.** `cluster/test_upgrade_ddl.py::test_table_without_a_policy_keeps_its_rows_after_an_upgrade`. It passes before that commit.

@@ -11,4 +11,4 @@ a creation without a policy wrote an empty `SetRetention`. An independent, model
 cannot know of the upgrade, so the older node's policy expired its rows. A table whose policy this bug had removed also got it back, and lost its old rows.
 A missing policy with a conflict is the lesser harm, so the bug is open.
 
-**Tests.** `test_upgrade_keeps_the_policy_of_equal_concurrent_creations` in `test_rotation_side_effects.py`, and `test_creation_without_a_policy_keeps_its_rows_during_an_upgrade`.
+**Tests.** `test_upgrade_keeps_the_policy_of_equal_concurrent_creations` in `cluster/test_upgrade_ddl.py`, and `test_creation_without_a_policy_keeps_its_rows_during_an_upgrade`.

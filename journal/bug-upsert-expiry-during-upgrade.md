@@ -20,7 +20,7 @@ on three nodes, the digests were equal 1.4 s after the upgrade, and no query of 
 
 **Still open**, by reading. If two replicas keep the upsert and the third has discarded it, or the upgraded node restarts before its scrub, only the daily scrub repairs that.
 
-**Test.** `test_replicas_converge_after_older_nodes_discard_an_upsert` in `test_tie_breaking_side_effects.py`.
+**Test.** `test_replicas_converge_after_older_nodes_discard_an_upsert` in `cluster/test_upgrade_writes.py`.
 
 ## The scrub at the first start could be skipped
 

@@ -12,4 +12,4 @@ segments in `MergePolicy::has_backlog`.
 
 **Cost.** A checkpoint may wait for one batch. A step still visits each table that was ever dropped.
 
-**Test.** `test_vacuum_returns_after_many_dropped_tables` in `test_maintenance_starvation.py`.
+**Test.** `test_vacuum_returns_after_many_dropped_tables` in `storage/test_vacuum.py`.

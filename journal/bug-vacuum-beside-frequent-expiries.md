@@ -16,7 +16,7 @@ number of operations times the number of expiries.
 **Still open without ample disk space.** Commit 48f3a7f5 applied the fix on every disk. `VACUUM` then [filled a small one](bug-vacuum-copies-expired-rows.md), or
 [failed during the pause](bug-vacuum-during-a-pause-of-reclamation.md). So the earlier order applies there, and by the code the symptom too. That has no test.
 
-**Test.** `test_vacuum_returns_during_expiries_beside_refreshed_keys` in `test_maintenance_starvation.py`.
+**Test.** `test_vacuum_returns_during_expiries_beside_refreshed_keys` in `storage/test_vacuum.py`.
 
 **Related.** `fetch_all_commits` in `postgres/src/expiry/scheduler.rs` compared the number of answers with that of the reachable nodes, and now compares the sets. A joining
 node could not replace a silent one, because a change of the node states discards the expiry. By the code, a node that returned and failed again within one round could. That was not reproduced, and has no test.

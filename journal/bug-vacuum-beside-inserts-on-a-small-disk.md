@@ -8,4 +8,4 @@
 
 **Fix.** None yet.
 
-**Tests.** `test_vacuum_finishes_beside_small_copies` in `test_scan_eviction_and_grant_limits.py`.
+**Tests.** `test_vacuum_finishes_beside_small_copies` in `storage/test_vacuum.py`.

@@ -13,7 +13,7 @@ Otherwise reclamation precedes the erasure without a pause, as before that commi
 
 **Cost.** With less space, [frequent expiries can delay `VACUUM`](bug-vacuum-beside-frequent-expiries.md) again. The change has had no independent test.
 
-**Test.** `test_vacuum_needs_no_space_for_expired_rows` in `test_vacuum_on_small_disks.py`.
+**Test.** `test_vacuum_needs_no_space_for_expired_rows` in `storage/test_full_disk.py`.
 
 ## The same failure after expiries came to only hide rows
 

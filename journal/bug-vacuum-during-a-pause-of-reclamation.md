@@ -10,4 +10,4 @@
 
 **Fix.** Reclamation pauses only while [disk space is ample](bug-vacuum-copies-expired-rows.md), with the cost described there.
 
-**Test.** `test_vacuum_frees_expired_rows_beside_refreshed_keys` in `test_vacuum_on_small_disks.py`.
+**Test.** `test_vacuum_frees_expired_rows_beside_refreshed_keys` in `storage/test_full_disk.py`.

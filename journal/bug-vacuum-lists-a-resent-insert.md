@@ -9,6 +9,6 @@
 No fix was tried. Erasing an unseen insert that equals a seen one makes the rule depend on an erased operation, so a replica that gets the copy after its rewrite would diverge.
 The deletion would have to keep a hash of the row, which is a new format, and reveals values that can be guessed.
 
-**Test.** `test_resent_inserts.py`, of which the resent case is expected to fail.
+**Test.** `storage/test_erasure.py`, of which the resent case is expected to fail.
 
 **Fixed later** by [the erasure of unseen writes](erasure-of-unseen-writes.md).

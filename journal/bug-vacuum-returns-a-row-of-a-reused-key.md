@@ -14,4 +14,4 @@ deletions too was not built, because a replica would then discard operations tha
 The attempt was dropped. It only moves the appearance of the row in one of two cases. And earlier builds read an unknown rule as the first, so it needs new versions of the
 peer protocol and the data directory.
 
-**Tests.** Both tests of `test_vacuum_of_a_reused_key.py` are expected to fail.
+**Tests.** Both tests of `storage/test_reused_keys.py` are expected to fail.

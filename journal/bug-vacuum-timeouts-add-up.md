@@ -12,4 +12,4 @@ The times grow with the round interval, so they are longer above 33 nodes.
 
 **Cost.** While a node is down, `VACUUM` returns its warning after 20 s, and no longer waits for the other nodes to finish. They continue by themselves.
 
-**Tests.** `test_vacuum_timeouts.py`.
+**Tests.** `storage/test_vacuum.py`.

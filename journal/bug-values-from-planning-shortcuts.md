@@ -31,7 +31,7 @@ conditions. A later guard that itself has a fallible subquery is not used, since
 
 ## Tests
 
-`folded_values.slt`, `catalog_types.slt`, `recursive_joins.slt`, `guarded_subqueries.slt` and `test_catalog_types.py`.
+`folded_values.slt`, `catalog_types.slt`, `recursive_joins.slt`, `guarded_subqueries.slt` and `catalog/test_pg_catalog.py`.
 
 ## Later corrections
 

@@ -35,4 +35,4 @@ condition that can fail runs above such a view and not in its scan. Neither was 
 
 ## Tests
 
-`test_view_barriers.py`, and the tests of views in `test_guards.py`.
+`catalog/test_view_barriers.py`, and the tests of views in `limits/test_memory.py`.

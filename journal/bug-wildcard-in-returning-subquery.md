@@ -10,4 +10,4 @@ kind of subquery. `TableScope::may_read_row` searches for those.
 
 **Fix.** Both use the same search. This costs nothing.
 
-**Test.** In `test_list_order_and_returning.py`: `test_lost_update_is_listed_after_a_row_subquery_in_returning`.
+**Test.** In `writes/test_returning.py`: `test_lost_update_is_listed_after_a_row_subquery_in_returning`.

@@ -17,7 +17,7 @@ without its rows.
 
 **Cost.** Equal concurrent statements count as different while only one of their nodes knows a seal.
 
-**Test.** `test_void_ddl.py`; `test_write_with_two_copies_survives_the_loss_of_the_ddl_that_it_depends_on`.
+**Test.** `cluster/test_void_commits.py`; `test_write_with_two_copies_survives_the_loss_of_the_ddl_that_it_depends_on`.
 
 **A void extension of a `VARCHAR`.** A valid insert can hold a longer value than the type allows, which a restore refused. A restore now keeps
 such a value (`test_backup_is_restorable_after_a_void_varchar_extension`). Widening the type after the seal was rejected by reasoning: no node holds the DDL,

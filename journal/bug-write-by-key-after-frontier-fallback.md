@@ -21,5 +21,5 @@ reports a row for an absent key, which makes an application omit its following `
 **Cost.** Nothing while the frontier has not fallen back. Otherwise up to two more lookups for each write by key. A session whose write
 has found such a row depends on the newer commits, like one that has selected it: its queries need a replica that holds them.
 
-**Test.** `test_regressed_frontier.py`. `check_history.py` now commits an update that misses a shown row. It accepts the miss only if the
+**Test.** `consistency/test_regressed_frontiers.py`. `check_history.py` now commits an update that misses a shown row. It accepts the miss only if the
 update is listed and two replicas of a partition were unreachable.

@@ -25,7 +25,7 @@ keeps the last 16 MiB of a key's skips. A summary only sets its conflict flag, a
 
 **Further conditions and computed values.** An independent, model-run test found that a key with a condition on another column left no conflict, and that `lost_values` lacked a value
 from `VALUES` or `CASE`. While a node does not answer, a scan whose condition names its keys now also looks those up, and a statement by key runs its query once more for the missing keys.
-The condition on the other column cannot be evaluated, so such a write is listed even if the row would not have matched. Tests: `test_skipped_update_lists_its_value`, `test_skipped_values.py`.
+The condition on the other column cannot be evaluated, so such a write is listed even if the row would not have matched. Tests: `test_skipped_update_lists_its_value`, `writes/test_skipped_writes.py`.
 
 **Tests.** `test_update_of_own_row_at_a_single_cut_off_node_applies_or_is_listed`, `test_write_that_misses_a_row_at_a_cut_off_node_is_listed`,
 `test_update_of_zero_rows_and_its_fallback_upsert_count_once`.

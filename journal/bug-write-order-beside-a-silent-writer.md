@@ -52,4 +52,4 @@ An independent, model-run test of the first version found that deferred commits 
 ## Tests
 
 `test_write_is_not_visible_before_an_earlier_one_beyond_a_region_cut`, `test_writes_on_both_sides_of_a_region_cut_become_visible_in_order`,
-`test_ddl_after_a_deferred_write_does_not_hide_the_writes_of_other_clients`. `test_outage_side_effects.py`. The simulator's random runs defer 3 of 101 commits.
+`test_ddl_after_a_deferred_write_does_not_hide_the_writes_of_other_clients`. `consistency/test_deferred_writes.py`. The simulator's random runs defer 3 of 101 commits.

@@ -17,7 +17,7 @@ The near copy is written during the round trip, so it adds no latency. A region 
 
 ## The cost of the round trip
 
-`crates/rumordb/tests/regression/run -rP measure_remote_mirror.py`: six nodes, 30 ms between regions through a TUN device, pgbench at one node. The build had `opt-level = 1`, and the
+`tests/system/run -rP measure_remote_mirror.py`: six nodes, 30 ms between regions through a TUN device, pgbench at one node. The build had `opt-level = 1`, and the
 machine (32 cores) a load average near 50. The settings alternated, and each cell has the three runs.
 
 | load | near | remote |
@@ -82,7 +82,7 @@ The first version still let such a commit count as replicated, which forbids its
 ## Tests
 
 `random_run/region_loss.rs` runs random faults, heals them, and destroys a region as soon as its nodes await remote mirrors again or after a further fault outside it. Every commit since must become stable.
-`scenarios/remote_mirror.rs` counts the stalls behind a cut and on a saturated link. `test_remote_mirror.py` destroys processes and disks under load.
+`scenarios/remote_mirror.rs` counts the stalls behind a cut and on a saturated link. `cluster/test_mirrors.py` destroys processes and disks under load.
 Scenarios that need a commit to lose all its logs while another region is reachable now set `mirror = "near"`.
 
 The simulator passed the 300 seeds from 9000000100 on, and 130 seeds of its other kinds. At 2,000 rows/s and more, `rumordb-checker run` held its promises with the seeds 880301 and 880302, and

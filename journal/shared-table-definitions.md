@@ -30,7 +30,7 @@ changed since. The alterations share their texts.
 ## Measurements
 
 Measured once each, on three local nodes of two threads, on a busy machine with 32 cores. The new build had opt-level 1, the old one was a release build.
-`test_catalog_versions.py` has the same workloads.
+`limits/test_catalog_size.py` has the same workloads.
 
 | | b7bc9374 | shared |
 | --- | --: | --: |

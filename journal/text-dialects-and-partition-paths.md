@@ -46,5 +46,5 @@ is now an error for every client. A check in the loader alone would have left `p
 
 ## Tests
 
-`test_exported_files.py`. Of 140 generated variants of two clean files (other delimiters, encodings, titles, notations), each gave the expected rows or an error
+`tools/test_load_formats.py`. Of 140 generated variants of two clean files (other delimiters, encodings, titles, notations), each gave the expected rows or an error
 that names the line or the option. Spark was not run: its test uses paths in its format. The cost of the check on load time was not measured.

@@ -1,0 +1,1 @@
+"""The fixtures and functions that several test files use."""
