@@ -42,7 +42,7 @@ allocation of 200 MB in a segment was the test's own: it looked up a repeated ha
 | the same, seed 2 | 2.8 million | LZ4, and the test's own |
 | all 33 decoders of 21 tests, seed 3, commit ec2dde7 | 33 million, of which 26% were accepted | none |
 
-The command of the last is `FUZZ_SEED=3 FUZZ_CASE_COUNT=1000000 crates/fuzz/run_guided.sh` with `-p` for `rumordb-segment`,
+The command of the last is `FUZZ_SEED=3 FUZZ_CASE_COUNT=1000000 tools/fuzz/run_guided.sh` with `-p` for `rumordb-segment`,
 `-storage`, `-network`, `-replication`, `-execution`, `-fusion` and `-postgres`; its tests ran as parallel processes.
 `cargo test` runs 3,000 unguided cases of each decoder.
 

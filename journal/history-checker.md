@@ -3,7 +3,7 @@
 ## Problem
 
 Each crate had tests by its author, but nothing compared the whole system with the promises from outside. A check that shares
-code with the database shares its misunderstandings, so `crates/checker` uses only the binary and SQL. Its author wrote none of
+code with the database shares its misunderstandings, so `tools/checker` uses only the binary and SQL. Its author wrote none of
 the database, apart from the two fixes named below and the bounds checks in [fuzzing.md](fuzzing.md).
 
 ## Design

@@ -1,6 +1,6 @@
 # The deterministic simulation
 
-`crates/simulator` runs the production storage, commit log, replication protocol, choice of cuts, failure detector and task
+`tools/simulator` runs the production storage, commit log, replication protocol, choice of cuts, failure detector and task
 scheduler on virtual time, in-memory disks and a simulated network. Scans wait for their cut and read snapshots as in
 production. The query operators, the exchange and TCP are models, and SQL is not involved.
 
@@ -91,7 +91,7 @@ the live lane.
 
 ## Known faults, and their tests
 
-Tests without a crate are in `crates/simulator/tests/scenarios`. A model found these faults in a draft of the protocol.
+Tests without a crate are in `tools/simulator/tests/scenarios`. A model found these faults in a draft of the protocol.
 
 | | fault | test |
 | --- | --- | --- |

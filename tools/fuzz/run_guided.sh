@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Runs the fuzz tests with coverage guidance, one after another. The arguments select the packages:
 #
-#     FUZZ_CASE_COUNT=1000000 crates/fuzz/run_guided.sh -p rumordb-segment -p rumordb-storage
+#     FUZZ_CASE_COUNT=1000000 tools/fuzz/run_guided.sh -p rumordb-segment -p rumordb-storage
 set -euo pipefail
 
 # Cargo also runs this script as the compiler of the workspace's crates.
