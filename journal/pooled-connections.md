@@ -25,6 +25,7 @@ as soon as it has no more work, because in session mode another of its connectio
 
 `RESET ALL` still keeps the token. The manual of 0.2.0 promises that, and a program that sets its token once for each connection of an asyncpg
 pool relies on it. So such a pool needs `SET LOCAL` if only some of its users set a token.
+PostgreSQL has the same rule for an identity: `RESET ALL` undoes neither `SET ROLE` nor `SET SESSION AUTHORIZATION`, and `DISCARD ALL` undoes both.
 
 ## Read tracking
 

@@ -39,6 +39,15 @@ Late writes are derived by replay, like every other conflict. So they need no me
 A first draft dropped the retirement from the catalog when such an old entry arrived. The discarded set could then shrink with the order of arrival, after a replica had acted on
 it. The catalog now keeps both, and the set only grows.
 
+## A full disk that was never freed
+
+In 2 of 16 runs, three full replicas kept a truncated table for good, without a log line. Its removal followed rows that they had refused, so it was not published.
+Only a purge that was optional could run before that. As soon as a full node had fetched the DDL, it reported the table as excess, which made the purge due, and
+so the purge waited for a publication that needed the purge. The first guess, that the forced purge did not reach those replicas, was wrong: it was never committed.
+
+Any forced purge of the recycle bin now runs before the publication, whatever made it due. The race is certain to be lost if the purging node is itself full:
+that case failed in 3 of 3 runs before the change, and passed in 3 of 3 after it.
+
 ## What it costs
 
 - A rotation lists the late rows that the copy has too. Seven test functions that expected no conflict now expect exactly the late row.

@@ -29,6 +29,7 @@ separator, `#` or outer spaces. Tabs without a header and `--null '\N'` are the 
 This has a price: `COPY ... (HEADER)` of the text `"a, b"` has the bytes that Excel writes for `a, b`, and `COPY ... (DELIMITER ',')` of a line break has those of a
 CSV file with `\n`. Both are read as CSV, as the release documented. Another case stays undecidable without a refusal of ordinary files: `COPY ... (HEADER)` with empty texts and without any backslash has the same bytes
 as a tab-separated file from pandas with NULLs. It is read as CSV, and the manual says so.
+No loader can do better: every CSV file is also valid `COPY` text with some options, so the only rule without a wrong reading would refuse every file that has a quote or an empty field.
 
 ## Paths
 

@@ -32,11 +32,14 @@ const CONFIRMATION_ROUND_COUNT: u32 = 5;
 
 /// Hidden data, and the function that destroys it.
 pub struct PurgeJob {
-    /// The published commits that have hidden the data.
+    /// The commits that have hidden the data.
     pub hiding_commits: VersionVector,
     /// The part of `hiding_commits` that must be confirmed. A job that can purge a part of its data
     /// lowers it, and reads [`PurgeFrontier::hiding_commits`].
     pub required_commits: VersionVector,
+    /// Whether a forced purge may run before `required_commits` are published. A full disk can keep
+    /// them from being published until the purge has freed it.
+    pub can_precede_publication: bool,
     /// The tables for which a forced purge lists a conflict.
     pub table_names: Vec<String>,
     pub urgency: Urgency,
@@ -87,7 +90,14 @@ impl PurgeJob {
         run: impl FnOnce(PurgeFrontier) -> F + Send + 'static,
     ) -> Self {
         let (required_commits, run) = (hiding_commits.clone(), |frontier| run(frontier).boxed());
-        Self { hiding_commits, required_commits, table_names, urgency, run: Box::new(run) }
+        Self {
+            hiding_commits,
+            required_commits,
+            can_precede_publication: false,
+            table_names,
+            urgency,
+            run: Box::new(run),
+        }
     }
 
     fn get_force_reason(&self) -> Option<ForceReason> {
@@ -203,7 +213,9 @@ pub async fn run_purge_jobs(
         } else {
             continue;
         };
-        if hiding_commits.covers(&job.required_commits) {
+        if hiding_commits.covers(&job.required_commits)
+            || force_reason.is_some() && job.can_precede_publication
+        {
             let frontier = PurgeFrontier {
                 cut: confirmation.cut.clone(),
                 hiding_commits,

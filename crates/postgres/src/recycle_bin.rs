@@ -106,8 +106,7 @@ fn build_jobs(
     let build_job = |generations: &[Arc<RetiredGeneration>]| {
         let commits = generations.iter().flat_map(|retired| retired.list_commits());
         let hiding_commits = commits.map(|commit| (commit.origin, commit.sequence)).collect();
-        // A full disk can keep a removal from being published, and must still be freed.
-        let required_commits = generations[0].list_commits().filter(|_| urgency == Urgency::Due);
+        let required_commits = generations[0].list_commits();
         let required_commits = required_commits.map(|id| (id.origin, id.sequence)).collect();
         let (node, generations, token) = (node.clone(), generations.to_vec(), token.clone());
         let mut job = PurgeJob::new(
@@ -120,7 +119,7 @@ fn build_jobs(
                 Ok(())
             },
         );
-        job.required_commits = required_commits;
+        (job.required_commits, job.can_precede_publication) = (required_commits, true);
         job
     };
     generations.chunks(JOB_GENERATION_COUNT).map(build_job).collect()

@@ -179,12 +179,16 @@ def test_open_transaction_keeps_no_dropped_table_on_a_full_disk(start_cluster_wi
 
 
 @pytest.mark.load_sensitive
+@pytest.mark.parametrize("writer_index", [0, 3])
 def test_drop_table_behind_rows_that_no_replica_has_room_for_frees_all_disks(
-    start_cluster_with_small_disks,
+    start_cluster_with_small_disks, writer_index
 ):
-    """Each partition has only small disks, or one large disk, that of the writer."""
-    cluster = start_cluster_with_small_disks(4, [1, 2, 3])
-    writer = cluster.connect(0)
+    """Each partition has only small disks, or one large disk, that of the writer.
+
+    n0 runs the purge. With a small disk, it learns of the `DROP` only when that is already due.
+    """
+    cluster = start_cluster_with_small_disks(4, sorted(set(range(4)) - {writer_index}))
+    writer = cluster.connect(writer_index)
     for index in range(400):
         insert_blobs(writer, range(4 * index, 4 * index + 4))
         writer.execute("INSERT INTO sales VALUES (%s)", [index])
