@@ -37,4 +37,4 @@ Seven workloads ran 200 seeds each, with equal exports in all. Four of them mix 
 three of those add expiries. One older workload failed the final check that most reads are answered (30,468 refusals and 30,267 answers), which is set for its 4 seeds.
 
 A marker has two 64-bit hashes and stays for good, also after a `VACUUM FULL`. A marked write is hidden, but no rewrite removes it from a replica that has discarded its
-deletion. The time of the search for markers was not measured.
+deletion. The time of the search for markers was not measured. **Both were fixed later** by [sweeps](erasure-sweeps.md).

@@ -6,12 +6,11 @@
 
 pub mod preparation;
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::HashSet;
 use std::time::Duration;
 
 use itertools::Itertools;
 use rumordb_replication::{CommitRequest, Replication};
-use rumordb_storage::build_erasure;
 use rumordb_types::{CommitId, Cut, SqlError, SqlResult, SqlState, VersionVector};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Mutex;
@@ -78,7 +77,13 @@ pub async fn wait_for_acknowledged_commits(
 
 /// Erases what precedes the deletions in `token` and all other acknowledged ones, and waits until that
 /// has left the files of all nodes. Returns the warnings about values that stay.
-pub async fn erase_deleted_values(node: &Node, token: &Cut) -> SqlResult<Vec<String>> {
+///
+/// With `is_full`, it also erases the ids of deleted conflicts.
+pub async fn erase_deleted_values(
+    node: &Node,
+    token: &Cut,
+    is_full: bool,
+) -> SqlResult<Vec<String>> {
     let replication = &node.replication;
     let deadline = Instant::now() + compute_step_timeout(replication) + TOTAL_TIMEOUT_MARGIN;
     // An erasure copies the expired rows whose purge it precedes, and the disk may have no room for them.
@@ -93,8 +98,10 @@ pub async fn erase_deleted_values(node: &Node, token: &Cut) -> SqlResult<Vec<Str
         return Ok(vec![message.into()]);
     }
     let (cut_pin, cut) = (node.cut_pins.pin_cuts(), replication.get_stable_cut());
-    let (needs, preparation) =
-        tokio::join!(fetch_erasure_needs(replication, &cut), prepare_erasure(replication, &cut));
+    let (needs, preparation) = tokio::join!(
+        fetch_erasure_needs(replication, &cut),
+        prepare_erasure(replication, &cut, is_full)
+    );
     drop(cut_pin);
     let (report, token) = match preparation {
         Ok(preparation) => preparation,
@@ -103,10 +110,11 @@ pub async fn erase_deleted_values(node: &Node, token: &Cut) -> SqlResult<Vec<Str
     let mut commits = replication.get_storage().list_erasures(&cut.vector);
     // A node that does not answer may hold a deletion, and a needless erasure is harmless.
     if report.has_unseen_writes
+        || !report.swept_generations.is_empty()
         || needs.contains(&true)
         || needs.len() < replication.list_node_states().len()
     {
-        let mutations = vec![build_erasure(&cut.vector, &report.base)];
+        let mutations = report.build_mutations(&cut.vector);
         let request = CommitRequest { token, mutations, ..Default::default() };
         let CommitId { origin, sequence } = replication.commit(request).await?.id;
         commits.advance_origin(origin, sequence);
@@ -117,20 +125,14 @@ pub async fn erase_deleted_values(node: &Node, token: &Cut) -> SqlResult<Vec<Str
     };
     let omission_warning = (!has_all_deletions)
         .then(|| "deletions that have not reached all replicas were not erased".to_owned());
-    let format_names =
-        |names: &BTreeSet<String>| names.iter().map(|name| format!("\"{name}\"")).join(", ");
     let conflict_warning = (!report.table_names.is_empty()).then(|| {
-        let names = format_names(&report.table_names);
+        let names = report.table_names.iter().map(|name| format!("\"{name}\"")).join(", ");
         format!(
             "values of removed rows stay in the conflicts of {names}; delete those from \
              system.conflicts and repeat VACUUM, with FULL and the table if this warning remains"
         )
     });
-    let dropped_table_warning = (!report.dropped_table_names.is_empty()).then(|| {
-        let names = format_names(&report.dropped_table_names);
-        format!("the values of the dropped_table conflicts of {names} stay on disk, also if those are deleted")
-    });
-    let warnings = [removal_warning.or(omission_warning), conflict_warning, dropped_table_warning];
+    let warnings = [removal_warning.or(omission_warning), conflict_warning];
     Ok(warnings.into_iter().flatten().collect())
 }
 

@@ -49,6 +49,7 @@ pub use dump::{
     CatalogDump, GrantDump, RelationDump, RetentionDump, RoleDump, SchemaDump, TableDump,
 };
 pub(crate) use entry::{CatalogRecord, build_entry_mutation, build_entry_schema, parse_entry_row};
+pub(crate) use generations::build_sweep;
 use imbl::{OrdMap, OrdSet};
 pub use mutations::NewRelation;
 pub use names::{PUBLIC_SCHEMA, RelationName};
@@ -98,6 +99,10 @@ pub struct Catalog {
     ended_generations: OrdMap<TableId, VersionVector>,
     retired_generations: OrdMap<TableId, Arc<RetiredGeneration>>,
     purged_generations: OrdSet<TableId>,
+    /// The generations that a sweep has named, each with its entry of `ended_generations` without sweeps.
+    swept_generations: OrdMap<TableId, VersionVector>,
+    /// The last commit of each origin that has a sweep.
+    pub(crate) sweep_commits: VersionVector,
     /// The id of generation 0, for each later generation.
     original_ids: OrdMap<TableId, TableId>,
     /// For each privilege id that views have inherited, the last of them.

@@ -282,6 +282,15 @@ impl CommitIndex {
         Ok(rows)
     }
 
+    /// Returns the rows whose commits are in `within` and not in `outside`.
+    pub fn find_rows_between(
+        &self,
+        outside: &VersionVector,
+        within: &VersionVector,
+    ) -> SqlResult<RoaringBitmap> {
+        Ok(self.find_rows_outside(outside)? - self.find_rows_outside(within)?)
+    }
+
     /// Estimates the number of rows whose commits `outside` lacks, and `within` holds if it is given.
     pub fn estimate_row_count(
         &self,

@@ -4,6 +4,7 @@
 //! both. So the digest hashes the vector and the sum of the hashes of all operations. A sum does not
 //! depend on segment boundaries, and that of a segment never changes: it is computed once.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 
 use arrow::array::{Array, AsArray};
@@ -75,7 +76,20 @@ pub(crate) fn summarize_replica(replica: &Replica) -> SqlResult<ReplicaSummary> 
 pub(crate) fn compute_cut_digest(replica: &Replica, cut: &VersionVector) -> SqlResult<u128> {
     replica.check_cut(cut)?;
     let (catalog, mut sum) = (replica.build_catalog(cut), 0u128);
-    for &id in replica.tables.keys().filter(|&&id| catalog.find_drop(id).is_none()) {
+    for (&id, table) in &replica.tables {
+        if let Some(swept) = catalog.find_drop(id) {
+            if is_internal_table(id) && replica.find_internal_rows(id, cut)?.is_some() {
+                let table = replica.add_erasures(Cow::Borrowed(table), cut);
+                for (segment, deleted) in
+                    table.segments.iter().zip(table.find_deleted_operations()?)
+                {
+                    let rows = segment.commits.find_rows_between(swept, cut)? - deleted;
+                    sum = sum
+                        .wrapping_add(sum_other_hashes(segment, segment.list_all_rows() - rows)?);
+                }
+            }
+            continue;
+        }
         let Some(table) = replica.find_readable_table(id, cut)? else { continue };
         let table = replica.add_erasures(table, cut);
         let segments = table.segments.iter().zip(table.find_deleted_operations()?);

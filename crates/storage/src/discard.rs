@@ -52,7 +52,7 @@ impl Storage {
         ids
     }
 
-    /// Lets maintenance discard the purged generations without the usual delay, and returns whether their
+    /// Lets maintenance discard the purged and swept generations without the usual delay, and returns whether their
     /// rows have left all segments. The files then go with the checkpoint that an erasure waits for.
     pub(crate) fn expedite_discards(&self) -> bool {
         let state = self.state.load();
@@ -70,10 +70,12 @@ impl Storage {
 impl State {
     fn has_purged_rows(&self, table: &Table) -> bool {
         let id = table.schema.id;
-        self.catalog.find_drop(id).filter(|_| self.catalog.is_purged(id)).is_some_and(|seen| {
-            table.segments.iter().any(|segment| {
-                !segment.has_operations() || segment.commits.get_summary().intersects(seen)
-            })
-        })
+        self.catalog.find_drop(id).filter(|_| self.catalog.is_purged_or_swept(id)).is_some_and(
+            |seen| {
+                table.segments.iter().any(|segment| {
+                    !segment.has_operations() || segment.commits.get_summary().intersects(seen)
+                })
+            },
+        )
     }
 }

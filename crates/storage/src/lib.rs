@@ -72,7 +72,7 @@ pub use catalog::{
     build_generation_purge,
 };
 pub use changed_rows::{ChangedRows, CutRange};
-pub use conflicts::archive::{ARCHIVE_SCHEMA, build_archive_deletion, build_archive_key};
+pub use conflicts::archive::ARCHIVE_SCHEMA;
 pub use conflicts::forced_purges::build_forced_purge_conflicts;
 pub use conflicts::search::erased_writes::ErasureReport;
 pub use conflicts::{

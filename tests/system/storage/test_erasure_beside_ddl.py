@@ -1,12 +1,14 @@
 """Erasure beside a concurrent `DROP TABLE`, `TRUNCATE` or rename."""
 
 import json
+import os
 import subprocess
 
 import pytest
 from support.cluster import fetch_rows, get_binary_path, wait_until
 from support.conflicts import fetch_lost_values
 from support.connections import connect_with_token, poll_until, record_warnings
+from support.erasure import find_files, run_vacuum
 from support.network_faults import connect_across_partition, heal_partition
 from support.node_states import wait_for_node_state
 
@@ -112,7 +114,6 @@ def test_replicas_converge_after_an_erasure_beside_a_truncate(start_cluster, is_
     assert poll_until(lambda: fetch_rows(eraser, SELECT_DIVERGENT_PARTITIONS), [], 120) == []
 
 
-@pytest.mark.xfail_cases("drop", "truncate", reason="docs/known-issues.md")
 @pytest.mark.parametrize("removal", REMOVALS.values(), ids=REMOVALS)
 def test_vacuum_erases_a_deleted_dropped_table_conflict(start_cluster, removal):
     cluster = start_cluster(node_count=1)
@@ -121,6 +122,51 @@ def test_vacuum_erases_a_deleted_dropped_table_conflict(start_cluster, removal):
     cluster.run_statements("VACUUM", "DELETE FROM system.conflicts", "VACUUM")
     assert fetch_lost_values(cluster.connect()) == []
     assert b"secret" not in export_replicas(cluster, 0)
+
+
+def test_vacuum_removes_only_the_deleted_dropped_table_conflicts_from_all_files(start_cluster):
+    cluster = start_cluster()
+    cluster.run_statements("CREATE TABLE items (id int PRIMARY KEY, secret bytea)")
+    # Compression leaves long random values unchanged.
+    secrets = [os.urandom(100_000) for _ in range(3)]
+    rows = ", ".join(f"({index}, '\\x{secret.hex()}')" for index, secret in enumerate(secrets))
+    run_concurrently(cluster, "TRUNCATE items", f"INSERT INTO items VALUES {rows}")
+    connection = connect_with_token(cluster, 1)
+    query = "SELECT conflict_id, lost_values::text FROM system.conflicts ORDER BY primary_key::text"
+    assert len(run_vacuum(connection)) == 1
+    conflicts = fetch_rows(connection, query)
+    assert len(conflicts) == len(secrets)
+    for index, secret in enumerate(secrets):
+        pattern = secret[50_000:50_032]
+        assert find_files(cluster, pattern)
+        conflict_id, _ = conflicts[index]
+        connection.execute("DELETE FROM system.conflicts WHERE conflict_id = %s", [conflict_id])
+        remaining_conflicts = conflicts[index + 1 :]
+        assert len(run_vacuum(connection)) == (1 if remaining_conflicts else 0)
+        assert fetch_rows(connection, query) == remaining_conflicts
+        assert find_files(cluster, pattern) == []
+    assert poll_until(lambda: fetch_rows(connection, SELECT_DIVERGENT_PARTITIONS), [], 120) == []
+
+
+@pytest.mark.parametrize("statement", ["VACUUM", "VACUUM FULL items"], ids=["control", "full"])
+def test_vacuum_full_erases_the_hashes_of_a_deleted_key(start_cluster, statement):
+    """The marker and the conflict id of an integer key store that key, which an export has as a varint."""
+    key, encoded_key = 0x0FFF_FFFF_FFFF_FF80, b"\x80\xfe" + b"\xff" * 6 + b"\x1f"
+    cluster = start_cluster(node_count=1)
+    cluster.run_statements(
+        "CREATE TABLE items (id bigint PRIMARY KEY, note text)",
+        f"INSERT INTO items VALUES ({key}, 'a')",
+    )
+    condition = f"WHERE id = {key}"
+    run_concurrently(
+        cluster, f"UPDATE items SET note = 'b' {condition}", f"DELETE FROM items {condition}"
+    )
+    connection = connect_with_token(cluster, 0)
+    assert len(run_vacuum(connection)) == 1
+    assert connection.execute("DELETE FROM system.conflicts").rowcount == 1
+    assert run_vacuum(connection, statement) == []
+    assert fetch_lost_values(connection) == []
+    assert (encoded_key in export_replicas(cluster, 0)) == (statement == "VACUUM")
 
 
 @pytest.mark.xfail(reason="docs/known-issues.md")

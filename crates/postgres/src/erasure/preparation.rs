@@ -1,6 +1,7 @@
 //! Commits erasures after the copies of the conflicts that they remove: once a day as a job of
 //! [`crate::purge`], and for `VACUUM`.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,13 +10,13 @@ use itertools::Itertools;
 use parking_lot::Mutex;
 use rumordb_replication::Replication;
 use rumordb_storage::{ErasureReport, build_erasure};
-use rumordb_types::{Cut, PartitionId, SqlError, SqlResult, VersionVector};
+use rumordb_types::{Cut, PartitionId, SqlError, SqlResult, TableId, VersionVector};
 use tokio::time::Instant;
 
 use crate::conflict_copies::{CONCURRENT_PARTITION_COUNT, commit_local_copies};
 use crate::node::Node;
 use crate::purge::{ForceReason, PurgeFrontier, PurgeJob, Urgency};
-use crate::system::{fetch_erasure_needs, request_erasure_preparation};
+use crate::system::{fetch_erasure_needs, request_erasure_preparation, request_sweep_preparation};
 
 /// The number of times in each interval at which a node asks whether rows were deleted.
 const CHECKS_PER_INTERVAL: u32 = 24;
@@ -61,15 +62,14 @@ async fn run_erasure_job(node: &Node, frontier: PurgeFrontier, urgency: Urgency)
     let _cut_pin = node.cut_pins.pin_cuts();
     // The cut of a forced purge may hold a deletion that becomes void.
     let cut = node.replication.get_stable_cut();
-    let (base, token) = match prepare_erasure(&node.replication, &cut).await {
-        Ok((report, token)) => (report.base, token),
+    let (mutations, token) = match prepare_erasure(&node.replication, &cut, false).await {
+        Ok((report, token)) => (report.build_mutations(&cut.vector), token),
         Err(error) if urgency == Urgency::Due => return Err(error),
         Err(error) => {
             tracing::warn!(%error, "an overdue erasure keeps the writes that deletions have not seen");
-            (cut.vector.clone(), cut.clone())
+            (vec![build_erasure(&cut.vector, &cut.vector)], cut.clone())
         }
     };
-    let mutations = vec![build_erasure(&cut.vector, &base)];
     frontier.commit_purge(&node.replication, &token, mutations).await?;
     // The erasure may take several rounds to become stable.
     *node.erasure_schedule.0.lock() = (Instant::now(), None);
@@ -77,10 +77,12 @@ async fn run_erasure_job(node: &Node, frontier: PurgeFrontier, urgency: Urgency)
 }
 
 /// Lets one replica of each partition copy the conflicts that an erasure at the stable `cut` removes.
-/// Returns their reports, and `cut` with the commits of the copies.
+/// Returns their reports, and `cut` with the commits of the copies. With `is_full`, the erasure also
+/// sweeps the ids of deleted conflicts.
 pub(super) async fn prepare_erasure(
     replication: &Replication,
     cut: &Cut,
+    is_full: bool,
 ) -> SqlResult<(ErasureReport, Cut)> {
     let read_plan = replication.choose_lookup_cut(cut);
     let requests = (read_plan.layout.partitions.iter())
@@ -89,7 +91,20 @@ pub(super) async fn prepare_erasure(
     let (mut token, results) = (cut.clone(), results.try_collect::<Vec<_>>().await?);
     results.iter().for_each(|(_, copies)| token.join(copies));
     let report = results.into_iter().map(|(report, _)| report).reduce(ErasureReport::merge_report);
-    Ok((report.ok_or_else(|| SqlError::internal("the layout has no partition"))?, token))
+    let mut report = report.ok_or_else(|| SqlError::internal("the layout has no partition"))?;
+    if is_full {
+        report.sweep_deleted_conflicts();
+    }
+    let generations = &report.swept_generations;
+    if !generations.is_empty() {
+        let requests = read_plan.layout.partitions.iter().map(|partition| {
+            request_sweep_preparation(replication, &read_plan, partition.id, cut, generations)
+        });
+        let results =
+            stream::iter(requests.collect_vec()).buffer_unordered(CONCURRENT_PARTITION_COUNT);
+        results.try_collect::<Vec<_>>().await?.iter().for_each(|copies| token.join(copies));
+    }
+    Ok((report, token))
 }
 
 /// Does the part of the local replica of `partition`, and returns its report and the token of its commits.
@@ -103,4 +118,19 @@ pub async fn prepare_local_erasure(
         storage.prepare_erasure(partition, cut, commit_copies)
     })
     .await
+}
+
+/// Commits the copies that must precede a sweep of `generations` in the local replica of `partition`, and
+/// returns their token.
+pub async fn prepare_local_sweep(
+    replication: Arc<Replication>,
+    partition: PartitionId,
+    cut: Cut,
+    generations: BTreeSet<TableId>,
+) -> SqlResult<Cut> {
+    let cuts = (cut.vector.clone(), cut);
+    let copies = commit_local_copies(replication, partition, cuts, move |storage, cut, commit| {
+        storage.prepare_sweep(partition, cut, &generations, commit)
+    });
+    Ok(copies.await?.1)
 }

@@ -27,7 +27,7 @@ impl Session {
                 }
                 self.vacuum_recycle_bin().await?;
                 self.join_client_writes().await;
-                erase_deleted_values(&self.node, &self.token).await?
+                erase_deleted_values(&self.node, &self.token, !rewritten_tables.is_empty()).await?
             }
         };
         warnings.into_iter().for_each(|message| self.add_warning(SqlState::WARNING, message));

@@ -23,7 +23,8 @@ pub use remote::{
     fetch_deferred_commits, fetch_erasure_needs, fetch_excess_generations, fetch_peer_catalog,
     fetch_time_reports, fetch_write_summary, has_full_disk, list_blocked_commits, list_connections,
     list_history, list_queries, list_resources, list_stored_replicas, register_service,
-    request_conflict_copies, request_erasure_preparation, request_void_discard, signal_connection,
+    request_conflict_copies, request_erasure_preparation, request_sweep_preparation,
+    request_void_discard, signal_connection,
 };
 pub use replication::{list_region_lags, list_replication_states};
 use rumordb_query::QueryUsage;

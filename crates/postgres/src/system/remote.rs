@@ -29,7 +29,7 @@ use super::activity::build_resource_row;
 use super::conflicts::{Page, PageRequest};
 use super::connections::{RoleFilter, Signal, get_connection_node};
 use super::layout::list_local_replicas;
-use crate::erasure::preparation::prepare_local_erasure;
+use crate::erasure::preparation::{prepare_local_erasure, prepare_local_sweep};
 use crate::erasure::{RemovalState, discard_void_commits, remove_erased_values};
 use crate::node::{Node, convert_join_error};
 use crate::recycle_bin::copy_local_conflicts;
@@ -69,6 +69,7 @@ enum Request {
     NeedsErasure(CompactCut),
     ExpediteErasure(VersionVector),
     PrepareErasure(PartitionId, CompactCut),
+    PrepareSweep(PartitionId, CompactCut, BTreeSet<TableId>),
     DiscardVoidCommits,
     ListAcknowledgedCommits,
     ReadCatalogEntries {
@@ -347,6 +348,28 @@ pub async fn request_erasure_preparation(
     cut: &Cut,
 ) -> SqlResult<(ErasureReport, Cut)> {
     let request = Request::PrepareErasure(partition, replication.compact_cut(cut));
+    request_preparation(replication, read_plan, partition, request).await
+}
+
+/// Does the same for [`prepare_local_sweep`].
+pub async fn request_sweep_preparation(
+    replication: &Replication,
+    read_plan: &ReadPlan,
+    partition: PartitionId,
+    cut: &Cut,
+    generations: &BTreeSet<TableId>,
+) -> SqlResult<Cut> {
+    let request =
+        Request::PrepareSweep(partition, replication.compact_cut(cut), generations.clone());
+    request_preparation(replication, read_plan, partition, request).await
+}
+
+async fn request_preparation<T: DeserializeOwned>(
+    replication: &Replication,
+    read_plan: &ReadPlan,
+    partition: PartitionId,
+    request: Request,
+) -> SqlResult<T> {
     let nodes = read_plan.get_replicas(partition);
     (call_any_node(replication, nodes, &request, CATCH_UP_CALL_TIMEOUT).await).map_err(|cause| {
         build_unavailable_error(&read_plan.layout, "system.conflicts", partition, &cause)
@@ -674,6 +697,10 @@ async fn answer_request(node: Weak<Node>, request: Bytes) -> SqlResult<Bytes> {
         Request::PrepareErasure(partition, cut) => {
             let cut = replication.expand_cut(&cut)?;
             Ok(encode_message(&prepare_local_erasure(replication, partition, cut).await))
+        }
+        Request::PrepareSweep(partition, cut, generations) => {
+            let cut = replication.expand_cut(&cut)?;
+            Ok(encode_message(&prepare_local_sweep(replication, partition, cut, generations).await))
         }
         Request::ExpediteErasure(commits) => {
             Ok(encode_message(&SqlResult::Ok(remove_erased_values(&node, commits).await)))

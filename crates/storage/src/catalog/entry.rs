@@ -18,6 +18,7 @@ use super::{
     Alteration, CATALOG_TABLE_ID, ColumnSpecification, IndexDefinition, PUBLIC_SCHEMA,
     RetentionPolicy, RoleId, TableDefinition, ViewQuery, build_internal_schema,
 };
+use crate::conflicts::archive::ARCHIVE_TABLE_ID;
 use crate::encoding::{decode_value, encode_value, hash_to_bytes, hash_to_integer};
 use crate::operation::{Action, CommitHeader, Provenance};
 
@@ -148,6 +149,12 @@ pub(super) enum Entry {
         generation: TableId,
         metadata: Metadata,
     },
+    /// Discards the operations of `generations` in `frontier`. They have ended, or are internal tables.
+    SweepGenerations {
+        generations: Vec<TableId>,
+        frontier: VersionVector,
+        metadata: Metadata,
+    },
 }
 
 /// An entry with a commit that inserted it.
@@ -162,7 +169,7 @@ pub(crate) struct CatalogRecord {
 
 impl Entry {
     /// Returns the id of the table or view that the entry creates or changes. Schemas, roles and
-    /// privileges have the id of the catalog.
+    /// privileges have the id of the catalog, and a sweep that of the archive.
     pub fn get_table_id(&self) -> TableId {
         match self {
             Self::CreateTable { definition, replaced_table } => {
@@ -187,6 +194,7 @@ impl Entry {
             Self::ChangeAccess(_) | Self::SetSchema { .. } | Self::Omitted { .. } => {
                 CATALOG_TABLE_ID
             }
+            Self::SweepGenerations { .. } => ARCHIVE_TABLE_ID,
         }
     }
 

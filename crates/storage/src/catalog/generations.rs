@@ -3,7 +3,7 @@
 //! `TRUNCATE` ends one generation and starts another. Concurrent ones start different generations,
 //! of which the latest is the table. To storage each of the others is a dropped table.
 
-use rumordb_types::{HybridTimestamp, TableId, VersionVector};
+use rumordb_types::{HybridTimestamp, Metadata, Mutation, TableId, VersionVector};
 
 use super::entry::Entry;
 use super::recycle_bin::Retirement;
@@ -65,6 +65,12 @@ impl Entry {
     }
 }
 
+/// Returns the write that [sweeps](crate::conflicts::sweep) `generations` up to `frontier`.
+pub(crate) fn build_sweep(generations: Vec<TableId>, frontier: &VersionVector) -> Mutation {
+    let (frontier, metadata) = (frontier.clone(), Metadata::default());
+    Entry::SweepGenerations { generations, frontier, metadata }.build_mutation()
+}
+
 impl State {
     /// Returns what [`Catalog::find_drop`] does for the newest catalog. A provisional entry counts only
     /// with its own cut, because its dependencies can exceed those of the stored one.
@@ -98,7 +104,12 @@ impl Catalog {
 
     /// Returns whether the generation `id` has ended only because a concurrent one has a higher rank.
     pub fn has_lost_generation(&self, id: TableId) -> bool {
-        self.find_drop(id).is_some_and(VersionVector::is_empty)
+        self.swept_generations.get(&id).or(self.find_drop(id)).is_some_and(VersionVector::is_empty)
+    }
+
+    /// Returns whether a purge or a sweep has named the generation `id`. An erasure waits for those.
+    pub(crate) fn is_purged_or_swept(&self, id: TableId) -> bool {
+        self.is_purged(id) || self.swept_generations.contains_key(&id)
     }
 
     pub(super) fn start_generation(
@@ -135,5 +146,12 @@ impl Catalog {
     /// Records that the generation `id` has ended. Its rows are conflicts unless they are in `seen`.
     pub(super) fn end_generation(&mut self, id: TableId, seen: &VersionVector) {
         self.ended_generations.entry(id).or_default().join(seen);
+        self.swept_generations.get_mut(&id).into_iter().for_each(|removed| removed.join(seen));
+    }
+
+    pub(super) fn sweep_generation(&mut self, id: TableId, frontier: &VersionVector) {
+        let discarded = self.ended_generations.entry(id).or_default();
+        self.swept_generations.entry(id).or_insert_with(|| discarded.clone());
+        discarded.join(frontier);
     }
 }

@@ -85,6 +85,9 @@ impl Catalog {
             self.retire_generation(retirement, commit, seen);
         } else if let Entry::PurgeGeneration { generation, .. } = **entry {
             self.purge_generation(generation);
+        } else if let Entry::SweepGenerations { generations, frontier, .. } = &**entry {
+            generations.iter().for_each(|&generation| self.sweep_generation(generation, frontier));
+            commit.id.inspect(|id| self.sweep_commits.advance_origin(id.origin, id.sequence));
         } else if let Some(generation) = entry.find_ended_generation() {
             self.end_generation(generation, seen);
         } else if !matches!(**entry, Entry::ChangeAccess(_)) && !entry.is_rename_annotation() {
@@ -177,6 +180,7 @@ impl Catalog {
             | Entry::ReplaceGeneration { .. }
             | Entry::RetireGeneration(_)
             | Entry::PurgeGeneration { .. }
+            | Entry::SweepGenerations { .. }
             | Entry::Annotation { .. }
             | Entry::Omitted { .. } => {}
         }

@@ -71,7 +71,12 @@ impl TableChanges {
             let (table, generation) =
                 (record.entry.get_table_id(), record.entry.find_started_generation());
             if temporary.contains(&table)
-                || matches!(*record.entry, Entry::LoadTable { .. } | Entry::PurgeGeneration { .. })
+                || matches!(
+                    *record.entry,
+                    Entry::LoadTable { .. }
+                        | Entry::PurgeGeneration { .. }
+                        | Entry::SweepGenerations { .. }
+                )
                 || record.entry.is_rename_annotation()
                 || superseded.contains(&table) && !record.entry.is_drop()
                 || generation.is_some_and(|generation| {

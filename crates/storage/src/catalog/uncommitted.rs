@@ -67,7 +67,7 @@ impl Catalog {
             // An equal concurrent transaction has the same id. Its load has a generation of its own.
             if entry.get_definition().is_some() {
                 let id = entry.get_table_id();
-                if catalog.find_drop(id).is_some_and(VersionVector::is_empty) {
+                if catalog.has_lost_generation(id) {
                     catalog.edit_alterations(id).generation = None;
                 }
             }

@@ -75,12 +75,13 @@ impl State {
         let tables = replica.into_iter().flat_map(|replica| replica.tables.values());
         tables.filter(lacks_valid_drop).flat_map(move |table| {
             self.list_catalog_records().filter(|record| {
-                let generation = match *record.entry {
-                    Entry::PurgeGeneration { generation, .. } => Some(generation),
-                    ref entry => entry.find_ended_generation(),
+                let id = table.schema.id;
+                let is_discarding = match &*record.entry {
+                    Entry::PurgeGeneration { generation, .. } => *generation == id,
+                    Entry::SweepGenerations { generations, .. } => generations.contains(&id),
+                    entry => entry.find_ended_generation() == Some(id),
                 };
-                self.seals.is_void(record.provenance.commit.id)
-                    && generation == Some(table.schema.id)
+                is_discarding && self.seals.is_void(record.provenance.commit.id)
             })
         })
     }

@@ -2,6 +2,8 @@
 //!
 //! Commits before the purge insert them into an internal table, each in the partition that has reported it.
 //! A cut therefore has a conflict, its copy or both, under the same id. It is listed once.
+//!
+//! The table of deleted conflicts hides a copy, and a [sweep](super::sweep) then removes it.
 
 use std::collections::BTreeSet;
 use std::sync::{Arc, LazyLock};
@@ -17,8 +19,6 @@ use super::search::ConflictVisitor;
 use super::{Conflict, ConflictFilter, build_deletion_row, parse_conflict_id};
 use crate::catalog::build_internal_schema;
 use crate::encoding::{decode_value, encode_value};
-use crate::keys::MAX_KEY_BATCH_SIZE;
-use crate::lookup::look_up_rows;
 use crate::replica::Replica;
 use crate::storage::Storage;
 
@@ -40,13 +40,8 @@ pub static ARCHIVE_SCHEMA: LazyLock<Arc<TableSchema>> = LazyLock::new(|| {
 });
 
 /// Returns the key of the conflict `id` in the archive.
-pub fn build_archive_key(id: u128) -> Vec<Value> {
+pub(super) fn build_archive_key(id: u128) -> Vec<Value> {
     build_deletion_row(id)
-}
-
-/// Returns the write that deletes `keys` from the archive, so that an erasure removes their values.
-pub fn build_archive_deletion(keys: Vec<Vec<Value>>) -> Option<Mutation> {
-    build_archive_mutation(keys.into_iter().map(|key| Operation::Delete { key }))
 }
 
 pub(super) fn build_archive_mutation(
@@ -96,36 +91,31 @@ pub(super) fn commit_in_parts(
     commit_operations(&mut operations)
 }
 
-/// Passes the archived conflicts at `cut` to `visit_batch`. They include all that `filter` selects.
+/// Passes the archived conflicts at `cut`, also deleted ones, to `visit_batch`. They include all that `filter` selects.
 pub(super) fn visit_archived_conflicts(
     replica: &Replica,
     cut: &VersionVector,
     filter: &ConflictFilter,
     mut visit_batch: impl FnMut(Vec<Conflict>) -> SqlResult<()>,
 ) -> SqlResult<()> {
-    let Some(table) = replica.find_readable_table(ARCHIVE_TABLE_ID, cut)? else { return Ok(()) };
+    let Some(archive) = replica.find_internal_rows(ARCHIVE_TABLE_ID, cut)? else { return Ok(()) };
     let mut keys = BTreeSet::new();
-    for segment in table.segments.iter().filter(|segment| segment.has_operations()) {
-        for row_indices in &(0..segment.get_row_count()).chunks(MAX_KEY_BATCH_SIZE) {
-            for key in segment.read_keys(&row_indices.collect_vec())? {
-                let [Value::Integer(first), Value::Integer(second)] = key[..] else { continue };
-                let hash = hash_key(&key[..1]);
-                if replica.partition.hash_range.contains(&hash)
-                    && filter.selects_hashes(&(hash..=hash))
-                {
-                    keys.insert([first, second]);
-                }
-            }
+    archive.visit_keys(|key| {
+        let hash = hash_key(&key[..1]);
+        if let [Value::Integer(first), Value::Integer(second)] = key[..]
+            && filter.selects_hashes(&(hash..=hash))
+        {
+            keys.insert([first, second]);
         }
-    }
+        Ok(())
+    })?;
     let parse_row = |row: Vec<Value>| match row.last() {
         Some(Value::Bytes(bytes)) => decode_value(bytes, "an archived conflict"),
         _ => Err(SqlError::internal("a row of the archive has no conflict")),
     };
     for keys in &keys.into_iter().chunks(BATCH_CONFLICT_COUNT) {
         let keys = keys.map(|key| key.map(Value::Integer).to_vec()).collect_vec();
-        let rows = look_up_rows(&table, &table.schema, &keys, cut, usize::MAX)?;
-        visit_batch(rows.into_iter().flatten().map(parse_row).try_collect()?)?;
+        visit_batch(archive.read_rows(keys)?.into_iter().map(parse_row).try_collect()?)?;
     }
     Ok(())
 }

@@ -12,6 +12,7 @@ mod late_rows;
 mod operation_id;
 pub(crate) mod search;
 mod skipped_writes;
+pub(crate) mod sweep;
 mod upserts;
 
 use std::collections::BTreeSet;
@@ -26,8 +27,8 @@ use rumordb_types::{
 use serde::{Deserialize, Serialize};
 
 use self::search::{ConflictSearch, Scope};
-use crate::catalog::{Catalog, build_internal_schema};
-use crate::lookup::look_up_rows;
+use crate::catalog::{CATALOG_TABLE_ID, Catalog, build_internal_schema};
+use crate::erasure::{InternalRows, SWEEPABLE_TABLE_IDS};
 use crate::operation::Key;
 use crate::replay::{ColumnValues, ConflictKind};
 use crate::replica::{Replica, Table};
@@ -122,21 +123,37 @@ pub(crate) fn visit_conflicts(
     filter: &ConflictFilter,
     mut visit_conflicts: impl FnMut(Vec<Conflict>) -> SqlResult<()>,
 ) -> SqlResult<()> {
-    let deletions = replica.find_readable_table(DELETION_TABLE_ID, cut)?;
+    let deletions = replica.find_internal_rows(DELETION_TABLE_ID, cut)?;
     if !filter.selects_hashes(&replica.partition.hash_range) {
         return Ok(());
     }
-    let archive = replica.find_readable_table(archive::ARCHIVE_TABLE_ID, cut)?;
+    let archive = replica.find_internal_rows(archive::ARCHIVE_TABLE_ID, cut)?;
     let mut visit_batch =
-        |conflicts| visit_conflicts(omit_conflicts(conflicts, deletions.as_deref(), cut)?);
+        |conflicts| visit_conflicts(omit_conflicts(conflicts, deletions.as_ref())?);
+    if filter.purged_generations.is_none() {
+        archive::visit_archived_conflicts(replica, cut, filter, &mut visit_batch)?;
+    }
+    visit_derived_conflicts(replica, cut, seals, filter, &mut |_, conflicts| {
+        visit_batch(omit_conflicts(conflicts, archive.as_ref())?)
+    })
+}
+
+/// Does the same for the conflicts that replays find, also deleted and archived ones. `visit_batch` also
+/// gets the id of their generation.
+fn visit_derived_conflicts(
+    replica: &Replica,
+    cut: &VersionVector,
+    seals: &Seals,
+    filter: &ConflictFilter,
+    visit_batch: &mut dyn FnMut(TableId, Vec<Conflict>) -> SqlResult<()>,
+) -> SqlResult<()> {
     let catalog = replica.build_conflict_catalog(cut, seals);
     if filter.purged_generations.is_none() {
-        visit_batch(catalog.list_conflicts(&replica.partition.hash_range))?;
-        archive::visit_archived_conflicts(replica, cut, filter, &mut visit_batch)?;
+        visit_batch(CATALOG_TABLE_ID, catalog.list_conflicts(&replica.partition.hash_range))?;
     }
     let is_selected = |id: TableId| match filter.purged_generations {
         Some(ids) => ids.contains(&id) && catalog.find_drop(id).is_none(),
-        None => id != archive::ARCHIVE_TABLE_ID,
+        None => !SWEEPABLE_TABLE_IDS.contains(&id),
     };
     for table in replica.tables.values().filter(|table| is_selected(table.schema.id)) {
         let new_name =
@@ -147,13 +164,9 @@ pub(crate) fn visit_conflicts(
         {
             continue;
         }
+        replica.check_conflicts_are_stored(table, cut, seals, &catalog)?;
         let seen_by_drop = catalog.find_drop(table.schema.id);
-        if let Some(discarded) = &table.discarded
-            && !seen_by_drop.is_some_and(|seen| seen.covers(&seals.select_valid_commits(discarded)))
-        {
-            return Err(replica.build_discarded_error(table));
-        }
-        replica.check_expiries(table, cut)?;
+        let mut visit_batch = |conflicts| visit_batch(table.schema.id, conflicts);
         let table = replica.add_erasures(replica.add_expiries(table, cut), cut);
         let start_search =
             |scope| ConflictSearch::new(replica, &table, cut, seals, &catalog, scope);
@@ -164,13 +177,11 @@ pub(crate) fn visit_conflicts(
                 conflicts.retain(|conflict| {
                     filter.purged_generations.is_none() || conflict.kind != ConflictKind::LostCommit
                 });
-                visit_batch(omit_conflicts(conflicts, archive.as_deref(), cut)?)
+                visit_batch(conflicts)
             })?;
             continue;
         };
-        start_search(Scope::SeenRows(retired))?.visit_conflicts(filter, &mut |conflicts| {
-            visit_batch(omit_conflicts(conflicts, archive.as_deref(), cut)?)
-        })?;
+        start_search(Scope::SeenRows(retired))?.visit_conflicts(filter, &mut visit_batch)?;
         if filter.purged_generations.is_none() {
             let seen = retired.join_read_cuts();
             let scope = Scope::UnseenRows(&seen);
@@ -182,6 +193,27 @@ pub(crate) fn visit_conflicts(
 }
 
 impl Replica {
+    /// Fails if the replica has removed operations that the conflicts of `table` at `cut` depend on (I6).
+    /// `catalog` is that of `cut`.
+    fn check_conflicts_are_stored(
+        &self,
+        table: &Table,
+        cut: &VersionVector,
+        seals: &Seals,
+        catalog: &Catalog,
+    ) -> SqlResult<()> {
+        let seen_by_drop = catalog.find_drop(table.schema.id);
+        if let Some(discarded) = &table.discarded
+            && !seen_by_drop.is_some_and(|seen| seen.covers(&seals.select_valid_commits(discarded)))
+        {
+            return Err(self.build_discarded_error(table));
+        }
+        if seen_by_drop.is_some() {
+            self.check_markers(table, cut)?;
+        }
+        self.check_expiries(table, cut)
+    }
+
     /// Returns the catalog at `cut`, in which the objects of void DDL count as dropped.
     fn build_conflict_catalog(&self, cut: &VersionVector, seals: &Seals) -> Arc<Catalog> {
         let mut catalog = self.build_catalog(cut);
@@ -193,18 +225,16 @@ impl Replica {
     }
 }
 
-/// Returns those of `conflicts` whose ids are no keys of `table` at `cut`.
+/// Returns those of `conflicts` whose ids are no keys of `rows`.
 fn omit_conflicts(
     conflicts: Vec<Conflict>,
-    table: Option<&Table>,
-    cut: &VersionVector,
+    rows: Option<&InternalRows>,
 ) -> SqlResult<Vec<Conflict>> {
-    let Some(table) = table else { return Ok(conflicts) };
+    let Some(rows) = rows else { return Ok(conflicts) };
     let ids = conflicts.iter().map(|conflict| parse_conflict_id(&conflict.id));
     let keys: Vec<_> = ids.map_ok(build_deletion_row).try_collect()?;
-    let rows = look_up_rows(table, &table.schema, &keys, cut, usize::MAX)?;
-    let pairs = conflicts.into_iter().zip(rows);
-    Ok(pairs.filter(|(_, row)| row.is_none()).map(|(kept, _)| kept).collect())
+    let pairs = conflicts.into_iter().zip(rows.contains_keys(&keys)?);
+    Ok(pairs.filter(|(_, is_present)| !is_present).map(|(kept, _)| kept).collect())
 }
 
 /// Returns the hash that assigns `key` to a partition. For a replicated table it selects the one

@@ -5,9 +5,12 @@
 //! Those could not tell that the others have erased the write. So commits before each erasure insert a
 //! marker for it into an internal table, and in a discarded generation a marked write counts as erased.
 //!
-//! A marker has two hashes and no values. It follows the copy of its write, if that is a conflict.
+//! A marker has its generation and two hashes of the key. It follows the copy of its write, if that is a
+//! conflict. The deletion has the key itself until the generation ends. The next erasure then
+//! [sweeps](crate::conflicts::sweep) both the generation and its markers.
 
 use std::borrow::Cow;
+use std::cell::LazyCell;
 use std::collections::BTreeSet;
 use std::sync::{Arc, LazyLock};
 
@@ -15,8 +18,8 @@ use itertools::Itertools;
 use roaring::RoaringBitmap;
 use rumordb_types::hash::invert_integer_hash;
 use rumordb_types::{
-    ColumnType, CommitId, Distribution, Mutation, MutationBody, Operation, SqlResult, TableId,
-    TableSchema, Value, VersionVector,
+    ColumnType, CommitId, Distribution, Mutation, MutationBody, Operation, SqlError, SqlResult,
+    TableId, TableSchema, Value, VersionVector,
 };
 
 use super::{Deletions, ErasureScope};
@@ -24,7 +27,6 @@ use crate::catalog::build_internal_schema;
 use crate::conflicts::hash_distribution_key;
 use crate::encoding::hash_to_integer;
 use crate::keys::{BatchSizer, KeyBatch, MAX_KEY_BATCH_SIZE, OperationFilter, visit_operations};
-use crate::lookup::look_up_rows;
 use crate::operation::Key;
 use crate::replica::{Replica, Table, is_internal_table};
 
@@ -34,12 +36,14 @@ pub(crate) const REPLICATED_MARKER_TABLE_ID: TableId = TableId(7);
 const COMMIT_MARKER_COUNT: usize = 8192;
 
 static MARKER_SCHEMAS: LazyLock<[Arc<TableSchema>; 2]> = LazyLock::new(|| {
-    let columns = [("key", ColumnType::BigInt), ("write_hash", ColumnType::BigInt)];
+    let columns = ["key", "generation", "write_hash"].map(|name| (name, ColumnType::BigInt));
     [
         (MARKER_TABLE_ID, "erased_writes", Distribution::Hash(vec![0])),
         (REPLICATED_MARKER_TABLE_ID, "erased_replicated_writes", Distribution::Replicated),
     ]
-    .map(|(id, name, placement)| build_internal_schema(id, name, &columns, vec![0, 1], placement))
+    .map(|(id, name, placement)| {
+        build_internal_schema(id, name, &columns, vec![0, 1, 2], placement)
+    })
 });
 
 /// Returns the schema that stores the markers of `table` in the partitions that store its rows.
@@ -51,7 +55,29 @@ fn get_marker_schema(table: &Table) -> &'static Arc<TableSchema> {
 fn build_marker(table: &Table, key: &Key, commit: CommitId) -> Key {
     let key_hash = hash_distribution_key(&table.schema, key);
     let write_hash = hash_to_integer(&(table.schema.id, key, commit));
-    vec![Value::Integer(invert_integer_hash(key_hash)), Value::Integer(write_hash as i64)]
+    let values = [invert_integer_hash(key_hash), table.schema.id.0 as i64, write_hash as i64];
+    values.map(Value::Integer).to_vec()
+}
+
+/// Returns the generation of the write that `marker` marks.
+fn parse_generation(marker: &Key) -> SqlResult<TableId> {
+    match marker[..] {
+        [_, Value::Integer(id), _] => Ok(TableId(id as u64)),
+        _ => Err(SqlError::internal("a marker has no generation")),
+    }
+}
+
+/// Passes the writes that insert `markers` into the table with `schema` to `commit_markers`.
+fn insert_markers(
+    schema: &Arc<TableSchema>,
+    markers: impl IntoIterator<Item = Key>,
+    mut commit_markers: impl FnMut(Mutation) -> SqlResult<()>,
+) -> SqlResult<()> {
+    let inserts = markers.into_iter().map(|row| Operation::Insert { row });
+    inserts.chunks(COMMIT_MARKER_COUNT).into_iter().try_for_each(|inserts| {
+        let body = MutationBody::Operations(inserts.collect());
+        commit_markers(Mutation { schema: schema.clone(), body })
+    })
 }
 
 impl Replica {
@@ -64,16 +90,15 @@ impl Replica {
     ) -> SqlResult<()> {
         let catalog = self.build_catalog(cut);
         for schema in &*MARKER_SCHEMAS {
-            let mut markers = BTreeSet::new();
+            let (stored, mut markers) = (self.find_internal_rows(schema.id, cut)?, BTreeSet::new());
             let mut flush_markers = |markers: &mut BTreeSet<Key>| -> SqlResult<()> {
                 let markers = std::mem::take(markers).into_iter().collect_vec();
-                let are_stored = self.contains_markers(schema, &markers, cut)?;
+                let are_stored = match &stored {
+                    Some(stored) => stored.contains_keys(&markers)?,
+                    None => vec![false; markers.len()],
+                };
                 let missing = markers.into_iter().zip(are_stored).filter(|(_, stored)| !stored);
-                let inserts = missing.map(|(row, _)| Operation::Insert { row });
-                inserts.chunks(COMMIT_MARKER_COUNT).into_iter().try_for_each(|inserts| {
-                    let body = MutationBody::Operations(inserts.collect());
-                    commit_markers(Mutation { schema: schema.clone(), body })
-                })
+                insert_markers(schema, missing.map(|(marker, _)| marker), &mut commit_markers)
             };
             for (&id, table) in &self.tables {
                 if get_marker_schema(table).id == schema.id
@@ -139,7 +164,10 @@ impl Replica {
     ) -> SqlResult<Vec<RoaringBitmap>> {
         let (schema, segments) = (get_marker_schema(table), &table.segments);
         let mut marked_rows = vec![RoaringBitmap::new(); segments.len()];
-        let Some(seen) = seen_by_drop.filter(|_| self.tables.contains_key(&schema.id)) else {
+        let seen = seen_by_drop.filter(|_| !is_internal_table(table.schema.id));
+        let Some((seen, stored)) =
+            seen.and_then(|seen| Some((seen, self.find_stored_rows(schema.id, cut)?)))
+        else {
             return Ok(marked_rows);
         };
         for (segment, marked) in segments.iter().zip(&mut marked_rows) {
@@ -153,7 +181,7 @@ impl Replica {
                 let writes =
                     segment.read_keys(&rows)?.into_iter().zip(segment.read_provenances(&rows)?);
                 let markers = writes.map(|(key, write)| build_marker(table, &key, write.commit.id));
-                let are_stored = self.contains_markers(schema, &markers.collect_vec(), cut)?;
+                let are_stored = stored.contains_keys(&markers.collect_vec())?;
                 marked.extend(
                     are_stored.into_iter().positions(|stored| stored).map(|index| rows[index]),
                 );
@@ -162,18 +190,55 @@ impl Replica {
         Ok(marked_rows)
     }
 
-    /// Returns whether the table with `schema` has each of `markers` at `cut`.
-    fn contains_markers(
+    /// Fails if the replica has discarded markers that `table` may have at `cut` (I6).
+    pub(crate) fn check_markers(&self, table: &Table, cut: &VersionVector) -> SqlResult<()> {
+        self.find_internal_rows(get_marker_schema(table).id, cut).map(drop)
+    }
+
+    /// Returns the generations that have ended in `cut` and have markers, and the tables of those markers.
+    pub(crate) fn list_obsolete_markers(
         &self,
-        schema: &TableSchema,
-        markers: &[Key],
         cut: &VersionVector,
-    ) -> SqlResult<Vec<bool>> {
-        let Some(table) = self.find_readable_table(schema.id, cut)? else {
-            return Ok(vec![false; markers.len()]);
-        };
-        let rows = look_up_rows(&table, schema, markers, cut, usize::MAX)?;
-        Ok(rows.iter().map(Option::is_some).collect())
+    ) -> SqlResult<BTreeSet<TableId>> {
+        let (catalog, mut ids) = (LazyCell::new(|| self.build_catalog(cut)), BTreeSet::new());
+        for schema in &*MARKER_SCHEMAS {
+            let Some(stored) = self.find_stored_rows(schema.id, cut) else { continue };
+            stored.visit_keys(|marker| {
+                let generation = parse_generation(&marker)?;
+                if catalog.find_drop(generation).is_some() {
+                    ids.extend([generation, schema.id]);
+                }
+                Ok(())
+            })?;
+        }
+        Ok(ids)
+    }
+
+    /// Passes the writes that repeat the markers which must outlast a sweep of `generations` at `cut` to
+    /// `commit_markers`. A marker follows its write, so the sweep of a generation discards that.
+    pub(crate) fn copy_markers(
+        &self,
+        cut: &VersionVector,
+        generations: &BTreeSet<TableId>,
+        mut commit_markers: impl FnMut(Mutation) -> SqlResult<()>,
+    ) -> SqlResult<()> {
+        for schema in MARKER_SCHEMAS.iter().filter(|schema| generations.contains(&schema.id)) {
+            let Some(stored) = self.find_internal_rows(schema.id, cut)? else { continue };
+            let mut markers = BTreeSet::new();
+            stored.visit_keys(|marker| {
+                if !generations.contains(&parse_generation(&marker)?) {
+                    markers.insert(marker);
+                }
+                match markers.len() < COMMIT_MARKER_COUNT {
+                    true => Ok(()),
+                    false => {
+                        insert_markers(schema, std::mem::take(&mut markers), &mut commit_markers)
+                    }
+                }
+            })?;
+            insert_markers(schema, markers, &mut commit_markers)?;
+        }
+        Ok(())
     }
 }
 
@@ -192,7 +257,7 @@ fn list_markers(table: &Table, batch: &KeyBatch, frontier: &VersionVector) -> Sq
                 && deletions.find_last_position(index).is_some_and(is_later)
                 && !deletions.is_erased(index, write, position)
             {
-                batch.charge_bytes(size_of::<(Key, [Value; 2])>())?;
+                batch.charge_bytes(size_of::<(Key, [Value; 3])>())?;
                 markers.push(build_marker(table, &batch.keys[index], write.commit.id));
             }
         }

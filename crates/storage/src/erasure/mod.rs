@@ -8,9 +8,10 @@
 //! Erased operations are in no replay, conflict, digest or export. Deletions are never erased, so
 //! the rule gives the same result whichever erased operations a replica still has. Replicas can
 //! therefore rewrite their files at any time (`removal`), and still exchange ranges and converge (I2).
-//! No row changes either, because a deletion removes the row whatever preceded it. Only a purge
-//! discards deletions, and `markers` then take their part.
+//! No row changes either, because a deletion removes the row whatever preceded it. Only a purge or a
+//! [sweep](crate::conflicts::sweep) discards deletions, and `markers` then take their part.
 
+mod internal_rows;
 mod markers;
 mod removal;
 mod rule;
@@ -24,11 +25,14 @@ use rumordb_types::{
     VersionVector,
 };
 
+pub(crate) use self::internal_rows::{InternalRows, SWEEPABLE_TABLE_IDS};
 pub(crate) use self::markers::{MARKER_TABLE_ID, REPLICATED_MARKER_TABLE_ID};
 pub(crate) use self::removal::Rewrite;
 use self::rule::ErasedRange;
 pub(crate) use self::rule::{Deletions, ErasureScope};
 use crate::catalog::{build_entry_mutation, build_entry_schema};
+use crate::conflicts::DELETION_TABLE_ID;
+use crate::conflicts::archive::ARCHIVE_TABLE_ID;
 use crate::encoding::decode_extended_value;
 use crate::replica::{Replica, Table, visit_operations};
 use crate::storage::Storage;
@@ -45,6 +49,8 @@ struct Erasure {
     commit: CommitId,
     timestamp: HybridTimestamp,
     frontier: VersionVector,
+    /// Those of its commit on other origins.
+    dependencies: Arc<VersionVector>,
     /// The base of its [`ErasedRange`]. The entries of release 0.2 and earlier end before it.
     base: Option<VersionVector>,
 }
@@ -83,7 +89,14 @@ impl Erasures {
                 return Err(SqlError::internal("a row of the table of erasures has no entry"));
             };
             let (frontier, base) = decode_extended_value(entry, "an erasure")?;
-            self.erasures.push(Arc::new(Erasure { commit, timestamp, frontier, base }));
+            let dependencies = provenance.commit.dependencies.other_origins;
+            self.erasures.push(Arc::new(Erasure {
+                commit,
+                timestamp,
+                frontier,
+                dependencies,
+                base,
+            }));
             Ok(())
         })
     }
@@ -103,6 +116,14 @@ impl Erasures {
         let mut frontier = VersionVector::default();
         self.list_erasures(cut).for_each(|erasure| frontier.join(&erasure.frontier));
         frontier
+    }
+
+    /// Returns the erasures in `commits` with their frontiers, and the commits of their markers.
+    fn join_dependencies(&self, commits: &VersionVector) -> VersionVector {
+        let mut dependencies = self.join_frontiers(commits);
+        dependencies.join(commits);
+        self.list_erasures(commits).for_each(|erasure| dependencies.join(&erasure.dependencies));
+        dependencies
     }
 
     fn list_erasures(&self, cut: &VersionVector) -> impl Iterator<Item = &Arc<Erasure>> {
@@ -144,6 +165,10 @@ impl Replica {
     /// Returns `scope` with the ranges that apply to `table`.
     fn limit_scope(&self, scope: Arc<ErasureScope>, table: &Table) -> Arc<ErasureScope> {
         let mut scope = Arc::unwrap_or_clone(scope);
+        // A sweep can discard the deletions that release 0.2 has written to the archive, which has no markers.
+        if table.schema.id == ARCHIVE_TABLE_ID {
+            scope.ranges.clear();
+        }
         // The catalog at a frontier can cost a replay, which a table without deletions does not need.
         if table.segments.iter().any(|segment| segment.kind == SegmentKind::History) {
             for range in &mut scope.ranges {
@@ -197,9 +222,16 @@ impl Storage {
 
     /// Returns whether a replica holds a deletion in `cut` that no erasure in `cut` applies to. It may
     /// also have discarded one with its table, while the commit logs still hold the deleted values.
+    /// A deleted conflict counts too, and so does a marker that awaits a sweep.
     pub fn needs_erasure(&self, cut: &VersionVector) -> SqlResult<bool> {
         for replica in self.state.load_full().replicas.values() {
             let outside = replica.erasures.join_frontiers(cut);
+            let deleted_ids = replica.find_stored_rows(DELETION_TABLE_ID, cut);
+            if deleted_ids.map_or(Ok(false), |ids| ids.has_rows_outside(&outside))?
+                || !replica.list_obsolete_markers(cut)?.is_empty()
+            {
+                return Ok(true);
+            }
             let scope = ErasureScope { outside, ..ErasureScope::from_cut(cut) };
             for table in replica.tables.values() {
                 let mut discarded = table.discarded.clone().unwrap_or_default();

@@ -3,7 +3,7 @@
 //! An erasure is released like an expiry, once all cuts in use hold it. Maintenance then takes three
 //! steps. After a restart it repeats them from the first.
 //!
-//! 1. Each table with a deletion refuses the cuts that lack the erasure (I6), and replays the deleted
+//! 1. Each table with a deletion or a marked write refuses the cuts that lack the erasure (I6), and replays the deleted
 //!    keys, so that their summaries and conflict flags depend on no erased operation.
 //! 2. Each segment with an erased operation, or with an outdated row of such a key, is rewritten.
 //! 3. The erasure counts as finished, and a checkpoint removes the replaced files and the log.
@@ -20,7 +20,7 @@ use crate::expiry::Release;
 use crate::files::FileId;
 use crate::keys::KeyBatch;
 use crate::maintenance::BatchSize;
-use crate::replica::Table;
+use crate::replica::{Replica, Table};
 use crate::state::State;
 use crate::storage::Storage;
 
@@ -61,12 +61,11 @@ impl Storage {
             && !self.files.list_files()?.iter().any(is_old_log))
     }
 
-    /// Returns whether each replica holds the erasures in `commits`, and all commits of their frontiers.
+    /// Returns whether each replica holds the erasures in `commits`, and all commits that they depend on.
     pub fn holds_erased_commits(&self, commits: &VersionVector) -> bool {
         let state = self.state.load();
         state.replicas.values().all(|replica| {
-            let mut required = replica.erasures.join_frontiers(commits);
-            required.join(commits);
+            let required = replica.erasures.join_dependencies(commits);
             replica.vector.covers(&state.seals.select_valid_commits(&required))
         })
     }
@@ -86,15 +85,20 @@ impl Storage {
             for CommitId { origin, sequence } in replica.erasures.list_commits(released) {
                 commits.advance_origin(origin, sequence);
             }
-            // An operation that arrived after the rewrite would stay.
-            let is_complete = |scope: &Arc<ErasureScope>| {
-                replica.vector.covers(&state.seals.select_valid_commits(&scope.within))
+            // An operation or a marker that arrived after the rewrite would have no effect.
+            let is_complete = |_: &Arc<ErasureScope>| {
+                let required = replica.erasures.join_dependencies(&commits);
+                replica.vector.covers(&state.seals.select_valid_commits(&required))
             };
             if commits != *previous
                 && let Some(scope) = replica.erasures.build_scope(&commits).filter(is_complete)
             {
                 for (&id, table) in &replica.tables {
-                    if scope.has_deletions(table)? {
+                    if scope.has_deletions(table)?
+                        || find_marked_rows(replica, table, &commits)?
+                            .iter()
+                            .any(|rows| !rows.is_empty())
+                    {
                         let table = self.set_erasure_scope(partition, id, &commits, &scope)?;
                         table.visit_deleted_keys(|batch| self.replay_keys(partition, id, batch))?;
                     }
@@ -123,7 +127,7 @@ impl Storage {
                 continue;
             }
             for (&id, table) in tables {
-                let planned = plan_rewrites(partition, table)?;
+                let planned = plan_rewrites(replica, table, commits)?;
                 if planned.is_empty() {
                     self.change_table(&mut self.writer.lock(), partition, id, |table| {
                         (table.erasure_scope, table.versions) = Default::default();
@@ -216,16 +220,40 @@ impl Storage {
     }
 }
 
-fn plan_rewrites(partition: PartitionId, table: &Table) -> SqlResult<Vec<Rewrite>> {
-    let mut removed_rows = table.find_deleted_operations()?;
+/// Returns the writes in each segment of `table` that the erasures in `commits` have marked, if the
+/// replica may have discarded the deletions that erase them.
+fn find_marked_rows(
+    replica: &Replica,
+    table: &Table,
+    commits: &VersionVector,
+) -> SqlResult<Vec<RoaringBitmap>> {
+    let Some(discarded) = &table.discarded else { return Ok(Vec::new()) };
+    let cut = replica.erasures.join_dependencies(commits);
+    replica.find_marked_operations(table, Some(discarded), &cut)
+}
+
+fn plan_rewrites(
+    replica: &Replica,
+    table: &Table,
+    commits: &VersionVector,
+) -> SqlResult<Vec<Rewrite>> {
+    let (partition, mut removed_rows) = (replica.partition.id, table.find_deleted_operations()?);
+    for (rows, marked) in removed_rows.iter_mut().zip(find_marked_rows(replica, table, commits)?) {
+        *rows |= marked;
+    }
+    if table.discarded.is_some() {
+        let segments = table.segments.iter().zip(&mut removed_rows);
+        for (segment, rows) in segments.filter(|(segment, _)| !segment.has_operations()) {
+            *rows = segment.list_all_rows();
+        }
+    }
     table.visit_deleted_keys(|batch| {
         for (segment, rows) in table.segments.iter().zip(&mut removed_rows) {
             if !segment.has_operations() {
                 let key_rows = batch.find_rows(segment)?;
                 let indices = key_rows.iter_range(0..segment.get_row_count());
-                rows.extend(indices.map(|found| found.row_index).filter(|&row_index| {
-                    table.discarded.is_some() || segment.flags.masked.contains(row_index)
-                }));
+                let indices = indices.map(|found| found.row_index);
+                rows.extend(indices.filter(|&row_index| segment.flags.masked.contains(row_index)));
             }
         }
         Ok(())

@@ -17,3 +17,4 @@ mod random_migrations;
 mod random_purges;
 mod repair;
 mod support;
+mod sweeps;

@@ -17,6 +17,7 @@ use crate::expiry::{
 use crate::model::{ModelConflict, UPSERT_BRANCHES, replay_model};
 use crate::random_histories::{convert_conflict, list_seeds, start_random_node};
 use crate::support::*;
+use crate::sweeps::plan_erasure;
 
 const PERIOD: i64 = 20 * SECOND as i64;
 
@@ -66,6 +67,9 @@ struct History {
     removals: Vec<removals::ModelRemoval>,
     /// Makes writers drop, truncate and purge the table at several steps, and not at most once.
     has_concurrent_removals: bool,
+    /// Makes writers that have seen a removal delete conflicts, and some erasures those of `VACUUM FULL`.
+    deletes_conflicts: bool,
+    deleted_conflicts: Vec<Conflict>,
     has_expiries: bool,
     purge_mode: PurgeMode,
     has_erasures: bool,
@@ -87,6 +91,8 @@ impl History {
             catalog: reference.storage.get_catalog(),
             removals: Vec::new(),
             has_concurrent_removals: false,
+            deletes_conflicts: false,
+            deleted_conflicts: Vec::new(),
             reference,
             commits: Vec::new(),
             expiries: Vec::new(),
@@ -132,20 +138,17 @@ impl History {
                     expiry.purges.push((id, seen.clone()));
                 }
             }
+        } else if self.deletes_conflicts && self.has_removal(&seen) && random.random_ratio(1, 5) {
+            (mutation, operations) = (self.delete_conflicts(&seen, random), Vec::new());
         } else if self.has_erasures && random.random_ratio(1, 10) {
             let mut base = seen.clone();
             (mutation, operations) = (build_earlier_erasure(&seen), Vec::new());
             removes_unseen_writes = self.erases_unseen_writes && random.random_ratio(4, 5);
             if removes_unseen_writes {
-                let reports = self.reference.list_partitions().map(|partition| {
-                    let add_copies = |mutation| {
-                        copies.push(mutation);
-                        Ok(())
-                    };
-                    self.reference.storage.prepare_erasure(partition, &seen, add_copies).unwrap()
-                });
-                base = reports.reduce(ErasureReport::merge_report).unwrap().base;
-                mutation = build_erasure(&seen, &base);
+                let report;
+                let is_full = self.deletes_conflicts && random.random_bool(0.5);
+                (report, copies) = plan_erasure(&self.reference, &seen, is_full);
+                (mutation, base) = (copies.pop().unwrap(), report.base);
             }
             self.erasures.push((id, seen.clone(), base));
         } else if self.has_expiries
@@ -195,6 +198,9 @@ impl History {
         self.writer_cuts[writer].advance_origin(origin, id.sequence);
         let cut = self.writer_cuts[writer].clone();
         self.commits.push((commit, operations, cut.clone()));
+        if removes_unseen_writes && self.deletes_conflicts {
+            self.check_sweep(&seen, &cut);
+        }
         if removes_unseen_writes && !self.has_expiries && !self.has_removal(&seen) {
             self.check_erasure(&seen, &cut);
         }

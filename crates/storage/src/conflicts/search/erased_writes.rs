@@ -9,21 +9,21 @@ use std::sync::Arc;
 
 use itertools::Itertools;
 use rumordb_types::{
-    CommitId, Mutation, PartitionId, Seals, SqlResult, TableSchema, UpsertBranch, VersionVector,
+    CommitId, Mutation, PartitionId, Seals, SqlResult, TableId, TableSchema, UpsertBranch,
+    VersionVector,
 };
 use serde::{Deserialize, Serialize};
 
 use super::{CONFLICT_BYTE_COUNT, ConflictSearch, ConflictVisitor, KEY_CONFLICT_BYTE_COUNT, Scope};
-use crate::conflicts::archive::{
-    ARCHIVE_TABLE_ID, build_archive_deletion, build_archive_key, commit_in_parts,
-    visit_archived_conflicts,
-};
+use crate::catalog::build_sweep;
+use crate::conflicts::archive::{ARCHIVE_TABLE_ID, commit_in_parts};
 use crate::conflicts::operation_id::load_numberings;
+use crate::conflicts::sweep::SweepPreparation;
 use crate::conflicts::upserts::find_other_assignments;
 use crate::conflicts::{
-    Conflict, ConflictFilter, ConflictValue, DELETION_TABLE_ID, omit_conflicts, parse_conflict_id,
+    Conflict, ConflictFilter, ConflictValue, DELETION_TABLE_ID, omit_conflicts,
 };
-use crate::erasure::{Deletions, ErasureScope};
+use crate::erasure::{Deletions, ErasureScope, InternalRows, build_erasure};
 use crate::keys::{KeyBatch, visit_histories};
 use crate::operation::{Action, Provenance, Row, measure_values};
 use crate::replay::{ConflictKind, ReplayConflict, list_assigned_values, list_values};
@@ -39,8 +39,10 @@ pub struct ErasureReport {
     pub has_unseen_writes: bool,
     /// The tables with conflicts that keep values of removed rows after the erasure.
     pub table_names: BTreeSet<String>,
-    /// The tables with `dropped_table` conflicts, also deleted ones. No erasure removes their values.
-    pub dropped_table_names: BTreeSet<String>,
+    /// The generations that the erasure sweeps, after the writes of [`Storage::prepare_sweep`].
+    pub swept_generations: BTreeSet<TableId>,
+    /// Whether the id of a deleted conflict is stored.
+    pub(crate) has_deleted_conflicts: bool,
 }
 
 /// The commits that the listed conflicts of one key name.
@@ -56,9 +58,7 @@ struct UnseenWrites<'a> {
     search: ConflictSearch<'a>,
     /// The table with all deletions of the cut as its erasure scope.
     erased_table: Table,
-    deleted_conflicts: Option<&'a Table>,
-    /// Unlike that of `search`, it also holds the commits that a `DROP` of the table has not seen.
-    cut: &'a VersionVector,
+    deleted_conflicts: Option<&'a InternalRows<'a>>,
 }
 
 impl ErasureReport {
@@ -67,8 +67,24 @@ impl ErasureReport {
         self.base.meet(&other.base);
         self.has_unseen_writes |= other.has_unseen_writes;
         self.table_names.extend(other.table_names);
-        self.dropped_table_names.extend(other.dropped_table_names);
+        self.swept_generations.extend(other.swept_generations);
+        self.has_deleted_conflicts |= other.has_deleted_conflicts;
         self
+    }
+
+    /// Lets the erasure also remove the ids of deleted conflicts, which have hashes of their keys. A conflict
+    /// that another node copies at the same time is then listed again.
+    pub fn sweep_deleted_conflicts(&mut self) {
+        if self.has_deleted_conflicts {
+            self.swept_generations.extend([DELETION_TABLE_ID, ARCHIVE_TABLE_ID]);
+        }
+    }
+
+    /// Returns the writes of the erasure and its sweep, whose commit must depend on their preparations at `frontier`.
+    pub fn build_mutations(&self, frontier: &VersionVector) -> Vec<Mutation> {
+        let generations = self.swept_generations.iter().copied().collect_vec();
+        let sweep = (!generations.is_empty()).then(|| build_sweep(generations, frontier));
+        sweep.into_iter().chain([build_erasure(frontier, &self.base)]).collect()
     }
 
     fn add_unseen_write(&mut self, CommitId { origin, sequence }: CommitId) {
@@ -77,7 +93,7 @@ impl ErasureReport {
         self.has_unseen_writes = true;
     }
 
-    fn add_kept_conflict(&mut self, conflict: &Conflict) {
+    pub(crate) fn add_kept_conflict(&mut self, conflict: &Conflict) {
         if conflict.kind != ConflictKind::ForcedPurge && has_values(conflict) {
             self.table_names.insert(conflict.table_name.clone());
         }
@@ -90,30 +106,6 @@ fn has_values(conflict: &Conflict) -> bool {
         conflict.primary_key.iter().any(|key| key.column_name == value.column_name)
     };
     !conflict.lost_values.iter().chain(&conflict.winning_values).all(is_key)
-}
-
-/// Returns the names of the tables that keep values of writes which their removals in `cut` have not seen.
-fn list_dropped_tables_with_values(
-    replica: &Replica,
-    cut: &VersionVector,
-    seals: &Seals,
-) -> SqlResult<BTreeSet<String>> {
-    let (catalog, mut names) = (replica.build_conflict_catalog(cut, seals), BTreeSet::new());
-    for (&id, table) in &replica.tables {
-        let retired = catalog.find_retired_generation(id).map(|found| found.join_read_cuts());
-        let Some(seen) = retired.as_ref().or(catalog.find_drop(id)) else { continue };
-        let table = replica.add_erasures(replica.add_expiries(table, cut), cut);
-        let search =
-            ConflictSearch::new(replica, &table, cut, seals, &catalog, Scope::UnseenRows(seen))?;
-        search.visit_conflicts(&ConflictFilter::default(), &mut |conflicts| {
-            let kept = conflicts
-                .into_iter()
-                .filter(|found| found.kind == ConflictKind::DroppedTable && has_values(found));
-            names.extend(kept.map(|conflict| conflict.table_name));
-            Ok(())
-        })?;
-    }
-    Ok(names)
 }
 
 impl NamedCommits {
@@ -142,23 +134,17 @@ impl Storage {
         mut commit_mutation: impl FnMut(Mutation) -> SqlResult<()>,
     ) -> SqlResult<ErasureReport> {
         let (replica, seals) = (self.get_replica(partition)?, self.state.load().seals.clone());
-        let deleted_conflicts = replica.find_readable_table(DELETION_TABLE_ID, cut)?;
-        let (base, table_names) = (replica.erasures.join_frontiers(cut), BTreeSet::new());
-        let dropped_table_names = list_dropped_tables_with_values(&replica, cut, &seals)?;
-        let mut report =
-            ErasureReport { base, has_unseen_writes: false, table_names, dropped_table_names };
-        visit_archived_conflicts(&replica, cut, &ConflictFilter::default(), |copies| {
-            copies.iter().for_each(|copy| report.add_kept_conflict(copy));
-            // A user can delete a conflict while it is being copied, and then cannot select the copy.
-            let mut ids: BTreeSet<_> = copies.iter().map(|copy| copy.id.clone()).collect();
-            for listed in omit_conflicts(copies, deleted_conflicts.as_deref(), cut)? {
-                ids.remove(&listed.id);
-            }
-            let keys = ids.iter().map(|id| parse_conflict_id(id).map(build_archive_key));
-            build_archive_deletion(keys.try_collect()?).map_or(Ok(()), &mut commit_mutation)
-        })?;
+        let deleted_conflicts = replica.find_internal_rows(DELETION_TABLE_ID, cut)?;
+        let mut report = ErasureReport {
+            base: replica.erasures.join_frontiers(cut),
+            has_unseen_writes: false,
+            table_names: BTreeSet::new(),
+            swept_generations: BTreeSet::new(),
+            has_deleted_conflicts: false,
+        };
+        SweepPreparation::new(&replica, cut, &seals)?.plan_sweep(&mut report)?;
         commit_in_parts(&mut commit_mutation, |visit_copies| {
-            let deleted_conflicts = deleted_conflicts.as_deref();
+            let deleted_conflicts = deleted_conflicts.as_ref();
             visit_tables(&replica, cut, &seals, deleted_conflicts, |writes| {
                 writes.search.visit_candidate_keys(&ConflictFilter::default(), |batch| {
                     writes.copy_lost_writes(batch, &mut report, visit_copies)
@@ -175,7 +161,7 @@ fn visit_tables(
     replica: &Replica,
     cut: &VersionVector,
     seals: &Seals,
-    deleted_conflicts: Option<&Table>,
+    deleted_conflicts: Option<&InternalRows>,
     mut visit_table: impl FnMut(&UnseenWrites) -> SqlResult<()>,
 ) -> SqlResult<()> {
     let (stored_catalog, catalog) =
@@ -196,7 +182,7 @@ fn visit_tables(
         let search = ConflictSearch::new(replica, &table, cut, seals, &catalog, scope)?;
         let erasure_scope = Some(Arc::new(ErasureScope::from_cut(&search.cut)));
         let erased_table = Table { erasure_scope, ..Table::clone(&table) };
-        visit_table(&UnseenWrites { search, erased_table, deleted_conflicts, cut })?;
+        visit_table(&UnseenWrites { search, erased_table, deleted_conflicts })?;
     }
     Ok(())
 }
@@ -218,7 +204,7 @@ impl UnseenWrites<'_> {
         let (named_commits, mut copies) = self.replay_conflicts(batch, &deletions, report)?;
         let (mut numberings, mut byte_count) = (load_numberings(table, batch)?, 0);
         let mut flush_copies = |copies: &mut Vec<_>, report: &mut ErasureReport| {
-            let copies = omit_conflicts(std::mem::take(copies), self.deleted_conflicts, self.cut)?;
+            let copies = omit_conflicts(std::mem::take(copies), self.deleted_conflicts)?;
             copies.iter().for_each(|copy| report.add_kept_conflict(copy));
             visit_copies(copies)
         };
@@ -305,7 +291,7 @@ impl UnseenWrites<'_> {
         })?;
         let (conflicts, commits): (Vec<_>, Vec<_>) = named.into_iter().unzip();
         let ids = conflicts.iter().map(|conflict| conflict.id.clone()).collect_vec();
-        let listed = omit_conflicts(conflicts, self.deleted_conflicts, self.cut)?;
+        let listed = omit_conflicts(conflicts, self.deleted_conflicts)?;
         let listed_ids: BTreeSet<_> = listed.into_iter().map(|conflict| conflict.id).collect();
         let mut named_commits = vec![NamedCommits::default(); batch.keys.len()];
         for (id, (index, owner, losers)) in ids.into_iter().zip(commits) {

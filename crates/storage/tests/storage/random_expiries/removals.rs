@@ -7,6 +7,7 @@ use rumordb_storage::*;
 use rumordb_types::*;
 
 use super::{History, PurgeMode, check_random_replicas};
+use crate::sweeps::plan_erasure;
 
 pub(super) struct ModelRemoval {
     commit: CommitId,
@@ -46,6 +47,39 @@ impl History {
         mutation
     }
 
+    fn list_conflicts(&self, cut: &VersionVector) -> Vec<Conflict> {
+        let partitions = self.reference.list_partitions();
+        partitions.flat_map(|id| self.reference.storage.read_conflicts(id, cut).unwrap()).collect()
+    }
+
+    /// Returns the write that deletes some of the conflicts at `cut`.
+    pub(super) fn delete_conflicts(
+        &mut self,
+        cut: &VersionVector,
+        random: &mut StdRng,
+    ) -> Mutation {
+        let mut conflicts = self.list_conflicts(cut);
+        conflicts.retain(|_| random.random_ratio(1, 4));
+        let ids = conflicts.iter().map(|conflict| parse_conflict_id(&conflict.id).unwrap());
+        let deletion = build_conflict_deletion(&Vec::from_iter(ids));
+        self.deleted_conflicts.extend(conflicts);
+        deletion
+    }
+
+    /// Checks that an erasure lists no deleted `dropped_table` conflict again, and that it leaves nothing to sweep.
+    pub(super) fn check_sweep(&self, cut_before: &VersionVector, cut_after: &VersionVector) {
+        let listed_before = self.list_conflicts(cut_before);
+        for conflict in self.list_conflicts(cut_after) {
+            let has_id = |other: &Conflict| other.id == conflict.id;
+            let has_returned =
+                self.deleted_conflicts.iter().any(has_id) && !listed_before.iter().any(has_id);
+            let is_copy = conflict.kind != ConflictKind::DroppedTable;
+            assert!(!has_returned || is_copy, "{conflict:?} has returned");
+        }
+        let (report, _) = plan_erasure(&self.reference, cut_after, false);
+        assert_eq!(report.swept_generations, Default::default());
+    }
+
     pub(super) fn has_removal(&self, cut: &VersionVector) -> bool {
         self.removals.iter().any(|removal| cut.contains_commit(removal.commit))
     }
@@ -56,10 +90,8 @@ impl History {
         if self.has_expiries {
             return;
         }
-        let (storage, cut) = (&self.reference.storage, &self.reference.get_vector());
-        let partitions = self.reference.list_partitions();
-        let conflicts: Vec<_> =
-            partitions.flat_map(|id| storage.read_conflicts(id, cut).unwrap()).collect();
+        let cut = &self.reference.get_vector();
+        let conflicts = [self.list_conflicts(cut), self.deleted_conflicts.clone()].concat();
         for (_, copy) in &self.copies {
             assert!(conflicts.iter().any(|found| found.id == copy.id), "{copy:?} is not listed");
         }
@@ -116,6 +148,24 @@ fn replicas_converge_after_removals_beside_erasures_and_forced_purges() {
 fn replicas_converge_after_removals_beside_erasures_and_confirmed_purges() {
     check_random_replicas(4, |history| History {
         purge_mode: PurgeMode::Confirmed,
+        ..add_removals(history)
+    });
+}
+
+#[test]
+fn replicas_converge_after_sweeps_of_deleted_conflicts() {
+    check_random_replicas(10, |history| History {
+        has_expiries: false,
+        deletes_conflicts: true,
+        ..add_removals(history)
+    });
+}
+
+#[test]
+fn replicas_converge_after_sweeps_beside_expiries() {
+    check_random_replicas(4, |history| History {
+        purge_mode: PurgeMode::Confirmed,
+        deletes_conflicts: true,
         ..add_removals(history)
     });
 }
