@@ -51,7 +51,6 @@ pub use graph::{
     Stage, StageGraph, StageIndex,
 };
 pub use key_filter::{KeyFilterExec, rewrite_key_sources};
-pub use lookup::ask_replicas;
 pub use metrics::{LastTask, MetricsHandle, NodeMetrics, QueryMetrics, StageMetrics};
 pub use nesting::decode_nested;
 pub use query_state::QueryId;

@@ -3,20 +3,20 @@
 //! The keys of a partition travel in consecutive requests, each with its own timeout. So a read of any
 //! size times out only if it makes no progress. A response with large rows covers only the first keys.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::StreamExt;
 use futures::future::try_join_all;
-use futures::stream::{self, FuturesUnordered};
-use futures::{FutureExt, StreamExt};
-use rumordb_network::{NetworkError, TrafficClass};
+use futures::stream::{self};
+use rumordb_network::TrafficClass;
+use rumordb_replication::service::ask_replicas;
 use rumordb_replication::{CATCH_UP_CALL_TIMEOUT, CompactCut, NodeState, ReadPlan};
 use rumordb_types::hash::hash_key;
 use rumordb_types::{
-    Distribution, NodeId, PartitionId, SqlError, SqlResult, SqlState, TableSchema, Value,
-    VersionVector,
+    Distribution, PartitionId, SqlError, SqlResult, SqlState, TableSchema, Value, VersionVector,
 };
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
@@ -26,12 +26,6 @@ use crate::Executor;
 use crate::protocol::{LOOKUP_SERVICE, decode_message, encode_message};
 use crate::runtime::convert_join_error;
 use crate::suspicion::probe_node;
-
-/// The longest wait for one replica before the next is asked too.
-const FAILOVER_DELAY: Duration = Duration::from_millis(100);
-
-/// A timer that is later than this shows that the process was paused.
-pub(crate) const PAUSE_THRESHOLD: Duration = Duration::from_secs(1);
 
 /// A replica decodes each page once for each request, so large requests cost less for each key. Their
 /// size doubles while they return within [`MAX_GROWING_REQUEST_TIME`].
@@ -236,49 +230,6 @@ async fn read_partition_rows(
     })
 }
 
-/// Asks `replicas` in order, each as soon as the previous one has failed or is late, and returns the
-/// first accepted response.
-///
-/// A pause of this process does not count towards `timeout`. The replicas close their connections
-/// during it, so a call on a lost connection is repeated once.
-pub async fn ask_replicas<T, F: Future<Output = Result<Bytes, NetworkError>>>(
-    replicas: Vec<NodeId>,
-    timeout: Duration,
-    call_node: impl Fn(NodeId) -> F,
-    mut accept_response: impl FnMut(Bytes) -> Option<T>,
-    suspect_node: impl Fn(NodeId),
-) -> Option<T> {
-    let mut deadline = Instant::now() + timeout;
-    let delay = FAILOVER_DELAY.min(timeout / (replicas.len().min(3) as u32 + 1));
-    let mut queue: VecDeque<_> = replicas.into_iter().map(|node| (node, false)).collect();
-    let mut calls = FuturesUnordered::new();
-    while Instant::now() < deadline {
-        let next_call = queue.pop_front();
-        if let Some((node, is_repeated)) = next_call {
-            calls.push(call_node(node).map(move |result| (node, is_repeated, result)));
-        }
-        let wait_time = if next_call.is_some() { delay } else { PAUSE_THRESHOLD };
-        let wake_time = deadline.min(Instant::now() + wait_time);
-        match timeout_at(wake_time, calls.next()).await {
-            Ok(Some((_, _, Ok(response)))) => {
-                if let Some(result) = accept_response(response) {
-                    return Some(result);
-                }
-            }
-            Ok(Some((node, false, Err(NetworkError::ConnectionLost { .. })))) => {
-                queue.push_back((node, true))
-            }
-            Ok(Some((_, _, Err(_)))) => {}
-            Ok(None) => break,
-            Err(_) => next_call.into_iter().for_each(|(node, _)| suspect_node(node)),
-        }
-        if wake_time.elapsed() > PAUSE_THRESHOLD {
-            deadline += wake_time.elapsed();
-        }
-    }
-    None
-}
-
 /// The handler of [`LOOKUP_SERVICE`]. It reads on a blocking thread, because the query threads may
 /// be busy and the network's must not wait for the disk.
 pub async fn serve_lookup(executor: Arc<Executor>, request: Bytes) -> Bytes {
@@ -340,41 +291,4 @@ fn read_first_rows(
         key_count = fitting_count.min(READ_GROWTH_FACTOR * rows.len());
     }
     Ok(rows)
-}
-
-#[cfg(test)]
-mod tests {
-    use std::cell::Cell;
-
-    use tokio::time::advance;
-
-    use super::*;
-
-    const TIMEOUT: Duration = Duration::from_secs(8);
-
-    /// Returns whether a lookup succeeds if its process is paused, and its first calls are lost.
-    async fn run_lookup(pause_time: Duration, lost_call_count: usize) -> bool {
-        let call_count = Cell::new(0);
-        let call_node = |node| {
-            let is_lost = call_count.replace(call_count.get() + 1) < lost_call_count;
-            async move {
-                sleep(Duration::from_secs(1)).await;
-                let error = NetworkError::ConnectionLost { node, reason: "closed".into() };
-                if is_lost { Err(error) } else { Ok(Bytes::new()) }
-            }
-        };
-        let lookup = ask_replicas((0..3).map(NodeId).collect(), TIMEOUT, call_node, Some, drop);
-        let pause = async {
-            sleep(Duration::from_millis(500)).await;
-            advance(pause_time).await;
-        };
-        tokio::join!(lookup, pause).0.is_some()
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn lookup_survives_a_pause_of_its_own_node() {
-        assert!(run_lookup(Duration::from_secs(3), 3).await);
-        assert!(run_lookup(4 * TIMEOUT, 3).await);
-        assert!(!run_lookup(Duration::ZERO, 6).await);
-    }
 }

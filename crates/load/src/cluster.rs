@@ -9,7 +9,7 @@ use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
 use datafusion::sql::sqlparser::parser::Parser;
 use futures::StreamExt;
 use itertools::Itertools;
-use rumordb_storage::{PUBLIC_SCHEMA, RelationName};
+use rumordb_catalog::{PUBLIC_SCHEMA, RelationName};
 use rumordb_types::{BACKUP_APPLICATION_NAME, ColumnType, SqlError, SqlResult, SqlState};
 use tokio_postgres::config::{ChannelBinding, Host, SslMode};
 use tokio_postgres::{AsyncMessage, Client, Config, SimpleQueryMessage};

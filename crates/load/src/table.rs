@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use arrow::datatypes::{Field, Schema, SchemaRef};
-use rumordb_storage::RelationName;
+use rumordb_catalog::RelationName;
 use rumordb_types::{ColumnType, SqlError, SqlResult, SqlState};
 
 use crate::cluster::quote_identifier;

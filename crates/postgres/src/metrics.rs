@@ -19,7 +19,6 @@ pub struct RequestMetrics {
     write_seconds: Histogram,
     read_seconds: Histogram,
     errors: Family<ErrorLabels, Counter>,
-    pub forced_purges: Counter,
 }
 
 impl RequestMetrics {
@@ -29,7 +28,6 @@ impl RequestMetrics {
             write_seconds: build_histogram(),
             read_seconds: build_histogram(),
             errors: Family::default(),
-            forced_purges: Counter::default(),
         }
     }
 
@@ -54,10 +52,5 @@ impl RequestMetrics {
             self.read_seconds.clone(),
         );
         registry.register("sql_errors", "Errors returned to clients", self.errors.clone());
-        registry.register(
-            "forced_purges",
-            "Purges that this node has committed without the confirmation of a member",
-            self.forced_purges.clone(),
-        );
     }
 }

@@ -6,8 +6,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use prometheus_client::registry::Registry;
+use rumordb_maintenance::Maintenance;
 use rumordb_query::QueryEngine;
 use rumordb_replication::Replication;
+use rumordb_statement::{Node, NodeConfig, Principal, Session, run_temporary_table_cleanup};
 use rumordb_types::{SqlError, SqlResult, SqlState};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::Semaphore;
@@ -15,13 +17,10 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 use tokio_util::task::TaskTracker;
 
 use crate::PostgresConfig;
-use crate::access::{Principal, RoleDirectory};
-use crate::expiry::run_expiry_rounds;
-use crate::full_disk::run_full_disk_rounds;
-use crate::node::Node;
+use crate::metrics::RequestMetrics;
+use crate::password::{RoleDirectory, build_verifier};
+use crate::pg_catalog::PgCatalog;
 use crate::protocol::{Authenticator, Connection, Handshake};
-use crate::purge::run_purge_rounds;
-use crate::session::{Session, run_temporary_table_cleanup};
 
 /// All stores of a chain may connect at the same moment.
 const LISTEN_BACKLOG: u32 = 4096;
@@ -38,6 +37,8 @@ const KEEPALIVE_TIME: Duration = Duration::from_secs(60);
 pub struct PostgresServer {
     local_address: SocketAddr,
     node: Arc<Node>,
+    maintenance: Arc<Maintenance>,
+    metrics: Arc<RequestMetrics>,
     sessions: TaskTracker,
     tasks: TaskTracker,
     /// Closes the listener.
@@ -48,6 +49,7 @@ pub struct PostgresServer {
 /// What the tasks of all connections share.
 struct Endpoint {
     node: Arc<Node>,
+    metrics: Arc<RequestMetrics>,
     authenticator: Authenticator,
     max_connection_count: usize,
     /// The connections that have authenticated.
@@ -71,6 +73,16 @@ impl PostgresServer {
         let local_address = listener.local_addr()?;
         replication.set_transaction_bound(Default::default()).await;
         let (tasks, shutdown) = (TaskTracker::new(), CancellationToken::new());
+        let (maintenance, metrics) =
+            (Maintenance::start(replication.clone()), Arc::new(RequestMetrics::new()));
+        let node_config = NodeConfig {
+            administrator: config.user.clone(),
+            token_key: config.token_key,
+            client_addresses: config.client_addresses.clone(),
+            has_joined_new_cluster: config.has_joined_new_cluster,
+            builtin_catalog: &PgCatalog,
+            build_verifier,
+        };
         let endpoint = Arc::new(Endpoint {
             authenticator: Authenticator::new(
                 &config,
@@ -78,23 +90,25 @@ impl PostgresServer {
             )?,
             max_connection_count: MAX_CONNECTION_COUNT.min(config.open_file_limit / 2),
             sessions: TaskTracker::new(),
-            node: Node::start(config, replication, engine),
+            node: Node::start(node_config, replication, engine, maintenance.clone()),
+            metrics: metrics.clone(),
             tasks: tasks.clone(),
             shutdown: shutdown.clone(),
         });
         let (node, sessions) = (endpoint.node.clone(), endpoint.sessions.clone());
         let drain = shutdown.child_token();
         tasks.spawn(drain.clone().run_until_cancelled_owned(endpoint.accept_clients(listener)));
-        let full_disk_rounds = run_full_disk_rounds(node.replication.clone());
-        tasks.spawn(shutdown.clone().run_until_cancelled_owned(full_disk_rounds));
-        tasks.spawn(shutdown.clone().run_until_cancelled_owned(run_expiry_rounds(node.clone())));
-        tasks.spawn(shutdown.clone().run_until_cancelled_owned(run_purge_rounds(node.clone())));
+        for task in maintenance.build_tasks() {
+            tasks.spawn(shutdown.clone().run_until_cancelled_owned(task));
+        }
         tasks.spawn(
             shutdown.clone().run_until_cancelled_owned(run_temporary_table_cleanup(node.clone())),
         );
         Ok(Self {
             local_address,
             node,
+            maintenance,
+            metrics,
             sessions,
             tasks,
             drain,
@@ -107,9 +121,10 @@ impl PostgresServer {
         self.local_address
     }
 
-    /// Adds the latencies and errors of clients' requests to `registry`.
+    /// Adds the latencies and errors of clients' requests, and the metrics of maintenance, to `registry`.
     pub fn register_metrics(&self, registry: &mut Registry) {
-        self.node.metrics.register_metrics(registry);
+        self.metrics.register_metrics(registry);
+        self.maintenance.register_metrics(registry);
     }
 
     /// Returns a function that tells whether the server still accepts clients.
@@ -205,7 +220,9 @@ impl Endpoint {
             .and_then(|()| Session::start(self.node.clone(), principal, address.ip(), parameters));
         match session {
             Ok(session) => {
-                self.sessions.track_future(Connection::new(transport, session).run()).await
+                self.sessions
+                    .track_future(Connection::new(transport, session, self.metrics.clone()).run())
+                    .await
             }
             Err(error) => {
                 transport.write_error("FATAL", error)?;

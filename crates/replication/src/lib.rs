@@ -20,6 +20,7 @@ mod health;
 mod layout_state;
 mod log;
 pub mod protocol;
+pub mod service;
 pub mod testing;
 pub mod worker;
 

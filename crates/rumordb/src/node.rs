@@ -166,7 +166,7 @@ async fn serve_until_signal(
         start_services(config, budget, keys, &directory, transfer_runtime).await?;
     tokio::spawn(removal_marker.record_removal(replication.subscribe_layout_state()));
     if directory.predates_release_0_2() {
-        tokio::spawn(rumordb_postgres::scrub_legacy_upserts(replication.clone()));
+        tokio::spawn(rumordb_maintenance::scrub_legacy_upserts(replication.clone()));
     }
     let member = config.get_own_member();
     tracing::info!(node = member.name, region = member.region, address = %server.get_local_address(), "serving SQL");

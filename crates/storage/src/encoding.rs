@@ -1,34 +1,13 @@
-//! Serialization and hashing of the values that storage persists.
+//! Compression and checksums of the values that storage persists.
 
 use rumordb_types::SqlResult;
 use rumordb_types::compression::{compress_frame, decompress_frame};
+pub(crate) use rumordb_types::encoding::{
+    append_encoding, decode_value, encode_value, hash_to_bytes, hash_to_integer,
+};
 use rumordb_types::error::build_corruption_error;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-
-pub(crate) fn encode_value(value: &impl Serialize) -> Vec<u8> {
-    append_encoding(Vec::new(), value)
-}
-
-pub(crate) fn append_encoding(bytes: Vec<u8>, value: &impl Serialize) -> Vec<u8> {
-    postcard::serialize_with_flavor(value, bytes).expect("stored types have no fallible serializer")
-}
-
-/// Decodes `bytes`. An error names them as `description`.
-pub(crate) fn decode_value<T: DeserializeOwned>(bytes: &[u8], description: &str) -> SqlResult<T> {
-    postcard::from_bytes(bytes).map_err(|error| build_corruption_error(description, error))
-}
-
-/// Returns a collision-resistant hash of the encoding of `value`.
-pub(crate) fn hash_to_bytes<const LENGTH: usize>(value: &impl Serialize) -> [u8; LENGTH] {
-    let mut hash = [0; LENGTH];
-    blake3::Hasher::new().update(&encode_value(value)).finalize_xof().fill(&mut hash);
-    hash
-}
-
-pub(crate) fn hash_to_integer(value: &impl Serialize) -> u64 {
-    u64::from_le_bytes(hash_to_bytes(value))
-}
 
 /// Encodes and compresses `value`, with a checksum.
 pub(crate) fn compress_value(value: &impl Serialize) -> SqlResult<Vec<u8>> {

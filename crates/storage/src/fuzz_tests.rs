@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
+use rumordb_catalog::{ColumnSpecification, TableDefinition};
 use rumordb_filesystem::{FileSystem, MemoryFileSystem};
 use rumordb_fuzz::{fuzz_decoder, fuzz_messages};
 use rumordb_types::array::build_array;

@@ -6,10 +6,10 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use rumordb_catalog::validate_schema;
 use rumordb_segment::SegmentSchema;
 use rumordb_types::{SqlError, SqlResult, TableId, TableSchema, VersionVector};
 
-use crate::catalog::validate_schema;
 use crate::files::{FileRange, FileStore};
 use crate::merge::{Destination, write_segment};
 use crate::replica::{Replica, Table};

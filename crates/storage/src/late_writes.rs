@@ -11,6 +11,7 @@
 
 use itertools::Itertools;
 use roaring::RoaringBitmap;
+use rumordb_catalog::{Catalog, Removal, TableRename};
 use rumordb_types::conflict_rule::EarlierRead;
 use rumordb_types::{
     CommitId, ConflictRule, HybridTimestamp, Metadata, MetadataField, MetadataTag, NodeId,
@@ -18,7 +19,6 @@ use rumordb_types::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::catalog::{Catalog, Removal, TableRename};
 use crate::encoding::hash_to_integer;
 use crate::operation::CommitHeader;
 use crate::replica::Replica;

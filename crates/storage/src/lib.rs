@@ -15,7 +15,6 @@
 //! outlives a call, and the crate reaches files and time only through its parameters.
 
 mod blocks;
-mod catalog;
 mod changed_rows;
 mod commit_cache;
 mod commit_index;
@@ -42,6 +41,7 @@ mod maintenance;
 mod manifest;
 mod merge;
 mod merge_policy;
+mod node_catalog;
 mod operation;
 mod parallel;
 mod partitions;
@@ -59,18 +59,10 @@ mod stored_segment;
 mod summary;
 mod supply;
 mod versions;
+mod void_ddl;
 mod write_summary;
 
 pub use blocks::{BlockBuilder, build_blocks};
-pub use catalog::{
-    AccessChange, AccessControl, Alteration, CATALOG_TABLE_ID, Catalog, CatalogChange, CatalogDump,
-    CatalogTable, CatalogView, ChangeId, ColumnSpecification, DatabasePrivilege, GrantDump,
-    IndexDefinition, NewRelation, PUBLIC_SCHEMA, PasswordVerifier, Permission, Privilege,
-    RelationDump, RelationName, RetentionDump, RetentionPeriod, RetentionPolicy, RetiredGeneration,
-    RoleDump, RoleId, SchemaDump, SchemaId, SchemaPrivilege, TEMPORARY_SCHEMA_PREFIX, TableChanges,
-    TableDefinition, TableDump, ViewQuery, ViewSource, bind_ddl_to_statement,
-    build_generation_purge,
-};
 pub use changed_rows::{ChangedRows, CutRange};
 pub use conflicts::archive::ARCHIVE_SCHEMA;
 pub use conflicts::forced_purges::build_forced_purge_conflicts;
@@ -91,6 +83,7 @@ pub use recovery::export_stored_replica;
 pub use repair::{RepairStep, ReplicaRepair, ValueReply, ValueRequest};
 pub use replay::{ConflictKind, ResendRule};
 pub use replica::is_internal_table;
+pub use rumordb_catalog::{CATALOG_TABLE_ID, Catalog, CatalogTable};
 pub use segment_delta::SegmentDelta;
 pub use snapshot::{SnapshotPart, TableSnapshot};
 pub use statistics::{TableSize, TableStatistics};

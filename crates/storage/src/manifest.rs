@@ -5,11 +5,11 @@ use std::sync::Arc;
 
 use itertools::Itertools;
 use roaring::RoaringBitmap;
+use rumordb_catalog::validate_schema;
 use rumordb_types::error::build_corruption_error;
 use rumordb_types::{Partition, PartitionId, SqlError, SqlResult, TableSchema, VersionVector};
 use serde::{Deserialize, Serialize};
 
-use crate::catalog::validate_schema;
 use crate::encoding::{compress_value, decompress_extended_value, decompress_value};
 use crate::expiry::{ExpirySet, Reclamation};
 use crate::files::{FileId, FileStore};

@@ -4,8 +4,6 @@
 //! column remembers the commits that contributed to its value. Whatever an operation overwrites
 //! without having seen all of those, and any operation that cannot apply, is a conflict.
 
-use std::fmt;
-
 use rumordb_types::{
     Assignment, ColumnId, CommitId, ConflictRule, HybridTimestamp, MetadataField, MetadataTag,
     OriginId, TableSchema, UpsertBranch, Value,
@@ -17,52 +15,7 @@ use crate::expiry::{Expiry, KeyExpiries};
 use crate::operation::{Action, CommitHeader, Key, Provenance, Row};
 use crate::replica::Table;
 
-/// The cause of a conflict. `Display` writes the name in `system.conflicts`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum ConflictKind {
-    /// An insert replaced a different row.
-    DuplicateKey,
-    /// An insert wrote a row over a deletion that it had not seen.
-    InsertAfterDelete,
-    /// The insert of `ON CONFLICT` yielded to a different row that it had not seen, or the insert of a
-    /// role without `UPDATE` to any different row.
-    SkippedInsert,
-    /// An update overwrote values that it had not seen.
-    ConcurrentUpdate,
-    /// A deletion removed values that it had not seen.
-    ConcurrentDelete,
-    /// An update found no row.
-    MissingRow,
-    /// An increment overflowed or violated a `CHECK`, so its statement changed nothing in the row.
-    FailedIncrement,
-    /// The table was dropped by a commit that had not seen the operation.
-    DroppedTable,
-    /// A concurrent `CREATE TABLE` took the table's name.
-    DuplicateTable,
-    /// A concurrent `ADD COLUMN` took the column's name.
-    DuplicateColumn,
-    /// A concurrent statement created a role of the same name, or set the same role's password.
-    ConcurrentRoleChange,
-    /// The operation is void, because a part of its origin's log was lost with a disk.
-    LostCommit,
-    /// The row was written with a time below the bound of an expiry that had not seen it.
-    ExpiredRow,
-    /// A change of the primary key found no row, or a deletion found none because of such a change.
-    ConcurrentKeyChange,
-    /// A concurrent `ALTER TABLE` changed the same name, default, owner or comment.
-    ConcurrentAlteration,
-    /// The column was dropped by a commit that had not seen the operation.
-    DroppedColumn,
-    /// An update reported 0 rows, because its row was at a node that did not answer.
-    SkippedUpdate,
-    /// The same for a deletion.
-    SkippedDelete,
-    /// Hidden rows were destroyed although a member may have had writes that concern them.
-    ForcedPurge,
-    /// A `DROP`, a `TRUNCATE` or a `DELETE` by a query removed the row, and it or a write of the row raced
-    /// with a rename of the table.
-    LateWrite,
-}
+pub use rumordb_types::conflict::ConflictKind;
 
 /// Marks a commit whose deletions have seen an insert if they have seen an equal one that followed it.
 /// A client that resends an insert elsewhere, and deletes the row there, then causes no conflict.
@@ -526,33 +479,6 @@ impl ReplayConflict {
             _ => list_values(row),
         };
         Self::new(kind, vec![], lost_values, vec![])
-    }
-}
-
-impl fmt::Display for ConflictKind {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.write_str(match self {
-            Self::DuplicateKey => "duplicate_key",
-            Self::InsertAfterDelete => "insert_after_delete",
-            Self::SkippedInsert => "skipped_insert",
-            Self::ConcurrentUpdate => "concurrent_update",
-            Self::ConcurrentDelete => "concurrent_delete",
-            Self::MissingRow => "missing_row",
-            Self::FailedIncrement => "failed_increment",
-            Self::DroppedTable => "dropped_table",
-            Self::DuplicateTable => "duplicate_table",
-            Self::DuplicateColumn => "duplicate_column",
-            Self::ConcurrentAlteration => "concurrent_alteration",
-            Self::DroppedColumn => "dropped_column",
-            Self::ConcurrentRoleChange => "concurrent_role_change",
-            Self::LostCommit => "lost_commit",
-            Self::ExpiredRow => "expired_row",
-            Self::ConcurrentKeyChange => "concurrent_key_change",
-            Self::SkippedUpdate => "skipped_update",
-            Self::SkippedDelete => "skipped_delete",
-            Self::ForcedPurge => "forced_purge",
-            Self::LateWrite => "late_write",
-        })
     }
 }
 

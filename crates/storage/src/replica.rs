@@ -6,11 +6,11 @@ use std::sync::Arc;
 
 use itertools::Itertools;
 use parking_lot::Mutex;
+use rumordb_catalog::{CATALOG_TABLE_ID, Catalog, CatalogRecord};
 use rumordb_types::{
     OriginId, Partition, Seals, SqlError, SqlResult, SqlState, TableId, TableSchema, VersionVector,
 };
 
-use crate::catalog::{CATALOG_TABLE_ID, Catalog, CatalogRecord};
 use crate::conflicts::DELETION_TABLE_ID;
 use crate::conflicts::archive::ARCHIVE_TABLE_ID;
 use crate::erasure::{

@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use rumordb_catalog::validate_schema;
 use rumordb_segment::Segment;
 use rumordb_types::array::build_array;
 use rumordb_types::{
@@ -15,7 +16,6 @@ use rumordb_types::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::catalog::validate_schema;
 use crate::commit_index::{CommitIndexDescriptor, CommitIndexWriter};
 use crate::expiry::Reclamation;
 use crate::operation::{Action, CommitHeader, Provenance, find_assignable_column};

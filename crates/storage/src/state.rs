@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use itertools::Itertools;
+use rumordb_catalog::{Catalog, CatalogRecord};
 use rumordb_types::{Partition, PartitionId, Seals, SqlError, SqlResult, SqlState, VersionVector};
 
-use crate::catalog::{Catalog, CatalogRecord};
 use crate::replica::{Replica, Table};
 
 /// What readers see. All of its commits are durable.

@@ -4,8 +4,9 @@ use std::sync::{Arc, LazyLock};
 
 use arrow::array::AsArray;
 use arrow::datatypes::Int64Type;
+use rumordb_catalog::{ColumnSpecification, TableDefinition};
 use rumordb_replication::testing::table::SCHEMA;
-use rumordb_storage::{ColumnSpecification, SnapshotPart, TableDefinition};
+use rumordb_storage::SnapshotPart;
 use rumordb_types::{
     Assignment, AssignmentAction, ColumnDefinition, ColumnId, ColumnType, Distribution, Mutation,
     MutationBody, Operation, SqlResult, TableId, TableSchema, UpsertBranch, Value,

@@ -17,6 +17,7 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use itertools::Itertools;
 use rumordb_replication::ReadPlan;
+use rumordb_replication::service::PAUSE_THRESHOLD;
 use rumordb_sql::convert_error;
 use rumordb_types::{NodeId, SqlError, SqlResult, SqlState};
 use tokio::sync::mpsc;
@@ -24,11 +25,9 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 use tokio_util::task::AbortOnDropHandle;
 
 use self::prepare::{PreparedStage, QueryPreparation};
-pub use self::result::ResultStream;
 use self::result::{HeldResult, ResultPart, SharedSentRows};
 use self::sent_rows::SentRows;
 use crate::exchange::{ExchangeKind, OutputSummary, StageInput};
-use crate::lookup::PAUSE_THRESHOLD;
 use crate::metrics::TaskReport;
 use crate::relay::BatchReply;
 use crate::scheduler::*;
@@ -41,6 +40,8 @@ use crate::{
     Executor, KeySource, LastTask, MetricsHandle, QueryId, StageGraph, StageIndex, StageMetrics,
     TaskEnvironment,
 };
+
+pub use self::result::ResultStream;
 
 const TICK_INTERVAL: Duration = Duration::from_millis(25);
 /// The most that the scheduler's clock advances at once, so that a coordinator that was paused

@@ -1,7 +1,7 @@
 //! Divides the catalog of a backup into calls of `restore_catalog` that each fit a protocol message.
 
 use anyhow::Result;
-use rumordb_storage::{CatalogDump, RelationDump, TableDefinition};
+use rumordb_catalog::{CatalogDump, RelationDump, TableDefinition};
 use serde::Serialize;
 
 use crate::cluster::quote_literal;

@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use chrono::{DateTime, Utc};
-use rumordb_storage::CatalogDump;
+use rumordb_catalog::CatalogDump;
 use serde::{Deserialize, Serialize};
 
 use super::{BackupSummary, sync_parent};

@@ -23,16 +23,17 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, stream};
 use indicatif::{ProgressBar, ProgressFinish};
-use rumordb_storage::CatalogDump;
+use rumordb_catalog::CatalogDump;
 use rumordb_types::Distribution;
 use serde::Deserialize;
 use tokio_postgres::Client;
 
 use self::download::{Export, PartitionReader};
 use self::manifest::{CATALOG_FILE, Manifest, read_catalog};
-pub use self::restore::{RestoreOptions, restore_backup};
 use crate::cluster::{Cluster, await_response, begin_transaction, print_warning};
 use crate::{LoadError, reject_url};
+
+pub use self::restore::{RestoreOptions, restore_backup};
 
 const TABLE_DIRECTORY: &str = "tables";
 const CONFLICT_DIRECTORY: &str = "conflicts";

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, anyhow, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
-use rumordb_storage::{CatalogDump, TableDefinition};
+use rumordb_catalog::{CatalogDump, TableDefinition};
 use rumordb_types::{SqlResult, SqlState};
 use tokio_postgres::Client;
 

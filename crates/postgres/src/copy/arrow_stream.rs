@@ -11,11 +11,11 @@ use arrow::buffer::Buffer;
 use arrow::ipc::reader::StreamDecoder;
 use bytes::Bytes;
 use rumordb_sql::{assign_array, find_invalid_value};
+use rumordb_statement::limits::{MAX_MESSAGE_BYTES, MAX_TRANSACTION_BYTES};
+use rumordb_statement::{ColumnMapping, CopyDecoder, refuse_features};
 use rumordb_types::{SqlError, SqlResult, SqlState};
 
-use super::{CopyDecoder, build_format_error, check_pending_size};
-use crate::limits::{MAX_MESSAGE_BYTES, MAX_TRANSACTION_BYTES};
-use crate::plan::{ColumnMapping, refuse_features};
+use super::{build_format_error, check_pending_size};
 
 const CONTINUATION_MARKER: [u8; 4] = [0xff; 4];
 /// The marker and the length of the metadata.

@@ -8,12 +8,12 @@ use std::sync::Arc;
 use arrow::array::RecordBatch;
 use bytes::{Buf, Bytes};
 use rumordb_sql::TimeZone;
+use rumordb_statement::limits::MAX_MESSAGE_BYTES;
+use rumordb_statement::{ColumnMapping, CopyDecoder, Row, add_location, check_column_value};
 use rumordb_types::{SqlResult, Value};
 
-use super::{CopyDecoder, build_batches, build_format_error, check_pending_size};
-use crate::limits::MAX_MESSAGE_BYTES;
-use crate::plan::ColumnMapping;
-use crate::values::{Row, add_location, check_column_value, decode_binary};
+use super::{build_batches, build_format_error, check_pending_size};
+use crate::values::decode_binary;
 
 /// The signature, no flags and no header extension.
 pub(super) const HEADER: &[u8] = b"PGCOPY\n\xff\r\n\0\0\0\0\0\0\0\0\0";

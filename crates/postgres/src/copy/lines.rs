@@ -8,13 +8,14 @@ use std::sync::Arc;
 use arrow::array::RecordBatch;
 use bytes::Bytes;
 use rumordb_sql::{TimeZone, parse_text_in_zone, read_escape};
+use rumordb_statement::limits::MAX_MESSAGE_BYTES;
+use rumordb_statement::{
+    ColumnMapping, CopyDecoder, CopyFormat, Encoding, Force, Row, add_location, check_column_value,
+};
 use rumordb_types::{SqlError, SqlResult, Value};
 
-use super::format::{Encoding, Force};
-use super::{CopyDecoder, CopyFormat, build_batches, build_format_error, check_pending_size};
-use crate::limits::MAX_MESSAGE_BYTES;
-use crate::plan::ColumnMapping;
-use crate::values::{Row, add_location, check_column_value, decode_utf8};
+use super::{build_batches, build_format_error, check_pending_size};
+use crate::values::decode_utf8;
 
 const UNTERMINATED_QUOTE: &str = "unterminated CSV quoted field";
 

@@ -9,17 +9,20 @@ use std::time::{Duration, Instant};
 
 use futures::future::OptionFuture;
 use pgwire::messages::PgWireFrontendMessage;
-use pgwire::messages::response::{CommandComplete, EmptyQueryResponse, ReadyForQuery};
+use pgwire::messages::response::{
+    CommandComplete, EmptyQueryResponse, ReadyForQuery, TransactionStatus,
+};
 use pgwire::messages::startup::{BackendKeyData, ParameterStatus, SecretKey};
+use rumordb_statement::{
+    Argument, BlockState, Outcome, PreparedStatement, Session, Settings, TransactionStatement,
+    add_location,
+};
 use rumordb_types::{SqlError, SqlState};
 
 use super::extended::{Namespace, Portal};
 use super::interruption::{Interruptions, build_termination};
 use super::transport::{FUNCTION_CALL_TYPE, Received, Transport};
-use crate::parser::TransactionStatement;
-use crate::plan::PlanKind;
-use crate::session::{Outcome, PreparedStatement, Session, Settings};
-use crate::values::{Argument, add_location};
+use crate::metrics::RequestMetrics;
 
 const FATAL_ERROR_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -58,6 +61,7 @@ pub struct Connection {
     pub(super) session: Session,
     pub(super) interruptions: Interruptions,
     pub(super) namespace: Namespace,
+    metrics: Arc<RequestMetrics>,
     /// The settings that the client last received as `ParameterStatus` messages.
     reported_settings: Option<Arc<Settings>>,
     /// True between an error in the extended protocol and the next `Sync`.
@@ -66,7 +70,7 @@ pub struct Connection {
 
 impl Connection {
     /// Returns the connection of an authenticated client.
-    pub fn new(transport: Transport, session: Session) -> Self {
+    pub fn new(transport: Transport, session: Session, metrics: Arc<RequestMetrics>) -> Self {
         let connection = session.get_connection();
         let interruptions = Interruptions::new(
             connection.cancel_requests.subscribe(),
@@ -75,6 +79,7 @@ impl Connection {
         Self {
             transport,
             session,
+            metrics,
             interruptions,
             namespace: Namespace::default(),
             reported_settings: None,
@@ -124,7 +129,7 @@ impl Connection {
                 Err(Failure::Connection(_) | Failure::Fatal(_)) => return result,
                 Err(Failure::Statement(error)) => {
                     self.session.report_statement_end(Some(error.state));
-                    self.session.get_node().metrics.record_error(error.state);
+                    self.metrics.record_error(error.state);
                     self.session.fail_transaction();
                     self.write_notices()?;
                     let view = self.session.get_node().replication.get_view();
@@ -135,7 +140,7 @@ impl Connection {
             }
             if ends_cycle {
                 let has_committed = self.session.get_last_commit() != previous_commit;
-                self.session.get_node().metrics.record_request(start_time.elapsed(), has_committed);
+                self.metrics.record_request(start_time.elapsed(), has_committed);
                 request_start = None;
                 self.send_ready_for_query().await?;
             }
@@ -207,7 +212,7 @@ impl Connection {
         {
             Box::pin(self.start_bound_queries()).await?;
         }
-        if let PlanKind::Fetch(fetch) = &statement.get_plan().kind
+        if let Some(fetch) = statement.get_fetch_statement()
             && self.namespace.portals.contains_key(&fetch.cursor_name)
         {
             self.session.check_transaction_is_usable()?;
@@ -321,7 +326,12 @@ impl Connection {
             }
             self.reported_settings = Some(settings.clone());
         }
-        self.transport.write_message(ReadyForQuery::new(self.session.get_transaction_status()))?;
+        let status = match self.session.get_block_state() {
+            BlockState::Implicit => TransactionStatus::Idle,
+            BlockState::Open => TransactionStatus::Transaction,
+            BlockState::Failed => TransactionStatus::Error,
+        };
+        self.transport.write_message(ReadyForQuery::new(status))?;
         self.flush_output().await
     }
 }

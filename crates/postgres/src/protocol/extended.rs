@@ -1,26 +1,24 @@
 //! The extended query protocol: prepared statements and portals.
 
 use std::collections::HashMap;
-use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
-use datafusion::sql::sqlparser::ast;
 use pgwire::messages::data::{NoData, ParameterDescription};
 use pgwire::messages::extendedquery::{
     Bind, BindComplete, Close, CloseComplete, Describe, Execute, Parse, ParseComplete,
     PortalSuspended, TARGET_TYPE_BYTE_PORTAL,
 };
 use rumordb_sql::ResultColumn;
+use rumordb_statement::{
+    Argument, Description, MemoryShare, Outcome, PreparedStatement, StatementMemory,
+};
 use rumordb_types::{SqlError, SqlResult, SqlState};
 
 use super::connection::{Connection, Failure, ProtocolResult};
 use super::results::{RowCursor, build_row_description};
-use crate::plan::query::has_side_effects;
-use crate::plan::{Description, Plan, PlanKind};
-use crate::session::{MemoryShare, Outcome, PreparedStatement, StatementMemory};
-use crate::values::{Argument, CHANGED_RESULT_TYPE_MESSAGE, Format, RowEncoder};
+use crate::values::{ArgumentDecoder, CHANGED_RESULT_TYPE_MESSAGE, Format, RowEncoder};
 
 /// The prepared statements and portals of a connection. The unnamed ones have the empty name.
 #[derive(Default)]
@@ -72,8 +70,7 @@ enum PortalState {
 
 impl Portal {
     pub fn is_bound_query(&self) -> bool {
-        matches!(self.state, PortalState::Bound(_))
-            && matches!(self.statement.statement.get_plan().kind, PlanKind::Query(..))
+        matches!(self.state, PortalState::Bound(_)) && self.statement.statement.is_query()
     }
 }
 
@@ -116,7 +113,7 @@ impl Namespace {
         memory: &StatementMemory,
         name: &str,
         byte_count: usize,
-        plan_with_size: Option<(&Plan, usize)>,
+        statement_with_size: Option<(&PreparedStatement, usize)>,
     ) -> SqlResult<Option<NamespaceReservation>> {
         /// Holds the statement cache of a typical driver, however much other connections hold.
         const EXEMPT_BYTES: usize = 1 << 20;
@@ -125,10 +122,10 @@ impl Namespace {
             return Ok(None);
         }
         let (mut byte_count, mut _plan_share) = (ENTRY_BYTES + name.len() + byte_count, None);
-        if let Some((plan, size)) = plan_with_size {
+        if let Some((statement, size)) = statement_with_size {
             match self.byte_count.load(Relaxed) + size <= EXEMPT_BYTES / 2 {
                 true => byte_count += size,
-                false => _plan_share = Some(memory.reserve_plan(plan, size)?),
+                false => _plan_share = Some(memory.reserve_plan(statement, size)?),
             }
         }
         let is_exempt = self.byte_count.load(Relaxed) + byte_count <= EXEMPT_BYTES;
@@ -167,9 +164,13 @@ impl Connection {
             let lexed = statements.pop().unwrap_or_default();
             let (plan_size, literal_size) = lexed.estimate_sizes();
             let statement = session.prepare_statement(&sql, lexed).await?;
-            let (memory, plan) = (&session.get_node().statement_memory, statement.get_plan());
-            let _reservation =
-                namespace.reserve_memory(memory, &name, literal_size, Some((&plan, plan_size)))?;
+            let memory = &session.get_node().statement_memory;
+            let _reservation = namespace.reserve_memory(
+                memory,
+                &name,
+                literal_size,
+                Some((&statement, plan_size)),
+            )?;
             let description = session.describe_statement(&statement, &parse.type_oids).await?;
             Ok(DescribedStatement { statement, description, _reservation })
         };
@@ -196,7 +197,7 @@ impl Connection {
         arguments.reserve(parameters.len());
         let zone = self.session.get_settings().get_time_zone();
         for (index, (bytes, format)) in bind.parameters.iter().zip(formats).enumerate() {
-            arguments.push(parameters[index].decode_argument(
+            arguments.push(ArgumentDecoder(&parameters[index]).decode_argument(
                 index,
                 format,
                 bytes.as_deref(),
@@ -300,11 +301,9 @@ impl Connection {
             self.namespace.portals.extract_if(|_, portal| portal.is_bound_query()).collect();
         for (name, mut portal) in portals {
             let PortalState::Bound(arguments) = &mut portal.state else { continue };
-            if let PlanKind::Query(query, _) = &portal.statement.statement.get_plan().kind
-                && has_side_effects(query)
-            {
+            if portal.statement.statement.is_query_with_side_effects() {
                 // Only its `Execute` may have effects, and by then its tables can have changed.
-                if ast::visit_relations(&**query, |_| ControlFlow::Break(())).is_break() {
+                if portal.statement.statement.is_query_of_relation() {
                     portal.state = PortalState::Failed(SqlError::unsupported(
                         "a statement between the Bind and the Execute of a query that reads a table and has side effects",
                     ));

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::OptionFuture;
+use rumordb_replication::service::convert_panic;
 use rumordb_types::{SqlError, SqlResult, SqlState};
 use tokio::sync::watch;
 use tokio::time::Instant;
@@ -15,7 +16,6 @@ use tokio_util::sync::CancellationToken;
 
 use super::connection::{Failure, ProtocolResult};
 use super::transport::Transport;
-use crate::node::convert_panic;
 
 /// The events that can interrupt one connection's statement.
 pub struct Interruptions {

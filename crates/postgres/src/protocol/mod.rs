@@ -11,4 +11,4 @@ mod startup;
 mod transport;
 
 pub use connection::Connection;
-pub use startup::{Authenticator, DATABASE_NAME, Handshake};
+pub use startup::{Authenticator, Handshake};

@@ -10,13 +10,12 @@ use pgwire::messages::copy::{CopyData, CopyDone, CopyInResponse, CopyOutResponse
 use pgwire::messages::data::{FieldDescription, RowDescription};
 use pgwire::messages::{Message, PgWireFrontendMessage};
 use rumordb_sql::{PgType, ResultColumn};
+use rumordb_statement::{CopyInPlan, Node, Outcome, RowSource, Rows};
 use rumordb_types::{SqlError, SqlResult, SqlState};
 
 use super::connection::{Connection, Failure, ProtocolResult};
 use super::transport::{HEADER_BYTES, Received, Transport, read_message_length};
-use crate::copy::{CopyFormat, CopyInPlan};
-use crate::node::Node;
-use crate::session::{Outcome, RowSource, Rows};
+use crate::copy::{CopyWriter, build_decoder};
 use crate::values::{EncodedRows, Format, RowEncoder, get_type_modifier};
 
 /// The size up to which a batch is encoded on a network thread.
@@ -65,7 +64,7 @@ impl Connection {
         match outcome {
             Outcome::Completed(tag) => Ok(tag),
             Outcome::Rows(rows) => self.send_described_rows(rows).await,
-            Outcome::CopyOut(rows, format) => self.send_copy_data(rows, format).await,
+            Outcome::CopyOut(rows, format) => self.send_copy_data(rows, CopyWriter(format)).await,
             Outcome::CopyIn(plan) => Box::pin(self.receive_copy_data(&plan)).await,
             Outcome::Deallocate(name) => {
                 self.namespace.deallocate_statements(name.as_deref())?;
@@ -143,15 +142,15 @@ impl Connection {
         Ok(self.send_rows(&mut cursor, None).await?.unwrap_or_default())
     }
 
-    async fn send_copy_data(&mut self, rows: Rows, format: CopyFormat) -> ProtocolResult<String> {
+    async fn send_copy_data(&mut self, rows: Rows, format: CopyWriter) -> ProtocolResult<String> {
         self.write_notices()?;
-        format.check_forced_columns(&rows.columns)?;
-        let (code, column_count) = (i8::from(!format.has_lines()), rows.columns.len());
+        format.0.check_forced_columns(&rows.columns)?;
+        let (code, column_count) = (i8::from(!format.0.has_lines()), rows.columns.len());
         let response =
             CopyOutResponse::new(code, column_count as i16, vec![code.into(); column_count]);
         self.transport.write_message(response)?;
         let mut header = format.build_header(&rows.columns);
-        if format.has_lines() {
+        if format.0.has_lines() {
             self.write_copy_data(std::mem::take(&mut header).into())?;
         }
         let trailer = format.get_trailer();
@@ -191,7 +190,8 @@ impl Connection {
         ))?;
         self.flush_output().await?;
         let (sender, receiver) = futures::channel::mpsc::channel(2);
-        let insertion = self.session.execute_copy_in(plan, receiver.boxed());
+        let decoder = build_decoder(plan, self.session.get_settings().get_time_zone());
+        let insertion = self.session.execute_copy_in(plan, decoder, receiver.boxed());
         let reception = async {
             // The input of `insertion` ends only after `CopyDone`, when the sender is dropped.
             let mut sender = sender;

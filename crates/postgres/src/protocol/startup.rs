@@ -11,6 +11,7 @@ use pgwire::messages::startup::{
     Authentication, NegotiateProtocolVersion, PasswordMessageFamily, Startup,
 };
 use pgwire::messages::{PgWireFrontendMessage, SslNegotiationMetaMessage};
+use rumordb_statement::{DATABASE_NAME, Principal};
 use rumordb_types::{BACKUP_APPLICATION_NAME, SqlError, SqlResult, SqlState};
 use rustls::crypto::ring::kx_group;
 use rustls::pki_types::pem::PemObject;
@@ -19,11 +20,9 @@ use tokio::net::TcpStream;
 use tokio_rustls::TlsAcceptor;
 
 use super::transport::Transport;
-use crate::access::{Principal, RoleDirectory};
+use crate::password::RoleDirectory;
 use crate::{PostgresConfig, TlsIdentity};
 
-/// The name of the only database.
-pub const DATABASE_NAME: &str = "rumordb";
 const SCRAM_MECHANISM: &str = "SCRAM-SHA-256";
 const CHANNEL_BINDING_MECHANISM: &str = "SCRAM-SHA-256-PLUS";
 

@@ -8,11 +8,11 @@ use std::io;
 use bytes::{Buf, BytesMut};
 use pgwire::messages::response::{ErrorResponse, NoticeResponse};
 use pgwire::messages::{DecodeContext, Message, PgWireFrontendMessage};
+use rumordb_statement::Notice;
+use rumordb_statement::limits::MAX_MESSAGE_BYTES;
 use rumordb_types::{SqlError, SqlState};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
-use crate::limits::MAX_MESSAGE_BYTES;
-use crate::session::Notice;
 use crate::values::{CHANGED_RESULT_TYPE_MESSAGE, build_encoding_error};
 
 /// The type byte and the length of a message.

@@ -2,10 +2,11 @@
 
 use bytes::BufMut;
 use rumordb_sql::{INFINITE_DATE, INFINITE_TIMESTAMP};
+use rumordb_statement::Argument;
 use rumordb_types::{ColumnType, SqlError, SqlResult, SqlState, Value};
 
+use super::decode_utf8;
 use super::numeric::decode_numeric;
-use super::{Argument, decode_utf8};
 
 /// The days from 1970, the epoch of stored values, to 2000, the epoch of the protocol.
 const EPOCH_DAYS: i64 = 10_957;

@@ -3,14 +3,15 @@
 use arrow::array::{Array, ArrayRef, AsArray, Int64Array, ListArray, RecordBatch};
 use bytes::{BufMut, Bytes};
 use rumordb_sql::{PgType, ResultColumn, TextColumn, TimeZone, assign_array};
+use rumordb_statement::{TypeFamily, get_type_family};
 use rumordb_types::array::read_value;
 use rumordb_types::{ColumnType, SqlError, SqlResult, SqlState};
 
+use super::Format;
 use super::binary::encode_binary;
 use super::catalog_types::encode_catalog_texts;
 use super::numeric::encode_numeric;
-use super::{Format, TypeFamily, get_type_family};
-use crate::copy::CopyFormat;
+use crate::copy::CopyWriter;
 
 /// Complete protocol messages, one for each row.
 #[derive(Default)]
@@ -23,7 +24,7 @@ pub struct EncodedRows {
 pub struct RowEncoder {
     columns: Vec<(ResultColumn, Format)>,
     /// The format of the lines of `COPY TO`, or `None` for ordinary rows.
-    copy_format: Option<CopyFormat>,
+    copy_format: Option<CopyWriter>,
     zone: TimeZone,
 }
 
@@ -46,8 +47,8 @@ impl RowEncoder {
     }
 
     /// Returns the encoder of `COPY TO`.
-    pub fn for_copy(columns: &[ResultColumn], format: CopyFormat, zone: TimeZone) -> Self {
-        let value_format = if format.has_lines() { Format::Text } else { Format::Binary };
+    pub fn for_copy(columns: &[ResultColumn], format: CopyWriter, zone: TimeZone) -> Self {
+        let value_format = if format.0.has_lines() { Format::Text } else { Format::Binary };
         let columns = columns.iter().map(|column| (column.clone(), value_format)).collect();
         Self { columns, copy_format: Some(format), zone }
     }
@@ -90,7 +91,7 @@ impl RowEncoder {
         for row in 0..batch.num_rows() {
             let start =
                 start_message(if self.copy_format.is_some() { b'd' } else { b'D' }, &mut output);
-            if let Some(format) = self.copy_format.as_ref().filter(|format| format.has_lines()) {
+            if let Some(format) = self.copy_format.as_ref().filter(|format| format.0.has_lines()) {
                 for (index, cell) in cells.iter().enumerate() {
                     format.write_field(
                         cell.format_text(row, &mut text),

@@ -1,22 +1,15 @@
-//! Values between the wire and the columns: types, parameters, binary forms and result rows.
+//! The text and binary encodings of parameters and result rows.
 
-mod argument;
 mod binary;
 mod catalog_types;
 mod encoder;
 mod numeric;
 mod parameter;
-mod row;
-mod wire_type;
 
-pub use argument::Argument;
 pub use binary::decode_binary;
 pub use encoder::{EncodedRows, RowEncoder};
-pub use parameter::ParameterType;
-pub use row::*;
-pub use rumordb_sql::format_value;
-use rumordb_types::{SqlError, SqlResult, SqlState};
-pub use wire_type::{TypeFamily, get_type_family, get_type_modifier};
+pub use parameter::ArgumentDecoder;
+use rumordb_types::{ColumnType, SqlError, SqlResult, SqlState};
 
 /// The error of a prepared statement whose result columns DDL has changed.
 pub const CHANGED_RESULT_TYPE_MESSAGE: &str = "cached plan must not change result type";
@@ -60,7 +53,16 @@ pub fn build_encoding_error(byte: u8) -> SqlError {
     SqlError::new(SqlState::CHARACTER_NOT_IN_REPERTOIRE, message)
 }
 
-/// Returns `error` with `location`, which says where its cause is, appended to its message.
-pub fn add_location(error: SqlError, location: impl std::fmt::Display) -> SqlError {
-    SqlError { message: format!("{error} ({location})"), ..error }
+/// Returns the length or the precision of `column_type` as `atttypmod` encodes it.
+pub fn get_type_modifier(column_type: ColumnType) -> i32 {
+    const HEADER_SIZE: i32 = 4;
+    match column_type {
+        ColumnType::Numeric { precision, scale } => {
+            (i32::from(precision) << 16 | i32::from(scale) & 0x7ff) + HEADER_SIZE
+        }
+        ColumnType::Varchar { max_length: Some(length) } | ColumnType::Char { length } => {
+            length as i32 + HEADER_SIZE
+        }
+        _ => -1,
+    }
 }

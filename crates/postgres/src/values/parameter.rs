@@ -1,60 +1,17 @@
-//! The types of a prepared statement's parameters, and the decoding of their values.
+//! Decodes the values of a prepared statement's parameters.
 
 use bytes::Buf;
 use rumordb_sql::{PgType, TimeZone, parse_elements, parse_text_in_zone};
+use rumordb_statement::limits::MAX_TOKEN_COUNT;
+use rumordb_statement::{Argument, ParameterType, TypeFamily, add_location, get_type_family};
 use rumordb_types::{ColumnType, SqlError, SqlResult, SqlState, Value};
 
-use super::{
-    Argument, Format, TypeFamily, add_location, decode_binary, decode_utf8, get_type_family,
-};
-use crate::limits::MAX_TOKEN_COUNT;
+use super::{Format, decode_binary, decode_utf8};
 
-/// The OIDs with which a client leaves the type of a parameter to the server.
-const UNSPECIFIED_OIDS: [u32; 2] = [0, 705];
+/// Decodes the values of one parameter.
+pub struct ArgumentDecoder<'a>(pub &'a ParameterType);
 
-/// The type of one parameter.
-#[derive(Clone, Debug)]
-pub struct ParameterType {
-    /// The type of the value, or of its elements. A length or a precision is ignored.
-    pub column_type: ColumnType,
-    pub is_array: bool,
-    /// The OID that describes the parameter to the client.
-    pub oid: u32,
-    /// Whether a string has this type. Otherwise it takes the type of its context, as a literal does.
-    pub has_typed_strings: bool,
-    /// The column that the value is assigned to or compared with, for error messages.
-    pub column_name: Option<String>,
-}
-
-impl ParameterType {
-    /// Returns the type of a value of `column_type`.
-    pub fn from_column_type(column_type: ColumnType) -> Self {
-        let oid = PgType::from_column_type(column_type).oid;
-        Self { column_type, is_array: false, oid, has_typed_strings: false, column_name: None }
-    }
-
-    /// Returns the type with `oid`, unless that leaves it unspecified.
-    pub fn from_oid(oid: u32, is_declared: bool) -> SqlResult<Option<Self>> {
-        if UNSPECIFIED_OIDS.contains(&oid) {
-            return Ok(None);
-        }
-        let found = PgType::find_by_oid(oid).filter(|(found, _)| !found.is_vector());
-        let (&PgType { column_type, .. }, is_array) = found.ok_or_else(|| {
-            SqlError::unsupported(format_args!("the parameter type with OID {oid}"))
-        })?;
-        // Inference does not tell an array of VARCHAR from one of TEXT.
-        let has_typed_strings = is_declared || !is_array;
-        Ok(Some(Self { column_type, is_array, oid, has_typed_strings, column_name: None }))
-    }
-
-    /// Returns the NULL of this type.
-    pub fn build_null(&self) -> Argument {
-        match self.is_array {
-            true => Argument::Array(self.column_type, None),
-            false => Argument::Typed(self.column_type, Value::Null),
-        }
-    }
-
+impl ArgumentDecoder<'_> {
     /// Decodes the value of the parameter with the zero-based `index`. `None` is NULL.
     pub fn decode_argument(
         &self,
@@ -64,13 +21,13 @@ impl ParameterType {
         zone: TimeZone,
     ) -> SqlResult<Argument> {
         let argument = match (bytes, format) {
-            (Some(bytes), Format::Text) if self.is_array => self.decode_text_array(bytes, zone),
-            (Some(bytes), Format::Binary) if self.is_array => self.decode_binary_array(bytes),
-            (None, _) => Ok(self.build_null()),
+            (Some(bytes), Format::Text) if self.0.is_array => self.decode_text_array(bytes, zone),
+            (Some(bytes), Format::Binary) if self.0.is_array => self.decode_binary_array(bytes),
+            (None, _) => Ok(self.0.build_null()),
             _ => self.decode_scalar(format, bytes, zone),
         };
         argument.map(|argument| self.apply_string_type(argument)).map_err(|error| {
-            let column = self.column_name.as_ref().map(|name| format!(", column \"{name}\""));
+            let column = self.0.column_name.as_ref().map(|name| format!(", column \"{name}\""));
             add_location(
                 error,
                 format_args!("parameter ${}{}", index + 1, column.unwrap_or_default()),
@@ -82,12 +39,12 @@ impl ParameterType {
     /// count in a comparison.
     fn apply_string_type(&self, argument: Argument) -> Argument {
         match argument {
-            _ if !self.has_typed_strings => argument,
+            _ if !self.0.has_typed_strings => argument,
             Argument::Untyped(text)
-                if PgType::find_by_oid(self.oid)
+                if PgType::find_by_oid(self.0.oid)
                     .is_some_and(|(found, _)| !found.is_catalog_type()) =>
             {
-                Argument::Typed(self.column_type, Value::Text(text))
+                Argument::Typed(self.0.column_type, Value::Text(text))
             }
             Argument::Array(element_type, Some(elements)) => {
                 let elements = elements.into_iter().map(|element| self.apply_string_type(element));
@@ -103,24 +60,27 @@ impl ParameterType {
         bytes: Option<&[u8]>,
         zone: TimeZone,
     ) -> SqlResult<Argument> {
-        let Some(bytes) = bytes else { return Ok(Argument::Typed(self.column_type, Value::Null)) };
+        let Some(bytes) = bytes else {
+            return Ok(Argument::Typed(self.0.column_type, Value::Null));
+        };
         if format == Format::Binary {
             if let Ok(oid) = bytes.try_into()
-                && self.column_type == ColumnType::BigInt
-                && PgType::find_by_oid(self.oid).is_some_and(|(found, _)| found.is_catalog_type())
+                && self.0.column_type == ColumnType::BigInt
+                && PgType::find_by_oid(self.0.oid).is_some_and(|(found, _)| found.is_catalog_type())
             {
                 let oid = Value::Integer(u32::from_be_bytes(oid).into());
-                return Ok(Argument::Typed(self.column_type, oid));
+                return Ok(Argument::Typed(self.0.column_type, oid));
             }
-            return decode_binary(self.column_type, bytes);
+            return decode_binary(self.0.column_type, bytes);
         }
         let text = decode_utf8(bytes)?;
-        Ok(match get_type_family(self.column_type) {
+        Ok(match get_type_family(self.0.column_type) {
             TypeFamily::Character => Argument::Untyped(text.to_owned()),
             TypeFamily::Numeric => Argument::Numeric(text.trim_ascii().to_owned()),
-            _ => {
-                Argument::Typed(self.column_type, parse_text_in_zone(self.column_type, text, zone)?)
-            }
+            _ => Argument::Typed(
+                self.0.column_type,
+                parse_text_in_zone(self.0.column_type, text, zone)?,
+            ),
         })
     }
 
@@ -134,7 +94,7 @@ impl ParameterType {
             .iter()
             .map(decode_element)
             .collect::<SqlResult<_>>()?;
-        Ok(Argument::Array(self.column_type, Some(elements)))
+        Ok(Argument::Array(self.0.column_type, Some(elements)))
     }
 
     fn decode_binary_array(&self, mut bytes: &[u8]) -> SqlResult<Argument> {
@@ -171,7 +131,7 @@ impl ParameterType {
         if elements.len() != element_count as usize {
             return Err(build_error());
         }
-        Ok(Argument::Array(self.column_type, Some(elements)))
+        Ok(Argument::Array(self.0.column_type, Some(elements)))
     }
 
     /// Fails unless `element_oid`, from the header of a binary array, is this type's element type.
@@ -180,15 +140,15 @@ impl ParameterType {
         let is_character = |column_type| get_type_family(column_type) == TypeFamily::Character;
         match PgType::find_by_oid(element_oid) {
             Some((found, false))
-                if found.array_oid == self.oid
-                    || is_character(found.column_type) && is_character(self.column_type) =>
+                if found.array_oid == self.0.oid
+                    || is_character(found.column_type) && is_character(self.0.column_type) =>
             {
                 Ok(())
             }
             _ => {
                 let message = format!(
                     "binary data has array element type {element_oid} instead of expected {}",
-                    self.column_type
+                    self.0.column_type
                 );
                 Err(SqlError::new(SqlState::DATATYPE_MISMATCH, message))
             }

@@ -113,7 +113,7 @@ async fn node_drops_the_temporary_tables_of_its_earlier_process_and_of_a_removed
         let mut definition = catalog.find_table("template").unwrap().definition.clone();
         definition.name = format!("{schema}.orphan");
         catalog
-            .build_relation_mutation(rumordb_storage::NewRelation::for_table(
+            .build_relation_mutation(rumordb_catalog::NewRelation::for_table(
                 definition, schema, None,
             ))
             .unwrap()

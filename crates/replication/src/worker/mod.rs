@@ -11,15 +11,14 @@ use std::sync::Arc;
 
 use arc_swap::ArcSwap;
 use parking_lot::Mutex;
+use rumordb_catalog::CatalogChange;
 use rumordb_filesystem::FileSystem;
-use rumordb_storage::{CatalogChange, ReplicaRepair, Storage, ValueReply, ValueRequest};
+use rumordb_storage::{ReplicaRepair, Storage, ValueReply, ValueRequest};
 use rumordb_types::{
     ClientId, NodeId, OriginId, PartitionId, Seals, SqlError, SqlResult, SqlState, VersionVector,
 };
 
 use self::delta_builder::DeltaBuilder;
-pub use self::delta_builder::{BuiltDeltas, DeltaRequest, DeltaResults, Destination};
-pub(crate) use self::push_prefixes::PrefixLink;
 use self::push_prefixes::PushPrefixes;
 use crate::batch::Batch;
 use crate::checksummed_file::{read_value, write_value};
@@ -31,6 +30,9 @@ use crate::protocol::{
     RecoveredState, ScrubRequest, ScrubResult, SetId, StoredClock, Topology,
 };
 use crate::{CommitRequest, LayoutState, PreparedCommit};
+
+pub use self::delta_builder::{BuiltDeltas, DeltaRequest, DeltaResults, Destination};
+pub(crate) use self::push_prefixes::PrefixLink;
 
 const CLOCK_FILE_NAME: &str = "clock";
 const WRITERS_FILE_NAME: &str = "writers";

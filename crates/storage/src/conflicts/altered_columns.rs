@@ -9,22 +9,26 @@ use std::sync::Arc;
 
 use itertools::{Itertools, chain};
 use roaring::RoaringBitmap;
+use rumordb_catalog::{TableAlterations, is_placeholder};
 use rumordb_types::{CommitId, SqlResult, TableSchema, UpsertBranch, Value};
 
-use crate::catalog::{TableAlterations, is_placeholder};
 use crate::keys::StoredOperation;
 use crate::operation::Action;
 use crate::replay::{ConflictKind, ReplayConflict, list_assigned_values};
 use crate::replica::Table;
 use crate::stored_segment::StoredSegment;
 
-impl TableAlterations {
+/// The effect of a table's `ALTER TABLE` statements on its conflicts.
+#[derive(Clone, Copy)]
+pub(super) struct AlteredColumns<'a>(pub &'a TableAlterations);
+
+impl AlteredColumns<'_> {
     /// Returns `stored_schema` with the current names.
     pub(super) fn rename_schema(&self, stored_schema: &TableSchema) -> Arc<TableSchema> {
         let mut schema = stored_schema.clone();
         let columns = schema.columns.iter_mut().map(|column| (Some(column.id), &mut column.name));
         for (column, name) in columns.chain([(None, &mut schema.name)]) {
-            if let Some(new_name) = self.find_new_name(column) {
+            if let Some(new_name) = self.0.find_new_name(column) {
                 *name = new_name;
             }
         }
@@ -34,7 +38,7 @@ impl TableAlterations {
     /// Returns the operations of `segment` that may write a column whose drop has not seen them.
     pub(super) fn find_unseen_writes(&self, segment: &StoredSegment) -> SqlResult<RoaringBitmap> {
         let mut rows = RoaringBitmap::new();
-        for (&column, drop) in &self.dropped_columns {
+        for (&column, drop) in &self.0.dropped_columns {
             let index = segment.schema.find_column_by_id(column);
             if segment.has_operations()
                 && index.is_some_and(|index| !is_placeholder(&segment.schema, index))
@@ -76,7 +80,7 @@ impl TableAlterations {
             values.extend(assigned);
         }
         values.retain(|(index, _)| {
-            let drop = self.dropped_columns.get(&schema.columns[*index].id);
+            let drop = self.0.dropped_columns.get(&schema.columns[*index].id);
             drop.is_some_and(|drop| {
                 !drop.seen.contains_commit(commit) && !drop.commits.contains(&commit)
             })
@@ -97,7 +101,8 @@ impl TableAlterations {
         }
         let had_equal_values = conflict.lost_values == conflict.winning_values;
         let is_in_dropped_table = conflict.kind == ConflictKind::DroppedTable;
-        let is_dropped = |index: usize| match self.dropped_columns.get(&schema.columns[index].id) {
+        let is_dropped = |index: usize| match self.0.dropped_columns.get(&schema.columns[index].id)
+        {
             Some(drop) => {
                 is_in_dropped_table
                     || !drop.seen.contains_commit(commit)
@@ -119,7 +124,7 @@ impl TableAlterations {
         mut schema: Arc<TableSchema>,
         conflict: &mut ReplayConflict,
     ) -> Arc<TableSchema> {
-        if self.dropped_columns.is_empty() {
+        if self.0.dropped_columns.is_empty() {
             return schema;
         }
         let values = chain(&conflict.lost_values, &conflict.winning_values);
@@ -140,7 +145,7 @@ impl TableAlterations {
             }
             for &index in kept.iter().filter(|_| kept.len() > 1) {
                 let column = &mut Arc::make_mut(&mut schema).columns[index];
-                if self.dropped_columns.contains_key(&column.id) {
+                if self.0.dropped_columns.contains_key(&column.id) {
                     column.name = format!("{}_dropped_{}", column.name, column.id);
                 }
             }

@@ -9,20 +9,21 @@ use std::collections::BTreeSet;
 use std::sync::{Arc, LazyLock};
 
 use itertools::Itertools;
+use rumordb_catalog::build_internal_schema;
 use rumordb_types::hash::hash_key;
 use rumordb_types::{
     ColumnType, Distribution, Mutation, MutationBody, Operation, PartitionId, SqlError, SqlResult,
-    TableId, TableSchema, Value, VersionVector,
+    TableSchema, Value, VersionVector,
 };
 
 use super::search::ConflictVisitor;
 use super::{Conflict, ConflictFilter, build_deletion_row, parse_conflict_id};
-use crate::catalog::build_internal_schema;
 use crate::encoding::{decode_value, encode_value};
 use crate::replica::Replica;
 use crate::storage::Storage;
 
-pub(crate) const ARCHIVE_TABLE_ID: TableId = TableId(5);
+pub(crate) use rumordb_catalog::ARCHIVE_TABLE_ID;
+
 /// The number of archived conflicts that are read together.
 const BATCH_CONFLICT_COUNT: usize = 256;
 /// The encoded size of the copies in one commit. It keeps the commit out of the bulk lane.

@@ -19,19 +19,21 @@ use std::collections::BTreeSet;
 use std::sync::{Arc, LazyLock};
 
 use itertools::Itertools;
+use rumordb_catalog::{CATALOG_TABLE_ID, Catalog, build_internal_schema};
 use rumordb_types::hash::{hash_key, invert_integer_hash};
 use rumordb_types::{
-    ColumnType, Distribution, HashRange, Mutation, MutationBody, Operation, Seals, SqlError,
-    SqlResult, SqlState, TableId, TableSchema, Value, VersionVector,
+    ColumnType, Distribution, HashRange, Mutation, MutationBody, Operation, Seals, SqlResult,
+    TableId, TableSchema, Value, VersionVector,
 };
-use serde::{Deserialize, Serialize};
 
 use self::search::{ConflictSearch, Scope};
-use crate::catalog::{CATALOG_TABLE_ID, Catalog, build_internal_schema};
 use crate::erasure::{InternalRows, SWEEPABLE_TABLE_IDS};
 use crate::operation::Key;
 use crate::replay::{ColumnValues, ConflictKind};
 use crate::replica::{Replica, Table};
+
+pub(crate) use rumordb_types::conflict::format_id;
+pub use rumordb_types::conflict::{Conflict, ConflictValue, parse_conflict_id};
 
 pub(crate) const DELETION_TABLE_ID: TableId = TableId(2);
 
@@ -46,37 +48,6 @@ static DELETION_SCHEMA: LazyLock<Arc<TableSchema>> = LazyLock::new(|| {
         distribution,
     )
 });
-
-/// A row of `system.conflicts`.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Conflict {
-    /// Equal on all replicas: 32 hexadecimal digits.
-    pub id: String,
-    /// The table's name.
-    pub table_name: String,
-    /// The primary key, column by column.
-    pub primary_key: Vec<ConflictValue>,
-    /// The cause.
-    pub kind: ConflictKind,
-    /// The values that were overwritten or not applied; of an increment, its amount. Empty if a
-    /// deletion lost.
-    pub lost_values: Vec<ConflictValue>,
-    /// The values that the row had afterwards. Empty if there was no row.
-    pub winning_values: Vec<ConflictValue>,
-}
-
-/// One column's value in a [`Conflict`].
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ConflictValue {
-    /// The column's name.
-    pub column_name: String,
-    /// The column's type.
-    pub column_type: ColumnType,
-    /// The value.
-    pub value: Value,
-    /// Whether a row from before the column was added has this value.
-    pub(crate) is_missing_value: bool,
-}
 
 /// Selects conflicts before their keys are replayed. The default selects all.
 #[derive(Default)]
@@ -257,20 +228,6 @@ fn name_values(schema: &TableSchema, values: ColumnValues) -> Vec<ConflictValue>
         }
     };
     values.into_iter().map(name_value).collect()
-}
-
-pub(crate) fn format_id(key_hash: u64, operations_hash: u64) -> String {
-    format!("{key_hash:016x}{operations_hash:016x}")
-}
-
-/// Returns the number whose digits are [`Conflict::id`].
-pub fn parse_conflict_id(id: &str) -> SqlResult<u128> {
-    u128::from_str_radix(id, 16).map_err(|_| {
-        SqlError::new(
-            SqlState::INVALID_TEXT_REPRESENTATION,
-            format!("invalid conflict id \"{id}\""),
-        )
-    })
 }
 
 /// Returns the row of the deletion table that deletes the conflict `id`.

@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use itertools::Itertools;
 use roaring::RoaringBitmap;
+use rumordb_catalog::{Catalog, RetiredGeneration};
 use rumordb_types::{CommitId, Seals, SqlResult, TableSchema, VersionVector};
 
 use super::late_rows::{LateRow, find_erased_row};
@@ -13,7 +14,7 @@ use super::operation_id::{OperationId, OperationNumbering, load_numberings};
 use super::skipped_writes::SkippedWrites;
 use super::upserts::{UpsertHistory, find_ignored_assignments};
 use super::{Conflict, ConflictFilter, format_id, hash_distribution_key, name_values};
-use crate::catalog::{Catalog, RetiredGeneration, TableAlterations};
+use crate::conflicts::altered_columns::AlteredColumns;
 use crate::encoding::hash_to_integer;
 use crate::expiry::{ExpiryState, KeyExpiries};
 use crate::keys::{
@@ -69,7 +70,7 @@ pub(super) struct ConflictSearch<'a> {
     cut: VersionVector,
     seals: &'a Seals,
     seen_by_drop: Option<&'a VersionVector>,
-    alterations: Option<&'a TableAlterations>,
+    alterations: Option<AlteredColumns<'a>>,
     /// The schema of `table` with the current names.
     renamed_schema: Arc<TableSchema>,
     /// The commits whose deletions erase operations.
@@ -114,7 +115,7 @@ impl<'a> ConflictSearch<'a> {
             Scope::UnseenRows(seen) => (seen_by_drop, late_writes) = (Some(seen), None),
         }
         let is_retired = matches!(scope, Scope::SeenRows(_));
-        let alterations = catalog.find_alterations(table.schema.id);
+        let alterations = catalog.find_alterations(table.schema.id).map(AlteredColumns);
         let renamed_schema =
             alterations.map_or(table.schema.clone(), |all| all.rename_schema(&table.schema));
         let expiries = &table.expiries;
@@ -164,7 +165,7 @@ impl<'a> ConflictSearch<'a> {
         let has_summaries = matches!(scope, Scope::Current)
             && !has_late_rows
             && expiries.is_empty()
-            && alterations.is_none_or(|all| all.dropped_columns.is_empty())
+            && alterations.is_none_or(|all| all.0.dropped_columns.is_empty())
             && valid == replica.vector
             && is_erasing.transpose()? != Some(true);
         Ok(Self {

@@ -16,6 +16,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use itertools::Itertools;
+use rumordb_catalog::Catalog;
 use rumordb_types::{Mutation, PartitionId, Seals, SqlResult, TableId, VersionVector};
 
 use super::archive::{ARCHIVE_TABLE_ID, commit_in_parts, visit_archived_conflicts};
@@ -25,7 +26,6 @@ use super::{
     Conflict, ConflictFilter, DELETION_TABLE_ID, build_conflict_deletion, omit_conflicts,
     parse_conflict_id, visit_derived_conflicts,
 };
-use crate::catalog::Catalog;
 use crate::erasure::{ErasureScope, InternalRows};
 use crate::replay::ConflictKind;
 use crate::replica::{Replica, Table, is_internal_table};

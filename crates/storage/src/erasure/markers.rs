@@ -16,6 +16,7 @@ use std::sync::{Arc, LazyLock};
 
 use itertools::Itertools;
 use roaring::RoaringBitmap;
+use rumordb_catalog::build_internal_schema;
 use rumordb_types::hash::invert_integer_hash;
 use rumordb_types::{
     ColumnType, CommitId, Distribution, Mutation, MutationBody, Operation, SqlError, SqlResult,
@@ -23,7 +24,6 @@ use rumordb_types::{
 };
 
 use super::{Deletions, ErasureScope};
-use crate::catalog::build_internal_schema;
 use crate::conflicts::hash_distribution_key;
 use crate::encoding::hash_to_integer;
 use crate::keys::{BatchSizer, KeyBatch, MAX_KEY_BATCH_SIZE, OperationFilter, visit_operations};

@@ -20,23 +20,24 @@ use std::borrow::Cow;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
+use rumordb_catalog::{build_entry_mutation, build_entry_schema};
 use rumordb_types::{
     CommitId, HybridTimestamp, Mutation, SqlError, SqlResult, TableId, TableSchema, Value,
     VersionVector,
 };
 
-pub(crate) use self::internal_rows::{InternalRows, SWEEPABLE_TABLE_IDS};
-pub(crate) use self::markers::{MARKER_TABLE_ID, REPLICATED_MARKER_TABLE_ID};
-pub(crate) use self::removal::Rewrite;
 use self::rule::ErasedRange;
-pub(crate) use self::rule::{Deletions, ErasureScope};
-use crate::catalog::{build_entry_mutation, build_entry_schema};
 use crate::conflicts::DELETION_TABLE_ID;
 use crate::conflicts::archive::ARCHIVE_TABLE_ID;
 use crate::encoding::decode_extended_value;
 use crate::replica::{Replica, Table, visit_operations};
 use crate::storage::Storage;
 use crate::stored_segment::{SegmentKind, StoredSegment};
+
+pub(crate) use self::internal_rows::{InternalRows, SWEEPABLE_TABLE_IDS};
+pub(crate) use self::markers::{MARKER_TABLE_ID, REPLICATED_MARKER_TABLE_ID};
+pub(crate) use self::removal::Rewrite;
+pub(crate) use self::rule::{Deletions, ErasureScope};
 
 pub(crate) const ERASURE_TABLE_ID: TableId = TableId(4);
 

@@ -8,10 +8,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use itertools::Itertools;
+use rumordb_catalog::{CatalogTable, build_entry_mutation};
 use rumordb_types::{ColumnDefinition, ColumnId, CommitId, Mutation, VersionVector};
 
 use super::{EXPIRY_SCHEMA, Expiry, ExpiryEntry, ExpiryRule};
-use crate::catalog::{CatalogTable, build_entry_mutation};
 use crate::storage::Storage;
 
 /// The bounds of a set of expiries.

@@ -22,21 +22,22 @@ use std::borrow::Cow;
 use std::ops::Range;
 use std::sync::{Arc, LazyLock};
 
-pub(crate) use classification::KeyExpiries;
 use itertools::Itertools;
-pub use planning::{ExpiryRound, ExpirySummary, TimeProbe, TimeReport};
-pub use purging::UnpurgedExpiries;
-pub(crate) use reclamation::{Reclamation, Release, ReleaseTimes, SegmentChecks};
-pub(crate) use rule::{ExpirySet, ExpiryState};
+use rumordb_catalog::{build_entry_schema, parse_entry_row};
 use rumordb_types::{
     ColumnDefinition, CommitId, HybridTimestamp, SqlError, SqlResult, SqlState, TableId,
     TableSchema, VersionVector,
 };
 use serde::{Deserialize, Deserializer, Serialize};
 
-use crate::catalog::{build_entry_schema, parse_entry_row};
 use crate::replica::{Replica, Table, visit_operations};
 use crate::stored_segment::StoredSegment;
+
+pub(crate) use classification::KeyExpiries;
+pub use planning::{ExpiryRound, ExpirySummary, TimeProbe, TimeReport};
+pub use purging::UnpurgedExpiries;
+pub(crate) use reclamation::{Reclamation, Release, ReleaseTimes, SegmentChecks};
+pub(crate) use rule::{ExpirySet, ExpiryState};
 
 pub(crate) const EXPIRY_TABLE_ID: TableId = TableId(3);
 /// Identify the refusal of a cut, also within the message of an error that it has caused.

@@ -8,6 +8,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use itertools::Itertools;
+use rumordb_catalog::{CatalogTable, build_entry_mutation};
 use rumordb_types::{
     ColumnDefinition, ColumnType, CommitId, Mutation, SqlResult, TableId, VersionVector,
 };
@@ -16,7 +17,6 @@ use serde::{Deserialize, Serialize};
 use super::bounds::Bounds;
 use super::rows::split_rows;
 use super::{EXPIRY_SCHEMA, Expiry, ExpiryEntry, ExpiryRule};
-use crate::catalog::{CatalogTable, build_entry_mutation};
 use crate::storage::Storage;
 use crate::stored_segment::SegmentKind;
 

@@ -7,11 +7,11 @@
 use std::sync::Arc;
 
 use itertools::Itertools;
+use rumordb_catalog::build_internal_schema;
 use rumordb_types::error::build_corruption_error;
 use rumordb_types::{ColumnType, Distribution, SqlResult, TableSchema, Value};
 
 use super::{KeySummary, OperationReference, PrefixSummary};
-use crate::catalog::build_internal_schema;
 use crate::encoding::{append_encoding, decode_value};
 use crate::keys::{KeyBatch, RowAddress};
 use crate::operation::{Key, Row, measure_values};

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use itertools::Itertools;
+use rumordb_catalog::{ColumnSpecification, TableDefinition};
 use rumordb_storage::*;
 use rumordb_types::*;
 

@@ -4,6 +4,10 @@ use std::sync::Arc;
 
 use itertools::Itertools;
 use rand::prelude::{IndexedRandom, IteratorRandom, RngExt, SeedableRng, StdRng};
+use rumordb_catalog::{
+    Alteration, CatalogView, IndexDefinition, NewRelation, PUBLIC_SCHEMA, RelationName,
+    TableChanges, TableDefinition, ViewQuery,
+};
 use rumordb_storage::*;
 use rumordb_types::*;
 

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use itertools::Itertools;
+use rumordb_catalog::{RetentionPeriod, RetentionPolicy};
 use rumordb_storage::*;
 use rumordb_types::*;
 

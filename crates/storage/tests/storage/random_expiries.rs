@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use itertools::Itertools;
 use rand::prelude::{IndexedRandom, RngExt, SeedableRng, SliceRandom, StdRng};
+use rumordb_catalog::RetentionPeriod;
 use rumordb_storage::*;
 use rumordb_types::*;
 

@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use itertools::Itertools;
 use rand::prelude::{IndexedRandom, RngExt, SeedableRng, SliceRandom, StdRng};
+use rumordb_catalog::TableDefinition;
 use rumordb_storage::*;
 use rumordb_types::hash::hash_key;
 use rumordb_types::*;

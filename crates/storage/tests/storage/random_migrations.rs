@@ -2,6 +2,9 @@
 
 use itertools::Itertools;
 use rand::prelude::{IndexedRandom, IteratorRandom, RngExt, SeedableRng, StdRng};
+use rumordb_catalog::{
+    Alteration, ColumnSpecification, PUBLIC_SCHEMA, RelationName, TableDefinition,
+};
 use rumordb_storage::*;
 use rumordb_types::*;
 

@@ -5,6 +5,10 @@ use std::sync::Arc;
 
 use itertools::Itertools;
 use rand::prelude::{IteratorRandom, RngExt, SeedableRng, StdRng};
+use rumordb_catalog::{
+    Alteration, CatalogChange, PUBLIC_SCHEMA, RelationName, bind_ddl_to_statement,
+    build_generation_purge,
+};
 use rumordb_storage::*;
 use rumordb_types::*;
 

@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use arrow::array::RecordBatch;
 use itertools::Itertools;
+use rumordb_catalog::{ColumnSpecification, TableDefinition};
 use rumordb_filesystem::FileSystem;
 use rumordb_storage::*;
 use rumordb_types::array::{build_array, read_value};

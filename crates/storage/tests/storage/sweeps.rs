@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use rumordb_catalog::build_generation_purge;
 use rumordb_filesystem::FileSystem;
 use rumordb_storage::*;
 use rumordb_types::*;

@@ -9,13 +9,12 @@ use std::time::Duration;
 
 use rand::RngExt;
 use rand::seq::IndexedRandom;
+use rumordb_catalog::{ColumnSpecification, RetentionPeriod, RetentionPolicy};
 use rumordb_replication::protocol::{Request, RequestId, Response};
 use rumordb_replication::{
     CommitRequest, ConfirmationRequest, NodeState, PreparedCommit, ReadPlan,
 };
-use rumordb_storage::{
-    Catalog, ColumnSpecification, RetentionPeriod, RetentionPolicy, Storage, UnpurgedExpiries,
-};
+use rumordb_storage::{Catalog, Storage, UnpurgedExpiries};
 use rumordb_types::{
     Clock, ColumnType, CommitId, Cut, Mutation, MutationBody, NodeId, Operation, TableSchema, Value,
 };

@@ -8,6 +8,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use itertools::Itertools;
+use rumordb_catalog::build_sweep;
 use rumordb_types::{
     CommitId, Mutation, PartitionId, Seals, SqlResult, TableId, TableSchema, UpsertBranch,
     VersionVector,
@@ -15,7 +16,6 @@ use rumordb_types::{
 use serde::{Deserialize, Serialize};
 
 use super::{CONFLICT_BYTE_COUNT, ConflictSearch, ConflictVisitor, KEY_CONFLICT_BYTE_COUNT, Scope};
-use crate::catalog::build_sweep;
 use crate::conflicts::archive::{ARCHIVE_TABLE_ID, commit_in_parts};
 use crate::conflicts::operation_id::load_numberings;
 use crate::conflicts::sweep::SweepPreparation;

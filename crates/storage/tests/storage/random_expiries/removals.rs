@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use rand::prelude::{RngExt, StdRng};
+use rumordb_catalog::{RetiredGeneration, build_generation_purge};
 use rumordb_storage::*;
 use rumordb_types::*;
 

@@ -1,0 +1,84 @@
+//! The background work that destroys data which statements have only hidden.
+//!
+//! `expiry` commits the expiries of retention policies, and lets storage discard the rows that no
+//! transaction reads. `purge` runs the purges of expired rows, of the `recycle_bin` and of deleted
+//! values (`erasure`), each at a frontier that all members have confirmed. `full_disk` fetches the DDL
+//! that can free a full disk. `remote` has the requests with which nodes coordinate all this.
+//!
+//! A transaction holds [`Maintenance::pin_cuts`] while it reads. `VACUUM` and `PURGE` call
+//! [`erase_deleted_values`] and [`purge_generations`], and wait for the result.
+
+mod conflict_copies;
+mod erasure;
+mod expiry;
+mod full_disk;
+mod purge;
+mod recycle_bin;
+mod remote;
+mod upgrade_scrub;
+
+use std::sync::Arc;
+
+pub use erasure::{erase_deleted_values, wait_for_acknowledged_commits};
+pub use expiry::is_first_node;
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::registry::Registry;
+pub use purge::{ForceReason, Urgency};
+pub use recycle_bin::purge_generations;
+pub use remote::{fetch_catalog_entries, fetch_peer_catalog, request_void_discard};
+use rumordb_replication::Replication;
+use rumordb_types::VersionVector;
+pub use upgrade_scrub::scrub_legacy_upserts;
+
+use self::erasure::LogRetirement;
+use self::erasure::preparation::ErasureSchedule;
+use self::expiry::CutPins;
+
+/// The maintenance state of one node.
+pub struct Maintenance {
+    replication: Arc<Replication>,
+    cut_pins: CutPins,
+    log_retirement: LogRetirement,
+    erasure_schedule: ErasureSchedule,
+    forced_purges: Counter,
+}
+
+impl Maintenance {
+    /// Starts to answer the maintenance requests of other nodes.
+    pub fn start(replication: Arc<Replication>) -> Arc<Self> {
+        let maintenance = Arc::new(Self {
+            replication,
+            cut_pins: CutPins::default(),
+            log_retirement: LogRetirement::default(),
+            erasure_schedule: ErasureSchedule::default(),
+            forced_purges: Counter::default(),
+        });
+        remote::register_service(&maintenance);
+        maintenance
+    }
+
+    /// Returns the periodic tasks, which the caller spawns. Each runs until it is cancelled.
+    pub fn build_tasks(self: &Arc<Self>) -> Vec<BoxFuture<'static, ()>> {
+        vec![
+            full_disk::run_full_disk_rounds(self.replication.clone()).boxed(),
+            expiry::run_expiry_rounds(self.clone()).boxed(),
+            purge::run_purge_rounds(self.clone()).boxed(),
+        ]
+    }
+
+    /// Keeps every cut that is chosen from now on readable, until the result is dropped.
+    pub fn pin_cuts(&self) -> Arc<VersionVector> {
+        self.cut_pins.pin_cuts()
+    }
+
+    /// Adds the counter of forced purges to `registry`.
+    pub fn register_metrics(&self, registry: &mut Registry) {
+        registry.register(
+            "forced_purges",
+            "Purges that this node has committed without the confirmation of a member",
+            self.forced_purges.clone(),
+        );
+    }
+}

@@ -1,0 +1,282 @@
+//! Executes the DDL that changes an existing table. None of it reads or rewrites rows.
+
+use itertools::Itertools;
+use rumordb_catalog::{
+    Alteration, CatalogTable, ColumnSpecification, IndexDefinition, RelationName,
+};
+use rumordb_transaction::TableUse;
+use rumordb_types::{SqlError, SqlResult, SqlState, Value};
+
+use super::Session;
+use super::ddl::check_kind;
+use super::token_catalog::DdlKind;
+use crate::limits::MAX_MISSING_VALUE_BYTES;
+use crate::parser::Persistence;
+use crate::parser::syntax::TableName;
+use crate::plan::ddl::{ActionPlan, AlterPlan, CreateIndexPlan, check_column_count};
+use crate::plan::refuse_features;
+use crate::values::{find_column_id, find_visible_column, format_value, list_visible_columns};
+
+const VIEW_OPTIONS: [&str; 3] = ["check_option", "security_barrier", "security_invoker"];
+
+impl Session {
+    pub(super) async fn alter_relation(&mut self, plan: &AlterPlan) -> SqlResult<()> {
+        let concerns_rows = |action: &ActionPlan| {
+            matches!(action, ActionPlan::SetParameters(_) | ActionPlan::DropColumn { .. })
+        };
+        let is_rename = |action: &ActionPlan| {
+            matches!(action, ActionPlan::Rename(_) | ActionPlan::SetSchema(_))
+        };
+        if plan.actions.iter().any(concerns_rows) {
+            self.join_visible_rows(&[plan.name.to_string()]).await?;
+        } else if plan.actions.iter().any(is_rename) {
+            // The writes that a rename has not seen are late, and no removal loses them. So this is optional.
+            match self.join_visible_rows(&[plan.name.to_string()]).await {
+                Err(error) if error.state == SqlState::DATA_UNAVAILABLE => {}
+                result => result?,
+            }
+        }
+        for action in &plan.actions {
+            let table = self.get_name_scope().get_relation(&plan.name);
+            let Some(table) = self.skip_error(table, plan.if_exists, SqlState::UNDEFINED_TABLE)?
+            else {
+                break;
+            };
+            plan.is_view.map_or(Ok(()), |is_view| check_kind(&table, is_view))?;
+            self.require_ownership(&table)?;
+            self.execute_action(&table, action).await?;
+        }
+        Ok(())
+    }
+
+    async fn execute_action(&mut self, table: &CatalogTable, action: &ActionPlan) -> SqlResult<()> {
+        let find_id = |name: &String| find_column_id(&table.schema, name);
+        let alteration = match action {
+            ActionPlan::Rename(name) => {
+                return self.rename_relation(table, &table.sql_name.schema, name);
+            }
+            ActionPlan::SetSchema(schema) if *schema == table.sql_name.schema => return Ok(()),
+            ActionPlan::SetSchema(schema) => {
+                return self.rename_relation(table, schema, &table.sql_name.name);
+            }
+            ActionPlan::SetOwner(name) => Alteration::SetOwner(self.resolve_new_owner(name)?),
+            ActionPlan::SetComment(column, text) => {
+                Alteration::SetComment(column.as_ref().map(find_id).transpose()?, text.clone())
+            }
+            ActionPlan::RenameColumn(..) | ActionPlan::SetDefault(..) if table.view.is_some() => {
+                return Err(SqlError::unsupported("a change of a column of a view"));
+            }
+            ActionPlan::SetParameters(options)
+                if table.view.is_some()
+                    && options.iter().all(|(name, _)| VIEW_OPTIONS.contains(&name.as_str())) =>
+            {
+                return Err(SqlError::unsupported("a change of the options of a view"));
+            }
+            _ if table.view.is_some() => return check_kind(table, false),
+            ActionPlan::SetParameters(parameters) => {
+                return self.set_storage_parameters(table, parameters);
+            }
+            ActionPlan::AddColumn { column, if_not_exists } => {
+                return self.add_column(table, column, *if_not_exists).await;
+            }
+            ActionPlan::DropColumn { name, if_exists, is_cascading } => {
+                return self.drop_column(table, name, *if_exists, *is_cascading).await;
+            }
+            ActionPlan::RenameColumn(name, new_name) => {
+                Alteration::RenameColumn(find_id(name)?, new_name.clone())
+            }
+            ActionPlan::SetType(name, column_type) => {
+                Alteration::WidenColumn(find_id(name)?, *column_type)
+            }
+            ActionPlan::SetDefault(name, default) => {
+                let column =
+                    table.definition.columns[find_visible_column(&table.schema, name)?].clone();
+                let column = ColumnSpecification { default: default.clone(), ..column };
+                self.evaluate_default(&column).await?;
+                Alteration::SetDefault(
+                    find_id(name)?,
+                    self.add_offsets_to_default(column).await?.default,
+                )
+            }
+        };
+        self.apply_alteration(table, alteration)
+    }
+
+    pub(super) fn apply_alteration(
+        &mut self,
+        table: &CatalogTable,
+        alteration: Alteration,
+    ) -> SqlResult<()> {
+        self.change_catalog(|catalog| catalog.build_alteration_mutation(table, alteration))
+    }
+
+    /// If the statement `may_skip`, as with `IF EXISTS`, turns an error with `state` into a notice.
+    pub(super) fn skip_error<T>(
+        &mut self,
+        result: SqlResult<T>,
+        may_skip: bool,
+        state: SqlState,
+    ) -> SqlResult<Option<T>> {
+        match result {
+            Err(error) if may_skip && error.state == state => {
+                self.add_notice(format!("{error}, skipping"));
+                Ok(None)
+            }
+            result => result.map(Some),
+        }
+    }
+
+    /// Calls `table` `schema.name`. Its indexes move to that schema too.
+    fn rename_relation(&mut self, table: &CatalogTable, schema: &str, name: &str) -> SqlResult<()> {
+        let name = TableName { schema: Some(schema.to_owned()), name: name.to_owned() };
+        let name = self.resolve_new_name(&name, Persistence::Permanent)?;
+        let is_temporary = self.temporary_schema.as_ref() == Some(&name.schema);
+        refuse_features(&[(
+            is_temporary != table.is_temporary(),
+            "a move into or out of a temporary schema",
+        )])?;
+        self.check_name_is_free(&name.to_string(), false)?;
+        for index in table.indexes.iter().filter(|_| name.schema != table.sql_name.schema) {
+            let index_name = RelationName::from_full_name(&table.sql_name.schema, &index.name).name;
+            self.check_full_name(&RelationName::new(schema, &index_name))?;
+            let moved = IndexDefinition {
+                name: RelationName::new(schema, index_name).to_string(),
+                ..index.clone()
+            };
+            self.check_name_is_free(&moved.name, false)?;
+            self.set_index(table, index.clone(), false)?;
+            self.set_index(table, moved, true)?;
+        }
+        let is_replacement = self.get_committed_catalog().find_table(&name.to_string()).is_some()
+            || self.ddl_history.list_dropped_names().contains(&name.to_string());
+        self.record_ddl_target(
+            table,
+            if is_replacement { TableUse::Replacement } else { TableUse::Rename },
+        );
+        self.apply_alteration(table, Alteration::Rename(name))
+    }
+
+    async fn add_column(
+        &mut self,
+        table: &CatalogTable,
+        column: &ColumnSpecification,
+        if_not_exists: bool,
+    ) -> SqlResult<()> {
+        let missing_value = self.evaluate_missing_value(column).await?;
+        let column = self
+            .add_offsets_to_default(ColumnSpecification { missing_value, ..column.clone() })
+            .await?;
+        let result = self.change_catalog(|catalog| {
+            let change = catalog.build_add_column_mutation(table, column)?;
+            check_column_count(list_visible_columns(&table.schema).len()).map(|()| change)
+        });
+        self.skip_error(result, if_not_exists, SqlState::DUPLICATE_COLUMN)?;
+        self.join_token(&table.creation);
+        Ok(())
+    }
+
+    async fn drop_column(
+        &mut self,
+        table: &CatalogTable,
+        name: &str,
+        if_exists: bool,
+        is_cascading: bool,
+    ) -> SqlResult<()> {
+        let column = find_column_id(&table.schema, name);
+        let Some(column) = self.skip_error(column, if_exists, SqlState::UNDEFINED_COLUMN)? else {
+            return Ok(());
+        };
+        self.apply_alteration(table, Alteration::DropColumn(column))?;
+        let views = self.list_views_with_dropped_column(&table.name).await?;
+        let object = format!("column \"{name}\" of table \"{}\"", table.name);
+        views.iter().try_for_each(|view| self.cascade_to_view(&object, view, is_cascading))?;
+        self.drop_with_dependents(views, true)
+    }
+
+    /// Records the index, for the tools that create and reflect one. No result depends on it.
+    pub(super) fn create_index(&mut self, plan: &CreateIndexPlan) -> SqlResult<()> {
+        let table = self.find_target_table(&plan.table_name)?;
+        self.require_ownership(&table)?;
+        let name = RelationName::new(&table.sql_name.schema, &plan.name);
+        let name = self.check_full_name(&name).map(|()| name.to_string())?;
+        let find_id = |name: &String| find_column_id(&table.schema, name);
+        let columns = plan.column_names.iter().map(find_id).collect::<SqlResult<_>>()?;
+        if !self.check_name_is_free(&name, plan.if_not_exists)? {
+            return Ok(());
+        }
+        self.add_notice(format!(
+            "index \"{}\" is recorded in the catalog, but not built: it makes no query faster",
+            plan.name
+        ));
+        self.set_index(&table, IndexDefinition { name, columns }, true)
+    }
+
+    /// Creates `index`, or else drops it.
+    fn set_index(
+        &mut self,
+        table: &CatalogTable,
+        index: IndexDefinition,
+        exists: bool,
+    ) -> SqlResult<()> {
+        // The timestamp of the token exceeds the versions in the entries that it omits.
+        let min_version = match self.check_catalog_is_complete(DdlKind::Relation) {
+            Ok(()) => 0,
+            Err(_) => self.token.timestamp.0,
+        };
+        self.change_catalog(|catalog| {
+            Ok(catalog.build_index_mutation_with_min_version(table, index, exists, min_version))
+        })
+    }
+
+    pub(super) fn drop_indexes(&mut self, names: &[TableName], if_exists: bool) -> SqlResult<()> {
+        for name in names {
+            let message = format!("index \"{name}\" does not exist");
+            let name_scope = self.get_name_scope();
+            let mut full_names = name_scope
+                .list_candidate_schemas(name)
+                .map(|schema| RelationName::new(schema, &name.name).to_string());
+            match full_names.find_map(|name| {
+                Some((name_scope.catalog.find_indexed_table(&name)?.clone(), name))
+            }) {
+                Some((table, name)) => {
+                    self.require_ownership(&table)?;
+                    let index = IndexDefinition { name, columns: Vec::new() };
+                    self.set_index(&table, index, false)?;
+                }
+                None if let Err(error) = self.check_catalog_is_complete(DdlKind::Relation) => {
+                    return Err(error);
+                }
+                None if if_exists => self.add_notice(format!("{message}, skipping")),
+                None => return Err(SqlError::new(SqlState::UNDEFINED_OBJECT, message)),
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the value of the added `column` in existing rows, and in those from nodes that do not
+    /// know it yet.
+    async fn evaluate_missing_value(&mut self, column: &ColumnSpecification) -> SqlResult<Value> {
+        let (state, problem) = match self.evaluate_default(column).await? {
+            None => (
+                SqlState::FEATURE_NOT_SUPPORTED,
+                "a volatile default is not supported: it would rewrite every row".to_owned(),
+            ),
+            Some(Value::Null) if !column.is_nullable => (
+                SqlState::FEATURE_NOT_SUPPORTED,
+                "NOT NULL and no default is not supported: nodes that do not know the column yet \
+                 write rows without it"
+                    .to_owned(),
+            ),
+            Some(value)
+                if format_value(column.column_type, &value).len() > MAX_MISSING_VALUE_BYTES =>
+            {
+                (
+                    SqlState::PROGRAM_LIMIT_EXCEEDED,
+                    format!("a default exceeds the limit of {MAX_MISSING_VALUE_BYTES} bytes"),
+                )
+            }
+            Some(value) => return Ok(value),
+        };
+        Err(SqlError::new(state, format!("ADD COLUMN \"{}\" with {problem}", column.name)))
+    }
+}

@@ -1,0 +1,336 @@
+//! The state of one connection, and the execution of its statements.
+
+mod activity;
+mod alteration;
+mod authorization;
+mod backup;
+mod bulk;
+mod catalog;
+mod catalog_limits;
+mod check;
+mod conflict_deletion;
+mod control;
+mod copy_update;
+mod cursor;
+mod cut;
+mod cut_retry;
+mod ddl;
+mod ddl_order;
+mod defaults;
+mod first_catalog;
+mod identity;
+mod insert;
+mod key_list;
+mod memory;
+mod missing_ddl;
+mod modify;
+mod outcome;
+mod parquet_export;
+mod preparation;
+mod read;
+mod read_tracking;
+mod recycle_bin;
+mod regressed_rows;
+mod replaced_tables;
+mod restore;
+mod retention;
+mod roles;
+mod row_size;
+mod scan_conditions;
+mod scan_results;
+mod schemas;
+mod search_path;
+mod settings;
+mod skipped_writes;
+mod statement_memory;
+mod temporary;
+mod token_catalog;
+mod transaction;
+mod transaction_catalog;
+mod vacuum;
+mod vacuum_full;
+mod views;
+mod write_summary;
+
+use std::collections::BTreeMap;
+use std::net::IpAddr;
+use std::sync::Arc;
+use std::time::Instant;
+
+use chrono::{DateTime, Utc};
+use rumordb_catalog::{Catalog, CatalogTable};
+use rumordb_query::QueryUsage;
+use rumordb_transaction::{DdlHistory, ReadSet, Transaction};
+use rumordb_types::hash::hash_bytes;
+use rumordb_types::{ClientId, CommitId, Cut, Layout, SqlResult, SqlState, VersionVector};
+
+use self::activity::ActivityReporter;
+use self::cut::Freshness;
+use self::identity::ScopedClient;
+use self::missing_ddl::MissingDdl;
+use self::read_tracking::SessionClock;
+use self::search_path::CachedSearchPath;
+use self::token_catalog::TokenCatalog;
+use self::transaction::{ScopedSettings, TransactionScope};
+use crate::node::Node;
+use crate::parser::syntax::build_undefined_parameter_error;
+use crate::parser::{BackupCall, ControlStatement};
+use crate::plan::{Bindings, InsertSource, Plan, PlanKind};
+use crate::principal::Principal;
+use crate::system::cancel_abandoned_queries;
+use crate::values::Argument;
+
+pub use backup::describe_backup_call;
+pub use control::describe_show;
+pub use outcome::{BatchStream, Notice, Outcome, RowSource, Rows};
+pub use preparation::{PreparedStatement, UnparsedStatement};
+pub use settings::Settings;
+pub use statement_memory::{MemoryShare, StatementMemory};
+pub use temporary::{TemporarySchemas, run_temporary_table_cleanup};
+pub use transaction::BlockState;
+
+/// The values of a statement's parameters, which its work on other threads shares.
+type Arguments = Arc<Vec<Argument>>;
+
+/// One client's token, settings and open transaction.
+pub struct Session {
+    node: Arc<Node>,
+    principal: Principal,
+    activity: ActivityReporter,
+    /// The identity by role and source address, unless the session has set a token.
+    client: Option<ClientId>,
+    scoped_client: ScopedClient,
+    /// What the session has written or read.
+    token: Cut,
+    token_catalog: TokenCatalog,
+    missing_ddl: MissingDdl,
+    ddl_history: DdlHistory,
+    freshness: Freshness,
+    /// The catalog that the current statement was planned on.
+    statement_catalog: Arc<Catalog>,
+    cached_search_path: CachedSearchPath,
+    /// The name of the schema of its temporary tables, once it has created one.
+    temporary_schema: Option<String>,
+    settings: ScopedSettings,
+    /// The settings after the start-up message, to which `RESET` returns.
+    initial_settings: Arc<Settings>,
+    transaction: Transaction,
+    scope: TransactionScope,
+    read_set: ReadSet,
+    /// The arrival of the latest message from the client.
+    message_time: DateTime<Utc>,
+    notices: Vec<Notice>,
+    last_cut: Option<VersionVector>,
+    last_usage: Option<QueryUsage>,
+    /// The layout of the session's last backup. The reference keeps its replicas.
+    backup_layout: Option<Arc<Layout>>,
+}
+
+impl Session {
+    /// Starts the session of the client at `address`, with the `parameters` of its start-up message.
+    pub fn start(
+        node: Arc<Node>,
+        principal: Principal,
+        address: IpAddr,
+        parameters: BTreeMap<String, String>,
+    ) -> SqlResult<Self> {
+        let user = parameters.get("user").cloned().unwrap_or_default();
+        let identity = format!("{user}\0{}", address.to_canonical());
+        let client = Some(ClientId(hash_bytes(identity.as_bytes())));
+        let settings = Arc::new(Settings::new(user));
+        let mut session = Self {
+            activity: ActivityReporter::new(node.clone(), &principal, address, settings.clone()),
+            node,
+            principal,
+            client,
+            scoped_client: ScopedClient::new(client),
+            token: Cut::default(),
+            token_catalog: TokenCatalog::default(),
+            missing_ddl: MissingDdl::default(),
+            ddl_history: DdlHistory::default(),
+            freshness: Freshness::default(),
+            statement_catalog: Arc::default(),
+            cached_search_path: CachedSearchPath::default(),
+            temporary_schema: None,
+            settings: ScopedSettings::new(settings.clone()),
+            initial_settings: settings,
+            transaction: Transaction::default(),
+            scope: TransactionScope::default(),
+            read_set: ReadSet::new(Arc::new(SessionClock(Instant::now()))),
+            message_time: DateTime::UNIX_EPOCH,
+            notices: Vec::new(),
+            last_cut: None,
+            last_usage: None,
+            backup_layout: None,
+        };
+        session.apply_startup_parameters(parameters)?;
+        session.scoped_client = ScopedClient::new(session.client);
+        Ok(session)
+    }
+
+    /// Executes `statement`, which does not start or end a transaction, up to its first row.
+    ///
+    /// DML buffers its writes as its last step. DDL that fails can have some, until the rollback.
+    pub async fn execute_statement(
+        &mut self,
+        statement: &PreparedStatement,
+        arguments: Vec<Argument>,
+    ) -> SqlResult<Outcome> {
+        self.check_transaction_is_usable()?;
+        if !statement.observes_commits() {
+            self.end_local_client();
+        }
+        self.freshness.start_statement();
+        self.missing_ddl.unanswered_nodes = None;
+        if let Some((_, reads_rows)) = find_write_target(&statement.get_plan().kind) {
+            self.node.replication.check_serving()?;
+            self.pin_cuts();
+            self.fetch_ddl_before_write(reads_rows).await?;
+        }
+        let arguments = Arc::new(arguments);
+        let mut retry = self.start_cut_retry();
+        loop {
+            let plan = self.get_current_plan(statement).await?;
+            if needs_serving_node(&plan.kind) {
+                self.node.replication.check_serving()?;
+            }
+            let mutation_count = self.transaction.writes.get_mutation_count();
+            match self.execute_plan(&plan, &arguments).await {
+                // DDL that has changed the catalog would conflict with itself in a second attempt.
+                result if self.transaction.writes.get_mutation_count() > mutation_count => {
+                    return result;
+                }
+                Err(error)
+                    if self
+                        .is_resolved_by_newer_catalog(&error, &plan.name_scope.catalog)
+                        .await? => {}
+                // A failed `FETCH` has closed its cursor, so only the client can start that again.
+                Err(error)
+                    if error.state == SqlState::OUT_OF_MEMORY
+                        && Box::pin(cancel_abandoned_queries(&self.node.replication)).await
+                        && !matches!(plan.kind, PlanKind::Fetch(_)) => {}
+                Err(error) if Box::pin(self.advance_cut(&error, &mut retry)).await => {}
+                Err(error) => return Err(self.finish_cut_retry(error, retry)),
+                result => return result,
+            }
+        }
+    }
+
+    /// Returns the node that the session runs on.
+    pub fn get_node(&self) -> &Node {
+        &self.node
+    }
+
+    /// Returns the id of the session's last commit.
+    pub fn get_last_commit(&self) -> Option<CommitId> {
+        self.read_set.get_last_commit()
+    }
+
+    /// Returns the settings in effect.
+    pub fn get_settings(&self) -> &Arc<Settings> {
+        &self.settings.current
+    }
+
+    /// Removes and returns the notices that the client has not received.
+    pub fn take_notices(&mut self) -> Vec<Notice> {
+        self.notices.retain(|notice| self.settings.current.allows_message(notice.is_warning()));
+        std::mem::take(&mut self.notices)
+    }
+
+    async fn execute_plan(&mut self, plan: &Plan, arguments: &Arguments) -> SqlResult<Outcome> {
+        self.authorize_plan(&plan.kind)?;
+        // The constants of a write follow its arguments, so a missing one must not be looked up.
+        if matches!(plan.kind, PlanKind::Insert(_) | PlanKind::Modify(_))
+            && plan.parameter_count > arguments.len()
+        {
+            return Err(build_undefined_parameter_error(&format!("${}", plan.parameter_count)));
+        }
+        if let Some((table, _)) = find_write_target(&plan.kind) {
+            self.check_write_target(table).await?;
+        }
+        self.scope.has_query |=
+            !matches!(plan.kind, PlanKind::Empty | PlanKind::Transaction(_) | PlanKind::Control(_));
+        let mutation_count = self.transaction.writes.get_mutation_count();
+        self.record_statement_start(&plan.kind);
+        match &plan.kind {
+            PlanKind::Empty | PlanKind::Transaction(_) => Ok(Outcome::Completed(String::new())),
+            PlanKind::Control(statement) => Box::pin(self.execute_control(statement)).await,
+            PlanKind::Ddl(plan) => Box::pin(self.execute_ddl(plan, arguments)).await,
+            PlanKind::Query(query, lookup) => {
+                Box::pin(self.execute_query(query, lookup.as_ref(), arguments)).await
+            }
+            PlanKind::Insert(insert) => {
+                let outcome = self.execute_insert(insert, arguments).await?;
+                self.record_statement_write(&plan.kind, mutation_count);
+                Ok(outcome)
+            }
+            PlanKind::Modify(modify) => {
+                let outcome = Box::pin(self.execute_modify(modify, arguments)).await?;
+                self.record_statement_write(&plan.kind, mutation_count);
+                self.record_cleanup(modify, mutation_count);
+                Ok(outcome)
+            }
+            PlanKind::DeleteConflicts(query) => {
+                Box::pin(self.delete_conflicts(query, arguments)).await
+            }
+            PlanKind::CancelQueries(query) => Box::pin(self.cancel_queries(query, arguments)).await,
+            PlanKind::DeclareCursor(name, query) => {
+                Box::pin(self.declare_cursor(name, query, arguments)).await
+            }
+            PlanKind::Fetch(statement) => Box::pin(self.fetch_rows(statement)).await,
+            PlanKind::LockTables(names) => Box::pin(self.lock_tables(names)).await,
+            PlanKind::CopyIn(plan) => {
+                self.check_transaction_is_writable("COPY FROM")?;
+                Ok(Outcome::CopyIn(plan.clone()))
+            }
+            PlanKind::CopyOut(query, format) => {
+                let rows = self.run_query(query, arguments, Vec::new()).await?;
+                Ok(Outcome::CopyOut(Rows { command: "COPY", ..rows }, format.clone()))
+            }
+        }
+    }
+
+    fn build_bindings<'a>(&mut self, arguments: &'a [Argument]) -> Bindings<'a> {
+        let transaction_timestamp = self.get_transaction_time().timestamp_micros();
+        let time_zone = self.get_settings().get_time_zone();
+        Bindings { arguments, transaction_timestamp, time_zone, excluded_row: &[] }
+    }
+
+    fn add_notice(&mut self, message: impl Into<String>) {
+        self.notices
+            .push(Notice { state: SqlState::SUCCESSFUL_COMPLETION, message: message.into() });
+    }
+
+    fn add_warning(&mut self, state: SqlState, message: impl Into<String>) {
+        self.notices.push(Notice { state, message: message.into() });
+    }
+}
+
+/// Returns the table that `plan` writes, and whether the statement reads stored rows first.
+fn find_write_target(plan: &PlanKind) -> Option<(&CatalogTable, bool)> {
+    match plan {
+        PlanKind::Insert(insert) => {
+            let has_query = matches!(insert.source, InsertSource::Query { .. });
+            Some((&insert.table, has_query || insert.on_conflict.is_some()))
+        }
+        PlanKind::Modify(modify) => Some((&modify.table, true)),
+        PlanKind::CopyIn(copy) => Some((&copy.mapping.table, copy.updates_existing_rows())),
+        _ => None,
+    }
+}
+
+/// Returns whether a node that leaves the cluster refuses `plan`. Its clients can still fetch their
+/// tokens and end their transactions, and a running backup can read its replicas.
+fn needs_serving_node(plan: &PlanKind) -> bool {
+    match plan {
+        PlanKind::Control(statement) => matches!(
+            statement,
+            ControlStatement::WaitUntilVisible
+                | ControlStatement::Backup(BackupCall::Start)
+                | ControlStatement::Bootstrap
+                | ControlStatement::ChangeLayout(_)
+        ),
+        PlanKind::Transaction(_) | PlanKind::Fetch(_) => false,
+        _ => true,
+    }
+}

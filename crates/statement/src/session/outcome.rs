@@ -1,0 +1,75 @@
+//! What a session returns to its connection.
+
+use std::sync::Arc;
+
+use arrow::array::RecordBatch;
+use futures::StreamExt;
+use futures::stream::{self, BoxStream};
+use rumordb_sql::ResultColumn;
+use rumordb_types::{SqlResult, SqlState};
+
+use crate::copy::{CopyFormat, CopyInPlan};
+
+/// The result of a statement, or the part of its work that needs the connection.
+pub enum Outcome {
+    /// The command tag, which is empty for an empty statement.
+    Completed(String),
+    /// The result of a query or of `RETURNING`.
+    Rows(Rows),
+    /// The rows that the connection must send as `COPY` data.
+    CopyOut(Rows, CopyFormat),
+    /// The connection must pass the client's `COPY` data to the session.
+    CopyIn(Arc<CopyInPlan>),
+    /// Removes one prepared statement, or all.
+    Deallocate(Option<String>),
+    /// Removes one portal, or all.
+    ClosePortals(Option<String>),
+    /// Removes all prepared statements and portals.
+    DiscardAll,
+}
+
+/// A result set.
+pub struct Rows {
+    /// The names and types of the columns.
+    pub columns: Arc<[ResultColumn]>,
+    /// The rows.
+    pub source: RowSource,
+    /// The command tag without the row count.
+    pub command: &'static str,
+}
+
+/// The batches of a result set.
+pub enum RowSource {
+    /// All rows, already computed.
+    Batch(RecordBatch),
+    /// A running query. Dropping the stream cancels it.
+    Stream(BatchStream),
+}
+
+/// A stream of rows.
+pub type BatchStream = BoxStream<'static, SqlResult<RecordBatch>>;
+
+impl RowSource {
+    /// Returns the batches as a stream.
+    pub fn into_stream(self) -> BatchStream {
+        match self {
+            Self::Batch(batch) => stream::iter([Ok(batch)]).boxed(),
+            Self::Stream(stream) => stream,
+        }
+    }
+}
+
+/// A `NOTICE`, or a `WARNING` if its state is not `00000`.
+pub struct Notice {
+    /// The SQLSTATE.
+    pub state: SqlState,
+    /// The text for the client.
+    pub message: String,
+}
+
+impl Notice {
+    /// Returns whether the severity is `WARNING`.
+    pub fn is_warning(&self) -> bool {
+        self.state != SqlState::SUCCESSFUL_COMPLETION
+    }
+}

@@ -1,0 +1,93 @@
+//! Reports the statements of a session to its [`ReadSet`](rumordb_transaction::ReadSet).
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use rumordb_replication::{ReadDeadline, ReadPlan};
+use rumordb_transaction::{MonotonicClock, RowReader, RowReservation, StatementWrite, WriteTarget};
+use rumordb_types::{Cut, Operation, SqlResult, TableSchema, VersionVector};
+
+use super::Session;
+use crate::node::Node;
+use crate::plan::{ConflictAction, PlanKind};
+use crate::values::Row;
+
+/// The operating system's monotonic clock, with the time of its start.
+pub(super) struct SessionClock(pub Instant);
+
+impl MonotonicClock for SessionClock {
+    fn get_elapsed_time(&self) -> Duration {
+        self.0.elapsed()
+    }
+}
+
+/// Reads rows by key from the nearest replicas, until `deadline`.
+pub(super) struct ReplicaReader<'a> {
+    pub node: &'a Node,
+    pub deadline: ReadDeadline,
+}
+
+impl RowReader for ReplicaReader<'_> {
+    async fn read_rows(
+        &self,
+        schema: &Arc<TableSchema>,
+        keys: &[Row],
+        cut: &VersionVector,
+    ) -> SqlResult<(Vec<Option<Row>>, RowReservation)> {
+        let cut = Cut { vector: cut.clone(), ..Cut::default() };
+        let plan = self.node.replication.choose_lookup_cut(&cut);
+        let plan = ReadPlan { cut, deadline: self.deadline, ..plan };
+        let (executor, reservation) = (self.node.engine.get_executor(), RowReservation::default());
+        let reserve_row = |_: &Row, row: &mut Row| reservation.add_row(self.node, row);
+        let rows = executor.read_reachable_rows(schema, keys, &plan, &reserve_row).await?;
+        Ok((rows, reservation))
+    }
+
+    fn get_readable_cut(&self) -> Cut {
+        self.node.replication.get_view().get_readable_cut().clone()
+    }
+}
+
+impl Session {
+    /// Records the start of the statement `plan`.
+    pub(super) fn record_statement_start(&mut self, plan: &PlanKind) {
+        let target = super::find_write_target(plan).map(|(table, _)| WriteTarget {
+            table,
+            recomputes_values: matches!(plan, PlanKind::Modify(modify) if modify.recomputes_values()),
+        });
+        self.read_set.start_statement(&self.transaction, target);
+    }
+
+    /// Records the statement `plan`, if it has added the mutation with `index` to the transaction.
+    pub(super) fn record_statement_write(&mut self, plan: &PlanKind, index: usize) {
+        let (assignments, recomputed_columns) = match plan {
+            PlanKind::Modify(plan) => (plan.get_assignments(), &plan.recomputed_columns[..]),
+            PlanKind::Insert(plan)
+                if let Some(ConflictAction::DoUpdate(update)) = &plan.on_conflict =>
+            {
+                (&update.assignments[..], &update.recomputed_columns[..])
+            }
+            _ => Default::default(),
+        };
+        let constants = assignments.iter().filter(|plan| plan.get_expression().is_none());
+        let write = StatementWrite {
+            is_deletion: matches!(plan, PlanKind::Modify(plan) if plan.assignments.is_none()),
+            recomputed_columns,
+            constant_columns: constants.map(|plan| plan.column).collect(),
+        };
+        self.read_set.record_write(&mut self.transaction, index, &write);
+    }
+
+    /// Records in the session's scans which of the rows that `operations` overwrite they have omitted.
+    pub(super) async fn record_omitted_rows(
+        &mut self,
+        schema: &Arc<TableSchema>,
+        operations: &[Operation],
+    ) {
+        // After a read timeout, a read of the same rows would delay each further statement.
+        if self.scope.read_failure.is_none() {
+            let reader = ReplicaReader { node: &self.node, deadline: self.freshness.deadline };
+            self.read_set.record_omitted_rows(&reader, schema, operations).await;
+        }
+    }
+}

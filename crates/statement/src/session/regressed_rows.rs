@@ -1,0 +1,78 @@
+//! Writes by key to rows that the queries of this node have shown, and now omit.
+//!
+//! The readable frontier falls back if a replica lags and another one of its set fails. A connection
+//! could then update no row for a key that another connection has just selected.
+
+use std::sync::Arc;
+
+use itertools::Itertools;
+use rumordb_execution::Executor;
+use rumordb_replication::ReadPlan;
+use rumordb_transaction::KEYS_PER_READ;
+use rumordb_types::{NodeId, SqlResult, TableSchema};
+
+use super::Session;
+use crate::values::Row;
+
+impl Session {
+    /// Adds the regressed commits to the token, if they have a row of `keys` that the session would
+    /// miss, its replica is reachable, and the transaction has no cut. Other sessions stay
+    /// independent of those commits.
+    pub(super) async fn include_regressed_rows(&mut self, schema: &Arc<TableSchema>, keys: &[Row]) {
+        let replication = &self.node.replication;
+        let Some(mut cut) = replication.get_view().regressed_cut.clone() else { return };
+        let plan = match &self.transaction.cut {
+            Some(fixed_cut) => self.build_fixed_read_plan(fixed_cut),
+            None => replication.choose_lookup_cut(&self.token),
+        };
+        if plan.cut.vector.covers(&cut.vector) {
+            return;
+        }
+        cut.join(&plan.cut);
+        let newer_plan = replication.choose_lookup_cut(&cut);
+        let executor = self.node.engine.get_executor();
+        for chunk in keys.chunks(KEYS_PER_READ) {
+            let Ok(missing_keys) = list_missing_keys(executor, schema, chunk, &plan).await else {
+                return;
+            };
+            match list_missing_keys(executor, schema, &missing_keys, &newer_plan).await {
+                Ok(absent_keys) if absent_keys.len() == missing_keys.len() => {}
+                Ok(_) if self.transaction.cut.is_none() => {
+                    self.freshness.is_catalog_due |= self.join_token(&newer_plan.cut);
+                    return;
+                }
+                _ => return,
+            }
+        }
+        self.freshness.has_checked_regressed_rows = true;
+    }
+
+    /// Returns the nodes with rows that the client may know, and that the transaction's cut lacks.
+    pub(super) fn list_nodes_with_unseen_rows(&self) -> Vec<NodeId> {
+        let mut nodes = self.freshness.unanswered_nodes.clone();
+        nodes.retain(|_| self.client.is_some());
+        let view = self.node.replication.get_view();
+        if let (Some(regressed), Some(cut)) = (&view.regressed_cut, &self.transaction.cut)
+            && !self.freshness.has_checked_regressed_rows
+        {
+            let unseen = (regressed.vector.iter())
+                .filter(|&(origin, sequence)| cut.vector.get_sequence(origin) < sequence);
+            nodes.extend(unseen.map(|(origin, _)| origin.get_node()));
+        }
+        nodes.into_iter().unique().collect()
+    }
+}
+
+async fn list_missing_keys(
+    executor: &Executor,
+    schema: &Arc<TableSchema>,
+    keys: &[Row],
+    plan: &ReadPlan,
+) -> SqlResult<Vec<Row>> {
+    let free_row = |_: &Row, row: &mut Row| {
+        *row = Row::new();
+        Ok(())
+    };
+    let rows = executor.read_reachable_rows(schema, keys, plan, &free_row).await?;
+    Ok(keys.iter().zip(rows).filter(|(_, row)| row.is_none()).map(|(key, _)| key.clone()).collect())
+}

@@ -1,0 +1,387 @@
+//! Transactions and savepoints.
+//!
+//! A transaction's writes stay in the session's memory until it commits, and then are one commit.
+//! Its first read fixes the cut of all its reads.
+
+use std::collections::HashMap;
+use std::sync::{Arc, Weak};
+use std::time::{Duration, Instant};
+
+use chrono::{DateTime, SubsecRound, Utc};
+use rumordb_catalog::{CATALOG_TABLE_ID, Catalog, CatalogTable, Privilege};
+use rumordb_replication::service::convert_join_error;
+use rumordb_transaction::Savepoint;
+use rumordb_types::{
+    Clock, CommitId, Mutation, MutationBody, SqlError, SqlResult, SqlState, SystemClock, TableId,
+    VersionVector,
+};
+
+use super::cursor::Cursors;
+use super::read_tracking::ReplicaReader;
+use super::{Session, Settings};
+use crate::parser::TransactionStatement;
+
+/// How long a commit with DDL waits until all reachable nodes see it.
+const DDL_VISIBILITY_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// The state of a session that ends with its open transaction. Outside `BEGIN` that is the implicit one.
+#[derive(Default)]
+pub(super) struct TransactionScope {
+    block: BlockState,
+    start_time: Option<DateTime<Utc>>,
+    /// Whether a statement other than `SET`, `SHOW` and the like has run.
+    pub has_query: bool,
+    /// Whether it has set a session token with `SET LOCAL`.
+    pub has_local_token: bool,
+    /// Keeps its cut readable after an expiry.
+    pub cut_pin: Option<Arc<VersionVector>>,
+    /// The catalog with the transaction's own DDL, if it has any.
+    pub catalog: Option<Arc<Catalog>>,
+    /// The committed catalog to which `catalog` adds that DDL.
+    pub catalog_base: Weak<Catalog>,
+    /// A newest catalog of the transaction, and its restriction to its cut.
+    pub catalog_at_cut: Option<(Arc<Catalog>, Arc<Catalog>)>,
+    /// The commits whose DDL its writes have tried to fetch. `None` before the first write.
+    pub checked_commits: Option<VersionVector>,
+    /// For some origins, the last sequence that its DDL has seen. The token has inherited later ones.
+    pub last_seen_commits: Vec<CommitId>,
+    /// Whether its first write has joined the writes of the client into the token.
+    pub has_joined_client_writes: bool,
+    /// The full names in its `DROP TABLE` statements, also those without a table.
+    pub dropped_names: Vec<String>,
+    /// The schemas that it has created.
+    pub created_schemas: Vec<String>,
+    /// The ids deleted from `system.conflicts`, each with the index of its mutation.
+    pub deleted_conflicts: HashMap<u128, usize>,
+    /// The error and the end time of the last read before a write, if that read has timed out.
+    pub read_failure: Option<(SqlError, Instant)>,
+    pub cursors: Cursors,
+    /// The privilege ids of the tables with `ON COMMIT DROP`.
+    pub tables_to_drop: Vec<TableId>,
+    savepoints: Vec<NamedSavepoint>,
+}
+
+/// Whether a session is in a transaction block.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub enum BlockState {
+    /// Outside `BEGIN`.
+    #[default]
+    Implicit,
+    /// After `BEGIN`.
+    Open,
+    /// After `BEGIN` and an error.
+    Failed,
+}
+
+struct NamedSavepoint {
+    name: String,
+    state: Savepoint,
+    catalog: Option<Arc<Catalog>>,
+    tables_to_drop: Vec<TableId>,
+    dropped_names: Vec<String>,
+    created_schemas: Vec<String>,
+    settings: ScopedSettings,
+}
+
+/// The settings now, and after either end of the transaction.
+#[derive(Clone)]
+pub(super) struct ScopedSettings {
+    pub current: Arc<Settings>,
+    /// `current` without the effects of `SET LOCAL`.
+    pub on_commit: Arc<Settings>,
+    on_rollback: Arc<Settings>,
+}
+
+impl ScopedSettings {
+    pub fn new(settings: Arc<Settings>) -> Self {
+        Self { current: settings.clone(), on_commit: settings.clone(), on_rollback: settings }
+    }
+}
+
+impl TransactionScope {
+    pub fn get_savepoint_count(&self) -> usize {
+        self.savepoints.len()
+    }
+}
+
+impl Session {
+    /// Records the arrival of a message from the client, as the value of `statement_timestamp()`.
+    pub fn record_message_time(&mut self) {
+        self.message_time = Utc::now().trunc_subsecs(6);
+    }
+
+    /// Returns the value of `now()`, which its first use in a transaction fixes.
+    pub(super) fn get_transaction_time(&mut self) -> DateTime<Utc> {
+        *self.scope.start_time.get_or_insert(self.message_time)
+    }
+
+    /// Executes `statement` and returns its command tag. The future must not be dropped early.
+    pub async fn execute_transaction_statement(
+        &mut self,
+        statement: TransactionStatement,
+    ) -> SqlResult<&'static str> {
+        match statement {
+            TransactionStatement::Begin(modes) => {
+                self.check_transaction_is_usable()?;
+                if self.is_in_transaction_block() {
+                    let message = "there is already a transaction in progress";
+                    self.add_warning(SqlState::ACTIVE_SQL_TRANSACTION, message);
+                }
+                self.apply_settings(&modes, true)?;
+                self.scope.block = BlockState::Open;
+                self.get_transaction_time();
+                Ok("BEGIN")
+            }
+            TransactionStatement::Commit if self.scope.block != BlockState::Failed => {
+                self.warn_outside_transaction_block();
+                self.commit_transaction().await.map(|()| "COMMIT")
+            }
+            TransactionStatement::Commit | TransactionStatement::Rollback => {
+                self.warn_outside_transaction_block();
+                self.roll_back_transaction();
+                Ok("ROLLBACK")
+            }
+            TransactionStatement::Savepoint(name) => self.add_savepoint(name).map(|()| "SAVEPOINT"),
+            TransactionStatement::Release(name) => {
+                self.check_transaction_is_usable()?;
+                let index = self.find_savepoint(&name)?;
+                // As in PostgreSQL, the access mode that a savepoint has set ends with it.
+                let was_read_only = self.scope.savepoints[index].settings.current.is_read_only();
+                if self.get_settings().is_read_only() != was_read_only {
+                    Arc::make_mut(&mut self.settings.current).keep_access_mode(was_read_only);
+                }
+                self.scope.savepoints.truncate(index);
+                self.scope.cursors.release_savepoint(index);
+                Ok("RELEASE")
+            }
+            TransactionStatement::RollbackTo(name) => {
+                self.roll_back_to_savepoint(&name).map(|()| "ROLLBACK")
+            }
+        }
+    }
+
+    /// Commits unless a transaction block is open. The future must not be dropped early.
+    pub async fn commit_implicit_transaction(&mut self) -> SqlResult<()> {
+        if self.is_in_transaction_block() { Ok(()) } else { self.commit_transaction().await }
+    }
+
+    /// Discards an implicit transaction after an error, or marks the transaction block as failed.
+    pub fn fail_transaction(&mut self) {
+        if self.is_in_transaction_block() {
+            self.scope.block = BlockState::Failed;
+            // Only `ROLLBACK TO` lets a failed transaction read again.
+            if self.scope.savepoints.is_empty() {
+                (self.scope.cut_pin, self.scope.cursors) = Default::default();
+            }
+        } else {
+            self.roll_back_transaction();
+        }
+    }
+
+    /// Returns whether the session is between `BEGIN` and the end of that transaction.
+    pub fn is_in_transaction_block(&self) -> bool {
+        self.scope.block != BlockState::Implicit
+    }
+
+    /// Returns the state of the transaction block.
+    pub fn get_block_state(&self) -> BlockState {
+        self.scope.block
+    }
+
+    /// Fails if an earlier statement of the transaction block has failed.
+    pub fn check_transaction_is_usable(&self) -> SqlResult<()> {
+        if self.scope.block != BlockState::Failed {
+            return Ok(());
+        }
+        let message =
+            "current transaction is aborted, commands ignored until end of transaction block";
+        Err(SqlError::new(SqlState::IN_FAILED_SQL_TRANSACTION, message))
+    }
+
+    pub(super) fn check_transaction_is_writable(&self, command: &str) -> SqlResult<()> {
+        if !self.get_settings().is_read_only() {
+            return Ok(());
+        }
+        let message = format!("cannot execute {command} in a read-only transaction");
+        Err(SqlError::new(SqlState::READ_ONLY_SQL_TRANSACTION, message))
+    }
+
+    /// Adds `body` to the transaction, whose commit then depends on the creation of `table`.
+    pub(super) fn buffer_writes(
+        &mut self,
+        table: &CatalogTable,
+        mut body: MutationBody,
+    ) -> SqlResult<()> {
+        if matches!(&body, MutationBody::Operations(operations) if operations.is_empty()) {
+            return Ok(());
+        }
+        if !self.has_privilege(table, Privilege::Update) {
+            body.forbid_replacement();
+        }
+        self.join_local_client_token();
+        self.join_token(&table.creation);
+        self.transaction.validator.record_written_schema(table);
+        let mutation = Mutation { schema: table.stored_schema.clone(), body };
+        self.check_written_columns_exist(table, &mutation)?;
+        self.transaction.writes.add_mutation(&self.node, mutation)
+    }
+
+    /// Drops the tables with `ON COMMIT DROP`, so that the commit has neither them nor their rows.
+    fn drop_transaction_tables(&mut self) -> SqlResult<()> {
+        let tables = std::mem::take(&mut self.scope.tables_to_drop);
+        match tables.is_empty() {
+            true => Ok(()),
+            false => self.drop_temporary_relations(|table| tables.contains(&table.privilege_id)),
+        }
+    }
+
+    async fn commit_transaction(&mut self) -> SqlResult<()> {
+        let cleanup_validity = self.check_cleanup_targets().await;
+        let validity = (self.rebase_transaction_catalog())
+            .and(cleanup_validity)
+            .and(self.transaction.validator.check_new_tables_are_unchanged())
+            .and(self.transaction.validator.check_ddl_targets(&self.get_committed_catalog()))
+            .and_then(|()| self.drop_transaction_tables());
+        // `commit` keeps its memory reserved, and `cut_pin` delays purges, until the commit has ended.
+        let TransactionScope {
+            catalog,
+            has_joined_client_writes,
+            dropped_names,
+            created_schemas,
+            cut_pin: _cut_pin,
+            block,
+            ..
+        } = std::mem::take(&mut self.scope);
+        let transaction = std::mem::take(&mut self.transaction);
+        validity.and(self.check_schemas_are_new(&created_schemas))?;
+        let mut commit = transaction.start_commit();
+        let (mutations, mut ddl, mut _registration) = (&mut commit.mutations, None, None);
+        if let Some(catalog) = &catalog {
+            let names = self.ddl_history.list_dropped_names().chain(&dropped_names);
+            let dropped_names = Vec::from_iter(names.map(String::as_str));
+            let time =
+                self.token.timestamp.compute_successor(self.node.replication.get_cluster_time().0);
+            let first_loads =
+                catalog.finish_transaction(mutations, &dropped_names, rand::random(), time)?;
+            Box::pin(self.check_keys_are_new_at_cut(&first_loads, mutations, commit.cut.as_ref()))
+                .await?;
+            _registration = Some(self.register_first_loads(&first_loads)?);
+            self.ddl_history.record_reloads(mutations);
+            catalog.retire_removed_generations(mutations, SystemClock.get_unix_microseconds())?;
+            let entries =
+                mutations.iter().filter(|mutation| mutation.schema.id == CATALOG_TABLE_ID);
+            ddl = Some(Vec::from_iter(entries.cloned())).filter(|entries| !entries.is_empty());
+        }
+        if !mutations.is_empty() {
+            let has_client_writes = has_joined_client_writes && block == BlockState::Implicit;
+            self.prepare_client_commit(has_client_writes).await;
+            let reader = ReplicaReader { node: &self.node, deadline: self.freshness.deadline };
+            let request = commit
+                .build_request(&reader, &mut self.read_set, self.client, &mut self.token)
+                .await;
+            let receipt = self.commit_after_client_writes(request).await;
+            commit.record_result(&mut self.read_set, receipt.as_ref().ok());
+            self.token = receipt?.token;
+        }
+        self.ddl_history.record_drops(dropped_names, catalog.as_deref());
+        self.settings = ScopedSettings::new(self.settings.on_commit.clone());
+        if let Some(mutations) = ddl {
+            Box::pin(self.publish_ddl(mutations)).await;
+        }
+        Ok(())
+    }
+
+    /// Makes the last commit's DDL, `mutations`, apply at this node at once, also if its replicas lag,
+    /// and waits for the other nodes.
+    async fn publish_ddl(&mut self, mutations: Vec<Mutation>) {
+        let replication = &self.node.replication;
+        if let Some(id) = self.read_set.get_last_commit() {
+            let (storage, token) = (replication.get_storage().clone(), self.token.clone());
+            let addition = tokio::task::spawn_blocking(move || {
+                storage.add_committed_ddl(id, &token, &mutations)
+            });
+            if let Err(error) = addition.await.map_err(convert_join_error).flatten() {
+                tracing::warn!(%error, "cannot add committed DDL to the catalog");
+            }
+        }
+        self.wait_for_ddl_visibility().await;
+    }
+
+    /// Waits until all reachable nodes have the DDL in the token.
+    pub(super) async fn wait_for_ddl_visibility(&mut self) {
+        let replication = &self.node.replication;
+        let visibility = replication.wait_until_visible(&self.token, DDL_VISIBILITY_TIMEOUT).await;
+        if let Err(error) = visibility {
+            self.add_notice(format!(
+                "the change is committed, but not yet visible at every node: {error}"
+            ));
+        }
+        self.synchronize_catalog().await;
+    }
+
+    fn roll_back_transaction(&mut self) {
+        (self.transaction, self.scope) = Default::default();
+        self.settings = ScopedSettings::new(self.settings.on_rollback.clone());
+    }
+
+    fn add_savepoint(&mut self, name: String) -> SqlResult<()> {
+        self.check_transaction_is_usable()?;
+        self.check_transaction_block_is_open("savepoints")?;
+        self.scope.savepoints.push(NamedSavepoint {
+            name,
+            state: self.transaction.create_savepoint(),
+            catalog: self.scope.catalog.clone(),
+            tables_to_drop: self.scope.tables_to_drop.clone(),
+            dropped_names: self.scope.dropped_names.clone(),
+            created_schemas: self.scope.created_schemas.clone(),
+            settings: self.settings.clone(),
+        });
+        Ok(())
+    }
+
+    fn roll_back_to_savepoint(&mut self, name: &str) -> SqlResult<()> {
+        let index = self.find_savepoint(name)?;
+        let scope = &mut self.scope;
+        scope.savepoints.truncate(index + 1);
+        scope.cursors.roll_back_to_savepoint(index);
+        let savepoint = &scope.savepoints[index];
+        self.transaction.roll_back_to_savepoint(&savepoint.state, &mut self.read_set);
+        let mutation_count = self.transaction.writes.get_mutation_count();
+        scope.deleted_conflicts.retain(|_, index| *index < mutation_count);
+        scope.catalog = savepoint.catalog.clone();
+        scope.catalog_base = Weak::new();
+        scope.tables_to_drop.clone_from(&savepoint.tables_to_drop);
+        scope.dropped_names.clone_from(&savepoint.dropped_names);
+        scope.created_schemas.clone_from(&savepoint.created_schemas);
+        scope.block = BlockState::Open;
+        self.settings = savepoint.settings.clone();
+        Ok(())
+    }
+
+    fn find_savepoint(&self, name: &str) -> SqlResult<usize> {
+        self.check_transaction_block_is_open("savepoints")?;
+        self.scope.savepoints.iter().rposition(|savepoint| savepoint.name == name).ok_or_else(
+            || {
+                let message = format!("savepoint \"{name}\" does not exist");
+                SqlError::new(SqlState::INVALID_SAVEPOINT_SPECIFICATION, message)
+            },
+        )
+    }
+
+    pub(super) fn check_transaction_block_is_open(&self, feature: &str) -> SqlResult<()> {
+        if self.is_in_transaction_block() {
+            return Ok(());
+        }
+        let message = format!("{feature} can only be used in transaction blocks");
+        Err(SqlError::new(SqlState::NO_ACTIVE_SQL_TRANSACTION, message))
+    }
+
+    fn warn_outside_transaction_block(&mut self) {
+        if !self.is_in_transaction_block() {
+            self.add_warning(
+                SqlState::NO_ACTIVE_SQL_TRANSACTION,
+                "there is no transaction in progress",
+            );
+        }
+    }
+}

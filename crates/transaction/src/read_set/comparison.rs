@@ -1,0 +1,223 @@
+//! Finds the selected values that another session has changed before a commit overwrites them.
+
+use std::sync::Arc;
+
+use itertools::Itertools;
+use rumordb_types::conflict_rule::ReadValue;
+use rumordb_types::hash::hash_key;
+use rumordb_types::increment::convert_to_exact;
+use rumordb_types::{
+    ColumnId, CommitId, Cut, Mutation, MutationBody, Operation, SqlResult, TableSchema, Value,
+    VersionVector,
+};
+
+use super::earlier_reads::{EarlierReads, MAX_ENTRY_COUNT};
+use super::operations::{RowId, list_operations};
+use super::own_writes::{MAX_WRITTEN_KEY_COUNT, ValueSources};
+use super::selections::{Selection, Selections};
+use super::{KEYS_PER_READ, RowReader};
+use crate::row::{Row, apply_assignments};
+
+impl Selections {
+    /// Compares the values that `mutations` overwrite with those that queries have selected. Returns the
+    /// cut of such a query if it applies to the whole commit, and what the values were computed from.
+    pub(super) async fn check_selected_values(
+        &mut self,
+        reader: &impl RowReader,
+        (transaction_cut, token): (Option<&Cut>, &Cut),
+        mutations: &[Mutation],
+        earlier_reads: &mut EarlierReads,
+    ) -> (Option<VersionVector>, ValueSources) {
+        self.record_absent_keys(mutations);
+        earlier_reads.set_repeated_increments(self.list_repeated_increments(mutations));
+        // A write that was accepted without reading has seen the token.
+        let current_cut = &transaction_cut.unwrap_or(token).vector;
+        let cut = self.find_selection_cut(reader, current_cut, mutations, earlier_reads).await;
+        let sources = match transaction_cut {
+            Some(cut) => self.find_value_sources(reader, cut, mutations).await,
+            None => ValueSources::default(),
+        };
+        (cut, sources)
+    }
+
+    /// Returns the cut of the query that has selected the values which `mutations` overwrite, if it
+    /// applies to the whole commit. Otherwise adds those that may have changed up to
+    /// `current_cut` to `earlier_reads`.
+    async fn find_selection_cut(
+        &mut self,
+        reader: &impl RowReader,
+        current_cut: &VersionVector,
+        mutations: &[Mutation],
+        earlier_reads: &mut EarlierReads,
+    ) -> Option<VersionVector> {
+        let selections = self.list_selections(mutations);
+        if let [selection] = &selections[..]
+            && !self.has_seen_later_writes(mutations)
+        {
+            return Some(self.writes.extend_cut(VersionVector::clone(&selection.cut)));
+        }
+        let mut is_readable = true;
+        for Selection { cut, .. } in selections {
+            if earlier_reads.is_full() {
+                break;
+            }
+            let extended_cut = self.writes.extend_cut(VersionVector::clone(&cut));
+            let max_count = MAX_ENTRY_COUNT + 1;
+            if is_readable
+                && let Ok(columns) =
+                    self.list_changed_columns(reader, &cut, current_cut, mutations, max_count).await
+            {
+                let build_value = |(row, column)| ReadValue { row, column, own_increment: None };
+                let values = columns.into_iter().map(build_value).collect();
+                earlier_reads.add_values(&cut, &extended_cut, values);
+            } else {
+                is_readable = false;
+                let values = self.list_selected_values(&cut, mutations).take(max_count);
+                earlier_reads.add_values(&extended_cut, &extended_cut, values.collect());
+            }
+        }
+        None
+    }
+
+    /// Returns the sources of `mutations`, whose transaction has read `cut`.
+    async fn find_value_sources(
+        &mut self,
+        reader: &impl RowReader,
+        cut: &Cut,
+        mutations: &[Mutation],
+    ) -> ValueSources {
+        let mut sources = ValueSources::default();
+        if list_operations(mutations).nth(MAX_WRITTEN_KEY_COUNT).is_some() {
+            return sources;
+        }
+        let tables = std::mem::take(&mut self.recomputed_tables).into_iter();
+        sources
+            .recomputed_tables
+            .extend(tables.filter_map(|(table, is_recomputed)| is_recomputed.then_some(table)));
+        // A later query of the transaction replaces the earlier ones.
+        if !self.deferred_queries.is_empty() {
+            return sources;
+        }
+        let is_recomputed =
+            |mutation: &&Mutation| sources.recomputed_tables.contains(&mutation.schema.id);
+        for mutation in
+            mutations.iter().filter(is_recomputed).map(std::slice::from_ref).collect_vec()
+        {
+            for selection in self.list_selections(mutation) {
+                match self
+                    .list_changed_columns(reader, &selection.cut, &cut.vector, mutation, usize::MAX)
+                    .await
+                {
+                    Ok(columns) => sources.changed_values.extend(columns),
+                    Err(_) => return ValueSources::default(),
+                }
+            }
+        }
+        sources
+    }
+
+    /// Returns the rows and columns in which another session has changed, up to `current_cut`, a value that was
+    /// selected at `selection_cut` and that `mutations` overwrite. The search ends once it has `row_count` entries.
+    async fn list_changed_columns(
+        &mut self,
+        reader: &impl RowReader,
+        selection_cut: &Arc<VersionVector>,
+        current_cut: &VersionVector,
+        mutations: &[Mutation],
+        row_count: usize,
+    ) -> SqlResult<Vec<(RowId, ColumnId)>> {
+        let mut rows = Vec::new();
+        if selection_cut.covers(current_cut) {
+            return Ok(rows);
+        }
+        for Mutation { schema, body } in mutations {
+            let MutationBody::Operations(operations) = body else { continue };
+            let is_upsert = |operation: &Operation| matches!(operation, Operation::Upsert { .. });
+            // The update and the upsert of a refreshed row can be in different chunks.
+            let has_upsert = operations.iter().any(is_upsert);
+            for chunk in operations.chunks(KEYS_PER_READ) {
+                let is_selected =
+                    |operation: &&Operation| self.is_selected_at(selection_cut, schema, operation);
+                let list_values = |operation: &Operation| {
+                    (
+                        operation.iter_key(schema).cloned().collect(),
+                        self.list_replaced_columns(schema, operation),
+                    )
+                };
+                let mut values = chunk.iter().filter(is_selected).map(list_values).collect_vec();
+                let cuts = [VersionVector::clone(selection_cut), current_cut.clone()];
+                // The query has not selected a row that was inserted later, but an upsert can rely on its absence.
+                self.retain_values(
+                    reader,
+                    schema,
+                    &mut values,
+                    cuts,
+                    true,
+                    |old, new, own_amount| match old.and_then(convert_to_exact) {
+                        Some(old) => old.checked_add(own_amount) != new.and_then(convert_to_exact),
+                        None => (old.is_some() || has_upsert) && old != new,
+                    },
+                )
+                .await?;
+                for CommitId { origin, sequence } in self.writes.unlisted_commits.clone() {
+                    let cuts = [sequence - 1, sequence].map(|end| {
+                        let mut cut = current_cut.clone();
+                        cut.remove_origin(origin);
+                        cut.advance_origin(origin, end);
+                        cut
+                    });
+                    self.retain_values(reader, schema, &mut values, cuts, false, |old, new, _| {
+                        old == new
+                    })
+                    .await?;
+                }
+                for (key, columns) in values {
+                    let row = (schema.id, hash_key(&key));
+                    rows.extend(columns.into_iter().map(|index| (row, schema.columns[index].id)));
+                }
+                if rows.len() >= row_count {
+                    return Ok(rows);
+                }
+            }
+        }
+        Ok(rows)
+    }
+
+    /// Keeps those of `values`, which are keys with column indices, that satisfy `predicate` at the
+    /// two `cuts`. A key without a row has no value. The third argument is the session's own amount.
+    /// With `applies_own_writes`, the first value includes the session's computed assignments.
+    async fn retain_values(
+        &mut self,
+        reader: &impl RowReader,
+        schema: &Arc<TableSchema>,
+        values: &mut Vec<(Row, Vec<usize>)>,
+        cuts: [VersionVector; 2],
+        applies_own_writes: bool,
+        predicate: impl Fn(Option<&Value>, Option<&Value>, i128) -> bool,
+    ) -> SqlResult<()> {
+        let keys = values.iter().map(|(key, _)| key.clone()).collect_vec();
+        let ((old_rows, _old_reservation), (new_rows, _new_reservation)) = futures::try_join!(
+            reader.read_rows(schema, &keys, &cuts[0]),
+            reader.read_rows(schema, &keys, &cuts[1]),
+        )?;
+        for ((key, columns), old_row, new_row) in itertools::izip!(&mut *values, old_rows, new_rows)
+        {
+            let computed = self.writes.computed_assignments.get(&(schema.id, hash_key(&*key)));
+            let old_row = old_row.map(|row| match computed.filter(|_| applies_own_writes) {
+                Some(computed) => {
+                    apply_assignments(schema, row.clone(), computed, |_, _| String::new())
+                        .unwrap_or(row)
+                }
+                None => row,
+            });
+            columns.retain(|&index| {
+                let [old, new] =
+                    [&old_row, &new_row].map(|row| row.as_ref().map(|row| &row[index]));
+                let cell = ((schema.id, hash_key(&*key)), schema.columns[index].id);
+                predicate(old, new, self.writes.amounts.get(&cell).copied().unwrap_or(0))
+            });
+        }
+        values.retain(|(_, columns)| !columns.is_empty());
+        Ok(())
+    }
+}

@@ -1,0 +1,84 @@
+//! The values of a commit that are judged for conflicts against an earlier cut than its other writes.
+
+use itertools::Itertools;
+use rumordb_replication::ReadCut;
+use rumordb_types::conflict_rule::{EarlierRead, ReadValue};
+use rumordb_types::{Mutation, VersionVector};
+
+use super::operations::list_operations;
+
+/// The number of values and of entries of their cuts. Each partition of the commit stores all of them.
+pub(super) const MAX_ENTRY_COUNT: usize = 4096;
+/// Its product with the number of operations. The digest of each operation covers all of them.
+const MAX_DIGESTED_ENTRY_COUNT: usize = 1 << 22;
+/// The number of repeated increments that one commit names.
+const MAX_INCREMENT_COUNT: usize = 64;
+
+#[derive(Default)]
+pub(super) struct EarlierReads {
+    reads: Vec<EarlierRead>,
+    entry_count: usize,
+    /// Applies to the whole commit if `reads` are too large.
+    fallback_cut: Option<VersionVector>,
+    repeated_increments: Vec<ReadValue>,
+}
+
+impl EarlierReads {
+    /// Adds `values`, which the client has read at `cut`. `fallback_cut` may add the session's own commits.
+    pub fn add_values(
+        &mut self,
+        cut: &VersionVector,
+        fallback_cut: &VersionVector,
+        values: Vec<ReadValue>,
+    ) {
+        if values.is_empty() {
+            return;
+        }
+        self.fallback_cut.get_or_insert_with(|| fallback_cut.clone()).meet(fallback_cut);
+        self.entry_count += values.len();
+        match self.reads.iter_mut().find(|read| read.cut == *cut) {
+            Some(read) => read.values.extend(values),
+            None if self.entry_count > MAX_ENTRY_COUNT => {}
+            None => {
+                self.entry_count += cut.iter().len();
+                self.reads.push(EarlierRead { cut: cut.clone(), values });
+            }
+        }
+    }
+
+    /// Sets the selected values that the commit increments, and that the session has incremented before.
+    pub fn set_repeated_increments(&mut self, values: impl Iterator<Item = ReadValue>) {
+        self.repeated_increments = values.unique().take(MAX_INCREMENT_COUNT).sorted().collect();
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.entry_count > MAX_ENTRY_COUNT
+    }
+
+    /// Returns what a commit of `mutations` has seen, if its other values were read at `read_cut`.
+    /// `None` stands for `token`.
+    pub fn build_read_cut(
+        mut self,
+        mutations: &[Mutation],
+        read_cut: Option<VersionVector>,
+        token: &VersionVector,
+    ) -> Option<ReadCut> {
+        if self.fallback_cut.is_none() && self.repeated_increments.is_empty() {
+            return read_cut.map(|vector| ReadCut { vector, ..ReadCut::default() });
+        }
+        let mut vector = read_cut.unwrap_or_else(|| token.clone());
+        if let Some(fallback_cut) = &self.fallback_cut
+            && (self.is_full()
+                || self.entry_count * list_operations(mutations).count() > MAX_DIGESTED_ENTRY_COUNT)
+        {
+            vector.meet(fallback_cut);
+            self.reads.clear();
+        }
+        self.reads.iter_mut().for_each(|read| read.values.sort_unstable());
+        Some(ReadCut {
+            vector,
+            earlier_reads: self.reads,
+            repeated_increments: self.repeated_increments,
+        })
+    }
+}

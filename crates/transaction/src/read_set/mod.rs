@@ -1,0 +1,221 @@
+//! Tracks what a session has shown to its client, so that a later write of it can be a conflict.
+//!
+//! `selections` remembers queries, with the keys in their results (`scanned_keys`, `omitted_rows`) and the
+//! session's commits since (`own_writes`). `returned_rows` remembers the values of `RETURNING` clauses.
+//! A commit compares what it overwrites with those (`comparison`), and names each value that another
+//! session has changed in between (`earlier_reads`).
+
+mod comparison;
+mod earlier_reads;
+mod omitted_rows;
+mod operations;
+mod own_writes;
+mod returned_rows;
+mod scanned_keys;
+mod selections;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+pub use returned_rows::StatementWrite;
+pub(crate) use returned_rows::{Results, ReturnedRowUses};
+use rumordb_catalog::CatalogTable;
+use rumordb_replication::{CommitReceipt, ReadCut};
+use rumordb_types::{CommitId, Cut, Mutation, SqlResult, TableSchema, VersionVector};
+pub use scanned_keys::{RowCondition, ScannedKeys};
+pub use selections::Access;
+
+use self::earlier_reads::EarlierReads;
+use self::operations::{list_operations, overwrites_values};
+use self::own_writes::ValueSources;
+use self::returned_rows::ReturnedRows;
+use self::selections::{MAX_EARLIER_ROW_COUNT, Selections};
+use crate::{Row, RowReservation, Transaction};
+
+/// The rows that are in memory with all their columns at one time.
+pub const KEYS_PER_READ: usize = 16_384;
+
+/// The source of the ages of reads. A change of the wall clock must not affect it.
+pub trait MonotonicClock: Send + Sync {
+    /// Returns the time since an arbitrary start.
+    fn get_elapsed_time(&self) -> Duration;
+}
+
+/// The stored rows of the cluster, as one node can read them.
+pub trait RowReader: Sync {
+    /// Returns the row of each of `keys` at `cut` and their memory, without waiting for unreachable
+    /// replicas.
+    fn read_rows(
+        &self,
+        schema: &Arc<TableSchema>,
+        keys: &[Row],
+        cut: &VersionVector,
+    ) -> impl Future<Output = SqlResult<(Vec<Option<Row>>, RowReservation)>> + Send;
+
+    /// Returns the newest cut that the node can read.
+    fn get_readable_cut(&self) -> Cut;
+}
+
+/// The table that a statement writes.
+pub struct WriteTarget<'a> {
+    /// Its definition in the statement's catalog.
+    pub table: &'a CatalogTable,
+    /// Whether the statement computes its values from rows that it reads itself.
+    pub recomputes_values: bool,
+}
+
+/// The recent reads of one client. They outlast its transactions.
+pub struct ReadSet {
+    clock: Arc<dyn MonotonicClock>,
+    selections: Selections,
+    returned_rows: ReturnedRows,
+    last_commit: Option<CommitId>,
+}
+
+impl ReadSet {
+    /// Returns the set of a new session.
+    pub fn new(clock: Arc<dyn MonotonicClock>) -> Self {
+        let (selections, returned_rows) = Default::default();
+        Self { clock, selections, returned_rows, last_commit: None }
+    }
+
+    /// Forgets all reads, because the next writes do not depend on them.
+    pub fn clear_reads(&mut self) {
+        (self.selections, self.returned_rows) = Default::default();
+    }
+
+    /// Forgets all reads and the last commit, as for a new session.
+    pub fn reset_session(&mut self) {
+        *self = Self::new(self.clock.clone());
+    }
+
+    /// Returns the id of the session's last commit.
+    pub fn get_last_commit(&self) -> Option<CommitId> {
+        self.last_commit
+    }
+
+    /// Records the commit `id`, which the session has made without a transaction.
+    pub fn record_untracked_commit(&mut self, id: CommitId) {
+        self.last_commit = Some(id);
+    }
+
+    /// Records the start of a statement of `transaction` that writes to `target`, if it has one.
+    pub fn start_statement(&mut self, transaction: &Transaction, target: Option<WriteTarget>) {
+        self.advance_time();
+        self.selections.start_statement(target, transaction.writes.get_mutation_count() > 0);
+    }
+
+    /// Returns whether the current statement writes, so that its queries return no rows to the client.
+    pub fn is_statement_writing(&self) -> bool {
+        self.selections.is_statement_writing
+    }
+
+    /// Records that a query at the cut of `transaction` has read `table`.
+    pub fn record_query(
+        &mut self,
+        transaction: &Transaction,
+        table: &CatalogTable,
+        access: Access,
+    ) {
+        self.advance_time();
+        let (selections, writes, id) = (&mut self.selections, &transaction.writes, table.schema.id);
+        if !selections.is_statement_writing {
+            self.returned_rows.record_query(id, &access);
+        }
+        selections.add_reselected_rows(self.last_commit);
+        // A query of a row that its transaction has inserted reads no cut.
+        if let Access::Lookup(key_hash) = access
+            && writes.get_mutation_count() > 0
+            && selections.trailing_rows.len() < MAX_EARLIER_ROW_COUNT
+        {
+            selections.trailing_rows.insert((id, key_hash));
+        }
+        if let Some(cut) = &transaction.cut {
+            if let Access::KeyedScan(keys) = &access
+                && writes.list_mutations(id).next().is_none()
+            {
+                keys.cut.get_or_init(|| cut.vector.clone());
+            }
+            selections.record_table_name(table);
+            selections.add_query((id, access), &cut.vector, writes);
+        }
+    }
+
+    /// Records that the open transaction has discarded its last mutations.
+    pub(crate) fn record_savepoint_rollback(&mut self) {
+        self.selections.record_savepoint_rollback();
+    }
+
+    /// Returns what a commit of `mutations` has seen, given the cut of its transaction's own reads and
+    /// its `uses` of returned values. `None` stands for `token`, whose timestamp may advance.
+    pub(crate) async fn choose_read_cut(
+        &mut self,
+        reader: &impl RowReader,
+        (cut, token): (Option<&Cut>, &mut Cut),
+        mutations: &[Mutation],
+        uses: &ReturnedRowUses,
+    ) -> Option<ReadCut> {
+        let mut earlier_reads = EarlierReads::default();
+        if uses.has_overwrites() {
+            Box::pin(self.compare_returned_values(reader, uses, cut, &mut earlier_reads)).await;
+        }
+        let (mut selection_cut, mut sources) = (None, ValueSources::default());
+        self.advance_time();
+        self.selections.add_reselected_rows(self.last_commit);
+        if self.selections.remove_old_selections() {
+            self.selections.writes.record_commit_id(self.last_commit);
+            let check = self.selections.check_selected_values(
+                reader,
+                (cut, token),
+                mutations,
+                &mut earlier_reads,
+            );
+            (selection_cut, sources) = Box::pin(check).await;
+            self.advance_time();
+        }
+        self.selections.add_deferred_queries();
+        if self.selections.remove_old_selections() {
+            self.selections.writes.record_commit(mutations, &sources, self.selections.now);
+        }
+        if !self.selections.trailing_rows.is_empty() {
+            self.selections.record_reselected_rows(mutations, follow_visible_cut(reader, token));
+        }
+        let read_cut = selection_cut.or_else(|| Some(cut?.vector.clone())).or_else(|| {
+            // The inserts of a new connection follow every deletion that is visible at its node.
+            let is_first_insert = self.last_commit.is_none()
+                && !list_operations(mutations).any(|(_, operation)| overwrites_values(operation));
+            is_first_insert.then(|| follow_visible_cut(reader, token))
+        });
+        self.returned_rows.apply_mutations(mutations);
+        earlier_reads.build_read_cut(mutations, read_cut, &token.vector)
+    }
+
+    /// Records the commit of the mutations of [`Self::choose_read_cut`], which has failed if it has no
+    /// `receipt`. Its transaction has read `cut`, and has returned `results`.
+    pub(crate) fn record_commit(
+        &mut self,
+        receipt: Option<&CommitReceipt>,
+        results: Results,
+        cut: Option<Cut>,
+    ) {
+        let Some(CommitReceipt { id, token, .. }) = receipt else {
+            return self.returned_rows.clear_values();
+        };
+        self.advance_time();
+        self.last_commit = Some(*id);
+        self.returned_rows.record_commit(*id, results, cut.map(|cut| cut.vector), &token.vector);
+    }
+
+    fn advance_time(&mut self) {
+        let now = self.clock.get_elapsed_time();
+        (self.selections.now, self.returned_rows.now) = (self.selections.now.max(now), now);
+    }
+}
+
+/// Returns the cut that the session could read now, and orders its next commit after that cut.
+fn follow_visible_cut(reader: &impl RowReader, token: &mut Cut) -> VersionVector {
+    let mut visible = reader.get_readable_cut();
+    visible.join(token);
+    token.timestamp = visible.timestamp;
+    visible.vector
+}

@@ -1,0 +1,161 @@
+//! What a session has committed since its queries, so that it does not conflict with itself.
+
+use std::collections::{HashMap, HashSet, VecDeque};
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use rumordb_types::provenance::measure_values;
+use rumordb_types::{
+    Assignment, ColumnId, CommitId, Mutation, MutationBody, Operation, OriginId, TableId,
+    TableSchema, VersionVector,
+};
+
+use super::operations::{RowId, identify_row, inserts_row};
+
+/// The number of written rows that a session remembers. Of further rows it remembers only the commits.
+pub(super) const MAX_WRITTEN_KEY_COUNT: usize = 16_384;
+/// The number of those commits. A row of an earlier one can conflict with the session's own write.
+const MAX_UNLISTED_COMMIT_COUNT: usize = 256;
+/// The number of computed assignments that it remembers for one row. Further ones count as constants.
+const MAX_COMPUTED_ASSIGNMENT_COUNT: usize = 16;
+/// So do those with a larger value.
+const MAX_COMPUTED_VALUE_BYTES: usize = 256;
+
+/// What a session has committed since its queries.
+#[derive(Default)]
+pub(super) struct OwnWrites {
+    /// The time of the first write.
+    pub start_time: Option<Duration>,
+    /// The written columns of each row. `None` stands for all.
+    pub rows: HashMap<RowId, Vec<Option<ColumnId>>>,
+    /// The sums of the exact increments, after which the session still does not know the value.
+    pub amounts: HashMap<(RowId, ColumnId), i128>,
+    /// The last commit that has only incremented each value.
+    pub last_increments: HashMap<(RowId, ColumnId), CommitId>,
+    /// Whether the session's last commit has done so. It had no id when it was recorded.
+    pub pending_increments: HashMap<(RowId, ColumnId), bool>,
+    /// The other assignments whose results the session does not know, in order.
+    pub computed_assignments: HashMap<RowId, Vec<Assignment>>,
+    /// The tables with rows that `rows` has no room for.
+    pub unlisted_tables: HashSet<TableId>,
+    /// The commits with such rows, newest first.
+    pub unlisted_commits: VecDeque<CommitId>,
+    /// Whether the session's last commit is another one. It had no id when it was recorded.
+    pub is_last_commit_unlisted: bool,
+    /// The first run of consecutive commits in each origin.
+    pub sequences: HashMap<OriginId, RangeInclusive<u64>>,
+}
+
+/// What the values of a commit were computed from.
+#[derive(Default)]
+pub(super) struct ValueSources {
+    /// The tables whose values it computes from their stored rows.
+    pub recomputed_tables: HashSet<TableId>,
+    /// Those of the values that another session has changed since their query.
+    pub changed_values: HashSet<(RowId, ColumnId)>,
+}
+
+impl OwnWrites {
+    pub(super) fn record_commit(
+        &mut self,
+        mutations: &[Mutation],
+        sources: &ValueSources,
+        now: Duration,
+    ) {
+        for Mutation { schema, body } in mutations {
+            match body {
+                MutationBody::Operations(operations)
+                    if self.rows.len() + operations.len() <= MAX_WRITTEN_KEY_COUNT =>
+                {
+                    operations
+                        .iter()
+                        .for_each(|operation| self.add_row(schema, operation, sources));
+                }
+                _ => {
+                    self.unlisted_tables.insert(schema.id);
+                    self.is_last_commit_unlisted = true;
+                }
+            }
+        }
+        if !self.rows.is_empty() || !self.unlisted_tables.is_empty() {
+            self.start_time.get_or_insert(now);
+        }
+    }
+
+    fn add_row(&mut self, schema: &TableSchema, operation: &Operation, sources: &ValueSources) {
+        if matches!(operation, Operation::Skip { .. }) {
+            return;
+        }
+        let row = identify_row(schema, operation);
+        let is_computed = sources.recomputed_tables.contains(&schema.id);
+        let columns = self.rows.entry(row).or_default();
+        match operation {
+            _ if inserts_row(operation) => columns.push(None),
+            Operation::Upsert { assignments, .. } | Operation::Update { assignments, .. } => {
+                for assignment @ Assignment { column, action } in assignments {
+                    *self.pending_increments.entry((row, *column)).or_insert(true) &=
+                        action.is_increment();
+                    match action.get_exact_amount() {
+                        Some(amount) => {
+                            let sum = self.amounts.entry((row, *column)).or_default();
+                            *sum = sum.saturating_add(amount);
+                        }
+                        _ if action.is_increment()
+                            || (is_computed
+                                && !sources.changed_values.contains(&(row, *column))) =>
+                        {
+                            if !action.is_increment() {
+                                self.amounts.remove(&(row, *column));
+                            }
+                            let computed = self.computed_assignments.entry(row).or_default();
+                            computed.retain(|earlier| {
+                                action.is_increment() || earlier.column != *column
+                            });
+                            let is_small =
+                                measure_values(std::slice::from_ref(action.get_operand()))
+                                    <= MAX_COMPUTED_VALUE_BYTES;
+                            if is_small && computed.len() < MAX_COMPUTED_ASSIGNMENT_COUNT {
+                                computed.push(assignment.clone());
+                            } else {
+                                columns.push(Some(*column));
+                            }
+                        }
+                        _ if is_computed => {}
+                        _ => columns.push(Some(*column)),
+                    }
+                }
+            }
+            _ => columns.push(None),
+        }
+        columns.sort_unstable();
+        columns.dedup();
+    }
+
+    /// Returns `cut` with the runs of commits that directly follow it.
+    pub(super) fn extend_cut(&self, mut cut: VersionVector) -> VersionVector {
+        for (&origin, sequences) in &self.sequences {
+            if cut.get_sequence(origin) + 1 >= *sequences.start() {
+                cut.advance_origin(origin, *sequences.end());
+            }
+        }
+        cut
+    }
+
+    pub(super) fn record_commit_id(&mut self, last_commit: Option<CommitId>) {
+        let increments = self.pending_increments.drain().filter(|&(_, is_increment)| is_increment);
+        self.last_increments
+            .extend(increments.filter_map(|(value, _)| Some((value, last_commit?))));
+        if let Some(CommitId { origin, sequence }) = self.start_time.and(last_commit) {
+            let sequences = self.sequences.entry(origin).or_insert(sequence..=sequence);
+            if sequences.end() + 1 == sequence {
+                *sequences = *sequences.start()..=sequence;
+            }
+        }
+        if let (true, Some(commit)) =
+            (std::mem::take(&mut self.is_last_commit_unlisted), last_commit)
+        {
+            self.unlisted_commits.push_front(commit);
+            self.unlisted_commits.truncate(MAX_UNLISTED_COMMIT_COUNT);
+        }
+    }
+}

@@ -1,0 +1,528 @@
+//! The queries that a session remembers as the sources of its later writes.
+//!
+//! A commit is usually judged for conflicts against the cut that its transaction has read. But many clients select a row in one
+//! transaction, compute a value from it, and write that value in the next:
+//!
+//! ```sql
+//! SELECT quantity FROM stock WHERE id = 1;     -- 10
+//! UPDATE stock SET quantity = 9 WHERE id = 1;
+//! ```
+//!
+//! The `UPDATE` reads its row again, and so includes another connection's write in between, which
+//! the client has never seen. The session therefore remembers the cuts of its latest queries, and
+//! judges a write of a selected row against the cut of that query.
+//!
+//! For a whole commit, the earlier cut can make its other operations conflict with writes that they
+//! have seen: the session's own, or those of rows that a scan has found since. Such a commit first compares
+//! the selected values with the current ones, and names those that differ as its `EarlierReads`. If that
+//! read fails it names all, and the cut gains the session's own commits that no other commit precedes in
+//! their origin.
+
+use std::collections::{HashMap, HashSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use itertools::Itertools;
+use rumordb_catalog::CatalogTable;
+use rumordb_types::conflict_rule::ReadValue;
+use rumordb_types::{
+    Assignment, CommitId, Mutation, MutationBody, Operation, TableId, TableSchema, VersionVector,
+};
+
+use super::operations::{
+    RowId, identify_row, inserts_row, list_operations, overwrites_column, overwrites_values,
+};
+use super::own_writes::OwnWrites;
+use super::{ScannedKeys, WriteTarget};
+use crate::WriteSet;
+
+/// An older scan is unrelated to a write: a pool lends one connection to many requests. A query of one
+/// key ages only from the next write on, because a user can take any time to edit the row.
+const MAX_SELECTION_AGE: Duration = Duration::from_secs(60);
+/// The number of queries that a session remembers. Each may have a cut of its own.
+const MAX_SELECTION_COUNT: usize = 32;
+/// The number of keyed scans that it remembers of all tables. Each table has up to `MAX_SELECTION_COUNT`.
+const MAX_KEYED_SCAN_COUNT: usize = 128;
+/// The number of earlier queries by key that it remembers, and of the entries in all their cuts.
+pub(super) const MAX_EARLIER_ROW_COUNT: usize = 1024;
+const MAX_EARLIER_ENTRY_COUNT: usize = 8192;
+
+/// A session's latest run of queries, and the rows that it has written since.
+#[derive(Default)]
+pub(super) struct Selections {
+    /// The time of the current call. It also advances with each query, so that no two have the same.
+    pub now: Duration,
+    /// By table and key hash. A scan has no key, because it may have returned any row.
+    pub selections: HashMap<(TableId, Option<u64>), Selection>,
+    /// The latest scans of which it can be told whether they have returned a row, oldest first.
+    pub keyed_scans: VecDeque<(TableId, Arc<ScannedKeys>, Selection)>,
+    /// The rows that `selections` has no room for.
+    pub earlier_rows: HashMap<RowId, Selection>,
+    /// The table that each name stood for in those queries. `TRUNCATE` and a swap give it another.
+    selected_tables: HashMap<String, TableId>,
+    /// For each table that the open transaction writes, the one that its name stood for.
+    replaced_tables: HashMap<TableId, TableId>,
+    /// The queries of the open transaction that have followed its write of a selected row. They must
+    /// not replace the source of that write before its commit.
+    pub deferred_queries: VecDeque<(TableId, Access, Arc<VersionVector>)>,
+    /// The tables and key hashes of those queries. They are the source of the writes that follow them.
+    deferred_keys: HashSet<(TableId, Option<u64>)>,
+    /// The scans in `deferred_queries` whose returned primary keys are known.
+    pub deferred_scans: Vec<(TableId, Arc<ScannedKeys>)>,
+    /// The selected rows that the open transaction has written before such a query of them.
+    earlier_written_rows: HashSet<RowId>,
+    /// The number of mutations of each table that `earlier_written_rows` reflects.
+    examined_mutation_counts: HashMap<TableId, usize>,
+    /// The rows that the open transaction has selected by key since its last write.
+    pub trailing_rows: HashSet<RowId>,
+    /// The rows that the session's last commit has inserted, and that its transaction has then selected.
+    reselection: Option<(Vec<RowId>, Selection)>,
+    pub writes: OwnWrites,
+    /// Whether the current statement writes, so that its queries return no rows to the client.
+    pub is_statement_writing: bool,
+    /// Whether such a statement of the open transaction has scanned a table.
+    has_writing_scan: bool,
+    /// For the tables that the open transaction writes, whether all its statements compute their
+    /// values from rows that they read themselves.
+    pub recomputed_tables: HashMap<TableId, bool>,
+}
+
+#[derive(Clone)]
+pub(super) struct Selection {
+    pub time: Duration,
+    pub cut: Arc<VersionVector>,
+    pub is_aggregated: bool,
+}
+
+/// What a query has returned of a table.
+#[derive(Clone)]
+pub enum Access {
+    /// The row with this key hash.
+    Lookup(u64),
+    /// Any rows.
+    Scan,
+    /// The rows with these keys. For all others it counts as an aggregation.
+    KeyedScan(Arc<ScannedKeys>),
+    /// Only aggregates. Such a query is the source of a write only if no other query is.
+    Aggregation,
+}
+
+impl Access {
+    fn get_key_hash(&self) -> Option<u64> {
+        match self {
+            Access::Lookup(key_hash) => Some(*key_hash),
+            Access::Scan | Access::KeyedScan(_) | Access::Aggregation => None,
+        }
+    }
+}
+
+impl Selections {
+    fn take_time(&mut self) -> Duration {
+        self.now += Duration::from_nanos(1);
+        self.now
+    }
+
+    /// Records the start of a statement that writes to `target`, if it has one. With `has_writes` its transaction has written before.
+    pub fn start_statement(&mut self, target: Option<WriteTarget>, has_writes: bool) {
+        if !has_writes {
+            self.add_deferred_queries();
+            self.trailing_rows.clear();
+            self.has_writing_scan = false;
+            self.recomputed_tables.clear();
+            self.replaced_tables.clear();
+        }
+        self.is_statement_writing = target.is_some();
+        if let Some(WriteTarget { table, recomputes_values }) = target {
+            self.trailing_rows.clear();
+            *self.recomputed_tables.entry(table.schema.id).or_insert(true) &= recomputes_values;
+            if let Some(&selected) = self.selected_tables.get(&table.name)
+                && selected != table.schema.id
+            {
+                self.replaced_tables.insert(table.schema.id, selected);
+            }
+        }
+    }
+
+    /// Records a query at `cut` of a transaction with `buffer`.
+    pub fn add_query(
+        &mut self,
+        (table, access): (TableId, Access),
+        cut: &VersionVector,
+        buffer: &WriteSet,
+    ) {
+        if self.is_statement_writing {
+            self.has_writing_scan = true;
+            return;
+        }
+        let deferred_cut = self.deferred_queries.back().map(|(_, _, cut)| cut.clone());
+        match deferred_cut
+            .or_else(|| self.has_earlier_source(cut, buffer).then(|| Arc::new(cut.clone())))
+        {
+            Some(cut) => {
+                self.record_earlier_writes(table, buffer);
+                let scans = self.deferred_scans.iter().filter(|(scanned, _)| *scanned == table);
+                let is_full = scans.count() >= MAX_SELECTION_COUNT
+                    || self.deferred_scans.len() >= MAX_KEYED_SCAN_COUNT;
+                let access = match access {
+                    Access::KeyedScan(_) if is_full => Access::Scan,
+                    access => access,
+                };
+                match &access {
+                    Access::Aggregation => {}
+                    Access::KeyedScan(keys) => self.deferred_scans.push((table, keys.clone())),
+                    _ => drop(self.deferred_keys.insert((table, access.get_key_hash()))),
+                }
+                self.deferred_queries.push_back((table, access, cut));
+            }
+            None => self.add_selection(table, access, cut),
+        }
+        if self.deferred_queries.len() > MAX_SELECTION_COUNT + MAX_EARLIER_ROW_COUNT {
+            self.deferred_queries.pop_front();
+        }
+    }
+
+    /// Records that the transaction has discarded its last mutations.
+    pub fn record_savepoint_rollback(&mut self) {
+        self.examined_mutation_counts.clear();
+    }
+
+    /// Makes the writes of `buffer` to `table` keep their sources, whatever queries follow.
+    fn record_earlier_writes(&mut self, table: TableId, buffer: &WriteSet) {
+        let mutations = buffer.list_mutations(table).collect_vec();
+        let start = self.examined_mutation_counts.insert(table, mutations.len()).unwrap_or(0);
+        for mutation in mutations.into_iter().skip(start) {
+            for (schema, operation) in list_operations(std::slice::from_ref(mutation)) {
+                if self.find_selection(schema, operation).is_some() {
+                    self.earlier_written_rows.insert(identify_row(schema, operation));
+                }
+            }
+        }
+    }
+
+    /// Returns whether a write of `buffer` replaces a value that was selected at another cut than `cut`.
+    fn has_earlier_source(&self, cut: &VersionVector, buffer: &WriteSet) -> bool {
+        let earlier = self.earlier_rows.values();
+        let mut selections = self
+            .selections
+            .values()
+            .chain(earlier)
+            .chain(self.keyed_scans.iter().map(|(.., selection)| selection))
+            .dedup_by(|left, right| Arc::ptr_eq(&left.cut, &right.cut));
+        let mutations =
+            self.recomputed_tables.keys().flat_map(|&table| buffer.list_mutations(table));
+        buffer.get_mutation_count() > 0
+            && selections.any(|selection| *selection.cut != *cut)
+            && mutations.flat_map(|mutation| list_operations(std::slice::from_ref(mutation))).any(
+                |(schema, operation)| {
+                    self.find_selection(schema, operation)
+                        .is_some_and(|selection| *selection.cut != *cut)
+                },
+            )
+    }
+
+    pub fn record_table_name(&mut self, table: &CatalogTable) {
+        if self.is_statement_writing
+            || self.selected_tables.get(&table.name) == Some(&table.schema.id)
+        {
+            return;
+        }
+        if self.selected_tables.len() >= 2 * MAX_SELECTION_COUNT {
+            self.selected_tables
+                .retain(|_, id| self.selections.keys().any(|(table, _)| table == id));
+        }
+        self.selected_tables.insert(table.name.clone(), table.schema.id);
+    }
+
+    /// Records the rows that `mutations` insert, and that a query by key has returned since. `cut` is
+    /// visible to the session at their commit.
+    pub fn record_reselected_rows(&mut self, mutations: &[Mutation], cut: VersionVector) {
+        let trailing_rows = std::mem::take(&mut self.trailing_rows);
+        let inserts = list_operations(mutations).filter(|(_, operation)| {
+            matches!(
+                operation,
+                Operation::Insert { .. }
+                    | Operation::InsertMoved { .. }
+                    | Operation::InsertNew { .. }
+            )
+        });
+        let rows = inserts.map(|(schema, operation)| identify_row(schema, operation));
+        let rows = rows.filter(|row| trailing_rows.contains(row)).collect_vec();
+        let selection =
+            Selection { time: self.take_time(), cut: Arc::new(cut), is_aggregated: false };
+        self.reselection = Some((rows, selection));
+    }
+
+    /// Makes the queries of those rows follow `last_commit`, which had no id when they were recorded.
+    pub fn add_reselected_rows(&mut self, last_commit: Option<CommitId>) {
+        let Some(((rows, mut selection), commit)) = self.reselection.take().zip(last_commit) else {
+            return;
+        };
+        Arc::make_mut(&mut selection.cut).advance_origin(commit.origin, commit.sequence);
+        for row in rows {
+            self.evict_oldest_selection();
+            self.selections.insert((row.0, Some(row.1)), selection.clone());
+            self.writes.rows.remove(&row);
+            self.writes.amounts.retain(|(other, _), _| *other != row);
+        }
+    }
+
+    /// Makes the latest keyed scan of each table count for the keys that `mutations` insert. It may have shown
+    /// that their earlier rows are deleted.
+    pub fn record_absent_keys(&self, mutations: &[Mutation]) {
+        for mutation in mutations {
+            let scans = self.keyed_scans.iter().map(|(table, keys, _)| (table, keys));
+            let mut scans =
+                scans.chain(self.deferred_scans.iter().map(|(table, keys)| (table, keys)));
+            let Some((_, keys)) = scans.rfind(|(table, _)| **table == mutation.schema.id) else {
+                continue;
+            };
+            for (schema, operation) in list_operations(std::slice::from_ref(mutation)) {
+                if inserts_row(operation) {
+                    keys.add_absent_key(identify_row(schema, operation).1);
+                }
+            }
+        }
+    }
+
+    pub fn add_deferred_queries(&mut self) {
+        (self.deferred_keys, self.earlier_written_rows, self.examined_mutation_counts) =
+            Default::default();
+        self.deferred_scans.clear();
+        for (table, access, cut) in std::mem::take(&mut self.deferred_queries) {
+            self.add_selection(table, access, &cut);
+        }
+    }
+
+    fn add_selection(&mut self, table: TableId, access: Access, cut: &VersionVector) {
+        if self.writes.start_time.is_some() {
+            self.clear_selections();
+        }
+        let latest = self.selections.values().max_by_key(|selection| selection.time);
+        let cut = match latest {
+            Some(latest) if *latest.cut == *cut => latest.cut.clone(),
+            _ => Arc::new(cut.clone()),
+        };
+        let mut selection = Selection { time: self.take_time(), cut, is_aggregated: false };
+        match &access {
+            Access::Scan => {
+                // These must not apply again once the scan is forgotten.
+                self.selections.retain(|&(selected, _), _| selected != table);
+                self.earlier_rows.retain(|&(selected, _), _| selected != table);
+                self.keyed_scans.retain(|&(selected, ..)| selected != table);
+            }
+            Access::KeyedScan(keys) => {
+                self.keyed_scans.push_back((table, keys.clone(), selection.clone()));
+                self.evict_keyed_scan();
+            }
+            Access::Lookup(_) | Access::Aggregation => {}
+        }
+        selection.is_aggregated = matches!(access, Access::KeyedScan(_) | Access::Aggregation);
+        if selection.is_aggregated
+            && self.selections.get(&(table, None)).is_some_and(|scan| !scan.is_aggregated)
+        {
+            return;
+        }
+        self.evict_oldest_selection();
+        self.selections.insert((table, access.get_key_hash()), selection);
+    }
+
+    fn clear_selections(&mut self) {
+        (self.selections, self.keyed_scans, self.earlier_rows, self.writes) = Default::default();
+    }
+
+    /// Removes the oldest scan of the table with the most scans, if `keyed_scans` exceeds a limit.
+    /// The last `MAX_SELECTION_COUNT` scans stay.
+    fn evict_keyed_scan(&mut self) {
+        if self.keyed_scans.len() <= MAX_SELECTION_COUNT {
+            return;
+        }
+        let counts = self.keyed_scans.iter().counts_by(|(table, ..)| *table);
+        let older_scans = self.keyed_scans.iter().rev().skip(MAX_SELECTION_COUNT);
+        let max_count = older_scans.map(|(table, ..)| counts[table]).max().unwrap_or(0);
+        if (max_count > MAX_SELECTION_COUNT || self.keyed_scans.len() > MAX_KEYED_SCAN_COUNT)
+            && let Some(index) =
+                self.keyed_scans.iter().position(|(table, ..)| counts[table] == max_count)
+        {
+            self.remove_keyed_scan(index);
+        }
+    }
+
+    /// Also forgets the earlier queries of the rows of the scan at `index`, which must not apply again.
+    fn remove_keyed_scan(&mut self, index: usize) {
+        let Some((table, keys, scan)) = self.keyed_scans.remove(index) else { return };
+        let is_replaced = |selected: TableId, key_hash: Option<u64>, selection: &Selection| {
+            selected == table
+                && selection.time < scan.time
+                && key_hash.is_none_or(|key_hash| keys.may_contain_key(key_hash))
+        };
+        self.selections.retain(|&(selected, key), found| !is_replaced(selected, key, found));
+        self.earlier_rows
+            .retain(|&(selected, key), found| !is_replaced(selected, Some(key), found));
+    }
+
+    /// Makes room for one query if `selections` is full.
+    fn evict_oldest_selection(&mut self) {
+        if self.selections.len() >= MAX_SELECTION_COUNT {
+            let oldest_time = self.selections.values().map(|selection| selection.time).min();
+            let oldest = self.selections.extract_if(|_, found| Some(found.time) == oldest_time);
+            for ((table, key_hash), selection) in oldest.collect_vec() {
+                if let Some(key_hash) = key_hash {
+                    self.add_earlier_row((table, key_hash), selection);
+                }
+            }
+        }
+    }
+
+    fn add_earlier_row(&mut self, row: RowId, selection: Selection) {
+        let max_count = MAX_EARLIER_ENTRY_COUNT / selection.cut.iter().len().max(1);
+        self.earlier_rows.insert(row, selection);
+        if self.earlier_rows.len() > max_count.min(MAX_EARLIER_ROW_COUNT) {
+            let oldest_time = self.earlier_rows.values().map(|selection| selection.time).min();
+            self.earlier_rows.retain(|_, selection| Some(selection.time) != oldest_time);
+        }
+    }
+
+    /// Forgets the queries that are too old, and returns whether any are left.
+    pub fn remove_old_selections(&mut self) -> bool {
+        let now = self.now;
+        let is_old = |time: Duration| now.saturating_sub(time) >= MAX_SELECTION_AGE;
+        self.selections.retain(|(_, key), selection| key.is_some() || !is_old(selection.time));
+        while self.keyed_scans.front().is_some_and(|(.., scan)| is_old(scan.time)) {
+            self.remove_keyed_scan(0);
+        }
+        let is_empty = self.selections.is_empty()
+            && self.keyed_scans.is_empty()
+            && self.earlier_rows.is_empty();
+        if is_empty || self.writes.start_time.is_some_and(is_old) {
+            self.clear_selections();
+            return false;
+        }
+        true
+    }
+
+    /// Returns the indices of the columns that `operation` overwrites, except those that the session
+    /// is known to have written since its queries.
+    pub fn list_replaced_columns(&self, schema: &TableSchema, operation: &Operation) -> Vec<usize> {
+        let written =
+            self.writes.rows.get(&identify_row(schema, operation)).map_or(&[][..], Vec::as_slice);
+        schema
+            .columns
+            .iter()
+            .positions(|column| {
+                overwrites_column(operation, column.id)
+                    && !written.contains(&None)
+                    && !written.contains(&Some(column.id))
+            })
+            .collect()
+    }
+
+    /// Returns the latest query that has selected the row.
+    fn find_latest_selection(&self, (table, key_hash): RowId) -> Option<&Selection> {
+        let selections = [Some(key_hash), None].map(|key| self.selections.get(&(table, key)));
+        let selections =
+            selections.into_iter().flatten().chain(self.earlier_rows.get(&(table, key_hash)));
+        let scan = self
+            .keyed_scans
+            .iter()
+            .rfind(|(scanned, keys, _)| *scanned == table && keys.may_contain_key(key_hash));
+        let selections = selections.chain(scan.map(|(.., selection)| selection));
+        selections.max_by_key(|selection| (!selection.is_aggregated, selection.time))
+    }
+
+    /// Iterates over the selected values that `mutations` increment, each with the session's last increment.
+    pub fn list_repeated_increments(
+        &self,
+        mutations: &[Mutation],
+    ) -> impl Iterator<Item = ReadValue> {
+        let mutations = if self.writes.last_increments.is_empty() { &[] } else { mutations };
+        list_operations(mutations).flat_map(move |(schema, operation)| {
+            let row = identify_row(schema, operation);
+            let assignments = match operation {
+                Operation::Update { assignments, .. } | Operation::Upsert { assignments, .. }
+                    if self.find_latest_selection(row).is_some() =>
+                {
+                    &assignments[..]
+                }
+                _ => &[],
+            };
+            let increments = assignments.iter().filter(|found| found.action.is_increment());
+            increments.filter_map(move |&Assignment { column, .. }| {
+                let own_increment = Some(*self.writes.last_increments.get(&(row, column))?);
+                Some(ReadValue { row, column, own_increment })
+            })
+        })
+    }
+
+    /// Returns the latest query that has selected a value which `operation` overwrites.
+    fn find_selection(&self, schema: &TableSchema, operation: &Operation) -> Option<&Selection> {
+        let (table, key_hash) = identify_row(schema, operation);
+        let find_latest = |table| self.find_latest_selection((table, key_hash));
+        let latest =
+            find_latest(table).or_else(|| find_latest(*self.replaced_tables.get(&table)?))?;
+        let has_deferred_query =
+            [Some(key_hash), None].iter().any(|&key| self.deferred_keys.contains(&(table, key)))
+                || self.deferred_scans.iter().any(|(scanned, keys)| {
+                    *scanned == table && (latest.is_aggregated || keys.may_contain_key(key_hash))
+                });
+        ((!has_deferred_query || self.earlier_written_rows.contains(&(table, key_hash)))
+            && self.recomputed_tables.get(&table) != Some(&true)
+            && !self.list_replaced_columns(schema, operation).is_empty())
+        .then_some(latest)
+    }
+
+    /// Returns the queries that have selected values which `mutations` overwrite, one for each cut, oldest first.
+    pub fn list_selections(&self, mutations: &[Mutation]) -> Vec<Selection> {
+        list_operations(mutations)
+            .filter_map(|(schema, operation)| self.find_selection(schema, operation))
+            .unique_by(|selection| selection.time)
+            .cloned()
+            .sorted_by_key(|selection| selection.time)
+            .dedup_by(|left, right| Arc::ptr_eq(&left.cut, &right.cut))
+            .collect_vec()
+    }
+
+    /// Iterates over the values that were selected at `cut`, and that `mutations` overwrite.
+    pub fn list_selected_values(
+        &self,
+        cut: &Arc<VersionVector>,
+        mutations: &[Mutation],
+    ) -> impl Iterator<Item = ReadValue> {
+        let operations = list_operations(mutations)
+            .filter(move |(schema, operation)| self.is_selected_at(cut, schema, operation));
+        operations.flat_map(move |(schema, operation)| {
+            let row = identify_row(schema, operation);
+            self.list_replaced_columns(schema, operation).into_iter().map(move |index| {
+                let column = schema.columns[index].id;
+                let own_increment = self.writes.last_increments.get(&(row, column)).copied();
+                ReadValue { row, column, own_increment }
+            })
+        })
+    }
+
+    pub fn is_selected_at(
+        &self,
+        cut: &Arc<VersionVector>,
+        schema: &TableSchema,
+        operation: &Operation,
+    ) -> bool {
+        self.find_selection(schema, operation).is_some_and(|found| Arc::ptr_eq(&found.cut, cut))
+    }
+
+    /// Returns whether `mutations` may conflict at the cut of a query with writes that they have seen.
+    /// The conflict of a deletion would also keep a row that was inserted since from being erased.
+    pub fn has_seen_later_writes(&self, mutations: &[Mutation]) -> bool {
+        self.has_writing_scan
+            || !self.deferred_queries.is_empty()
+            || mutations.iter().any(|mutation| matches!(mutation.body, MutationBody::Blocks(_)))
+            || list_operations(mutations).any(|(schema, operation)| {
+                self.writes.unlisted_tables.contains(&schema.id)
+                    || self.writes.rows.contains_key(&identify_row(schema, operation))
+                    || (overwrites_values(operation)
+                        && self.find_selection(schema, operation).is_none())
+                    || matches!(
+                        operation,
+                        Operation::InsertIfAbsent { .. } | Operation::Delete { .. }
+                    )
+            })
+    }
+}
