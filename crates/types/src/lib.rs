@@ -17,6 +17,7 @@ mod metadata;
 mod panic;
 pub mod provenance;
 mod rebalancing;
+mod reclaimable_cache;
 mod row_copies;
 pub mod schema;
 pub mod seals;
@@ -36,6 +37,7 @@ pub use id::{ClientId, ColumnId, CommitId, NodeId, OriginId, PartitionId, TableI
 pub use layout::{HashRange, Layout, NodeDescriptor, Partition};
 pub use metadata::{Metadata, MetadataField, MetadataTag};
 pub use panic::AbortOnPanic;
+pub use reclaimable_cache::ReclaimableCache;
 pub use schema::{ColumnDefinition, ColumnType, Distribution, TableSchema};
 pub use seals::Seals;
 pub use value::Value;
