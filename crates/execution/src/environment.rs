@@ -180,7 +180,8 @@ impl TaskEnvironment {
     }
 
     /// Runs the future that `start_task` returns as [`Self::run_metered`] does. If that lacks memory
-    /// which other queries hold, starts it again once they have freed it.
+    /// which other queries hold, starts it again once they have freed it. It also starts again after
+    /// it has been preempted, unless it reads a stream.
     pub(crate) async fn run_restartable<T: Send + 'static, F>(
         &self,
         start_task: impl Fn() -> F,
@@ -192,7 +193,15 @@ impl TaskEnvironment {
             .find(|source| matches!(source, Source::Streaming { .. }));
         let mut restart_count = 0;
         while restart_count < MAX_RESTART_COUNT {
-            let result = self.run_metered(start_task()).await;
+            let task = self.run_metered(start_task());
+            let result = match stream {
+                Some(_) => Some(task.await),
+                None => self.ticket.run_until_preempted(task).await,
+            };
+            let Some(result) = result else {
+                self.record_restart();
+                continue;
+            };
             let lacks_memory =
                 result.as_ref().is_err_and(|error| error.state == SqlState::OUT_OF_MEMORY);
             if !lacks_memory {
@@ -209,11 +218,15 @@ impl TaskEnvironment {
                 self.lost_input.get_or_init(|| attempt);
                 return result;
             }
-            let mut report = self.report.lock();
-            (report.output_row_count, report.output_byte_count) = (0, 0);
-            report.get_node_mut(self.executor.get_node_id()).retry_count += 1;
+            self.record_restart();
         }
         self.run_metered(start_task()).await
+    }
+
+    fn record_restart(&self) {
+        let mut report = self.report.lock();
+        (report.output_row_count, report.output_byte_count) = (0, 0);
+        report.get_node_mut(self.executor.get_node_id()).retry_count += 1;
     }
 
     pub(crate) fn find_input(&self, stage: StageIndex) -> SqlResult<&StageInput> {

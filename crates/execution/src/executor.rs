@@ -3,8 +3,8 @@
 use std::any::Any;
 use std::future::ready;
 use std::path::PathBuf;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -19,11 +19,11 @@ use rumordb_replication::{ReadDeadline, ReadPlan, Replication};
 use rumordb_sql::{build_session_state, convert_error};
 use rumordb_storage::TableSnapshot;
 use rumordb_types::{
-    Cut, Layout, NodeId, PartitionId, SqlError, SqlResult, SqlState, TableSchema, Value,
+    Cut, Layout, NodeId, PartitionId, ReclaimableCache, SqlError, SqlResult, SqlState, TableSchema, Value,
 };
 use tokio::runtime::Handle;
 
-use crate::admission::{Admission, ProcessMemory};
+use crate::admission::{Admission, CacheGovernor, ProcessMemory};
 use crate::codec::PlanCodec;
 use crate::protocol::*;
 use crate::query_state::{QueryRegistry, QueryState};
@@ -113,13 +113,16 @@ impl Executor {
             options.spill_directory.as_deref().map(SpillDirectory::create).transpose()?;
         let task_context = Arc::new(build_task_context(&options, spill_directory.clone())?);
         let (pool, process) = (task_context.memory_pool().clone(), options.process_memory.clone());
-        if let Some(process) = process.clone() {
-            rumordb_sql::set_free_size_source(move || process.measure_free_size());
+        let caches = Arc::new(CacheGovernor::new(process, options.memory_limit));
+        caches.register_cache(replication.get_storage().get_page_cache());
+        if options.process_memory.is_some() {
+            let caches = caches.clone();
+            rumordb_sql::set_free_size_source(move |size| caches.reclaim_memory(size));
         }
         let executor = Arc::new(Self {
             replication,
             task_context,
-            admission: Admission::start(pool, options.memory_limit, process)?,
+            admission: Admission::start(pool, options.memory_limit, caches)?,
             spill_directory,
             exchange_spill_size: AtomicU64::new(0),
             lookup_permits: lookup::LookupPermits::new(options.query_thread_count),
@@ -271,8 +274,14 @@ impl Executor {
         self.task_context.memory_pool()
     }
 
+    /// Makes `cache` shrink when queries or writes need its memory.
+    pub fn register_cache(&self, cache: Weak<dyn ReclaimableCache>) {
+        self.admission.get_caches().register_cache(cache);
+    }
+
     /// Returns the bytes by which bulk inserts may still let the process grow.
     pub fn measure_free_memory(&self) -> usize {
+        self.admission.get_caches().reclaim_memory(0);
         self.options
             .process_memory
             .as_ref()

@@ -115,6 +115,10 @@ impl ProcessMemory for ResidentMemory {
         (self.limit - self.get_reserve_size()).saturating_sub(self.measure_size())
     }
 
+    fn release_free_memory(&self) {
+        release_free_memory(true);
+    }
+
     fn measure_free_size_for_writes(&self) -> usize {
         (self.limit / 8 * 7).saturating_sub(self.measure_size())
     }

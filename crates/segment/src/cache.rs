@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use quick_cache::sync::{Cache, DefaultLifecycle};
 use quick_cache::{DefaultHashBuilder, OptionsBuilder, Weighter};
-use rumordb_types::{ColumnId, SqlError, SqlResult};
+use rumordb_types::{ColumnId, ReclaimableCache, SqlError, SqlResult};
 
 /// An entry larger than its shard is not cached, so the shards are few.
 const SHARD_COUNT: usize = 4;
@@ -23,6 +23,7 @@ pub struct PageCache {
     indexes: Entries,
     /// Separate from `indexes`, so that a large scan evicts nothing that a write needs.
     column_pages: Entries,
+    capacity_bytes: usize,
     has_read_failure: AtomicBool,
 }
 
@@ -62,6 +63,7 @@ impl PageCache {
         Arc::new(Self {
             indexes: build_entries(capacity_bytes - column_bytes),
             column_pages: build_entries(column_bytes),
+            capacity_bytes,
             has_read_failure: AtomicBool::new(false),
         })
     }
@@ -109,6 +111,22 @@ impl PageCache {
         let entry: Arc<dyn Any + Send + Sync> =
             self.get_entries(key).get_or_insert_with(&(segment_id, key), load_entry)?;
         entry.downcast().map_err(|_| SqlError::internal("a page cache entry has the wrong type"))
+    }
+}
+
+impl ReclaimableCache for PageCache {
+    fn measure_size(&self) -> usize {
+        self.get_byte_count() as usize
+    }
+
+    /// The pages of columns are evicted first, because they are the cheapest to read again.
+    fn set_size_limit(&self, size_limit: usize) {
+        let column_bytes = self.capacity_bytes / COLUMN_SHARE_DIVISOR;
+        let unused_bytes = size_limit.saturating_sub(self.indexes.weight() as usize);
+        let column_limit = column_bytes.min(unused_bytes);
+        let index_limit = (self.capacity_bytes - column_bytes).min(size_limit - column_limit);
+        self.column_pages.set_capacity(column_limit as u64);
+        self.indexes.set_capacity(index_limit as u64);
     }
 }
 

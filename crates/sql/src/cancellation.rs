@@ -103,7 +103,7 @@ pub fn check_planning_limits() -> SqlResult<()> {
     });
     if check_count > UNMEASURED_CHECK_COUNT
         && check_count.is_multiple_of(CHECKS_PER_MEASUREMENT)
-        && measure_free_size() == 0
+        && measure_free_size(0) == 0
     {
         let message =
             "out of memory: the node has reached memory_limit_mib while it plans the statement";

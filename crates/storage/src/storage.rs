@@ -2,8 +2,8 @@
 
 use std::borrow::Cow;
 use std::io::Write;
-use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use arc_swap::ArcSwap;
@@ -270,6 +270,11 @@ impl Storage {
                 self.read_salvaged_delta((partition, hash_range), after, up_to, byte_limit as u64)
             }
         }
+    }
+
+    /// Returns the cache of the pages and indexes of all segments.
+    pub fn get_page_cache(&self) -> Weak<dyn rumordb_types::ReclaimableCache> {
+        Arc::<rumordb_segment::PageCache>::downgrade(&self.files.page_cache)
     }
 
     /// Returns the rows of a table at `cut`, or fails with 58R01 if the replica cannot reproduce it.

@@ -3,8 +3,10 @@
 //! Every query starts at once, with a [`Ticket`] on each node that runs one of its tasks. Every few
 //! milliseconds a query thread applies [`policy`], which pauses queries between two polls. It also
 //! measures the process, because operators allocate more than they reserve. While a query is paused,
-//! a thread of its own repeats that review, since the query threads may be idle.
+//! a thread of its own repeats that review, since the query threads may be idle. The memory of
+//! [`caches`] counts as free, because they shrink when queries need it.
 
+mod caches;
 mod policy;
 mod priority;
 mod ticket;
@@ -12,7 +14,6 @@ mod ticket;
 use std::collections::BTreeMap;
 use std::fmt::Debug;
 use std::sync::atomic::AtomicUsize;
-use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak, mpsc};
 use std::time::{Duration, Instant};
 
@@ -21,6 +22,7 @@ use itertools::Itertools;
 use parking_lot::Mutex;
 use rumordb_types::SqlResult;
 
+pub(crate) use self::caches::CacheGovernor;
 use self::policy::*;
 pub(crate) use self::priority::TaskPriority;
 use self::ticket::NodeMemory;
@@ -36,6 +38,9 @@ pub trait ProcessMemory: Debug + Send + Sync {
     /// Returns the bytes by which queries may still let the process grow.
     fn measure_free_size(&self) -> usize;
 
+    /// Returns the memory that the allocator retains to the system.
+    fn release_free_memory(&self) {}
+
     /// Returns the bytes by which bulk inserts may still let the process grow.
     fn measure_free_size_for_writes(&self) -> usize {
         self.measure_free_size()
@@ -50,7 +55,6 @@ pub(crate) struct Admission {
     short_task_count: AtomicUsize,
     reviewed_at: Mutex<Instant>,
     evicted_at: Mutex<Instant>,
-    process_memory: Option<Arc<dyn ProcessMemory>>,
     tickets: Mutex<BTreeMap<QueryId, Weak<Ticket>>>,
     /// Wakes the thread, and ends it when dropped.
     pauses: mpsc::SyncSender<()>,
@@ -61,15 +65,14 @@ impl Admission {
     pub fn start(
         pool: Arc<dyn MemoryPool>,
         limit: usize,
-        process_memory: Option<Arc<dyn ProcessMemory>>,
+        caches: Arc<CacheGovernor>,
     ) -> SqlResult<Arc<Self>> {
         let (pauses, receiver) = mpsc::sync_channel(1);
         let admission = Arc::new(Self {
-            node_memory: NodeMemory { pool, limit, process_free_size: usize::MAX.into() },
+            node_memory: NodeMemory { pool, limit, caches, process_free_size: usize::MAX.into() },
             short_task_count: 0.into(),
             reviewed_at: Instant::now().into(),
             evicted_at: Instant::now().into(),
-            process_memory,
             tickets: Mutex::default(),
             pauses,
         });
@@ -88,6 +91,10 @@ impl Admission {
             }
         })?;
         Ok(admission)
+    }
+
+    pub fn get_caches(&self) -> &CacheGovernor {
+        &self.node_memory.caches
     }
 
     /// Returns the ticket of `query`, which it creates if necessary.
@@ -148,11 +155,13 @@ impl Admission {
         }
         let tickets = self.list_tickets();
         let usages = tickets.iter().map(|ticket| ticket.get_usage()).collect_vec();
-        let process_memory = self.process_memory.as_deref();
-        let free_size = process_memory.map_or(usize::MAX, ProcessMemory::measure_free_size);
-        self.node_memory.process_free_size.store(free_size, Relaxed);
-        let decisions = choose_paused_queries(&usages, self.node_memory.limit, free_size);
-        tickets.iter().zip(decisions).for_each(|(ticket, is_paused)| ticket.set_paused(is_paused));
+        let (free_size, limit) = (self.node_memory.reclaim_memory(0), self.node_memory.limit);
+        let available_size = free_size.saturating_add(self.get_caches().measure_reclaimable_size());
+        let decisions = choose_paused_queries(&usages, limit, available_size);
+        tickets.iter().zip(&decisions).for_each(|(ticket, &is_paused)| ticket.set_paused(is_paused));
+        for index in choose_preempted_queries(&usages, &decisions, limit) {
+            tickets[index].preemption.notify_waiters();
+        }
         if free_size == 0 {
             // Reservations fail earlier, so the excess is not reserved, and its owner is unknown.
             let suspects = tickets.iter().zip(&usages);

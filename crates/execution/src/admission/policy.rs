@@ -11,6 +11,8 @@ use itertools::Itertools;
 /// The CPU time up to which a query is short. Each further level is [`LEVEL_RATIO`] times longer.
 const SHORT_CPU_TIME: Duration = Duration::from_millis(4);
 const LEVEL_RATIO: u128 = 8;
+/// A query up to this level may use the memory that longer ones must leave free.
+const MAX_OVERTAKING_LEVEL: u32 = 2;
 /// The long queries that run beside the oldest, and use the threads while it waits for a stage.
 const CONCURRENT_QUERY_COUNT: usize = 2;
 /// A query that has not needed a thread for this long leaves its turn to the next.
@@ -25,6 +27,8 @@ pub struct Usage {
     pub memory_size: usize,
     /// The time since it last ran or was ready to run.
     pub idle_time: Duration,
+    /// Whether a task of it has started again to free its memory.
+    pub was_preempted: bool,
 }
 
 /// Returns the reservation up to which a query is small, on a node with `memory_limit`.
@@ -35,8 +39,9 @@ pub fn compute_small_size(memory_limit: usize) -> usize {
 /// Returns whether to pause each of `queries`, which are ordered from oldest to newest.
 ///
 /// Queries that have used less CPU time go first, and older ones among similar queries. Those other
-/// than the oldest stop growing at a quarter of `memory_limit` together, or at half if they are small.
-/// The oldest must also find the rest within the `free_size` of the process.
+/// than the oldest stop growing at a quarter of `memory_limit` together, or at half if they are small
+/// or [may overtake](Usage::may_overtake). The oldest must also find the rest within `free_size`,
+/// which is the free memory of the process and of its caches.
 pub fn choose_paused_queries(
     queries: &[Usage],
     memory_limit: usize,
@@ -52,11 +57,16 @@ pub fn choose_paused_queries(
     let mut running_count = 0;
     for index in (oldest + 1..queries.len()).sorted_by_key(|&index| queries[index].get_level()) {
         let query = queries[index];
-        let is_small = query.memory_size <= compute_small_size(memory_limit);
+        let is_small = !query.was_preempted && query.memory_size <= compute_small_size(memory_limit);
         let is_long = query.get_level() > 0;
-        is_paused[index] = other_size > memory_limit / if is_small { 2 } else { 4 }
+        let (max_other_size, min_spare_size) = match (query.may_overtake(memory_limit), is_small) {
+            (true, true) => (memory_limit / 2, 0),
+            (true, false) | (false, true) => (memory_limit / 2, memory_limit / 2),
+            (false, false) => (memory_limit / 4, memory_limit / 4 * 3),
+        };
+        is_paused[index] = other_size > max_other_size
             || free_size < memory_limit / 8
-            || spare_size < memory_limit / 4 * if is_small { 2 } else { 3 }
+            || spare_size < min_spare_size
             || (is_long && running_count >= CONCURRENT_QUERY_COUNT);
         running_count +=
             usize::from(is_long && !is_paused[index] && query.idle_time < DEMAND_TIMEOUT);
@@ -64,7 +74,40 @@ pub fn choose_paused_queries(
     is_paused
 }
 
+/// Returns the indices of the paused queries whose tasks should free their memory and start again.
+///
+/// Each long query takes memory before it is known to be long. Without preemption, many of them would
+/// fill the half that short queries need. While a short query is paused, the newest are preempted until the rest hold 3/8 of
+/// `memory_limit`. They continue only when the queries other than the oldest hold under a quarter.
+pub fn choose_preempted_queries(
+    queries: &[Usage],
+    is_paused: &[bool],
+    memory_limit: usize,
+) -> Vec<usize> {
+    let is_blocked = |(query, &is_paused): (&Usage, _)| is_paused && query.may_overtake(memory_limit);
+    if !queries.iter().zip(is_paused).any(is_blocked) {
+        return Vec::new();
+    }
+    let mut paused_size = 0;
+    let is_excessive = |&index: &usize| {
+        let query = queries[index];
+        paused_size += query.memory_size;
+        paused_size > memory_limit / 8 * 3
+            && query.memory_size > compute_small_size(memory_limit)
+            && query.idle_time < STALL_TIMEOUT
+            && !query.may_overtake(memory_limit)
+    };
+    (0..queries.len()).filter(|&index| is_paused[index]).filter(is_excessive).collect()
+}
+
 impl Usage {
+    /// Returns whether the query has used so little CPU time and memory that it may soon end.
+    fn may_overtake(&self, memory_limit: usize) -> bool {
+        !self.was_preempted
+            && self.get_level() <= MAX_OVERTAKING_LEVEL
+            && self.memory_size <= memory_limit / 16
+    }
+
     /// Returns 0 for a short query, and one more for each factor of [`LEVEL_RATIO`] in CPU time.
     pub fn get_level(&self) -> u32 {
         let multiple = self.cpu_time.as_nanos() / SHORT_CPU_TIME.as_nanos();
@@ -76,13 +119,17 @@ impl Usage {
 mod tests {
     use super::*;
 
-    /// Returns the indices that run, given each query's CPU time, memory and idle time.
-    fn list_running(queries: &[(u64, usize, u64)]) -> Vec<usize> {
-        let build_usage = |&(cpu_milliseconds, memory_size, idle_milliseconds)| Usage {
+    fn build_usage(&(cpu_milliseconds, memory_size, idle_milliseconds): &(u64, usize, u64)) -> Usage {
+        Usage {
             cpu_time: Duration::from_millis(cpu_milliseconds),
             memory_size,
             idle_time: Duration::from_millis(idle_milliseconds),
-        };
+            was_preempted: false,
+        }
+    }
+
+    /// Returns the indices that run, given each query's CPU time, memory and idle time.
+    fn list_running(queries: &[(u64, usize, u64)]) -> Vec<usize> {
         let is_paused =
             choose_paused_queries(&queries.iter().map(build_usage).collect_vec(), 1280, usize::MAX);
         is_paused.into_iter().positions(|is_paused| !is_paused).collect()
@@ -101,6 +148,25 @@ mod tests {
         assert_eq!(list_running(&[(9, 900, 0), (9, 300, 0), (1, 5, 0)]), [0, 1, 2]);
         assert_eq!(list_running(&[(9, 100, 0), (9, 400, 0), (1, 5, 0)]), [0, 2]);
         assert_eq!(list_running(&[(9, 100, 0), (9, 700, 0), (1, 5, 0)]), [0]);
+    }
+
+    #[test]
+    fn short_query_runs_in_the_memory_that_paused_queries_give_up() {
+        let (long, short) = ((900, 150, 0), (20, 40, 0));
+        let mut queries = [long, long, long, long, long, long, short].map(|one| build_usage(&one));
+        let is_paused = choose_paused_queries(&queries, 1280, usize::MAX);
+        assert_eq!(is_paused, [false, true, true, true, true, true, true]);
+        assert_eq!(choose_preempted_queries(&queries, &is_paused, 1280), [4, 5]);
+        queries[4..6].fill(Usage { memory_size: 0, was_preempted: true, ..build_usage(&long) });
+        let is_paused = choose_paused_queries(&queries, 1280, usize::MAX);
+        assert_eq!(is_paused, [false, true, true, true, true, true, false]);
+        assert_eq!(choose_preempted_queries(&queries, &is_paused, 1280), [0; 0]);
+    }
+
+    #[test]
+    fn small_short_query_runs_while_the_oldest_lacks_spare_memory() {
+        let queries = [(900, 0, 0), (900, 5, 0), (1, 5, 0)].map(|one| build_usage(&one));
+        assert_eq!(choose_paused_queries(&queries, 1280, 200), [false, true, false]);
     }
 
     #[test]

@@ -12,16 +12,31 @@ use parking_lot::Mutex;
 use rumordb_types::{SqlError, SqlResult, SqlState};
 use tokio::sync::Notify;
 
-use super::Admission;
 use super::policy::{Usage, compute_small_size};
+use super::{Admission, CacheGovernor};
 
 /// The memory that all queries and transactions of a node share.
 #[derive(Debug)]
 pub(super) struct NodeMemory {
     pub pool: Arc<dyn MemoryPool>,
     pub limit: usize,
-    /// The latest result of [`crate::ProcessMemory::measure_free_size`].
+    pub caches: Arc<CacheGovernor>,
+    /// The latest result of [`Self::reclaim_memory`].
     pub process_free_size: AtomicUsize,
+}
+
+impl NodeMemory {
+    /// See [`CacheGovernor::reclaim_memory`].
+    pub fn reclaim_memory(&self, required_size: usize) -> usize {
+        let free_size = self.caches.reclaim_memory(required_size);
+        self.process_free_size.store(free_size, Relaxed);
+        free_size
+    }
+
+    /// Returns whether the process can grow by `size` bytes, if necessary at the cost of its caches.
+    fn can_allocate(&self, size: usize) -> bool {
+        size <= self.process_free_size.load(Relaxed) || size <= self.reclaim_memory(size)
+    }
 }
 
 /// The CPU time and the memory of one query on this node.
@@ -32,6 +47,8 @@ pub struct Ticket {
     activity: Mutex<Activity>,
     /// Fails the running tasks of the query when the process has no memory left.
     pub(super) eviction: Notify,
+    /// Makes the restartable tasks of the paused query free their memory.
+    pub(super) preemption: Notify,
 }
 
 #[derive(Debug)]
@@ -40,6 +57,7 @@ struct Activity {
     running_poll_count: usize,
     active_at: Instant,
     is_paused: bool,
+    was_preempted: bool,
     /// The tasks that were polled during the pause.
     wakers: Vec<Waker>,
 }
@@ -51,6 +69,7 @@ impl Ticket {
             running_poll_count: 0,
             active_at: Instant::now(),
             is_paused: false,
+            was_preempted: false,
             wakers: Vec::new(),
         };
         Self {
@@ -58,6 +77,7 @@ impl Ticket {
             memory_size: 0.into(),
             activity: activity.into(),
             eviction: Notify::new(),
+            preemption: Notify::new(),
         }
     }
 
@@ -89,6 +109,18 @@ impl Ticket {
         }
     }
 
+    /// Runs `future`, or drops it and returns `None` if the node preempts the query.
+    pub async fn run_until_preempted<T>(&self, future: impl Future<Output = T>) -> Option<T> {
+        tokio::select! {
+            biased;
+            output = future => Some(output),
+            () = self.preemption.notified() => {
+                self.activity.lock().was_preempted = true;
+                None
+            }
+        }
+    }
+
     pub(super) fn set_paused(&self, is_paused: bool) {
         let mut activity = self.activity.lock();
         activity.is_paused = is_paused;
@@ -112,21 +144,21 @@ impl Ticket {
             cpu_time: activity.cpu_time,
             memory_size: self.reserved(),
             idle_time: if is_active { Duration::ZERO } else { activity.active_at.elapsed() },
+            was_preempted: activity.was_preempted,
         }
     }
 
     /// The last eighth of the pool is for transactions, and half of it also for small queries.
     /// Operators that can spill do so earlier, and leave the rest to those that cannot.
     fn has_room(&self, reservation: &MemoryReservation, additional: usize) -> bool {
-        let NodeMemory { pool, limit, process_free_size } = &self.admission.node_memory;
-        let (pool_size, free_size) =
-            (pool.reserved() + additional, process_free_size.load(Relaxed));
-        if self.reserved() + additional <= compute_small_size(*limit) {
+        let memory = &self.admission.node_memory;
+        let (pool_size, limit) = (memory.pool.reserved() + additional, memory.limit);
+        if self.reserved() + additional <= compute_small_size(limit) {
             pool_size <= limit / 16 * 15
         } else if reservation.consumer().can_spill() && reservation.size() > limit / 16 {
-            pool_size <= limit / 8 * 5 && additional + reservation.size() <= free_size
+            pool_size <= limit / 8 * 5 && memory.can_allocate(additional + reservation.size())
         } else {
-            pool_size <= limit / 8 * 7 && additional <= free_size
+            pool_size <= limit / 8 * 7 && memory.can_allocate(additional)
         }
     }
 }

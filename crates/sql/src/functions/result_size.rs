@@ -40,7 +40,7 @@ thread_local! {
     static MAX_VALUE_SIZE: Cell<usize> = const { Cell::new(usize::MAX) };
 }
 
-static MEASURE_FREE_SIZE: OnceLock<Box<dyn Fn() -> usize + Send + Sync>> = OnceLock::new();
+static MEASURE_FREE_SIZE: OnceLock<Box<dyn Fn(usize) -> usize + Send + Sync>> = OnceLock::new();
 static PENDING_SIZE: AtomicUsize = AtomicUsize::new(0);
 
 /// Returns an upper bound of the bytes of one result. It receives the length of each text argument,
@@ -54,14 +54,15 @@ const SIZE_BOUNDS: [(&str, SizeBound); 4] = [
     ("replace", |[text, pattern, replacement]| text + text / pattern.max(1) * replacement),
 ];
 
-/// Sets the function that returns the bytes by which the process may grow. The first call counts.
-pub fn set_free_size_source(measure_free_size: impl Fn() -> usize + Send + Sync + 'static) {
+/// Sets the function that returns the bytes by which the process may grow, after it has tried to
+/// free as many as its argument. The first call counts.
+pub fn set_free_size_source(measure_free_size: impl Fn(usize) -> usize + Send + Sync + 'static) {
     MEASURE_FREE_SIZE.get_or_init(|| Box::new(measure_free_size));
 }
 
-/// Returns the bytes by which the process may grow.
-pub(crate) fn measure_free_size() -> usize {
-    MEASURE_FREE_SIZE.get().map_or(usize::MAX, |measure| measure())
+/// Returns the bytes by which the process may grow, after caches have made room for `required_size`.
+pub(crate) fn measure_free_size(required_size: usize) -> usize {
+    MEASURE_FREE_SIZE.get().map_or(usize::MAX, |measure| measure(required_size))
 }
 
 /// Runs `simplify` so that a call with a large result fails in it, and is left to the execution.
@@ -85,7 +86,8 @@ pub fn check_allocation(size: usize) -> SqlResult<PendingAllocation> {
     if size <= MAX_UNRESERVED_SIZE {
         return Ok(PendingAllocation(0));
     }
-    let (required_size, free_size) = (size.saturating_mul(COPY_COUNT), measure_free_size());
+    let required_size = size.saturating_mul(COPY_COUNT);
+    let free_size = measure_free_size(required_size.saturating_add(PENDING_SIZE.load(Relaxed)));
     let add_size = |pending_size: usize| {
         pending_size.checked_add(required_size).filter(|&total_size| total_size <= free_size)
     };
@@ -109,7 +111,7 @@ fn wait_for_allocation(size: usize) -> SqlResult<PendingAllocation> {
         if result.is_ok()
             || size > MAX_VALUE_SIZE.get()
             || size.saturating_mul(COPY_COUNT)
-                > measure_free_size().saturating_add(PENDING_SIZE.load(Relaxed))
+                > measure_free_size(0).saturating_add(PENDING_SIZE.load(Relaxed))
             || start_time.get_or_insert_with(Instant::now).elapsed() > PENDING_TIMEOUT
         {
             return result;

@@ -40,7 +40,9 @@ use rumordb_types::SqlResult;
 /// Makes the node of `executor` keep the dimension columns that its scans look up. All nodes of a
 /// cluster must do so, or none. Call it on the network's runtime.
 pub fn start_dimension_cache(executor: &Arc<Executor>) {
-    executor.get_node_state::<state::DimensionCache>().enable_cache(executor.get_memory_pool());
+    let cache = executor.get_node_state::<state::DimensionCache>();
+    cache.enable_cache(executor.get_memory_pool());
+    executor.register_cache(Arc::<state::DimensionCache>::downgrade(&cache));
     relay::start_row_service(executor);
     executor.get_runtime().spawn(refresh::refresh_periodically(Arc::downgrade(executor)));
 }

@@ -1,6 +1,7 @@
 //! The blocks that a node keeps, their labels, and the limit on their memory.
 
 use std::collections::{HashMap, HashSet};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
@@ -8,7 +9,7 @@ use datafusion::execution::memory_pool::{MemoryPool, UnboundedMemoryPool};
 use parking_lot::Mutex;
 use rumordb_segment::{Column, Segment};
 use rumordb_storage::CutRange;
-use rumordb_types::{ColumnDefinition, ColumnId, SqlResult, TableId, TableSchema, VersionVector};
+use rumordb_types::{ColumnDefinition, ColumnId, ReclaimableCache, SqlResult, TableId, TableSchema, VersionVector};
 
 use super::block::{Block, CachedColumn};
 use super::protocol::{RowResponse, TableRequest, project_schema};
@@ -50,6 +51,8 @@ pub(super) struct SegmentBlock {
 pub(super) struct DimensionCache {
     /// The pool of the node's queries. It is unset if the cache is disabled.
     query_pool: OnceLock<Arc<dyn MemoryPool>>,
+    /// The bytes by which [`ReclaimableCache::set_size_limit`] has lowered the capacity.
+    reclaimed_size: AtomicUsize,
     dimensions: Mutex<HashMap<TableId, Arc<CachedDimension>>>,
     /// When a query last failed to build large blocks. It is locked during such a build.
     pub build_failure_time: Arc<tokio::sync::Mutex<Option<Instant>>>,
@@ -148,7 +151,8 @@ impl DimensionCache {
     pub fn get_capacity(&self) -> usize {
         self.query_pool.get().map_or(0, |pool| {
             let limit = get_memory_limit(pool);
-            (limit / MEMORY_LIMIT_DIVISOR).min(limit.saturating_sub(pool.reserved()))
+            let capacity = limit / MEMORY_LIMIT_DIVISOR - self.reclaimed_size.load(Relaxed);
+            capacity.min(limit.saturating_sub(pool.reserved()))
         })
     }
 
@@ -183,6 +187,18 @@ impl DimensionCache {
             let Some(id) = oldest.map(|dimension| dimension.schema.id) else { return };
             dimensions.remove(&id);
         }
+    }
+}
+
+impl ReclaimableCache for DimensionCache {
+    fn measure_size(&self) -> usize {
+        DimensionCache::measure_size(self)
+    }
+
+    fn set_size_limit(&self, size_limit: usize) {
+        let capacity = self.query_pool.get().map_or(0, get_memory_limit) / MEMORY_LIMIT_DIVISOR;
+        self.reclaimed_size.store(capacity.saturating_sub(size_limit), Relaxed);
+        self.evict_dimensions();
     }
 }
 
