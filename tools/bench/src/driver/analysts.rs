@@ -1,5 +1,6 @@
-//! The analysts, who run the reference queries and record each answer with its cut.
+//! The analysts, who run the reference queries or the dashboard mix, and record each answer with its cut.
 
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep_until};
 
 use super::cluster::{ClientKind, Cut, query_text, show_setting};
+use super::dashboards::{Dashboard, DashboardMix};
 use super::failover::{FailoverConnection, Session};
 use super::model::format_cents;
 use super::record::Timing;
@@ -16,6 +18,9 @@ use super::{Run, Schedule};
 
 /// Queries are dealt to this many connections, so that a slow one delays no other.
 const ANALYST_COUNT: u16 = 24;
+/// With the dashboard mix, there is a connection for each query that is due within this time.
+const DASHBOARD_INTERVAL_SECONDS: f64 = 0.25;
+const MAX_DASHBOARD_COUNT: u16 = 1400;
 
 /// The name and the expression over `system.last_query` of each entry of [`Answer::usage`].
 pub const USAGE_FIGURES: [(&str, &str); 5] = [
@@ -31,6 +36,7 @@ pub struct QueryRecord {
     pub query_name: String,
     /// The literal that the query subtracts from the revenue of each sale.
     pub fee_cents: i64,
+    pub dashboard: Option<Dashboard>,
     pub timing: Timing,
     /// `None` if the query failed.
     pub answer: Option<Answer>,
@@ -38,58 +44,72 @@ pub struct QueryRecord {
 
 #[derive(Serialize, Deserialize)]
 pub struct Answer {
+    /// For a dashboard, the result of [`digest_rows`].
     pub rows: Vec<Vec<String>>,
     pub cut: Cut,
-    pub usage: [f64; USAGE_FIGURES.len()],
+    /// `None` for a dashboard, which costs about as much as the query of its usage.
+    pub usage: Option<[f64; USAGE_FIGURES.len()]>,
 }
 
 /// The connections of all analysts.
 pub struct Analysts {
     run: Arc<Run>,
     connections: Vec<FailoverConnection>,
+    mix: Option<DashboardMix>,
 }
 
 impl Analysts {
     pub async fn connect(run: Arc<Run>) -> anyhow::Result<Self> {
         let columns = USAGE_FIGURES.map(|(_, sql)| format!("coalesce(({sql})::float8, 0)"));
         let usage_sql = format!("SELECT {} FROM system.last_query", columns.join(", "));
-        let analyst_count = if run.arguments.queries_per_second > 0.0 { ANALYST_COUNT } else { 0 };
+        let kinds = run.arguments.dashboards.as_deref();
+        let mix = kinds.map(|kinds| DashboardMix::new(&run.dataset, kinds)).transpose()?;
+        let analyst_count = match run.arguments.queries_per_second {
+            ..=0.0 => 0,
+            rate if mix.is_some() => ((rate * DASHBOARD_INTERVAL_SECONDS) as u16)
+                .clamp(ANALYST_COUNT, MAX_DASHBOARD_COUNT),
+            _ => ANALYST_COUNT,
+        };
         let connections = (0..analyst_count).map(|index| {
             let address = run.choose_source_address(ClientKind::Analyst, index);
             let nodes = run.list_client_nodes(index);
             FailoverConnection::connect(run.cluster.clone(), address, nodes, usage_sql.clone())
         });
         let connections = try_join_all(connections).await?;
-        Ok(Self { run, connections })
+        Ok(Self { run, connections, mix })
     }
 
     pub async fn run_queries(self, schedule: Schedule) -> Vec<QueryRecord> {
         let arguments = &self.run.arguments;
         let queries = if arguments.all_queries { &list_queries() } else { &arguments.queries };
-        let burst_size = usize::from(arguments.burst_size);
+        let (burst_size, analyst_count) =
+            (usize::from(arguments.burst_size), self.connections.len());
         let run_analyst = async |(index, mut connection): (usize, FailoverConnection)| {
             let bursts = schedule.iter_due_times(arguments.queries_per_second / burst_size as f64);
             let due_times = bursts.flat_map(|(_, time)| std::iter::repeat_n(time, burst_size));
             let mut records = Vec::new();
-            for (number, due_time) in
-                due_times.enumerate().skip(index).step_by(ANALYST_COUNT.into())
-            {
+            for (number, due_time) in due_times.enumerate().skip(index).step_by(analyst_count) {
                 sleep_until(due_time).await;
                 let query = queries[number % queries.len()];
-                let (sql, fee_cents) = vary_literals(query, number);
-                let request = |session| run_query(session, &arguments.settings, &sql);
+                let seed = schedule.start_microseconds + number as u64;
+                let dashboard = self.mix.as_ref().map(|mix| mix.draw_query(seed));
+                let (name, (sql, fee_cents)) = match dashboard {
+                    Some(dashboard) => (dashboard.get_name(), (dashboard.format_sql(), 0)),
+                    None => (query.name, vary_literals(query, number)),
+                };
+                let request =
+                    |session| run_query(session, &arguments.settings, &sql, dashboard.is_some());
                 let timeout = Duration::from_secs(arguments.query_timeout_seconds);
                 let (answer, end_time) = (connection.send_request(timeout, request).await)
-                    .inspect_err(|error| {
-                        eprintln!("{} failed at analyst {index}: {error:#}", query.name)
-                    })
+                    .inspect_err(|error| eprintln!("{name} failed at analyst {index}: {error:#}"))
                     .ok()
                     .unzip();
                 let timing =
                     schedule.build_timing(connection.find_node_index(due_time), due_time, end_time);
                 records.push(QueryRecord {
-                    query_name: query.name.into(),
+                    query_name: name.into(),
                     fee_cents,
+                    dashboard,
                     timing,
                     answer,
                 });
@@ -118,6 +138,7 @@ async fn run_query(
     session: Arc<Session>,
     settings: &[String],
     sql: &str,
+    is_dashboard: bool,
 ) -> anyhow::Result<(Answer, Instant)> {
     let Session { client, statement } = &*session;
     for setting in settings {
@@ -126,6 +147,16 @@ async fn run_query(
     let rows = query_text(client, sql).await?;
     let end_time = Instant::now();
     let cut = show_setting(client, "rumordb.last_cut").await?;
+    if is_dashboard {
+        return Ok((Answer { rows: digest_rows(&rows), cut, usage: None }, end_time));
+    }
     let usage = client.query_one(statement, &[]).await?;
-    Ok((Answer { rows, cut, usage: std::array::from_fn(|index| usage.get(index)) }, end_time))
+    let usage = Some(std::array::from_fn(|index| usage.get(index)));
+    Ok((Answer { rows, cut, usage }, end_time))
+}
+
+/// Returns one row with the count and the hash of `rows`. All answers of a long run would not fit in memory.
+pub fn digest_rows(rows: &[Vec<String>]) -> Vec<Vec<String>> {
+    let hash = BuildHasherDefault::<DefaultHasher>::default().hash_one(rows);
+    vec![vec![format!("{} rows with the hash {hash:x}", rows.len())]]
 }

@@ -40,6 +40,7 @@ pub enum ClientKind {
     Analyst,
     Observer,
     PriceEditor,
+    ReturnsDesk,
 }
 
 /// The value of `rumordb.last_commit`.
@@ -51,6 +52,12 @@ pub struct CommitId {
 
 /// The value of `rumordb.last_cut`: origin to highest sequence.
 pub type Cut = HashMap<String, u64>;
+
+impl CommitId {
+    pub fn is_in_cut(&self, cut: &Cut) -> bool {
+        cut.get(&self.origin) >= Some(&self.sequence)
+    }
+}
 
 impl Cluster {
     pub fn read_file(path: &Path) -> anyhow::Result<Self> {

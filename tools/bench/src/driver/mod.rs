@@ -9,6 +9,8 @@
 mod analysts;
 mod closed_loop;
 mod cluster;
+mod dashboard_model;
+mod dashboards;
 mod fact_join;
 mod failover;
 mod model;
@@ -16,6 +18,7 @@ mod prices;
 mod record;
 mod report;
 mod resources;
+mod returns;
 mod staleness;
 mod stores;
 mod verification;
@@ -64,6 +67,12 @@ pub struct DriverArguments {
     /// Runs the seven reference queries in turn.
     #[arg(long, conflicts_with = "queries")]
     all_queries: bool,
+    /// Runs the dashboard mix, or only the listed kinds of its queries, with Zipf-distributed literals.
+    #[arg(long, value_name = "KIND", num_args = 0.., value_delimiter = ',', conflicts_with_all = ["queries", "all_queries"])]
+    dashboards: Option<Vec<dashboards::DashboardKind>>,
+    /// The rate at which loaded sales are deleted. Only one driver at a time may delete them.
+    #[arg(long, default_value_t = 0.0)]
+    returns_per_second: f64,
     /// The rate of updates to items.price.
     #[arg(long, default_value_t = 0.0)]
     price_updates_per_second: f64,
@@ -203,12 +212,13 @@ pub fn verify_records(dataset: &Dataset, paths: &[PathBuf]) -> anyhow::Result<()
 }
 
 async fn drive_load(run: Arc<Run>) -> anyhow::Result<()> {
-    let earlier_basket_count = match run.arguments.first_basket {
-        Some(_) => 0,
-        None => count_earlier_baskets(&run).await?,
+    let (earlier_basket_count, earlier_return_count) = match run.arguments.first_basket {
+        Some(_) => (0, 0),
+        None => count_earlier_writes(&run).await?,
     };
     let first_basket = run.arguments.first_basket.unwrap_or(earlier_basket_count);
     let price_editor = prices::PriceEditor::connect(run.clone()).await?;
+    let returns_desk = returns::ReturnsDesk::connect(run.clone()).await?;
     let has_probes = run.arguments.probes_per_second > 0 && run.arguments.rows_per_second > 0;
     let observer_count = if has_probes { staleness::MAX_OBSERVER_COUNT } else { 0 };
     let observers = staleness::Observers::connect(run.cluster.clone(), observer_count).await?;
@@ -216,8 +226,9 @@ async fn drive_load(run: Arc<Run>) -> anyhow::Result<()> {
     let stores = stores::Stores::connect(run.clone()).await?;
     let schedule = Schedule::start_now(Duration::from_secs(run.arguments.seconds))?;
     let (probe_sender, probe_receiver) = tokio::sync::mpsc::unbounded_channel();
-    let (baskets, queries, prices, staleness, samples) = tokio::try_join!(
+    let (baskets, returns, queries, prices, staleness, samples) = tokio::try_join!(
         stores.write_baskets(schedule, first_basket, probe_sender),
+        returns_desk.return_sales(schedule, earlier_return_count),
         analysts.run_queries(schedule).map(Ok),
         price_editor.update_prices(schedule),
         observers.measure_staleness(schedule, probe_receiver).map(Ok),
@@ -226,7 +237,9 @@ async fn drive_load(run: Arc<Run>) -> anyhow::Result<()> {
     let record = Record {
         start_microseconds: schedule.start_microseconds,
         earlier_basket_count,
+        earlier_return_count,
         baskets,
+        returns,
         queries,
         prices,
         staleness,
@@ -246,20 +259,25 @@ async fn drive_load(run: Arc<Run>) -> anyhow::Result<()> {
     verdict.require_success()
 }
 
-/// Returns the number of baskets that earlier runs wrote. Baskets are a function of their number,
-/// so a run continues where a completed one ended.
-async fn count_earlier_baskets(run: &Run) -> anyhow::Result<u64> {
+/// Returns the numbers of baskets and of returns that earlier runs wrote. Both are functions of their
+/// number, so a run continues where a completed one ended.
+async fn count_earlier_writes(run: &Run) -> anyhow::Result<(u64, u64)> {
     let client = run.get_first_node().connect_client(ClientKind::Observer, 0).await?;
-    let row_count =
-        client.query_one("SELECT count(*) FROM sales", &[]).await?.get::<_, i64>(0) as u64;
     let loaded_count = run.dataset.get_row_count(Table::Sales);
-    let live_count =
-        row_count.checked_sub(loaded_count).filter(|count| count % BASKET_ROW_COUNT == 0);
-    let live_count = live_count.ok_or_else(|| {
+    let last_sale_id = run.dataset.generate_sale(loaded_count - 1).sale_id;
+    let sql =
+        format!("SELECT count(*), count(*) FILTER (WHERE sale_id > {last_sale_id}) FROM sales");
+    let row = client.query_one(&sql, &[]).await?;
+    let [row_count, live_count] = [0, 1].map(|index| row.get::<_, i64>(index) as u64);
+    // Far fewer rows are those of another scale, and not the result of returns.
+    let return_count = loaded_count.checked_sub(row_count - live_count);
+    let return_count = return_count
+        .filter(|&count| count <= loaded_count / 4 && live_count % BASKET_ROW_COUNT == 0);
+    let return_count = return_count.ok_or_else(|| {
         anyhow::anyhow!(
             "sales has {row_count} rows, but --scale {} has {loaded_count}",
             run.dataset.scale
         )
     })?;
-    Ok(live_count / BASKET_ROW_COUNT)
+    Ok((live_count / BASKET_ROW_COUNT, return_count))
 }

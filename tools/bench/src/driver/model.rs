@@ -16,7 +16,7 @@ use rumordb_workload::{
 
 use super::prices::count_editable_items;
 
-const MICROSECONDS_PER_DAY: i64 = 86_400 * 1_000_000;
+pub const MICROSECONDS_PER_DAY: i64 = 86_400 * 1_000_000;
 /// The literals of the queries: category-017, 2026-12-07 and 2026-10-05.
 const SELECTED_CATEGORY: u32 = 17;
 const FIRST_TOP_BRANDS_WEEK: usize = 48;
@@ -292,7 +292,7 @@ impl Model {
     }
 }
 
-fn format_day(day: usize) -> String {
+pub fn format_day(day: usize) -> String {
     let start = DateTime::from_timestamp_micros(
         SALES_START_MICROSECONDS + day as i64 * MICROSECONDS_PER_DAY,
     );

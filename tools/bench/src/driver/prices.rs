@@ -39,7 +39,7 @@ pub fn compute_prices(records: &[Record], cut: &Cut) -> Vec<i64> {
     let first_history = histories.clone().find(|history| !history.initial_cents.is_empty());
     let mut prices = first_history.map_or(Vec::new(), |history| history.initial_cents.clone());
     for (commit, rank, cents) in histories.flat_map(|history| &history.updates) {
-        if cut.get(&commit.origin) >= Some(&commit.sequence) {
+        if commit.is_in_cut(cut) {
             prices[*rank] = *cents;
         }
     }

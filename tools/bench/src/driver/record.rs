@@ -8,9 +8,10 @@ use serde::{Deserialize, Serialize};
 
 use super::analysts::QueryRecord;
 use super::prices::PriceHistory;
+use super::returns::ReturnRecord;
 use super::stores::BasketRecord;
 
-const RECORD_VERSION: u32 = 1;
+const RECORD_VERSION: u32 = 2;
 
 /// When a request was due, and how long it took.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -36,7 +37,10 @@ pub struct Record {
     pub start_microseconds: u64,
     /// The baskets below this number were in the table at the start, and are in every cut.
     pub earlier_basket_count: u64,
+    /// The same for the returns.
+    pub earlier_return_count: u64,
     pub baskets: Vec<BasketRecord>,
+    pub returns: Vec<ReturnRecord>,
     pub queries: Vec<QueryRecord>,
     pub prices: PriceHistory,
     pub staleness: Vec<Timing>,

@@ -31,6 +31,7 @@ pub fn build_report(run: &Run, record: &Record) -> Value {
         "commit_milliseconds": summarize_latencies(commits),
         "resent_basket_count": record.baskets.iter().filter(|basket| basket.is_resent).count(),
         "staleness_milliseconds": summarize_latencies(&record.staleness),
+        "all_query_milliseconds": summarize_latencies(record.queries.iter().map(|query| &query.timing)),
         "query_milliseconds": summarize_queries(|queries| summarize_latencies(queries.iter().map(|query| &query.timing))),
         "query_usage": summarize_queries(summarize_usage),
     })
@@ -86,7 +87,7 @@ pub fn summarize_milliseconds(mut samples: Vec<f64>) -> Value {
 /// Returns the median of each figure.
 fn summarize_usage(queries: &[&QueryRecord]) -> Value {
     let find_median = |index: usize| {
-        let samples = queries.iter().filter_map(|query| Some(query.answer.as_ref()?.usage[index]));
+        let samples = queries.iter().filter_map(|query| Some(query.answer.as_ref()?.usage?[index]));
         find_percentile(&mut samples.collect_vec(), 50)
     };
     USAGE_FIGURES.iter().enumerate().map(|(index, (name, _))| (*name, find_median(index))).collect()

@@ -1,18 +1,24 @@
 //! The comparison of each answer with the model at the answer's cut.
 
-use std::collections::HashMap;
-
+use hashbrown::HashSet;
 use itertools::Itertools;
 use rayon::prelude::*;
 use rumordb_workload::{Dataset, Sale, Table, get_fact_join};
 use serde::Serialize;
 
-use super::analysts::QueryRecord;
+use super::analysts::{QueryRecord, digest_rows};
+use super::cluster::{CommitId, Cut};
+use super::dashboard_model::DashboardModel;
+use super::dashboards::Dashboard;
 use super::fact_join::count_repeat_purchases;
 use super::model::Model;
 use super::prices::compute_prices;
 use super::record::Record;
+use super::returns::{ReturnRecord, compute_returned_index};
 use super::stores::{BasketRecord, generate_basket};
+
+/// Fewer sales or baskets are not worth a thread.
+const MIN_PARALLEL_LENGTH: usize = 1000;
 
 /// The outcome of the comparison.
 #[derive(Default, Serialize)]
@@ -34,10 +40,73 @@ impl Verdict {
     }
 }
 
-/// The baskets of one origin in sequence order, of which the model holds a prefix.
-struct OriginBaskets<'a> {
-    baskets: Vec<&'a BasketRecord>,
+/// A commit that changes `sales`.
+#[derive(Clone, Copy)]
+enum Write<'a> {
+    Basket(&'a BasketRecord),
+    Return(&'a ReturnRecord),
+}
+
+/// The writes of one origin in sequence order, of which the models hold a prefix.
+struct OriginWrites<'a> {
+    writes: Vec<Write<'a>>,
     applied_count: usize,
+}
+
+/// The model of each kind of query that the records have.
+struct Models {
+    reference: Option<Model>,
+    dashboards: Option<DashboardModel>,
+}
+
+impl<'a> Write<'a> {
+    fn get_commit(self) -> &'a CommitId {
+        match self {
+            Self::Basket(basket) => &basket.commit,
+            Self::Return(record) => &record.commit,
+        }
+    }
+
+    fn get_basket(self) -> Option<&'a BasketRecord> {
+        if let Self::Basket(basket) = self { Some(basket) } else { None }
+    }
+
+    fn find_returned_index(self, dataset: &Dataset) -> Option<u64> {
+        let Self::Return(record) = self else { return None };
+        Some(compute_returned_index(dataset, record.return_number))
+    }
+
+    /// Returns the sales that it inserts or deletes.
+    fn list_sales(self, dataset: &Dataset) -> Vec<Sale> {
+        let baskets = self.get_basket().into_iter();
+        let inserted = baskets.flat_map(|basket| generate_basket(dataset, basket.basket_number));
+        let deleted = self.find_returned_index(dataset).map(|index| dataset.generate_sale(index));
+        inserted.map(|(_, sale)| sale).chain(deleted).collect()
+    }
+}
+
+impl Models {
+    /// Adds `sales` if `sign` is 1, and removes them if it is -1.
+    fn apply_sales(&mut self, sales: impl ParallelIterator<Item = Sale> + Clone, sign: i64) {
+        self.reference.iter_mut().for_each(|model| model.apply_sales(sales.clone(), sign));
+        self.dashboards.iter().for_each(|model| model.apply_sales(sales.clone(), sign));
+    }
+
+    /// Applies and reverts the writes of `origins` until the models hold those of `cut`.
+    fn move_to_cut(&mut self, dataset: &Dataset, origins: &mut [OriginWrites], cut: &Cut) {
+        let (mut added, mut removed) = (Vec::new(), Vec::new());
+        for OriginWrites { writes, applied_count } in origins {
+            let count = writes.partition_point(|write| write.get_commit().is_in_cut(cut));
+            for write in &writes[count.min(*applied_count)..count.max(*applied_count)] {
+                let is_added = (count > *applied_count) == write.get_basket().is_some();
+                if is_added { &mut added } else { &mut removed }.extend(write.list_sales(dataset));
+            }
+            *applied_count = count;
+        }
+        for (sales, sign) in [(added, 1), (removed, -1)] {
+            self.apply_sales(sales.into_par_iter().with_min_len(MIN_PARALLEL_LENGTH), sign);
+        }
+    }
 }
 
 /// Checks the answers in `records`, which are sorted by their start, and hold every write since
@@ -45,52 +114,62 @@ struct OriginBaskets<'a> {
 pub fn verify_answers(dataset: &Dataset, records: &[Record]) -> Verdict {
     let mut verdict = Verdict::default();
     let queries = records.iter().flat_map(|record| &record.queries);
-    let queries = queries.sorted_by_key(|query| query.timing.compute_end_microseconds());
-    if queries.len() == 0 {
+    let queries =
+        queries.sorted_by_key(|query| query.timing.compute_end_microseconds()).collect_vec();
+    if queries.is_empty() {
         return verdict;
     }
-    let generate_initial_sales = || {
-        let loaded_indices = (0..dataset.get_row_count(Table::Sales)).into_par_iter();
-        let earlier_baskets = (0..records[0].earlier_basket_count).collect();
-        loaded_indices
-            .map(|index| dataset.generate_sale(index))
-            .chain(generate_sales(dataset, earlier_baskets))
+    let earlier_returns =
+        (0..records[0].earlier_return_count).map(|number| compute_returned_index(dataset, number));
+    let earlier_returns: HashSet<_> = earlier_returns.collect();
+    let earlier_baskets = 0..records[0].earlier_basket_count;
+    let has_reference_query = queries.iter().any(|query| query.dashboard.is_none());
+    let dashboards: HashSet<_> = queries.iter().filter_map(|query| query.dashboard).collect();
+    let mut models = Models {
+        reference: has_reference_query.then(|| Model::new(dataset)),
+        dashboards: (!dashboards.is_empty()).then(|| DashboardModel::new(dataset, dashboards)),
     };
-    let mut model = Model::new(dataset);
-    model.apply_sales(generate_initial_sales(), 1);
-    let baskets = records.iter().flat_map(|record| &record.baskets);
-    let sorted_baskets = baskets.sorted_by_key(|basket| basket.commit.sequence);
-    let mut origins: HashMap<_, _> =
-        (sorted_baskets.into_group_map_by(|basket| &basket.commit.origin).into_iter())
-            .map(|(origin, baskets)| (origin, OriginBaskets { baskets, applied_count: 0 }))
-            .collect();
-    for QueryRecord { query_name, fee_cents, timing, answer } in queries {
+    models.apply_sales(
+        generate_sales(dataset, &earlier_returns, earlier_baskets.clone().collect()),
+        1,
+    );
+    let writes = records.iter().flat_map(|record| {
+        record.baskets.iter().map(Write::Basket).chain(record.returns.iter().map(Write::Return))
+    });
+    let writes = writes.sorted_by_key(|write| write.get_commit().sequence);
+    let origins = writes.into_group_map_by(|write| &write.get_commit().origin).into_values();
+    let mut origins = origins.map(|writes| OriginWrites { writes, applied_count: 0 }).collect_vec();
+    let mut prices = None;
+    for QueryRecord { query_name, fee_cents, dashboard, timing, answer } in queries {
         let Some(answer) = answer else {
             verdict.failure_count += 1;
             continue;
         };
-        let (mut added, mut removed) = (Vec::new(), Vec::new());
-        for (origin, OriginBaskets { baskets, applied_count }) in &mut origins {
-            let count = baskets
-                .partition_point(|basket| Some(&basket.commit.sequence) <= answer.cut.get(*origin));
-            let changed = &baskets[count.min(*applied_count)..count.max(*applied_count)];
-            let list = if count > *applied_count { &mut added } else { &mut removed };
-            list.extend(changed.iter().map(|basket| basket.basket_number));
-            *applied_count = count;
-        }
-        model.apply_sales(generate_sales(dataset, added), 1);
-        model.apply_sales(generate_sales(dataset, removed), -1);
-        let expected_rows = if query_name == get_fact_join().name {
-            let baskets =
-                origins.values().flat_map(|origin| &origin.baskets[..origin.applied_count]);
-            let live_sales =
-                generate_sales(dataset, baskets.map(|basket| basket.basket_number).collect());
-            count_repeat_purchases(dataset, generate_initial_sales().chain(live_sales))
-        } else {
-            model.compute_answer(query_name, &compute_prices(records, &answer.cut), *fee_cents)
+        // Consecutive dashboards often have the same cut.
+        prices.take_if(|(cut, _)| *cut != &answer.cut);
+        let (_, prices) = prices.get_or_insert_with(|| {
+            models.move_to_cut(dataset, &mut origins, &answer.cut);
+            (&answer.cut, compute_prices(records, &answer.cut))
+        });
+        let expected_rows = match (dashboard.zip(models.dashboards.as_ref()), &models.reference) {
+            (Some((query, model)), _) => digest_rows(&model.compute_answer(query, prices)),
+            (None, Some(model)) if query_name != get_fact_join().name => {
+                model.compute_answer(query_name, prices, *fee_cents)
+            }
+            (None, _) => {
+                let writes =
+                    origins.iter().flat_map(|origin| &origin.writes[..origin.applied_count]);
+                let returns = writes.clone().filter_map(|write| write.find_returned_index(dataset));
+                let returns = returns.chain(earlier_returns.iter().copied()).collect();
+                let baskets = writes.filter_map(|write| Some(write.get_basket()?.basket_number));
+                let baskets = baskets.chain(earlier_baskets.clone()).collect();
+                count_repeat_purchases(dataset, generate_sales(dataset, &returns, baskets))
+            }
         };
-        let mut excluded_baskets =
-            origins.values().flat_map(|origin| &origin.baskets[origin.applied_count..]);
+        let mut excluded_baskets = origins
+            .iter()
+            .flat_map(|origin| &origin.writes[origin.applied_count..])
+            .filter_map(|write| write.get_basket());
         if answer.rows == expected_rows {
             verdict.exact_count += 1;
         } else if excluded_baskets.any(|basket| {
@@ -102,8 +181,9 @@ pub fn verify_answers(dataset: &Dataset, records: &[Record]) -> Verdict {
                 .iter()
                 .zip_longest(&answer.rows)
                 .find(|pair| pair.both().is_none_or(|(expected, actual)| expected != actual));
+            let query = dashboard.map_or(query_name.clone(), Dashboard::format_sql);
             eprintln!(
-                "{query_name} is wrong at cut {:?}: (expected, actual) = {difference:?}",
+                "{query} is wrong at cut {:?}: (expected, actual) = {difference:?}",
                 answer.cut
             );
             verdict.wrong_count += 1;
@@ -112,12 +192,17 @@ pub fn verify_answers(dataset: &Dataset, records: &[Record]) -> Verdict {
     verdict
 }
 
+/// Returns the loaded sales without `returned_indices`, and those of `basket_numbers`.
 fn generate_sales(
     dataset: &Dataset,
+    returned_indices: &HashSet<u64>,
     basket_numbers: Vec<u64>,
-) -> impl ParallelIterator<Item = Sale> {
-    let basket_numbers = basket_numbers.into_par_iter().with_min_len(1000);
-    basket_numbers.flat_map_iter(|basket_number| {
+) -> impl ParallelIterator<Item = Sale> + Clone {
+    let loaded_indices = (0..dataset.get_row_count(Table::Sales)).into_par_iter();
+    let loaded_indices = loaded_indices.filter(|index| !returned_indices.contains(index));
+    let basket_numbers = basket_numbers.into_par_iter().with_min_len(MIN_PARALLEL_LENGTH);
+    let live_sales = basket_numbers.flat_map_iter(|basket_number| {
         generate_basket(dataset, basket_number).map(|(_, sale)| sale)
-    })
+    });
+    loaded_indices.map(|index| dataset.generate_sale(index)).chain(live_sales)
 }
