@@ -9,6 +9,8 @@ use datafusion::error::Result;
 use datafusion::execution::TaskContext;
 use datafusion::execution::memory_pool::MemoryPool;
 use datafusion::execution::runtime_env::RuntimeEnv;
+use futures::future::try_join_all;
+use itertools::Itertools;
 use parking_lot::Mutex;
 use rumordb_replication::ReadPlan;
 use rumordb_storage::TableSnapshot;
@@ -63,9 +65,15 @@ impl TaskEnvironment {
         &self.read_plan
     }
 
-    /// Returns the task's storage partition, if its stage has [`crate::Placement::Partitions`].
+    /// Returns the task's storage partition, if it reads exactly one.
     pub fn get_partition(&self) -> Option<PartitionId> {
-        self.assignment.partition
+        self.assignment.partitions.iter().copied().exactly_one().ok()
+    }
+
+    /// Returns a local partition from which the task can read a replicated table.
+    pub fn choose_local_partition(&self) -> PartitionId {
+        let choose_any = || self.read_plan.choose_local_partition(self.executor.get_node_id());
+        self.assignment.partitions.first().copied().unwrap_or_else(choose_any)
     }
 
     /// Returns a filter that the only operator of the task may apply to its output.
@@ -83,27 +91,27 @@ impl TaskEnvironment {
         &self.memory_pool
     }
 
-    /// Returns the rows of `schema` at the query's cut: those of the task's partition, or all rows
+    /// Returns the rows of `schema` at the query's cut: those of the task's partitions, or all rows
     /// of a replicated table.
     pub async fn read_snapshot(&self, schema: &TableSchema) -> SqlResult<TableSnapshot> {
-        let partition = match (self.get_partition(), &schema.distribution) {
-            (Some(partition), _) => partition,
-            (None, Distribution::Replicated) => {
-                self.read_plan.choose_local_partition(self.executor.get_node_id())
-            }
-            (None, Distribution::Hash(_)) => {
-                let message =
-                    format!("table {} is scanned by a task without a partition", schema.name);
-                return Err(SqlError::internal(message));
-            }
+        let partitions = match &schema.distribution {
+            Distribution::Replicated => &[self.choose_local_partition()][..],
+            Distribution::Hash(_) => &self.assignment.partitions,
         };
-        let snapshot = self
-            .executor
-            .read_snapshot(partition, schema, &self.read_plan.cut, self.read_plan.deadline)
-            .await;
-        snapshot.map_err(|error| SqlError {
+        if partitions.is_empty() {
+            let message = format!("table {} is scanned by a task without a partition", schema.name);
+            return Err(SqlError::internal(message));
+        }
+        let ReadPlan { cut, deadline, .. } = &*self.read_plan;
+        let read_partition =
+            |&id: &PartitionId| self.executor.read_snapshot(id, schema, cut, *deadline);
+        let snapshots = try_join_all(partitions.iter().map(read_partition).collect_vec()).await;
+        let snapshots = snapshots.map_err(|error| SqlError {
             message: format!("cannot read table \"{}\": {}", schema.name, error.message),
             ..error
+        })?;
+        Ok(TableSnapshot {
+            parts: snapshots.into_iter().flat_map(|snapshot| snapshot.parts).collect(),
         })
     }
 

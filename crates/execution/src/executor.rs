@@ -19,7 +19,8 @@ use rumordb_replication::{ReadDeadline, ReadPlan, Replication};
 use rumordb_sql::{build_session_state, convert_error};
 use rumordb_storage::TableSnapshot;
 use rumordb_types::{
-    Cut, Layout, NodeId, PartitionId, ReclaimableCache, SqlError, SqlResult, SqlState, TableSchema, Value,
+    Cut, Layout, NodeId, PartitionId, ReclaimableCache, SqlError, SqlResult, SqlState, TableSchema,
+    Value,
 };
 use tokio::runtime::Handle;
 

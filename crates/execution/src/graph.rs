@@ -68,6 +68,10 @@ pub enum Placement {
         /// Whether the tasks run on the coordinator or in its region where possible, instead of evenly
         /// on all nodes.
         prefers_nearest: bool,
+        /// Whether one task reads all partitions that have the same eligible replicas. Its plan then
+        /// has no [`crate::TaskEnvironment::get_partition`]. This applies only to a gathered stage
+        /// that reads no other, and whose consumers have another placement.
+        merges_partitions: bool,
     },
     /// This many tasks on any nodes, in the coordinator's region if it has enough nodes.
     Tasks(usize),

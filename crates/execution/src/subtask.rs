@@ -48,8 +48,9 @@ impl TaskEnvironment {
         let (inputs, key_inputs) = Default::default();
         let is_local = node == executor.get_node_id();
         let kind = if is_local { TaskKind::Ordinary } else { TaskKind::RemoteSubtask };
+        let partitions = self.assignment.partitions.clone();
         let assignment =
-            TaskAssignment { kind, hedged_node, inputs, key_inputs, ..self.assignment };
+            TaskAssignment { partitions, kind, hedged_node, inputs, key_inputs, ..self.assignment };
         let request = TaskRequest { assignment, stage };
         let reply = match is_local {
             // A hedge that waited on the query threads would keep its own query from being idle.

@@ -55,7 +55,8 @@ pub struct TaskAssignment {
     pub coordinator: NodeId,
     pub attempt: AttemptId,
     pub task_index: usize,
-    pub partition: Option<PartitionId>,
+    /// The storage partitions that it reads. Empty for other placements.
+    pub partitions: Vec<PartitionId>,
     pub kind: TaskKind,
     /// The node of the slow attempt, if this one is a hedge.
     pub hedged_node: Option<NodeId>,

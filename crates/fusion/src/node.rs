@@ -66,6 +66,11 @@ impl FusedScanNode {
         filters.filter(|filter| filter.column_refs().iter().all(|column| column.relation.is_none()))
     }
 
+    /// Returns whether a task can read few rows of several partitions.
+    pub fn can_select_rows(&self) -> bool {
+        self.specification.can_select_rows()
+    }
+
     /// Returns one line for `EXPLAIN`.
     pub fn describe_scan(&self) -> String {
         self.specification.to_string()

@@ -52,12 +52,15 @@ impl ScanTask {
         };
         let clients: Vec<_> =
             specification.list_lookups().enumerate().map(build_client).collect::<SqlResult<_>>()?;
-        let cache = Arc::new(CacheReader::new(specification, &program, &environment)?);
         let snapshot = environment.read_snapshot(&specification.table).await?;
+        let selected = program.select_few_rows(specification, &snapshot, &environment).await?;
+        let cache = CacheReader::new(specification, &program, selected.as_ref(), &environment)?;
+        let (cache, is_selective) = (Arc::new(cache), selected.is_some());
+        let snapshot = selected.unwrap_or(snapshot);
         let program = Arc::new(program);
         let (waves, range) = (split_into_waves(snapshot.parts, pool), specification.value_range);
         let sharing = ScanSharing::new(specification, schema, &environment);
-        let sharing = sharing.filter(|_| waves.len() == 1).map(Arc::new);
+        let sharing = sharing.filter(|_| waves.len() == 1 && !is_selective).map(Arc::new);
         let list_scans = move |parts| {
             let mut scans = SegmentScan::list_scans(&program, parts);
             scans.retain(|scan| !scan.select_vectors(&scan.vector_indices, range).is_empty());

@@ -210,6 +210,10 @@ impl TableEstimates for QueryPlanner {
         estimates.entry(table.id).or_insert_with(|| self.statistics.estimate_table(table)).clone()
     }
 
+    fn sample_segments(&self, table: &TableSchema) -> Vec<Arc<rumordb_segment::Segment>> {
+        self.statistics.sample_segments(table)
+    }
+
     /// The rewrites estimate each scan hundreds of times.
     fn estimate_scan(&self, scan: &TableScan) -> Estimate {
         let mut estimates = self.scan_estimates.borrow_mut();

@@ -103,6 +103,36 @@ impl Dictionary {
         }
     }
 
+    /// Returns the ascending codes of the entries whose hashes are among the ascending `hashes`.
+    /// It reads only the pages of an integer dictionary that can hold them.
+    pub(crate) fn find_codes(&self, hashes: &[u64]) -> SqlResult<Vec<u32>> {
+        let find_indices = |entries: &[u64], hash: u64| {
+            entries.partition_point(|&entry| entry < hash) as u32
+                ..entries.partition_point(|&entry| entry <= hash) as u32
+        };
+        let DictionaryPages::Hashes(pages) = &self.pages else {
+            let entries = self.read_entries()?;
+            let codes = hashes.iter().flat_map(|&hash| find_indices(entries.get_hashes(), hash));
+            return Ok(codes.collect());
+        };
+        let (mut reader, mut entries, mut codes) =
+            (PageReader::new(&self.source), Vec::new(), Vec::new());
+        let mut decoded_index = None;
+        for &hash in hashes {
+            // The hashes of integers are distinct, so at most one page has each.
+            let page_count = pages.partition_point(|page| page.first_hash <= hash);
+            let Some(page_index) = page_count.checked_sub(1) else { continue };
+            if decoded_index.replace(page_index) != Some(page_index) {
+                let mut page = reader.read_page(pages[page_index].page)?;
+                entries.clear();
+                decode_hash_page(&mut page, page_index, self.entry_count, &mut entries)?;
+            }
+            let first_code = (page_index * HASH_BLOCK_SIZE) as u32;
+            codes.extend(find_indices(&entries, hash).map(|index| first_code + index));
+        }
+        Ok(codes)
+    }
+
     /// Appends the hashes in `range` to `output` as [`encode_hashes`] does, and returns their codes.
     /// The blocks of an integer dictionary that `range` covers are copied as stored.
     pub fn encode_hash_slice(

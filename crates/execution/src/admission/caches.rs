@@ -31,7 +31,12 @@ pub(crate) struct CacheGovernor {
 
 impl CacheGovernor {
     pub fn new(process: Option<Arc<dyn ProcessMemory>>, query_memory_limit: usize) -> Self {
-        Self { process, query_memory_limit, caches: Mutex::default(), shrink_time: Mutex::default() }
+        Self {
+            process,
+            query_memory_limit,
+            caches: Mutex::default(),
+            shrink_time: Mutex::default(),
+        }
     }
 
     pub fn register_cache(&self, cache: Weak<dyn ReclaimableCache>) {

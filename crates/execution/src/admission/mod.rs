@@ -158,7 +158,10 @@ impl Admission {
         let (free_size, limit) = (self.node_memory.reclaim_memory(0), self.node_memory.limit);
         let available_size = free_size.saturating_add(self.get_caches().measure_reclaimable_size());
         let decisions = choose_paused_queries(&usages, limit, available_size);
-        tickets.iter().zip(&decisions).for_each(|(ticket, &is_paused)| ticket.set_paused(is_paused));
+        tickets
+            .iter()
+            .zip(&decisions)
+            .for_each(|(ticket, &is_paused)| ticket.set_paused(is_paused));
         for index in choose_preempted_queries(&usages, &decisions, limit) {
             tickets[index].preemption.notify_waiters();
         }

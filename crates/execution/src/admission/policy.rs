@@ -57,7 +57,8 @@ pub fn choose_paused_queries(
     let mut running_count = 0;
     for index in (oldest + 1..queries.len()).sorted_by_key(|&index| queries[index].get_level()) {
         let query = queries[index];
-        let is_small = !query.was_preempted && query.memory_size <= compute_small_size(memory_limit);
+        let is_small =
+            !query.was_preempted && query.memory_size <= compute_small_size(memory_limit);
         let is_long = query.get_level() > 0;
         let (max_other_size, min_spare_size) = match (query.may_overtake(memory_limit), is_small) {
             (true, true) => (memory_limit / 2, 0),
@@ -84,7 +85,8 @@ pub fn choose_preempted_queries(
     is_paused: &[bool],
     memory_limit: usize,
 ) -> Vec<usize> {
-    let is_blocked = |(query, &is_paused): (&Usage, _)| is_paused && query.may_overtake(memory_limit);
+    let is_blocked =
+        |(query, &is_paused): (&Usage, _)| is_paused && query.may_overtake(memory_limit);
     if !queries.iter().zip(is_paused).any(is_blocked) {
         return Vec::new();
     }
@@ -119,7 +121,9 @@ impl Usage {
 mod tests {
     use super::*;
 
-    fn build_usage(&(cpu_milliseconds, memory_size, idle_milliseconds): &(u64, usize, u64)) -> Usage {
+    fn build_usage(
+        &(cpu_milliseconds, memory_size, idle_milliseconds): &(u64, usize, u64),
+    ) -> Usage {
         Usage {
             cpu_time: Duration::from_millis(cpu_milliseconds),
             memory_size,

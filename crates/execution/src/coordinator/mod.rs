@@ -55,12 +55,11 @@ pub fn start_query(
     read_plan: ReadPlan,
 ) -> SqlResult<ResultStream> {
     let (query, started_at) = (QueryId::generate_random(), Instant::now());
-    let preparation = QueryPreparation::new(&executor, read_plan.layout.clone(), &graph.stages)?;
+    let preparation = QueryPreparation::new(&executor, &read_plan, &graph.stages)?;
     let indices = 0..graph.stages.len();
     let stages: Vec<_> =
         indices.clone().map(|index| preparation.prepare_stage(index)).try_collect()?;
-    let descriptors =
-        indices.map(|index| preparation.describe_stage(index, query, &read_plan)).collect_vec();
+    let descriptors = indices.map(|index| preparation.describe_stage(index, query)).collect_vec();
     let metrics = MetricsHandle::default();
     let build_stage_metrics =
         |(stage, descriptor): (&PreparedStage, &StageDescriptor)| StageMetrics {
@@ -338,7 +337,7 @@ impl Coordinator {
             coordinator: self.executor.get_node_id(),
             attempt,
             task_index: task.index,
-            partition: stage.partitions.get(task.index).copied(),
+            partitions: stage.partitions.get(task.index).cloned().unwrap_or_default(),
             kind: stage
                 .encoded_combiner
                 .as_ref()
@@ -434,7 +433,7 @@ impl Coordinator {
         let table_names = table_names.into_iter().unique().cloned().collect_vec();
         let partitions =
             stages.zip(&tasks).filter_map(|(stage, task)| stage.partitions.get(task.index));
-        let partitions = partitions.copied().sorted().dedup().collect_vec();
+        let partitions = partitions.flatten().copied().sorted().dedup().collect_vec();
         if !partitions.is_empty() {
             return self.executor.build_unavailable_error(
                 &self.read_plan.layout,

@@ -46,8 +46,8 @@ pub struct PreparedStage {
     /// The stages that this one reads.
     pub producers: Vec<StageIndex>,
     pub key_sources: Vec<KeySource>,
-    /// The storage partition of each task. Empty for other placements.
-    pub partitions: Vec<PartitionId>,
+    /// The storage partitions of each task. Empty for other placements.
+    pub partitions: Vec<Vec<PartitionId>>,
     pub table_names: Vec<String>,
 }
 
@@ -61,8 +61,11 @@ struct Consumer {
 
 pub struct QueryPreparation<'a> {
     executor: &'a Executor,
-    layout: Arc<Layout>,
+    layout: &'a Layout,
+    read_plan: &'a ReadPlan,
     stages: &'a [Stage],
+    /// For each stage whose tasks read several partitions, those of each task.
+    merged_partitions: Vec<Option<Vec<Vec<PartitionId>>>>,
     /// The readers of each stage, in the order of their stages.
     consumers: Vec<Vec<Consumer>>,
     /// The keys that each stage reads.
@@ -73,16 +76,20 @@ impl<'a> QueryPreparation<'a> {
     /// Fails unless `stages` satisfy the rules of [`crate::StageGraph`].
     pub fn new(
         executor: &'a Executor,
-        layout: Arc<Layout>,
+        read_plan: &'a ReadPlan,
         stages: &'a [Stage],
     ) -> SqlResult<Self> {
-        let preparation = Self {
+        let mut preparation = Self {
             executor,
-            layout,
+            layout: &read_plan.layout,
+            read_plan,
             stages,
+            merged_partitions: Vec::new(),
             consumers: find_consumers(stages)?,
             key_sources: stages.iter().map(|stage| list_key_sources(&stage.plan)).collect(),
         };
+        preparation.merged_partitions =
+            (0..stages.len()).map(|index| preparation.merge_partitions(index)).collect();
         if stages.last().is_none_or(|stage| stage.placement != Placement::Coordinator) {
             return Err(SqlError::internal("the last stage does not run on the coordinator"));
         }
@@ -129,7 +136,7 @@ impl<'a> QueryPreparation<'a> {
             kind,
             producers: self.list_producers(index).collect(),
             key_sources: self.key_sources[index].clone(),
-            partitions: self.list_partitions(index),
+            partitions: self.list_task_partitions(index),
             table_names,
         })
     }
@@ -146,13 +153,8 @@ impl<'a> QueryPreparation<'a> {
         self.executor.codec.encode_fragment(&Fragment::with_inline_output(plan)).map(Some)
     }
 
-    pub fn describe_stage(
-        &self,
-        index: StageIndex,
-        query: QueryId,
-        read_plan: &ReadPlan,
-    ) -> StageDescriptor {
-        let stage = &self.stages[index];
+    pub fn describe_stage(&self, index: StageIndex, query: QueryId) -> StageDescriptor {
+        let (stage, read_plan) = (&self.stages[index], self.read_plan);
         let prefers_nearest =
             matches!(stage.placement, Placement::Partitions { prefers_nearest: true, .. });
         let candidates = match stage.placement {
@@ -162,9 +164,9 @@ impl<'a> QueryPreparation<'a> {
                 self.rank_split_replicas(index, read_plan)
             }
             Placement::Partitions { .. } => {
-                let partitions = self.list_partitions(index).into_iter();
-                partitions
-                    .map(|partition| self.rank_replicas(partition, read_plan, prefers_nearest))
+                let tasks = self.list_task_partitions(index).into_iter();
+                tasks
+                    .map(|partitions| self.rank_replicas(partitions[0], read_plan, prefers_nearest))
                     .collect()
             }
         };
@@ -354,6 +356,32 @@ impl<'a> QueryPreparation<'a> {
         })
     }
 
+    /// Groups the partitions of stage `index` by their eligible replicas, if its tasks may read several.
+    fn merge_partitions(&self, index: StageIndex) -> Option<Vec<Vec<PartitionId>>> {
+        let stage = &self.stages[index];
+        let is_merged = matches!(stage.placement, Placement::Partitions { merges_partitions: true, .. })
+            && matches!(stage.routing, Routing::Gather)
+            && self.list_producers(index).next().is_none()
+            && self.key_sources[index].is_empty()
+            // A task of such a consumer may rely on getting the rows of its own partition.
+            && !self.consumers[index].iter().any(|consumer| {
+                matches!(self.stages[consumer.stage].placement, Placement::Partitions { .. })
+            });
+        let list_replicas = |&partition: &PartitionId| {
+            self.read_plan.get_replicas(partition).iter().copied().sorted().collect_vec()
+        };
+        is_merged.then(|| {
+            let groups = self.list_partitions(index).into_iter().into_group_map_by(list_replicas);
+            groups.into_values().sorted().collect()
+        })
+    }
+
+    fn list_task_partitions(&self, index: StageIndex) -> Vec<Vec<PartitionId>> {
+        self.merged_partitions[index].clone().unwrap_or_else(|| {
+            self.list_partitions(index).into_iter().map(|partition| vec![partition]).collect()
+        })
+    }
+
     fn list_partitions(&self, index: StageIndex) -> Vec<PartitionId> {
         match &self.stages[index].placement {
             Placement::Partitions { partitions: Some(partitions), .. } => partitions.clone(),
@@ -370,6 +398,7 @@ impl<'a> QueryPreparation<'a> {
 
     fn count_tasks(&self, index: StageIndex) -> usize {
         match &self.stages[index].placement {
+            _ if let Some(groups) = &self.merged_partitions[index] => groups.len(),
             Placement::Partitions { partitions, .. } => partitions
                 .as_ref()
                 .map_or(self.layout.partitions.len() * self.count_copies(index), Vec::len),

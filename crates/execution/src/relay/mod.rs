@@ -111,7 +111,7 @@ pub async fn serve_batch(executor: Arc<Executor>, request: Bytes) -> Bytes {
             coordinator,
             attempt,
             task_index: 0,
-            partition: None,
+            partitions: Vec::new(),
             hedged_node: None,
             kind: TaskKind::Ordinary,
             inputs: vec![StageInput { stage: stage_index, kind, share: 0, sources }],

@@ -7,6 +7,7 @@ mod filter;
 mod overlay;
 mod pruning;
 mod reader;
+mod selection;
 mod work;
 
 use std::fmt;
@@ -136,7 +137,9 @@ impl TableScanExec {
         environment: Arc<TaskEnvironment>,
     ) -> BoxFuture<'static, SqlResult<Arc<ScanWork>>> {
         let (table, overlay) = (self.get_table().clone(), self.overlay.clone());
-        let pruner = ScanPruner::new(&table, &self.filters);
+        let pruner = Arc::new(ScanPruner::new(&table, &self.filters));
+        let filter_columns = self.program.filters.iter().flat_map(|filter| &filter.columns);
+        let columns = filter_columns.chain(self.get_projection()).copied().unique().collect_vec();
         let partition_count = self.properties.partitioning.partition_count();
         Box::pin(async move {
             let mut snapshot = environment.read_snapshot(&table).await?;
@@ -145,7 +148,10 @@ impl TableScanExec {
                 let partition = environment.get_partition().and_then(|id| layout.get_partition(id));
                 overlay.apply_writes(&table, partition, &mut snapshot)?;
             }
-            pruner.exclude_other_keys(&table, &mut snapshot)?;
+            if !pruner.exclude_other_keys(&table, &mut snapshot)? {
+                let selected = pruner.select_few_rows(&table, &columns, &snapshot, &environment);
+                snapshot = selected.await?.unwrap_or(snapshot);
+            }
             let ranges = pruner.split_snapshot(&snapshot, partition_count);
             Ok(Arc::new(ScanWork::new(snapshot, ranges)))
         })

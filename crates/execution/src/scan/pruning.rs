@@ -13,6 +13,7 @@ use datafusion::physical_expr::split_conjunction;
 use datafusion::physical_plan::PhysicalExpr;
 use itertools::Itertools;
 use roaring::RoaringBitmap;
+use rumordb_kernels::{IntegerVector, filter_values, pack_bits};
 use rumordb_segment::{Segment, VECTOR_SIZE};
 use rumordb_storage::{SnapshotPart, TableSnapshot};
 use rumordb_types::array::read_value;
@@ -23,6 +24,8 @@ use rumordb_types::{
 
 /// The most combinations of values that are enumerated as keys.
 const MAX_KEY_COUNT: usize = 10_000;
+/// The most values that a column is searched for.
+const MAX_SEARCHED_VALUE_COUNT: usize = 1024;
 
 /// The comparisons of columns with constants that a conjunction of filters implies.
 #[derive(Debug, Default)]
@@ -88,6 +91,54 @@ impl ScanPruner {
         indices
     }
 
+    pub(super) fn has_constraints(&self) -> bool {
+        !self.constraints.is_empty()
+    }
+
+    /// Returns the column of `segment` whose list of values probably leaves the fewest rows, and that list.
+    pub fn find_searchable_column<'a>(
+        &'a self,
+        segment: &'a Segment,
+    ) -> Option<(&'a rumordb_segment::Column, &'a [Value])> {
+        let candidates = self.constraints.iter().filter_map(|(id, constraint)| match constraint {
+            Constraint::Values(values) if values.len() <= MAX_SEARCHED_VALUE_COUNT => Some((
+                segment.get_column(*id).filter(|column| column.is_searchable())?,
+                &values[..],
+            )),
+            _ => None,
+        });
+        candidates.max_by_key(|(column, values)| estimate_value_count(column) / values.len() as u64)
+    }
+
+    /// Removes from the ascending `rows` those whose integers are outside a range.
+    pub(super) fn retain_rows_in_ranges(
+        &self,
+        segment: &Segment,
+        rows: &mut Vec<u32>,
+    ) -> SqlResult<()> {
+        let ranges = self
+            .constraints
+            .iter()
+            .filter_map(|(id, constraint)| Some((*id, constraint.find_integer_bounds()?)));
+        let ranges =
+            ranges.sorted_by_key(|(id, _)| *id).coalesce(|one, other| match one.0 == other.0 {
+                true => Ok((one.0, (one.1.0.max(other.1.0), one.1.1.min(other.1.1)))),
+                false => Err((one, other)),
+            });
+        for (id, (min, max)) in ranges {
+            if let Some(column) =
+                segment.get_column(id).filter(|column| column.has_integer_values())
+                && !rows.is_empty()
+            {
+                let values = column.open_cursor().take_distinct_rows(rows)?;
+                let values = IntegerVector::from_array(&values)?.to_integers();
+                *rows =
+                    filter_values(rows, &pack_bits(&values, |value| (min..=max).contains(&value)));
+            }
+        }
+        Ok(())
+    }
+
     /// Divides the vectors that can hold a matching row evenly into `thread_count` lists.
     pub(super) fn split_snapshot(
         &self,
@@ -115,13 +166,16 @@ impl ScanPruner {
         (0..thread_count).map(build_ranges).collect()
     }
 
-    /// If the filters enumerate primary keys, excludes the rows that the key index rules out.
+    /// If the filters enumerate primary keys, excludes the rows that the key index rules out, and
+    /// returns true.
     pub(super) fn exclude_other_keys(
         &self,
         table: &TableSchema,
         snapshot: &mut TableSnapshot,
-    ) -> SqlResult<()> {
-        let Some(hashes) = self.list_key_hashes(table, &table.primary_key) else { return Ok(()) };
+    ) -> SqlResult<bool> {
+        let Some(hashes) = self.list_key_hashes(table, &table.primary_key) else {
+            return Ok(false);
+        };
         snapshot.parts.retain(|part| !self.select_vectors(&part.segment).is_empty());
         for part in &mut snapshot.parts {
             let mut excluded_rows = RoaringBitmap::new();
@@ -137,11 +191,15 @@ impl ScanPruner {
             }
             part.excluded_rows = Some(Arc::new(excluded_rows));
         }
-        Ok(())
+        Ok(true)
     }
 
     /// Returns the ascending hashes of the values that `columns` can have, if they are few.
-    fn list_key_hashes(&self, table: &TableSchema, columns: &[usize]) -> Option<Vec<u64>> {
+    pub(super) fn list_key_hashes(
+        &self,
+        table: &TableSchema,
+        columns: &[usize],
+    ) -> Option<Vec<u64>> {
         let find_values = |&column: &usize| {
             self.constraints.iter().find_map(|constraint| match constraint {
                 (id, Constraint::Values(values)) if *id == table.columns[column].id => Some(values),
@@ -159,6 +217,17 @@ impl ScanPruner {
 }
 
 impl Constraint {
+    /// Returns inclusive bounds that contain a range of integers. They include an excluded end.
+    fn find_integer_bounds(&self) -> Option<(i64, i64)> {
+        let Self::Range(low, high) = self else { return None };
+        let convert_bound = |bound: &Bound<Value>, default| match bound {
+            Included(Value::Integer(value)) | Excluded(Value::Integer(value)) => Some(*value),
+            Unbounded => Some(default),
+            _ => None,
+        };
+        convert_bound(low, i64::MIN).zip(convert_bound(high, i64::MAX))
+    }
+
     /// Returns whether a value from `min` to `max` can satisfy the constraint.
     fn overlaps_bounds(&self, min: &Value, max: &Value) -> bool {
         match self {
@@ -169,6 +238,18 @@ impl Constraint {
                 .get(values.partition_point(|value| value < min))
                 .is_some_and(|value| value <= max),
         }
+    }
+}
+
+/// Returns an upper bound of the distinct values of `column`, without reading a page.
+fn estimate_value_count(column: &rumordb_segment::Column) -> u64 {
+    match (column.get_dictionary(), column.get_bounds()) {
+        (Some(dictionary), _) => dictionary.get_entry_count() as u64,
+        (None, Some((Value::Integer(min), Value::Integer(max)))) => {
+            max.abs_diff(*min).min(column.get_row_count() as u64)
+        }
+        (None, Some((Value::Boolean(_), _))) => 2,
+        _ => column.get_row_count() as u64,
     }
 }
 

@@ -73,8 +73,12 @@ fn list_joined_rows(fixture: &Fixture) -> Vec<Row> {
 async fn every_join_routing_gives_the_same_rows() {
     for row_count in [0, 500, 100_000] {
         let fixture = Fixture::start(4, row_count).await;
-        let partitions =
-            Placement::Partitions { table_names: vec![], partitions: None, prefers_nearest: false };
+        let partitions = Placement::Partitions {
+            table_names: vec![],
+            partitions: None,
+            prefers_nearest: false,
+            merges_partitions: false,
+        };
         let mut graphs = vec![
             build_shuffle_join(&fixture, Placement::Tasks(3), None),
             build_shuffle_join(&fixture, partitions, Some(HeavyHitterRouting::KeepLocal)),

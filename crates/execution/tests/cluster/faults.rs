@@ -77,8 +77,12 @@ async fn query_survives_two_stopped_replicas_and_names_the_data_of_three() {
 async fn unavailable_stage_without_a_scan_names_the_tables_of_its_query() {
     let mut fixture = Fixture::start(6, 100).await;
     let mut stages = build_random_shuffle(&fixture);
-    stages[1].placement =
-        Placement::Partitions { table_names: Vec::new(), partitions: None, prefers_nearest: false };
+    stages[1].placement = Placement::Partitions {
+        table_names: Vec::new(),
+        partitions: None,
+        prefers_nearest: false,
+        merges_partitions: false,
+    };
     fixture.gates[3..].iter().for_each(|gate| gate.set_closed(true));
     let stream = fixture.start_query(stages).unwrap();
     wait_until(|| fixture.gates[3..].iter().any(|gate| gate.has_arrival())).await;

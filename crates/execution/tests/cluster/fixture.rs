@@ -221,6 +221,7 @@ pub fn build_partition_stage(plan: Plan, routing: Routing) -> Stage {
         table_names: vec!["sales".into()],
         partitions: None,
         prefers_nearest: false,
+        merges_partitions: false,
     };
     build_stage(plan, placement, routing)
 }

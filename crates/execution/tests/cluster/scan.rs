@@ -145,8 +145,12 @@ async fn replicated_table_is_whole_in_any_task_and_a_key_prunes_partitions() {
     let pruner =
         ScanPruner::new(&fixture.table, &[build_expression(filter.clone(), table.to_arrow())]);
     let partitions = pruner.find_partitions(&fixture.table, &fixture.get_layout());
-    let placement =
-        Placement::Partitions { table_names: vec![], partitions, prefers_nearest: true };
+    let placement = Placement::Partitions {
+        table_names: vec![],
+        partitions,
+        prefers_nearest: true,
+        merges_partitions: false,
+    };
     let stage = build_stage(
         Arc::new(build_filtered_scan(&fixture.table, &[filter])),
         placement,

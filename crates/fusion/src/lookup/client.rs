@@ -65,14 +65,7 @@ impl LookupClient {
                     .map(|partition| (partition.id, partition.hash_range.clone()))
                     .collect()
             }
-            Distribution::Replicated => {
-                let partition = environment.get_partition();
-                vec![(
-                    partition
-                        .ok_or_else(|| SqlError::internal("a fused scan needs a partition"))?,
-                    0..=u64::MAX,
-                )]
-            }
+            Distribution::Replicated => vec![(environment.choose_local_partition(), 0..=u64::MAX)],
         };
         Ok(Self {
             lookup: lookup.clone(),

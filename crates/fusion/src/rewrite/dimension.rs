@@ -5,7 +5,9 @@ use std::sync::Arc;
 use arrow::compute::concat_batches;
 use arrow::datatypes::DataType;
 use datafusion::common::Result;
-use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, LogicalPlanBuilder, ident};
+use datafusion::logical_expr::{
+    BinaryExpr, Expr, ExprSchemable, LogicalPlan, LogicalPlanBuilder, Operator, ident,
+};
 use rumordb_kernels::get_type_bounds;
 use rumordb_types::{Distribution, TableId, TableSchema};
 
@@ -27,8 +29,9 @@ const FACT_ROWS_PER_FETCHED_ROW: f64 = 32.0;
 const SMALL_DIMENSION_ROW_COUNT: f64 = 2048.0;
 /// For this few fact rows in a task, a further stage costs more than any lookup.
 const SMALL_TASK_ROW_COUNT: f64 = 10_000.0;
-/// Keys that repeat less often rarely have a stored dictionary, and their sets are not much smaller
-/// than the rows.
+/// Up to this many fact rows in a task, their owners read the rows of integer keys one by one.
+const MAX_KEY_READ_ROW_COUNT: f64 = 512.0;
+/// The sets of keys that repeat less often are not much smaller than the rows, and not worth building.
 pub(super) const MIN_ROWS_PER_REPEATED_KEY: f64 = 8.0;
 /// With more dimension rows for each key, an aggregate below the join saves more than a lookup.
 const MAX_ROWS_PER_KEY: f64 = 4.0;
@@ -245,14 +248,43 @@ impl Rewriter<'_> {
                 || self.context.estimate_distinct_count(plan, &column)
                     <= request.fact_row_count.max(row_count / MIN_ROWS_PER_REPEATED_KEY)
         };
+        let key_column = find_integer_key_column(fact, request);
+        // The blocks of a stored dictionary are cached, so its dimension is indexed only once.
+        let max_rows_per_stored_row = match key_column {
+            Some(index) if self.context.has_stored_dictionary(&fact.scan.table, index) => {
+                MAX_DIMENSION_ROWS_PER_FACT_ROW
+            }
+            _ => MAX_DIMENSION_ROWS_PER_STORED_ROW,
+        };
         row_count <= request.fact_row_count * MAX_DIMENSION_ROWS_PER_FACT_ROW
-            || row_count <= fact.stored_row_count * MAX_DIMENSION_ROWS_PER_STORED_ROW
+            || key_column.is_some() && self.reads_rows_by_key(fact, request)
+            || row_count <= fact.stored_row_count * max_rows_per_stored_row
                 && plan
                     .schema()
                     .columns()
                     .into_iter()
                     .zip(plan.schema().fields())
                     .all(has_few_values)
+    }
+
+    /// Returns whether an equality or a range of the primary key leaves so few fact rows that the
+    /// rows of their keys are read one by one.
+    fn reads_rows_by_key(&self, fact: &Pipeline, request: &LookupRequest) -> bool {
+        let is_searched = |step: &Step| match step {
+            Step::Filter(Expression(Expr::InList(list))) => {
+                !list.negated && list.expr.try_as_col().is_some()
+            }
+            Step::Filter(Expression(Expr::BinaryExpr(BinaryExpr { left, op, right }))) => {
+                let table = &fact.scan.table;
+                let column = left.try_as_col().filter(|_| right.as_literal().is_some());
+                let index = column.and_then(|column| table.find_column_by_name(&column.name));
+                index.is_some_and(|index| *op == Operator::Eq || index == table.primary_key[0])
+            }
+            _ => false,
+        };
+        fact.stored_row_count >= super::MIN_STORED_ROW_COUNT
+            && self.estimate_task_rows(request) <= MAX_KEY_READ_ROW_COUNT
+            && fact.scan.steps.iter().any(is_searched)
     }
 
     /// Returns the keys of `request` with `indices`, in the forms that are cheapest to look up.
@@ -275,8 +307,8 @@ impl Rewriter<'_> {
         self.is_lookup_key_cheap(fact, &keys).then_some(keys)
     }
 
-    /// A large table has no stored dictionary of `keys` that rarely repeat, and building one costs
-    /// several times a hash join.
+    /// Building a dictionary of `keys` that rarely repeat costs several times a hash join. A stored
+    /// one costs nothing, however rarely they repeat.
     fn is_lookup_key_cheap(&self, fact: &Pipeline, keys: &[Expression]) -> bool {
         let table = &fact.scan.table;
         let columns =
@@ -288,6 +320,8 @@ impl Rewriter<'_> {
         };
         self.options.is_semi_join_forced
             || fact.filtered_row_count <= SMALL_TASK_ROW_COUNT * self.options.partition_count as f64
+            || matches!((keys, &columns[..]), ([_], &[index])
+                if self.context.has_stored_dictionary(table, index))
             || columns.iter().all(is_repeated)
                 && !table.primary_key.iter().all(|index| columns.contains(index))
     }
@@ -317,6 +351,16 @@ pub(super) fn add_lookup(
     fact.inner_dimensions.push(inner_dimension);
     fact.scan.steps.push(Step::Lookup(lookup));
     outputs.map(|index| build_lookup_column(lookup_index, index).into()).collect()
+}
+
+/// Returns the index of the stored integer column that is the only key of `request`.
+fn find_integer_key_column(fact: &Pipeline, request: &LookupRequest) -> Option<usize> {
+    let [key] = &request.fact_keys[..] else { return None };
+    let column =
+        remove_widening_casts(fact, key).try_as_col().filter(|key| key.relation.is_none())?;
+    let table = &fact.scan.table;
+    let index = table.find_column_by_name(&column.name)?;
+    fits_64_bits(&table.columns[index].column_type.to_arrow()).then_some(index)
 }
 
 /// If `key` is the join key of an earlier inner lookup's dimension, returns the fact side's key.

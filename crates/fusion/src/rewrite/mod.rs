@@ -26,7 +26,7 @@ use crate::specification::Reduction;
 use pipeline::Pipeline;
 use value_size::interns_large_column;
 
-/// The estimated row count below which the plain plan is kept, which can prune partitions.
+/// The estimated row count below which the plain plan is kept.
 const MIN_ROW_COUNT: f64 = 1000.0;
 /// In a table of this size, the joins of fewer rows are fused too: a plain join takes more stages.
 const MIN_STORED_ROW_COUNT: f64 = 1e6;
@@ -46,6 +46,8 @@ pub trait PlanningContext {
     fn estimate_value_span(&self, plan: &LogicalPlan, expression: &Expr) -> Option<f64>;
     /// Estimates the stored rows of `table` for each value of its column with `column_index`.
     fn estimate_rows_per_value(&self, table: &TableSchema, column_index: usize) -> f64;
+    /// Returns whether most stored rows of that column are codes into a dictionary.
+    fn has_stored_dictionary(&self, table: &TableSchema, column_index: usize) -> bool;
     /// Estimates the distinct count and the mean size of the values of that column.
     fn estimate_stored_values(&self, table: &TableSchema, column_index: usize) -> (f64, f64);
     /// Estimates the rows of `plan` with the most frequent value of `expression` other than NULL.
@@ -129,9 +131,7 @@ impl Rewriter<'_> {
             pipeline.scan.table.distribution != Distribution::Replicated
                 && (self.options.is_semi_join_forced
                     || pipeline.filtered_row_count >= MIN_ROW_COUNT
-                    || pipeline.has_lookup()
-                        && pipeline.stored_row_count >= MIN_STORED_ROW_COUNT
-                        && !pipeline.may_prune_partitions())
+                    || pipeline.has_lookup() && pipeline.stored_row_count >= MIN_STORED_ROW_COUNT)
         })
     }
 

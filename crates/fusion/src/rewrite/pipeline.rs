@@ -10,7 +10,6 @@ use datafusion::logical_expr::utils::split_conjunction;
 use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, TableScan};
 use datafusion_proto::bytes::Serializeable;
 use rumordb_kernels::PartialAggregator;
-use rumordb_types::Distribution;
 
 use super::Rewriter;
 use super::pushdown::move_expressions_to_owners;
@@ -168,15 +167,6 @@ impl Pipeline {
         });
         let outputs = self.columns.into_iter().map(Expression).collect();
         Some(Dimension { filters: filters.collect(), outputs, ..Dimension::new(self.scan.table) })
-    }
-
-    /// Returns whether a filter reads a column by which the table is split into partitions.
-    pub fn may_prune_partitions(&self) -> bool {
-        let table = &self.scan.table;
-        let Distribution::Hash(columns) = &table.distribution else { return true };
-        let column = Column::new_unqualified(&table.columns[columns[0]].name);
-        let reads_column = |step: &Step| matches!(step, Step::Filter(filter) if filter.0.column_refs().contains(&column));
-        self.scan.steps.iter().any(reads_column)
     }
 
     pub fn finish_scan(

@@ -12,6 +12,7 @@ mod memoization;
 mod program;
 mod reader;
 mod segment;
+mod selection;
 mod single_column;
 mod step_function;
 mod value_range;

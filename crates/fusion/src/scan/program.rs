@@ -26,7 +26,7 @@ pub(crate) struct Program {
     pub(super) steps: Vec<CompiledStep>,
     /// For each input column after the stored ones: its lookup, its index there, and its encoding.
     pub(super) lookup_columns: Vec<(usize, usize, Encoding)>,
-    pub(super) pruner: ScanPruner,
+    pub(super) pruner: Arc<ScanPruner>,
     pub(super) single_column_expression_count: usize,
 }
 
@@ -170,7 +170,7 @@ impl Program {
             lookups,
             steps,
             lookup_columns,
-            pruner: ScanPruner::new(&specification.table, &stored_column_filters),
+            pruner: ScanPruner::new(&specification.table, &stored_column_filters).into(),
             single_column_expression_count: 0,
         })
     }

@@ -232,6 +232,10 @@ impl PlanningContext for Fixture {
         expression.try_as_col().is_none_or(|column| column.name != "item_id").then_some(30_000.0)
     }
 
+    fn has_stored_dictionary(&self, _: &TableSchema, _: usize) -> bool {
+        false
+    }
+
     fn estimate_stored_values(&self, _: &TableSchema, _: usize) -> (f64, f64) {
         (10.0, 8.0)
     }
@@ -272,7 +276,12 @@ impl ExtensionPlanner for LeafRunner {
         let stages = vec![
             build_stage(
                 plan,
-                Placement::Partitions { table_names, partitions, prefers_nearest: false },
+                Placement::Partitions {
+                    table_names,
+                    partitions,
+                    prefers_nearest: false,
+                    merges_partitions: false,
+                },
             ),
             build_stage(
                 Arc::new(ExchangeReadExec::new(0, schema.clone(), 1)),

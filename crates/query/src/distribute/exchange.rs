@@ -158,8 +158,9 @@ impl Distributor<'_> {
             Location::Partitions(partitions) => Placement::Partitions {
                 table_names: fragment.table_names.into_iter().unique().collect(),
                 partitions,
-                prefers_nearest: fragment.input_row_count
-                    < self.environment.thresholds.rows_per_thread,
+                prefers_nearest: fragment.is_selective
+                    || fragment.input_row_count < self.environment.thresholds.rows_per_thread,
+                merges_partitions: fragment.is_selective,
             },
         };
         let lines = fragment.notes.into_iter().chain([describe_estimate(&fragment.estimate)]);

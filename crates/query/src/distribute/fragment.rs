@@ -24,6 +24,8 @@ pub(super) struct Fragment {
     pub table_names: Vec<String>,
     /// Whether every run of a task is known to produce the same rows, or partial aggregates of them.
     pub is_repeatable: bool,
+    /// Whether the only leaf reads so few rows that a task of its own for each partition would cost more.
+    pub is_selective: bool,
     /// The decisions that `EXPLAIN` shows for the stage.
     pub notes: Vec<String>,
 }
@@ -61,6 +63,7 @@ impl Fragment {
             estimate,
             table_names: Vec::new(),
             is_repeatable: false,
+            is_selective: false,
             notes: Vec::new(),
         }
     }

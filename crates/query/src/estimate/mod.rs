@@ -73,6 +73,11 @@ pub(crate) trait TableEstimates {
     /// Returns the estimate of all rows and columns of `table`.
     fn estimate_table(&self, table: &TableSchema) -> Arc<Estimate>;
 
+    /// Returns the segments of one partition of `table` on this node, if it has one.
+    fn sample_segments(&self, _table: &TableSchema) -> Vec<Arc<rumordb_segment::Segment>> {
+        Vec::new()
+    }
+
     /// Returns the result of [`estimate_scan`], which an implementation may cache.
     fn estimate_scan(&self, scan: &TableScan) -> Estimate {
         estimate_scan(scan, self)

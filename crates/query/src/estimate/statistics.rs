@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use rumordb_replication::Replication;
-use rumordb_segment::ColumnStatistics;
+use rumordb_segment::{ColumnStatistics, Segment};
 use rumordb_storage::TableStatistics;
 use rumordb_types::{Distribution, TableId, TableSchema};
 
@@ -47,6 +47,15 @@ impl StatisticsCache {
 }
 
 impl TableEstimates for StatisticsCache {
+    fn sample_segments(&self, table: &TableSchema) -> Vec<Arc<Segment>> {
+        let (network, storage) = (self.replication.get_network(), self.replication.get_storage());
+        let layout = network.get_layout();
+        let mut partitions = layout.list_node_partitions(network.get_node_id());
+        let segments =
+            partitions.find_map(|local| storage.list_scanned_segments(local.id, table).ok());
+        segments.unwrap_or_default()
+    }
+
     fn estimate_table(&self, table: &TableSchema) -> Arc<Estimate> {
         {
             let mut entries = self.entries.lock();

@@ -57,6 +57,18 @@ impl PlanningContext for PlanningEnvironment<'_> {
         estimate.row_count / estimate.columns[column_index].distinct_count
     }
 
+    fn has_stored_dictionary(&self, table: &TableSchema, column_index: usize) -> bool {
+        let (mut encoded_count, mut other_count) = (0, 0);
+        for segment in self.tables.sample_segments(table) {
+            let column = segment.get_column(table.columns[column_index].id);
+            match column.and_then(|column| column.get_dictionary()) {
+                Some(_) => encoded_count += segment.get_row_count(),
+                None => other_count += segment.get_row_count(),
+            }
+        }
+        encoded_count > other_count
+    }
+
     fn estimate_stored_values(&self, table: &TableSchema, column_index: usize) -> (f64, f64) {
         let column = &self.tables.estimate_table(table).columns[column_index];
         (column.distinct_count, column.value_bytes / (1.0 - column.null_fraction))

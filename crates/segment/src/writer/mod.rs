@@ -253,6 +253,11 @@ impl SegmentWriter {
         self.write_footer(metadata, Some(cache))
     }
 
+    /// Opens a segment that was written to memory, without metadata.
+    pub fn finish_in_memory(self) -> SqlResult<Segment> {
+        self.write_footer(&[], None)
+    }
+
     pub(crate) fn write_footer(
         self,
         metadata: &[u8],

@@ -6,8 +6,8 @@ use std::time::{Duration, Instant};
 use futures::future::{join, try_join_all};
 use itertools::Itertools;
 use rumordb_execution::TaskEnvironment;
-use rumordb_storage::CutRange;
-use rumordb_types::{Distribution, SqlResult};
+use rumordb_storage::{CutRange, TableSnapshot};
+use rumordb_types::{ColumnId, Distribution, SqlResult};
 
 use super::assembly::Assembly;
 use super::block::{Block, CachedColumn};
@@ -27,6 +27,8 @@ const MAX_SMALL_KEY_COUNT: usize = 262_144;
 const MAX_KEYS_PER_SELECTED_ROW: usize = 8;
 /// The missing blocks of a task are *large* if they have more keys together.
 const MAX_TEMPORARY_KEY_COUNT: usize = 32_768;
+/// A selective scan reads up to this many keys from their owners, instead of from blocks.
+const MAX_READ_KEY_COUNT: usize = 64;
 /// How long a query waits for the build of another, which admission control may have paused.
 const BUILD_WAIT_TIMEOUT: Duration = Duration::from_secs(8);
 /// A query whose cut is this much older than the stable frontier leaves the cache as it is.
@@ -49,6 +51,8 @@ struct CachedLookup {
     dimension: Arc<CachedDimension>,
     /// The columns that the filters and outputs of the dimension read.
     columns: Vec<Arc<CachedColumn>>,
+    /// Whether the only segment is a copy of selected rows, whose block serves no other query.
+    is_selective: bool,
 }
 
 /// The segments of a wave that blocks serve for one lookup.
@@ -71,7 +75,7 @@ struct NewBlocks {
 impl LookupPlan<'_> {
     fn is_large(&self) -> bool {
         let key_counts = self.new_columns.iter().map(KeyColumn::estimate_key_count);
-        key_counts.sum::<usize>() > MAX_TEMPORARY_KEY_COUNT
+        !self.lookup.is_selective && key_counts.sum::<usize>() > MAX_TEMPORARY_KEY_COUNT
     }
 
     /// Returns those of the ascending `hashes` that a visible row of a segment without a block may have.
@@ -88,9 +92,11 @@ impl LookupPlan<'_> {
 }
 
 impl CacheReader {
+    /// `selected` is the result of [`Program::select_few_rows`].
     pub fn new(
         specification: &ScanSpecification,
         program: &Program,
+        selected: Option<&TableSnapshot>,
         environment: &Arc<TaskEnvironment>,
     ) -> SqlResult<Self> {
         let (executor, table) = (environment.get_executor(), &specification.table);
@@ -105,9 +111,18 @@ impl CacheReader {
                 && let Some(key_column) = program.lookups[index].keys[0].get_column()
                 && let Some(key_definition) = table.columns.get(key_column)
                 && let definitions = list_input_columns(&lookup.dimension)
-                && !definitions.iter().any(|column| lookup.large_columns.contains(&column.name))
+                && let is_cacheable =
+                    !definitions.iter().any(|column| lookup.large_columns.contains(&column.name))
+                && let key_count = selected.map(|rows| count_keys(rows, key_definition.id))
+                && (is_cacheable || key_count.is_some_and(prefers_key_reads))
             {
-                let dimension = cache.open_dimension(schema);
+                // A dimension outside the node's cache has no blocks, so all its keys are read.
+                let dimension = match is_cacheable
+                    && key_count.is_none_or(|count| count > MAX_READ_KEY_COUNT)
+                {
+                    true => cache.open_dimension(schema),
+                    false => DimensionCache::default().open_dimension(schema),
+                };
                 let columns =
                     dimension.register_use(table, key_definition.id, definitions.into_iter())?;
                 lookups.push(CachedLookup {
@@ -116,6 +131,7 @@ impl CacheReader {
                     key_column,
                     dimension,
                     columns,
+                    is_selective: selected.is_some(),
                 });
             }
         }
@@ -237,7 +253,9 @@ impl CacheReader {
         for scan in wave.iter().filter(|scan| !scan.has_lookup_table(lookup.index)) {
             let column_id = scan.program.table.columns[lookup.key_column].id;
             let Some(column) = KeyColumn::find_column(&scan.segment, column_id) else { continue };
-            if !contents.has_block(column.get_block_id(), &lookup.columns) {
+            if lookup.is_selective {
+                new_columns.push(column.clone());
+            } else if !contents.has_block(column.get_block_id(), &lookup.columns) {
                 let (key_count, size) =
                     (column.estimate_key_count(), column.estimate_block_size(lookup.columns.len()));
                 let filters = scan.program.lookups[0].preceding_steps.clone();
@@ -284,9 +302,11 @@ impl CacheReader {
         let (CachedLookup { dimension, columns, .. }, pool) =
             (plan.lookup, self.environment.get_memory_pool());
         let assembly = Assembly::start_assembly(&plan.new_columns, columns, &plan.contents, pool)?;
-        let is_kept = plan.contents.blocks.is_empty() || plan.is_large();
-        let is_scanned = plan.contents.blocks.is_empty()
-            || (is_kept && !prefers_key_reads(assembly.unknown_keys.len()));
+        let is_first = plan.contents.blocks.is_empty() && !plan.lookup.is_selective;
+        let is_kept = is_first || plan.is_large();
+        let is_scanned = is_first
+            || (is_kept || plan.lookup.is_selective)
+                && !prefers_key_reads(assembly.unknown_keys.len());
         let fetched = if is_scanned {
             // The background work waits for a large fetch. Frequent small ones must not starve it.
             let is_large = assembly.unknown_keys.len() > MAX_SMALL_KEY_COUNT;
@@ -356,4 +376,11 @@ impl CacheReader {
         stable_time.0.saturating_sub(self.caller.read_plan.cut.timestamp.0)
             < MAX_CUT_AGE_MICROSECONDS
     }
+}
+
+/// Returns an upper bound of the distinct integers in `column` of `snapshot`.
+fn count_keys(snapshot: &TableSnapshot, column: ColumnId) -> usize {
+    let columns =
+        snapshot.parts.iter().filter_map(|part| KeyColumn::find_column(&part.segment, column));
+    columns.map(|column| column.estimate_key_count()).sum()
 }

@@ -9,7 +9,9 @@ use datafusion::execution::memory_pool::{MemoryPool, UnboundedMemoryPool};
 use parking_lot::Mutex;
 use rumordb_segment::{Column, Segment};
 use rumordb_storage::CutRange;
-use rumordb_types::{ColumnDefinition, ColumnId, ReclaimableCache, SqlResult, TableId, TableSchema, VersionVector};
+use rumordb_types::{
+    ColumnDefinition, ColumnId, ReclaimableCache, SqlResult, TableId, TableSchema, VersionVector,
+};
 
 use super::block::{Block, CachedColumn};
 use super::protocol::{RowResponse, TableRequest, project_schema};

@@ -1,0 +1,195 @@
+//! Copies the few rows that a selective scan needs into one small segment.
+//!
+//! A scan pays for each segment that it reads: it evaluates expressions on dictionaries, and builds a
+//! lookup table as large as the dictionary of each join key. If the conditions leave few rows, this
+//! module finds them first, by comparing stored codes. The scan then reads one segment in memory, whose
+//! dictionaries hold only the values of those rows. It still evaluates all its filters on them.
+
+use std::sync::Arc;
+
+use datafusion::common::runtime::SpawnedTask;
+use datafusion::execution::memory_pool::MemoryConsumer;
+use futures::future::try_join_all;
+use itertools::Itertools;
+use rumordb_segment::{Segment, SegmentSchema, SegmentWriter, VECTOR_SIZE};
+use rumordb_storage::{SnapshotPart, TableSnapshot};
+use rumordb_types::hash::hash_value;
+use rumordb_types::{SqlResult, TableSchema};
+
+use super::ScanPruner;
+use crate::TaskEnvironment;
+use crate::runtime::{TimeSlice, convert_join_error};
+
+/// Copying and joining a row costs about as much as scanning this many.
+const SCANNED_ROWS_PER_COPIED_ROW: usize = 64;
+/// This many rows are copied, however few the scan would read.
+const MIN_ROW_LIMIT: usize = 2048;
+const MAX_ROW_LIMIT: usize = 1 << 17;
+/// A smaller snapshot is scanned as it is.
+const MIN_STORED_ROW_COUNT: usize = 4 * VECTOR_SIZE;
+/// Without an equality, the rows of at most this many vectors are tested.
+const MAX_TESTED_VECTOR_COUNT: usize = 16;
+/// The search of a segment with more vectors is a task of its own.
+const MAX_INLINE_VECTOR_COUNT: usize = 256;
+/// The temporary memory for each copied value, beside the bytes of a text.
+const BYTES_PER_VALUE: usize = 32;
+
+/// The rows of a part that may match, or `None` if they are too many, and the examined row count.
+type PartSelection = (Option<Vec<u32>>, usize);
+
+impl ScanPruner {
+    /// Returns a snapshot of at most one segment, with `columns` of at least the matching rows of
+    /// `snapshot`. Returns `None` if those rows are too many, or too large.
+    pub async fn select_few_rows(
+        self: &Arc<Self>,
+        table: &TableSchema,
+        columns: &[usize],
+        snapshot: &TableSnapshot,
+        environment: &TaskEnvironment,
+    ) -> SqlResult<Option<TableSnapshot>> {
+        let parts = &snapshot.parts;
+        let stored_row_count: usize = parts.iter().map(|part| part.segment.get_row_count()).sum();
+        if !self.has_constraints() || stored_row_count < MIN_STORED_ROW_COUNT {
+            return Ok(None);
+        }
+        let mut searches =
+            parts.iter().map(|part| (part, self.select_vectors(&part.segment))).collect_vec();
+        searches.retain(|(_, vector_indices)| !vector_indices.is_empty());
+        let count_vectors = |is_counted: &dyn Fn(&Segment) -> bool| -> usize {
+            let counted = searches.iter().filter(|(part, _)| is_counted(&part.segment));
+            counted.map(|(_, vector_indices)| vector_indices.len()).sum()
+        };
+        let key_hashes = self.list_key_hashes(table, &table.primary_key).map(Arc::from);
+        let is_tested = |segment: &Segment| self.find_searchable_column(segment).is_none();
+        if key_hashes.is_none() && count_vectors(&is_tested) > MAX_TESTED_VECTOR_COUNT {
+            return Ok(None);
+        }
+        let row_limit = (count_vectors(&|_| true) * VECTOR_SIZE / SCANNED_ROWS_PER_COPIED_ROW)
+            .clamp(MIN_ROW_LIMIT, MAX_ROW_LIMIT);
+        let selections = self.search_parts(&searches, key_hashes, row_limit).await?;
+        let examined_row_count: usize = selections.iter().map(|(_, count)| count).sum();
+        let rows = selections.into_iter().map(|(rows, _)| rows).collect::<Option<Vec<_>>>();
+        let count_rows = |rows: &Vec<Vec<u32>>| rows.iter().map(Vec::len).sum::<usize>();
+        let Some(rows) = rows.filter(|rows| count_rows(rows) <= row_limit) else { return Ok(None) };
+        let row_count = count_rows(&rows);
+        let sources = searches.iter().map(|(part, _)| &*part.segment).zip(rows);
+        let sources = sources.filter(|(_, rows)| !rows.is_empty()).collect_vec();
+        let selected = copy_rows(table, columns, &sources, environment).await?;
+        if selected.is_some() {
+            // The scan counts the copied rows.
+            environment.add_rows_scanned(examined_row_count.saturating_sub(row_count) as u64);
+        }
+        Ok(selected)
+    }
+
+    async fn search_parts(
+        self: &Arc<Self>,
+        searches: &[(&SnapshotPart, Vec<usize>)],
+        key_hashes: Option<Arc<[u64]>>,
+        row_limit: usize,
+    ) -> SqlResult<Vec<PartSelection>> {
+        let search_part = |(part, vector_indices): &(&SnapshotPart, Vec<usize>)| {
+            let is_inline = vector_indices.len() <= MAX_INLINE_VECTOR_COUNT;
+            let (pruner, part, vector_indices) =
+                (self.clone(), SnapshotPart::clone(part), vector_indices.clone());
+            let key_hashes = key_hashes.clone();
+            let search = move || {
+                pruner.search_part(&part, &vector_indices, key_hashes.as_deref(), row_limit)
+            };
+            async move {
+                match is_inline {
+                    true => search(),
+                    false => SpawnedTask::spawn(async move { search() })
+                        .await
+                        .map_err(convert_join_error)?,
+                }
+            }
+        };
+        try_join_all(searches.iter().map(search_part).collect_vec()).await
+    }
+
+    fn search_part(
+        &self,
+        SnapshotPart { segment, excluded_rows }: &SnapshotPart,
+        vector_indices: &[usize],
+        key_hashes: Option<&[u64]>,
+        row_limit: usize,
+    ) -> SqlResult<PartSelection> {
+        let (mut rows, examined_row_count) = match self.find_searchable_column(segment) {
+            _ if let Some(hashes) = key_hashes => {
+                let candidates = segment.find_key_candidates(hashes)?.into_iter();
+                (candidates.map(|found| found.row_index).sorted_unstable().dedup().collect(), 0)
+            }
+            Some((column, values)) => {
+                let hashes = values.iter().map(hash_value).sorted_unstable().dedup().collect_vec();
+                let is_too_many = |found_count, examined_count| {
+                    found_count
+                        > row_limit
+                            .min(MIN_ROW_LIMIT + 2 * examined_count / SCANNED_ROWS_PER_COPIED_ROW)
+                };
+                let result = column.search_rows(&hashes, vector_indices, is_too_many)?;
+                let Some(rows) = result.rows else { return Ok((None, 0)) };
+                (rows, result.examined_row_count)
+            }
+            None => {
+                let list_rows = |index: &usize| {
+                    let start = index * VECTOR_SIZE;
+                    start as u32..segment.get_row_count().min(start + VECTOR_SIZE) as u32
+                };
+                let rows = vector_indices.iter().flat_map(list_rows).collect_vec();
+                let row_count = rows.len();
+                (rows, row_count)
+            }
+        };
+        self.retain_rows_in_ranges(segment, &mut rows)?;
+        if let Some(excluded_rows) = excluded_rows {
+            rows.retain(|&row| !excluded_rows.contains(row));
+        }
+        Ok((Some(rows), examined_row_count))
+    }
+}
+
+/// Returns `columns` of the ascending rows of each of `sources`, unless they do not fit in memory.
+async fn copy_rows(
+    table: &TableSchema,
+    columns: &[usize],
+    sources: &[(&Segment, Vec<u32>)],
+    environment: &TaskEnvironment,
+) -> SqlResult<Option<TableSnapshot>> {
+    /// The largest copy, which is not reserved while the scan reads it.
+    const MAX_LONG_VALUE_SIZE: usize = 1 << 20;
+    if sources.is_empty() {
+        return Ok(Some(TableSnapshot::default()));
+    }
+    let columns = columns.iter().map(|&index| &table.columns[index]);
+    let columns = columns.map(|column| (column.id, column.column_type)).collect_vec();
+    let (mut value_count, mut long_value_size) = (0, 0);
+    for ((id, _), (segment, rows)) in columns.iter().cartesian_product(sources) {
+        value_count += rows.len();
+        if let Some(column) = segment.get_column(*id).filter(|column| column.may_have_long_values())
+        {
+            long_value_size += column.open_cursor().measure_long_values(rows)?;
+        }
+    }
+    let reservation = MemoryConsumer::new("selected rows").register(environment.get_memory_pool());
+    if long_value_size > MAX_LONG_VALUE_SIZE
+        || reservation.try_grow(value_count * BYTES_PER_VALUE + long_value_size).is_err()
+    {
+        return Ok(None);
+    }
+    let schema = SegmentSchema { columns: columns.clone(), key_columns: Vec::new() };
+    let (mut writer, mut time_slice) = (SegmentWriter::for_block(schema), TimeSlice::start());
+    for (id, column_type) in columns {
+        for (segment, rows) in sources {
+            let vector_count = rows.iter().map(|&row| row as usize / VECTOR_SIZE).dedup().count();
+            writer.append_array(&match segment.get_column(id) {
+                Some(column) => column.open_scan_cursor(vector_count).take_distinct_rows(rows)?,
+                None => arrow::array::new_null_array(&column_type.to_arrow(), rows.len()),
+            })?;
+            time_slice.yield_if_expired().await;
+        }
+        writer.finish_column()?;
+    }
+    let segment = Arc::new(writer.finish_in_memory()?);
+    Ok(Some(TableSnapshot { parts: vec![SnapshotPart { segment, excluded_rows: None }] }))
+}
