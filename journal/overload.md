@@ -77,6 +77,28 @@ The owners' side of a fused lookup was outside admission control, and short quer
 first in, first out. Since commit 839a168 a lookup counts as work of its query. A task of a long query also returns to the end of the
 queue, up to 8 times in a row, if a task of a short query has entered it since. The gain of neither change was measured by itself.
 
+## Caches, and the memory of paused queries
+
+The caches may fill 13/32 of the limit, and counted as used. Above 9/16 of the limit every query but the oldest was paused, and a dashboard query of 46 ms took 5.8 s.
+The policy now counts what the caches can give up as free, and a governor shrinks them to keep a headroom. Reserving them from the query pool was rejected,
+because a full cache would then make operators spill.
+
+A second cause was that paused queries keep their memory. Eight spilling queries held a quarter of it, so a top-10 query of 47 ms waited 19.6 s.
+
+| option | outcome |
+| --- | --- |
+| A higher threshold for queries with little CPU time | Not enough, by reasoning: every long query starts as a short one, so a few more of them fill any threshold. |
+| Make paused queries spill | Not built: only some operators can, and they would write tiny runs. |
+| **That threshold, and preemption above it** (chosen) | While a short query is paused, the newest paused queries drop their tasks. Tasks could already start again after an eviction. |
+
+Preemption frees neither finished outputs nor a task that reads a stream. The peaks of the burst test are 94 to 119 MiB of 256 (one run).
+
+## A test that failed with 53200
+
+`long_queries_wait_for_each_other` joins four tables right after their insert. Statistics come from the coordinator's own replicas, which on a busy machine did not have
+the rows yet. With one estimated row in each table, the plan hashed the cross product of three. An `INSERT` and that query in one `psql` call reproduced it.
+Planning now waits up to 1 s for the local replicas if a table of a join seems empty, and the test waits until its rows are visible.
+
 ## Open
 
 - The query to fail at the process limit is the running one with the most CPU time, which need not hold the memory.

@@ -19,6 +19,7 @@ use tokio_util::sync::CancellationToken;
 use crate::distribute::Thresholds;
 use crate::estimate::StatisticsCache;
 use crate::explain::build_explanation;
+use crate::plan_cache::PlanCache;
 use crate::planning::{PlannedStages, QueryPlanner};
 use crate::stored_table::reads_stored_table;
 use crate::{QuerySettings, QueryUsage};
@@ -27,6 +28,7 @@ use crate::{QuerySettings, QueryUsage};
 pub struct QueryEngine {
     executor: Arc<Executor>,
     statistics: Arc<StatisticsCache>,
+    plan_cache: Arc<PlanCache>,
     thresholds: Thresholds,
 }
 
@@ -79,7 +81,7 @@ impl QueryEngine {
         start_lookup_service(&executor);
         start_dimension_cache(&executor);
         start_scan_sharing(&executor, SharingPolicy::Adaptive);
-        Ok(Arc::new(Self { executor, statistics, thresholds }))
+        Ok(Arc::new(Self { executor, statistics, plan_cache: PlanCache::new().into(), thresholds }))
     }
 
     /// Starts `plan`, which is not yet optimized and may be an `Explain` or an `Analyze`.
@@ -147,7 +149,7 @@ impl QueryEngine {
         let cancellation = CancellationToken::new();
         let _cancel_on_drop = cancellation.clone().drop_guard();
         let (executor, statistics) = (self.executor.clone(), self.statistics.clone());
-        let thresholds = self.thresholds;
+        let (thresholds, plan_cache) = (self.thresholds, self.plan_cache.clone());
         let planning = self.executor.get_runtime().spawn_blocking(move || {
             run_cancellable(cancellation.clone(), || {
                 QueryPlanner::new(
@@ -158,7 +160,7 @@ impl QueryEngine {
                     read_plan,
                     cancellation,
                 )
-                .plan_query(plan)
+                .plan_query(plan, &plan_cache)
             })
         });
         let result = planning

@@ -41,7 +41,8 @@ pub(crate) fn build_explanation(
         layout.nodes.iter().for_each(|node| _ = nodes.entry(node.id).or_default());
         lines.push(format!("All stages: {}", describe_load(nodes.iter(), layout)));
         lines.extend(describe_critical_path(&metrics.stages, layout));
-        lines.push(format!("Planning time: {}", format_duration(stages.planning_time)));
+        let remark = if stages.is_cached { ", with a cached plan" } else { "" };
+        lines.push(format!("Planning time: {}{remark}", format_duration(stages.planning_time)));
         lines.push(format!("Execution time: {}", format_duration(metrics.wall_time)));
     }
     let column: ArrayRef = Arc::new(StringArray::from(lines));

@@ -4,6 +4,7 @@ mod distribute;
 mod engine;
 mod estimate;
 mod explain;
+mod plan_cache;
 mod planning;
 mod rewrite;
 mod settings;

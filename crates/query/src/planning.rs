@@ -10,12 +10,13 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use arrow::array::RecordBatch;
-use datafusion::common::Result;
+use datafusion::common::{Result, not_impl_err};
 use datafusion::execution::SessionState;
 use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
 use datafusion::logical_expr::{LogicalPlan, TableScan};
 use datafusion::physical_plan::ExecutionPlan;
-use futures::TryStreamExt;
+use futures::future::join_all;
+use futures::{FutureExt, TryStreamExt};
 use rumordb_execution::{Executor, MetricsHandle, Placement, Routing, Stage, StageGraph};
 use rumordb_replication::ReadPlan;
 use rumordb_sql::{
@@ -27,12 +28,16 @@ use tokio_util::sync::CancellationToken;
 use crate::QueryRequest;
 use crate::distribute::{Coordinator, PlanningEnvironment, Thresholds, distribute_plan};
 use crate::estimate::{Estimate, StatisticsCache, TableEstimates, estimate_scan};
+use crate::plan_cache::PlanCache;
 use crate::rewrite::{
     evaluate_scalar_subqueries, materialize_plan, materialize_recursion_inputs,
     materialize_shared_groups, remove_needless_distincts, rewrite_plan, separate_distinct_counts,
 };
-use crate::stored_table::{contains_node, reads_stored_table};
+use crate::stored_table::{contains_node, find_table_schema, reads_stored_table};
 use crate::work_table::plan_with_work_table_copies;
+
+/// How long planning waits for the local replicas to receive the first rows of a table.
+const STATISTICS_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The result of planning.
 pub(crate) struct PlannedStages {
@@ -41,6 +46,8 @@ pub(crate) struct PlannedStages {
     pub subqueries: Vec<(StageGraph, MetricsHandle)>,
     /// The duration of planning, including `subqueries`.
     pub planning_time: Duration,
+    /// Whether the optimized plan has come from the [`PlanCache`].
+    pub is_cached: bool,
     /// Whether the query reads a view that hides rows from its reader.
     pub has_barrier: bool,
 }
@@ -94,18 +101,65 @@ impl QueryPlanner {
     }
 
     /// Returns the stages of `plan`, which is not yet analyzed.
-    pub fn plan_query(self, plan: LogicalPlan) -> Result<PlannedStages> {
+    pub fn plan_query(self, plan: LogicalPlan, cache: &PlanCache) -> Result<PlannedStages> {
         let start_time = Instant::now();
         let has_barrier = contains_node(&plan, is_barrier);
+        self.await_statistics(&plan)?;
+        let run_plan = |plan| self.run_graph(self.build_graph(self.remove_subqueries(plan)?)?);
+        let refuse_plan = |_| not_impl_err!("a template with the rows of a subquery");
+        let (plan, is_cached) = cache.optimize_plan(
+            plan,
+            self.request.settings,
+            |plan| self.optimize_bound_plan(plan, &run_plan),
+            |shape| self.optimize_bound_plan(shape, &refuse_plan),
+        )?;
+        let graph = self.distribute_optimized_plan(plan)?;
+        let (subqueries, planning_time) = (self.subqueries.into_inner(), start_time.elapsed());
+        Ok(PlannedStages { graph, subqueries, planning_time, is_cached, has_barrier })
+    }
+
+    /// Lets the local replicas, which supply the statistics, reach the cut if a table of a join seems
+    /// empty. Otherwise a join right after a table's first insert would hash the larger of its inputs.
+    fn await_statistics(&self, plan: &LogicalPlan) -> Result<()> {
+        let (replication, node) =
+            (self.executor.get_replication(), self.executor.get_network().get_node_id());
+        let ReadPlan { cut, layout, avoided_nodes, deadline, .. } = &self.read_plan;
+        let partitions = layout.list_node_partitions(node).map(|partition| partition.id);
+        let is_behind = |&id: &_| {
+            self.read_plan.get_replicas(id).contains(&node)
+                && !replication.get_storage().get_vector(id).covers(&cut.vector)
+        };
+        let partitions = Vec::from_iter(partitions.filter(is_behind));
+        let seems_empty = |node: &LogicalPlan| {
+            matches!(node, LogicalPlan::TableScan(scan) if find_table_schema(scan)
+                .is_some_and(|table| self.statistics.estimate_table(&table).row_count <= 1.0))
+        };
+        if partitions.is_empty()
+            || avoided_nodes.contains(&node)
+            || !contains_node(plan, |node| matches!(node, LogicalPlan::Join(_)))
+            || !contains_node(plan, seems_empty)
+        {
+            return Ok(());
+        }
+        let timeout = deadline.limit_timeout(STATISTICS_TIMEOUT);
+        let waits =
+            partitions.into_iter().map(|id| replication.wait_for_cut(id, &cut.vector, timeout));
+        // After a failure the plan is worse, but still correct.
+        self.wait_for(join_all(waits).map(|_| Ok(())))
+    }
+
+    /// Analyzes and optimizes `plan`. `run_plan` returns the rows of a part that must run only once.
+    fn optimize_bound_plan(
+        &self,
+        plan: LogicalPlan,
+        run_plan: &dyn Fn(LogicalPlan) -> Result<Vec<RecordBatch>>,
+    ) -> Result<LogicalPlan> {
         let options = self.session.config_options();
         let plan = break_ties(plan, &self.session)?;
         let plan = self.session.analyzer().execute_and_check(plan, options, |_, _| {})?;
-        let run_plan = |plan| self.run_graph(self.build_graph(self.remove_subqueries(plan)?)?);
         let plan = stabilize_shared_plans(plan, &|shared| materialize_plan(shared, &run_plan))?;
-        let plan = materialize_shared_groups(plan, &self, &run_plan)?;
-        let graph = self.build_graph(self.remove_subqueries(plan)?)?;
-        let subqueries = self.subqueries.into_inner();
-        Ok(PlannedStages { graph, subqueries, planning_time: start_time.elapsed(), has_barrier })
+        let plan = materialize_shared_groups(plan, self, &run_plan)?;
+        optimize_plan(self.remove_subqueries(plan)?, &self.build_environment())
     }
 
     fn remove_subqueries(&self, plan: LogicalPlan) -> Result<LogicalPlan> {

@@ -6,7 +6,7 @@ use std::str::FromStr;
 use rumordb_types::{SqlError, SqlResult, SqlState};
 
 /// The values of the session parameters `rumordb.NAME`, for each field `NAME`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct QuerySettings {
     /// The strategy to use for every join where it is valid.
     pub join_strategy: JoinStrategy,
@@ -37,7 +37,7 @@ impl QuerySettings {
 }
 
 /// A value of `rumordb.join_strategy`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum JoinStrategy {
     /// The strategy with the lowest estimated cost.
     Auto,
@@ -81,7 +81,7 @@ impl FromStr for JoinStrategy {
 }
 
 /// A value of `rumordb.shuffle_scope`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum ShuffleScope {
     /// The scope with the lowest estimated time.
     Auto,

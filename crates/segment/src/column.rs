@@ -1,6 +1,7 @@
 //! One column of an open segment.
 
 use std::ops::Range;
+use std::sync::atomic::AtomicUsize;
 use std::sync::{Arc, OnceLock};
 
 use arrow::array::Array;
@@ -28,6 +29,8 @@ struct ColumnState {
     descriptor: ColumnDescriptor,
     dictionary: Option<Dictionary>,
     statistics: OnceLock<ColumnStatistics>,
+    /// The rows that searches have examined for lack of an index.
+    searched_row_count: AtomicUsize,
 }
 
 impl Column {
@@ -57,6 +60,7 @@ impl Column {
             descriptor,
             dictionary,
             statistics,
+            searched_row_count: AtomicUsize::new(0),
         }))
     }
 
@@ -156,6 +160,10 @@ impl Column {
 
     pub(crate) fn get_index(&self) -> usize {
         self.0.column_index
+    }
+
+    pub(crate) fn get_searched_row_count(&self) -> &AtomicUsize {
+        &self.0.searched_row_count
     }
 
     pub(crate) fn get_source(&self) -> &Arc<PageSource> {

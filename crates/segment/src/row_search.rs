@@ -1,7 +1,10 @@
 //! Finds the rows of a column that have given values, without decoding the other rows.
 //!
 //! A value is first looked up in the dictionary, so a segment that lacks it costs one page. Its code,
-//! or its offset in each vector's frame, is then compared with the unpacked vector.
+//! or its offset in each vector's frame, is then compared with the unpacked vector, unless the column has
+//! an index.
+
+use std::sync::atomic::Ordering::Relaxed;
 
 use multiversion::multiversion;
 use rumordb_types::SqlResult;
@@ -44,6 +47,15 @@ impl Column {
         if codes.as_ref().is_some_and(Vec::is_empty) {
             return Ok(SearchResult { rows: Some(rows), examined_row_count });
         }
+        if let Some(index) = self.find_index() {
+            let is_too_many = |count| is_too_many(count, vector_indices.len() * VECTOR_SIZE);
+            let rows =
+                self.search_index(&index, hashes, codes.as_deref(), vector_indices, is_too_many)?;
+            return Ok(SearchResult {
+                examined_row_count: rows.as_ref().map_or(0, Vec::len),
+                rows,
+            });
+        }
         let mut cursor = self.open_scan_cursor(vector_indices.len());
         for &index in vector_indices {
             self.search_vector(&mut cursor, index, hashes, codes.as_deref(), &mut rows)?;
@@ -52,6 +64,7 @@ impl Column {
                 return Ok(SearchResult { rows: None, examined_row_count });
             }
         }
+        self.get_searched_row_count().fetch_add(examined_row_count, Relaxed);
         Ok(SearchResult { rows: Some(rows), examined_row_count })
     }
 

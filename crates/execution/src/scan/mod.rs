@@ -4,6 +4,7 @@
 //! cannot rule out are divided among them.
 
 mod filter;
+mod indexing;
 mod overlay;
 mod pruning;
 mod reader;

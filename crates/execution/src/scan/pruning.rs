@@ -81,7 +81,12 @@ impl ScanPruner {
                         .is_none_or(|(min, max)| constraint.overlaps_bounds(min, max))
             });
             let Some(column) = column else { return Vec::new() };
-            if column.has_integer_values() {
+            if let Some((low, high)) =
+                constraint.find_integer_bounds().filter(|_| column.has_integer_values())
+            {
+                let is_possible = |(min, max)| min <= high && max >= low;
+                indices.retain(|&index| column.get_vector_bounds(index).is_some_and(is_possible));
+            } else if column.has_integer_values() {
                 let convert = |value| convert_stored_integer(column.get_type(), value);
                 let is_possible =
                     |(min, max)| constraint.overlaps_bounds(&convert(min), &convert(max));
@@ -119,6 +124,7 @@ impl ScanPruner {
         let ranges = self
             .constraints
             .iter()
+            .filter(|(_, constraint)| matches!(constraint, Constraint::Range(..)))
             .filter_map(|(id, constraint)| Some((*id, constraint.find_integer_bounds()?)));
         let ranges =
             ranges.sorted_by_key(|(id, _)| *id).coalesce(|one, other| match one.0 == other.0 {
@@ -217,15 +223,23 @@ impl ScanPruner {
 }
 
 impl Constraint {
-    /// Returns inclusive bounds that contain a range of integers. They include an excluded end.
+    /// Returns inclusive bounds of the integers that satisfy a range or an equality.
     fn find_integer_bounds(&self) -> Option<(i64, i64)> {
-        let Self::Range(low, high) = self else { return None };
-        let convert_bound = |bound: &Bound<Value>, default| match bound {
-            Included(Value::Integer(value)) | Excluded(Value::Integer(value)) => Some(*value),
+        let convert_bound = |bound: &Bound<Value>, default, step: i64| match bound {
+            Included(Value::Integer(value)) => Some(*value),
+            Excluded(Value::Integer(value)) => Some(value.saturating_add(step)),
             Unbounded => Some(default),
             _ => None,
         };
-        convert_bound(low, i64::MIN).zip(convert_bound(high, i64::MAX))
+        match self {
+            Self::Range(low, high) => {
+                convert_bound(low, i64::MIN, 1).zip(convert_bound(high, i64::MAX, -1))
+            }
+            Self::Values(values) if let [Value::Integer(value)] = values[..] => {
+                Some((value, value))
+            }
+            Self::Values(_) => None,
+        }
     }
 
     /// Returns whether a value from `min` to `max` can satisfy the constraint.

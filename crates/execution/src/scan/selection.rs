@@ -17,6 +17,7 @@ use rumordb_types::hash::hash_value;
 use rumordb_types::{SqlResult, TableSchema};
 
 use super::ScanPruner;
+use super::indexing::index_searched_column;
 use crate::TaskEnvironment;
 use crate::runtime::{TimeSlice, convert_join_error};
 
@@ -29,7 +30,7 @@ const MAX_ROW_LIMIT: usize = 1 << 17;
 const MIN_STORED_ROW_COUNT: usize = 4 * VECTOR_SIZE;
 /// Without an equality, the rows of at most this many vectors are tested.
 const MAX_TESTED_VECTOR_COUNT: usize = 16;
-/// The search of a segment with more vectors is a task of its own.
+/// The search of a segment with more vectors and no index is a task of its own.
 const MAX_INLINE_VECTOR_COUNT: usize = 256;
 /// The temporary memory for each copied value, beside the bytes of a text.
 const BYTES_PER_VALUE: usize = 32;
@@ -67,6 +68,11 @@ impl ScanPruner {
         let row_limit = (count_vectors(&|_| true) * VECTOR_SIZE / SCANNED_ROWS_PER_COPIED_ROW)
             .clamp(MIN_ROW_LIMIT, MAX_ROW_LIMIT);
         let selections = self.search_parts(&searches, key_hashes, row_limit).await?;
+        for (column, _) in
+            searches.iter().filter_map(|(part, _)| self.find_searchable_column(&part.segment))
+        {
+            index_searched_column(environment.get_executor(), column);
+        }
         let examined_row_count: usize = selections.iter().map(|(_, count)| count).sum();
         let rows = selections.into_iter().map(|(rows, _)| rows).collect::<Option<Vec<_>>>();
         let count_rows = |rows: &Vec<Vec<u32>>| rows.iter().map(Vec::len).sum::<usize>();
@@ -89,7 +95,11 @@ impl ScanPruner {
         row_limit: usize,
     ) -> SqlResult<Vec<PartSelection>> {
         let search_part = |(part, vector_indices): &(&SnapshotPart, Vec<usize>)| {
-            let is_inline = vector_indices.len() <= MAX_INLINE_VECTOR_COUNT;
+            let is_inline = vector_indices.len() <= MAX_INLINE_VECTOR_COUNT
+                || key_hashes.is_some()
+                || self
+                    .find_searchable_column(&part.segment)
+                    .is_some_and(|(column, _)| column.has_index());
             let (pruner, part, vector_indices) =
                 (self.clone(), SnapshotPart::clone(part), vector_indices.clone());
             let key_hashes = key_hashes.clone();

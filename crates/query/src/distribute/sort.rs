@@ -14,6 +14,9 @@ use super::Distributor;
 use super::fragment::{Fragment, Location};
 use super::lowering::merge_threads;
 
+/// One sort of this many rows costs less than a sort in each task and the merge of their runs.
+const MAX_GATHERED_ROW_COUNT: f64 = 1000.0;
+
 impl Distributor<'_> {
     /// Returns the sorted rows in one partition on the coordinator.
     pub(super) fn distribute_sort(&mut self, sort: &Sort, mut input: Fragment) -> Result<Fragment> {
@@ -25,6 +28,12 @@ impl Distributor<'_> {
         )?;
         let Some(ordering) = LexOrdering::new(expressions) else { return Ok(input) };
         input.evaluate_once();
+        if input.is_selective
+            && input.estimate.row_count <= MAX_GATHERED_ROW_COUNT
+            && sort.fetch.is_none()
+        {
+            input = self.gather_on_coordinator(input)?;
+        }
         let mut runs = input.map_plan(|plan| {
             let operator = SortExec::new(ordering.clone(), plan).with_preserve_partitioning(true);
             Ok(Arc::new(operator.with_fetch(sort.fetch)))

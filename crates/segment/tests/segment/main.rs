@@ -4,3 +4,4 @@ mod corruption;
 mod encoding_choice;
 mod generator;
 mod round_trip;
+mod row_search;

@@ -21,6 +21,8 @@ async fn create_numbers(cluster: &Cluster) -> Client {
         &format!("INSERT INTO numbers SELECT * FROM generate_series(1, {ROW_COUNT})"),
     )
     .await;
+    // The plans of these tests depend on the statistics of each node's own replicas.
+    query_rows(&client, "CALL rumordb.wait_until_visible()").await;
     client
 }
 

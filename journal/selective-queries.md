@@ -1,0 +1,69 @@
+# Selective queries, indexes and the fixed cost of a query
+
+## Problem
+
+A dashboard asks for one store, item, customer or basket, but each query scanned on every node. `item_id = constant` cost 6 ns for each stored row.
+A basket of ten sales scanned all items.
+
+All figures are measured, as the CPU time of all nodes for each query, on 6 nodes of 2 threads with 3e7 sales and no writes. Six clients sent
+one kind of query each for 2 s, with Zipf-distributed literals. The 32-core virtual machine was saturated by other work, which about doubles CPU times,
+so allow 25%. The old build is a full release build. In the new ones the SQL, planner and network crates have optimization level 1, which overstates them.
+
+| CPU ms | `store_day` | `store_week` | `item_history` | `customer` | `basket` |
+| --- | --: | --: | --: | --: | --: |
+| before | 27 to 52 | 20 to 27 | 130 to 165 | 181 to 286 | 17 to 22 |
+| selected rows, joins by key, one task for each node | 16 to 18 | 17 to 20 | 24 to 25 | 23 to 27 | 11 to 12 |
+| also indexes and cached plans | 15 | 12 | 13 | 13 | 8 |
+
+## Finding the rows
+
+| option | outcome |
+| --- | --- |
+| Compare codes inside the vector loop | Not built. The filter was only a third of the cost. Each segment also decodes its dictionaries, copies the dimension's block to apply price changes, and evaluates the dimension's filters on all its entries. |
+| Mark the other rows as excluded | Not built, for the same reason, and the scan iterates over excluded rows. |
+| **Copy the matching rows into one segment in memory** (chosen) | Everything after it is unchanged code that now sees a hundred rows. It serves the fused and the plain scan. |
+
+The copy is all or nothing for a task. A large scan that copied only its small boundary segments would lose their cached blocks.
+The search stops once more than one row in 32 matches, so a frequent value wastes a few vectors.
+
+## Joining them
+
+The block of the copied segment is assembled from the cached blocks, as that of any new segment is. That needs the changed rows of the dimension
+from every owner. For up to 64 keys, reading the keys themselves asks fewer owners for fewer rows, and caches no column that only such queries read.
+
+## Few nodes
+
+A task costs about 1 ms before it reads a row: decoding, compiling, and the calls for its dimensions. So a selective stage has one task for all partitions
+with the same eligible replicas, in the coordinator's region. The planner decides that from the vector bounds of a local partition, because a low estimate alone does not
+show that a range is clustered. There are two costs. Each node now caches pages and indexes of all three of its replicas. And a merged task fails if each
+of its replicas has another damaged partition, where separate tasks would each find one intact replica.
+
+## Indexes
+
+| option | outcome |
+| --- | --- |
+| Posting lists in the segment file | Not built. It changes the format, the merge, the repair and the erasure, and each load would pay for it. |
+| **Posting lists in the page cache** (chosen) | No cost in commit latency, load time or disk. 3 bytes for each row of memory. They are lost at a restart, and cover only what fits. |
+
+Comparing codes was 10% of the samples of the five kinds together, and 2% with indexes. A column is indexed without a declaration after 16 full searches, which cost about one build.
+An index takes only free capacity, so it never evicts a key filter, and a table larger than the cache causes no cycle of builds.
+
+## The cliff below 8 sales for each item
+
+The planner assumed that such keys have no stored dictionary. The writer stores one up to 95% distinct values, so the planner now looks at the local segments.
+
+## Cached plans
+
+| option | outcome |
+| --- | --- |
+| Replace the literals in the finished stages | Rejected as unsound: the optimizer simplifies by value, as in `a > 5 AND a > 3`. |
+| Cache by statement text | Most texts are new, and the key would need every setting and privilege. |
+| **Optimize the bound plan with placeholders, and run the cost-based steps on the values** (chosen) | Analysis and optimization fell from 7.0% of a basket query's samples to about 1.2%. |
+
+A template is kept only if it gives the same plan as the values did, so a shape whose literals allow a better plan is never cached.
+
+## What remains of the fixed cost
+
+The aim of 0.5 ms at the coordinator and 0.2 ms on a node is missed by far. We guessed that planning dominated. It was 18% of a basket query, and 43% was the kernel,
+mostly waking threads: a query passes between the network, blocking, transfer and query threads dozens of times. Binding (6%), the cost-based steps (8%), and
+decoding and compiling in each task (8%) remain too.
