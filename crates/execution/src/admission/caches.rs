@@ -73,7 +73,9 @@ impl CacheGovernor {
         {
             return free_size;
         }
-        self.shrink_caches(reclaimable_size.min(target_size - free_size));
+        // Without free memory, the excess over the limit is unknown, and a query is about to be evicted.
+        let missing_size = if free_size == 0 { usize::MAX } else { target_size - free_size };
+        self.shrink_caches(reclaimable_size.min(missing_size));
         *shrink_time = Some(Instant::now());
         process.release_free_memory();
         process.measure_free_size()
