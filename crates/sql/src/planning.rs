@@ -103,6 +103,8 @@ pub struct ResultColumn {
     pub storage_type: Option<ColumnType>,
     /// Whether the value is a string literal or NULL, which an assignment converts to any type.
     pub is_untyped: bool,
+    /// Whether the values are arrays with the lower bound 0.
+    pub is_zero_based: bool,
 }
 
 impl ResultColumn {
@@ -114,6 +116,7 @@ impl ResultColumn {
             type_oid: PgType::from_column_type(column_type).oid,
             storage_type: Some(column_type),
             is_untyped: false,
+            is_zero_based: false,
         }
     }
 

@@ -173,7 +173,7 @@ async fn missing_features_are_refused() {
         ("pg_sleep(1)", "0A000"),
         ("1 << 4", "0A000"),
         ("to_char(1, 'RN')", "0A000"),
-        ("format('%I', 'a')", "0A000"),
+        ("format('%*s', 2, 'a')", "0A000"),
         ("abs('a'::text)", "42883"),
     ])
     .await;

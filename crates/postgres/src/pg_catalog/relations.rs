@@ -137,6 +137,15 @@ impl CatalogRows {
         if let Some(sizes) = &context.table_sizes {
             fields.extend(build_fields!(stored_bytes = sizes.get_size(table).byte_count));
         }
+        if kind == 'r' {
+            let mut fields =
+                build_fields!(relid = oid, schemaname = relation.schema, relname = name);
+            let sizes = context.table_sizes.as_ref();
+            fields.extend(
+                sizes.map(|sizes| ("n_live_tup", sizes.get_size(table).row_count.to_string())),
+            );
+            self.add_row("pg_stat_user_tables", fields);
+        }
         fields.extend(self.add_privileges(table, context));
         self.add_class(&relation, fields);
         self.add_comments(oid, table, &visible);
@@ -344,14 +353,7 @@ impl CatalogRows {
                 items.push(format!("{grantee}={letters}/{owner}"));
             }
         }
-        let privileges = Privilege::ALL.map(|(privilege, ..)| privilege).into_iter();
-        let held = privileges
-            .filter(|&privilege| context.principal.has_privilege(access, table, privilege));
-        let mut fields = build_fields!(
-            relowner = owner_oid,
-            tableowner viewowner = owner_name,
-            privileges = format_array(held),
-        );
+        let mut fields = build_fields!(relowner = owner_oid, tableowner viewowner = owner_name);
         fields.extend((items.len() > 1).then(|| ("relacl", format_array(items))));
         fields
     }

@@ -10,9 +10,9 @@ use super::rows::{CatalogRows, Fields, build_fields};
 
 const FIXED_OIDS: [(&str, u32); 3] =
     [("pg_catalog", 11), ("information_schema", 13_000), (PUBLIC_SCHEMA, 2200)];
-/// Each privilege with its keyword and its letter in an access control list.
-const PRIVILEGES: [(SchemaPrivilege, &str, char); 2] =
-    [(SchemaPrivilege::Usage, "USAGE", 'U'), (SchemaPrivilege::Create, "CREATE", 'C')];
+/// Each privilege with its letter in an access control list.
+const PRIVILEGES: [(SchemaPrivilege, char); 2] =
+    [(SchemaPrivilege::Usage, 'U'), (SchemaPrivilege::Create, 'C')];
 
 impl CatalogRows {
     pub(super) fn add_schemas(&mut self, context: &QueryContext) {
@@ -28,7 +28,6 @@ impl CatalogRows {
                 nspname schema_name = name,
                 identifier = quote_identifier(name),
                 schema_owner = context.administrator,
-                privileges = "{USAGE}",
             );
             fields
                 .extend(id.into_iter().flat_map(|id| self.describe_schema_privileges(id, context)));
@@ -71,21 +70,16 @@ impl CatalogRows {
         let mut roles = access.list_roles().map(|(_, role)| role);
         let owner = roles.find(|&role| is_granted(Some(role), SchemaPrivilege::Ownership));
         let (owner_oid, owner_name) = self.describe_owner(owner, context);
-        let held = PRIVILEGES
-            .iter()
-            .filter(|known| context.principal.has_schema_privilege(access, schema, known.0));
-        let mut fields = build_fields!(
-            nspowner = owner_oid,
-            schema_owner = owner_name,
-            privileges = format_array(held.map(|known| known.1))
-        );
+        let mut fields = build_fields!(nspowner = owner_oid, schema_owner = owner_name);
         let grantor = quote_identifier(owner_name);
         let grantees = access.list_roles().map(|(name, role)| (quote_identifier(name), Some(role)));
         let format_item = |(grantee, role)| {
+            // Two roles own a schema that both have created concurrently.
+            let is_other_owner = role != owner && is_granted(role, SchemaPrivilege::Ownership);
             let letters: String = PRIVILEGES
                 .iter()
-                .filter(|known| is_granted(role, known.0))
-                .map(|known| known.2)
+                .filter(|known| is_other_owner || is_granted(role, known.0))
+                .map(|known| known.1)
                 .collect();
             (!letters.is_empty()).then(|| format!("{grantee}={letters}/{grantor}"))
         };

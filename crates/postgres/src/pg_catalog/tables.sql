@@ -51,6 +51,7 @@ CREATE TABLE pg_roles (rolname name, rolsuper bool, rolinherit bool DEFAULT 't',
     rolcreatedb bool, rolcanlogin bool, rolreplication bool, rolconnlimit int4 DEFAULT '-1',
     rolpassword text DEFAULT '********', rolvaliduntil timestamptz, rolbypassrls bool, rolconfig text[], oid oid);
 CREATE TABLE pg_settings (name text, setting text);
+CREATE TABLE pg_stat_user_tables (relid oid, schemaname name, relname name, n_live_tup int8);
 CREATE TABLE pg_tables (schemaname name, tablename name, tableowner name, tablespace name, hasindexes bool,
     hasrules bool, hastriggers bool, rowsecurity bool);
 CREATE TABLE pg_type (oid oid, typname name, typnamespace oid DEFAULT '11', typowner oid DEFAULT '10',

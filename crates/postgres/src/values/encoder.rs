@@ -35,8 +35,10 @@ enum CellEncoder {
     BinaryNumeric(TextColumn),
     Binary(ColumnType, ArrayRef),
     BinaryOid(Int64Array),
-    /// Lists, with the OID of the element type and the encoder of all their elements.
-    BinaryArray(ListArray, u32, Box<CellEncoder>),
+    /// Lists with the lower bound 0, and their text forms without the bounds.
+    ZeroBasedText(ListArray, TextColumn),
+    /// Lists, with the OID of the element type, the lower bound, and the encoder of all their elements.
+    BinaryArray(ListArray, u32, u32, Box<CellEncoder>),
 }
 
 impl RowEncoder {
@@ -128,8 +130,13 @@ impl CellEncoder {
                     format,
                     zone,
                 )?;
-                Self::BinaryArray(lists.clone(), type_oid, elements.into())
+                let lower_bound = (!column.is_zero_based).into();
+                Self::BinaryArray(lists.clone(), type_oid, lower_bound, elements.into())
             }
+            (Format::Text, _) if column.is_zero_based => Self::ZeroBasedText(
+                array.as_list().clone(),
+                TextColumn::new(array, column_type, zone)?,
+            ),
             (Format::Binary, TypeFamily::Character)
                 if let Some(bytes) = encode_catalog_texts(array, column.type_oid)? =>
             {
@@ -159,6 +166,14 @@ impl CellEncoder {
                 column.write_text(row, buffer);
                 Some(buffer)
             }
+            Self::ZeroBasedText(lists, column) if !column.is_null(row) => {
+                *buffer = match lists.value_length(row) {
+                    0 => String::new(),
+                    length => format!("[0:{}]=", length - 1),
+                };
+                column.write_text(row, buffer);
+                Some(buffer)
+            }
             _ => None,
         }
     }
@@ -169,7 +184,9 @@ impl CellEncoder {
         output.put_i32(NULL_LENGTH);
         let start = output.len();
         match (self, self.format_text(row, buffer)) {
-            (Self::Text(_), Some(text)) => output.put_slice(text.as_bytes()),
+            (Self::Text(_) | Self::ZeroBasedText(..), Some(text)) => {
+                output.put_slice(text.as_bytes())
+            }
             (Self::BinaryNumeric(_), Some(text)) => encode_numeric(text, output),
             (Self::Binary(column_type, array), _) if array.is_valid(row) => {
                 encode_binary(*column_type, &read_value(array, row)?, output);
@@ -177,11 +194,14 @@ impl CellEncoder {
             (Self::BinaryOid(array), _) if array.is_valid(row) => {
                 output.put_u32(array.value(row) as u32)
             }
-            (Self::BinaryArray(lists, type_oid, elements), _) if lists.is_valid(row) => {
+            (Self::BinaryArray(lists, type_oid, lower_bound, elements), _)
+                if lists.is_valid(row) =>
+            {
                 let (first, length) = (lists.offsets()[row] as usize, lists.value_length(row));
                 let has_null = lists.value(row).null_count() > 0;
                 // The dimension count, flags and element type, then the length and lower bound.
-                let header = [(length > 0).into(), has_null.into(), *type_oid, length as u32, 1];
+                let header =
+                    [(length > 0).into(), has_null.into(), *type_oid, length as u32, *lower_bound];
                 header[..if length > 0 { 5 } else { 3 }]
                     .iter()
                     .for_each(|&field| output.put_u32(field));

@@ -16,7 +16,7 @@ use rumordb_types::schema::MAX_NUMERIC_PRECISION;
 use super::array::find_array_type;
 use super::call::fail_undefined_function;
 use super::catalog::OID;
-use super::comparison::{build_comparison_key, select_by_order};
+use super::comparison::{build_comparison_key, build_order_key, select_by_order};
 use super::display_scale::derive_extreme_scale;
 use super::typed::{BIGINT, BOOLEAN, DOUBLE_PRECISION, INTEGER, INTERVAL, SqlType, TEXT, Typed};
 use super::{Binder, refuse};
@@ -31,7 +31,8 @@ use crate::sql_type::QUOTIENT_COLUMN_TYPE;
 const MAX_NARROW_PRECISION: u8 = 14;
 /// The same for a sum of at most 76 digits.
 const MAX_SQUARED_PRECISION: u8 = 33;
-const OTHER_NAMES: [&str; 18] = [
+const OTHER_NAMES: [&str; 22] = [
+    "approx_count_distinct",
     "array_agg",
     "avg",
     "bit_and",
@@ -43,7 +44,10 @@ const OTHER_NAMES: [&str; 18] = [
     "every",
     "grouping",
     "max",
+    "max_by",
+    "median",
     "min",
+    "min_by",
     "mode",
     "percentile_cont",
     "percentile_disc",
@@ -150,6 +154,39 @@ impl Binder<'_> {
                     }));
                 }
                 (extreme, value.sql_type)
+            }
+            ("approx_count_distinct", [value]) => {
+                let key = match value.sql_type.to_arrow().is_integer() {
+                    true => cast(value.expression.clone(), DataType::Int64),
+                    false => InternalFunction::HashRow
+                        .build_call(vec![build_order_key(value.clone())?], &DataType::Int64)?,
+                };
+                let options = AggregateOptions { is_distinct: false, ..unordered };
+                let count = self.build_aggregate("approx_distinct", vec![key], &options)?;
+                // A decorrelated subquery without rows has NULL for every aggregate but `count`.
+                let counts = vec![cast(count, DataType::Int64), lit(0_i64)];
+                (self.call_datafusion("coalesce", counts)?, BIGINT)
+            }
+            // The extreme pair needs constant memory, and does not depend on the order of the rows.
+            ("max_by" | "min_by", [value, key]) => {
+                let value = self.resolve_unknown(value.clone(), TEXT)?;
+                let fields = vec![build_order_key(key.clone())?, value.expression];
+                let pair = InternalFunction::PackPair.build_call(fields, &DataType::Binary)?;
+                let options = AggregateOptions { is_distinct: false, ..unordered };
+                let extreme = self.build_aggregate(&name[..3], vec![pair], &options)?;
+                let data_type = value.sql_type.to_arrow();
+                (
+                    InternalFunction::UnpackValue.build_call(vec![extreme], &data_type)?,
+                    value.sql_type,
+                )
+            }
+            ("median", [value]) if is_number(&types[0]) || types[0] == INTERVAL => {
+                let order_by = vec![value.expression.clone().sort(true, false)];
+                return self.build_ordered_set_aggregate(
+                    "percentile_cont",
+                    vec![Typed::from_scalar(0.5), value.clone()],
+                    &AggregateOptions { order_by, ..unordered },
+                );
             }
             ("bool_and" | "bool_or" | "every", [_]) if types[0] == BOOLEAN => (
                 self.build_aggregate(

@@ -331,6 +331,22 @@ impl Binder<'_> {
                 self.resolve_unknown(value.clone(), require_element_type(array)?)?,
                 array.clone(),
             )?,
+            ("width_bucket", [value, bounds]) => {
+                let bounds = match bounds.sql_type {
+                    SqlType::Unknown => {
+                        self.convert_value(bounds.clone(), find_array_type(value.sql_type)?)?
+                    }
+                    _ => bounds.clone(),
+                };
+                let (bounds, value) = self.convert_with_element(bounds, value.clone())?;
+                if value.sql_type == INTERVAL {
+                    return refuse("width_bucket of intervals");
+                }
+                build_call(name, vec![bounds.expression, value.expression], INTEGER)?
+            }
+            ("parse_ident", [_]) => {
+                build_call(name, require_texts(arguments)?, SqlType::Array(ColumnType::Text))?
+            }
             (_, [first, ..]) if first.sql_type.find_element_type().is_none() => return Ok(None),
             ("array_cat" | "array_append", [left, right]) => {
                 let element_type =
@@ -431,18 +447,24 @@ impl Binder<'_> {
 
     /// Converts `array` and `value` so that its elements can be compared with that.
     fn unify_with_element(&self, array: Typed, value: Typed) -> Result<(Expr, Expr)> {
+        let (array, value) = self.convert_with_element(array, value)?;
+        if !has_comparable_elements(array.sql_type) {
+            return refuse(format_args!("a search in a computed array of type {}", value.sql_type));
+        }
+        Ok((array.expression, value.expression))
+    }
+
+    /// Converts the elements of `array`, and `value`, to their common type.
+    fn convert_with_element(&self, array: Typed, value: Typed) -> Result<(Typed, Typed)> {
         let element_type = require_element_type(&array)?;
         let value = self.resolve_unknown(value, element_type)?;
         let Some(common) = find_common_type(element_type, value.sql_type) else {
             return fail_undefined_operator(value.sql_type, "=", element_type);
         };
         let array_type = find_array_type(common.to_base_type())?;
-        if !has_comparable_elements(array_type) {
-            return refuse(format_args!("a search in a computed array of type {common}"));
-        }
         Ok((
-            self.convert_value(erase_lower_bound(array), array_type)?.expression,
-            self.convert_value(value, common)?.expression,
+            self.convert_value(erase_lower_bound(array), array_type)?,
+            self.convert_value(value, common)?,
         ))
     }
 }

@@ -181,6 +181,9 @@ impl Binder<'_> {
         }
         let is_float = |argument: &Typed| argument.sql_type.to_arrow().is_floating();
         let is_distinct = is_distinct && !matches!(name.as_str(), "min" | "max");
+        if is_distinct && matches!(name.as_str(), "max_by" | "median" | "min_by") {
+            return refuse(format_args!("{name} with DISTINCT"));
+        }
         let grouped_float = (arguments.last().cloned()).filter(|value| {
             is_float(value) && (is_distinct || matches!(name.as_str(), "mode" | "percentile_disc"))
         });
@@ -216,8 +219,8 @@ impl Binder<'_> {
         }
         result.sql_type = result.sql_type.to_computed_type();
         // The processor's NaN, such as that of `Infinity - Infinity`, has a sign.
-        if is_float(&result) && !matches!(name.as_str(), "min" | "max" | "mode" | "percentile_disc")
-        {
+        let selects_value = ["max", "max_by", "min", "min_by", "mode", "percentile_disc"];
+        if is_float(&result) && !selects_value.contains(&name.as_str()) {
             let one = self.convert_value(Typed::from_scalar(1), result.sql_type)?;
             result.expression = match name.as_str() {
                 // A product also clears that sign, and keeps the sign of a zero.

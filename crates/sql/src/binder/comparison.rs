@@ -133,6 +133,9 @@ impl Binder<'_> {
         if let (ast::Expr::Tuple(_), ast::Expr::Subquery(_)) = (left, right) {
             return refuse("the comparison of a row with a subquery, other than by IN,");
         }
+        if let Some(result) = self.compare_whole_rows(left, operator, right, scope)? {
+            return Ok(result);
+        }
         self.compare_rows(self.bind_row(left, scope)?, operator, self.bind_row(right, scope)?)
     }
 

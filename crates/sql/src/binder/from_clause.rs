@@ -1,9 +1,12 @@
 //! `FROM`: tables, subqueries, table functions and joins.
 
+use arrow::datatypes::DataType;
 use datafusion::common::{Column, Result, TableReference};
 use datafusion::datasource::provider_as_source;
 use datafusion::logical_expr::utils::conjunction;
-use datafusion::logical_expr::{Expr, JoinType, LogicalPlan, LogicalPlanBuilder, Operator, lit};
+use datafusion::logical_expr::{
+    Expr, JoinType, LogicalPlan, LogicalPlanBuilder, Operator, cast, lit,
+};
 use datafusion::sql::sqlparser::ast::TableSampleKind::{AfterTableAlias, BeforeTableAlias};
 use datafusion::sql::sqlparser::ast::{self, JoinConstraint, JoinOperator, TableFactor};
 use itertools::Itertools;
@@ -17,6 +20,7 @@ use super::naming::normalize_identifier;
 use super::scope::{Relation, Scope, ScopeColumn, Visibility, find_column};
 use super::typed::{DOUBLE_PRECISION, SqlType, Typed};
 use super::{Binder, build_error, fail, refuse};
+use crate::functions::internal::InternalFunction;
 use crate::tokens::JOIN_ALIAS;
 use crate::volatility::has_repeated_call;
 use crate::wrap_error;
@@ -184,9 +188,8 @@ impl Binder<'_> {
             TableFactor::Table { name, alias, args: None, sample, .. } => {
                 let mut table = self.bind_named_table(name, alias.as_ref(), scope)?;
                 if let Some(BeforeTableAlias(sample) | AfterTableAlias(sample)) = sample {
-                    table.plan = LogicalPlanBuilder::new(table.plan)
-                        .filter(self.bind_sample(sample)?)?
-                        .build()?;
+                    let condition = self.bind_sample(sample, &table.plan)?;
+                    table.plan = LogicalPlanBuilder::new(table.plan).filter(condition)?.build()?;
                 }
                 table.apply_alias(alias.as_ref())
             }
@@ -200,14 +203,12 @@ impl Binder<'_> {
         }
     }
 
-    /// Returns the condition of `TABLESAMPLE`. Both methods select each row independently.
-    fn bind_sample(&self, sample: &ast::TableSample) -> Result<Expr> {
+    /// Returns the condition of `TABLESAMPLE`. Both methods select each row of `table` independently: with
+    /// `REPEATABLE`, by the hash of its primary key and the seed.
+    fn bind_sample(&self, sample: &ast::TableSample, table: &LogicalPlan) -> Result<Expr> {
         use ast::TableSampleMethod::{Bernoulli, System};
-        let (
-            Some(Bernoulli | System),
-            Some(ast::TableSampleQuantity { value, unit: None, .. }),
-            None,
-        ) = (&sample.name, &sample.quantity, &sample.seed)
+        let (Some(Bernoulli | System), Some(ast::TableSampleQuantity { value, unit: None, .. })) =
+            (&sample.name, &sample.quantity)
         else {
             return refuse(sample);
         };
@@ -216,7 +217,21 @@ impl Binder<'_> {
             DOUBLE_PRECISION,
             "TABLESAMPLE",
         )?;
-        Ok(self.call_datafusion("random", Vec::new())?.lt(percent / lit(100.0)))
+        let Some(seed) = &sample.seed else {
+            return Ok(self.call_datafusion("random", Vec::new())?.lt(percent / lit(100.0)));
+        };
+        let is_own_key =
+            |key: &Vec<Column>| key.iter().all(|column| table.schema().has_column(column));
+        let Some(key) = self.primary_keys.borrow().last().cloned().filter(is_own_key) else {
+            return refuse("TABLESAMPLE with REPEATABLE of anything but a stored table");
+        };
+        let seed =
+            self.bind_expression(&ast::Expr::Value(seed.value.clone()), &Scope::default())?;
+        let seed = self.require_type(seed, DOUBLE_PRECISION, "REPEATABLE")?;
+        let fields = std::iter::once(seed).chain(key.into_iter().map(Expr::Column)).collect();
+        let hash = InternalFunction::HashRow.build_call(fields, &DataType::Int64)?;
+        let low_bits = cast(hash & lit(i64::from(u32::MAX)), DataType::Float64);
+        Ok(low_bits.lt(percent * lit((f64::from(u32::MAX) + 1.0) / 100.0)))
     }
 
     fn bind_named_table(

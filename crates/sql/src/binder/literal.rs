@@ -149,6 +149,9 @@ impl Binder<'_> {
         if let ast::DataType::Array(_) = data_type {
             return self.bind_array_cast(operand, target, scope);
         }
+        if let Some(integer) = self.bind_bit_cast(operand, target, scope)? {
+            return Ok(integer);
+        }
         let value =
             match operand {
                 // The range of a floating-point type exceeds that of NUMERIC here.

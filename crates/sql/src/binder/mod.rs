@@ -32,6 +32,7 @@ pub(crate) mod naming;
 mod operator;
 mod outer_floats;
 mod outer_join;
+mod qualify;
 mod query;
 mod recursion;
 mod regex_call;
@@ -46,6 +47,7 @@ mod subquery;
 mod subquery_guards;
 mod temporal_call;
 mod tiny_floats;
+mod transient_types;
 mod typed;
 mod unused_operands;
 mod volatile_keys;
@@ -148,6 +150,7 @@ impl<'a> Binder<'a> {
                 column_type: sql_type.find_element_type().unwrap_or(sql_type).to_column_type(),
                 type_oid,
                 is_untyped: sql_type == SqlType::Unknown,
+                is_zero_based: matches!(sql_type, SqlType::ZeroBasedArray(_)),
                 storage_type: match sql_type {
                     SqlType::PaddedText => None,
                     SqlType::RoundedNumeric => Some(QUOTIENT_COLUMN_TYPE),

@@ -72,6 +72,9 @@ impl Binder<'_> {
         if let Some(comparison) = convert_comparison_operator(operator) {
             return Ok(Typed::new(self.bind_comparison(left, comparison, right, scope)?, BOOLEAN));
         }
+        if let Some(is_contained) = self.bind_range_containment(left, operator, right, scope)? {
+            return Ok(is_contained);
+        }
         if *operator == BinaryOperator::Overlaps {
             return self.call_function(
                 "overlaps",

@@ -9,6 +9,7 @@ use datafusion::sql::sqlparser::ast;
 use itertools::Itertools;
 use rumordb_types::SqlState;
 
+use super::decorrelation::find_subquery;
 use super::naming::{normalize_identifier, select_by_name};
 use super::typed::{SqlType, TEXT, Typed};
 use super::{build_error, fail, refuse};
@@ -137,10 +138,7 @@ impl<'a> Scope<'a> {
             }
             if ["ctid", "tableoid", "xmax", "xmin"].contains(&name)
                 && !scope.columns.is_empty()
-                && self
-                    .iter_levels()
-                    .flat_map(|scope| scope.columns)
-                    .all(|column| column.name != name)
+                && !self.has_column_name(name)
             {
                 return refuse(format_args!("the system column {name}"));
             }
@@ -220,11 +218,25 @@ impl<'a> Scope<'a> {
         Some((&self.common_tables[index], scope))
     }
 
+    /// Returns whether a column of this query or of an outer one is called `name`.
+    pub(super) fn has_column_name(&self, name: &str) -> bool {
+        self.iter_levels().flat_map(|scope| scope.columns).any(|column| column.name == name)
+    }
+
     fn iter_levels(&self) -> impl Iterator<Item = &Self> {
         std::iter::successors(Some(self), |scope| scope.parent)
     }
 
     fn build_outer_reference(&self, column: &ScopeColumn) -> Result<Typed> {
+        // Only the select items that `QUALIFY` can name have such parts.
+        let is_evaluated_once = |part: &Expr| {
+            Ok(matches!(part, Expr::AggregateFunction(_) | Expr::WindowFunction(_))
+                || part.is_volatile_node()
+                || find_subquery(part).is_some())
+        };
+        if column.value.expression.exists(is_evaluated_once)? {
+            return refuse(format_args!("the select item {} in a subquery", column.name));
+        }
         let refer_to_column = |expression| {
             match (expression, self.schema) {
                 (Expr::Column(column), Some(schema)) => {

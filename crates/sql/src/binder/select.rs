@@ -16,6 +16,7 @@ use super::group_keys::has_grouping_sets;
 use super::grouping::{contains_aggregate, reject_aggregates};
 use super::inherited_order::{expose_order, order_calls};
 use super::naming::{derive_column_name, normalize_identifier};
+use super::qualify::plan_qualify;
 use super::query::build_sort_key;
 use super::row_bound::has_at_most_one_row;
 use super::scope::{Relation, Scope};
@@ -66,6 +67,9 @@ impl Binder<'_> {
             .as_ref()
             .map(|having| self.bind_predicate(having, "HAVING", &scope))
             .transpose()?;
+        let mut qualify = (select.qualify.as_ref())
+            .map(|condition| self.bind_qualify(condition, &items[..visible_count], &scope))
+            .transpose()?;
         // The keys of ORDER BY and DISTINCT ON are computed with the result, as further items.
         let result_count = items.len();
         let distinct_keys =
@@ -95,8 +99,12 @@ impl Binder<'_> {
             );
         }
 
-        let mut expressions: Vec<_> =
-            items.iter_mut().map(|item| &mut item.1.expression).chain(&mut having).collect();
+        let mut expressions: Vec<_> = items
+            .iter_mut()
+            .map(|item| &mut item.1.expression)
+            .chain(&mut having)
+            .chain(&mut qualify)
+            .collect();
         unify_volatile_keys(&grouping, &mut expressions)?;
         for expression in &mut expressions {
             aggregate_key_scales(expression, &grouping, false)?;
@@ -136,17 +144,25 @@ impl Binder<'_> {
         let values = grouping.iter_mut().flatten().chain(items.iter_mut().map(|item| &mut item.1));
         let mut expressions: Vec<_> = values.map(|value| &mut value.expression).collect();
         plan = self.plan_set_calls(plan, &mut expressions, key_count)?;
-        let mut expressions: Vec<_> =
-            items.iter_mut().map(|item| &mut item.1.expression).chain(&mut having).collect();
+        let mut expressions: Vec<_> = items
+            .iter_mut()
+            .map(|item| &mut item.1.expression)
+            .chain(&mut having)
+            .chain(&mut qualify)
+            .collect();
         plan = self.plan_grouping(plan, grouping, select.having.is_some(), &mut expressions)?;
         if let Some(having) = having {
             reject_windows(&having, "HAVING")?;
             reject_set_calls(&having, "HAVING")?;
             plan = LogicalPlanBuilder::new(plan).filter(having)?.build()?;
         }
-        let mut expressions: Vec<_> = items.iter_mut().map(|item| &mut item.1.expression).collect();
+        let mut expressions: Vec<_> =
+            items.iter_mut().map(|item| &mut item.1.expression).chain(&mut qualify).collect();
         let mut identity = self.list_identity_columns(&plan);
         plan = self.plan_windows(plan, &mut expressions)?;
+        if let Some(condition) = qualify {
+            plan = plan_qualify(plan, condition)?;
+        }
         // The positions alone would interleave the elements of rows with equal sort keys.
         if position_start < inherited_keys.len() && !has_at_most_one_row(&plan) {
             if identity.is_empty() {
@@ -281,7 +297,6 @@ fn check_clauses(select: &ast::Select) -> Result<()> {
     let foreign_clauses = [
         (select.into.is_some(), "SELECT INTO"),
         (select.top.is_some(), "TOP"),
-        (select.qualify.is_some(), "QUALIFY"),
         (!select.lateral_views.is_empty(), "LATERAL VIEW"),
         (!select.connect_by.is_empty(), "CONNECT BY"),
         (

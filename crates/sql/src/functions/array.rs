@@ -6,11 +6,13 @@ use arrow::array::{Array, ArrayRef, AsArray, new_empty_array};
 use arrow::datatypes::DataType;
 use datafusion::common::{Result, ScalarValue};
 use itertools::Itertools;
-use rumordb_types::SqlResult;
+use rumordb_types::{SqlError, SqlResult, SqlState};
 
+use super::ordering::normalize_nan;
 use super::result_size::{ResultSize, measure_scalar};
 use crate::cancellation::run_cancellable_loop;
 use crate::cast::format_array;
+use crate::identifier::split_qualified_name;
 use crate::{TimeZone, check_allocation, convert_error, wrap_error};
 
 /// Computes `(function name, argument, ...)` for each row.
@@ -86,6 +88,13 @@ fn compute_value(name: &str, arguments: &[ScalarValue]) -> Result<Option<ScalarV
             let index = list_elements(array)?.iter().position(|element| element == value);
             index.map(|index| (index as i32 + 1).into())
         }
+        ("width_bucket", [bounds, value]) => find_bucket(value, &list_elements(bounds)?)?,
+        ("parse_ident", _) => {
+            let names =
+                split_qualified_name(get_text(0).unwrap_or_default()).map_err(wrap_error)?;
+            let names = names.into_iter().map(ScalarValue::from).collect_vec();
+            Some(ScalarValue::List(ScalarValue::new_list_nullable(&names, &DataType::Utf8)))
+        }
         ("array_to_string", [ScalarValue::List(list), ..]) => {
             let texts = format_array(&list.value(0), TimeZone::UTC).map_err(wrap_error)?;
             let added_size = [1, 2].map(|index| get_text(index).map_or(0, str::len));
@@ -114,6 +123,24 @@ fn compute_value(name: &str, arguments: &[ScalarValue]) -> Result<Option<ScalarV
 fn list_elements(array: &ScalarValue) -> Result<Vec<ScalarValue>> {
     let lists = ScalarValue::convert_array_to_scalar_vec(&array.to_array()?)?;
     Ok(lists.into_iter().flatten().flatten().collect())
+}
+
+/// Returns the number of the ascending `bounds` that do not exceed `value`.
+fn find_bucket(value: &ScalarValue, bounds: &[ScalarValue]) -> Result<Option<ScalarValue>> {
+    if value.is_null() {
+        return Ok(None);
+    }
+    if bounds.iter().any(ScalarValue::is_null) {
+        let message = "thresholds array must not contain NULLs";
+        return Err(wrap_error(SqlError::new(SqlState(*b"22004"), message)));
+    }
+    let build_key = |value: &ScalarValue| match *value {
+        ScalarValue::Float32(Some(number)) => normalize_nan(f64::from(number) + 0.0).into(),
+        ScalarValue::Float64(Some(number)) => normalize_nan(number + 0.0).into(),
+        _ => value.clone(),
+    };
+    let key = build_key(value);
+    Ok(Some((bounds.partition_point(|bound| build_key(bound) <= key) as i32).into()))
 }
 
 fn split_text<'a>(

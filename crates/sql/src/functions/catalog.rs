@@ -117,6 +117,7 @@ fn require_oid(row: &Arguments) -> SqlResult<Value> {
     let state = match kind {
         "function" => SqlState::UNDEFINED_FUNCTION,
         "relation" => SqlState::UNDEFINED_TABLE,
+        "schema" => SqlState(*b"3F000"),
         _ => SqlState::UNDEFINED_OBJECT,
     };
     Err(SqlError::new(state, format!("{kind} \"{name}\" does not exist")))

@@ -18,7 +18,7 @@ use rumordb_types::{SqlError, SqlResult, SqlState};
 
 use super::{
     apply_to_arrays, build_preimage, decimal, long_list, numeric, ordered_set, ordering, ranges,
-    regex, series, string, temporal_cast,
+    regex, row_encoding, series, string, temporal_cast,
 };
 use crate::TimeZone;
 use crate::cast::cast_array_in_zone;
@@ -93,10 +93,16 @@ pub(crate) enum InternalFunction {
     FirstExtreme,
     /// `(subquery, guard)`: a subquery whose value is unused unless `guard` holds. Decorrelation removes it.
     GuardedSubquery,
+    /// `(field, ...)`: a uniform BIGINT that is the same on all nodes, or NULL if the first field is.
+    HashRow,
+    /// `(key, value)`: bytes in the order of such pairs, or NULL if `key` is.
+    PackPair,
+    /// `(bytes)`: the value of `PackPair`.
+    UnpackValue,
 }
 
 /// The functions with their names, in the order of their declaration.
-const FUNCTION_NAMES: [(InternalFunction, &str); 34] = [
+const FUNCTION_NAMES: [(InternalFunction, &str); 37] = [
     (InternalFunction::ArrayFunction, "array_function"),
     (InternalFunction::Cast, "cast_value"),
     (InternalFunction::OrderKey, "order_key"),
@@ -131,6 +137,9 @@ const FUNCTION_NAMES: [(InternalFunction, &str); 34] = [
     (InternalFunction::FirstArgument, "first_argument"),
     (InternalFunction::FirstExtreme, "first_extreme"),
     (InternalFunction::GuardedSubquery, "guarded_subquery"),
+    (InternalFunction::HashRow, "hash_row"),
+    (InternalFunction::PackPair, "pack_pair"),
+    (InternalFunction::UnpackValue, "unpack_value"),
 ];
 
 pub(super) static INTERNAL_FUNCTIONS: LazyLock<[Arc<ScalarUDF>; FUNCTION_NAMES.len()]> =
@@ -210,6 +219,9 @@ impl InternalFunction {
             Self::DistinctIntervalSum => super::sum::sum_distinct_intervals(arguments[0].as_list()),
             Self::FirstArgument | Self::GuardedSubquery => Ok(arguments[0].clone()),
             Self::FirstExtreme => ordering::select_first_extremes(arguments),
+            Self::HashRow => row_encoding::hash_rows(arguments),
+            Self::PackPair => row_encoding::pack_pairs(&arguments[0], &arguments[1]),
+            Self::UnpackValue => row_encoding::unpack_values(&arguments[0], result_type),
             Self::Mode => ordered_set::compute_modes(arguments),
             Self::DiscretePercentile => {
                 ordered_set::compute_percentiles(arguments, false, result_type)

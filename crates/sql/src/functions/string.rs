@@ -137,7 +137,7 @@ pub(super) fn format_rows(arguments: &[ArrayRef]) -> SqlResult<ArrayRef> {
     Ok(Arc::new((0..arguments[0].len()).map(format_row).collect::<SqlResult<StringArray>>()?))
 }
 
-/// Replaces each `%[position$][-][width]type` of `template`, where the type is `s` or `L`.
+/// Replaces each `%[position$][-][width]type` of `template`, where the type is `s`, `I` or `L`.
 /// Adds the bytes of the replacements to `total_size`.
 fn fill_template(
     mut template: &str,
@@ -173,6 +173,11 @@ fn fill_template(
         let (text, width) = match (conversion, digits.parse::<u16>().map(usize::from)) {
             ('s', Ok(width)) => (value.unwrap_or_default().to_owned(), width),
             ('L', Ok(width)) => (value.map_or("NULL".into(), quote_literal), width),
+            ('I', Ok(width)) => {
+                let message = "null values cannot be formatted as an SQL identifier";
+                let name = value.ok_or_else(|| SqlError::new(SqlState(*b"22004"), message))?;
+                (crate::quote_identifier(name), width)
+            }
             ('s' | 'L' | 'I' | '*', _) => {
                 return Err(SqlError::unsupported(format_args!(
                     "the format() specifier %{options:.20}{conversion}"

@@ -35,6 +35,7 @@ const RELATION_TABLES: &[&str] = &[
     "pg_index",
     "pg_indexes",
     "pg_rewrite",
+    "pg_stat_user_tables",
     "pg_tables",
     "pg_views",
     "columns",

@@ -1,0 +1,46 @@
+//! `QUALIFY`, which filters the rows of a query after its window functions.
+
+use datafusion::common::Result;
+use datafusion::logical_expr::utils::find_window_exprs;
+use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder};
+use datafusion::sql::sqlparser::ast;
+
+use super::scope::{Scope, ScopeColumn};
+use super::set_function::reject_set_calls;
+use super::typed::Typed;
+use super::window::WINDOWING_ERROR;
+use super::{Binder, fail, refuse};
+
+impl Binder<'_> {
+    /// Binds `condition`, in which a name that no input column has refers to one of the select `items`.
+    pub(super) fn bind_qualify(
+        &self,
+        condition: &ast::Expr,
+        items: &[(String, Typed)],
+        scope: &Scope,
+    ) -> Result<Expr> {
+        let aliases = items
+            .iter()
+            .filter(|(name, _)| scope.columns.iter().all(|column| column.name != *name))
+            .map(|(name, value)| ScopeColumn::new(name.clone(), value.clone()));
+        let columns: Vec<_> = scope.columns.iter().cloned().chain(aliases).collect();
+        let scope = Scope { columns: &columns, ..*scope };
+        let condition = self.bind_predicate(condition, "QUALIFY", &scope)?;
+        reject_set_calls(&condition, "QUALIFY")?;
+        let expressions = items.iter().map(|item| &item.1.expression).chain([&condition]);
+        if find_window_exprs(expressions).is_empty() {
+            let message = "QUALIFY needs a window function in its condition or in the select list";
+            return fail(WINDOWING_ERROR, message);
+        }
+        Ok(condition)
+    }
+}
+
+/// Filters `input`, which has computed the window functions of `condition`.
+pub(super) fn plan_qualify(input: LogicalPlan, condition: Expr) -> Result<LogicalPlan> {
+    // A select item that the condition names would get another value.
+    if condition.is_volatile() {
+        return refuse("a volatile function outside the window functions of QUALIFY");
+    }
+    LogicalPlanBuilder::new(input).filter(condition)?.build()
+}
