@@ -20,7 +20,7 @@ pub struct NewRelation {
     pub owner: Option<RoleId>,
     /// The query of a view.
     pub view: Option<CatalogView>,
-    /// The privilege id of the view that `OR REPLACE` has dropped in the same transaction.
+    /// The privilege id of the view or table that this replaces, and that the same transaction has dropped.
     pub privilege_id: Option<TableId>,
 }
 
@@ -67,7 +67,8 @@ impl Catalog {
             None => validate_schema(&definition.build_schema(TableId(0)))?,
         }
         // With the entry of release 0.1.0, equal statements of both releases create one table.
-        let entry = if view.is_none() && owner.is_none() && schema_name == PUBLIC_SCHEMA {
+        let is_plain_table = view.is_none() && owner.is_none() && privilege_id.is_none();
+        let entry = if is_plain_table && schema_name == PUBLIC_SCHEMA {
             Entry::CreateTable { definition, replaced_table: replaced_claim.map(TableId) }
         } else {
             let view = view.map(|view| self.bind_view(&view));
@@ -241,7 +242,7 @@ fn check_widening(table: &CatalogTable, column: ColumnId, new_type: ColumnType) 
     Err(SqlError::unsupported(format_args!(
         "a change of column \"{}\" from {} to {new_type}", column.name, column.column_type
     ))
-    .with_hint("Only a VARCHAR can become longer. Otherwise add a column, fill it, drop the old one and rename the new one."))
+    .with_hint("Only a VARCHAR can become longer, and a number type wider. Otherwise add a column, fill it, drop the old one and rename the new one."))
 }
 
 fn check_column_is_droppable(table: &CatalogTable, column: ColumnId) -> SqlResult<()> {

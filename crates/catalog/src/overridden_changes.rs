@@ -82,6 +82,7 @@ impl Catalog {
                 let is_removed = |entry: &Entry| find_altered_column(entry) == Some(*column);
                 return changes.remove_entries(Target::Table(table), removal, is_removed);
             }
+            Entry::CreateRelation { view: None, .. } => return,
             _ if entry.get_inherited_privilege_id().is_some() => {
                 if let Some((view, _)) =
                     changes.last_view_drop.take().filter(|drop| drop.1 == commit)

@@ -24,7 +24,8 @@ use super::{
 };
 
 /// The calls in a default whose values differ between two runs of a load.
-const KEY_GENERATING_FUNCTIONS: [&str; 8] = [
+const KEY_GENERATING_FUNCTIONS: [&str; 9] = [
+    "rumordb.next_id(",
     "gen_random_uuid(",
     "random(",
     "now(",

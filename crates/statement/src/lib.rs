@@ -13,6 +13,7 @@
 
 mod builtin_catalog;
 mod copy;
+mod id_generator;
 pub mod limits;
 mod node;
 mod parser;
@@ -26,7 +27,7 @@ pub use builtin_catalog::{BuiltinCatalog, BuiltinRows};
 pub use copy::{CopyDecoder, CopyFormat, CopyInPlan, Encoding, Force};
 pub use node::{Node, NodeConfig, VerifierBuilder};
 pub use parser::syntax::TableName;
-pub use parser::{FetchStatement, TransactionStatement};
+pub use parser::{FetchStatement, PreparedCommand, TransactionStatement};
 pub use plan::check::describe_checks;
 pub use plan::query::QueryContext;
 pub use plan::{

@@ -222,6 +222,9 @@ impl Connection {
             }
             return Box::pin(self.move_portal(&fetch.cursor_name, fetch.row_count)).await;
         }
+        if let Some(command) = statement.get_prepared_command() {
+            return Box::pin(self.run_prepared_command(command)).await;
+        }
         if let Some(statement) = transaction_statement {
             let is_savepoint_rollback = matches!(statement, TransactionStatement::RollbackTo(_));
             let tag = self.session.execute_transaction_statement(statement).await?;

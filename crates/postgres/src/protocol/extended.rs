@@ -12,7 +12,8 @@ use pgwire::messages::extendedquery::{
 };
 use rumordb_sql::ResultColumn;
 use rumordb_statement::{
-    Argument, Description, MemoryShare, Outcome, PreparedStatement, StatementMemory,
+    Argument, Description, MemoryShare, Outcome, PreparedCommand, PreparedStatement,
+    StatementMemory,
 };
 use rumordb_types::{SqlError, SqlResult, SqlState};
 
@@ -44,9 +45,9 @@ impl Drop for NamespaceReservation {
     }
 }
 
-struct DescribedStatement {
-    statement: PreparedStatement,
-    description: Arc<Description>,
+pub(super) struct DescribedStatement {
+    pub statement: PreparedStatement,
+    pub description: Arc<Description>,
     _reservation: Option<NamespaceReservation>,
 }
 
@@ -139,24 +140,34 @@ impl Namespace {
         }))
     }
 
-    fn get_statement(&self, name: &str) -> SqlResult<&Arc<DescribedStatement>> {
+    pub fn get_statement(&self, name: &str) -> SqlResult<&Arc<DescribedStatement>> {
         self.statements.get(name).ok_or_else(|| build_statement_error(name))
     }
 }
 
 impl Connection {
     pub(super) async fn handle_parse(&mut self, parse: Parse) -> ProtocolResult<()> {
-        let name = parse.name.unwrap_or_default();
+        self.start_statement();
+        self.add_statement(parse.name.unwrap_or_default(), parse.query, &parse.type_oids).await?;
+        Ok(self.transport.write_message(ParseComplete::new())?)
+    }
+
+    /// Prepares `sql`, whose first parameters have `type_oids`, as the statement `name`.
+    pub(super) async fn add_statement(
+        &mut self,
+        name: String,
+        sql: String,
+        type_oids: &[u32],
+    ) -> ProtocolResult<()> {
         if name.is_empty() {
             self.namespace.statements.remove("");
         } else if self.namespace.statements.contains_key(&name) {
             let message = format!("prepared statement \"{name}\" already exists");
             return Err(SqlError::new(SqlState::DUPLICATE_PREPARED_STATEMENT, message).into());
         }
-        self.start_statement();
         let (session, namespace) = (&mut self.session, &mut self.namespace);
         let preparation = async {
-            let (sql, mut statements) = session.split_query(parse.query).await?;
+            let (sql, mut statements) = session.split_query(sql).await?;
             if statements.len() > 1 {
                 let message = "cannot insert multiple commands into a prepared statement";
                 return Err(SqlError::new(SqlState::SYNTAX_ERROR, message));
@@ -171,12 +182,18 @@ impl Connection {
                 literal_size,
                 Some((&statement, plan_size)),
             )?;
-            let description = session.describe_statement(&statement, &parse.type_oids).await?;
+            let description = match statement.get_prepared_command() {
+                Some(PreparedCommand::Execute { name, .. }) => {
+                    let columns = namespace.get_statement(&name)?.description.columns.clone();
+                    Arc::new(Description { columns, ..Description::default() })
+                }
+                _ => session.describe_statement(&statement, type_oids).await?,
+            };
             Ok(DescribedStatement { statement, description, _reservation })
         };
         let statement = self.interruptions.run_step(&mut self.transport, preparation).await?;
         self.namespace.statements.insert(name, Arc::new(statement));
-        Ok(self.transport.write_message(ParseComplete::new())?)
+        Ok(())
     }
 
     pub(super) fn handle_bind(&mut self, bind: Bind) -> ProtocolResult<()> {

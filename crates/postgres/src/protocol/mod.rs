@@ -6,6 +6,7 @@
 mod connection;
 mod extended;
 mod interruption;
+mod prepare;
 mod results;
 mod startup;
 mod transport;

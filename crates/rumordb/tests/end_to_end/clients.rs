@@ -134,6 +134,21 @@ async fn pg_dump_copies_a_cluster_to_postgresql_and_its_rows_to_existing_tables(
 }
 
 #[tokio::test]
+async fn pg_dump_copies_postgresql_to_a_cluster_with_its_primary_keys() {
+    let (cluster, _reference, [target, source]) = start_servers().await;
+    run_psql(&source, &["--file=schema.sql", "--file=dumped_objects.sql"]);
+    let file_option = format!("--file={}", cluster.get_directory().join("dump.sql").display());
+    run_program(&source, "pg_dump", &[&file_option]);
+    run_psql(&target, &["-c", "CREATE ROLE reader", &file_option]);
+    let sql = "INSERT INTO shop.items VALUES (2, 'resent', 5) ON CONFLICT (id) DO NOTHING; \
+        TABLE samples; TABLE revenue; SELECT DISTINCT * FROM sold ORDER BY 1; \
+        SELECT indexdef FROM pg_indexes WHERE schemaname IN ('public', 'shop') ORDER BY 1; \
+        SELECT relowner::regrole, relacl FROM pg_class WHERE relname IN ('revenue', 'sales') ORDER BY relname; \
+        SELECT description FROM pg_description WHERE objoid = 'shop.items'::regclass";
+    assert_eq!(run_psql(&target, &["-c", sql]), run_psql(&source, &["-c", sql]));
+}
+
+#[tokio::test]
 async fn postgres_fdw_imports_reads_and_writes_tables() {
     let (cluster, _reference, [remote, local]) = start_servers().await;
     run_psql(&remote, &["--file=schema.sql", "--file=dumped_objects.sql"]);

@@ -40,6 +40,8 @@ pub enum ControlStatement {
     ShowAll,
     DiscardAll,
     DiscardTemporary,
+    /// `PREPARE` or `EXECUTE`, which the connection runs.
+    Prepared(super::PreparedCommand),
     /// `DEALLOCATE` of one prepared statement, or of all.
     Deallocate(Option<String>),
     /// `CLOSE` of one cursor or portal, or of all.

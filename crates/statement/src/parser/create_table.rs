@@ -1,10 +1,11 @@
-//! The parts of `CREATE TABLE` that `sqlparser` lacks: `DISTRIBUTED`, `WITH`, and the full form of `AS`.
+//! The parts of `CREATE TABLE` that `sqlparser` lacks: `DISTRIBUTED`, `WITH`, and the full forms of `AS` and `LIKE`.
 
 use datafusion::sql::sqlparser::ast;
 use datafusion::sql::sqlparser::parser::Parser;
 use datafusion::sql::sqlparser::tokenizer::Token;
 use rumordb_types::{SqlError, SqlResult, SqlState};
 
+use super::cursor::refuse_statement;
 use super::storage_parameters::{StorageParameters, parse_parameter_list};
 use super::{
     ParserResult, Statement, consume_words, expect_words, is_word, parse_name_list, parse_tokens,
@@ -46,6 +47,26 @@ pub struct CreateTableAs {
     pub options: TableOptions,
 }
 
+/// `CREATE TABLE name (LIKE source_name [INCLUDING part | EXCLUDING part ...])`.
+pub struct CreateTableLike {
+    pub name: ast::ObjectName,
+    pub if_not_exists: bool,
+    pub source_name: ast::ObjectName,
+    /// Each listed part in lower case, and whether it is included.
+    parts: Vec<(&'static str, bool)>,
+    pub options: TableOptions,
+}
+
+impl CreateTableLike {
+    /// Returns whether the new table gets `part` of its source. The last option that covers it applies.
+    pub fn includes_part(&self, part: &str) -> bool {
+        self.parts
+            .iter()
+            .rfind(|listed| [part, "all"].contains(&listed.0))
+            .is_some_and(|listed| listed.1)
+    }
+}
+
 /// If `tokens` are a `CREATE TABLE`, removes the words between those two and returns their meaning.
 pub(super) fn take_persistence(tokens: &mut Vec<Token>) -> Option<Persistence> {
     const MODIFIERS: [&str; 5] = ["global", "local", "temp", "temporary", "unlogged"];
@@ -65,12 +86,23 @@ pub(super) fn parse_create_table(
     mut tokens: Vec<Token>,
     persistence: Persistence,
 ) -> SqlResult<Statement> {
+    super::identity::expand_identity_clauses(&mut tokens)?;
     let options = TableOptions {
         distribution: take_distribution_clause(&mut tokens)?,
         parameters: take_parameters(&mut tokens)?,
         persistence: take_commit_action(&mut tokens, persistence)?,
     };
     parse_tokens(tokens, |parser| {
+        if let Some((if_not_exists, name)) = parser.maybe_parse(parse_like_prefix)? {
+            let (source_name, parts) =
+                (parser.parse_object_name(false)?, parse_like_parts(parser)?);
+            if parser.peek_token_ref().token == Token::Comma {
+                return Ok(refuse_statement(parser, "LIKE beside other columns or constraints"));
+            }
+            parser.expect_token(&Token::RParen)?;
+            let statement = CreateTableLike { name, if_not_exists, source_name, parts, options };
+            return Ok(Statement::CreateTableLike(statement));
+        }
         let Some((if_not_exists, name, column_names)) = parser.maybe_parse(parse_as_prefix)? else {
             return Ok(match parser.parse_statement()? {
                 ast::Statement::CreateTable(table) => {
@@ -113,10 +145,35 @@ pub(super) fn convert_select_into(mut statement: ast::Statement) -> Statement {
     Statement::Other(Box::new(statement))
 }
 
-fn parse_as_prefix(parser: &mut Parser) -> ParserResult<(bool, ast::ObjectName, Vec<String>)> {
+/// Parses `CREATE TABLE [IF NOT EXISTS] name`.
+fn parse_table_name(parser: &mut Parser) -> ParserResult<(bool, ast::ObjectName)> {
     expect_words(parser, "create table")?;
-    let if_not_exists = consume_words(parser, "if not exists");
-    let name = parser.parse_object_name(false)?;
+    Ok((consume_words(parser, "if not exists"), parser.parse_object_name(false)?))
+}
+
+fn parse_like_prefix(parser: &mut Parser) -> ParserResult<(bool, ast::ObjectName)> {
+    let prefix = parse_table_name(parser)?;
+    parser.expect_token(&Token::LParen)?;
+    expect_words(parser, "like").map(|()| prefix)
+}
+
+fn parse_like_parts(parser: &mut Parser) -> ParserResult<Vec<(&'static str, bool)>> {
+    /// No table has any of the last five.
+    const PARTS: &str = "all comments constraints defaults indexes compression generated identity statistics storage";
+    let mut parts = Vec::new();
+    while let Some(verb) =
+        ["including", "excluding"].into_iter().find(|verb| consume_words(parser, verb))
+    {
+        let Some(part) = PARTS.split(' ').find(|part| consume_words(parser, part)) else {
+            return parser.expected("an option of LIKE", parser.peek_token());
+        };
+        parts.push((part, verb == "including"));
+    }
+    Ok(parts)
+}
+
+fn parse_as_prefix(parser: &mut Parser) -> ParserResult<(bool, ast::ObjectName, Vec<String>)> {
+    let (if_not_exists, name) = parse_table_name(parser)?;
     let has_names = parser.peek_token_ref().token == Token::LParen;
     let column_names = if has_names { parse_name_list(parser)? } else { Vec::new() };
     expect_words(parser, "as").map(|()| (if_not_exists, name, column_names))

@@ -6,6 +6,13 @@ use datafusion::sql::sqlparser::tokenizer::Token;
 
 use super::{ParserResult, Statement, consume_any_words, consume_words, expect_words, parse_name};
 
+/// The part of a `DECLARE` before its query.
+pub struct CursorDeclaration {
+    pub name: String,
+    /// Whether it has `WITH HOLD`.
+    pub is_holdable: bool,
+}
+
 /// A `FETCH` or a `MOVE`.
 #[derive(Clone)]
 pub struct FetchStatement {
@@ -31,13 +38,14 @@ pub(super) fn parse_cursor_statement(parser: &mut Parser) -> ParserResult<Option
 fn parse_declare(parser: &mut Parser) -> ParserResult<Statement> {
     let name = parse_name(parser)?;
     while consume_any_words(parser, &["no scroll", "insensitive", "asensitive"]) {}
-    if consume_any_words(parser, &["scroll", "binary", "cursor with hold"]) {
-        return Ok(refuse_statement(parser, "a SCROLL, BINARY or WITH HOLD cursor"));
+    if consume_any_words(parser, &["scroll", "binary"]) {
+        return Ok(refuse_statement(parser, "a SCROLL or BINARY cursor"));
     }
     expect_words(parser, "cursor")?;
-    consume_words(parser, "without hold");
+    let is_holdable = !consume_words(parser, "without hold") && consume_words(parser, "with hold");
     expect_words(parser, "for")?;
-    Ok(Statement::DeclareCursor(name, ast::Statement::Query(parser.parse_query()?).into()))
+    let query = ast::Statement::Query(parser.parse_query()?).into();
+    Ok(Statement::DeclareCursor(CursorDeclaration { name, is_holdable }, query))
 }
 
 fn parse_fetch(parser: &mut Parser, returns_rows: bool) -> ParserResult<Statement> {

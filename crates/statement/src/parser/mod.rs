@@ -11,8 +11,10 @@ mod copy;
 mod create_table;
 mod cursor;
 mod dialect;
+mod identity;
 mod lexer;
 mod maintenance;
+mod prepare;
 mod procedure;
 mod schema;
 mod storage_parameters;
@@ -22,13 +24,16 @@ pub use access::{AccessStatement, PrivilegeChange, PrivilegeTarget, RoleOptions}
 pub use alter_table::{AlterAction, AlterStatement};
 pub use control::{ControlStatement, TransactionStatement};
 pub use copy::{CopyOption, CopySource, CopyStatement};
-pub use create_table::{CreateTableAs, DistributionClause, Persistence, TableOptions};
-pub use cursor::FetchStatement;
+pub use create_table::{
+    CreateTableAs, CreateTableLike, DistributionClause, Persistence, TableOptions,
+};
+pub use cursor::{CursorDeclaration, FetchStatement};
 use datafusion::sql::sqlparser::ast;
 use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
 use datafusion::sql::sqlparser::parser::{Parser, ParserError};
 use datafusion::sql::sqlparser::tokenizer::{Token, Tokenizer};
 pub use lexer::{LexedStatement, split_statements};
+pub use prepare::PreparedCommand;
 pub use procedure::{BackupCall, ExportSubject};
 use rumordb_types::{SqlError, SqlResult, SqlState};
 pub use schema::SchemaStatement;
@@ -50,7 +55,8 @@ pub enum Statement {
     Alter(AlterStatement),
     Schema(SchemaStatement),
     CreateTableAs(CreateTableAs),
-    DeclareCursor(String, Box<ast::Statement>),
+    CreateTableLike(CreateTableLike),
+    DeclareCursor(CursorDeclaration, Box<ast::Statement>),
     Fetch(FetchStatement),
     /// `LOCK TABLE ... IN ACCESS SHARE MODE`.
     LockTables(Vec<ast::ObjectName>),
@@ -110,6 +116,12 @@ pub fn parse_statement(sql: &str, is_template: bool) -> SqlResult<(Statement, us
         }
         parser.parse_statement().map(create_table::convert_select_into)
     })?;
+    if let Statement::Other(statement) = &statement
+        && let Some(command) = PreparedCommand::match_statement(statement)?
+    {
+        // The parameters belong to the prepared statement.
+        return Ok((Statement::Control(ControlStatement::Prepared(command)), 0));
+    }
     Ok((statement, parameter_count))
 }
 

@@ -153,7 +153,7 @@ pub fn get_function_name(call: &ast::Function) -> String {
 /// Returns whether `expression` calls a function that returns another value each time.
 pub fn is_volatile_call(expression: &Expr) -> bool {
     matches!(expression, Expr::Function(call)
-        if matches!(get_function_name(call).as_str(), "gen_random_uuid" | "random"))
+        if matches!(get_function_name(call).as_str(), "gen_random_uuid" | "next_id" | "random"))
 }
 
 /// Returns whether `predicate` holds for `node` or for any expression inside it. The name of an

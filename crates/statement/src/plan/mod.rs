@@ -84,7 +84,7 @@ pub enum PlanKind {
     DeleteConflicts(Arc<ast::Statement>),
     /// `DELETE FROM system.queries`, likewise.
     CancelQueries(Arc<ast::Statement>),
-    DeclareCursor(String, Arc<ast::Statement>),
+    DeclareCursor(parser::CursorDeclaration, Arc<ast::Statement>),
     Fetch(FetchStatement),
     LockTables(Vec<parser::syntax::TableName>),
     CopyIn(Arc<CopyInPlan>),
@@ -181,8 +181,11 @@ fn plan_statement(statement: Statement, name_scope: &NameScope) -> SqlResult<Pla
         Statement::CreateTableAs(statement) => {
             return DdlPlan::build_create_table_as(statement).map(PlanKind::Ddl);
         }
-        Statement::DeclareCursor(name, query) => {
-            return Ok(PlanKind::DeclareCursor(name, query.into()));
+        Statement::CreateTableLike(statement) => {
+            return DdlPlan::build_create_table_like(statement).map(PlanKind::Ddl);
+        }
+        Statement::DeclareCursor(declaration, query) => {
+            return Ok(PlanKind::DeclareCursor(declaration, query.into()));
         }
         Statement::Fetch(statement) => return Ok(PlanKind::Fetch(statement)),
         Statement::Purge(tables) => {

@@ -4,8 +4,9 @@ use std::borrow::Cow;
 
 use datafusion::sql::sqlparser::ast::{self, CastKind, Expr, UnaryOperator};
 use rumordb_sql::{TimeZone, check_assignment, convert_sql_type};
-use rumordb_types::{ColumnType, SqlResult, TableSchema, Value};
+use rumordb_types::{ColumnType, SqlError, SqlResult, TableSchema, Value};
 
+use crate::id_generator::{IdGenerator, NEXT_ID_CALL};
 use crate::parser::{self, syntax};
 use crate::values::{Argument, TypeFamily, check_column_value, get_type_family};
 
@@ -21,6 +22,7 @@ pub enum Operand {
     Excluded(usize, ColumnType),
     TransactionTimestamp,
     RandomUuid,
+    NextId,
 }
 
 /// What the operands of one execution refer to.
@@ -30,6 +32,8 @@ pub struct Bindings<'a> {
     /// The start of the transaction, in microseconds since 1970.
     pub transaction_timestamp: i64,
     pub time_zone: TimeZone,
+    /// Absent while a query is planned.
+    pub id_generator: Option<IdGenerator>,
     /// The row that `ON CONFLICT DO UPDATE` could not insert.
     pub excluded_row: &'a [Value],
 }
@@ -54,6 +58,7 @@ impl Operand {
             Expr::Function(function) => match function.to_string().to_ascii_lowercase().as_str() {
                 "now()" | "current_timestamp" => Some(Self::TransactionTimestamp),
                 "gen_random_uuid()" => Some(Self::RandomUuid),
+                NEXT_ID_CALL => Some(Self::NextId),
                 _ => None,
             },
             _ => None,
@@ -85,6 +90,12 @@ impl Operand {
                 ColumnType::TimestampTz,
                 Value::Integer(bindings.transaction_timestamp),
             ),
+            Self::NextId => {
+                let generator = bindings.id_generator.ok_or_else(|| {
+                    SqlError::unsupported(format_args!("{NEXT_ID_CALL} in a query"))
+                })?;
+                Argument::Typed(ColumnType::BigInt, Value::Integer(generator.generate_id()?))
+            }
             Self::RandomUuid => {
                 let uuid = uuid::Builder::from_random_bytes(rand::random()).into_uuid();
                 Argument::Typed(ColumnType::Uuid, Value::Uuid(uuid.into_bytes()))

@@ -1,4 +1,4 @@
-//! Executes the DDL that changes an existing table. None of it reads or rewrites rows.
+//! Executes the DDL that changes an existing table. [`super::redefinition`] has the forms that copy its rows.
 
 use itertools::Itertools;
 use rumordb_catalog::{
@@ -13,7 +13,10 @@ use super::token_catalog::DdlKind;
 use crate::limits::MAX_MISSING_VALUE_BYTES;
 use crate::parser::Persistence;
 use crate::parser::syntax::TableName;
-use crate::plan::ddl::{ActionPlan, AlterPlan, CreateIndexPlan, check_column_count};
+use crate::plan::ddl::{
+    ActionPlan, AlterPlan, CreateIndexPlan, ForeignKeyPlan, Redefinition, check_column_count,
+    is_wider_number,
+};
 use crate::plan::refuse_features;
 use crate::values::{find_column_id, find_visible_column, format_value, list_visible_columns};
 
@@ -85,7 +88,16 @@ impl Session {
             ActionPlan::RenameColumn(name, new_name) => {
                 Alteration::RenameColumn(find_id(name)?, new_name.clone())
             }
+            ActionPlan::AddForeignKeys(keys) => return self.check_foreign_keys(table, keys),
+            ActionPlan::Redefine(change) => {
+                return Box::pin(self.redefine_table(table, change)).await;
+            }
             ActionPlan::SetType(name, column_type) => {
+                let column = &table.schema.columns[find_visible_column(&table.schema, name)?];
+                if is_wider_number(column.column_type, *column_type) {
+                    let change = Redefinition::SetType(name.clone(), *column_type);
+                    return Box::pin(self.redefine_table(table, &change)).await;
+                }
                 Alteration::WidenColumn(find_id(name)?, *column_type)
             }
             ActionPlan::SetDefault(name, default) => {
@@ -193,6 +205,44 @@ impl Session {
         self.drop_with_dependents(views, true)
     }
 
+    /// Checks that the `keys` of `table`, which are not enforced, refer to primary keys.
+    pub(super) fn check_foreign_keys(
+        &mut self,
+        table: &CatalogTable,
+        keys: &[ForeignKeyPlan],
+    ) -> SqlResult<()> {
+        for key in keys {
+            let referenced = self.find_target_table(&key.referenced_table)?;
+            self.require_schema_usage(&referenced)?;
+            let list_indices = |table: &CatalogTable, names: &[String]| {
+                names
+                    .iter()
+                    .map(|name| find_visible_column(&table.schema, name))
+                    .collect::<SqlResult<Vec<_>>>()
+            };
+            let (columns, primary_key) =
+                (list_indices(table, &key.column_names)?, &referenced.schema.primary_key);
+            let referenced_columns = list_indices(&referenced, &key.referenced_names)?;
+            let names_key = referenced_columns.is_empty()
+                || referenced_columns.iter().sorted().eq(primary_key.iter().sorted());
+            if !names_key
+                || columns.len() != primary_key.len()
+                || primary_key.iter().any(|&index| referenced.schema.columns[index].is_hidden)
+            {
+                let message = format!(
+                    "the foreign key does not match a primary key of table \"{}\"",
+                    referenced.name
+                );
+                return Err(SqlError::new(SqlState(*b"42830"), message));
+            }
+            self.add_notice(format!(
+                "the foreign key to table \"{}\" is neither enforced nor recorded in the catalog",
+                referenced.name
+            ));
+        }
+        Ok(())
+    }
+
     /// Records the index, for the tools that create and reflect one. No result depends on it.
     pub(super) fn create_index(&mut self, plan: &CreateIndexPlan) -> SqlResult<()> {
         let table = self.find_target_table(&plan.table_name)?;
@@ -212,7 +262,7 @@ impl Session {
     }
 
     /// Creates `index`, or else drops it.
-    fn set_index(
+    pub(super) fn set_index(
         &mut self,
         table: &CatalogTable,
         index: IndexDefinition,

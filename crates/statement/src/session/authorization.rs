@@ -164,7 +164,7 @@ impl Session {
         self.require_superuser("").is_err().then_some(role)
     }
 
-    fn require_schema_usage(&self, table: &CatalogTable) -> SqlResult<()> {
+    pub(super) fn require_schema_usage(&self, table: &CatalogTable) -> SqlResult<()> {
         if table.is_temporary() {
             return Ok(());
         }

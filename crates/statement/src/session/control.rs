@@ -92,20 +92,24 @@ impl Session {
                 self.drop_temporary_relations(|_| true)?;
                 self.reset_settings();
                 self.discard_client_state();
+                self.cursors = Default::default();
                 return Ok(Outcome::DiscardAll);
             }
             ControlStatement::DiscardTemporary => {
                 self.drop_temporary_relations(|_| true).map(|()| "DISCARD TEMP")?
             }
+            ControlStatement::Prepared(_) => {
+                return Err(SqlError::internal("only a connection has prepared statements"));
+            }
             ControlStatement::Deallocate(name) => return Ok(Outcome::Deallocate(name.clone())),
             ControlStatement::Close(Some(name)) => {
-                if !self.scope.cursors.close_cursor(name) {
+                if !self.cursors.close_cursor(name) {
                     return Ok(Outcome::ClosePortals(Some(name.clone())));
                 }
                 "CLOSE CURSOR"
             }
             ControlStatement::Close(None) => {
-                self.scope.cursors = Default::default();
+                self.cursors = Default::default();
                 return Ok(Outcome::ClosePortals(None));
             }
             ControlStatement::Backup(call) => return self.execute_backup_call(call).await,

@@ -1,4 +1,5 @@
-//! Cursors: queries that run while their transaction is open, and are read forward in parts.
+//! Cursors: queries that run while their transaction is open, or `WITH HOLD` also after its commit,
+//! and are read forward in parts.
 //!
 //! `DECLARE` starts the query, which fixes its cut and the transaction's writes that it sees.
 
@@ -11,15 +12,15 @@ use futures::channel::oneshot;
 use futures::{StreamExt, TryStreamExt, stream};
 use rumordb_sql::ResultColumn;
 use rumordb_transaction::Reservation;
-use rumordb_types::{SqlError, SqlResult, SqlState};
+use rumordb_types::{SqlError, SqlResult, SqlState, VersionVector};
 
 use super::bulk::measure_batch;
 use super::outcome::BatchStream;
 use super::{Arguments, Outcome, RowSource, Rows, Session};
-use crate::parser::FetchStatement;
+use crate::parser::{CursorDeclaration, FetchStatement};
 use crate::plan::query::BoundQuery;
 
-/// The open cursors of a transaction, by name.
+/// The open cursors of a session, by name.
 #[derive(Default)]
 pub(super) struct Cursors(HashMap<String, Cursor>);
 
@@ -32,12 +33,37 @@ struct Cursor {
     batches: BatchStream,
     /// The open savepoints that are older than the cursor.
     savepoint_count: usize,
+    lifetime: Lifetime,
+    _cut_pin: Option<Arc<VersionVector>>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Lifetime {
+    Transaction,
+    /// `WITH HOLD`, in the transaction that has declared it.
+    Holdable,
+    /// `WITH HOLD`, after the commit of that transaction.
+    Session,
 }
 
 impl Cursors {
     /// Closes the cursor called `name`, and returns whether there was one.
     pub fn close_cursor(&mut self, name: &str) -> bool {
         self.0.remove(name).is_some()
+    }
+
+    /// Removes the cursors of the open transaction, and returns those that survive if it commits.
+    pub fn end_transaction(&mut self) -> Self {
+        let declared = self.0.extract_if(|_, cursor| cursor.lifetime != Lifetime::Session);
+        Self(declared.filter(|(_, cursor)| cursor.lifetime == Lifetime::Holdable).collect())
+    }
+
+    /// Keeps `cursors`, whose transaction has committed, until they are closed.
+    pub fn hold_cursors(&mut self, cursors: Self) {
+        for (name, cursor) in cursors.0 {
+            self.0
+                .insert(name, Cursor { lifetime: Lifetime::Session, savepoint_count: 0, ..cursor });
+        }
     }
 
     /// Closes the cursors that are newer than the savepoint with `index`.
@@ -61,17 +87,19 @@ impl Session {
 
     /// Returns the columns of the cursor called `name`, if it is open.
     pub fn find_cursor_columns(&self, name: &str) -> Option<Arc<[ResultColumn]>> {
-        self.scope.cursors.0.get(name).map(|cursor| cursor.columns.clone())
+        self.cursors.0.get(name).map(|cursor| cursor.columns.clone())
     }
 
     pub(super) async fn declare_cursor(
         &mut self,
-        name: &str,
+        CursorDeclaration { name, is_holdable }: &CursorDeclaration,
         query: &Arc<ast::Statement>,
         arguments: &Arguments,
     ) -> SqlResult<Outcome> {
-        self.check_transaction_block_is_open("DECLARE CURSOR")?;
-        if self.scope.cursors.0.contains_key(name) {
+        if !is_holdable {
+            self.check_transaction_block_is_open("DECLARE CURSOR")?;
+        }
+        if self.cursors.0.contains_key(name) {
             let message = format!("cursor \"{name}\" already exists");
             return Err(SqlError::new(SqlState::DUPLICATE_CURSOR, message));
         }
@@ -80,15 +108,18 @@ impl Session {
         let query = self.bind_query(query.clone(), arguments.clone(), Vec::new()).await?;
         let query = BoundQuery { plan: Default::default(), ..query };
         let savepoint_count = self.scope.get_savepoint_count();
-        let cursor = Cursor { query, columns, pending: None, batches, savepoint_count };
-        self.scope.cursors.0.insert(name.to_owned(), cursor);
+        let lifetime = if *is_holdable { Lifetime::Holdable } else { Lifetime::Transaction };
+        let _cut_pin = self.scope.cut_pin.clone();
+        let cursor =
+            Cursor { query, columns, pending: None, batches, savepoint_count, lifetime, _cut_pin };
+        self.cursors.0.insert(name.to_owned(), cursor);
         Ok(Outcome::Completed("DECLARE CURSOR".to_owned()))
     }
 
     /// Executes `statement`. If it fails or is interrupted, the cursor is closed: it has lost rows.
     pub(super) async fn fetch_rows(&mut self, statement: &FetchStatement) -> SqlResult<Outcome> {
         let FetchStatement { cursor_name: name, row_count: row_limit, returns_rows } = statement;
-        let mut cursor = self.scope.cursors.0.remove(name).ok_or_else(|| {
+        let mut cursor = self.cursors.0.remove(name).ok_or_else(|| {
             let message = format!("cursor \"{name}\" does not exist");
             SqlError::new(SqlState::INVALID_CURSOR_NAME, message)
         })?;
@@ -116,7 +147,7 @@ impl Session {
                 build_rows(stream::iter(batches).map(Ok).boxed())
             }
         };
-        self.scope.cursors.0.insert(name.clone(), cursor);
+        self.cursors.0.insert(name.clone(), cursor);
         Ok(outcome)
     }
 }

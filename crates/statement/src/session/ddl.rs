@@ -30,7 +30,7 @@ impl Session {
         arguments: &Arguments,
     ) -> SqlResult<Outcome> {
         let command = match plan {
-            DdlPlan::CreateTable { .. } => "CREATE TABLE",
+            DdlPlan::CreateTable { .. } | DdlPlan::CreateTableLike(_) => "CREATE TABLE",
             DdlPlan::CreateTableAs(_) => "CREATE TABLE AS",
             DdlPlan::CreateView(_) => "CREATE VIEW",
             DdlPlan::Drop(DropPlan { is_view: true, .. }) => "DROP VIEW",
@@ -53,12 +53,14 @@ impl Session {
         };
         // Only an error before the first change can restart the statement on a newer catalog.
         match plan {
-            DdlPlan::CreateTable { name, definition, if_not_exists, options } => {
+            DdlPlan::CreateTable { name, definition, foreign_keys, if_not_exists, options } => {
                 let name = self.resolve_new_name(name, options.persistence)?;
                 if self.check_name_is_free(&name.to_string(), *if_not_exists)? {
                     let nonce = self.choose_relation_nonce();
-                    self.create_table(name, definition.clone(), options, nonce, *if_not_exists)
+                    let table = self
+                        .create_table(name, definition.clone(), options, nonce, *if_not_exists)
                         .await?;
+                    self.check_foreign_keys(&table, foreign_keys)?;
                 }
             }
             DdlPlan::CreateTableAs(plan) => {
@@ -66,6 +68,7 @@ impl Session {
                     return Ok(Outcome::Completed(format!("SELECT {row_count}")));
                 }
             }
+            DdlPlan::CreateTableLike(plan) => self.create_similar_table(plan).await?,
             DdlPlan::CreateView(plan) => self.create_view(plan).await?,
             DdlPlan::Drop(plan) => self.drop_relations(plan).await?,
             DdlPlan::Access(statement) => self.change_access(statement).await?,
@@ -93,7 +96,7 @@ impl Session {
         Ok(Outcome::Completed("LOCK TABLE".to_owned()))
     }
 
-    async fn create_table(
+    pub(super) async fn create_table(
         &mut self,
         name: RelationName,
         definition: TableDefinition,
@@ -135,7 +138,7 @@ impl Session {
     }
 
     /// Returns a nonce if the DDL that the session token omits may have dropped an equal relation.
-    fn choose_relation_nonce(&self) -> Option<u64> {
+    pub(super) fn choose_relation_nonce(&self) -> Option<u64> {
         (!self.list_omitted_commits(DdlKind::Relation).is_empty()).then(rand::random)
     }
 

@@ -8,8 +8,10 @@ use rumordb_types::array::read_value;
 use rumordb_types::{ColumnType, SqlError, SqlResult, Value};
 
 use super::Session;
+use crate::id_generator::NEXT_ID_CALL;
 use crate::parser::{self, syntax};
 use crate::plan::Operand;
+use crate::plan::ddl::build_narrow_identity_error;
 use crate::plan::query::BoundQuery;
 use crate::values::add_location;
 
@@ -31,6 +33,11 @@ impl Session {
         column: &ColumnSpecification,
     ) -> SqlResult<Option<Value>> {
         let Some(text) = column.default.clone() else { return Ok(Some(Value::Null)) };
+        if text.eq_ignore_ascii_case(NEXT_ID_CALL) {
+            return (column.column_type == ColumnType::BigInt)
+                .then_some(None)
+                .ok_or_else(build_narrow_identity_error);
+        }
         let value = self.evaluate_expression(text, column.column_type).await;
         value.map_err(|error| add_location(error, format!("default of column \"{}\"", column.name)))
     }

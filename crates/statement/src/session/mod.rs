@@ -30,10 +30,12 @@ mod preparation;
 mod read;
 mod read_tracking;
 mod recycle_bin;
+mod redefinition;
 mod regressed_rows;
 mod replaced_tables;
 mod restore;
 mod retention;
+mod rewrite;
 mod roles;
 mod row_size;
 mod scan_conditions;
@@ -48,7 +50,6 @@ mod token_catalog;
 mod transaction;
 mod transaction_catalog;
 mod vacuum;
-mod vacuum_full;
 mod views;
 mod write_summary;
 
@@ -72,6 +73,7 @@ use self::read_tracking::SessionClock;
 use self::search_path::CachedSearchPath;
 use self::token_catalog::TokenCatalog;
 use self::transaction::{ScopedSettings, TransactionScope};
+use crate::id_generator::IdGenerator;
 use crate::node::Node;
 use crate::parser::syntax::build_undefined_parameter_error;
 use crate::parser::{BackupCall, ControlStatement};
@@ -116,6 +118,7 @@ pub struct Session {
     initial_settings: Arc<Settings>,
     transaction: Transaction,
     scope: TransactionScope,
+    cursors: cursor::Cursors,
     read_set: ReadSet,
     /// The arrival of the latest message from the client.
     message_time: DateTime<Utc>,
@@ -156,6 +159,7 @@ impl Session {
             initial_settings: settings,
             transaction: Transaction::default(),
             scope: TransactionScope::default(),
+            cursors: cursor::Cursors::default(),
             read_set: ReadSet::new(Arc::new(SessionClock(Instant::now()))),
             message_time: DateTime::UNIX_EPOCH,
             notices: Vec::new(),
@@ -274,8 +278,8 @@ impl Session {
                 Box::pin(self.delete_conflicts(query, arguments)).await
             }
             PlanKind::CancelQueries(query) => Box::pin(self.cancel_queries(query, arguments)).await,
-            PlanKind::DeclareCursor(name, query) => {
-                Box::pin(self.declare_cursor(name, query, arguments)).await
+            PlanKind::DeclareCursor(declaration, query) => {
+                Box::pin(self.declare_cursor(declaration, query, arguments)).await
             }
             PlanKind::Fetch(statement) => Box::pin(self.fetch_rows(statement)).await,
             PlanKind::LockTables(names) => Box::pin(self.lock_tables(names)).await,
@@ -293,7 +297,8 @@ impl Session {
     fn build_bindings<'a>(&mut self, arguments: &'a [Argument]) -> Bindings<'a> {
         let transaction_timestamp = self.get_transaction_time().timestamp_micros();
         let time_zone = self.get_settings().get_time_zone();
-        Bindings { arguments, transaction_timestamp, time_zone, excluded_row: &[] }
+        let id_generator = Some(IdGenerator::new(&self.node.replication));
+        Bindings { arguments, transaction_timestamp, time_zone, id_generator, excluded_row: &[] }
     }
 
     fn add_notice(&mut self, message: impl Into<String>) {

@@ -235,7 +235,8 @@ impl Session {
         let (returned_schema, batches) =
             (plan.build_returned_schema(&rows.columns)?, rows.source.into_stream());
         let schema = returned_schema.clone();
-        let Bindings { transaction_timestamp, time_zone, .. } = self.build_bindings(arguments);
+        let Bindings { transaction_timestamp, time_zone, id_generator, .. } =
+            self.build_bindings(arguments);
         let (plan, arguments) = (plan.clone(), arguments.clone());
         let batches = if plan.has_join { remove_repeated_keys(&plan, batches) } else { batches };
         let convert_batch = move |batch: &RecordBatch| {
@@ -243,6 +244,7 @@ impl Session {
                 arguments: &arguments,
                 transaction_timestamp,
                 time_zone,
+                id_generator,
                 excluded_row: &[],
             };
             let part =

@@ -3,21 +3,28 @@
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
+use arrow::array::ArrayRef;
 use datafusion::sql::sqlparser::ast;
+use futures::TryStreamExt;
+use itertools::Itertools;
 use parking_lot::Mutex;
-use rumordb_types::SqlResult;
+use rumordb_sql::PgType;
+use rumordb_types::{ColumnType, SqlError, SqlResult};
 
 use super::Session;
 use super::control::match_commit_observer;
 use super::memory::wait_for_free_memory;
+use super::rewrite::build_query;
 use super::statement_memory::{
     MAX_SMALL_TOKEN_COUNT, MemoryShare, PARSING_BYTES_PER_TOKEN, PLAN_BYTES_PER_TOKEN,
 };
 use crate::limits::MAX_TOKEN_COUNT;
-use crate::parser::{self, ControlStatement, FetchStatement, LexedStatement, TransactionStatement};
+use crate::parser::{
+    self, ControlStatement, FetchStatement, LexedStatement, PreparedCommand, TransactionStatement,
+};
 use crate::plan::query::{QueryContext, has_side_effects};
 use crate::plan::{Description, Plan, PlanKind};
-use crate::values::Argument;
+use crate::values::{Argument, ParameterType};
 
 /// The length of a query string up to which the lexer runs on the network thread.
 const INLINE_LEXING_BYTES: usize = 64 << 10;
@@ -68,6 +75,14 @@ impl PreparedStatement {
     pub fn get_fetch_statement(&self) -> Option<FetchStatement> {
         match &self.plan.lock().kind {
             PlanKind::Fetch(statement) => Some(statement.clone()),
+            _ => None,
+        }
+    }
+
+    /// Returns the statement if it is a `PREPARE` or an `EXECUTE`.
+    pub fn get_prepared_command(&self) -> Option<PreparedCommand> {
+        match &self.plan.lock().kind {
+            PlanKind::Control(ControlStatement::Prepared(command)) => Some(command.clone()),
             _ => None,
         }
     }
@@ -199,6 +214,40 @@ impl Session {
                         .await? => {}
                 result => return result,
             }
+        }
+    }
+
+    /// Returns the value of each of the `expressions` of an `EXECUTE` as an array with one element, and the
+    /// type of that. Each is cast to the type of its parameter, without a length or a precision.
+    pub async fn evaluate_arguments(
+        &mut self,
+        expressions: &[String],
+        parameters: &[ParameterType],
+    ) -> SqlResult<Vec<(ArrayRef, ColumnType)>> {
+        if expressions.is_empty() {
+            return Ok(Vec::new());
+        }
+        let format_item = |(text, parameter): (&String, &ParameterType)| {
+            let name = match parameter.column_type {
+                column_type if column_type.to_arrow().is_string() => "text",
+                column_type => PgType::from_column_type(column_type).name,
+            };
+            format!("CAST({text} AS {name}{})", if parameter.is_array { "[]" } else { "" })
+        };
+        let sql =
+            format!("SELECT {}", expressions.iter().zip(parameters).map(format_item).join(", "));
+        let query = self.node.run_planning(move || build_query(&sql)).await?;
+        self.freshness.start_statement();
+        self.statement_catalog = self.get_catalog();
+        let rows = self.run_query(&query, &Arc::default(), Vec::new()).await?;
+        let batches: Vec<_> = self.node.run_stream(rows.source.into_stream()).try_collect().await?;
+        let mut batches = batches.iter().filter(|batch| batch.num_rows() > 0);
+        match (batches.next(), batches.next()) {
+            (Some(batch), None) if batch.num_rows() == 1 => {
+                let types = rows.columns.iter().map(|column| column.column_type);
+                Ok(batch.columns().iter().cloned().zip(types).collect())
+            }
+            _ => Err(SqlError::unsupported("a set-returning function in an argument of EXECUTE")),
         }
     }
 

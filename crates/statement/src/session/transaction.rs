@@ -16,8 +16,8 @@ use rumordb_types::{
     VersionVector,
 };
 
-use super::cursor::Cursors;
 use super::read_tracking::ReplicaReader;
+use super::rewrite::RewrittenTable;
 use super::{Session, Settings};
 use crate::parser::TransactionStatement;
 
@@ -55,9 +55,9 @@ pub(super) struct TransactionScope {
     pub deleted_conflicts: HashMap<u128, usize>,
     /// The error and the end time of the last read before a write, if that read has timed out.
     pub read_failure: Option<(SqlError, Instant)>,
-    pub cursors: Cursors,
     /// The privilege ids of the tables with `ON COMMIT DROP`.
     pub tables_to_drop: Vec<TableId>,
+    pub rewritten_tables: Vec<RewrittenTable>,
     savepoints: Vec<NamedSavepoint>,
 }
 
@@ -151,7 +151,7 @@ impl Session {
                     Arc::make_mut(&mut self.settings.current).keep_access_mode(was_read_only);
                 }
                 self.scope.savepoints.truncate(index);
-                self.scope.cursors.release_savepoint(index);
+                self.cursors.release_savepoint(index);
                 Ok("RELEASE")
             }
             TransactionStatement::RollbackTo(name) => {
@@ -171,7 +171,8 @@ impl Session {
             self.scope.block = BlockState::Failed;
             // Only `ROLLBACK TO` lets a failed transaction read again.
             if self.scope.savepoints.is_empty() {
-                (self.scope.cut_pin, self.scope.cursors) = Default::default();
+                self.scope.cut_pin = None;
+                self.cursors.end_transaction();
             }
         } else {
             self.roll_back_transaction();
@@ -237,8 +238,14 @@ impl Session {
 
     async fn commit_transaction(&mut self) -> SqlResult<()> {
         let cleanup_validity = self.check_cleanup_targets().await;
+        let rewritten_tables = std::mem::take(&mut self.scope.rewritten_tables);
+        let rewrite_validity = match rewritten_tables.is_empty() {
+            true => Ok(()),
+            false => Box::pin(self.check_rewritten_tables(&rewritten_tables)).await,
+        };
         let validity = (self.rebase_transaction_catalog())
             .and(cleanup_validity)
+            .and(rewrite_validity)
             .and(self.transaction.validator.check_new_tables_are_unchanged())
             .and(self.transaction.validator.check_ddl_targets(&self.get_committed_catalog()))
             .and_then(|()| self.drop_transaction_tables());
@@ -252,6 +259,7 @@ impl Session {
             block,
             ..
         } = std::mem::take(&mut self.scope);
+        let holdable_cursors = self.cursors.end_transaction();
         let transaction = std::mem::take(&mut self.transaction);
         validity.and(self.check_schemas_are_new(&created_schemas))?;
         let mut commit = transaction.start_commit();
@@ -284,9 +292,11 @@ impl Session {
             self.token = receipt?.token;
         }
         self.ddl_history.record_drops(dropped_names, catalog.as_deref());
+        self.cursors.hold_cursors(holdable_cursors);
         self.settings = ScopedSettings::new(self.settings.on_commit.clone());
         if let Some(mutations) = ddl {
             Box::pin(self.publish_ddl(mutations)).await;
+            Box::pin(self.report_racing_writes(&rewritten_tables)).await;
         }
         Ok(())
     }
@@ -320,6 +330,7 @@ impl Session {
     }
 
     fn roll_back_transaction(&mut self) {
+        self.cursors.end_transaction();
         (self.transaction, self.scope) = Default::default();
         self.settings = ScopedSettings::new(self.settings.on_rollback.clone());
     }
@@ -343,11 +354,12 @@ impl Session {
         let index = self.find_savepoint(name)?;
         let scope = &mut self.scope;
         scope.savepoints.truncate(index + 1);
-        scope.cursors.roll_back_to_savepoint(index);
+        self.cursors.roll_back_to_savepoint(index);
         let savepoint = &scope.savepoints[index];
         self.transaction.roll_back_to_savepoint(&savepoint.state, &mut self.read_set);
         let mutation_count = self.transaction.writes.get_mutation_count();
         scope.deleted_conflicts.retain(|_, index| *index < mutation_count);
+        scope.rewritten_tables.retain(|rewritten| rewritten.mutation_index < mutation_count);
         scope.catalog = savepoint.catalog.clone();
         scope.catalog_base = Weak::new();
         scope.tables_to_drop.clone_from(&savepoint.tables_to_drop);

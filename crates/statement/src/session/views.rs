@@ -9,10 +9,11 @@ use rumordb_catalog::{
     ViewQuery,
 };
 use rumordb_sql::ResultColumn;
-use rumordb_types::{ColumnType, Distribution, SqlError, SqlResult, SqlState};
+use rumordb_types::{ColumnId, ColumnType, Distribution, SqlError, SqlResult, SqlState};
 
 use super::Session;
 use super::ddl::check_kind;
+use super::redefinition::find_same_column;
 use super::token_catalog::DdlKind;
 use crate::parser::{self, Persistence, syntax};
 use crate::plan::ddl::{CreateViewPlan, build_result_columns};
@@ -87,7 +88,7 @@ impl Session {
             }),
             privilege_id: replaced.as_ref().map(|replaced| replaced.privilege_id),
         })?;
-        replaced.map_or(Ok(()), |replaced| self.copy_comments(&replaced, &view))
+        replaced.map_or(Ok(()), |replaced| self.copy_comments(&replaced, &view, |_| true))
     }
 
     /// Drops `relations`, and with `is_cascading` the views that depend on them.
@@ -153,7 +154,7 @@ impl Session {
         Ok(())
     }
 
-    fn list_dependent_views(&self, full_name: &str) -> Vec<Arc<CatalogTable>> {
+    pub(super) fn list_dependent_views(&self, full_name: &str) -> Vec<Arc<CatalogTable>> {
         let is_dependent =
             |view: &CatalogView| view.list_source_names().any(|name| name == full_name);
         let relations = self.statement_catalog.list_tables();
@@ -163,12 +164,19 @@ impl Session {
             .collect()
     }
 
-    fn copy_comments(&mut self, replaced: &CatalogTable, view: &CatalogTable) -> SqlResult<()> {
-        replaced.comments.iter().try_for_each(|(column, text)| {
-            let index = column.and_then(|id| replaced.schema.find_column_by_id(id));
-            let column = index.map(|index| view.schema.columns[index].id);
-            self.apply_alteration(view, Alteration::SetComment(column, Some(text.clone())))
-        })
+    /// Gives `target` those comments of `source` whose column, or `None` for the relation, `is_copied`.
+    pub(super) fn copy_comments(
+        &mut self,
+        source: &CatalogTable,
+        target: &CatalogTable,
+        is_copied: impl Fn(Option<ColumnId>) -> bool,
+    ) -> SqlResult<()> {
+        source.comments.iter().filter(|(column, _)| is_copied(**column)).try_for_each(
+            |(column, text)| {
+                let column = column.map(|id| find_same_column(source, id, target)).transpose()?;
+                self.apply_alteration(target, Alteration::SetComment(column, Some(text.clone())))
+            },
+        )
     }
 }
 

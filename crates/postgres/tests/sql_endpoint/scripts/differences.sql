@@ -104,8 +104,8 @@ UPDATE checked SET b = b + 1
 --> error 0A000 an increment of column "b" is not supported: concurrent increments could break check constraint "checked_b_check"
 ALTER TABLE checked ADD c int CHECK (c > 0)
 --> error 0A000
-BEGIN; DECLARE c CURSOR WITH HOLD FOR SELECT 1
---> error 0A000 a SCROLL, BINARY or WITH HOLD cursor
+BEGIN; DECLARE c SCROLL CURSOR FOR SELECT 1
+--> error 0A000 a SCROLL or BINARY cursor
 ROLLBACK; BEGIN; DECLARE c CURSOR FOR SELECT 1; FETCH PRIOR FROM c
 --> error 0A000 FETCH or MOVE in a direction other than forward
 ROLLBACK

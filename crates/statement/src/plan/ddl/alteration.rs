@@ -4,7 +4,8 @@ use itertools::Itertools;
 use rumordb_catalog::ColumnSpecification;
 use rumordb_types::{ColumnType, SqlError, SqlResult};
 
-use super::{DdlPlan, table};
+use super::{DdlPlan, ForeignKeyPlan, Redefinition, table};
+use crate::id_generator::NEXT_ID_CALL;
 use crate::parser::syntax::{self, TableName};
 use crate::parser::{AlterAction, AlterStatement, StorageParameters};
 
@@ -29,12 +30,22 @@ pub enum ActionPlan {
     RenameColumn(String, String),
     SetDefault(String, Option<String>),
     SetType(String, ColumnType),
+    Redefine(Redefinition),
+    AddForeignKeys(Vec<ForeignKeyPlan>),
 }
 
 impl DdlPlan {
     pub(in crate::plan) fn build_alter(statement: AlterStatement) -> SqlResult<Self> {
         let AlterStatement { command, name, if_exists, is_view, actions } = statement;
-        let actions = order_actions(actions.into_iter().map(plan_action).try_collect()?);
+        let mut plans = Vec::new();
+        for action in actions {
+            if let AlterAction::AddColumn { column, .. } = &action {
+                let keys = ForeignKeyPlan::list_declared(std::slice::from_ref(column), &[])?;
+                plans.extend((!keys.is_empty()).then_some(ActionPlan::AddForeignKeys(keys)));
+            }
+            plans.push(plan_action(action)?);
+        }
+        let actions = order_actions(plans);
         Ok(Self::Alter(AlterPlan {
             command,
             name: syntax::get_table_name(&name)?,
@@ -52,6 +63,8 @@ enum Pass {
     Type,
     Addition,
     Default,
+    Constraint,
+    ForeignKey,
     Owner,
 }
 
@@ -78,6 +91,9 @@ fn order_actions(actions: Vec<ActionPlan>) -> Vec<ActionPlan> {
         ActionPlan::SetDefault(_, None) => Pass::Drop,
         ActionPlan::SetType(..) => Pass::Type,
         ActionPlan::SetDefault(_, Some(_)) => Pass::Default,
+        ActionPlan::Redefine(Redefinition::SetNullability(_, true)) => Pass::Drop,
+        ActionPlan::Redefine(_) => Pass::Constraint,
+        ActionPlan::AddForeignKeys(_) => Pass::ForeignKey,
         ActionPlan::SetOwner(_) => Pass::Owner,
         _ => Pass::Addition,
     };
@@ -102,7 +118,19 @@ fn plan_action(action: AlterAction) -> SqlResult<ActionPlan> {
             ActionPlan::SetDefault(name, default.as_deref().map(table::format_default).transpose()?)
         }
         AlterAction::SetType(name, data_type) => {
-            ActionPlan::SetType(name, table::convert_column_type(&data_type)?)
+            ActionPlan::SetType(name, rumordb_sql::convert_sql_type(&data_type)?)
+        }
+        AlterAction::AddIdentity(name) => {
+            ActionPlan::SetDefault(name, Some(NEXT_ID_CALL.to_owned()))
+        }
+        AlterAction::AddPrimaryKey(names) => {
+            ActionPlan::Redefine(Redefinition::AddPrimaryKey(names))
+        }
+        AlterAction::SetNullability(name, is_nullable) => {
+            ActionPlan::Redefine(Redefinition::SetNullability(name, is_nullable))
+        }
+        AlterAction::AddForeignKey(key) => {
+            ActionPlan::AddForeignKeys(vec![ForeignKeyPlan::build(&key, &key.columns)?])
         }
         AlterAction::Unsupported(feature) => return Err(SqlError::unsupported(feature)),
     })

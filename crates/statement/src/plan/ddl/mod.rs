@@ -1,23 +1,31 @@
 //! Plans the statements that change the catalog. Their names are resolved when they run.
 
 mod alteration;
+mod foreign_key;
+mod redefinition;
 mod table;
 
 use std::sync::Arc;
 
 use datafusion::sql::sqlparser::ast::{self, ObjectType};
+pub use foreign_key::ForeignKeyPlan;
 use itertools::Itertools;
+pub use redefinition::{CreateTableLikePlan, Redefinition, build_similar_table, is_wider_number};
 use rumordb_catalog::TableDefinition;
 use rumordb_types::{ColumnType, SqlError, SqlResult, SqlState, Value};
 
 use super::{build_unsupported_statement_error, refuse_features};
 use crate::parser::syntax::{self, TableName};
 use crate::parser::{
-    self, AccessStatement, CreateTableAs, Persistence, SchemaStatement, TableOptions,
+    self, AccessStatement, CreateTableAs, CreateTableLike, Persistence, SchemaStatement,
+    TableOptions,
 };
 
 pub use alteration::{ActionPlan, AlterPlan};
-pub use table::{HIDDEN_KEY_NAME, build_result_columns, build_result_table, check_column_count};
+pub use table::{
+    HIDDEN_KEY_NAME, build_narrow_identity_error, build_result_columns, build_result_table,
+    check_column_count,
+};
 
 /// A DDL statement.
 pub enum DdlPlan {
@@ -25,10 +33,12 @@ pub enum DdlPlan {
     CreateTable {
         name: TableName,
         definition: TableDefinition,
+        foreign_keys: Vec<ForeignKeyPlan>,
         if_not_exists: bool,
         options: TableOptions,
     },
     CreateTableAs(CreateTableAsPlan),
+    CreateTableLike(CreateTableLikePlan),
     CreateView(CreateViewPlan),
     Drop(DropPlan),
     Truncate(Vec<TableName>),
@@ -89,7 +99,15 @@ impl DdlPlan {
     ) -> SqlResult<Self> {
         let name = syntax::get_table_name(&statement.name)?;
         let definition = table::build_declared_table(statement, options.distribution.clone())?;
-        Ok(Self::CreateTable { name, definition, if_not_exists: statement.if_not_exists, options })
+        let foreign_keys =
+            ForeignKeyPlan::list_declared(&statement.columns, &statement.constraints)?;
+        Ok(Self::CreateTable {
+            name,
+            definition,
+            foreign_keys,
+            if_not_exists: statement.if_not_exists,
+            options,
+        })
     }
 
     pub(super) fn build_create_table_as(statement: CreateTableAs) -> SqlResult<Self> {
@@ -99,6 +117,19 @@ impl DdlPlan {
             column_names: statement.column_names,
             query: ast::Statement::Query(statement.query).into(),
             has_data: statement.has_data,
+            options: statement.options,
+        }))
+    }
+
+    pub(super) fn build_create_table_like(statement: CreateTableLike) -> SqlResult<Self> {
+        Ok(Self::CreateTableLike(CreateTableLikePlan {
+            name: syntax::get_table_name(&statement.name)?,
+            if_not_exists: statement.if_not_exists,
+            source_name: syntax::get_table_name(&statement.source_name)?,
+            has_comments: statement.includes_part("comments"),
+            has_constraints: statement.includes_part("constraints"),
+            has_defaults: statement.includes_part("defaults"),
+            has_indexes: statement.includes_part("indexes"),
             options: statement.options,
         }))
     }

@@ -126,6 +126,7 @@ impl QueryContext {
             arguments,
             transaction_timestamp: self.transaction_timestamp,
             excluded_row: &[],
+            id_generator: None,
             time_zone: self.settings.get_time_zone(),
         };
         let setting_changes = extract_setting_changes(&mut query, &bindings, &self.settings)?;
@@ -304,6 +305,8 @@ impl TableResolver for Resolver<'_> {
             }
             schema if self.find_catalog_columns(name).is_some() => {
                 self.catalog_table_names.borrow_mut().push(name.table().to_owned());
+                self.uses_table_sizes
+                    .update(|is_used| is_used || table_name == "pg_stat_user_tables");
                 Ok(build_memory_table(self.get_catalog_rows()?.build_batch(schema, table_name)?)?)
             }
             "pg_catalog" | "information_schema" => Err(SqlError::unsupported(name)),

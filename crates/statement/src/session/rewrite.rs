@@ -1,0 +1,191 @@
+//! Copies the rows of a table to new storage, for `VACUUM FULL` and some forms of `ALTER TABLE`.
+//!
+//! The transaction removes the old rows, as `TRUNCATE` or `DROP TABLE` does, and inserts the copies. No
+//! lock can keep writers out, so its commit asks all nodes for writes that the copy lacks, and fails if
+//! there is one. A write that races with the commit is a conflict, as beside any such removal.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use datafusion::sql::sqlparser::ast;
+use futures::future::try_join_all;
+use rumordb_catalog::CatalogTable;
+use rumordb_maintenance::wait_for_acknowledged_commits;
+use rumordb_storage::{WriteFilter, WriteSummary};
+use rumordb_types::{HybridTimestamp, SqlError, SqlResult, SqlState, VersionVector};
+
+use super::{Arguments, Rows, Session};
+use crate::parser::parse_query;
+use crate::parser::syntax::{TableName, quote_relation_name};
+use crate::plan::ColumnMapping;
+use crate::plan::ddl::DdlPlan;
+use crate::system::fetch_write_summary;
+use crate::values::list_visible_columns;
+
+/// How long a replica waits for a stable cut.
+const CUT_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// A committed table whose rows the open transaction has copied and removed.
+pub(super) struct RewrittenTable {
+    /// The index of the transaction's first mutation for the rewrite.
+    pub mutation_index: usize,
+    command: &'static str,
+    table: Arc<CatalogTable>,
+    /// The commits that the copy includes.
+    read_cut: VersionVector,
+}
+
+impl Session {
+    /// Replaces the generation of the table `name` by one with only its rows, and commits that. The
+    /// `VACUUM` that follows purges the old one with its deleted keys, overwritten values and dropped columns.
+    pub(super) async fn rewrite_table(&mut self, name: &TableName) -> SqlResult<()> {
+        const COMMAND: &str = "VACUUM FULL";
+        self.check_transaction_is_writable(COMMAND)?;
+        self.join_acknowledged_commits(COMMAND).await?;
+        self.refresh_catalog().await?;
+        self.statement_catalog = self.get_catalog();
+        let table = self.find_target_table(name)?;
+        let rows = self.start_rewrite(&table, COMMAND).await?;
+        self.execute_ddl(&DdlPlan::Truncate(vec![name.clone()]), &Arguments::default()).await?;
+        let new_table = self.find_target_table(name)?;
+        if table.schema.columns != new_table.schema.columns {
+            return Err(build_use_error(&table, COMMAND));
+        }
+        self.insert_copied_rows(&new_table, rows).await?;
+        self.commit_implicit_transaction().await
+    }
+
+    /// Makes a transaction that has not read yet include all acknowledged writes of `table`.
+    pub(super) async fn prepare_rewrite(
+        &mut self,
+        table: &CatalogTable,
+        command: &str,
+    ) -> SqlResult<()> {
+        match self.find_shared_version(table) {
+            Some(_) if self.transaction.cut.is_none() => {
+                self.join_acknowledged_commits(command).await
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Starts to read the rows of `table`, and makes the commit fail if `table` gets any other write.
+    pub(super) async fn start_rewrite(
+        &mut self,
+        table: &CatalogTable,
+        command: &'static str,
+    ) -> SqlResult<Rows> {
+        let shared_version = self.find_shared_version(table);
+        let query =
+            build_query(&format!("SELECT * FROM {}", quote_relation_name(&table.sql_name)))?;
+        let rows = self.run_query(&query, &Arguments::default(), Vec::new()).await?;
+        if self
+            .statement_catalog
+            .find_table(&table.name)
+            .is_none_or(|read| read.schema != table.schema)
+        {
+            return Err(build_use_error(table, command));
+        }
+        let mutation_index = self.transaction.writes.get_mutation_count();
+        let read_cut = self.transaction.cut.as_ref().unwrap_or(&self.token).vector.clone();
+        let rewritten =
+            shared_version.map(|table| RewrittenTable { mutation_index, command, table, read_cut });
+        self.scope.rewritten_tables.extend(rewritten);
+        Ok(rows)
+    }
+
+    /// Inserts the `rows` of [`Self::start_rewrite`] into `table`.
+    pub(super) async fn insert_copied_rows(
+        &mut self,
+        table: &Arc<CatalogTable>,
+        rows: Rows,
+    ) -> SqlResult<()> {
+        let mut mapping = ColumnMapping::build(table, list_visible_columns(&table.schema))?;
+        // Concurrent updates can have left a row that violates a `CHECK`.
+        mapping.conditions.clear();
+        let batches = self.node.run_stream(rows.source.into_stream());
+        self.insert_batches(mapping.into(), batches).await.map(drop)
+    }
+
+    /// Fails if the commit of the open transaction would remove a write that one of its copies lacks.
+    pub(super) async fn check_rewritten_tables(
+        &mut self,
+        tables: &[RewrittenTable],
+    ) -> SqlResult<()> {
+        for rewritten @ RewrittenTable { command, table, .. } in tables {
+            let has_later_writes = self.has_later_writes(rewritten).await?;
+            let catalog = self.node.replication.get_storage().get_catalog();
+            if has_later_writes || catalog.list_tables().all(|newest| newest.schema != table.schema)
+            {
+                return Err(build_use_error(table, command));
+            }
+        }
+        Ok(())
+    }
+
+    /// Adds a warning for each of `tables` that was written while the last transaction committed.
+    pub(super) async fn report_racing_writes(&mut self, tables: &[RewrittenTable]) {
+        for rewritten @ RewrittenTable { command, table, .. } in tables {
+            if self.has_later_writes(rewritten).await != Ok(false) {
+                let message = format!(
+                    "table \"{}\" may have been written while {command} committed; such writes are in \
+                     system.conflicts as dropped_table, and must be repeated",
+                    table.name
+                );
+                self.add_warning(SqlState::WARNING, message);
+            }
+        }
+    }
+
+    /// Returns the committed definition of the rows of `table`, if other sessions can write them.
+    fn find_shared_version(&self, table: &CatalogTable) -> Option<Arc<CatalogTable>> {
+        let catalog = self.get_committed_catalog();
+        let committed = catalog.list_tables().find(|other| other.schema.id == table.schema.id);
+        committed.filter(|_| !table.is_temporary()).cloned()
+    }
+
+    /// Adds a stable frontier with all acknowledged commits to the token. Fails unless all nodes answer.
+    async fn join_acknowledged_commits(&mut self, command: &str) -> SqlResult<()> {
+        let replication = self.node.replication.clone();
+        if !wait_for_acknowledged_commits(&replication, &self.token.vector).await {
+            let message =
+                format!("{command} needs every node to be up, and its writes to be visible");
+            return Err(SqlError::new(SqlState::DATA_UNAVAILABLE, message));
+        }
+        self.join_token(&replication.get_stable_cut());
+        Ok(())
+    }
+
+    /// Returns whether an acknowledged commit that the copy lacks has written the table.
+    async fn has_later_writes(&mut self, rewritten: &RewrittenTable) -> SqlResult<bool> {
+        let RewrittenTable { command, table, read_cut, .. } = rewritten;
+        self.join_acknowledged_commits(command).await?;
+        let filter = WriteFilter {
+            generation: table.schema.id,
+            excluded_commits: read_cut.clone(),
+            min_timestamp: HybridTimestamp(0),
+        };
+        let (replication, plan) = (&self.node.replication, self.build_fixed_read_plan(&self.token));
+        let summaries = (plan.layout.partitions.iter()).map(|partition| {
+            fetch_write_summary(replication, &plan, partition.id, &filter, CUT_TIMEOUT)
+        });
+        let summaries = try_join_all(Vec::from_iter(summaries)).await.map_err(|cause| {
+            let message = format!("cannot list the writes of table \"{}\": {cause}", table.name);
+            SqlError::new(SqlState::DATA_UNAVAILABLE, message)
+        })?;
+        Ok(summaries.iter().any(|&summary| summary != WriteSummary::Unchanged))
+    }
+}
+
+pub(super) fn build_query(sql: &str) -> SqlResult<Arc<ast::Statement>> {
+    Ok(Arc::new(ast::Statement::Query(parse_query(sql)?)))
+}
+
+pub(super) fn build_use_error(table: &CatalogTable, command: &str) -> SqlError {
+    let message = format!(
+        "table \"{}\" has been written during {command}, which has changed nothing",
+        table.name
+    );
+    SqlError::new(SqlState::OBJECT_IN_USE, message)
+        .with_hint("Stop its writers, and repeat the statement.")
+}
