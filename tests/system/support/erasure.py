@@ -2,6 +2,7 @@
 
 import shutil
 import time
+from contextlib import suppress
 from pathlib import Path
 
 import pytest
@@ -17,15 +18,15 @@ ASSIGNED_TIMES = pytest.mark.parametrize(
 
 def find_files(cluster, secret):
     """Return the files of all nodes that hold the bytes `secret`."""
-    paths = [
-        path
-        for node in cluster.nodes
-        for path in Path(node["data_directory"]).rglob("*")
-        if path.is_file()
-    ]
-    return [
-        str(path.relative_to(cluster.directory)) for path in paths if secret in path.read_bytes()
-    ]
+    while True:
+        # A file that disappears may have been renamed, so the search starts again.
+        with suppress(FileNotFoundError):
+            return [
+                str(path.relative_to(cluster.directory))
+                for node in cluster.nodes
+                for path in Path(node["data_directory"]).rglob("*")
+                if not path.is_dir() and secret in path.read_bytes()
+            ]
 
 
 def run_vacuum(connection, statement="VACUUM"):

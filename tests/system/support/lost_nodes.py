@@ -1,5 +1,6 @@
 """Dead nodes, replaced disks and the commits that they lose."""
 
+import json
 import shutil
 import time
 
@@ -11,6 +12,7 @@ from support.datasets import CREATE_SALE_IDS
 from support.node_states import count_nodes
 
 IMPORT_MESSAGE = "the cluster has all commits of its log"
+SETUP_ATTEMPT_COUNT = 5
 
 
 def start_with_partial_commit(start_cluster, statements, cut_off_indexes=(0, 1, 3)):
@@ -18,6 +20,19 @@ def start_with_partial_commit(start_cluster, statements, cut_off_indexes=(0, 1, 
 
     `sales` had 100 rows. If n1 is in `cut_off_indexes`, its replicas keep their part of the commit.
     """
+    for _ in range(SETUP_ATTEMPT_COUNT):
+        cluster = start_with_cut_off_commit(start_cluster, statements, cut_off_indexes)
+        # If n3 replies 8 ms late, n0 also sends the commit to the log of n1, and it cannot become void.
+        held_commits = fetch_value(connect_with_token(cluster, 1), "SHOW rumordb.held_commits")
+        if not json.loads(held_commits)["log"]:
+            cluster.kill_nodes(0, 3)
+            cluster.heal_partition()
+            return cluster
+        cluster.kill_nodes()
+    raise AssertionError(f"n1 mirrored the commit in each of {SETUP_ATTEMPT_COUNT} clusters")
+
+
+def start_with_cut_off_commit(start_cluster, statements, cut_off_indexes):
     cluster = start_cluster(9, memory_mib=256)
     use_near_mirrors(cluster)  # Otherwise n1 has the whole commit in its log.
     cluster.run_statements(CREATE_SALE_IDS, "INSERT INTO sales SELECT generate_series(1, 100)")
@@ -28,8 +43,6 @@ def start_with_partial_commit(start_cluster, statements, cut_off_indexes=(0, 1, 
     time.sleep(6)  # Every node detects the partition.
     writer.execute("COMMIT")
     time.sleep(3)
-    cluster.kill_nodes(0, 3)
-    cluster.heal_partition()
     return cluster
 
 
