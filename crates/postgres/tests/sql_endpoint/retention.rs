@@ -92,7 +92,8 @@ async fn open_transaction_delays_the_release_of_an_expiry_at_other_nodes() {
     // The release of `control_expiry` proves that node 1 has had a round of confirmations.
     check_sql(&control_reader, "COMMIT", "0").await;
     wait_until(|| node.get_storage().list_unreleased_expiries(&control_expiry).is_empty()).await;
-    assert_eq!(list_unreleased(), delayed_expiry);
+    // Later commits may be unreleased too: the purge of `control_expiry` follows that `COMMIT`.
+    assert_eq!(node.get_storage().list_unreleased_expiries(&delayed_expiry), delayed_expiry);
     check_sql(&reader, "SELECT count(*) FROM t", "[2]").await;
     check_sql(&reader, "COMMIT", "0").await;
     wait_until(|| list_unreleased().is_empty()).await;
