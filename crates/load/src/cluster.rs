@@ -407,6 +407,7 @@ pub fn convert_error(error: tokio_postgres::Error) -> SqlError {
             .map_or(SqlState::INTERNAL_ERROR, SqlState),
         message: server_error.message().to_owned(),
         hint: server_error.hint().map(str::to_owned),
+        retry_reason: None,
     }
 }
 

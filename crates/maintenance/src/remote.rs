@@ -9,14 +9,16 @@ use futures::{StreamExt, stream};
 use itertools::Itertools;
 use rumordb_network::ServiceId;
 use rumordb_replication::service::{
-    NODE_TIMEOUT, Service, build_unavailable_error, convert_join_error, encode_message,
-    read_storage,
+    NODE_TIMEOUT, Service, build_unavailable_error, build_unreachable_error, convert_join_error,
+    encode_message, read_storage,
 };
 use rumordb_replication::{
     CATCH_UP_CALL_TIMEOUT, CompactCut, DeferredCommits, NodeState, ReadPlan, Replication,
 };
 use rumordb_storage::{ErasureReport, Storage, TimeProbe, TimeReport};
-use rumordb_types::{Cut, NodeId, OriginId, PartitionId, SqlResult, TableId, VersionVector};
+use rumordb_types::{
+    Cut, NodeId, OriginId, PartitionId, SqlError, SqlResult, TableId, VersionVector,
+};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout_at};
@@ -215,8 +217,8 @@ pub async fn expedite_erasure(
     SERVICE.call_all_nodes(replication, Request::ExpediteErasure(commits)).await
 }
 
-/// Removes the void commits from the log of `node`, or returns the message of any error.
-pub async fn request_void_discard(replication: &Replication, node: NodeId) -> Result<(), String> {
+/// Removes the void commits from the log of `node`, or returns any error.
+pub async fn request_void_discard(replication: &Replication, node: NodeId) -> SqlResult<()> {
     SERVICE.call_replica(replication, node, &Request::DiscardVoidCommits).await
 }
 
@@ -240,11 +242,12 @@ pub async fn request_conflict_copies(
     let request = Request::CopyConflicts { partition, cut, removals, generations };
     let layout = replication.get_network().get_layout();
     let build_error =
-        |cause: &str| build_unavailable_error(&layout, "system.conflicts", partition, cause);
-    let mut result = Err(build_error("no replica is reachable"));
+        |cause: &SqlError| build_unavailable_error(&layout, "system.conflicts", partition, cause);
+    let mut result = Err(build_error(&build_unreachable_error()));
     for &node in nodes {
         let response = SERVICE.call_node(replication, node, &request).await;
-        result = response.map_err(|error| build_error(&error.to_string())).flatten();
+        result =
+            response.map_err(|error| build_error(&SqlError::internal(error.to_string()))).flatten();
         if result.is_ok() {
             break;
         }

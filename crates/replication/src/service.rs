@@ -84,15 +84,15 @@ impl<R: Serialize + DeserializeOwned + Send + 'static> Service<R> {
         }
     }
 
-    /// Returns the response of `node`, or the message of any error.
+    /// Returns the response of `node`, or any error of it or of the network.
     pub async fn call_replica<T: DeserializeOwned>(
         &self,
         replication: &Replication,
         node: NodeId,
         request: &R,
-    ) -> Result<T, String> {
+    ) -> SqlResult<T> {
         let response = self.call_node(replication, node, request).await;
-        response.map_err(|error| error.to_string())?.map_err(|error| error.message)
+        response.map_err(|error| SqlError::new(SqlState::DATA_UNAVAILABLE, error.to_string()))?
     }
 
     /// Returns the response of each node that is not down and answers within [`NODE_TIMEOUT`].
@@ -119,14 +119,14 @@ impl<R: Serialize + DeserializeOwned + Send + 'static> Service<R> {
         nodes: &[NodeId],
         request: &R,
         timeout: Duration,
-    ) -> Result<T, String> {
+    ) -> SqlResult<T> {
         let (network, message) = (replication.get_network(), encode_message(request));
         let call_node =
             |node| network.call_service(node, TrafficClass::Query, self.0, message.clone());
-        let mut cause = "no replica has answered".to_owned();
+        let mut cause = SqlError::new(SqlState::DATA_UNAVAILABLE, "no replica has answered");
         let accept_response = |response: Bytes| {
             let result = decode_message::<SqlResult<T>>(&response).flatten();
-            result.map_err(|error| cause = error.message).ok()
+            result.map_err(|error| cause = error).ok()
         };
         ask_replicas(nodes.to_vec(), timeout, call_node, accept_response, drop).await.ok_or(cause)
     }
@@ -207,14 +207,19 @@ pub fn build_unavailable_error(
     layout: &Layout,
     table_name: &str,
     partition: PartitionId,
-    cause: &str,
+    cause: &SqlError,
 ) -> SqlError {
     let nodes = layout.get_partition(partition).into_iter().flat_map(|found| &found.replicas);
     let names = nodes.map(|&node| get_node_name(layout, node)).join(", ");
     let message = format!(
         "cannot read table \"{table_name}\": partition {partition} on nodes {names}: {cause}"
     );
-    SqlError::new(SqlState::DATA_UNAVAILABLE, message)
+    SqlError::new(SqlState::DATA_UNAVAILABLE, message).with_retry_reason(cause.retry_reason)
+}
+
+/// Returns the cause for a partition whose replicas were not asked.
+pub fn build_unreachable_error() -> SqlError {
+    SqlError::new(SqlState::DATA_UNAVAILABLE, "no replica is reachable")
 }
 
 /// Returns the name of `node`, or its id if `layout` lacks it.

@@ -72,10 +72,7 @@ pub use conflicts::{
 };
 pub use digest::ReplicaSummary;
 pub use erasure::build_erasure;
-pub use expiry::{
-    ExpiryRound, ExpirySummary, TimeProbe, TimeReport, UnpurgedExpiries, is_discarded_cut_error,
-    is_discarded_table_error,
-};
+pub use expiry::{ExpiryRound, ExpirySummary, TimeProbe, TimeReport, UnpurgedExpiries};
 pub use late_writes::NameUse;
 pub use parallel::map_on_threads;
 pub use partitions::split_blocks;

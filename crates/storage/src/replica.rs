@@ -8,7 +8,8 @@ use itertools::Itertools;
 use parking_lot::Mutex;
 use rumordb_catalog::{CATALOG_TABLE_ID, Catalog, CatalogRecord};
 use rumordb_types::{
-    OriginId, Partition, Seals, SqlError, SqlResult, SqlState, TableId, TableSchema, VersionVector,
+    OriginId, Partition, RetryReason, Seals, SqlError, SqlResult, SqlState, TableId, TableSchema,
+    VersionVector,
 };
 
 use crate::conflicts::DELETION_TABLE_ID;
@@ -16,7 +17,7 @@ use crate::conflicts::archive::ARCHIVE_TABLE_ID;
 use crate::erasure::{
     ERASURE_TABLE_ID, ErasureScope, Erasures, MARKER_TABLE_ID, REPLICATED_MARKER_TABLE_ID,
 };
-use crate::expiry::{DISCARDED_TABLE_PHRASE, EXPIRY_TABLE_ID, Expiry, ExpirySet, Reclamation};
+use crate::expiry::{EXPIRY_TABLE_ID, Expiry, ExpirySet, Reclamation};
 use crate::operation::{Key, Provenance, Row};
 use crate::stored_segment::StoredSegment;
 use crate::versions::TableVersion;
@@ -121,11 +122,12 @@ impl Replica {
 
     pub fn build_discarded_error(&self, table: &Table) -> SqlError {
         let message = format!(
-            "table \"{}\" {DISCARDED_TABLE_PHRASE}, and the replica of partition {} has discarded \
-             its rows",
+            "table \"{}\" was dropped or truncated after the cut, and the replica of partition {} \
+             has discarded its rows",
             table.schema.name, self.partition.id
         );
         SqlError::new(SqlState::DATA_UNAVAILABLE, message)
+            .with_retry_reason(RetryReason::DiscardedTable)
     }
 
     pub fn build_catalog(&self, cut: &VersionVector) -> Arc<Catalog> {

@@ -119,12 +119,30 @@ pub struct SqlError {
     pub message: String,
     /// What the user can do about it.
     pub hint: Option<String>,
+    /// Why another attempt of the statement may succeed. An error that reports this one as its cause
+    /// keeps it.
+    pub retry_reason: Option<RetryReason>,
+}
+
+/// Why a statement that has failed may succeed if its node starts it again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RetryReason {
+    /// It was planned on another catalog than that of the cut which it reads.
+    OutdatedPlan,
+    /// It uses a name that DDL at another node may have defined.
+    UnknownName,
+    /// Queries whose results no client reads may hold the memory that it lacks.
+    OutOfMemory,
+    /// Its cut lacks an expiry or an erasure, whose rows a replica has discarded.
+    DiscardedRows,
+    /// Its cut lacks a `DROP TABLE` or a `TRUNCATE`, whose rows a replica has discarded.
+    DiscardedTable,
 }
 
 impl SqlError {
     /// Returns an error without a hint.
     pub fn new(state: SqlState, message: impl Into<String>) -> Self {
-        Self { state, message: message.into(), hint: None }
+        Self { state, message: message.into(), hint: None, retry_reason: None }
     }
 
     /// Returns the error for a violated internal invariant. Invalid input must not cause one.
@@ -140,6 +158,11 @@ impl SqlError {
     /// Returns this error with `hint`.
     pub fn with_hint(self, hint: impl Into<String>) -> Self {
         Self { hint: Some(hint.into()), ..self }
+    }
+
+    /// Sets [`Self::retry_reason`].
+    pub fn with_retry_reason(self, reason: impl Into<Option<RetryReason>>) -> Self {
+        Self { retry_reason: reason.into(), ..self }
     }
 }
 

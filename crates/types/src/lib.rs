@@ -32,7 +32,7 @@ pub use commit::{
     MutationBody, Operation, SkippedWrite, UpsertBranch,
 };
 pub use conflict_rule::{ConflictRule, RuleContext};
-pub use error::{SqlError, SqlResult, SqlState};
+pub use error::{RetryReason, SqlError, SqlResult, SqlState};
 pub use id::{ClientId, ColumnId, CommitId, NodeId, OriginId, PartitionId, TableId};
 pub use layout::{HashRange, Layout, NodeDescriptor, Partition};
 pub use metadata::{Metadata, MetadataField, MetadataTag};

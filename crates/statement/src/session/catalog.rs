@@ -13,10 +13,11 @@ use std::time::Duration;
 use rumordb_catalog::Catalog;
 use rumordb_maintenance::fetch_peer_catalog;
 use rumordb_replication::NodeState;
-use rumordb_types::{PartitionId, SqlError, SqlResult, SqlState, VersionVector};
+use rumordb_types::{PartitionId, RetryReason, SqlError, SqlResult, SqlState, VersionVector};
 
 use super::Session;
 use super::cut::ReadKind;
+use super::snapshot::CatalogSource;
 use crate::system::fetch_catalog_version;
 
 /// How long a statement waits for the local catalog to include the session token.
@@ -24,32 +25,17 @@ const TOKEN_TIMEOUT: Duration = Duration::from_millis(500);
 /// How long a statement waits for DDL that it is known to need.
 const DDL_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// Where a statement next looks for an unknown name. It tries each source once, because continual
-/// DDL on other names makes the catalog newer at every attempt.
-#[derive(Clone, Copy, Default)]
-pub(super) enum CatalogSource {
-    #[default]
-    Local,
-    Peer,
-    Cut,
-    /// The catalog without the DDL after the cut of the transaction.
-    Restricted,
-    Exhausted,
+/// Whether the catalog of the node has the DDL in the session's token.
+#[derive(Default)]
+pub(super) struct CatalogSyncState {
+    /// Whether the token has gained commits of other sessions, which may include DDL that the local
+    /// catalog lacks.
+    pub is_due: bool,
+    /// Whether the last wait for the catalog to include the token has timed out.
+    pub is_lagging: bool,
 }
 
 impl Session {
-    /// Returns the catalog in which the current statement resolves names.
-    pub(super) fn get_catalog(&self) -> Arc<Catalog> {
-        let restricted = self.freshness.restricted_catalog.clone();
-        restricted.unwrap_or_else(|| self.get_transaction_catalog())
-    }
-
-    /// Returns `error`, after which the statement is planned again if the catalog has changed.
-    pub(super) fn restart_statement(&mut self, error: SqlError) -> SqlResult<()> {
-        self.freshness.is_plan_outdated = true;
-        Err(error)
-    }
-
     /// Returns a partition of this node. Every partition stores the catalog.
     fn get_catalog_partition(&self) -> SqlResult<PartitionId> {
         let network = self.node.replication.get_network();
@@ -67,12 +53,13 @@ impl Session {
         version: &VersionVector,
         names: &[String],
     ) -> SqlResult<()> {
-        if self.statement_catalog.get_version().covers(version) {
+        if self.snapshot.catalog.get_version().covers(version) {
             return Ok(());
         }
         let message = format!("the definition of \"{}\" has changed", names.join("\" or \""));
         Box::pin(self.wait_for_catalog_version(version, &message)).await?;
-        self.restart_statement(SqlError::new(SqlState::UNDEFINED_TABLE, message))
+        Err(SqlError::new(SqlState::UNDEFINED_TABLE, message)
+            .with_retry_reason(RetryReason::OutdatedPlan))
     }
 
     /// Returns whether `error` is about a name that DDL at another node may define, and the catalog
@@ -82,18 +69,13 @@ impl Session {
         error: &SqlError,
         catalog: &Arc<Catalog>,
     ) -> SqlResult<bool> {
-        // Too many values for a table are a syntax error.
-        let may_lack_column =
-            error.state == SqlState::SYNTAX_ERROR && self.freshness.is_catalog_lagging;
-        if ![SqlState::UNDEFINED_TABLE, SqlState::UNDEFINED_COLUMN, SqlState::INVALID_SCHEMA_NAME]
-            .contains(&error.state)
-            && !may_lack_column
-        {
-            return Ok(false);
-        }
-        let mut is_retry_allowed = std::mem::take(&mut self.freshness.is_plan_outdated);
+        let mut is_retry_allowed = match self.find_retry_reason(error) {
+            Some(RetryReason::OutdatedPlan) => true,
+            Some(RetryReason::UnknownName) => false,
+            _ => return Ok(false),
+        };
         while !is_retry_allowed || Arc::ptr_eq(catalog, &self.get_catalog()) {
-            self.freshness.catalog_source = match self.freshness.catalog_source {
+            self.snapshot.catalog_source = match self.snapshot.catalog_source {
                 CatalogSource::Local => CatalogSource::Peer,
                 CatalogSource::Peer if self.node.replication.is_ready() => CatalogSource::Cut,
                 CatalogSource::Peer => {
@@ -123,7 +105,7 @@ impl Session {
     }
 
     pub(super) async fn synchronize_catalog_if_due(&mut self) -> SqlResult<()> {
-        if self.freshness.is_catalog_due {
+        if self.catalog_sync.is_due {
             Box::pin(self.synchronize_catalog()).await;
         }
         self.update_token_catalog().await
@@ -137,12 +119,12 @@ impl Session {
             // A read checks its names in any case, and a write must not wait longer.
             let arrival =
                 replication.wait_for_cut(partition, &self.token.vector, TOKEN_TIMEOUT).await;
-            self.freshness.is_catalog_lagging = arrival.is_err();
+            self.catalog_sync.is_lagging = arrival.is_err();
             if arrival.is_err() {
                 let _ = tokio::time::timeout(TOKEN_TIMEOUT, fetch_peer_catalog(replication)).await;
             }
         }
-        self.freshness.is_catalog_due = false;
+        self.catalog_sync.is_due = false;
     }
 
     /// Makes the catalog include all DDL in the cut of a read, or fails: `cause` may then be false.
@@ -183,16 +165,16 @@ impl Session {
             let _ = tokio::time::timeout(TOKEN_TIMEOUT, fetch_peer_catalog(replication)).await;
         }
         if is_lagging() {
-            let timeout = self.freshness.deadline.limit_timeout(DDL_TIMEOUT);
+            let timeout = self.snapshot.deadline.limit_timeout(DDL_TIMEOUT);
             let arrival = replication.catch_up_to_cut(partition, version, timeout).await;
             arrival.map_err(|error| build_lag_error(cause, &error))?;
         }
-        self.freshness.restricted_catalog = None;
+        self.snapshot.restricted_catalog = None;
         self.update_token_catalog().await
     }
 }
 
 fn build_lag_error(cause: &str, error: &SqlError) -> SqlError {
     let message = format!("{cause}, but the catalog of this node may lag: {error}");
-    SqlError::new(SqlState::DATA_UNAVAILABLE, message)
+    SqlError::new(SqlState::DATA_UNAVAILABLE, message).with_retry_reason(error.retry_reason)
 }

@@ -24,7 +24,7 @@ impl Session {
     /// Fails if the full name of the new relation `name` belongs to another schema, as that of
     /// `public."finance.payroll"` does.
     pub(super) fn check_full_name(&self, name: &RelationName) -> SqlResult<()> {
-        let (full_name, catalog) = (name.to_string(), &self.statement_catalog);
+        let (full_name, catalog) = (name.to_string(), &self.snapshot.catalog);
         let holder =
             catalog.find_relation(&full_name).or_else(|| catalog.find_indexed_table(&full_name));
         if let Some(RelationName { schema, .. }) = holder.map(|table| &table.sql_name)
@@ -55,7 +55,7 @@ impl Session {
         let byte_count = changed.get_history_byte_count();
         let (limit, exempt_byte_count) = self.compute_catalog_limits(changed);
         if byte_count
-            <= limit.max(self.statement_catalog.get_history_byte_count() + exempt_byte_count)
+            <= limit.max(self.snapshot.catalog.get_history_byte_count() + exempt_byte_count)
         {
             return Ok(());
         }
@@ -68,7 +68,7 @@ impl Session {
 
     /// Fails with SQLSTATE 54000 if the role may not grant `permission_count` more permissions.
     pub(super) fn check_grant_size(&self, permission_count: usize) -> SqlResult<()> {
-        let catalog = &self.statement_catalog;
+        let catalog = &self.snapshot.catalog;
         // The node and the transaction have a copy besides those of the replicas.
         let copy_count = self.node.replication.get_storage().list_replicas().len() + 2;
         let limit = PERMISSION_LIMIT_FACTOR * self.compute_catalog_limits(catalog).0

@@ -255,7 +255,7 @@ impl Session {
             self.read_set.clear_reads();
         }
         // The token carries all DDL that a node with a current disk may lack.
-        self.freshness.is_catalog_due |= self.join_token(&cut) && !self.node.replication.is_ready();
+        self.catalog_sync.is_due |= self.join_token(&cut) && !self.node.replication.is_ready();
         self.token_catalog.add_changes(&changes);
         self.missing_ddl.known_commits.join(&cut.vector);
         self.separate_client(is_local);

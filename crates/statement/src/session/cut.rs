@@ -10,18 +10,15 @@ use std::time::{Duration, Instant};
 
 use chrono::Utc;
 use itertools::Itertools;
-use rumordb_catalog::{CATALOG_TABLE_ID, Catalog, CatalogTable};
+use rumordb_catalog::{CATALOG_TABLE_ID, CatalogTable};
 use rumordb_replication::protocol::{Access, WriterLease};
-use rumordb_replication::{
-    CommitReceipt, CommitRequest, NodeState, ReadDeadline, ReadPlan, WriteOrder,
-};
+use rumordb_replication::{CommitReceipt, CommitRequest, NodeState, ReadPlan, WriteOrder};
 use rumordb_types::{
     ClientId, Cut, NodeId, OriginId, SqlError, SqlResult, SqlState, VersionVector,
 };
 
 use super::Session;
-use super::catalog::CatalogSource;
-use crate::plan::build_undefined_table_error;
+use super::snapshot::build_outdated_plan_error;
 
 /// How long a read waits for the nodes at which its client writes, or for their mirrors.
 pub(super) const SILENT_WRITER_TIMEOUT: Duration = Duration::from_secs(5);
@@ -33,8 +30,8 @@ pub(super) const LATE_REPLY_TIME: Duration = Duration::from_millis(150);
 
 /// What the session has done to learn of its client's writes elsewhere.
 #[derive(Default)]
-pub(super) struct Freshness {
-    has_fetched_in_statement: bool,
+pub(super) struct ClientWriteState {
+    pub has_fetched_in_statement: bool,
     /// The notices with which the transaction's cut was chosen. They apply to all its reads.
     cut_notices: Vec<String>,
     /// The silent writers in the latest answer about the client's writes. In a transaction with a
@@ -42,41 +39,12 @@ pub(super) struct Freshness {
     silent_writers: Vec<NodeId>,
     /// All nodes whose writes that answer may lack.
     pub unanswered_nodes: Vec<NodeId>,
-    /// Whether the statement has checked that no regressed commit has a row of its missing keys.
-    pub has_checked_regressed_rows: bool,
     /// Whether the latest answer has the client's stable writes too.
     has_stable_writes: bool,
     /// The silent writers in the latest answer about the writes that precede a commit.
     pub silent_commit_writers: Vec<NodeId>,
     /// It exists from the first commit of the session on.
     writer_lease: Option<WriterLease>,
-    /// Whether the token has gained commits of other sessions, which may include DDL that the local
-    /// catalog lacks.
-    pub is_catalog_due: bool,
-    /// Whether the last wait for the catalog to include the token has timed out.
-    pub is_catalog_lagging: bool,
-    /// The catalog at the cut, once the statement has read a name whose newest DDL that cut lacks.
-    pub restricted_catalog: Option<Arc<Catalog>>,
-    pub catalog_source: CatalogSource,
-    /// Whether the statement has failed only because its plan is for another catalog.
-    pub is_plan_outdated: bool,
-    /// When the current statement stops waiting for unavailable data.
-    pub deadline: ReadDeadline,
-}
-
-impl Freshness {
-    pub fn start_statement(&mut self) {
-        self.has_fetched_in_statement = false;
-        self.has_checked_regressed_rows = false;
-        self.deadline = ReadDeadline::new(Instant::now());
-        self.reset_name_resolution();
-    }
-
-    pub fn reset_name_resolution(&mut self) {
-        self.restricted_catalog = None;
-        self.catalog_source = CatalogSource::default();
-        self.is_plan_outdated = false;
-    }
 }
 
 /// The ways to read stored rows.
@@ -106,7 +74,7 @@ impl Session {
         if kind != ReadKind::BeforeWrite {
             self.node.replication.check_token(&mut self.token)?;
         }
-        self.freshness.is_catalog_due |= self.fetch_client_token().await;
+        self.catalog_sync.is_due |= self.fetch_client_token().await;
         self.synchronize_catalog_if_due().await?;
         let catalog = self.get_catalog();
         for table in tables {
@@ -114,7 +82,7 @@ impl Session {
                 .find_relation(&table.name)
                 .is_none_or(|current| current.schema.id != table.schema.id)
             {
-                return self.restart_statement(build_undefined_table_error(&table.name));
+                return Err(build_outdated_plan_error(&table.name));
             }
             self.join_token(&table.creation);
         }
@@ -132,13 +100,13 @@ impl Session {
                 self.choose_earlier_cut().unwrap_or(plan)
             }
         };
-        Ok(ReadPlan { deadline: self.freshness.deadline, ..plan })
+        Ok(ReadPlan { deadline: self.snapshot.deadline, ..plan })
     }
 
     /// Returns a plan for a frontier before the stable one, if reachable replicas hold only that and the
     /// token has all writes of the client. The transaction must not have a cut yet.
     pub(super) fn choose_earlier_cut(&self) -> Option<ReadPlan> {
-        let has_client_writes = self.client.is_none() || self.freshness.has_stable_writes;
+        let has_client_writes = self.client.is_none() || self.client_writes.has_stable_writes;
         if self.transaction.cut.is_some() || !has_client_writes {
             return None;
         }
@@ -149,16 +117,16 @@ impl Session {
     /// Returns the plan that reads exactly `cut`.
     pub(super) fn build_fixed_read_plan(&self, cut: &Cut) -> ReadPlan {
         let plan = self.node.replication.choose_lookup_cut(cut);
-        ReadPlan { cut: cut.clone(), deadline: self.freshness.deadline, ..plan }
+        ReadPlan { cut: cut.clone(), deadline: self.snapshot.deadline, ..plan }
     }
 
     /// Records that the transaction has read `cut`.
     pub(super) fn record_read(&mut self, cut: Cut, mut notices: Vec<String>) {
         match self.transaction.cut {
-            Some(_) => notices.extend_from_slice(&self.freshness.cut_notices),
+            Some(_) => notices.extend_from_slice(&self.client_writes.cut_notices),
             None => {
-                self.freshness.cut_notices.clone_from(&notices);
-                self.freshness.cut_notices.extend(self.build_client_writes_notice());
+                self.client_writes.cut_notices.clone_from(&notices);
+                self.client_writes.cut_notices.extend(self.build_client_writes_notice());
             }
         }
         for message in notices {
@@ -200,7 +168,7 @@ impl Session {
 
     /// Makes the session a client of its own, whose writes other nodes need not find.
     pub(super) fn leave_shared_client(&mut self) {
-        (self.client, self.freshness.writer_lease) = (None, None);
+        (self.client, self.client_writes.writer_lease) = (None, None);
     }
 
     /// Orders the next commit after the client's other writes, and lets other nodes find it. With
@@ -208,7 +176,7 @@ impl Session {
     pub(super) async fn prepare_client_commit(&mut self, has_remote_writes: bool) {
         let Some(client) = self.client else { return };
         let (replication, lease) =
-            (self.node.replication.clone(), self.freshness.writer_lease.take());
+            (self.node.replication.clone(), self.client_writes.writer_lease.take());
         let announcement = async {
             if lease.is_some() { lease } else { replication.announce_writer(client).await }
         };
@@ -224,13 +192,13 @@ impl Session {
             Err(_) => futures::join!(&mut preparation, replication.anticipate_commit(None)).0,
         };
         drop(preparation);
-        self.freshness.writer_lease = lease;
+        self.client_writes.writer_lease = lease;
     }
 
     /// Joins the client's writes at all nodes into the token, so that whatever depends on the token
     /// becomes visible after them. The cut of the transaction does not change.
     pub(super) async fn join_client_writes(&mut self) {
-        self.freshness.silent_commit_writers.clear();
+        self.client_writes.silent_commit_writers.clear();
         let Some(client) = self.client else { return };
         let replication = &self.node.replication;
         if !replication.may_have_remote_writes(client, Access::Commit) {
@@ -242,7 +210,7 @@ impl Session {
         self.missing_ddl.unanswered_nodes = Some(answer.unanswered_nodes.clone());
         answer.unanswered_nodes.retain(|node| !answer.silent_writers.contains(node));
         self.report_unordered_writes(&answer.unanswered_nodes);
-        self.freshness.silent_commit_writers = answer.silent_writers;
+        self.client_writes.silent_commit_writers = answer.silent_writers;
     }
 
     fn report_unordered_writes(&mut self, nodes: &[NodeId]) {
@@ -264,7 +232,7 @@ impl Session {
         if request.mutations.iter().any(|mutation| mutation.schema.id == CATALOG_TABLE_ID) {
             Box::pin(self.wait_for_ddl_order(&mut request)).await?;
         }
-        let mut writers = std::mem::take(&mut self.freshness.silent_commit_writers);
+        let mut writers = std::mem::take(&mut self.client_writes.silent_commit_writers);
         writers.retain(|_| request.client.is_some());
         let order = if writers.is_empty() {
             WriteOrder::Known
@@ -294,20 +262,20 @@ impl Session {
         self.join_local_client_token();
         let replication = &self.node.replication;
         let client =
-            self.get_joinable_client().filter(|_| !self.freshness.has_fetched_in_statement);
+            self.get_joinable_client().filter(|_| !self.client_writes.has_fetched_in_statement);
         let Some(client) = client else { return false };
-        self.freshness.silent_writers.clear();
-        self.freshness.unanswered_nodes.clear();
-        self.freshness.has_stable_writes = false;
+        self.client_writes.silent_writers.clear();
+        self.client_writes.unanswered_nodes.clear();
+        self.client_writes.has_stable_writes = false;
         if !replication.may_have_remote_writes(client, Access::Read) {
             return false;
         }
         let answer = Box::pin(replication.fetch_client_token(client)).await;
-        self.freshness.has_fetched_in_statement = true;
+        self.client_writes.has_fetched_in_statement = true;
         self.missing_ddl.unanswered_nodes = Some(answer.unanswered_nodes.clone());
-        self.freshness.silent_writers = answer.silent_writers;
-        self.freshness.unanswered_nodes = answer.unanswered_nodes;
-        self.freshness.has_stable_writes = answer.has_stable_writes;
+        self.client_writes.silent_writers = answer.silent_writers;
+        self.client_writes.unanswered_nodes = answer.unanswered_nodes;
+        self.client_writes.has_stable_writes = answer.has_stable_writes;
         if let Some(notice) = self.build_client_writes_notice() {
             self.add_notice(notice);
         }
@@ -316,7 +284,7 @@ impl Session {
 
     /// Returns the notice for a read after the latest answer about the client's writes, if that may lack some.
     fn build_client_writes_notice(&self) -> Option<String> {
-        let nodes = &self.freshness.unanswered_nodes;
+        let nodes = &self.client_writes.unanswered_nodes;
         (self.client.is_some() && !nodes.is_empty()).then(|| {
             format!(
                 "the result may lack this client's latest writes at nodes that did not answer: {}",
@@ -325,22 +293,23 @@ impl Session {
         })
     }
 
-    /// Does the same until each node at which the client writes, or its mirror, has answered.
+    /// Repeats [`Self::fetch_client_token`] until each node at which the client writes, or its mirror, has
+    /// answered. Fails with SQLSTATE 58R01 after [`SILENT_WRITER_TIMEOUT`].
     pub(super) async fn wait_for_client_writes(
         &mut self,
         tables: &[Arc<CatalogTable>],
     ) -> SqlResult<()> {
-        let mut remaining_time = self.freshness.deadline.limit_timeout(SILENT_WRITER_TIMEOUT);
+        let mut remaining_time = self.snapshot.deadline.limit_timeout(SILENT_WRITER_TIMEOUT);
         loop {
             let (start_time, notice_count) = (Instant::now(), self.notices.len());
-            self.freshness.is_catalog_due |= self.fetch_client_token().await;
+            self.catalog_sync.is_due |= self.fetch_client_token().await;
             let Err(error) = self.check_client_writes_are_known() else { return Ok(()) };
             self.notices.truncate(notice_count);
             if remaining_time.is_zero() {
                 return Err(self.add_missing_partitions(error, tables));
             }
             tokio::time::sleep(SILENT_WRITER_RETRY_INTERVAL).await;
-            self.freshness.has_fetched_in_statement = false;
+            self.client_writes.has_fetched_in_statement = false;
             remaining_time =
                 remaining_time.saturating_sub(start_time.elapsed().min(MAX_ATTEMPT_TIME));
         }
@@ -365,19 +334,19 @@ impl Session {
 
     /// Lets the statement read without the writes at silent nodes, which a notice names.
     pub(super) async fn omit_silent_writers(&mut self) {
-        self.freshness.is_catalog_due |= self.fetch_client_token().await;
-        self.freshness.silent_writers.clear();
+        self.catalog_sync.is_due |= self.fetch_client_token().await;
+        self.client_writes.silent_writers.clear();
     }
 
     /// Fails with SQLSTATE 58R01 if a read may lack writes of its client that have two copies.
     pub(super) fn check_client_writes_are_known(&self) -> SqlResult<()> {
-        if self.freshness.silent_writers.is_empty() || self.client.is_none() {
+        if self.client_writes.silent_writers.is_empty() || self.client.is_none() {
             return Ok(());
         }
         let message = format!(
             "cannot read this client's latest writes: no answer from the nodes that took them ({}) \
              or from their mirrors; SET rumordb.session_token = '' to read without those writes",
-            self.format_node_names(&self.freshness.silent_writers)
+            self.format_node_names(&self.client_writes.silent_writers)
         );
         Err(SqlError::new(SqlState::DATA_UNAVAILABLE, message))
     }

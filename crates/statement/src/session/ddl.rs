@@ -47,7 +47,7 @@ impl Session {
         self.refresh_catalog().await?;
         self.check_catalog_is_received()?;
         self.transaction.validator.check_new_tables_are_unchanged()?;
-        self.statement_catalog = match plan {
+        self.snapshot.catalog = match plan {
             DdlPlan::CreateTableAs(_) => self.get_catalog(),
             _ => self.get_transaction_catalog(),
         };
@@ -144,7 +144,8 @@ impl Session {
 
     /// Returns the table or view with `full_name` in the statement's catalog.
     pub(super) fn get_relation(&self, full_name: &str) -> SqlResult<Arc<CatalogTable>> {
-        self.statement_catalog
+        self.snapshot
+            .catalog
             .find_relation(full_name)
             .cloned()
             .ok_or_else(|| build_undefined_table_error(full_name))
@@ -173,9 +174,9 @@ impl Session {
         let definition =
             build_result_table(name.name.clone(), columns, plan.options.distribution.clone())?;
         // The query may have waited for its cut, or been planned on the catalog at that cut.
-        self.freshness.restricted_catalog = None;
+        self.snapshot.restricted_catalog = None;
         self.update_token_catalog().await?;
-        self.statement_catalog = self.get_catalog();
+        self.snapshot.catalog = self.get_catalog();
         if !self.check_name_is_free(&name.to_string(), plan.if_not_exists)? {
             return Ok(None);
         }
@@ -246,7 +247,7 @@ impl Session {
         name: &str,
         if_not_exists: bool,
     ) -> SqlResult<bool> {
-        let catalog = &self.statement_catalog;
+        let catalog = &self.snapshot.catalog;
         if catalog.find_relation(name).or_else(|| catalog.find_indexed_table(name)).is_none() {
             return Ok(true);
         }
@@ -317,7 +318,7 @@ impl Session {
         &mut self,
         build_change: impl FnOnce(&Catalog) -> SqlResult<CatalogChange>,
     ) -> SqlResult<()> {
-        let (mut mutation, dependencies) = build_change(&self.statement_catalog)?;
+        let (mut mutation, dependencies) = build_change(&self.snapshot.catalog)?;
         let mut read_cut = self.transaction.cut.as_ref().unwrap_or(&self.token).vector.clone();
         for &CommitId { origin, sequence } in &self.scope.last_seen_commits {
             let sequence = sequence.min(read_cut.get_sequence(origin));
@@ -326,18 +327,18 @@ impl Session {
         }
         if self.scope.catalog.is_none() {
             // Another connection may have used a dropped name again. A later use is concurrent.
-            self.ddl_history.record_drops(Vec::new(), Some(&self.statement_catalog));
+            self.ddl_history.record_drops(Vec::new(), Some(&self.snapshot.catalog));
         }
         bind_ddl_to_statement(&mut mutation, &read_cut, rand::random())?;
-        let catalog = Arc::new(self.statement_catalog.apply_uncommitted(&mutation)?);
+        let catalog = Arc::new(self.snapshot.catalog.apply_uncommitted(&mutation)?);
         self.check_catalog_size(&catalog)?;
         self.transaction.writes.add_mutation(&self.node, mutation)?;
-        self.transaction.validator.record_own_ddl([&self.statement_catalog, &catalog]);
+        self.transaction.validator.record_own_ddl([&self.snapshot.catalog, &catalog]);
         let previous = self.scope.catalog.as_ref();
-        if !previous.is_some_and(|previous| Arc::ptr_eq(previous, &self.statement_catalog)) {
-            self.scope.catalog_base = Arc::downgrade(&self.statement_catalog);
+        if !previous.is_some_and(|previous| Arc::ptr_eq(previous, &self.snapshot.catalog)) {
+            self.scope.catalog_base = Arc::downgrade(&self.snapshot.catalog);
         }
-        (self.statement_catalog, self.scope.catalog) = (catalog.clone(), Some(catalog));
+        (self.snapshot.catalog, self.scope.catalog) = (catalog.clone(), Some(catalog));
         self.join_token(&dependencies);
         Ok(())
     }

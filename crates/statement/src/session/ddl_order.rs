@@ -25,10 +25,9 @@ impl Session {
         request: &mut CommitRequest,
     ) -> SqlResult<()> {
         let (replication, notice_count) = (self.node.replication.clone(), self.notices.len());
-        let deadline =
-            Instant::now() + self.freshness.deadline.limit_timeout(SILENT_WRITER_TIMEOUT);
+        let deadline = Instant::now() + self.snapshot.deadline.limit_timeout(SILENT_WRITER_TIMEOUT);
         loop {
-            let writers = &self.freshness.silent_commit_writers;
+            let writers = &self.client_writes.silent_commit_writers;
             let cause = if request.client.is_some() && !writers.is_empty() {
                 format!(
                     "no answer from the nodes that took this client's latest writes ({}) or from their \

@@ -13,7 +13,6 @@ mod control;
 mod copy_update;
 mod cursor;
 mod cut;
-mod cut_retry;
 mod ddl;
 mod ddl_order;
 mod defaults;
@@ -35,6 +34,7 @@ mod regressed_rows;
 mod replaced_tables;
 mod restore;
 mod retention;
+mod retry;
 mod rewrite;
 mod roles;
 mod row_size;
@@ -44,6 +44,7 @@ mod schemas;
 mod search_path;
 mod settings;
 mod skipped_writes;
+mod snapshot;
 mod statement_memory;
 mod temporary;
 mod token_catalog;
@@ -59,18 +60,20 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use chrono::{DateTime, Utc};
-use rumordb_catalog::{Catalog, CatalogTable};
+use rumordb_catalog::CatalogTable;
 use rumordb_query::QueryUsage;
 use rumordb_transaction::{DdlHistory, ReadSet, Transaction};
 use rumordb_types::hash::hash_bytes;
 use rumordb_types::{ClientId, CommitId, Cut, Layout, SqlResult, SqlState, VersionVector};
 
 use self::activity::ActivityReporter;
-use self::cut::Freshness;
+use self::catalog::CatalogSyncState;
+use self::cut::ClientWriteState;
 use self::identity::ScopedClient;
 use self::missing_ddl::MissingDdl;
 use self::read_tracking::SessionClock;
 use self::search_path::CachedSearchPath;
+use self::snapshot::Snapshot;
 use self::token_catalog::TokenCatalog;
 use self::transaction::{ScopedSettings, TransactionScope};
 use crate::id_generator::IdGenerator;
@@ -79,7 +82,6 @@ use crate::parser::syntax::build_undefined_parameter_error;
 use crate::parser::{BackupCall, ControlStatement};
 use crate::plan::{Bindings, InsertSource, Plan, PlanKind};
 use crate::principal::Principal;
-use crate::system::cancel_abandoned_queries;
 use crate::values::Argument;
 
 pub use backup::describe_backup_call;
@@ -107,9 +109,9 @@ pub struct Session {
     token_catalog: TokenCatalog,
     missing_ddl: MissingDdl,
     ddl_history: DdlHistory,
-    freshness: Freshness,
-    /// The catalog that the current statement was planned on.
-    statement_catalog: Arc<Catalog>,
+    client_writes: ClientWriteState,
+    catalog_sync: CatalogSyncState,
+    snapshot: Snapshot,
     cached_search_path: CachedSearchPath,
     /// The name of the schema of its temporary tables, once it has created one.
     temporary_schema: Option<String>,
@@ -151,8 +153,9 @@ impl Session {
             token_catalog: TokenCatalog::default(),
             missing_ddl: MissingDdl::default(),
             ddl_history: DdlHistory::default(),
-            freshness: Freshness::default(),
-            statement_catalog: Arc::default(),
+            client_writes: ClientWriteState::default(),
+            catalog_sync: CatalogSyncState::default(),
+            snapshot: Snapshot::default(),
             cached_search_path: CachedSearchPath::default(),
             temporary_schema: None,
             settings: ScopedSettings::new(settings.clone()),
@@ -184,7 +187,7 @@ impl Session {
         if !statement.observes_commits() {
             self.end_local_client();
         }
-        self.freshness.start_statement();
+        self.start_snapshot();
         self.missing_ddl.unanswered_nodes = None;
         if let Some((_, reads_rows)) = find_write_target(&statement.get_plan().kind) {
             self.node.replication.check_serving()?;
@@ -204,16 +207,7 @@ impl Session {
                 result if self.transaction.writes.get_mutation_count() > mutation_count => {
                     return result;
                 }
-                Err(error)
-                    if self
-                        .is_resolved_by_newer_catalog(&error, &plan.name_scope.catalog)
-                        .await? => {}
-                // A failed `FETCH` has closed its cursor, so only the client can start that again.
-                Err(error)
-                    if error.state == SqlState::OUT_OF_MEMORY
-                        && Box::pin(cancel_abandoned_queries(&self.node.replication)).await
-                        && !matches!(plan.kind, PlanKind::Fetch(_)) => {}
-                Err(error) if Box::pin(self.advance_cut(&error, &mut retry)).await => {}
+                Err(error) if Box::pin(self.prepare_retry(&error, &plan, &mut retry)).await? => {}
                 Err(error) => return Err(self.finish_cut_retry(error, retry)),
                 result => return result,
             }

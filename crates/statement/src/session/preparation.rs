@@ -122,7 +122,7 @@ impl Session {
         &mut self,
         sql: String,
     ) -> SqlResult<(Arc<String>, Vec<UnparsedStatement>)> {
-        self.freshness.start_statement();
+        self.start_snapshot();
         let sql = Arc::new(sql);
         let mut parsing_share = None;
         let statements = if sql.len() <= INLINE_LEXING_BYTES {
@@ -178,7 +178,7 @@ impl Session {
         UnparsedStatement { lexed, mut parsing_share }: UnparsedStatement,
     ) -> SqlResult<PreparedStatement> {
         self.wait_for_parsing_memory(lexed.token_count, &mut parsing_share).await?;
-        self.freshness.reset_name_resolution();
+        self.snapshot.reset_name_resolution();
         if let Some(template) = lexed.template
             && let Ok(plan) = self.find_or_build_plan(&template, true).await
             && plan.is_direct()
@@ -199,7 +199,7 @@ impl Session {
         statement: &PreparedStatement,
         declared_oids: &[u32],
     ) -> SqlResult<Arc<Description>> {
-        self.freshness.start_statement();
+        self.start_snapshot();
         loop {
             let plan = self.get_current_plan(statement).await?;
             if let PlanKind::Fetch(fetch) = &plan.kind {
@@ -237,8 +237,8 @@ impl Session {
         let sql =
             format!("SELECT {}", expressions.iter().zip(parameters).map(format_item).join(", "));
         let query = self.node.run_planning(move || build_query(&sql)).await?;
-        self.freshness.start_statement();
-        self.statement_catalog = self.get_catalog();
+        self.start_snapshot();
+        self.snapshot.catalog = self.get_catalog();
         let rows = self.run_query(&query, &Arc::default(), Vec::new()).await?;
         let batches: Vec<_> = self.node.run_stream(rows.source.into_stream()).try_collect().await?;
         let mut batches = batches.iter().filter(|batch| batch.num_rows() > 0);
@@ -281,7 +281,7 @@ impl Session {
             plan = Box::pin(self.get_plan(&plan.text, plan.is_template)).await?;
             *statement.plan.lock() = plan.clone();
         }
-        self.statement_catalog = plan.name_scope.catalog.clone();
+        self.snapshot.catalog = plan.name_scope.catalog.clone();
         Ok(plan)
     }
 

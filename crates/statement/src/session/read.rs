@@ -101,9 +101,9 @@ impl Session {
                 self.select_described_catalog().await?;
                 self.check_catalog_tables(&bound.catalog_table_names)?;
                 if bound.uses_table_sizes
-                    || !Arc::ptr_eq(&self.statement_catalog, &self.get_catalog())
+                    || !Arc::ptr_eq(&self.snapshot.catalog, &self.get_catalog())
                 {
-                    self.statement_catalog = self.get_catalog();
+                    self.snapshot.catalog = self.get_catalog();
                     let mut context = self.build_query_context();
                     if bound.uses_table_sizes {
                         // Tools list tables with their sizes, and must work while data is missing.
@@ -412,7 +412,7 @@ impl Session {
             settings: self.get_settings().get_query_settings(),
             start_time: Some(self.get_transaction_time()),
             uncommitted,
-            deadline: self.freshness.deadline,
+            deadline: self.snapshot.deadline,
         })
     }
 

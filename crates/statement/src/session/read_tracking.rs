@@ -86,7 +86,7 @@ impl Session {
     ) {
         // After a read timeout, a read of the same rows would delay each further statement.
         if self.scope.read_failure.is_none() {
-            let reader = ReplicaReader { node: &self.node, deadline: self.freshness.deadline };
+            let reader = ReplicaReader { node: &self.node, deadline: self.snapshot.deadline };
             self.read_set.record_omitted_rows(&reader, schema, operations).await;
         }
     }

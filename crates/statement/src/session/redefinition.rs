@@ -47,9 +47,9 @@ impl Session {
         }
         let rows = self.start_rewrite(table, COMMAND).await?;
         // The query may have waited for its cut, or been planned on the catalog at that cut.
-        self.freshness.restricted_catalog = None;
+        self.snapshot.restricted_catalog = None;
         self.update_token_catalog().await?;
-        self.statement_catalog = self.get_transaction_catalog();
+        self.snapshot.catalog = self.get_transaction_catalog();
         self.join_visible_rows(std::slice::from_ref(&table.name)).await?;
         let newest = self.get_relation(&table.name)?;
         if newest.schema != table.schema || newest.definition != table.definition {

@@ -38,22 +38,22 @@ impl Session {
             match list_missing_keys(executor, schema, &missing_keys, &newer_plan).await {
                 Ok(absent_keys) if absent_keys.len() == missing_keys.len() => {}
                 Ok(_) if self.transaction.cut.is_none() => {
-                    self.freshness.is_catalog_due |= self.join_token(&newer_plan.cut);
+                    self.catalog_sync.is_due |= self.join_token(&newer_plan.cut);
                     return;
                 }
                 _ => return,
             }
         }
-        self.freshness.has_checked_regressed_rows = true;
+        self.snapshot.has_checked_regressed_rows = true;
     }
 
     /// Returns the nodes with rows that the client may know, and that the transaction's cut lacks.
     pub(super) fn list_nodes_with_unseen_rows(&self) -> Vec<NodeId> {
-        let mut nodes = self.freshness.unanswered_nodes.clone();
+        let mut nodes = self.client_writes.unanswered_nodes.clone();
         nodes.retain(|_| self.client.is_some());
         let view = self.node.replication.get_view();
         if let (Some(regressed), Some(cut)) = (&view.regressed_cut, &self.transaction.cut)
-            && !self.freshness.has_checked_regressed_rows
+            && !self.snapshot.has_checked_regressed_rows
         {
             let unseen = (regressed.vector.iter())
                 .filter(|&(origin, sequence)| cut.vector.get_sequence(origin) < sequence);

@@ -28,7 +28,7 @@ impl Session {
         };
         let mut dump = self.node.run_planning(parse_dump).await?;
         for name in &dump.schemas {
-            if self.statement_catalog.find_schema(name).is_none() {
+            if self.snapshot.catalog.find_schema(name).is_none() {
                 self.create_schema(name, None)?;
             }
         }
@@ -40,7 +40,7 @@ impl Session {
         for RetentionDump { table_name, column_name, period } in
             std::mem::take(&mut dump.retention_policies)
         {
-            let table = find_table(&self.statement_catalog, &table_name)?;
+            let table = find_table(&self.snapshot.catalog, &table_name)?;
             let column = find_column_id(&table.schema, &column_name)?;
             let policy = Some(RetentionPolicy { column, period });
             self.change_catalog(|catalog| catalog.build_retention_mutation(&table, policy))?;
@@ -93,7 +93,7 @@ impl Session {
         for relation in relations {
             let table = self.get_relation(&relation.name)?;
             let build_change =
-                |alteration| self.statement_catalog.build_alteration_mutation(&table, alteration);
+                |alteration| self.snapshot.catalog.build_alteration_mutation(&table, alteration);
             if let Some(name) = relation.owner_name {
                 changes.push(build_change(Alteration::SetOwner(self.resolve_new_owner(&name)?))?);
             }
@@ -153,7 +153,7 @@ impl Session {
 
     fn find_grantee(&self, role_name: Option<String>) -> SqlResult<Option<RoleId>> {
         role_name
-            .map(|name| self.get_role(self.statement_catalog.get_access_control(), &name))
+            .map(|name| self.get_role(self.snapshot.catalog.get_access_control(), &name))
             .transpose()
     }
 }

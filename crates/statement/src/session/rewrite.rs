@@ -43,7 +43,7 @@ impl Session {
         self.check_transaction_is_writable(COMMAND)?;
         self.join_acknowledged_commits(COMMAND).await?;
         self.refresh_catalog().await?;
-        self.statement_catalog = self.get_catalog();
+        self.snapshot.catalog = self.get_catalog();
         let table = self.find_target_table(name)?;
         let rows = self.start_rewrite(&table, COMMAND).await?;
         self.execute_ddl(&DdlPlan::Truncate(vec![name.clone()]), &Arguments::default()).await?;
@@ -80,7 +80,8 @@ impl Session {
             build_query(&format!("SELECT * FROM {}", quote_relation_name(&table.sql_name)))?;
         let rows = self.run_query(&query, &Arguments::default(), Vec::new()).await?;
         if self
-            .statement_catalog
+            .snapshot
+            .catalog
             .find_table(&table.name)
             .is_none_or(|read| read.schema != table.schema)
         {
@@ -171,7 +172,7 @@ impl Session {
         });
         let summaries = try_join_all(Vec::from_iter(summaries)).await.map_err(|cause| {
             let message = format!("cannot list the writes of table \"{}\": {cause}", table.name);
-            SqlError::new(SqlState::DATA_UNAVAILABLE, message)
+            SqlError::new(SqlState::DATA_UNAVAILABLE, message).with_retry_reason(cause.retry_reason)
         })?;
         Ok(summaries.iter().any(|&summary| summary != WriteSummary::Unchanged))
     }

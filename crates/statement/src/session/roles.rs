@@ -19,7 +19,7 @@ impl Session {
         if !matches!(statement, AccessStatement::ChangePrivileges(_)) {
             self.require_superuser("change roles")?;
         }
-        let catalog = self.statement_catalog.clone();
+        let catalog = self.snapshot.catalog.clone();
         let (access, mut changes) = (catalog.get_access_control(), Vec::new());
         match statement {
             AccessStatement::CreateRole(name, options) => {
@@ -176,7 +176,7 @@ impl Session {
 
     /// Grants or revokes each permission of `states` that is not yet in its state.
     pub(super) fn set_permissions(&mut self, mut states: Vec<(Permission, bool)>) -> SqlResult<()> {
-        let access = self.statement_catalog.get_access_control();
+        let access = self.snapshot.catalog.get_access_control();
         if self.check_catalog_is_complete(DdlKind::Access).is_ok() {
             states.retain(|&(permission, is_granted)| {
                 access.has_permission(permission) != is_granted
@@ -198,7 +198,7 @@ impl Session {
         if name != user {
             self.require_superuser("make another role an owner")?;
         }
-        let access = self.statement_catalog.get_access_control();
+        let access = self.snapshot.catalog.get_access_control();
         (name != &*self.node.administrator).then(|| self.get_role(access, name)).transpose()
     }
 

@@ -78,7 +78,8 @@ impl Session {
             ));
         }
         let schema = self
-            .statement_catalog
+            .snapshot
+            .catalog
             .find_schema(name)
             .ok_or_else(|| build_undefined_schema_error(name))?;
         self.require_schema_privilege((name, schema), privilege).map(|()| schema)
@@ -90,12 +91,12 @@ impl Session {
                 format!("unacceptable schema name \"{name}\": the prefix \"pg_\" is reserved");
             return Err(SqlError::new(SqlState::RESERVED_NAME, message));
         }
-        if BUILTIN_SCHEMAS.contains(&name) || self.statement_catalog.find_schema(name).is_some() {
+        if BUILTIN_SCHEMAS.contains(&name) || self.snapshot.catalog.find_schema(name).is_some() {
             return Err(build_duplicate_schema_error(name));
         }
         self.require_database_privilege(DatabasePrivilege::Create)?;
         self.change_catalog(|catalog| Ok(catalog.build_schema_mutation(name, true)))?;
-        let schema = self.statement_catalog.find_schema(name);
+        let schema = self.snapshot.catalog.find_schema(name);
         let schema = schema.ok_or_else(|| build_undefined_schema_error(name))?;
         self.scope.created_schemas.push(name.to_owned());
         self.set_schema_owner(schema, owner)
@@ -113,7 +114,7 @@ impl Session {
     }
 
     fn set_schema_owner(&mut self, schema: SchemaId, owner: Option<RoleId>) -> SqlResult<()> {
-        let roles = self.statement_catalog.get_access_control().list_roles();
+        let roles = self.snapshot.catalog.get_access_control().list_roles();
         let states = roles.map(|(_, role)| {
             (
                 Permission::Schema(Some(role), schema, SchemaPrivilege::Ownership),
@@ -138,7 +139,8 @@ impl Session {
             );
         }
         let relations = self
-            .statement_catalog
+            .snapshot
+            .catalog
             .list_tables()
             .filter(|table| names.contains(&table.sql_name.schema));
         let relations = relations.cloned().collect_vec();

@@ -22,7 +22,7 @@ pub(super) struct CachedSearchPath {
 impl Session {
     /// Returns what names mean to the current statement.
     pub(super) fn get_name_scope(&mut self) -> NameScope {
-        self.build_name_scope(self.statement_catalog.clone())
+        self.build_name_scope(self.snapshot.catalog.clone())
     }
 
     /// Returns what names mean to the session in `catalog`.

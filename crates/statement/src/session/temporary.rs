@@ -45,9 +45,10 @@ impl Session {
         is_dropped: impl Fn(&CatalogTable) -> bool,
     ) -> SqlResult<()> {
         let Some(schema) = &self.temporary_schema else { return Ok(()) };
-        self.statement_catalog = self.get_transaction_catalog();
+        self.snapshot.catalog = self.get_transaction_catalog();
         let relations = self
-            .statement_catalog
+            .snapshot
+            .catalog
             .list_tables()
             .filter(|table| table.sql_name.schema == *schema && is_dropped(table));
         self.drop_with_dependents(relations.cloned().collect(), true)

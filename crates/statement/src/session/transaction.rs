@@ -283,7 +283,7 @@ impl Session {
         if !mutations.is_empty() {
             let has_client_writes = has_joined_client_writes && block == BlockState::Implicit;
             self.prepare_client_commit(has_client_writes).await;
-            let reader = ReplicaReader { node: &self.node, deadline: self.freshness.deadline };
+            let reader = ReplicaReader { node: &self.node, deadline: self.snapshot.deadline };
             let request = commit
                 .build_request(&reader, &mut self.read_set, self.client, &mut self.token)
                 .await;

@@ -21,8 +21,8 @@ use rumordb_types::{
 };
 
 use super::Session;
-use super::catalog::CatalogSource;
 use super::cut::ReadKind;
+use super::snapshot::{CatalogSource, build_outdated_plan_error};
 use crate::node::Node;
 use crate::plan::build_undefined_table_error;
 use crate::values::Row;
@@ -132,7 +132,7 @@ impl Session {
         &mut self,
         relations: &[Arc<CatalogTable>],
     ) -> SqlResult<()> {
-        if self.freshness.restricted_catalog.is_some() {
+        if self.snapshot.restricted_catalog.is_some() {
             return relations
                 .iter()
                 .try_for_each(|table| self.check_own_changes_are_visible(table));
@@ -147,7 +147,7 @@ impl Session {
                 self.transaction.validator.check_earlier_writes_apply(table)
             });
         }
-        self.freshness.is_catalog_due |= Box::pin(self.fetch_client_token()).await;
+        self.catalog_sync.is_due |= Box::pin(self.fetch_client_token()).await;
         if self.transaction.cut.is_none() {
             // The readable frontier of a node that is not ready may be outdated.
             Box::pin(self.node.replication.choose_cut(&Cut::default())).await?;
@@ -165,12 +165,12 @@ impl Session {
                 "relation \"{}\" does not exist at the cut that this transaction reads",
                 table.name
             );
-            self.freshness.catalog_source = CatalogSource::Exhausted;
+            self.snapshot.catalog_source = CatalogSource::Exhausted;
             return Err(SqlError::new(SqlState::UNDEFINED_TABLE, message)
                 .with_hint("It got its name after the first read. Start a new transaction."));
         }
-        self.freshness.restricted_catalog = Some(catalog);
-        self.restart_statement(build_undefined_table_error(&table.name))
+        self.snapshot.restricted_catalog = Some(catalog);
+        Err(build_outdated_plan_error(&table.name))
     }
 
     /// Selects the catalog that a query of `pg_catalog` describes. In a transaction block that query
@@ -197,7 +197,7 @@ impl Session {
     pub(super) async fn restrict_catalog_to_cut(&mut self) -> SqlResult<()> {
         if let Some(cut) = &self.transaction.cut {
             let catalog = Box::pin(self.build_catalog_at_cut(cut.vector.clone())).await?;
-            self.freshness.restricted_catalog = Some(catalog);
+            self.snapshot.restricted_catalog = Some(catalog);
         }
         Ok(())
     }
@@ -209,15 +209,14 @@ impl Session {
         let committed = self.get_committed_catalog();
         let Transaction { validator, writes, .. } = &mut self.transaction;
         validator.record_write_target(table, &mut self.ddl_history, &committed)?;
-        let newest =
-            if self.scope.catalog.is_some() { &committed } else { &self.statement_catalog };
+        let newest = if self.scope.catalog.is_some() { &committed } else { &self.snapshot.catalog };
         validator.check_written_tables_match(table, newest, writes)?;
         validator.check_earlier_writes_apply(table)
     }
 
     async fn check_write_target_at_cut(&mut self, table: &CatalogTable) -> SqlResult<()> {
         let Some(cut) = &self.transaction.cut else { return Ok(()) };
-        if self.freshness.restricted_catalog.is_some() {
+        if self.snapshot.restricted_catalog.is_some() {
             let catalog = self.get_transaction_catalog();
             let newest = catalog.find_relation(&table.name);
             let newest = newest.ok_or_else(|| build_undefined_table_error(&table.name))?;
@@ -242,8 +241,8 @@ impl Session {
         if self.wait_for_definition(table).await {
             return Err(build_replacement_error(&table.name));
         }
-        self.freshness.restricted_catalog = Some(catalog);
-        self.restart_statement(build_undefined_table_error(&table.name))
+        self.snapshot.restricted_catalog = Some(catalog);
+        Err(build_outdated_plan_error(&table.name))
     }
 
     /// Records that an insert supplies values for the `columns` of `schema`.
@@ -259,7 +258,7 @@ impl Session {
         table: &CatalogTable,
         mutation: &Mutation,
     ) -> SqlResult<()> {
-        if self.freshness.restricted_catalog.is_none() {
+        if self.snapshot.restricted_catalog.is_none() {
             return Ok(());
         }
         let (catalog, view) = (self.get_transaction_catalog(), self.node.replication.get_view());

@@ -29,7 +29,7 @@ impl Session {
         let text = self.node.run_planning(format_query).await?;
         let sources = bound.relations.named.values();
         let is_retired =
-            |name: &String| self.statement_catalog.find_retired_relation(name).is_some();
+            |name: &String| self.snapshot.catalog.find_retired_relation(name).is_some();
         if bound.relations.named.keys().any(is_retired) {
             return Err(SqlError::unsupported("a view of a table in system.recycle_bin"));
         }
@@ -50,7 +50,7 @@ impl Session {
         let is_renamed =
             columns.iter().zip(&*bound.columns).any(|(column, source)| column.name != source.name);
         let text = if is_renamed { rename_query_columns(&text, &columns) } else { text };
-        let replaced = self.statement_catalog.find_relation_in(&name.schema, &name.name);
+        let replaced = self.snapshot.catalog.find_relation_in(&name.schema, &name.name);
         let replaced = replaced.filter(|_| plan.may_replace).cloned();
         if let Some(replaced) = &replaced {
             check_kind(replaced, true)?;
@@ -157,7 +157,7 @@ impl Session {
     pub(super) fn list_dependent_views(&self, full_name: &str) -> Vec<Arc<CatalogTable>> {
         let is_dependent =
             |view: &CatalogView| view.list_source_names().any(|name| name == full_name);
-        let relations = self.statement_catalog.list_tables();
+        let relations = self.snapshot.catalog.list_tables();
         relations
             .filter(|relation| relation.view.as_ref().is_some_and(is_dependent))
             .cloned()

@@ -206,12 +206,12 @@ async fn fetch_node_rows(replication: &Replication, request: Request) -> Vec<Row
     responses.into_iter().flat_map(add_name).collect()
 }
 
-/// Returns the answer of `node` to `request`, or the message of any error.
+/// Returns the answer of `node` to `request`, or any error.
 pub(super) async fn fetch_conflict_page(
     replication: &Replication,
     node: NodeId,
     request: PageRequest,
-) -> Result<Page, String> {
+) -> SqlResult<Page> {
     SERVICE.call_replica(replication, node, &Request::ReadConflicts(request)).await
 }
 
@@ -223,7 +223,7 @@ pub async fn fetch_write_summary(
     partition: PartitionId,
     filter: &WriteFilter,
     cut_timeout: Duration,
-) -> Result<WriteSummary, String> {
+) -> SqlResult<WriteSummary> {
     let (cut, filter) = (replication.compact_cut(&read_plan.cut), filter.clone());
     let request = Request::SummarizeWrites { partition, cut, filter, cut_timeout };
     SERVICE

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 
 use rumordb_catalog::CatalogTable;
 use rumordb_replication::Replication;
-use rumordb_replication::service::build_unavailable_error;
+use rumordb_replication::service::{build_unavailable_error, build_unreachable_error};
 use rumordb_storage::TableSize;
 use rumordb_types::{Distribution, PartitionId, SqlResult, TableId, Value};
 
@@ -32,7 +32,7 @@ impl TableSizes {
             let reports =
                 partition.replicas.iter().filter_map(|node| replicas.get(node)?.get(&partition.id));
             if reports.clone().next().is_none() {
-                let cause = "no replica is reachable";
+                let cause = &build_unreachable_error();
                 return Err(build_unavailable_error(&layout, "system.tables", partition.id, cause));
             }
             for &(id, size) in reports.flatten() {

@@ -25,8 +25,8 @@ use std::sync::{Arc, LazyLock};
 use itertools::Itertools;
 use rumordb_catalog::{build_entry_schema, parse_entry_row};
 use rumordb_types::{
-    ColumnDefinition, CommitId, HybridTimestamp, SqlError, SqlResult, SqlState, TableId,
-    TableSchema, VersionVector,
+    ColumnDefinition, CommitId, HybridTimestamp, RetryReason, SqlError, SqlResult, SqlState,
+    TableId, TableSchema, VersionVector,
 };
 use serde::{Deserialize, Deserializer, Serialize};
 
@@ -40,9 +40,6 @@ pub(crate) use reclamation::{Reclamation, Release, ReleaseTimes, SegmentChecks};
 pub(crate) use rule::{ExpirySet, ExpiryState};
 
 pub(crate) const EXPIRY_TABLE_ID: TableId = TableId(3);
-/// Identify the refusal of a cut, also within the message of an error that it has caused.
-const DISCARDED_CUT_PHRASE: &str = "were erased or expired in commit";
-pub(crate) const DISCARDED_TABLE_PHRASE: &str = "was dropped or truncated after the cut";
 
 static EXPIRY_SCHEMA: LazyLock<Arc<TableSchema>> =
     LazyLock::new(|| build_entry_schema(EXPIRY_TABLE_ID, "expiries"));
@@ -148,25 +145,13 @@ impl Replica {
             return Ok(());
         };
         let message = format!(
-            "rows of table \"{}\" {DISCARDED_CUT_PHRASE} {commit} after the cut, and the replica \
-             of partition {} has discarded them",
+            "rows of table \"{}\" were erased or expired in commit {commit} after the cut, and the \
+             replica of partition {} has discarded them",
             table.schema.name, self.partition.id
         );
-        Err(SqlError::new(SqlState::DATA_UNAVAILABLE, message))
+        Err(SqlError::new(SqlState::DATA_UNAVAILABLE, message)
+            .with_retry_reason(RetryReason::DiscardedRows))
     }
-}
-
-/// Returns whether `error` says that a cut lacks an expiry, an erasure or a `DROP` whose rows are discarded.
-pub fn is_discarded_cut_error(error: &SqlError) -> bool {
-    error.state == SqlState::DATA_UNAVAILABLE
-        && [DISCARDED_CUT_PHRASE, DISCARDED_TABLE_PHRASE]
-            .iter()
-            .any(|phrase| error.message.contains(phrase))
-}
-
-/// Returns whether it says that of a `DROP`.
-pub fn is_discarded_table_error(error: &SqlError) -> bool {
-    is_discarded_cut_error(error) && error.message.contains(DISCARDED_TABLE_PHRASE)
 }
 
 /// Decodes the last field of an entry, which is the first version if the entry lacks it.

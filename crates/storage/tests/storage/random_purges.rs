@@ -281,7 +281,10 @@ fn forced_purges_converge_and_discard_their_rows() {
                 let read_partition =
                     |partition| node.storage.read_snapshot(partition, schema, &cut);
                 let mut errors = node.list_partitions().filter_map(|id| read_partition(id).err());
-                assert!(errors.any(|error| is_discarded_table_error(&error)));
+                assert!(
+                    errors.any(|error| error.retry_reason
+                        == Some(rumordb_types::RetryReason::DiscardedTable))
+                );
             }
         }
     }

@@ -14,7 +14,7 @@ use datafusion::execution::{SendableRecordBatchStream, TaskContext};
 use datafusion::physical_plan::streaming::PartitionStream;
 use futures::{StreamExt, stream};
 use rumordb_execution::wrap_stream;
-use rumordb_replication::service::build_unavailable_error;
+use rumordb_replication::service::{build_unavailable_error, build_unreachable_error};
 use rumordb_replication::{ReadPlan, Replication};
 use rumordb_types::{NodeId, PartitionId, SqlResult};
 
@@ -93,7 +93,7 @@ impl PartitionStream for ConflictScan {
 impl PartitionReader {
     async fn fetch_page(&mut self) -> SqlResult<Page> {
         let ConflictSource { replication, read_plan, .. } = &*self.scan.source;
-        let mut cause = "no replica is reachable".to_owned();
+        let mut cause = build_unreachable_error();
         while let Some(&node) = read_plan.get_replicas(self.partition).get(self.replica_index) {
             let request = match self.search {
                 Some((_, id)) => PageRequest::Continue(id),

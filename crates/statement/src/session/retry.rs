@@ -1,0 +1,120 @@
+//! Decides by the [`RetryReason`] of an error whether a statement starts again, and prepares that.
+//!
+//! For an outdated plan or an unknown name it looks for a newer catalog (`catalog`). For a lack of
+//! memory it cancels abandoned queries. For discarded rows it moves to a newer cut.
+//!
+//! A node that reconciles reads its own last frontier. The other nodes may meanwhile have released an
+//! expiry or an erasure, or discarded a truncated table, and then refuse each earlier cut. If the
+//! transaction has already read that cut, only its client can repeat it.
+
+use std::time::Duration;
+
+use rumordb_types::{Cut, RetryReason, SqlError, SqlResult, SqlState};
+
+use super::Session;
+use crate::plan::{Plan, PlanKind};
+use crate::system::cancel_abandoned_queries;
+
+/// Just after a heal, gossip needs a moment to bring the frontier of the other side.
+const RETRY_INTERVAL: Duration = Duration::from_millis(250);
+const MAX_RETRY_COUNT: u32 = 20;
+
+/// The repetitions of one statement.
+pub(super) struct CutRetry {
+    /// Whether an earlier statement has fixed the cut of the transaction.
+    is_cut_fixed: bool,
+    retry_count: u32,
+    original_token: Option<Cut>,
+}
+
+impl Session {
+    pub(super) fn start_cut_retry(&self) -> CutRetry {
+        CutRetry {
+            is_cut_fixed: self.transaction.cut.is_some(),
+            retry_count: 0,
+            original_token: None,
+        }
+    }
+
+    /// Returns why a statement that has failed with `error` may succeed in another attempt.
+    pub(super) fn find_retry_reason(&self, error: &SqlError) -> Option<RetryReason> {
+        error.retry_reason.or(match error.state {
+            SqlState::UNDEFINED_TABLE
+            | SqlState::UNDEFINED_COLUMN
+            | SqlState::INVALID_SCHEMA_NAME => Some(RetryReason::UnknownName),
+            // Too many values for a table are a syntax error.
+            SqlState::SYNTAX_ERROR if self.catalog_sync.is_lagging => {
+                Some(RetryReason::UnknownName)
+            }
+            SqlState::OUT_OF_MEMORY => Some(RetryReason::OutOfMemory),
+            _ => None,
+        })
+    }
+
+    /// Removes the cause of `error`, with which `plan` has failed, and returns whether it could.
+    pub(super) async fn prepare_retry(
+        &mut self,
+        error: &SqlError,
+        plan: &Plan,
+        retry: &mut CutRetry,
+    ) -> SqlResult<bool> {
+        Ok(match self.find_retry_reason(error) {
+            Some(RetryReason::OutdatedPlan | RetryReason::UnknownName) => {
+                self.is_resolved_by_newer_catalog(error, &plan.name_scope.catalog).await?
+            }
+            // A failed `FETCH` has closed its cursor, so only the client can start that again.
+            Some(RetryReason::OutOfMemory) => {
+                cancel_abandoned_queries(&self.node.replication).await
+                    && !matches!(plan.kind, PlanKind::Fetch(_))
+            }
+            Some(RetryReason::DiscardedRows | RetryReason::DiscardedTable) => {
+                self.advance_cut(retry).await
+            }
+            None => false,
+        })
+    }
+
+    /// Adds the newest frontier to the token and returns true, unless the statement must keep its cut.
+    async fn advance_cut(&mut self, retry: &mut CutRetry) -> bool {
+        if retry.is_cut_fixed || retry.retry_count == MAX_RETRY_COUNT {
+            return false;
+        }
+        if retry.retry_count > 0 {
+            tokio::time::sleep(RETRY_INTERVAL).await;
+        }
+        retry.retry_count += 1;
+        self.transaction.cut = None;
+        self.snapshot.reset_name_resolution();
+        retry.original_token.get_or_insert_with(|| self.token.clone());
+        self.join_newest_cut();
+        true
+    }
+
+    /// Returns what to report for the last `error` of the statement.
+    pub(super) fn finish_cut_retry(&mut self, error: SqlError, retry: CutRetry) -> SqlError {
+        if retry.is_cut_fixed
+            && let Some(reason @ (RetryReason::DiscardedRows | RetryReason::DiscardedTable)) =
+                error.retry_reason
+        {
+            // The first statement of the next transaction may read a table that has the old cut. But a
+            // full disk discards a table also for a `DROP` that is in no readable frontier.
+            if reason == RetryReason::DiscardedRows {
+                self.join_newest_cut();
+            }
+            let message = format!("the cut of the transaction is too old: {}", error.message);
+            return SqlError::new(SqlState::SERIALIZATION_FAILURE, message)
+                .with_hint("Repeat the transaction.");
+        }
+        // Later statements would fail too with a frontier in the token that was not read.
+        let is_unread = self.transaction.cut.is_none() || error.state == SqlState::DATA_UNAVAILABLE;
+        if let Some(token) = retry.original_token.filter(|_| is_unread) {
+            (self.token, self.transaction.cut) = (token, None);
+        }
+        error
+    }
+
+    fn join_newest_cut(&mut self) {
+        let newest_cut = self.node.replication.get_view().build_newest_cut();
+        self.catalog_sync.is_due |= self.join_token(&newest_cut);
+    }
+}
