@@ -1,6 +1,6 @@
-//! Runs the production storage, commit log, replication, membership and task scheduler of a whole
-//! cluster in one thread, on virtual time, in-memory disks and a simulated network. A seed determines
-//! the run.
+//! Runs the production storage, commit log, replication, membership, task scheduler and transactions of a
+//! whole cluster in one thread, on virtual time, in-memory disks and a simulated network. A seed
+//! determines the run.
 
 #![expect(missing_docs, reason = "only this package's program and tests use the library")]
 
@@ -14,3 +14,4 @@ pub mod region_cut;
 pub mod retail;
 pub mod scaling;
 pub mod tables;
+pub mod transactions;

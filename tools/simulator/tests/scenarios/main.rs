@@ -18,3 +18,4 @@ mod returning_disks;
 mod scale;
 mod second_copies;
 mod support;
+mod transactions;
