@@ -112,6 +112,9 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--node-mbit-per-second", type=int, default=10)
     parser.add_argument("--rows-per-node", type=int, default=340_000)
+    parser.add_argument(
+        "--unconfigured", action="store_true", help="do not tell the nodes the speed of the links"
+    )
     arguments = parser.parse_args()
     if NAMESPACE_VARIABLE not in os.environ:
         command = ["unshare", "--net", sys.executable, *sys.orig_argv[1:]]
@@ -124,7 +127,8 @@ def main() -> None:
             connection.execute(f"CREATE TABLE events (id uuid PRIMARY KEY, {columns})")
             connection.execute("CALL rumordb.wait_until_visible()")
             link_capacity = arguments.node_mbit_per_second * NODE_COUNT // REGION_COUNT
-            configure_link_capacity(cluster_directory, link_capacity)
+            if not arguments.unconfigured:
+                configure_link_capacity(cluster_directory, link_capacity)
             nodes = read_nodes(cluster_directory)
             run_rumordb("cluster", "partition", "--data-dir", cluster_directory, "r0")
             time.sleep(6)

@@ -13,5 +13,6 @@ pub mod random_run;
 pub mod region_cut;
 pub mod retail;
 pub mod scaling;
+pub mod slow_link;
 pub mod tables;
 pub mod transactions;

@@ -6,6 +6,7 @@ use clap::Parser;
 use rumordb_simulator::random_run::run_seeds;
 use rumordb_simulator::region_cut::simulate_region_cut;
 use rumordb_simulator::scaling::{REFERENCE_ROWS_PER_SECOND, StoreBehavior, measure_scaling};
+use rumordb_simulator::slow_link::{SlowLinkOptions, simulate_slow_link};
 use tracing_subscriber::EnvFilter;
 
 #[global_allocator]
@@ -16,6 +17,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 enum Command {
     /// Checks the invariants under random faults, for each seed of a range. From seed 1000000000 on,
     /// nodes are also added and removed. From seed 2000000000 on, dead nodes return with their disks.
+    /// From seed 3000000000 on, the link of a region is sometimes saturated.
     /// In the second half of each 1000000000 seeds, the nodes also confirm frontiers for purges.
     /// From seed 9000000000 on, a run instead ends with the destruction of a region.
     Faults {
@@ -49,6 +51,8 @@ enum Command {
         #[arg(long, default_value_t = 10_000_000)]
         rows: u64,
     },
+    /// Limits the bandwidth of one region's link, and measures the reconciliation beside live writes.
+    SlowLink(SlowLinkOptions),
 }
 
 fn main() -> ExitCode {
@@ -73,6 +77,7 @@ fn main() -> ExitCode {
         Command::RegionCut { nodes, regions, minutes, rows } => {
             println!("{:#?}", simulate_region_cut(nodes, regions, minutes, rows))
         }
+        Command::SlowLink(options) => println!("{:#?}", simulate_slow_link(options)),
     }
     ExitCode::SUCCESS
 }

@@ -39,6 +39,15 @@ pub struct RetailLoad {
 
 impl RetailLoad {
     pub fn start(node_count: u16, region_count: u16, mirror_placement: MirrorPlacement) -> Self {
+        Self::start_with_seed(node_count, region_count, mirror_placement, 1)
+    }
+
+    pub fn start_with_seed(
+        node_count: u16,
+        region_count: u16,
+        mirror_placement: MirrorPlacement,
+        seed: u64,
+    ) -> Self {
         // Smaller log files and checkpoints than in production let all nodes fit in one process.
         let options = Options {
             replication: ReplicationOptions {
@@ -49,7 +58,7 @@ impl RetailLoad {
             storage: StorageOptions { checkpoint_byte_count: 2 << 20, ..Default::default() },
             failure_detector: FailureDetector::Production,
         };
-        let mut cluster = Cluster::start_with_options(node_count, region_count, 1, options);
+        let mut cluster = Cluster::start_with_options(node_count, region_count, seed, options);
         cluster.nodes.iter_mut().for_each(|node| node.clock_offset = Duration::from_secs(3600));
         Self {
             cluster,

@@ -35,6 +35,8 @@ const FETCH_SERVICE: ServiceId = ServiceId(19);
 
 /// A smaller message is not worth the round trip of an offer.
 const MIN_OFFERED_SIZE: usize = 64 << 10;
+/// A smaller pull reply arrives within the timeout of its pull, also on a slow link.
+const MIN_PACED_SIZE: usize = 16 << 10;
 
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -161,12 +163,14 @@ impl Transport {
     async fn call_node(&self, node: NodeId, class: TrafficClass, message: Message) -> Option<bool> {
         let size = measure_encoding(&message);
         let stage = match message {
-            _ if size < MIN_OFFERED_SIZE => None,
-            Message::PullReply { id, bytes_per_second: Some(bytes_per_second), .. } => {
+            Message::PullReply { id, bytes_per_second: Some(bytes_per_second), .. }
+                if size >= MIN_PACED_SIZE =>
+            {
                 let payload = spawn_blocking(move || message.encode()).await.ok()?;
                 self.paced_transfers.send_payload(node, id, payload, bytes_per_second).await;
                 return None;
             }
+            _ if size < MIN_OFFERED_SIZE => None,
             // The receiver has asked for it, and has one pull in flight for each partition.
             Message::PullReply { .. } => None,
             // The receiver cannot fetch from a removed node, which has one of these in flight.

@@ -2,7 +2,7 @@
 //!
 //! A pull carries the replica's version vector, and the reply holds the oldest missing commits, up
 //! to a size limit. Each partition has one pull in flight, so a range comes from one source and an
-//! interrupted transfer resumes. Sources in the same region come first, and of several replicas in
+//! interrupted transfer resumes. Sources in the same region come first, those behind a slow link last, and of several replicas in
 //! one region only the first pulls across regions, so a row crosses a link once per region.
 //!
 //! Pulls start when the replica is known to be behind, and are limited to the known range, so they
@@ -27,6 +27,8 @@ const URGENT_PULL_TIMEOUT: Duration = Duration::from_secs(1);
 /// A pushed backlog has ended once none of it has arrived for this long.
 const BACKLOG_IDLE_TIME: Duration = Duration::from_secs(1);
 const PULL_TIMEOUT: Duration = Duration::from_secs(10);
+/// The other pull of a partition waits for a reply of which a part has arrived within this time.
+const PROGRESS_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// After a heal, a frontier can arrive while membership still reports the peers as down.
 const PROXY_DELAY: Duration = Duration::from_secs(4);
@@ -75,8 +77,11 @@ struct Pull {
     start_time: Duration,
     question_time: Duration,
     deadline: Duration,
+    /// Before this time the reply counts as arriving.
+    progress_deadline: Duration,
     /// The replica's vector at the start, to tell whether the reply advanced it.
     after: VersionVector,
+    up_to: Option<VersionVector>,
     /// Whether the pull asks for commits of the bulk lane.
     has_bulk_commits: bool,
     /// Covers the largest possible reply, until the actual size is known.
@@ -163,14 +168,16 @@ impl AntiEntropy {
             }
             let urgent_vector =
                 urgent_vectors.get(&partition).or(needs_proxy.then_some(&replica.expected));
-            urgent.advance_pull(context, replicas, replica, urgent_vector);
-            if urgent_vector.is_none() && context.is_due(pulls.resumption_time) {
-                background.advance_pull(
-                    context,
-                    replicas,
-                    replica,
-                    replica.is_behind.then_some(&replica.expected),
-                );
+            if !urgent_vector.is_some_and(|goal| background.is_receiving(context, replica, goal)) {
+                urgent.advance_pull(context, replicas, replica, urgent_vector);
+            }
+            let is_urgent_arriving =
+                urgent.in_flight.as_ref().is_some_and(|pull| pull.is_arriving(context));
+            if urgent_vector.is_none()
+                && !is_urgent_arriving
+                && context.is_due(pulls.resumption_time)
+            {
+                background.advance_pull(context, replicas, replica, replica.pull_goal.as_ref());
             }
             if context.is_due(pulls.comparison_time) {
                 pulls.comparison_time = context.start_timer(IDLE_COMPARISON_INTERVAL);
@@ -186,7 +193,10 @@ impl AntiEntropy {
 
     /// Postpones the deadline of the pull `id`, whose reply is arriving.
     pub fn extend_pull(&mut self, context: &Context, id: u64) {
-        self.find_pull(id).into_iter().for_each(|pull| pull.deadline = context.now + PULL_TIMEOUT);
+        self.find_pull(id).into_iter().for_each(|pull| {
+            (pull.deadline, pull.progress_deadline) =
+                (context.now + PULL_TIMEOUT, context.now + PROGRESS_TIMEOUT)
+        });
     }
 
     fn find_pull(&mut self, id: u64) -> Option<&mut Pull> {
@@ -220,6 +230,13 @@ impl AntiEntropy {
     ) {
         let Some(puller) = self.find_puller(partition, id) else { return };
         puller.release_link(context);
+        if let (Some(size), Some(pull)) = (size, &puller.in_flight) {
+            context.record_pull_duration(pull.source, size, context.now - pull.start_time);
+            // A faster source may have the next commits by now.
+            if context.is_link_slow(pull.source) {
+                puller.sources.clear();
+            }
+        }
         match (size, &mut puller.in_flight) {
             (Some(size), Some(pull)) if puller.lane == Lane::Bulk => {
                 context.charge_transfer(pull.source, pull.start_time, size);
@@ -284,6 +301,12 @@ impl PartitionPulls {
     }
 }
 
+impl Pull {
+    fn is_arriving(&self, context: &mut Context) -> bool {
+        !context.is_due(self.progress_deadline)
+    }
+}
+
 impl Puller {
     fn new(partition: PartitionId, lane: Lane) -> Self {
         let (in_flight, sources, next_round_time) = Default::default();
@@ -296,6 +319,18 @@ impl Puller {
             empty_round_count: 0,
             next_round_time,
         }
+    }
+
+    /// Returns whether a reply is arriving to a request for all that `replica` lacks of `goal`.
+    fn is_receiving(&self, context: &mut Context, replica: &Replica, goal: &VersionVector) -> bool {
+        self.in_flight.as_ref().is_some_and(|pull| {
+            let mut missing =
+                goal.iter().filter(|&(origin, end)| replica.vector.get_sequence(origin) < end);
+            pull.is_arriving(context)
+                && pull.up_to.as_ref().is_none_or(|up_to| {
+                    missing.all(|(origin, end)| end <= up_to.get_sequence(origin))
+                })
+        })
     }
 
     /// Pulls towards `goal`, which the replica lacks.
@@ -351,6 +386,7 @@ impl Puller {
             && self.lane == Lane::Bulk
             && is_remote(other)
             && is_remote(next)
+            && context.is_link_slow(other) == context.is_link_slow(next)
             && context.get_transfer_time(other) < context.get_transfer_time(next)
         {
             self.sources.reverse();
@@ -367,7 +403,8 @@ impl Puller {
             sources.retain(is_local);
         }
         sources.sort_by_key(|source| {
-            (peers.is_responsive(*source), is_local(source), source == node, source > node)
+            let is_fast = !context.is_link_slow(*source);
+            (peers.is_responsive(*source), is_local(source), is_fast, source == node, source > node)
         });
         sources
     }
@@ -446,11 +483,12 @@ impl Puller {
             lane: self.lane,
             hash_range,
             after: after.clone(),
-            up_to,
+            up_to: up_to.clone(),
             bytes_per_second: link_share.map(|rate| rate as u64),
+            byte_limit: context.compute_pull_size(source, link_share),
         };
         let reservation = link_share
-            .and_then(|_| context.reserve_link(source, context.now, request.compute_byte_limit()));
+            .and_then(|_| context.reserve_link(source, context.now, request.byte_limit as usize));
         let (start_time, question_time) = (context.now, Duration::ZERO);
         self.in_flight = Some(Pull {
             id,
@@ -458,7 +496,9 @@ impl Puller {
             start_time,
             question_time,
             deadline,
+            progress_deadline: Duration::ZERO,
             after,
+            up_to,
             has_bulk_commits,
             reservation,
         });

@@ -20,6 +20,9 @@ use crate::batch::Batch;
 use crate::log::LogEntry;
 use crate::worker::Job;
 
+/// On a slow link, a reply of this many bytes can take longer than the timeout of an urgent pull.
+const MIN_NOTICED_REPLY_SIZE: usize = 16 << 10;
+
 impl Protocol {
     pub(super) fn handle_event(&mut self, event: Event) {
         match event {
@@ -133,6 +136,7 @@ impl Protocol {
             self.returns.add_node(context, node);
             context.start_clock_exchange(node);
         }
+        down_nodes.iter().for_each(|&node| self.relay.windows.forget_forwards(node));
         self.clients.update_membership(context, &returned_nodes);
         if !returned_nodes.is_empty() {
             self.anti_entropy.reset_backoffs();
@@ -387,7 +391,8 @@ impl Protocol {
                 }
             }
             Message::TransferLost { id } => self.expire_transfer(sender, id),
-            Message::ForwardReply { id, sequences } => {
+            Message::ForwardReply { id, sequences, declined_origins } => {
+                self.relay.windows.handle_reply(context.now, sender, id, &declined_origins);
                 self.relay.handle_reply(sender, id, sequences)
             }
             Message::Demand { set, origin, after, is_repair }
@@ -436,6 +441,7 @@ impl Protocol {
             Message::ValueReply { id, reply } => {
                 self.scrubber.handle_values(context, (sender, id), reply)
             }
+            Message::PullNotice { id } => self.anti_entropy.extend_pull(context, id),
             Message::Pull(request) => {
                 context.run_job(request.lane, Job::ReadDeltas { requester: sender, request });
             }
@@ -479,6 +485,8 @@ impl Protocol {
                 gossiper.send_state(context, sender)
             }
             Message::FrontierQuestion(commit) => gossiper.add_question(sender, commit),
+            Message::NodeProgress(progress) => self.handle_node_progress(sender, &progress),
+            Message::RegionProgress(progress) => self.handle_region_progress(sender, progress),
             Message::ChainQuestion => self.answer_chain_question(sender),
             Message::ChainReply { pushed, gossip } => {
                 self.handle_chain_reply(sender, pushed, &gossip)
@@ -606,6 +614,14 @@ impl Protocol {
             JobResult::DeltasRead { requester, request, payload } => {
                 let PullRequest { id, partition, bytes_per_second, .. } = request;
                 let is_pulling = self.anti_entropy.is_pulling_remotely(context, partition);
+                let size = payload.as_ref().map_or(0, |payload| payload.get_size());
+                // A paced reply reports its own progress.
+                if size >= MIN_NOTICED_REPLY_SIZE
+                    && bytes_per_second.is_none()
+                    && context.topology.get_distance(context.node, requester) == 2
+                {
+                    context.send_control_message(requester, Message::PullNotice { id });
+                }
                 let reply = Message::PullReply {
                     id,
                     partition,
@@ -703,7 +719,9 @@ impl Protocol {
             {
                 anti_entropy.yield_to_backlog(context, set)
             }
-            ApplyReason::Demand { .. } | ApplyReason::Forward { .. } => {}
+            ApplyReason::Demand { .. }
+            | ApplyReason::Forward { .. }
+            | ApplyReason::Buffer { .. } => {}
         }
     }
 }

@@ -171,12 +171,19 @@ pub struct ApplyTicket {
 
 #[derive(Debug)]
 pub(crate) enum ApplyReason {
-    /// `ends` has the origin and the last sequence of each forwarded range.
+    /// `ends` has the origin and the last sequence of each forwarded range, and `queued_ends` the same
+    /// for those that follow no gap.
     Forward {
         sender: NodeId,
         id: u64,
         set: SetId,
         ends: Vec<(OriginId, u64)>,
+        queued_ends: Vec<(OriginId, u64)>,
+    },
+    /// Forwarded ranges whose gaps have closed.
+    Buffer {
+        set: SetId,
+        queued_ends: Vec<(OriginId, u64)>,
     },
     Pull {
         partition: PartitionId,

@@ -229,12 +229,12 @@ impl Frontier {
             .fold(false, |is_changed, (_, entry)| intersect_lagging(entry, &filter) | is_changed)
     }
 
-    /// Removes `node` from the entries that `held` covers, and returns whether there were any.
-    pub(crate) fn remove_lagging_node(&mut self, node: NodeId, held: &VersionVector) -> bool {
+    /// Removes `nodes` from the entries that `held` covers, and returns whether there were any.
+    pub(crate) fn remove_lagging_nodes(&mut self, nodes: &NodeSet, held: &VersionVector) -> bool {
         let mut is_changed = false;
         for (origin, entry) in self.iter_mut() {
-            if entry.lagging.contains(node) && held.get_sequence(origin) >= entry.sequence {
-                Arc::make_mut(&mut entry.lagging).remove(node);
+            if entry.lagging.overlaps(nodes) && held.get_sequence(origin) >= entry.sequence {
+                Arc::make_mut(&mut entry.lagging).subtract(nodes);
                 is_changed = true;
             }
         }

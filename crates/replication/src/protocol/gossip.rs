@@ -141,7 +141,9 @@ impl Gossiper {
     /// Removes this node from the entries that `held` covers.
     pub fn confirm_held_commits(&mut self, node: NodeId, held: &VersionVector) {
         if self.state.frontier.iter().any(|(_, entry)| entry.lagging.contains(node)) {
-            self.update_frontier(|frontier| frontier.remove_lagging_node(node, held));
+            self.update_frontier(|frontier| {
+                frontier.remove_lagging_nodes(&[node].into_iter().collect(), held)
+            });
         }
     }
 

@@ -5,12 +5,13 @@
 //! answers that it pushes. Pushing and publishing are idempotent, so several holders may do both.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
 use rumordb_types::{ClientId, CommitId, NodeId, OriginId};
 
 use super::chains::{MAX_DEPENDENCY_COUNT, PushedCommits};
-use super::context::Context;
+use super::context::{Context, compute_backoff};
 use super::deferrals::HeldCommits;
 use super::frontier::{Entry, Frontier};
 use super::held_ranges::{DeferredRun, HeldRanges};
@@ -20,6 +21,9 @@ use crate::worker::{BuiltDeltas, DeltaRequest, Destination};
 
 const ORIGIN_QUESTION_TIMEOUT: Duration = Duration::from_millis(500);
 const FRONTIER_QUESTION_INTERVAL: Duration = Duration::from_secs(1);
+/// The time that a slow link takes for each byte of a reply to a demand.
+const REPLY_BYTE_DURATION: Duration = Duration::from_micros(10);
+const MIN_REPLY_DURATION: Duration = Duration::from_millis(100);
 
 pub(super) struct Holder {
     origin: OriginId,
@@ -32,6 +36,8 @@ pub(super) struct Holder {
     takeover_time: Option<Duration>,
     /// The sequence that each replica has demanded commits after.
     demands: BTreeMap<(SetId, NodeId, Lane), u64>,
+    /// The last reply to each replica in another region.
+    demand_replies: BTreeMap<(SetId, NodeId), DemandReply>,
     is_building: bool,
     /// Whether the commits come from a disk that has returned since the seal of the origin, if any.
     /// Other void commits may have been listed as conflicts for long, and been repeated by users.
@@ -45,6 +51,14 @@ pub(super) struct Holder {
     awaited_publication: Option<(u64, Duration, u64)>,
 }
 
+/// A reply that may still be on its way. Its replica repeats the demand meanwhile.
+struct DemandReply {
+    to: u64,
+    repetition_count: u32,
+    /// Its commits are not sent again before this time.
+    repetition_time: Duration,
+}
+
 impl Holder {
     /// `is_open` says that this boot writes `origin`, so that no replica has any of it yet.
     pub fn new(context: &Context, origin: OriginId, held: HeldRanges, is_open: bool) -> Self {
@@ -56,6 +70,7 @@ impl Holder {
             question_time: context.now + compute_stall_timeout(context),
             takeover_time: None,
             demands: BTreeMap::new(),
+            demand_replies: BTreeMap::new(),
             is_building: false,
             can_raise_seal: false,
             unreadable_sequence: 0,
@@ -100,7 +115,9 @@ impl Holder {
             true => pusher.get_position(set) <= after,
             false => pusher.expedite_backlog(context, set, after),
         });
-        if self.held.find_contiguous_end(after) > after && !is_pushing {
+        let is_sent = (self.demand_replies.get(&(set, requester)))
+            .is_some_and(|reply| after < reply.to && context.now < reply.repetition_time);
+        if self.held.find_contiguous_end(after) > after && !is_pushing && !is_sent {
             let lane = if is_repair { Lane::Bulk } else { Lane::Live };
             self.demands.insert((set, requester, lane), after);
         }
@@ -164,7 +181,8 @@ impl Holder {
                 self.unreadable_sequence = self.unreadable_sequence.max(after.saturating_add(1));
             }
             match (requester, built, &mut self.pusher) {
-                (Some((node, lane)), Some(BuiltDeltas { payload, .. }), _) => {
+                (Some((node, lane)), Some(BuiltDeltas { payload, to, .. }), _) => {
+                    self.record_demand_reply(context, (set, node), after..to, payload.get_size());
                     let class = lane.get_pull_class();
                     context.send_message(
                         node,
@@ -175,6 +193,24 @@ impl Holder {
                 (None, built, Some(pusher)) => pusher.handle_built_deltas(context, set, built),
                 _ => {}
             }
+        }
+    }
+
+    /// Delays the next reply with the same `sequences`, by their `size` and by the repetitions so far.
+    fn record_demand_reply(
+        &mut self,
+        context: &Context,
+        key: (SetId, NodeId),
+        sequences: Range<u64>,
+        size: usize,
+    ) {
+        if context.topology.get_distance(context.node, key.1) == 2 {
+            let previous = self.demand_replies.get(&key).filter(|reply| sequences.start < reply.to);
+            let repetition_count = previous.map_or(0, |reply| reply.repetition_count + 1);
+            let duration = MIN_REPLY_DURATION + REPLY_BYTE_DURATION * size.min(1 << 20) as u32;
+            let repetition_time = context.now + compute_backoff(duration, repetition_count);
+            self.demand_replies
+                .insert(key, DemandReply { to: sequences.end, repetition_count, repetition_time });
         }
     }
 

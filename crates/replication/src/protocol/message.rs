@@ -18,6 +18,7 @@ use super::deferrals::HeldCommits;
 use super::frontier::Frontier;
 use super::layout_change::{Handover, LayoutProgress};
 use super::log_import::{ImportProgress, LogRange};
+use super::progress::{NodeProgress, RegionProgress};
 use super::replica_import::{OfferedReplica, StoredCut};
 use super::retirement::CompactGossip;
 use super::sealing::Inventory;
@@ -50,8 +51,9 @@ pub enum Message {
     PushReplies(Vec<PushReply>),
     /// The pushes that a replica has received since its previous forward.
     Forward { id: u64, set: SetId, lane: Lane, ranges: Vec<PushedRange> },
-    /// The sender's durable sequence of the origin of each forwarded range.
-    ForwardReply { id: u64, sequences: Vec<u64> },
+    /// The sender's durable sequence of the origin of each forwarded range. It asks for no further
+    /// deltas of `declined_origins`.
+    ForwardReply { id: u64, sequences: Vec<u64>, declined_origins: Vec<OriginId> },
     /// Asks the holder of a log for the commits after `after`. With `is_repair` no query waits for
     /// them, and the other replicas could not supply them.
     Demand { set: SetId, origin: OriginId, after: u64, is_repair: bool },
@@ -199,6 +201,13 @@ pub enum Message {
     RemoteMirror { batch: Arc<Batch>, confirmed_sequence: u64 },
     /// The batch that ends at `end` is durable, and the same now holds up to `confirmed_sequence`.
     RemoteMirrorReply { end: CommitId, confirmed_sequence: u64 },
+
+    /// A large reply to the pull `id` is on its way.
+    PullNotice { id: u64 },
+    /// What the sender, which has a backlog, holds.
+    NodeProgress(NodeProgress),
+    /// What the nodes with a backlog in the sender's region hold.
+    RegionProgress(RegionProgress),
 }
 
 impl Message {
@@ -277,10 +286,11 @@ pub struct PushReply {
     pub(crate) sequences: Vec<(NodeId, u64)>,
 }
 
-/// Commits of `origin` up to sequence `to`. Without a payload it only asks for the sequences.
+/// The commits of `origin` in `(from, to]`. Without a payload it only asks for the sequences.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PushedRange {
     pub(crate) origin: OriginId,
+    pub(crate) from: u64,
     pub(crate) to: u64,
     pub(crate) payload: Option<CompressedDeltas>,
 }
@@ -297,14 +307,8 @@ pub struct PullRequest {
     pub(crate) up_to: Option<VersionVector>,
     /// For a pull that no query waits for, the sender's share of the link between the two regions.
     pub(crate) bytes_per_second: Option<u64>,
-}
-
-impl PullRequest {
-    /// Returns the stored bytes at which the reply ends. Live deltas wait while the receiver applies
-    /// them, and a slow link carries them within about a second.
-    pub(crate) fn compute_byte_limit(&self) -> usize {
-        self.bytes_per_second.unwrap_or(u64::MAX).clamp(256 << 10, 2 << 20) as usize
-    }
+    /// The stored bytes at which the reply ends.
+    pub(crate) byte_limit: u32,
 }
 
 /// The state that spreads by gossip.

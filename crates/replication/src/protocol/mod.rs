@@ -14,6 +14,8 @@
 //!    `deferrals` publishes it instead if its client's earlier writes were unknown.
 //!    `partial_frontiers` makes it visible if unreadable commits were published before it.
 //! 4. `anti_entropy` and `cut_waiters` fetch it for the replicas that it has not reached.
+//!    Meanwhile `forward_buffer` and `forward_windows` keep later commits from being sent twice, and
+//!    `progress` tells all nodes how far those replicas are.
 //! 5. `release` lets the log drop it. If the log is lost before that, `sealing` ends its origin.
 //! 6. `scrub` replaces a replica whose files are damaged.
 //! 7. `retirement` and `bases` remove its origin from messages, once that is closed.
@@ -40,6 +42,8 @@ mod disk_check;
 mod dispatch;
 mod event;
 mod followers;
+mod forward_buffer;
+mod forward_windows;
 mod frontier;
 mod gossip;
 mod held_ranges;
@@ -55,6 +59,7 @@ mod node_set;
 mod origins;
 mod partial_frontiers;
 mod peers;
+mod progress;
 mod proxies;
 mod push_rounds;
 mod push_routes;
@@ -112,6 +117,7 @@ use self::log_import::{LogExporter, LogOffers};
 use self::message::Gossip;
 pub use self::message::{Message, PullRequest};
 use self::partial_frontiers::PartialFrontiers;
+use self::progress::ProgressReporter;
 use self::push_routes::Router;
 pub use self::recovery::RecoveredState;
 use self::recovery::{Progress, Recovery};
@@ -154,6 +160,7 @@ pub struct Protocol {
     compared_version: u64,
     checkpointer: Checkpointer,
     partial_frontiers: PartialFrontiers,
+    progress_reporter: ProgressReporter,
     recovery: Recovery,
     disk_check: DiskCheck,
     log_exporter: LogExporter,
@@ -236,6 +243,7 @@ impl Protocol {
             is_view_stale: true,
             checkpointer,
             partial_frontiers: recovered.partial_frontiers,
+            progress_reporter: ProgressReporter::default(),
             recovery,
             disk_check: DiskCheck::new(&context, last_timestamp, &recovered.checkpoint),
             log_exporter: LogExporter::default(),
@@ -417,6 +425,7 @@ impl Protocol {
             replicas.expect_vector(&gossiper.get_frontier().build_vector());
             replicas.apply_seals(&gossiper.get_frontier().build_seals());
         }
+        replicas.advance_buffer(context);
         let urgent_vectors =
             self.cut_waiters.advance_waiters(context, replicas, gossiper.get_frontier());
         self.anti_entropy.advance_pulls(context, replicas, urgent_vectors);
@@ -434,6 +443,7 @@ impl Protocol {
         self.log_exporter.advance_export(&mut self.context, &self.holders);
         self.advance_replica_export();
         self.advance_partial_frontiers();
+        self.advance_progress_reports();
         if self.checkpointer.release.advance_delays(&mut self.context) {
             self.release_held_commits();
         }

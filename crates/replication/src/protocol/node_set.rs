@@ -39,6 +39,17 @@ impl NodeSet {
         self.0.iter_mut().zip(&other.0).for_each(|(word, other)| *word |= other);
     }
 
+    /// Returns whether `other` has any of these nodes.
+    pub fn overlaps(&self, other: &Self) -> bool {
+        self.0.iter().zip(&other.0).any(|(word, other)| word & other != 0)
+    }
+
+    /// Removes the nodes of `other`.
+    pub fn subtract(&mut self, other: &Self) {
+        self.0.iter_mut().zip(&other.0).for_each(|(word, other)| *word &= !other);
+        self.trim_words();
+    }
+
     /// Keeps the nodes that `other` has too, and returns whether that removed any.
     pub fn intersect(&mut self, other: &Self) -> bool {
         let mut is_changed = false;

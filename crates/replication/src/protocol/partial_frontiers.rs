@@ -27,6 +27,7 @@ use crate::batch::Batch;
 /// The readable frontier is overdue this long after a newer one was retained.
 const EXTENSION_DELAY_MICROSECONDS: u64 = 2_000_000;
 const MIN_ROUND_INTERVAL: Duration = Duration::from_millis(250);
+const REFUSED_FRONTIER_RETENTION_TIME: Duration = Duration::from_secs(10);
 const RECEIVER_COUNT: usize = 2;
 /// The further requirements of an origin are joined with its last one.
 const MAX_REQUIREMENT_COUNT: usize = 32;
@@ -43,6 +44,9 @@ pub(super) struct PartialFrontiers {
     /// The readable frontiers of other nodes, until the newest retained one includes them. Each comes
     /// with its sender's `undeferred_commits`.
     received: BTreeMap<NodeId, (Arc<Frontier>, VersionVector)>,
+    /// For each region, one such frontier that was not yet readable, and when it expires. A node that
+    /// slightly trails the sender could otherwise read none of its frontiers.
+    refused: BTreeMap<Option<u16>, (Arc<Frontier>, VersionVector, Duration)>,
     /// Commits of any node, of which none outside `round_cut` is deferred.
     undeferred_commits: VersionVector,
     /// The readable frontier of the last round.
@@ -127,7 +131,17 @@ impl PartialFrontiers {
         let is_included = |_: &_, (other, _): &mut (Arc<Frontier>, _)| {
             choice.newest.frontier.includes_frontier(other)
         };
-        for (_, (frontier, undeferred)) in self.received.extract_if(.., is_included) {
+        let expiry_time = context.now + REFUSED_FRONTIER_RETENTION_TIME;
+        let received =
+            self.received.extract_if(.., is_included).map(|(sender, (frontier, undeferred))| {
+                (context.topology.get_region(sender), (frontier, undeferred, expiry_time))
+            });
+        let refused = std::mem::take(&mut self.refused).into_iter().filter(
+            |(_, (frontier, _, expiry_time))| {
+                context.now < *expiry_time && choice.newest.frontier.includes_frontier(frontier)
+            },
+        );
+        for (region, (frontier, undeferred, expiry_time)) in refused.chain(received) {
             is_extended |= retained.extend_readable_frontier(context, &frontier);
             if retained
                 .get_choice()
@@ -137,6 +151,8 @@ impl PartialFrontiers {
                 .covers(&frontier.build_vector())
             {
                 self.undeferred_commits.join(&undeferred);
+            } else {
+                self.refused.entry(region).or_insert((frontier, undeferred, expiry_time));
             }
         }
         is_extended
@@ -206,6 +222,7 @@ impl Protocol {
             });
         if !is_overdue {
             state.received.clear();
+            state.refused.clear();
         }
         let newest = &choice.newest.frontier;
         let mut is_extended = state.merge_received_frontiers(context, retained);

@@ -434,6 +434,7 @@ impl Stream {
         };
         let range = PushedRange {
             origin,
+            from: push.to.and(self.position).unwrap_or(0),
             to: push.to.unwrap_or(0),
             payload: built.map(|built| built.payload),
         };

@@ -4,6 +4,9 @@
 //! the link for its size limit, so that the partitions of a node take turns. The budget of a link is
 //! shared equally, without coordination, among the nodes of this region that are catching up, which
 //! gossip tells. So a single replaced node gets the whole link.
+//!
+//! A link can be much slower than configured. So the size of a pull follows the measured speed of the
+//! previous ones, and no pull occupies its partition for more than a few seconds.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -19,6 +22,14 @@ const BACKLOG_RATE_DIVISOR: f64 = 2.0;
 /// The part of a link that reconciliation may use. The rest is for queries and live writes.
 const LINK_FRACTION: f64 = 0.75;
 
+/// The bounds of the stored bytes of a pull. Live deltas wait while the receiver applies them.
+const MIN_PULL_SIZE: f64 = (64 << 10) as f64;
+const INITIAL_PULL_SIZE: f64 = (256 << 10) as f64;
+const MAX_PULL_SIZE: f64 = (2 << 20) as f64;
+const TARGET_PULL_DURATION: Duration = Duration::from_secs(2);
+/// A link counts as slow for this long after a pull that has taken half of [`TARGET_PULL_DURATION`].
+const SLOW_LINK_RETENTION_TIME: Duration = Duration::from_secs(10);
+
 pub(super) struct RateLimiter {
     /// Bytes per second.
     node_rate: f64,
@@ -26,6 +37,14 @@ pub(super) struct RateLimiter {
     node_ready_time: Duration,
     /// By the index of the other region.
     link_ready_times: BTreeMap<Option<u16>, Duration>,
+    link_speeds: BTreeMap<Option<u16>, LinkSpeed>,
+}
+
+/// What the pulls from one other region have shown.
+struct LinkSpeed {
+    pull_size: f64,
+    /// The link counts as slow before this time.
+    slow_end_time: Duration,
 }
 
 /// The time for which a pull without a reply occupies the link to a region.
@@ -41,6 +60,7 @@ impl RateLimiter {
             link_rate: options.region_link_bytes_per_second.max(1) as f64 * LINK_FRACTION,
             node_ready_time: Duration::ZERO,
             link_ready_times: BTreeMap::new(),
+            link_speeds: BTreeMap::new(),
         }
     }
 }
@@ -57,6 +77,39 @@ impl Context {
     pub fn compute_link_share(&self, peer: NodeId) -> Option<f64> {
         let is_remote = self.topology.get_distance(self.node, peer) == 2;
         is_remote.then(|| self.rate_limiter.link_rate / self.count_link_users().max(1) as f64)
+    }
+
+    /// Returns the byte limit of a pull from `peer`. `link_share`, in bytes per second, carries it in a second.
+    pub fn compute_pull_size(&self, peer: NodeId, link_share: Option<f64>) -> u32 {
+        let speed = self.rate_limiter.link_speeds.get(&self.topology.get_region(peer));
+        let is_remote = self.topology.get_distance(self.node, peer) == 2;
+        let default_size = if is_remote { INITIAL_PULL_SIZE } else { MAX_PULL_SIZE };
+        let size = speed.map_or(default_size, |speed| speed.pull_size);
+        size.min(link_share.unwrap_or(MAX_PULL_SIZE).max(INITIAL_PULL_SIZE)) as u32
+    }
+
+    /// Records that a reply of `size` bytes from `peer` has arrived `duration` after its pull.
+    pub fn record_pull_duration(&mut self, peer: NodeId, size: usize, duration: Duration) {
+        if self.topology.get_distance(self.node, peer) < 2 {
+            return;
+        }
+        let speed = (self.rate_limiter.link_speeds.entry(self.topology.get_region(peer)))
+            .or_insert(LinkSpeed { pull_size: INITIAL_PULL_SIZE, slow_end_time: Duration::ZERO });
+        let is_slow = 2 * duration > TARGET_PULL_DURATION;
+        let factor = TARGET_PULL_DURATION.div_duration_f64(duration).min(4.0);
+        // A small reply shows only a lower bound of the speed, unless it was slow.
+        let lower_bound = if is_slow { speed.pull_size / 2.0 } else { speed.pull_size };
+        speed.pull_size =
+            (size as f64 * factor).max(lower_bound).clamp(MIN_PULL_SIZE, MAX_PULL_SIZE);
+        if is_slow {
+            speed.slow_end_time = self.now + SLOW_LINK_RETENTION_TIME;
+        }
+    }
+
+    /// Returns whether a recent pull from the region of `peer` was slow.
+    pub fn is_link_slow(&self, peer: NodeId) -> bool {
+        let speed = self.rate_limiter.link_speeds.get(&self.topology.get_region(peer));
+        speed.is_some_and(|speed| self.now < speed.slow_end_time)
     }
 
     /// Charges `size` bytes that started to travel to or from `peer` at `start_time`.

@@ -2,7 +2,8 @@
 //!
 //! The pushes of all origins that arrive within a third of the push interval share one forward to
 //! each replica, this one included, and so one fsync there. The reply waits for every responsive
-//! replica that may have received it, or for the forward timeout and at least one replica.
+//! replica that may have received it, or for the forward timeout and at least one replica. It does not
+//! wait for a replica that was sent no deltas (`forward_windows`).
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -11,6 +12,7 @@ use rumordb_network::TrafficClass;
 use rumordb_types::{NodeId, OriginId};
 
 use super::context::Context;
+use super::forward_windows::ForwardWindows;
 use super::message::{Push, PushReply, PushedRange};
 use super::{Lane, Message, SetId};
 
@@ -23,6 +25,7 @@ const EXPIRY_FACTOR: u32 = 10;
 pub(super) struct Relay {
     queues: BTreeMap<(SetId, Lane), Queue>,
     forwards: BTreeMap<u64, Forward>,
+    pub windows: ForwardWindows,
 }
 
 #[derive(Default)]
@@ -40,7 +43,7 @@ struct Forward {
     pushes: Vec<PushSource>,
     /// The sequences that each replica reported, in the order of `pushes`.
     replies: BTreeMap<NodeId, Vec<u64>>,
-    /// The replicas that are known not to have received the forward.
+    /// The replicas that are known not to have received the deltas.
     unreached_nodes: BTreeSet<NodeId>,
     start_time: Duration,
     question_times: BTreeMap<NodeId, Duration>,
@@ -65,6 +68,7 @@ impl Relay {
 
     /// Stops waiting for the reply of `node` to the forward `id`.
     pub fn record_loss(&mut self, node: NodeId, id: u64) {
+        self.windows.record_loss(node, id);
         self.forwards.entry(id).and_modify(|forward| _ = forward.unreached_nodes.insert(node));
     }
 
@@ -72,7 +76,8 @@ impl Relay {
         for (&(set, lane), queue) in &mut self.queues {
             if !queue.pushes.is_empty() && context.is_due(queue.next_forward_time) {
                 let id = context.generate_id();
-                self.forwards.insert(id, queue.send_forward(context, id, set, lane));
+                self.forwards
+                    .insert(id, queue.send_forward(context, &mut self.windows, id, (set, lane)));
             }
         }
         self.forwards.retain(|&id, forward| !forward.finish_if_due(context, id));
@@ -80,7 +85,13 @@ impl Relay {
 }
 
 impl Queue {
-    fn send_forward(&mut self, context: &mut Context, id: u64, set: SetId, lane: Lane) -> Forward {
+    fn send_forward(
+        &mut self,
+        context: &mut Context,
+        windows: &mut ForwardWindows,
+        id: u64,
+        (set, lane): (SetId, Lane),
+    ) -> Forward {
         if lane == Lane::Live {
             self.next_forward_time =
                 context.now + MAX_FORWARD_INTERVAL.min(context.topology.push_interval / 3);
@@ -91,7 +102,11 @@ impl Queue {
             if context.peers.is_down(node) {
                 unreached_nodes.insert(node);
             } else {
-                let message = Message::Forward { id, set, lane, ranges: ranges.clone() };
+                let mut ranges = ranges.clone();
+                if windows.withhold_deltas(context, (node, id), (set, lane), &mut ranges) {
+                    unreached_nodes.insert(node);
+                }
+                let message = Message::Forward { id, set, lane, ranges };
                 context.send_message(node, lane.select_class(TrafficClass::Delta), message);
             }
         }

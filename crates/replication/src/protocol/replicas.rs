@@ -3,12 +3,15 @@
 
 use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
+use itertools::Itertools;
 use rumordb_network::TrafficClass;
-use rumordb_types::{NodeId, OriginId, Partition, PartitionId, Seals, VersionVector};
+use rumordb_types::{CommitId, NodeId, OriginId, Partition, PartitionId, Seals, VersionVector};
 
 use super::context::Context;
 use super::event::{ApplyReason, ApplyTicket};
+use super::forward_buffer::ForwardBuffer;
 use super::frontier::Frontier;
 use super::message::PushedRange;
 use super::{Lane, Message, SetId};
@@ -27,6 +30,9 @@ pub(super) struct Replicas {
     common_vector: VersionVector,
     queued_sizes: [u64; 2],
     reset_count: u32,
+    buffer: ForwardBuffer,
+    /// When a timeout of `buffer` changes the goals of the pulls, or zero after any other change.
+    goal_update_time: Option<Duration>,
 }
 
 #[derive(Default)]
@@ -36,6 +42,8 @@ pub(super) struct Replica {
     pub expected: VersionVector,
     /// Whether `vector` lacks any of `expected`.
     pub is_behind: bool,
+    /// The part of `expected` that no forward brings, if `vector` lacks any of it.
+    pub pull_goal: Option<VersionVector>,
 }
 
 impl Replicas {
@@ -49,6 +57,7 @@ impl Replicas {
     pub fn adopt_topology(&mut self, context: &Context, stored: &[(Partition, VersionVector)]) {
         let is_assigned = |id| context.topology.is_member(context.find_set(id), context.node);
         self.replicas.retain(|&id, _| is_assigned(id));
+        self.buffer.discard_ranges(|set, _, _| !context.topology.is_member(set, context.node));
         for (partition, vector) in stored.iter().filter(|(partition, _)| is_assigned(partition.id))
         {
             let replica = Replica { vector: vector.clone(), ..Replica::default() };
@@ -107,14 +116,13 @@ impl Replicas {
 
     /// Returns the sequence of `origin` that all local partitions of `set` hold.
     pub fn get_set_sequence(&self, context: &Context, set: SetId, origin: OriginId) -> u64 {
-        let partitions = context.topology.get_set(set).partitions.iter();
-        let replicas = partitions.filter_map(|partition| self.replicas.get(partition));
-        replicas.map(|replica| replica.vector.get_sequence(origin)).min().unwrap_or(0)
+        list_set_sequences(&self.replicas, context, set, origin).min().unwrap_or(0)
     }
 
     /// Records that `vector` has reached other replicas of every partition.
     pub fn expect_vector(&mut self, vector: &VersionVector) {
         self.replicas.values_mut().for_each(|replica| replica.expect_vector(vector));
+        self.goal_update_time = Some(Duration::ZERO);
     }
 
     /// Records that the replica of `partition` was replaced by an empty one.
@@ -126,6 +134,9 @@ impl Replicas {
 
     /// Stops expecting the commits that are void.
     pub fn apply_seals(&mut self, seals: &Seals) {
+        self.buffer
+            .discard_ranges(|_, origin, sequence| seals.is_void(CommitId { origin, sequence }));
+        self.goal_update_time = Some(Duration::ZERO);
         for replica in self.replicas.values_mut() {
             if seals.remove_void_commits(&mut replica.expected).is_some() {
                 replica.is_behind = !replica.vector.covers(&replica.expected);
@@ -141,14 +152,51 @@ impl Replicas {
         (set, lane): (SetId, Lane),
         ranges: Vec<PushedRange>,
     ) {
+        self.release_buffered_deltas(context);
+        let is_remote = context.topology.get_distance(context.node, sender) == 2;
         let ends = ranges.iter().map(|range| (range.origin, range.to)).collect();
-        let payloads = ranges.into_iter().filter_map(|range| range.payload).collect();
-        self.queue_deltas(
-            context,
-            (set, lane),
-            payloads,
-            ApplyReason::Forward { sender, id, set, ends },
-        );
+        let (mut payloads, mut queued_ends) = (Vec::new(), Vec::new());
+        for range in ranges {
+            let sequences = list_set_sequences(&self.replicas, context, set, range.origin);
+            let (lowest, highest) = sequences.minmax().into_option().unwrap_or_default();
+            let is_contiguous =
+                self.buffer.add_range(context, (set, lane), &range, lowest, is_remote);
+            if let Some(payload) = range.payload.filter(|_| is_contiguous || range.from <= highest)
+            {
+                payloads.push(payload);
+                queued_ends.extend(is_contiguous.then_some((range.origin, range.to)));
+            }
+        }
+        let reason = ApplyReason::Forward { sender, id, set, ends, queued_ends };
+        self.queue_deltas(context, (set, lane), payloads, reason);
+        self.goal_update_time = Some(Duration::ZERO);
+    }
+
+    /// Applies the buffered deltas whose gaps have closed, and updates what each replica must pull.
+    pub fn advance_buffer(&mut self, context: &mut Context) {
+        if !self.goal_update_time.is_some_and(|time| context.is_due(time)) {
+            return;
+        }
+        self.release_buffered_deltas(context);
+        let wake_time = context.wake_time.take();
+        for (&partition, replica) in &mut self.replicas {
+            let (set, vectors) =
+                (context.find_set(partition), (&replica.vector, &replica.expected));
+            let goal = replica.is_behind.then(|| self.buffer.limit_pull(context, set, vectors));
+            replica.pull_goal = goal.filter(|goal| !replica.vector.covers(goal));
+        }
+        self.goal_update_time = std::mem::replace(&mut context.wake_time, wake_time);
+        self.goal_update_time.into_iter().for_each(|time| _ = context.is_due(time));
+    }
+
+    fn release_buffered_deltas(&mut self, context: &mut Context) {
+        let get_held = |set, origin| {
+            list_set_sequences(&self.replicas, context, set, origin).min().unwrap_or(0)
+        };
+        for ((set, lane), deltas) in self.buffer.release_ranges(context.now, get_held) {
+            let reason = ApplyReason::Buffer { set, queued_ends: deltas.ends };
+            self.queue_deltas(context, (set, lane), deltas.payloads, reason);
+        }
     }
 
     /// Queues `payloads` for storage. A full queue drops them, and anti-entropy fetches them later.
@@ -164,6 +212,11 @@ impl Replicas {
             let size = payloads.iter().map(|payload| payload.get_size() as u64).sum();
             let size = MIN_QUEUED_SIZE.max(size);
             *queued_size += size;
+            if let ApplyReason::Forward { queued_ends, .. }
+            | ApplyReason::Buffer { queued_ends, .. } = &reason
+            {
+                self.buffer.start_application(set, queued_ends);
+            }
             context.run_job(
                 lane,
                 Job::ApplyDeltas {
@@ -188,10 +241,24 @@ impl Replicas {
         if ticket.reset_count == self.reset_count {
             self.update_vectors(vectors);
         }
-        let ApplyReason::Forward { sender, id, set, ends } = &ticket.reason else { return };
+        if let ApplyReason::Forward { set, queued_ends, .. }
+        | ApplyReason::Buffer { set, queued_ends } = &ticket.reason
+        {
+            for &(origin, to) in queued_ends {
+                let held = self.get_set_sequence(context, *set, origin);
+                self.buffer.finish_application((*set, origin), to, held);
+            }
+        }
+        self.goal_update_time = Some(Duration::ZERO);
+        let ApplyReason::Forward { sender, id, set, ends, .. } = &ticket.reason else { return };
+        let origins = ends.iter().map(|&(origin, _)| origin);
+        let declined_origins = origins
+            .filter(|&origin| self.buffer.is_declined((*set, origin), context.now))
+            .collect();
         let sequences =
             ends.iter().map(|&(origin, _)| self.get_set_sequence(context, *set, origin));
-        let message = Message::ForwardReply { id: *id, sequences: sequences.collect() };
+        let message =
+            Message::ForwardReply { id: *id, sequences: sequences.collect(), declined_origins };
         context.send_message(*sender, TrafficClass::Delta, message);
         let ends: VersionVector = ends.iter().copied().collect();
         for partition in &context.topology.get_set(*set).partitions {
@@ -206,10 +273,23 @@ impl Replicas {
                 replica.is_behind = !replica.vector.covers(&replica.expected);
             });
         }
+        self.goal_update_time = Some(Duration::ZERO);
         let mut vectors = self.written_partitions.iter().map(|id| &self.replicas[id].vector);
         self.common_vector = vectors.next().cloned().unwrap_or_default();
         vectors.for_each(|vector| self.common_vector.meet(vector));
     }
+}
+
+/// Iterates over the sequence of `origin` in each local partition of `set`.
+fn list_set_sequences(
+    replicas: &BTreeMap<PartitionId, Replica>,
+    context: &Context,
+    set: SetId,
+    origin: OriginId,
+) -> impl Iterator<Item = u64> {
+    let partitions = context.topology.get_set(set).partitions.iter();
+    partitions
+        .filter_map(move |partition| Some(replicas.get(partition)?.vector.get_sequence(origin)))
 }
 
 impl Replica {

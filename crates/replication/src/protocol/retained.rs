@@ -21,10 +21,13 @@ use rumordb_types::{CommitId, NodeId, OriginId, VersionVector};
 use super::context::Context;
 use super::frontier::{Entry, Frontier};
 use super::node_set::NodeSet;
+use super::progress::RegionProgress;
 
 const MAX_RETAINED_COUNT: usize = 12;
 /// From this index on, an extension replaces the readable frontier, so that it evicts no later one.
 const MAX_EXTENSION_INDEX: usize = 3;
+/// This many of the newest frontiers are never evicted.
+const RECENT_COUNT: usize = 3;
 
 pub(super) struct RetainedFrontiers {
     /// Oldest first. It is never empty.
@@ -32,6 +35,8 @@ pub(super) struct RetainedFrontiers {
     readable_index: usize,
     /// For each node that lags in the stable frontier, the last earlier one in which it did not.
     earlier: BTreeMap<NodeId, Snapshot>,
+    /// The last report from each region, by its index.
+    progress: BTreeMap<Option<u16>, RegionProgress>,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -50,6 +55,15 @@ impl Snapshot {
         self.frontier.adopt_seals(newest);
         Arc::make_mut(&mut self.frontier).refine_lagging(newest);
         self.lagging = self.frontier.collect_lagging_nodes();
+    }
+
+    fn apply_progress(&mut self, context: &Context, progress: &RegionProgress) {
+        if progress.versions == context.topology.versions && self.lagging.overlaps(&progress.nodes)
+        {
+            Arc::make_mut(&mut self.frontier)
+                .remove_lagging_nodes(&progress.nodes, &progress.commits);
+            self.lagging = self.frontier.collect_lagging_nodes();
+        }
     }
 }
 
@@ -89,8 +103,12 @@ impl Choice {
 impl RetainedFrontiers {
     /// Returns `frontiers`, oldest first, with the first as the stable one.
     pub fn new(frontiers: &[Arc<Frontier>], unix_microseconds: u64) -> Self {
-        let mut retained =
-            Self { snapshots: Vec::new(), readable_index: 0, earlier: BTreeMap::new() };
+        let mut retained = Self {
+            snapshots: Vec::new(),
+            readable_index: 0,
+            earlier: BTreeMap::new(),
+            progress: BTreeMap::new(),
+        };
         frontiers
             .iter()
             .for_each(|frontier| retained.add_frontier(frontier.clone(), unix_microseconds));
@@ -120,12 +138,28 @@ impl RetainedFrontiers {
         self.snapshots.push(Snapshot { frontier, lagging, superseded_time: None });
     }
 
-    /// Removes one snapshot if no further one fits.
+    /// Records the `progress` that `sender` reports for its region. [`Self::choose_frontiers`] must follow.
+    pub fn record_progress(&mut self, context: &Context, sender: NodeId, progress: RegionProgress) {
+        let superseded = self.snapshots.iter_mut().rev().skip(1);
+        superseded.for_each(|snapshot| snapshot.apply_progress(context, &progress));
+        self.progress.insert(context.topology.get_region(sender), progress);
+    }
+
+    /// Removes one snapshot if no further one fits. The successors of the stable and of the readable
+    /// frontier stay, and the others are spread evenly in time, so both follow a lagging replica closely.
     fn evict_snapshot(&mut self) {
-        if self.snapshots.len() == MAX_RETAINED_COUNT {
-            // The oldest become readable first, and the newest replace them then.
-            let index = MAX_RETAINED_COUNT / 2;
-            self.snapshots.remove(index + usize::from(index == self.readable_index));
+        if self.snapshots.len() < MAX_RETAINED_COUNT {
+            return;
+        }
+        let candidates = match self.readable_index > MAX_EXTENSION_INDEX {
+            true => 2..self.readable_index,
+            false => self.readable_index + 2..MAX_RETAINED_COUNT - RECENT_COUNT,
+        };
+        let get_time = |index: usize| self.snapshots[index].superseded_time.unwrap_or(u64::MAX);
+        let measure_gap = |&index: &usize| get_time(index + 1).abs_diff(get_time(index - 1));
+        if let Some(index) = candidates.min_by_key(measure_gap) {
+            self.snapshots.remove(index);
+            self.readable_index -= usize::from(index < self.readable_index);
         }
     }
 
@@ -160,15 +194,17 @@ impl RetainedFrontiers {
             return false;
         };
         let mut extended = readable.clone();
-        extended.merge_frontier(addition, &newest.frontier);
+        let merge_addition = |snapshot: &mut Snapshot| {
+            snapshot.merge_frontier(addition, &newest.frontier);
+            self.progress.values().for_each(|progress| snapshot.apply_progress(context, progress));
+        };
+        merge_addition(&mut extended);
         if !can_read_without(context, &extended.lagging)
             || extended.frontier.build_vector() == readable.frontier.build_vector()
         {
             return false;
         }
-        later_snapshots
-            .iter_mut()
-            .for_each(|later| later.merge_frontier(addition, &newest.frontier));
+        later_snapshots.iter_mut().for_each(merge_addition);
         if self.readable_index < MAX_EXTENSION_INDEX {
             self.evict_snapshot();
             self.readable_index += 1;
@@ -184,6 +220,7 @@ impl RetainedFrontiers {
         self.snapshots.drain(..self.snapshots.len() - 1);
         self.readable_index = 0;
         self.earlier.clear();
+        self.progress.clear();
     }
 
     /// Advances the stable frontier and finds the newest readable one.

@@ -432,7 +432,7 @@ impl Workers {
             (*partition, hash_range),
             after,
             &up_to,
-            request.compute_byte_limit(),
+            request.byte_limit as usize,
         )?;
         Ok(delta.map(CompressedDeltas::from))
     }

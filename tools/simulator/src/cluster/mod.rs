@@ -3,6 +3,7 @@
 mod clocks;
 mod layout;
 mod lifecycle;
+mod limited_link;
 mod membership;
 mod network;
 
@@ -24,6 +25,8 @@ use rumordb_types::{Layout, NodeId, OriginId, Seals, SqlResult, VersionVector};
 
 use self::clocks::ClockHistory;
 pub use self::layout::list_names;
+use self::limited_link::LimitedLink;
+pub use self::limited_link::LinkLimit;
 pub use self::membership::FailureDetector;
 pub use self::network::{ConnectionState, NetworkFaults, Traffic};
 use crate::node::{Node, Options, Process};
@@ -70,6 +73,7 @@ pub struct Cluster {
     origin_boot_counts: BTreeMap<OriginId, u32>,
     /// When the link from one region to another has sent all that is queued.
     link_idle_times: BTreeMap<(u16, u16), Duration>,
+    limited_link: LimitedLink,
 }
 
 enum Step {
@@ -79,6 +83,8 @@ enum Step {
         bytes: Bytes,
     },
     Periodic,
+    /// A step of the limited link, which belongs to no node.
+    LinkTick,
     /// A step of the process with this boot count.
     Local(u32, LocalStep),
 }
@@ -132,6 +138,7 @@ impl Cluster {
             origin_boot_counts: BTreeMap::new(),
             region_count,
             link_idle_times: BTreeMap::new(),
+            limited_link: LimitedLink::default(),
         };
         for node in cluster.list_nodes() {
             cluster.start_node(node);
@@ -270,8 +277,10 @@ impl Cluster {
             self.now = time;
             match self.get_node(node).resume_time.checked_sub(time).filter(|delay| !delay.is_zero())
             {
-                Some(delay) => self.schedule_step(delay, node, step),
-                None => self.run_step(node, step),
+                Some(delay) if !matches!(step, Step::LinkTick) => {
+                    self.schedule_step(delay, node, step)
+                }
+                _ => self.run_step(node, step),
             }
         }
         self.now = end;
@@ -281,6 +290,7 @@ impl Cluster {
         match step {
             Step::Deliver { is_packet: true, bytes, .. } => self.deliver_packet(node, &bytes),
             Step::Deliver { sender, bytes, .. } => self.deliver_message((sender, node), &bytes),
+            Step::LinkTick => self.advance_link(),
             Step::Periodic => {
                 self.schedule_step(PERIODIC_STEP_INTERVAL, node, Step::Periodic);
                 if self.options.failure_detector == FailureDetector::Oracle {

@@ -14,7 +14,7 @@ use rumordb_network::membership::LinkActivity;
 use rumordb_replication::protocol::{Event, Message};
 use rumordb_types::NodeId;
 
-use super::{Cluster, FailureDetector, LocalStep, Step};
+use super::{Cluster, FailureDetector, LinkLimit, LocalStep, Step};
 
 /// The time of one byte on a link of 1 Gbit/s.
 const BYTE_DURATION: Duration = Duration::from_nanos(8);
@@ -35,6 +35,8 @@ pub struct NetworkFaults {
     pub reconciliation_delay: Duration,
     /// The additional delay of batches between regions, as on a saturated link. Probes overtake them.
     pub batch_delay: Duration,
+    /// The bandwidth of the link between one region and the others, which all traffic shares.
+    pub link_limit: Option<LinkLimit>,
 }
 
 /// The payloads that all nodes have sent, without the headers of frames, TLS and IP.
@@ -53,6 +55,12 @@ pub struct Traffic {
     pub remote_data_byte_count: u64,
     /// The delivered replies to pulls and demands that had deltas.
     pub fetched_delta_count: u64,
+    /// The bytes that were queued for the limited link, into and out of its region.
+    pub link_byte_counts: [u64; 2],
+    /// The same for the traffic class of deltas.
+    pub link_delta_byte_counts: [u64; 2],
+    /// The most bytes that have waited for one direction of that link.
+    pub max_link_queue_size: u64,
     /// A checksum of all messages and their times.
     pub checksum: u32,
 }
@@ -134,7 +142,11 @@ impl Cluster {
         if self.is_link_broken((sender, receiver)) || self.random.random_bool(probability) {
             return;
         }
-        let delay = self.cross_regions((sender, receiver), class, bytes.len());
+        if class.is_some_and(|class| self.queue_link_message((sender, receiver), class, &bytes)) {
+            return;
+        }
+        let delay = self.cross_regions((sender, receiver), class, bytes.len())
+            + self.get_link_queue_delay((sender, receiver));
         for _ in 0..1 + u8::from(self.random.random_bool(probability)) {
             let is_delayed = self.random.random_bool(probability);
             let jitter = self.random.random_range(Duration::ZERO..=self.faults.jitter);
@@ -213,7 +225,7 @@ impl Cluster {
 }
 
 /// Returns whether the driver sends the messages of `class` as calls.
-fn is_call(class: TrafficClass) -> bool {
+pub(super) fn is_call(class: TrafficClass) -> bool {
     matches!(class, TrafficClass::Bulk | TrafficClass::Reconciliation)
 }
 

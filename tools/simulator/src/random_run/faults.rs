@@ -8,7 +8,11 @@ use rumordb_filesystem::MemoryFileSystem;
 use rumordb_types::{Cut, NodeId};
 
 use super::Run;
+use crate::cluster::LinkLimit;
 use crate::node::{Damage, Node};
+
+/// From this seed on, the link of a region is sometimes too slow for its traffic.
+pub const FIRST_SLOW_LINK_SEED: u64 = 3_000_000_000;
 
 #[derive(Clone, Copy, Debug)]
 enum Fault {
@@ -144,6 +148,20 @@ impl Run {
             Fault::DamageDisk => self.damage_disk(node),
         }
         node
+    }
+
+    /// Sometimes limits the link of a random region, until the faults are removed.
+    pub(super) fn limit_random_link(&mut self) {
+        let cluster = &mut self.cluster;
+        if cluster.faults.link_limit.is_none() && cluster.random.random_bool(0.03) {
+            let bytes_per_second =
+                cluster.random.random_range(1..20) * 1000 * cluster.nodes.len() as u64;
+            let limit =
+                LinkLimit { region_index: cluster.random.random_range(0..2), bytes_per_second };
+            tracing::info!(time = ?cluster.now, ?limit, "limiting a link");
+            cluster.faults.link_limit = Some(limit);
+            self.count_event("limited links", 1);
+        }
     }
 
     /// Returns the nodes whose disks are damaged, or were replaced since the last convergence.

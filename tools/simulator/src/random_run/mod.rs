@@ -36,6 +36,7 @@ use self::confirmations::Confirmations;
 pub use self::confirmations::FIRST_CONFIRMATION_SEED;
 use self::erasure::CustomerWrite;
 use self::expiry::ExpiringTable;
+pub use self::faults::FIRST_SLOW_LINK_SEED;
 pub use self::layout_changes::{FIRST_LAYOUT_CHANGE_SEED, FIRST_RETURNING_NODE_SEED};
 pub use self::region_loss::FIRST_REGION_LOSS_SEED;
 use self::region_loss::REGION_LOSS_SIZES;
@@ -146,6 +147,9 @@ pub fn run_seed(seed: u64) -> (Traffic, Coverage) {
         if run.cluster.random.random_bool(fault_probability) {
             let node = run.inject_fault();
             run.history.check_vectors(&run.cluster, node);
+        }
+        if seed >= FIRST_SLOW_LINK_SEED {
+            run.limit_random_link();
         }
         if run.has_layout_changes {
             run.advance_operator();

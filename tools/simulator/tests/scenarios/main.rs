@@ -17,5 +17,6 @@ mod reported_faults;
 mod returning_disks;
 mod scale;
 mod second_copies;
+mod slow_links;
 mod support;
 mod transactions;

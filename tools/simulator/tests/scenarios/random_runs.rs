@@ -2,7 +2,7 @@
 
 use rumordb_simulator::random_run::{
     FIRST_CONFIRMATION_SEED, FIRST_LAYOUT_CHANGE_SEED, FIRST_REGION_LOSS_SEED,
-    FIRST_RETURNING_NODE_SEED, run_seed, run_seeds,
+    FIRST_RETURNING_NODE_SEED, FIRST_SLOW_LINK_SEED, run_seed, run_seeds,
 };
 
 #[test]
@@ -40,6 +40,13 @@ fn promises_hold_when_dead_nodes_return() {
         run_seeds(FIRST_RETURNING_NODE_SEED..FIRST_RETURNING_NODE_SEED + 12);
     assert!(failed_seeds.is_empty(), "failed seeds: {failed_seeds:?}");
     assert!(coverage["commits of dead nodes that were imported"] > 0);
+}
+
+#[test]
+fn promises_hold_on_saturated_links() {
+    let (failed_seeds, coverage) = run_seeds(FIRST_SLOW_LINK_SEED..FIRST_SLOW_LINK_SEED + 8);
+    assert!(failed_seeds.is_empty(), "failed seeds: {failed_seeds:?}");
+    assert!(coverage["limited links"] > 0);
 }
 
 #[test]

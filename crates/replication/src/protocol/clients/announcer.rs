@@ -3,10 +3,13 @@
 //! A session acknowledges the first commit of a client that was not active only after a
 //! *round*: one announcement to each node, and its reply. One round runs at a time, and the clients
 //! that arrive meanwhile share the next, so a burst of new connections costs few messages. A node
-//! that misses a round is sent all active clients until it replies, also through another node:
+//! that misses a round is sent the clients of all rounds since its last reply, also through another node:
 //! if only the direct link has failed, membership never tells it that it is missing something.
 //! A round does not end while such a node holds a read lease (`read_leases`), or while a relayed
 //! announcement may be on its way to it.
+//!
+//! A late reply counts for the rounds up to its own, and retries back off. So a slow node or link gets
+//! less traffic, not more.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -18,7 +21,7 @@ use rumordb_types::{ClientId, NodeId};
 use super::read_leases::GrantedLeases;
 use super::{
     ACTIVITY_DURATION, ANNOUNCEMENT_TIMEOUT, ClientMessage, OverdueNodes, REQUEST_TIMEOUT,
-    scale_timeout, send_message,
+    compute_retry_delay, scale_timeout, send_message,
 };
 use crate::protocol::context::Context;
 use crate::protocol::{Lane, RequestId, Response};
@@ -34,6 +37,8 @@ pub struct WriterLease(Arc<()>);
 struct Activity {
     lease: WriterLease,
     end_time: Duration,
+    /// The number of the round that announces the client.
+    round_number: u64,
 }
 
 impl Activity {
@@ -55,10 +60,13 @@ pub(super) struct Announcer {
     /// It is empty if no round runs.
     current_round: Round,
     next_round: Round,
-    /// The id of the latest round.
-    round_id: u64,
-    /// The nodes that have not replied to the latest round.
-    uninformed_nodes: BTreeSet<NodeId>,
+    /// The number of the latest round. Its id is the sum of that and `first_round_id`, which is random.
+    round_number: u64,
+    first_round_id: u64,
+    /// The nodes that have not replied to the latest round, each with the last round that it has confirmed.
+    uninformed_nodes: BTreeMap<NodeId, u64>,
+    /// The retries since all nodes were informed, or since a node has returned.
+    retry_count: u32,
     /// When the running round is relayed to the nodes that have not replied.
     relay_time: Option<Duration>,
     /// The relays of the running round that have not replied, and when each is overdue. The reply of
@@ -80,6 +88,16 @@ impl Announcer {
         self.activities.keys().copied()
     }
 
+    /// Returns the clients whose announcement any of `nodes` has not confirmed.
+    fn list_unconfirmed_clients(&self, nodes: &[NodeId]) -> Vec<ClientId> {
+        let confirmed_numbers = nodes.iter().filter_map(|node| self.uninformed_nodes.get(node));
+        let Some(&confirmed_number) = confirmed_numbers.min() else { return Vec::new() };
+        let activities = self.activities.iter();
+        let unconfirmed =
+            activities.filter(|(_, activity)| activity.round_number > confirmed_number);
+        unconfirmed.map(|(&client, _)| client).collect()
+    }
+
     /// Answers `request` with a lease. Without a request, records that `client` has started a commit.
     pub fn add_writer(
         &mut self,
@@ -90,6 +108,7 @@ impl Announcer {
         let activity = self.activities.entry(client).or_default();
         if !activity.is_active(context.now) {
             self.next_round.entry(client).or_default();
+            activity.round_number = self.round_number + 1;
         }
         let Some(request) = request else {
             activity.end_time = context.now + ACTIVITY_DURATION;
@@ -103,9 +122,17 @@ impl Announcer {
     }
 
     pub fn handle_reply(&mut self, node: NodeId, id: u64) {
-        if id == self.round_id {
+        let number = id.wrapping_sub(self.first_round_id);
+        if number == self.round_number {
             self.uninformed_nodes.remove(&node);
             self.awaited_leases.remove(&node);
+            if self.uninformed_nodes.is_empty() {
+                self.retry_count = 0;
+            }
+        } else if let Some(confirmed_number) = self.uninformed_nodes.get_mut(&node)
+            && number < self.round_number
+        {
+            *confirmed_number = number.max(*confirmed_number);
         }
     }
 
@@ -125,14 +152,14 @@ impl Announcer {
         send_time: Duration,
     ) {
         if self.leases.has_granted_lease(node) {
-            let is_informed = !self.uninformed_nodes.contains(&node);
-            let clients = if is_informed { Vec::new() } else { self.list_clients().collect() };
+            let clients = self.list_unconfirmed_clients(&[node]);
             let end_time = self.leases.grant_lease(context, node, send_time);
             send_message(context, node, ClientMessage::LeaseReply { id, end_time, clients });
         }
     }
 
     pub fn expedite_retry(&mut self) {
+        self.retry_count = 0;
         if self.current_round.is_empty() {
             self.deadline = Duration::ZERO;
         }
@@ -144,17 +171,19 @@ impl Announcer {
                 let nodes = context.peers.neighbors.iter().copied();
                 let silent_nodes =
                     nodes.filter(|&node| overdue_nodes.is_silent(context, node)).collect();
-                self.relay_through_mirrors(context, &silent_nodes);
-                self.start_round(context);
+                self.start_round(context, &silent_nodes);
             }
             if self.relay_time.take_if(|time| context.is_due(*time)).is_some() {
-                self.relay_through_mirrors(context, &self.uninformed_nodes.clone());
+                self.relay_through_mirrors(
+                    context,
+                    &self.uninformed_nodes.keys().copied().collect(),
+                );
             }
-            if self.uninformed_nodes.iter().any(|&node| !overdue_nodes.is_silent(context, node)) {
+            if self.uninformed_nodes.keys().any(|&node| !overdue_nodes.is_silent(context, node)) {
                 if !context.is_due(self.deadline) {
                     return;
                 }
-                overdue_nodes.0.extend(&self.uninformed_nodes);
+                overdue_nodes.0.extend(self.uninformed_nodes.keys());
             }
             self.relay_deadlines.retain(|_, deadline| !context.is_due(*deadline));
             let is_relayed =
@@ -170,17 +199,16 @@ impl Announcer {
             }
         }
         if !self.uninformed_nodes.is_empty() && context.is_due(self.deadline) {
-            self.deadline = context.start_timer(scale_timeout(context, REQUEST_TIMEOUT));
-            self.uninformed_nodes.retain(|&node| !context.peers.states.removed.contains(node));
-            for &node in &self.uninformed_nodes {
-                self.send_announcement(context, node, self.list_clients());
-            }
+            self.deadline = context.start_timer(compute_retry_delay(context, self.retry_count));
+            self.retry_count += 1;
+            self.uninformed_nodes.retain(|&node, _| !context.peers.states.removed.contains(node));
+            self.uninformed_nodes.keys().for_each(|&node| self.send_announcement(context, node));
             let targets =
-                self.uninformed_nodes.iter().copied().sample(&mut context.random, RELAYS_PER_RETRY);
+                self.uninformed_nodes.keys().copied().sample(&mut context.random, RELAYS_PER_RETRY);
             let informed_nodes = context
                 .peers
                 .list_live_neighbors()
-                .filter(|node| !self.uninformed_nodes.contains(node));
+                .filter(|node| !self.uninformed_nodes.contains_key(node));
             if let Some(relay) = informed_nodes.choose(&mut context.random) {
                 self.relay_announcement(context, relay, targets);
             }
@@ -202,7 +230,7 @@ impl Announcer {
 
     fn relay_announcement(&self, context: &mut Context, relay: NodeId, targets: Vec<NodeId>) {
         if !targets.is_empty() {
-            let (writer, clients) = (context.node, self.list_clients().collect());
+            let (writer, clients) = (context.node, self.list_unconfirmed_clients(&targets));
             send_message(
                 context,
                 relay,
@@ -211,31 +239,29 @@ impl Announcer {
         }
     }
 
-    fn start_round(&mut self, context: &mut Context) {
+    fn start_round(&mut self, context: &mut Context, silent_nodes: &BTreeSet<NodeId>) {
         self.activities.retain(|_, activity| activity.is_active(context.now));
         self.current_round = std::mem::take(&mut self.next_round);
-        self.round_id = context.generate_id();
+        if self.round_number == 0 {
+            self.first_round_id = context.generate_id();
+        }
+        self.round_number += 1;
         self.deadline = context.now + scale_timeout(context, ANNOUNCEMENT_TIMEOUT);
         self.relay_time = Some(context.now + scale_timeout(context, REQUEST_TIMEOUT));
         self.awaited_leases = self.leases.list_end_times(context);
         let nodes = context.peers.neighbors.iter().chain(self.awaited_leases.keys());
-        for node in nodes.copied().collect::<BTreeSet<_>>() {
-            if self.uninformed_nodes.insert(node) {
-                self.send_announcement(context, node, self.current_round.keys().copied());
-            } else {
-                self.send_announcement(context, node, self.list_clients());
-            }
+        let nodes: BTreeSet<_> = nodes.copied().collect();
+        for &node in &nodes {
+            self.uninformed_nodes.entry(node).or_insert(self.round_number - 1);
         }
+        self.relay_through_mirrors(context, silent_nodes);
+        nodes.into_iter().for_each(|node| self.send_announcement(context, node));
     }
 
-    fn send_announcement(
-        &self,
-        context: &mut Context,
-        node: NodeId,
-        clients: impl Iterator<Item = ClientId>,
-    ) {
+    fn send_announcement(&self, context: &mut Context, node: NodeId) {
         if !context.peers.is_down(node) {
-            let (id, clients) = (self.round_id, clients.collect());
+            let id = self.first_round_id.wrapping_add(self.round_number);
+            let clients = self.list_unconfirmed_clients(&[node]);
             send_message(
                 context,
                 node,

@@ -21,8 +21,8 @@ use rumordb_types::{ClientId, NodeId, VersionVector};
 use super::outages::Outages;
 use super::read_leases::HeldLeases;
 use super::{
-    ANNOUNCEMENT_TIMEOUT, Access, ClientMessage, OverdueNodes, REQUEST_TIMEOUT, is_stable,
-    scale_timeout, send_message,
+    ANNOUNCEMENT_TIMEOUT, Access, ClientMessage, OverdueNodes, REQUEST_TIMEOUT,
+    compute_retry_delay, is_stable, scale_timeout, send_message,
 };
 use crate::protocol::context::Context;
 use crate::protocol::{Lane, View};
@@ -103,6 +103,8 @@ pub(super) struct Directory {
     /// The id of the request to each unknown node.
     unknown_nodes: BTreeMap<NodeId, u64>,
     pub outages: Outages,
+    /// For each unknown node that has been asked, the number of retries and the time of the next.
+    retries: BTreeMap<NodeId, (u32, Duration)>,
     next_request_time: Duration,
     /// The commits whose clients each node has forgotten, until they are stable here.
     unattributed_commits: BTreeMap<NodeId, VersionVector>,
@@ -254,6 +256,7 @@ impl Directory {
         self.answered_nodes.insert(node);
         if self.unknown_nodes.get(&node) == Some(&id) {
             self.unknown_nodes.remove(&node);
+            self.retries.remove(&node);
             self.unattributed_commits.insert(node, unattributed);
             self.leases.iter_mut().for_each(|leases| leases.add_lease(node, lease_end_time));
         }
@@ -268,7 +271,9 @@ impl Directory {
         }
     }
 
-    pub fn expedite_requests(&mut self) {
+    /// Ends the backoff of the requests to `nodes`.
+    pub fn expedite_requests(&mut self, nodes: &[NodeId]) {
+        nodes.iter().for_each(|node| _ = self.retries.remove(node));
         self.next_request_time = Duration::ZERO;
     }
 
@@ -301,7 +306,10 @@ impl Directory {
             self.next_request_time = context.start_timer(scale_timeout(context, REQUEST_TIMEOUT));
             self.unknown_nodes.retain(|&node, _| !context.peers.states.removed.contains(node));
             for (&node, &id) in &self.unknown_nodes {
-                if !context.peers.is_down(node) {
+                let (retry_count, retry_time) = self.retries.entry(node).or_default();
+                if !context.peers.is_down(node) && *retry_time <= context.now {
+                    *retry_time = context.now + compute_retry_delay(context, *retry_count);
+                    *retry_count += 1;
                     let (send_time, is_first) = (context.now, !self.answered_nodes.contains(&node));
                     send_message(
                         context,
@@ -368,7 +376,7 @@ impl Directory {
             let deadline = context.now + scale_timeout(context, REQUEST_TIMEOUT);
             self.state = State::Loading { deadline };
             self.leases = Some(HeldLeases::new(context));
-            self.expedite_requests();
+            self.expedite_requests(&context.peers.neighbors);
         }
         if let State::Loading { deadline } = self.state
             && (self.unknown_nodes.keys().all(|&node| overdue_nodes.is_silent(context, node))

@@ -54,6 +54,8 @@ const REQUEST_TIMEOUT: Duration = Duration::from_millis(250);
 const ANNOUNCEMENT_TIMEOUT: Duration = Duration::from_millis(500);
 /// Both timeouts grow with the number of nodes, all of which may have to reply.
 const TIMEOUT_PER_NODE: Duration = Duration::from_millis(1);
+const IMMEDIATE_RETRY_COUNT: u32 = 1;
+const MAX_BACKOFF_EXPONENT: u32 = 4;
 
 const MAX_QUEUED_REQUEST_COUNT: usize = 4096;
 
@@ -204,7 +206,7 @@ impl Clients {
         self.overdue_nodes.0.retain(|node| !returned_nodes.contains(node));
         self.directory.invalidate_down_nodes(context);
         if !returned_nodes.is_empty() {
-            self.directory.expedite_requests();
+            self.directory.expedite_requests(returned_nodes);
             self.announcer.expedite_retry();
         }
     }
@@ -431,6 +433,13 @@ fn send_message(context: &mut Context, node: NodeId, message: ClientMessage) {
 /// Returns `timeout` with the addition for the size of the cluster.
 fn scale_timeout(context: &Context, timeout: Duration) -> Duration {
     timeout + TIMEOUT_PER_NODE * context.peers.neighbors.len() as u32
+}
+
+/// Returns the delay of the next request to nodes that have not answered `retry_count` retries. The first
+/// retries repair lost messages. If those fail too, the nodes or their links may be overloaded.
+fn compute_retry_delay(context: &Context, retry_count: u32) -> Duration {
+    let exponent = retry_count.saturating_sub(IMMEDIATE_RETRY_COUNT).min(MAX_BACKOFF_EXPONENT);
+    scale_timeout(context, REQUEST_TIMEOUT) * (1 << exponent)
 }
 
 /// Returns whether every read at this node includes `commits`, except the void ones.

@@ -1,0 +1,205 @@
+"""Reconciliation over a link between regions that has little or no spare bandwidth.
+
+The tests need root and their own network namespace, because they shape the loopback device.
+"""
+
+import itertools
+import os
+import random
+import socket
+import subprocess
+import threading
+import time
+from contextlib import contextmanager
+from urllib.parse import urlparse
+
+import pytest
+from support.cluster import fetch_rows, fetch_value
+
+pytestmark = pytest.mark.load_sensitive
+
+
+class RegionLink:
+    """Limits the bandwidth between the nodes of region r0 and all other nodes, with one htb class for each direction."""
+
+    def run_command(self, command):
+        subprocess.run(command.split(), check=True)
+
+    def get_sent_bytes(self):
+        """Return the bytes that each direction has carried since limit_bandwidth()."""
+        output = subprocess.run(
+            ["tc", "-s", "class", "show", "dev", "lo"], capture_output=True, text=True, check=True
+        ).stdout
+        return [int(line.split()[1]) for line in output.splitlines() if line.startswith(" Sent")]
+
+    def limit_bandwidth(self, cluster, rate):
+        hosts = {urlparse(node["dsn"]).hostname: node["region"] == "r0" for node in cluster.nodes}
+        self.run_command("tc qdisc add dev lo root handle 1: htb")
+        for class_number in (1, 2):
+            self.run_command(
+                f"tc class add dev lo parent 1: classid 1:{class_number} htb rate {rate}"
+            )
+            self.run_command(f"tc qdisc add dev lo parent 1:{class_number} pfifo limit 100")
+        for source, destination in itertools.permutations(hosts, 2):
+            if hosts[source] != hosts[destination]:
+                self.run_command(
+                    f"tc filter add dev lo parent 1: protocol ip u32 match ip src {source} match ip dst {destination} flowid 1:{1 + hosts[source]}"
+                )
+
+
+@pytest.fixture
+def region_link():
+    if os.geteuid() != 0 or [name for _, name in socket.if_nameindex()] != ["lo"]:
+        pytest.skip("requires root and a network namespace whose only interface is lo")
+    link = RegionLink()
+    link.run_command("ip link set lo mtu 1500")
+    yield link
+    subprocess.run(
+        ["tc", "qdisc", "del", "dev", "lo", "root"], stderr=subprocess.DEVNULL, check=False
+    )
+    link.run_command("ip link set lo mtu 65536")
+
+
+@contextmanager
+def run_stores(cluster, stores_per_node=1, baskets_per_lookup=None):
+    """Insert 25 baskets of 20 rows a second at each node. Yield {store id: acknowledgement times}.
+
+    Each store has its own role, and one connection to the node `store_id % node_count`.
+    With `baskets_per_lookup`, it selects one of its rows by key after that many baskets.
+    """
+    store_ids = range(stores_per_node * cluster.node_count)
+    cluster.create_roles("analyst", *(f"store_{store_id}" for store_id in store_ids))
+    cluster.run_statements(
+        "CREATE TABLE sales (sale_id bigint PRIMARY KEY, store_id int, receipt text)"
+    )
+    acknowledgement_times, is_stopped = {store_id: [] for store_id in store_ids}, threading.Event()
+
+    def insert_baskets(store_id, connection):
+        generator = random.Random(store_id)
+        while not is_stopped.wait(generator.uniform(0.5, 1.5) * (0.04 * stores_per_node - 0.005)):
+            first_id = store_id * 10**9 + 20 * len(acknowledgement_times[store_id])
+            connection.execute(
+                "INSERT INTO sales VALUES "
+                + ", ".join(
+                    f"({first_id + line}, {store_id}, '{generator.randbytes(100).hex()}')"
+                    for line in range(20)
+                )
+            )
+            acknowledgement_times[store_id].append(time.monotonic())
+            if baskets_per_lookup and generator.randrange(baskets_per_lookup) == 0:
+                assert (
+                    fetch_value(
+                        connection, "SELECT store_id FROM sales WHERE sale_id = %s", [first_id]
+                    )
+                    == store_id
+                )
+
+    threads = [
+        threading.Thread(
+            target=insert_baskets,
+            args=(store_id, cluster.connect(store_id % cluster.node_count, f"store_{store_id}")),
+        )
+        for store_id in store_ids
+    ]
+    for thread in threads:
+        thread.start()
+    try:
+        time.sleep(3)
+        yield acknowledgement_times
+    finally:
+        is_stopped.set()
+        for thread in threads:
+            thread.join()
+
+
+def assert_staleness_outside_r0_is_bounded(
+    cluster, acknowledgement_times, duration_seconds=90, limit_seconds=15
+):
+    """Query each node outside r0 once a second. Each must show every basket from outside r0 within `limit_seconds`."""
+    indexes = [index for index, node in enumerate(cluster.nodes) if node["region"] != "r0"]
+    connections = {index: cluster.connect(index, "analyst") for index in indexes}
+    fault_start, max_staleness_seconds = time.monotonic(), 0
+    while time.monotonic() < fault_start + duration_seconds:
+        for reader_index, connection in connections.items():
+            query_start = time.monotonic()
+            basket_counts = dict(
+                fetch_rows(connection, "SELECT store_id, count(*) / 20 FROM sales GROUP BY 1")
+            )
+            for writer_index in indexes:
+                invisible_times = acknowledgement_times[writer_index][
+                    basket_counts.get(writer_index, 0) :
+                ]
+                staleness_seconds = query_start - invisible_times[0] if invisible_times else 0
+                max_staleness_seconds = max(max_staleness_seconds, staleness_seconds)
+                assert staleness_seconds < limit_seconds, (
+                    f"{query_start - fault_start:.0f} s after the fault, n{reader_index} lacks a basket that n{writer_index} acknowledged {staleness_seconds:.1f} s ago"
+                )
+        time.sleep(1)
+    print(f"max_staleness_seconds={max_staleness_seconds:.1f}")
+
+
+def test_saturated_link_of_one_region_does_not_hide_writes_of_other_regions(
+    start_cluster, region_link
+):
+    """The link of r0 has 2.4 Mbit/s, and the live writes need 2.5. The link between r1 and r2 has no limit."""
+    cluster = start_cluster(node_count=6)
+    with run_stores(cluster) as acknowledgement_times:
+        region_link.limit_bandwidth(cluster, "2400kbit")
+        assert_staleness_outside_r0_is_bounded(cluster, acknowledgement_times)
+
+
+def test_control_partition_of_one_region_does_not_hide_writes_of_other_regions(start_cluster):
+    cluster = start_cluster(node_count=6)
+    with run_stores(cluster) as acknowledgement_times:
+        cluster.partition_nodes(0, 3)
+        assert_staleness_outside_r0_is_bounded(cluster, acknowledgement_times, duration_seconds=45)
+
+
+@pytest.mark.parametrize("rate", ["4500kbit", pytest.param("11mbit", id="control")])
+def test_reconciliation_finishes_beside_live_writes(start_cluster, region_link, rate):
+    """The live writes need 2.5 Mbit/s. At 4.5 Mbit/s the spare bandwidth carries the backlog of 45 s in about 55 s."""
+    cluster = start_cluster(node_count=6)
+    with run_stores(cluster) as acknowledgement_times:
+        region_link.limit_bandwidth(cluster, rate)
+        connection = cluster.connect(0, "analyst")
+        time.sleep(5)
+        print("live traffic:", region_link.get_sent_bytes(), "bytes in 5 s")
+        cluster.partition_nodes(0, 3)
+        time.sleep(45)
+        cluster.heal_partition()
+        heal_time = time.monotonic()
+        while True:
+            query_start = time.monotonic()
+            basket_counts = dict(
+                fetch_rows(connection, "SELECT store_id, count(*) / 20 FROM sales GROUP BY 1")
+            )
+            staleness_seconds = max(
+                query_start - invisible_time
+                for store_id, times in acknowledgement_times.items()
+                for invisible_time in [*times[basket_counts.get(store_id, 0) :][:1], query_start]
+            )
+            if staleness_seconds < 15:
+                print(f"caught up {query_start - heal_time:.0f} s after the heal")
+                return
+            assert query_start < heal_time + 150, (
+                f"150 s after the heal, n0 lacks a basket that was acknowledged {staleness_seconds:.0f} s ago"
+            )
+            time.sleep(2)
+
+
+def test_reconciliation_over_slow_link_stays_within_memory_limit(start_cluster, region_link):
+    """Region r0 is partitioned for 75 s. After the heal, its link has 1.6 times the bandwidth that the live writes need."""
+    cluster = start_cluster(node_count=6, memory_mib=256)
+    with run_stores(cluster, stores_per_node=10, baskets_per_lookup=10):
+        region_link.limit_bandwidth(cluster, "4mbit")
+        cluster.partition_nodes(0, 3)
+        time.sleep(75)
+        cluster.heal_partition()
+        heal_time = time.monotonic()
+        while time.monotonic() < heal_time + 150:
+            memory_mib = cluster.get_memory_mib()
+            assert max(memory_mib.values()) <= cluster.memory_mib, (
+                f"{time.monotonic() - heal_time:.0f} s after the heal, RssAnon in MiB by node is {memory_mib}"
+            )
+            time.sleep(1)
+        print(f"peak_memory_mib={cluster.peak_memory_mib}")
