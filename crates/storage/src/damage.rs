@@ -161,7 +161,7 @@ impl Storage {
 
     /// Moves the replica of `partition` to the directory `damaged`, and replaces it by an empty one.
     /// After an error the replica is unchanged. Running reads continue on the old one.
-    pub fn set_aside_replica(&self, partition: PartitionId) -> SqlResult<()> {
+    pub fn quarantine_replica(&self, partition: PartitionId) -> SqlResult<()> {
         let _maintenance = self.maintenance.lock();
         let checkpoint_lock = self.checkpoint_lock.lock();
         let mut writer = self.writer.lock();
@@ -172,7 +172,7 @@ impl Storage {
             StoredSegment::build_descriptor,
         );
         let files = manifest.list_referenced_files();
-        let directory = self.files.set_aside_files(&manifest.encode_contents()?, &files)?;
+        let directory = self.files.quarantine_files(&manifest.encode_contents()?, &files)?;
         tracing::error!(%partition, ?directory, "set aside a damaged replica");
         self.verification.lock().emptied_partitions.insert(partition);
         let mut state = State::clone(&self.state.load());

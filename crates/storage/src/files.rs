@@ -202,7 +202,7 @@ impl FileStore {
     }
 
     /// Moves all files to a new directory below [`DAMAGED_DIRECTORY`], and returns that.
-    pub fn set_aside_directory(&self) -> SqlResult<PathBuf> {
+    pub fn quarantine_directory(&self) -> SqlResult<PathBuf> {
         let root = self.create_damaged_directory()?;
         // The manifest moves first: files without one are recognized as damaged after a crash.
         for name in self.file_system.list_directory(Path::new(DIRECTORY))?.iter().rev() {
@@ -216,7 +216,11 @@ impl FileStore {
 
     /// Stores `manifest` and its `files` in a new directory below [`DAMAGED_DIRECTORY`], and returns
     /// that. Logs are copied, because other replicas share them. Open handles stay readable.
-    pub fn set_aside_files(&self, manifest: &[u8], files: &BTreeSet<FileId>) -> SqlResult<PathBuf> {
+    pub fn quarantine_files(
+        &self,
+        manifest: &[u8],
+        files: &BTreeSet<FileId>,
+    ) -> SqlResult<PathBuf> {
         let (root, file_system) = (self.create_damaged_directory()?, &self.file_system);
         file_system.replace_file(&root.join(MANIFEST_PATH), manifest)?;
         for file in files {

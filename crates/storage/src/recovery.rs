@@ -38,7 +38,7 @@ impl Storage {
         match open() {
             Err(error) if error.state == SqlState::DATA_CORRUPTED && has_peers => {
                 let directory =
-                    FileStore::new(file_system.clone(), &options).set_aside_directory()?;
+                    FileStore::new(file_system.clone(), &options).quarantine_directory()?;
                 tracing::error!(%error, ?directory, "set aside the damaged replicas of this node");
                 open()
             }

@@ -85,7 +85,7 @@ impl DiskCheck {
     /// Greets `node` without delay, because it has just booted.
     pub fn handle_greeting(&self, context: &mut Context, node: NodeId) {
         if self.unanswered_nodes.contains(&node) {
-            context.send_control_message(node, Message::Hello { is_reaction: true });
+            context.send_control_message(node, Message::Handshake { is_reaction: true });
         }
     }
 
@@ -173,7 +173,7 @@ impl DiskCheck {
         if !nodes.is_empty() && context.is_due(self.send_time) {
             self.send_time = context.start_timer(RESEND_INTERVAL);
             for node in nodes {
-                context.send_control_message(node, Message::Hello { is_reaction: false });
+                context.send_control_message(node, Message::Handshake { is_reaction: false });
             }
         }
     }

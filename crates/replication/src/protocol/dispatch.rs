@@ -133,7 +133,7 @@ impl Protocol {
         let context = &mut self.context;
         let returned_nodes = context.peers.update_membership(down_nodes);
         for &node in &returned_nodes {
-            self.returns.add_node(context, node);
+            self.rejoin_tracker.add_node(context, node);
             context.start_clock_exchange(node);
         }
         down_nodes.iter().for_each(|&node| self.relay.windows.forget_forwards(node));
@@ -501,7 +501,7 @@ impl Protocol {
             Message::LastCommitsReply { mut commits, log_ends } => {
                 // The sender's frontier may have commits that their own node has lost.
                 commits.join(&gossiper.get_frontier().build_vector());
-                self.returns.handle_reply(context, sender, commits, &log_ends)
+                self.rejoin_tracker.handle_reply(context, sender, commits, &log_ends)
             }
             Message::Ping => context.send_control_message(sender, Message::PingReply),
             Message::PingReply => {
@@ -513,13 +513,13 @@ impl Protocol {
                     .iter_mut()
                     .for_each(|writer| writer.get_mirrors().handle_ping_reply(context, sender));
             }
-            Message::Hello { is_reaction } => {
-                self.answer_hello(sender);
+            Message::Handshake { is_reaction } => {
+                self.answer_handshake(sender);
                 if !is_reaction {
                     self.disk_check.handle_greeting(&mut self.context, sender);
                 }
             }
-            Message::HelloReply { gossip, is_established, mirrored, held, void_commits } => {
+            Message::HandshakeReply { gossip, is_established, mirrored, held, void_commits } => {
                 gossiper.merge_state(context, sender, &gossip);
                 self.recovery.handle_reply(context, sender, is_established, &mirrored);
                 self.disk_check.handle_reply(context, sender, is_established, held, void_commits);
@@ -563,7 +563,7 @@ impl Protocol {
             .map(move |(&id, holder)| (id, holder.find_last_sequence(node, frontier)))
     }
 
-    fn answer_hello(&mut self, sender: NodeId) {
+    fn answer_handshake(&mut self, sender: NodeId) {
         self.retirement.send_layers(&mut self.context, sender);
         self.context.start_clock_exchange(sender);
         let mut mirrored = VersionVector::default();
@@ -586,7 +586,8 @@ impl Protocol {
                 .filter(|(_, void): &(_, VersionVector)| !void.is_empty())
         };
         let void_commits = self.replicas.list_vectors().filter_map(select_void_commits).collect();
-        let reply = Message::HelloReply { gossip, is_established, mirrored, held, void_commits };
+        let reply =
+            Message::HandshakeReply { gossip, is_established, mirrored, held, void_commits };
         self.context.send_control_message(sender, reply);
     }
 
@@ -645,7 +646,7 @@ impl Protocol {
             JobResult::ValuesRead { requester, id, reply } => {
                 self.scrubber.send_values(context, (requester, id), reply)
             }
-            JobResult::ReplicaSetAside { partition, result } => {
+            JobResult::ReplicaQuarantined { partition, result } => {
                 self.scrubber.finish_repair(result.is_ok());
                 if result.is_ok() {
                     self.replicas.reset_replica(partition);

@@ -144,7 +144,7 @@ pub enum JobResult {
     /// The answer to the value request `id` of `requester`.
     ValuesRead { requester: NodeId, id: u64, reply: Option<ValueReply> },
     /// The replica of `partition` is now empty, unless `result` is an error.
-    ReplicaSetAside { partition: PartitionId, result: SqlResult<()> },
+    ReplicaQuarantined { partition: PartitionId, result: SqlResult<()> },
 }
 
 /// The reason for a log write.

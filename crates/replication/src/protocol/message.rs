@@ -96,11 +96,11 @@ pub enum Message {
     PingReply,
     /// The sender has booted, and asks what the receiver knows. With `is_reaction` the receiver's own
     /// greeting has caused this one, so it causes no further one.
-    Hello { is_reaction: bool },
+    Handshake { is_reaction: bool },
     /// `is_established` is false while the sender cannot vouch for its frontier. `mirrored` has the
     /// ends of the sender's unpublished copies of the receiver's origins, and `held` the last
     /// commits of all origins in its log.
-    HelloReply {
+    HandshakeReply {
         gossip: Gossip,
         is_established: bool,
         mirrored: VersionVector,
@@ -245,7 +245,7 @@ impl Message {
     pub(super) fn get_gossip(&self) -> Option<&Gossip> {
         match self {
             Self::Gossip(gossip)
-            | Self::HelloReply { gossip, .. }
+            | Self::HandshakeReply { gossip, .. }
             | Self::PartialFrontier { gossip, .. }
             | Self::ChainReply { gossip, .. }
             | Self::DeferralReply { gossip, .. }

@@ -10,7 +10,7 @@
 //! 1. `writer`, `origins`, `mirrors` and `remote_mirror` make its copies durable and acknowledge it.
 //! 2. `holder`, `push_rounds`, `pusher`, `push_routes`, `relay` and `replicas` bring it to its replicas.
 //! 3. `frontier` and `gossip` publish it; `checkpoint`, `retained` and `view` make it visible.
-//!    Until then, `completeness` and `returns` name its node in the notices if it is overdue.
+//!    Until then, `completeness` and `rejoin_tracker` name its node in the notices if it is overdue.
 //!    `deferrals` publishes it instead if its client's earlier writes were unknown.
 //!    `partial_frontiers` makes it visible if unreadable commits were published before it.
 //! 4. `anti_entropy` and `cut_waiters` fetch it for the replicas that it has not reached.
@@ -66,6 +66,7 @@ mod push_routes;
 mod pusher;
 mod rate_limiter;
 mod recovery;
+mod rejoin_tracker;
 mod relay;
 mod release;
 mod remote_mirror;
@@ -73,7 +74,6 @@ mod replica_import;
 mod replicas;
 mod retained;
 mod retirement;
-mod returns;
 mod scrub;
 mod sealing;
 mod sources;
@@ -121,11 +121,11 @@ use self::progress::ProgressReporter;
 use self::push_routes::Router;
 pub use self::recovery::RecoveredState;
 use self::recovery::{Progress, Recovery};
+use self::rejoin_tracker::RejoinTracker;
 use self::relay::Relay;
 use self::replica_import::ReplicaExporter;
 use self::replicas::Replicas;
 use self::retirement::Retirement;
-use self::returns::Returns;
 use self::scrub::Scrubber;
 pub use self::scrub::{ScrubRequest, ScrubResult};
 use self::sealing::Sealer;
@@ -167,7 +167,7 @@ pub struct Protocol {
     log_offers: LogOffers,
     replica_exporter: ReplicaExporter,
     retirement: Retirement,
-    returns: Returns,
+    rejoin_tracker: RejoinTracker,
     completeness: Completeness,
     lag_reports: LagReports,
     sealer: Sealer,
@@ -205,7 +205,8 @@ impl Protocol {
 
         let checkpointer =
             Checkpointer::new(&context, &recovered.checkpoint, recovered.has_bulk_log);
-        let returns = Returns::new(&mut context, !recovered.checkpoint.frontiers.is_empty());
+        let rejoin_tracker =
+            RejoinTracker::new(&mut context, !recovered.checkpoint.frontiers.is_empty());
         let replicas = Replicas::new(&context, &recovered.replicas);
         let mut mirrored_clients = recovered.mirrored_clients;
         for (&origin, held) in &recovered.origins {
@@ -250,7 +251,7 @@ impl Protocol {
             log_offers: LogOffers::default(),
             replica_exporter: ReplicaExporter::default(),
             retirement: Retirement::new(recovered.layers),
-            returns,
+            rejoin_tracker,
             completeness: Completeness::default(),
             lag_reports: LagReports::default(),
             sealer: Sealer::default(),
@@ -453,11 +454,11 @@ impl Protocol {
             self.clients.answer_requests(context, &checkpointer.bases, forgotten);
         }
         self.lag_reports.advance_reports(context);
-        self.is_view_stale |= self.returns.detect_own_pause(context);
+        self.is_view_stale |= self.rejoin_tracker.detect_own_pause(context);
         for node in self.completeness.record_reports(context, &gossiper.get_state().reports) {
-            self.returns.add_node(context, node);
+            self.rejoin_tracker.add_node(context, node);
         }
-        self.returns.advance_returns(
+        self.rejoin_tracker.advance_returns(
             context,
             &checkpointer.visible.readable.frontier,
             self.view.get_seals(),
@@ -586,10 +587,10 @@ impl Protocol {
             self.gossiper.set_recovering(context, recovery.is_recovering());
         }
         if recovery.take_recovery_start() {
-            self.returns.record_own_outage(context);
+            self.rejoin_tracker.record_own_outage(context);
         }
         if recovery.is_ready() != self.view.is_recovered() {
-            self.returns.expedite_questions();
+            self.rejoin_tracker.expedite_questions();
             self.is_view_stale = true;
         }
     }

@@ -28,7 +28,7 @@ use super::retained::Choice;
 use super::{Checkpoint, ClientTable, Lane, Message, StoredClock};
 use crate::log::LogEntry;
 
-const HELLO_INTERVAL: Duration = Duration::from_millis(100);
+const HANDSHAKE_INTERVAL: Duration = Duration::from_millis(100);
 const PEER_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// How long an intact node waits for the end of its own log to become visible.
@@ -287,7 +287,7 @@ impl Recovery {
     pub fn knows_clients(&self, now: Duration) -> Option<bool> {
         let is_informed = match &self.phase {
             Phase::Starting(greeting) => {
-                let is_overdue = greeting.deadline + HELLO_INTERVAL <= now + PEER_TIMEOUT;
+                let is_overdue = greeting.deadline + HANDSHAKE_INTERVAL <= now + PEER_TIMEOUT;
                 self.is_established && greeting.has_established_peer && is_overdue
             }
             _ => true,
@@ -420,13 +420,13 @@ impl Greeting {
             return true;
         }
         if context.is_due(self.send_time) {
-            let interval = if is_complete { 5 * HELLO_INTERVAL } else { HELLO_INTERVAL };
+            let interval = if is_complete { 5 * HANDSHAKE_INTERVAL } else { HANDSHAKE_INTERVAL };
             self.send_time = context.start_timer(interval);
             let others = context.peers.list_live_neighbors().filter(|_| is_complete);
             for node in
                 self.unanswered_nodes.iter().copied().chain(others.choose(&mut context.random))
             {
-                context.send_control_message(node, Message::Hello { is_reaction: false });
+                context.send_control_message(node, Message::Handshake { is_reaction: false });
             }
         }
         false

@@ -246,7 +246,7 @@ impl Round {
         );
         if self.has_better_copy(own_result) {
             self.is_setting_aside = true;
-            context.run_job(Lane::Bulk, Job::SetAsideReplica(partition));
+            context.run_job(Lane::Bulk, Job::QuarantineReplica(partition));
             return None;
         }
         let set = context.topology.get_set(context.find_set(partition));

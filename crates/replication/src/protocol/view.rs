@@ -18,8 +18,8 @@ use super::context::Context;
 use super::message::Gossip;
 use super::node_set::NodeSet;
 use super::peers::NodeStates;
+use super::rejoin_tracker::PAUSE_THRESHOLD;
 use super::retained::{Snapshot, is_held_without};
-use super::returns::PAUSE_THRESHOLD;
 use super::{Bases, Topology, UnverifiedDisk};
 use crate::{LayoutState, NodeState, ReadPlan};
 

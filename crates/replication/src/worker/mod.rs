@@ -69,7 +69,7 @@ pub enum Job {
     /// Verifies a local replica as the `request` of `requester` says.
     ScrubReplica { requester: NodeId, request: ScrubRequest },
     /// Replaces a damaged replica by an empty one.
-    SetAsideReplica(PartitionId),
+    QuarantineReplica(PartitionId),
     /// Starts to repair a damaged replica in place.
     StartRepair(PartitionId),
     /// Continues that repair with the reply of a peer.
@@ -126,7 +126,7 @@ impl Job {
                 Role::Apply
             }
             Self::ScrubReplica { .. }
-            | Self::SetAsideReplica(_)
+            | Self::QuarantineReplica(_)
             | Self::RepeatVoidDrops(_)
             | Self::StartRepair(_)
             | Self::ContinueRepair(_)
@@ -248,10 +248,10 @@ impl Workers {
                 Job::RepeatVoidDrops(partition) => {
                     emit_repairs(self.storage.list_irreversible_drops(partition), &mut emit_result)
                 }
-                Job::SetAsideReplica(partition) => {
-                    let result = self.storage.set_aside_replica(partition);
+                Job::QuarantineReplica(partition) => {
+                    let result = self.storage.quarantine_replica(partition);
                     report_failure("setting a replica aside", result.clone());
-                    emit_result(JobResult::ReplicaSetAside { partition, result });
+                    emit_result(JobResult::ReplicaQuarantined { partition, result });
                 }
                 Job::SetStableCut { stable, readable, irrevocable } => {
                     self.storage.set_stable_cut(stable);

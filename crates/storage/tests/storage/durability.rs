@@ -109,7 +109,7 @@ fn failed_synchronization_is_not_reported_as_durable() {
 }
 
 #[test]
-fn damaged_manifest_is_set_aside_if_other_replicas_exist() {
+fn damaged_manifest_is_quarantined_if_other_replicas_exist() {
     let (node, schema) = (Node::start_default(), build_schema(build_definition("t")));
     insert_row(&node, &schema, 1);
     let (path, length) = node.list_files("manifest").remove(0);

@@ -134,10 +134,10 @@ fn a_replica_that_was_damaged_before_a_boot_reports_no_digest() {
 }
 
 #[test]
-fn a_replica_that_was_just_set_aside_reports_no_digest() {
+fn a_replica_that_was_just_quarantined_reports_no_digest() {
     let (cluster, _) = start_with_files(3, DAY);
     let storage = &cluster.get_process(FIRST).unwrap().storage;
-    storage.set_aside_replica(PartitionId(0)).unwrap();
+    storage.quarantine_replica(PartitionId(0)).unwrap();
     let error = storage.summarize_replica(PartitionId(0)).unwrap_err();
     assert_eq!(error.state, SqlState::DATA_CORRUPTED);
 }

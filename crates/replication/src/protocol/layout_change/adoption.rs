@@ -85,7 +85,7 @@ impl Protocol {
         self.anti_entropy.adopt_replicas(context, &self.replicas);
         self.recovery.adopt_topology(context);
         if !previous.versions.is_compatible(context.topology.versions) {
-            self.returns.add_sample(context);
+            self.rejoin_tracker.add_sample(context);
         }
         let pushers = self.holders.values_mut().filter_map(|holder| holder.pusher.as_mut());
         pushers.for_each(|pusher| pusher.open_streams(context, None));

@@ -60,7 +60,7 @@ impl ReturnedNode {
 }
 
 #[derive(Default)]
-pub(super) struct Returns {
+pub(super) struct RejoinTracker {
     nodes: BTreeMap<NodeId, ReturnedNode>,
     /// The nodes whose publication was overdue at the last check.
     stalled_nodes: BTreeSet<NodeId>,
@@ -70,14 +70,14 @@ pub(super) struct Returns {
     last_pause_check_time: Duration,
 }
 
-impl Returns {
+impl RejoinTracker {
     /// With `is_restart`, the node has a checkpoint from an earlier boot.
     pub fn new(context: &mut Context, is_restart: bool) -> Self {
-        let mut returns = Self { last_pause_check_time: context.now, ..Self::default() };
+        let mut rejoin_tracker = Self { last_pause_check_time: context.now, ..Self::default() };
         if is_restart {
-            returns.record_own_outage(context);
+            rejoin_tracker.record_own_outage(context);
         }
-        returns
+        rejoin_tracker
     }
 
     /// Records that this node has restarted, was paused, or has lost its disk.
@@ -239,18 +239,18 @@ mod tests {
                 1,
                 (time, Default::default()),
             );
-            let mut returns = Returns::new(&mut context, false);
+            let mut rejoin_tracker = RejoinTracker::new(&mut context, false);
             for neighbor in context.peers.neighbors.clone() {
-                returns.add_node(&mut context, neighbor);
+                rejoin_tracker.add_node(&mut context, neighbor);
             }
-            (context, returns)
+            (context, rejoin_tracker)
         };
         let mut nodes: Vec<_> = (0..node_count).map(start_node).collect();
         // The sender of each queued message, and whether that is a question.
         let mut queues = vec![VecDeque::<(NodeId, bool)>::new(); nodes.len()];
         let mut max_queue_length = 0;
         for tick in 0..tick_count {
-            for (index, (context, returns)) in nodes.iter_mut().enumerate() {
+            for (index, (context, rejoin_tracker)) in nodes.iter_mut().enumerate() {
                 context.now = tick * TICK;
                 for _ in 0..MESSAGES_PER_TICK {
                     match queues[index].pop_front() {
@@ -259,12 +259,12 @@ mod tests {
                         }
                         Some((sender, false)) => {
                             let commits = VersionVector::default();
-                            returns.handle_reply(context, sender, commits.clone(), &commits)
+                            rejoin_tracker.handle_reply(context, sender, commits.clone(), &commits)
                         }
                         None => break,
                     }
                 }
-                returns.advance_returns(context, &Frontier::default(), &Seals::default());
+                rejoin_tracker.advance_returns(context, &Frontier::default(), &Seals::default());
                 for action in context.actions.drain(..) {
                     let Action::Send(receiver, ..) = action else { continue };
                     queues[usize::from(receiver.0)].push_back((context.node, true));
@@ -273,7 +273,7 @@ mod tests {
             max_queue_length = queues.iter().map(VecDeque::len).fold(max_queue_length, usize::max);
         }
         assert_eq!(queues.iter().map(VecDeque::len).max(), Some(0));
-        assert!(nodes.iter().all(|(_, returns)| returns.nodes.is_empty()));
+        assert!(nodes.iter().all(|(_, rejoin_tracker)| rejoin_tracker.nodes.is_empty()));
         max_queue_length
     }
 }
