@@ -51,8 +51,10 @@ pub use access::{
     Privilege, RoleId, SchemaPrivilege,
 };
 pub use alteration::{Alteration, ColumnDrop, TableAlterations};
-pub use definition::{ColumnSpecification, IndexDefinition, TableDefinition, ViewQuery};
-pub use definition::{build_internal_schema, validate_schema};
+pub use definition::{
+    ColumnSpecification, IndexDefinition, TableDefinition, ViewQuery, build_internal_schema,
+    validate_schema,
+};
 pub use dump::{
     CatalogDump, GrantDump, RelationDump, RetentionDump, RoleDump, SchemaDump, TableDump,
 };
@@ -60,13 +62,11 @@ pub use entry::{CatalogRecord, build_entry_mutation, build_entry_schema, parse_e
 pub use generations::build_sweep;
 pub use mutations::NewRelation;
 pub use names::{PUBLIC_SCHEMA, RelationName};
-pub use recycle_bin::Removal;
-pub use recycle_bin::{RetiredGeneration, build_generation_purge};
+pub use recycle_bin::{Removal, RetiredGeneration, build_generation_purge};
 pub use renames::TableRename;
 pub use retention::{RetentionPeriod, RetentionPolicy};
 pub use schemas::{SchemaId, TEMPORARY_SCHEMA_PREFIX};
-pub use table::CatalogTable;
-pub use table::is_placeholder;
+pub use table::{CatalogTable, is_placeholder};
 pub use table_changes::TableChanges;
 pub use uncommitted::bind_ddl_to_statement;
 pub use view::{CatalogView, ViewSource};
@@ -120,7 +120,7 @@ pub struct Catalog {
     unseen_changes: overridden_changes::UnseenChanges,
     name_versions: NameVersions,
     version: VersionVector,
-    /// The same with the commits of provisional records.
+    /// `version` with the commits of provisional records.
     commits: VersionVector,
     /// The positions of the records in the order of replay.
     positions: OrdSet<Position>,

@@ -52,7 +52,7 @@ impl Catalog {
         self.build_relation_mutation_with_nonce(relation, None)
     }
 
-    /// Does the same. Equal concurrent statements create one relation only if `nonce` is equal too.
+    /// Like [`Self::build_relation_mutation`], but equal concurrent statements create one relation only if `nonce` is equal too.
     pub fn build_relation_mutation_with_nonce(
         &self,
         relation: NewRelation,
@@ -174,7 +174,8 @@ impl Catalog {
         self.build_index_mutation_with_min_version(table, index, exists, 0)
     }
 
-    /// Does the same. It overrides the entries that this catalog lacks, if their versions are below `min_version`.
+    /// Like [`Self::build_index_mutation`], but it overrides the entries that this catalog lacks, if their
+    /// versions are below `min_version`.
     pub fn build_index_mutation_with_min_version(
         &self,
         table: &CatalogTable,

@@ -49,7 +49,7 @@ pub struct CatalogTable {
     pub owner: Option<RoleId>,
     /// The ids, and the current names and types. The table id is that of the current generation.
     pub schema: Arc<TableSchema>,
-    /// The same with the declared names and types. A mutation must carry this one.
+    /// `schema` with the declared names and types. A mutation must carry this one.
     pub stored_schema: Arc<TableSchema>,
     /// The current definition, whose columns are in the order of the schema's. Its `CHECK`
     /// constraints are as declared, and use `declared_names`.

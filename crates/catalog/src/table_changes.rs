@@ -130,7 +130,7 @@ impl TableChanges {
         self.filter_omissions(catalog, |kind| (kind != OptionalKind::Relation) == is_access_change)
     }
 
-    /// Does the same for the creations, drops and passwords of roles.
+    /// Like [`Self::list_omitted_commits`], for the creations, drops and passwords of roles.
     pub fn list_omitted_role_commits(&self, catalog: &Catalog) -> Vec<CommitId> {
         self.filter_omissions(catalog, |kind| kind == OptionalKind::Role)
     }

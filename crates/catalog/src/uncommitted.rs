@@ -56,7 +56,8 @@ impl Catalog {
         self.apply_transaction([mutation])
     }
 
-    /// Does the same for all its `mutations`, which may have been built for an older catalog.
+    /// Returns the catalog with all `mutations` of an open transaction, which may have been built for an
+    /// older catalog.
     pub fn apply_transaction<'a>(
         &self,
         mutations: impl IntoIterator<Item = &'a Mutation>,

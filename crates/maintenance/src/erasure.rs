@@ -40,7 +40,7 @@ pub enum RemovalState {
     Rewriting { step_count: u64 },
     /// Only the commit log may still hold values, or a replica waits for the commits of an erasure.
     AwaitingLog,
-    /// The same, and deferred commits keep its files until an outage has ended.
+    /// Deferred commits keep the files of the commit log until an outage has ended.
     AwaitingHeal,
     /// Void commits stay in the log, and may hold the same values as a deleted row.
     Finished { has_void_commits: bool },

@@ -51,7 +51,7 @@ impl CutPins {
         self.pins.lock().iter().find_map(|(pin, _)| pin.upgrade()).unwrap_or_default()
     }
 
-    /// Returns the same by the readable frontiers, which advance while another node lags. A
+    /// Returns the readable frontier of the oldest pin. That advances while another node lags. A
     /// statement at an earlier cut is rare, and can be repeated.
     pub fn get_readable_bound(&self) -> VersionVector {
         let pins = self.pins.lock();

@@ -184,7 +184,7 @@ pub async fn request_erasure_preparation(
     request_preparation(replication, read_plan, partition, request).await
 }
 
-/// Does the same for [`prepare_local_sweep`].
+/// Lets a replica of `partition` in `read_plan` run [`prepare_local_sweep`], and returns its result.
 pub async fn request_sweep_preparation(
     replication: &Replication,
     read_plan: &ReadPlan,
