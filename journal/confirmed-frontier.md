@@ -15,7 +15,7 @@ Unless a test is named, an option was rejected by reasoning.
 | Who must answer? | A majority | It excludes no other node from writing. |
 | | **Every member that is not removed** (chosen) | No space returns while a node is down, so a full disk forces the purge. |
 | How do answers travel? | As a field of the gossip | Every node would carry one vector for each member, also in an idle cluster. |
-| | **Questions of one node** (chosen) | 1,196 messages for 300 nodes, and none without hidden data: `three_hundred_nodes_confirm_with_two_questions_each`. |
+| | **Questions of one node** (chosen) | 1,196 messages for 300 nodes, and none without hidden data: `three_hundred_nodes_confirm_with_two_requests_each`. |
 | How many rounds? | One | A mirror answers, a node acknowledges a commit with it, loses its disk, and answers. Neither answer has the commit. |
 | | **Two, which a restart or another layout state repeats** (chosen) | `commit_is_reported_by_its_mirror_after_the_loss_of_its_disk` |
 | Queued commits | Report only the log | A commit behind a slow disk has no id yet. The reply now waits until it has: `frontier_holds_the_commits_that_are_queued_behind_a_slow_disk`. |

@@ -139,8 +139,8 @@ return of 200 nodes, the notices last up to 3 s longer (computed). The simulator
 
 The cut was repeated with that limit, and with two dead machines. No query failed, every replica covered all commits 68 s after the heal, and the digests
 then converged. Two sampled nodes sent 52 and 148 control messages a second while they reconciled. Three queries in the region that had been cut off took 10 to 15 s,
-which was not profiled. `questions_to_returned_nodes_are_rate_limited_and_reach_all` tests the limit on the state machine alone.
-`overloaded_nodes_answer_all_questions_within_20_seconds` gives 300 nodes a fixed rate of messages each. Without the limit their queues have not emptied by then, and both tests fail.
+which was not profiled. `requests_to_returned_nodes_are_rate_limited_and_reach_all` tests the limit on the state machine alone.
+`overloaded_nodes_answer_all_requests_within_20_seconds` gives 300 nodes a fixed rate of messages each. Without the limit their queues have not emptied by then, and both tests fail.
 
 A second cost of the first run remains. A replica whose peers lack a commit demands it from the log, and the log's node decodes up to 8 MiB of whole
 commits to serve one replica set, which has a hundredth of their rows.

@@ -110,7 +110,7 @@ Tests without a crate are in `tools/simulator/tests/scenarios`. A model found th
 | 7d | An insert without effect is not stored | storage: `insert_without_effect_applies_once_a_late_commit_precedes_it` |
 | 8 | One foreign token stalls all queries of a node | `a_token_from_the_other_side_does_not_stall_a_nodes_queries_after_a_heal` |
 | 9 | Sessions wait for each other's dependencies | `an_unavailable_dependency_does_not_hide_other_sessions`, `a_roaming_token_does_not_block_the_sessions_that_share_deferred_origins` |
-| 10 | A first read waits for every node | `a_paused_node_delays_one_question_about_a_client` |
+| 10 | A first read waits for every node | `a_paused_node_delays_one_request_about_a_client` |
 | 11 | A recovering first replica does not forward | `a_recovering_nearest_replica_does_not_starve_the_other_two` |
 | 12 | Rows lose their table to concurrent DDL | `concurrent_creates_leave_one_name_a_conflict_and_all_rows`; storage: `drop_frees_space_and_keeps_concurrent_rows_as_conflicts` |
 | 13 | A token is not a cut | `a_token_includes_the_dependencies_of_earlier_commits_of_its_origin` |

@@ -75,7 +75,7 @@ struct Pull {
     id: u64,
     source: NodeId,
     start_time: Duration,
-    question_time: Duration,
+    request_time: Duration,
     deadline: Duration,
     /// Before this time the reply counts as arriving.
     progress_deadline: Duration,
@@ -341,14 +341,14 @@ impl Puller {
         replica: &Replica,
         goal: Option<&VersionVector>,
     ) {
-        if let Some(Pull { id, source, start_time, ref mut question_time, deadline, .. }) =
+        if let Some(Pull { id, source, start_time, ref mut request_time, deadline, .. }) =
             self.in_flight
         {
             // No failure detector watches a dead node that hands over its replicas.
             let is_reachable = context.can_fetch_from(source, self.lane)
                 || context.topology.state.is_removed(source);
             if is_reachable && !context.is_due(deadline) {
-                return context.watch_transfer(source, id, start_time, question_time);
+                return context.watch_transfer(source, id, start_time, request_time);
             }
             context.suspect_node(source);
             self.release_link(context);
@@ -489,12 +489,12 @@ impl Puller {
         };
         let reservation = link_share
             .and_then(|_| context.reserve_link(source, context.now, request.byte_limit as usize));
-        let (start_time, question_time) = (context.now, Duration::ZERO);
+        let (start_time, request_time) = (context.now, Duration::ZERO);
         self.in_flight = Some(Pull {
             id,
             source,
             start_time,
-            question_time,
+            request_time,
             deadline,
             progress_deadline: Duration::ZERO,
             after,

@@ -19,7 +19,7 @@ use super::{Message, Protocol};
 const MIN_LINK_COUNT: usize = 16;
 /// The dependencies of one origin in a reply.
 pub(super) const MAX_DEPENDENCY_COUNT: usize = 2048;
-const QUESTION_INTERVAL: Duration = Duration::from_millis(250);
+const REQUEST_INTERVAL: Duration = Duration::from_millis(250);
 
 /// The commits of one origin that every reachable replica set holds, and that are not published.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -37,17 +37,17 @@ pub(super) struct Chains {
     /// What other nodes have reported under the layout state with `layout_digest`.
     pushed: BTreeMap<OriginId, PushedCommits>,
     layout_digest: u64,
-    question_time: Duration,
+    request_time: Duration,
 }
 
 impl Protocol {
     /// Asks the other nodes of each long chain in which this node has the lowest id.
     pub(super) fn advance_chains(&mut self) {
         let Self { context, chains, .. } = self;
-        if context.now < chains.question_time {
+        if context.now < chains.request_time {
             return;
         }
-        chains.question_time = context.now + QUESTION_INTERVAL;
+        chains.request_time = context.now + REQUEST_INTERVAL;
         let mut nodes = BTreeSet::new();
         for holder in self.holders.values().filter(|holder| holder.pusher.is_some()) {
             let links = holder.held.list_requirements().take(MIN_LINK_COUNT);
@@ -69,10 +69,10 @@ impl Protocol {
         }
         nodes
             .into_iter()
-            .for_each(|node| context.send_control_message(node, Message::ChainQuestion));
+            .for_each(|node| context.send_control_message(node, Message::ChainRequest));
     }
 
-    pub(super) fn answer_chain_question(&mut self, sender: NodeId) {
+    pub(super) fn answer_chain_request(&mut self, sender: NodeId) {
         let (pushed, gossip) = (self.list_pushed_commits(), self.gossiper.get_state().clone());
         self.context.send_control_message(sender, Message::ChainReply { pushed, gossip });
     }

@@ -1,7 +1,7 @@
 //! Keeps the cluster clocks of the nodes equal, and across restarts. `cluster_clock` has the clock itself.
 //!
 //! Two nodes exchange *readings* when one of them boots, returns or has its wall clock set. A node that a
-//! reading makes jump passes it on to a few others. The questions of `gossip` and the messages about clients
+//! reading makes jump passes it on to a few others. The requests of `gossip` and the messages about clients
 //! carry a reading too, which follows a drift. A delayed reading is too low, and so has no effect.
 //!
 //! A node stores its clock every few seconds, and never starts below that time. It cannot tell the time for
@@ -188,10 +188,10 @@ impl Context {
     }
 
     pub fn start_clock_exchange(&mut self, node: NodeId) {
-        self.send_control_message(node, Message::ClockQuestion(self.read_clock()));
+        self.send_control_message(node, Message::ClockRequest(self.read_clock()));
     }
 
-    pub fn answer_clock_question(&mut self, sender: NodeId, reading: ClockReading) {
+    pub fn answer_clock_request(&mut self, sender: NodeId, reading: ClockReading) {
         self.record_clock_reading(sender, reading);
         self.send_control_message(sender, Message::ClockReply(self.read_clock()));
     }

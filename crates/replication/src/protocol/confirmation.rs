@@ -13,7 +13,7 @@
 //! For the same reason, both rounds start again if a member has restarted between its two answers.
 //! They also do if the layout state changes, because a new member may have taken writes.
 //!
-//! A round costs one question and one reply for each member, and none is sent without a request.
+//! A round costs one request and one reply for each member, and runs only while a caller waits.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -26,17 +26,17 @@ use super::{Message, Protocol, RequestId, Response, View};
 use crate::{ConfirmationRequest, FrontierConfirmation};
 
 const RESEND_INTERVAL: Duration = Duration::from_millis(250);
-/// The most questions that one confirmation repeats in each [`RESEND_INTERVAL`], on average.
-const MAX_REPEATED_QUESTION_COUNT: usize = 32;
+/// The most requests that one confirmation repeats in each [`RESEND_INTERVAL`], on average.
+const MAX_REPEATED_REQUEST_COUNT: usize = 32;
 
 /// A message of a confirmation. An `id` pairs a reply with its round.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ConfirmationMessage {
     /// Asks which of `hiding_commits` the receiver reads.
-    ReadQuestion { id: u64, hiding_commits: VersionVector },
+    ReadRequest { id: u64, hiding_commits: VersionVector },
     /// Asks for all commits that the receiver knows.
-    CommitsQuestion { id: u64 },
-    /// The answer to either question.
+    CommitsRequest { id: u64 },
+    /// The answer to either request.
     Reply { id: u64, boot_id: u64, layout_digest: u64, commits: VersionVector },
     /// The sender's last confirmation has failed because of `nodes`. That is valid for `lifetime`.
     BlockingNodes { nodes: BTreeSet<NodeId>, lifetime: Duration },
@@ -49,9 +49,9 @@ pub(super) struct Confirmations {
     pub transaction_bound: Option<VersionVector>,
     /// Is generated for the first reply.
     boot_id: Option<u64>,
-    /// Each node's unanswered question of the second round: its id, and the number of commits that each
+    /// Each node's unanswered request of the second round: its id, and the number of commits that each
     /// writer had accepted at its arrival.
-    questions: BTreeMap<NodeId, (u64, [u64; 2])>,
+    requests: BTreeMap<NodeId, (u64, [u64; 2])>,
     /// The members that block a purge, and when that information expires.
     blocking_nodes: Option<(BTreeSet<NodeId>, Duration)>,
 }
@@ -117,7 +117,7 @@ impl Protocol {
     pub(super) fn handle_confirmation(&mut self, sender: NodeId, message: ConfirmationMessage) {
         let Self { context, confirmations, .. } = self;
         match message {
-            ConfirmationMessage::ReadQuestion { id, mut hiding_commits } => {
+            ConfirmationMessage::ReadRequest { id, mut hiding_commits } => {
                 let frontier = self.gossiper.get_frontier();
                 hiding_commits.meet(&self.view.build_minimum_vector());
                 hiding_commits.meet(&self.replicas.build_read_vector(context, frontier));
@@ -126,10 +126,14 @@ impl Protocol {
                     confirmations.send_reply(context, sender, id, hiding_commits);
                 }
             }
-            ConfirmationMessage::CommitsQuestion { id } => {
-                if confirmations.questions.get(&sender).is_none_or(|question| question.0 != id) {
+            ConfirmationMessage::CommitsRequest { id } => {
+                if confirmations
+                    .requests
+                    .get(&sender)
+                    .is_none_or(|peer_request| peer_request.0 != id)
+                {
                     let counts = self.writers.each_ref().map(|writer| writer.accepted_count);
-                    confirmations.questions.insert(sender, (id, counts));
+                    confirmations.requests.insert(sender, (id, counts));
                 }
             }
             ConfirmationMessage::Reply { id, boot_id, layout_digest, commits } => {
@@ -147,15 +151,15 @@ impl Protocol {
         }
     }
 
-    /// Answers the questions of second rounds, and advances the confirmations of this node.
+    /// Answers the requests of second rounds, and advances the confirmations of this node.
     pub(super) fn advance_confirmations(&mut self) {
-        for (node, (id, counts)) in std::mem::take(&mut self.confirmations.questions) {
+        for (node, (id, counts)) in std::mem::take(&mut self.confirmations.requests) {
             let mut writers = self.writers.iter().zip(counts);
             if writers.all(|(writer, count)| writer.count_dequeued_commits() >= count) {
                 let commits = self.collect_known_commits();
                 self.confirmations.send_reply(&mut self.context, node, id, commits);
             } else {
-                self.confirmations.questions.insert(node, (id, counts));
+                self.confirmations.requests.insert(node, (id, counts));
             }
         }
         let Self { context, confirmations, view, .. } = self;
@@ -214,7 +218,7 @@ impl Attempt {
         }
     }
 
-    /// Sends the questions that are due, or returns the result.
+    /// Sends the requests that are due, or returns the result.
     fn advance_rounds(
         &mut self,
         context: &mut Context,
@@ -239,7 +243,7 @@ impl Attempt {
                 if context.is_due(self.start_time.saturating_add(timeout)) {
                     return Some(self.build_failure(view, awaited_nodes));
                 }
-                self.send_questions(context, awaited_nodes);
+                self.send_requests(context, awaited_nodes);
                 return None;
             }
             let hiding_commits = self.find_read_commits(context);
@@ -260,22 +264,22 @@ impl Attempt {
         } else if context.is_due(self.start_time.saturating_add(timeout)) {
             return Some(self.build_failure(view, &delaying_nodes | &down_nodes));
         }
-        self.send_questions(context, nodes);
+        self.send_requests(context, nodes);
         None
     }
 
-    fn send_questions(&mut self, context: &mut Context, nodes: BTreeSet<NodeId>) {
+    fn send_requests(&mut self, context: &mut Context, nodes: BTreeSet<NodeId>) {
         if nodes.is_empty() || !context.is_due(self.send_time) {
             return;
         }
-        let interval_count = nodes.len().div_ceil(MAX_REPEATED_QUESTION_COUNT) as u32;
+        let interval_count = nodes.len().div_ceil(MAX_REPEATED_REQUEST_COUNT) as u32;
         self.send_time = context.start_timer(RESEND_INTERVAL * interval_count);
         let (id, hiding_commits) = (self.round_id, self.request.hiding_commits.clone());
-        let question = match self.round {
-            Round::First => ConfirmationMessage::ReadQuestion { id, hiding_commits },
-            Round::Second => ConfirmationMessage::CommitsQuestion { id },
+        let peer_request = match self.round {
+            Round::First => ConfirmationMessage::ReadRequest { id, hiding_commits },
+            Round::Second => ConfirmationMessage::CommitsRequest { id },
         };
-        send_to_nodes(context, nodes, &question);
+        send_to_nodes(context, nodes, &peer_request);
     }
 
     /// Returns those of `nodes` that are not known to read all hiding commits.

@@ -23,7 +23,7 @@ use crate::{MirrorPlacement, ReplicationOptions};
 /// The id of the requests that the state machine makes itself, which get no response.
 pub(super) const INTERNAL_REQUEST: RequestId = RequestId::MAX;
 
-const TRANSFER_QUESTION_INTERVAL: Duration = Duration::from_secs(1);
+const TRANSFER_REQUEST_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(super) struct Context {
     pub node: NodeId,
@@ -157,12 +157,12 @@ impl Context {
         node: NodeId,
         id: u64,
         start_time: Duration,
-        question_time: &mut Duration,
+        request_time: &mut Duration,
     ) {
-        if self.is_due((*question_time).max(start_time + TRANSFER_QUESTION_INTERVAL)) {
-            *question_time = self.start_timer(TRANSFER_QUESTION_INTERVAL);
+        if self.is_due((*request_time).max(start_time + TRANSFER_REQUEST_INTERVAL)) {
+            *request_time = self.start_timer(TRANSFER_REQUEST_INTERVAL);
             let age = self.now - start_time;
-            self.send_control_message(node, Message::TransferQuestion { id, age });
+            self.send_control_message(node, Message::TransferRequest { id, age });
         }
     }
 

@@ -28,7 +28,7 @@ use super::{Access, Message, Protocol};
 use crate::ClientToken;
 
 const LOOKUP_INTERVAL: Duration = Duration::from_millis(500);
-const QUESTION_INTERVAL: Duration = Duration::from_millis(250);
+const REQUEST_INTERVAL: Duration = Duration::from_millis(250);
 /// The time from a complete lookup to the next step. It limits the rate of lookups while another node
 /// keeps deferring commits.
 const STEP_DELAY: Duration = Duration::from_millis(50);
@@ -57,11 +57,11 @@ struct Round {
     resolved_cuts: BTreeMap<ClientId, VersionVector>,
     /// The id and the client of the running lookup, and `cut` as it was at its start.
     lookup: Option<(u64, ClientId, VersionVector)>,
-    /// Identifies the questions about the current `cut`.
+    /// Identifies the requests about the current `cut`.
     id: u64,
     /// The replies to them, each with the digest of its sender's layout state.
     replies: BTreeMap<NodeId, (u64, BTreeMap<OriginId, HeldCommits>)>,
-    /// When the next lookup starts, or the next questions are sent.
+    /// When the next lookup starts, or the next requests are sent.
     request_time: Duration,
 }
 
@@ -114,15 +114,15 @@ impl Protocol {
                 // A seal voids the lost commit only after its predecessors are published.
                 self.holders.values_mut().for_each(|holder| holder.held.remove_deferrals(client));
             } else {
-                round.send_questions(context, &missing, &frontier);
+                round.send_requests(context, &missing, &frontier);
                 return true;
             }
-            context.start_timer(QUESTION_INTERVAL);
+            context.start_timer(REQUEST_INTERVAL);
             false
         });
     }
 
-    pub(super) fn answer_deferral_question(&mut self, sender: NodeId, id: u64, ends: &[CommitId]) {
+    pub(super) fn answer_deferral_request(&mut self, sender: NodeId, id: u64, ends: &[CommitId]) {
         let describe_commits = |&CommitId { origin, sequence }: &CommitId| {
             Some((origin, self.holders.get(&origin)?.describe_commits(&self.context, sequence)))
         };
@@ -220,11 +220,11 @@ impl Round {
     }
 
     /// Asks the owners of the origins of `ends`, or all nodes if an owner cannot publish its origin.
-    fn send_questions(&mut self, context: &mut Context, ends: &[CommitId], frontier: &Frontier) {
+    fn send_requests(&mut self, context: &mut Context, ends: &[CommitId], frontier: &Frontier) {
         if !context.is_due(self.request_time) {
             return;
         }
-        (self.has_started, self.request_time) = (true, context.start_timer(QUESTION_INTERVAL));
+        (self.has_started, self.request_time) = (true, context.start_timer(REQUEST_INTERVAL));
         let mut nodes = BTreeSet::new();
         for &end in ends {
             let owner = context.topology.find_origin_owner(end.origin);
@@ -245,7 +245,7 @@ impl Round {
         nodes.retain(|&node| !context.peers.is_down(node));
         for node in nodes {
             let (id, ends) = (self.id, ends.to_vec());
-            context.send_control_message(node, Message::DeferralQuestion { id, ends });
+            context.send_control_message(node, Message::DeferralRequest { id, ends });
         }
     }
 }

@@ -172,7 +172,7 @@ impl Protocol {
     /// Handles a message about inventories, or returns it after noting the commit that it asks for.
     fn handle_seal_message(&mut self, sender: NodeId, message: Message) -> Option<Message> {
         match message {
-            Message::InventoryQuestion { id, origin } => {
+            Message::InventoryRequest { id, origin } => {
                 let (inventory, gossip) =
                     (self.build_inventory(origin), self.gossiper.get_state().clone());
                 let reply = Message::InventoryReply { id, origin, inventory, gossip };
@@ -184,8 +184,8 @@ impl Protocol {
                 self.sealer.handle_reply(sender, id, origin, inventory);
                 return None;
             }
-            Message::FrontierQuestion(CommitId { origin, sequence })
-            | Message::OriginQuestion { origin, to: sequence, .. } => {
+            Message::FrontierRequest(CommitId { origin, sequence })
+            | Message::OriginRequest { origin, to: sequence, .. } => {
                 self.check_for_lost_log(CommitId { origin, sequence })
             }
             Message::Demand { origin, after, is_repair: true, .. } => {
@@ -273,7 +273,7 @@ impl Protocol {
                     writer.get_remote_mirror().handle_probe_reply(context, sender);
                 }
             }
-            Message::OriginQuestion { origin, from, to } => {
+            Message::OriginRequest { origin, from, to } => {
                 let from = from.max(self.checkpointer.release.get_vector().get_sequence(origin));
                 let holder = self.holders.get(&origin);
                 let end = holder.map_or(from, |holder| holder.held.find_contiguous_end(from));
@@ -385,7 +385,7 @@ impl Protocol {
             Message::Forward { id, set, lane, ranges } if is_local(set) => {
                 replicas.handle_forward(context, sender, id, (set, lane), ranges);
             }
-            Message::TransferQuestion { id, age } => {
+            Message::TransferRequest { id, age } => {
                 if context.now < context.boot_time.saturating_add(age) {
                     context.send_control_message(sender, Message::TransferLost { id });
                 }
@@ -472,32 +472,32 @@ impl Protocol {
         let Self { context, gossiper, .. } = self;
         match message {
             Message::Gossip(gossip) => gossiper.merge_state(context, sender, &gossip),
-            Message::ClockQuestion(reading) => context.answer_clock_question(sender, reading),
+            Message::ClockRequest(reading) => context.answer_clock_request(sender, reading),
             Message::ClockReply(reading) => _ = context.record_clock_reading(sender, reading),
             Message::PartialFrontier { frontier, undeferred, gossip } => {
                 gossiper.merge_state(context, sender, &gossip);
                 self.partial_frontiers.add_frontier(sender, frontier, undeferred);
             }
-            Message::GossipQuestion { clock } => {
+            Message::GossipRequest { clock } => {
                 if context.record_clock_reading(sender, clock) {
                     context.start_clock_exchange(sender);
                 }
                 gossiper.send_state(context, sender)
             }
-            Message::FrontierQuestion(commit) => gossiper.add_question(sender, commit),
+            Message::FrontierRequest(commit) => gossiper.add_request(sender, commit),
             Message::NodeProgress(progress) => self.handle_node_progress(sender, &progress),
             Message::RegionProgress(progress) => self.handle_region_progress(sender, progress),
-            Message::ChainQuestion => self.answer_chain_question(sender),
+            Message::ChainRequest => self.answer_chain_request(sender),
             Message::ChainReply { pushed, gossip } => {
                 self.handle_chain_reply(sender, pushed, &gossip)
             }
-            Message::DeferralQuestion { id, ends } => {
-                self.answer_deferral_question(sender, id, &ends)
+            Message::DeferralRequest { id, ends } => {
+                self.answer_deferral_request(sender, id, &ends)
             }
             Message::DeferralReply { id, held, gossip } => {
                 self.handle_deferral_reply(sender, id, held, &gossip)
             }
-            Message::LastCommitsQuestion => self.send_last_commits(sender),
+            Message::LastCommitsRequest => self.send_last_commits(sender),
             Message::LastCommitsReply { mut commits, log_ends } => {
                 // The sender's frontier may have commits that their own node has lost.
                 commits.join(&gossiper.get_frontier().build_vector());
@@ -524,9 +524,9 @@ impl Protocol {
                 self.recovery.handle_reply(context, sender, is_established, &mirrored);
                 self.disk_check.handle_reply(context, sender, is_established, held, void_commits);
             }
-            Message::VisibilityQuestion { id, vector, gossip } => {
+            Message::VisibilityRequest { id, vector, gossip } => {
                 gossiper.merge_state(context, sender, &gossip);
-                self.visibility.add_question(context, sender, id, vector);
+                self.visibility.add_request(context, sender, id, vector);
             }
             Message::VisibilityReply { id } => self.visibility.handle_reply(sender, id),
             Message::Confirmation(message) => self.handle_confirmation(sender, message),
@@ -570,7 +570,7 @@ impl Protocol {
         for (&origin, holder) in
             self.holders.iter_mut().filter(|(origin, _)| origin.get_node() == sender)
         {
-            holder.expedite_question();
+            holder.expedite_request();
             let published = self.gossiper.get_frontier().get_sequence(origin);
             mirrored.advance_origin(origin, holder.held.find_contiguous_end(published));
         }

@@ -62,7 +62,7 @@ pub(super) struct Gossiper {
     /// When the reply to each unanswered exchange is overdue.
     reply_deadlines: BTreeMap<NodeId, Duration>,
     /// The sequence of an origin that each node has asked to be told about.
-    questions: BTreeMap<(NodeId, OriginId), u64>,
+    requests: BTreeMap<(NodeId, OriginId), u64>,
 }
 
 impl Gossiper {
@@ -82,7 +82,7 @@ impl Gossiper {
             exchange_nodes: Vec::new(),
             fast_exchange_count: 0,
             reply_deadlines: BTreeMap::new(),
-            questions: BTreeMap::new(),
+            requests: BTreeMap::new(),
         }
     }
 
@@ -239,8 +239,8 @@ impl Gossiper {
         context.peers.set_stall_start(node, stall.1);
     }
 
-    pub fn add_question(&mut self, sender: NodeId, commit: CommitId) {
-        let sequence = self.questions.entry((sender, commit.origin)).or_insert(u64::MAX);
+    pub fn add_request(&mut self, sender: NodeId, commit: CommitId) {
+        let sequence = self.requests.entry((sender, commit.origin)).or_insert(u64::MAX);
         *sequence = commit.sequence.min(*sequence);
     }
 
@@ -250,7 +250,7 @@ impl Gossiper {
             frontier.covers_commit(CommitId { origin, sequence })
         };
         let mut receivers: Vec<_> =
-            self.questions.extract_if(.., is_answered).map(|((node, _), _)| node).collect();
+            self.requests.extract_if(.., is_answered).map(|((node, _), _)| node).collect();
         if self.informed_count.is_some() && context.is_due(self.next_round_time) {
             let delay = context.topology.get_gossip_interval() / ROUNDS_PER_INTERVAL;
             let burst_start = context.now.saturating_sub(BURST_ROUND_COUNT * delay);
@@ -297,7 +297,7 @@ impl Gossiper {
                 self.send_state(context, node);
             }
             let clock = context.read_clock();
-            context.send_control_message(node, Message::GossipQuestion { clock });
+            context.send_control_message(node, Message::GossipRequest { clock });
         }
     }
 

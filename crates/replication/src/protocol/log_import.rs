@@ -17,7 +17,7 @@ use rumordb_types::{NodeId, OriginId, VersionVector};
 use serde::{Deserialize, Serialize};
 
 use super::context::Context;
-use super::holder::Holder;
+use super::origin_publisher::OriginPublisher;
 use super::{Lane, Message, Protocol};
 use crate::batch::Batch;
 use crate::worker::Job;
@@ -83,7 +83,11 @@ impl LogOffers {
 
 impl LogExporter {
     /// Sends the next offer if this node is removed.
-    pub fn advance_export(&mut self, context: &mut Context, holders: &BTreeMap<OriginId, Holder>) {
+    pub fn advance_export(
+        &mut self,
+        context: &mut Context,
+        holders: &BTreeMap<OriginId, OriginPublisher>,
+    ) {
         if !context.peers.states.removed.contains(context.node) || !context.is_due(self.offer_time)
         {
             return;

@@ -41,7 +41,7 @@ pub enum Message {
     /// The sender has written its log.
     ProbeReply,
     /// Asks an origin's node whether it pushes the commits in `(from, to]` itself.
-    OriginQuestion { origin: OriginId, from: u64, to: u64 },
+    OriginRequest { origin: OriginId, from: u64, to: u64 },
     /// The sender does, or does not, push `origin`.
     OriginReply { origin: OriginId, is_pushing: bool },
 
@@ -79,15 +79,15 @@ pub enum Message {
     /// The sender's frontier, as its differences from a base.
     CompactGossip(Box<CompactGossip>),
     /// Asks for the receiver's frontier.
-    GossipQuestion { clock: ClockReading },
+    GossipRequest { clock: ClockReading },
     /// Asks for the receiver's bases.
-    LayersQuestion,
+    LayersRequest,
     /// The sender's bases.
     Layers(Layers),
     /// Asks for the receiver's frontier as soon as it holds this commit.
-    FrontierQuestion(CommitId),
+    FrontierRequest(CommitId),
     /// Asks for the receiver's commits that wait only for their dependencies.
-    ChainQuestion,
+    ChainRequest,
     /// Those commits, and the sender's frontier.
     ChainReply { pushed: BTreeMap<OriginId, PushedCommits>, gossip: Gossip },
     /// Asks for a reply.
@@ -109,14 +109,14 @@ pub enum Message {
         void_commits: BTreeMap<PartitionId, VersionVector>,
     },
     /// Asks for a reply once the receiver's queries include `vector`.
-    VisibilityQuestion { id: u64, vector: VersionVector, gossip: Gossip },
+    VisibilityRequest { id: u64, vector: VersionVector, gossip: Gossip },
     /// The sender's queries include the vector.
     VisibilityReply { id: u64 },
     /// A message about clients without a token.
     Client(ClientMessage),
 
     /// Asks what the receiver holds of a closed origin of the sender.
-    InventoryQuestion { id: u64, origin: OriginId },
+    InventoryRequest { id: u64, origin: OriginId },
     /// What the sender holds of that origin, and its frontier.
     InventoryReply { id: u64, origin: OriginId, inventory: Inventory, gossip: Gossip },
 
@@ -126,7 +126,7 @@ pub enum Message {
     ScrubReply { id: u64, result: ScrubResult },
 
     /// Asks a node that was down for the ends of its origins.
-    LastCommitsQuestion,
+    LastCommitsRequest,
     /// The ends of the sender's origins, and of those that it mirrors.
     LastCommitsReply {
         commits: VersionVector,
@@ -135,14 +135,14 @@ pub enum Message {
     },
 
     /// Asks whether the receiver has booted since the transfer `id` was sent, `age` ago.
-    TransferQuestion { id: u64, age: Duration },
+    TransferRequest { id: u64, age: Duration },
     /// The sender has, so it will not reply to that push, forward or pull.
     TransferLost { id: u64 },
 
     /// The sender's layout state, which differs from the receiver's.
     Layout { state: Arc<LayoutState>, gossip: Gossip },
     /// Asks whether the receiver holds all commits of a replica that the sender would drop.
-    HandoverQuestion(Handover),
+    HandoverRequest(Handover),
     /// The sender does.
     HandoverReply(Handover),
 
@@ -170,7 +170,7 @@ pub enum Message {
     RoutedPushes(Vec<(NodeId, Push)>),
 
     /// Asks what the receiver holds of the commits up to `ends`.
-    DeferralQuestion { id: u64, ends: Vec<CommitId> },
+    DeferralRequest { id: u64, ends: Vec<CommitId> },
     /// What the sender holds of them, and its frontier.
     DeferralReply { id: u64, held: BTreeMap<OriginId, HeldCommits>, gossip: Gossip },
 
@@ -189,7 +189,7 @@ pub enum Message {
     PartialFrontier { frontier: Arc<Frontier>, undeferred: VersionVector, gossip: Gossip },
 
     /// The sender's clock. It asks for that of the receiver.
-    ClockQuestion(ClockReading),
+    ClockRequest(ClockReading),
     /// The sender's clock.
     ClockReply(ClockReading),
 
@@ -249,7 +249,7 @@ impl Message {
             | Self::PartialFrontier { gossip, .. }
             | Self::ChainReply { gossip, .. }
             | Self::DeferralReply { gossip, .. }
-            | Self::VisibilityQuestion { gossip, .. }
+            | Self::VisibilityRequest { gossip, .. }
             | Self::InventoryReply { gossip, .. } => Some(gossip),
             _ => None,
         }

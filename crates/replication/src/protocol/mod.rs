@@ -8,7 +8,7 @@
 //! lost message needs no other handling than a deadline. A commit passes the parts in this order:
 //!
 //! 1. `writer`, `origins`, `mirrors` and `remote_mirror` make its copies durable and acknowledge it.
-//! 2. `holder`, `push_rounds`, `pusher`, `push_routes`, `relay` and `replicas` bring it to its replicas.
+//! 2. `origin_publisher`, `push_rounds`, `pusher`, `push_routes`, `relay` and `replicas` bring it to its replicas.
 //! 3. `frontier` and `gossip` publish it; `checkpoint`, `retained` and `view` make it visible.
 //!    Until then, `completeness` and `rejoin_tracker` name its node in the notices if it is overdue.
 //!    `deferrals` publishes it instead if its client's earlier writes were unknown.
@@ -47,7 +47,6 @@ mod forward_windows;
 mod frontier;
 mod gossip;
 mod held_ranges;
-mod holder;
 mod lag_reports;
 mod lane;
 mod layout_change;
@@ -56,6 +55,7 @@ mod message;
 mod mirror_refill;
 mod mirrors;
 mod node_set;
+mod origin_publisher;
 mod origins;
 mod partial_frontiers;
 mod peers;
@@ -108,7 +108,6 @@ pub use self::event::{
 };
 use self::gossip::Gossiper;
 use self::held_ranges::HeldRanges;
-use self::holder::Holder;
 use self::lag_reports::LagReports;
 pub use self::lane::Lane;
 use self::layout_change::{Handovers, LayoutChange};
@@ -116,6 +115,7 @@ pub use self::log_import::LogRange;
 use self::log_import::{LogExporter, LogOffers};
 use self::message::Gossip;
 pub use self::message::{Message, PullRequest};
+use self::origin_publisher::OriginPublisher;
 use self::partial_frontiers::PartialFrontiers;
 use self::progress::ProgressReporter;
 use self::push_routes::Router;
@@ -144,7 +144,7 @@ pub struct Protocol {
     last_timestamp: HybridTimestamp,
     /// The weight of other nodes' batches that waits for the log of each lane.
     mirror_queue_weights: [u64; 2],
-    holders: BTreeMap<OriginId, Holder>,
+    holders: BTreeMap<OriginId, OriginPublisher>,
     /// When the next regular round of pushes of each lane starts.
     push_round_times: [Duration; 2],
     takeovers: Takeovers,
@@ -216,7 +216,7 @@ impl Protocol {
         let mut gossiper = Gossiper::new(&context, frontier);
         gossiper.adopt_topology(&context, recovered.checkpoint.layout_versions);
         let build_holder = |(origin, held): (OriginId, _)| {
-            let mut holder = Holder::new(&context, origin, held, false);
+            let mut holder = OriginPublisher::new(&context, origin, held, false);
             let entry = gossiper.get_frontier().get_entry(origin);
             holder.can_raise_seal = origin.get_node() == context.node
                 && entry.is_none_or(|entry| !entry.is_sealed || entry.seal_revision > 0);
@@ -373,8 +373,9 @@ impl Protocol {
     fn hold_batch(&mut self, batch: &Batch) {
         let (context, origin) = (&self.context, batch.origin);
         let is_own = origin.get_node() == context.node;
-        let holder = (self.holders.entry(origin))
-            .or_insert_with(|| Holder::new(context, origin, HeldRanges::default(), is_own));
+        let holder = (self.holders.entry(origin)).or_insert_with(|| {
+            OriginPublisher::new(context, origin, HeldRanges::default(), is_own)
+        });
         holder.held.add_batch(batch, self.gossiper.get_frontier());
         if let Some(pusher) = holder.pusher.as_mut().filter(|_| is_own) {
             pusher.add_unpushed_weight(batch.get_weight());
@@ -539,7 +540,7 @@ impl Protocol {
         // Like an unreachable node, one that cannot write adds a notice and delays nobody.
         let is_exempt = checkpointer.is_disk_unusable(context) || !self.view.is_serving();
         let readable = (!is_exempt).then_some(&*checkpointer.visible.readable.frontier);
-        self.visibility.answer_questions(context, readable, self.replicas.get_common_vector());
+        self.visibility.answer_requests(context, readable, self.replicas.get_common_vector());
         self.visibility.advance_waiters(context, gossiper.get_state());
         let current = CurrentState {
             frontier: gossiper.get_frontier(),
@@ -547,7 +548,7 @@ impl Protocol {
             is_established: self.recovery.is_established(),
             clients: &self.clients.table,
         };
-        checkpointer.advance_writes(context, &current, self.visibility.has_questions());
+        checkpointer.advance_writes(context, &current, self.visibility.has_requests());
         gossiper.advance_gossip(context);
         context.advance_clocks();
         context.probe_suspected_nodes();
@@ -590,7 +591,7 @@ impl Protocol {
             self.rejoin_tracker.record_own_outage(context);
         }
         if recovery.is_ready() != self.view.is_recovered() {
-            self.rejoin_tracker.expedite_questions();
+            self.rejoin_tracker.expedite_requests();
             self.is_view_stale = true;
         }
     }

@@ -70,7 +70,7 @@ impl Protocol {
                 message,
                 Message::SourceRequest { .. }
                     | Message::SourceReply { .. }
-                    | Message::HandoverQuestion(_)
+                    | Message::HandoverRequest(_)
             ) {
                 self.context.proxies.0.insert(source, (sender, self.context.now + PROXY_LIFETIME));
             }
@@ -83,7 +83,7 @@ impl Protocol {
 pub(super) fn can_use_proxy(message: &Message) -> bool {
     match message {
         Message::SourceRequest { .. } | Message::SourceReply { .. } => true,
-        Message::HandoverQuestion(_) | Message::HandoverReply(_) => true,
+        Message::HandoverRequest(_) | Message::HandoverReply(_) => true,
         Message::Demand { is_repair, .. } => !is_repair,
         Message::DemandReply { lane, .. } | Message::PullReply { lane, .. } => *lane == Lane::Live,
         Message::Pull(request) => request.lane == Lane::Live,

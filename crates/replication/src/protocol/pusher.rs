@@ -93,7 +93,7 @@ struct Push {
     head: NodeId,
     router: Option<NodeId>,
     start_time: Duration,
-    question_time: Duration,
+    request_time: Duration,
     timeout: Duration,
     deadline: Duration,
     /// The end of the pushed range. It is `None` for a push that only asks for the sequences.
@@ -200,12 +200,7 @@ impl Pusher {
                 stream.record_failure(context);
                 self.is_urgent = true;
             } else if push.router.is_none() {
-                context.watch_transfer(
-                    push.head,
-                    push.id,
-                    push.start_time,
-                    &mut push.question_time,
-                );
+                context.watch_transfer(push.head, push.id, push.start_time, &mut push.request_time);
             }
         }
     }
@@ -425,7 +420,7 @@ impl Stream {
                 .find_router(head, size)
                 .filter(|_| lane == Lane::Live && self.failure_count == 0),
             start_time: context.now,
-            question_time: Duration::ZERO,
+            request_time: Duration::ZERO,
             timeout,
             deadline: context.start_timer(timeout),
             to: built.as_ref().map(|built| built.to),

@@ -19,9 +19,9 @@ use super::frontier::Frontier;
 
 const RESEND_INTERVAL: Duration = Duration::from_millis(500);
 const SAMPLE_SIZE: usize = 32;
-/// The most questions in one [`RESEND_INTERVAL`]. Each reply carries a whole frontier, and in an
+/// The most requests in one [`RESEND_INTERVAL`]. Each reply carries a whole frontier, and in an
 /// overloaded cluster the stalls of all nodes keep ending, so that every node would ask every other.
-const MAX_QUESTION_COUNT: u32 = 32;
+const MAX_REQUEST_COUNT: u32 = 32;
 const PAUSE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 /// A node whose last check for a pause is older than this was paused. A shorter pause adds to the time
@@ -41,7 +41,7 @@ struct ReturnedNode {
     /// One of `commits` that was not visible at the last check. There is a check for each node and
     /// event, so it must not pass over a whole vector.
     awaited_commit: Option<CommitId>,
-    question_time: Duration,
+    request_time: Duration,
     /// When it was last asked, or else added. The node that has waited longest is asked first.
     queue_time: Duration,
 }
@@ -65,7 +65,7 @@ pub(super) struct RejoinTracker {
     /// The nodes whose publication was overdue at the last check.
     stalled_nodes: BTreeSet<NodeId>,
     send_time: Duration,
-    /// No question is sent before this time, even if it is expedited.
+    /// No request is sent before this time, even if it is expedited.
     rate_limit_time: Duration,
     last_pause_check_time: Duration,
 }
@@ -110,10 +110,10 @@ impl RejoinTracker {
     pub fn add_node(&mut self, context: &mut Context, node: NodeId) {
         context.peers.set_returning(node, true);
         self.nodes.insert(node, ReturnedNode { queue_time: context.now, ..Default::default() });
-        self.expedite_questions();
+        self.expedite_requests();
     }
 
-    pub fn expedite_questions(&mut self) {
+    pub fn expedite_requests(&mut self) {
         self.send_time = Duration::ZERO;
     }
 
@@ -124,7 +124,7 @@ impl RejoinTracker {
         mut commits: VersionVector,
         log_ends: &VersionVector,
     ) {
-        let is_asked = |known: &&mut ReturnedNode| known.question_time <= context.now;
+        let is_asked = |known: &&mut ReturnedNode| known.request_time <= context.now;
         let Some(known) = self.nodes.get_mut(&node).filter(is_asked) else { return };
         match &known.commits {
             Some(previous) => commits.meet(previous),
@@ -134,7 +134,7 @@ impl RejoinTracker {
             commits: Some(commits),
             awaited_commit: None,
             queue_time: context.now,
-            question_time: context.now + REFRESH_INTERVAL,
+            request_time: context.now + REFRESH_INTERVAL,
         };
     }
 
@@ -153,17 +153,17 @@ impl RejoinTracker {
             !is_finished
         });
         let due_nodes =
-            self.nodes.iter_mut().filter(|(_, known)| context.is_due(known.question_time));
+            self.nodes.iter_mut().filter(|(_, known)| context.is_due(known.request_time));
         let mut due_nodes: Vec<_> = due_nodes.collect();
         if !due_nodes.is_empty() && context.is_due(self.send_time.max(self.rate_limit_time)) {
             due_nodes.sort_by_key(|(_, known)| known.queue_time);
-            due_nodes.truncate(MAX_QUESTION_COUNT as usize);
+            due_nodes.truncate(MAX_REQUEST_COUNT as usize);
             self.send_time = context.start_timer(RESEND_INTERVAL);
             self.rate_limit_time =
-                context.now + RESEND_INTERVAL * due_nodes.len() as u32 / MAX_QUESTION_COUNT;
+                context.now + RESEND_INTERVAL * due_nodes.len() as u32 / MAX_REQUEST_COUNT;
             for (&node, known) in due_nodes {
                 known.queue_time = context.now;
-                context.send_control_message(node, Message::LastCommitsQuestion);
+                context.send_control_message(node, Message::LastCommitsRequest);
             }
         }
     }
@@ -184,7 +184,7 @@ mod tests {
 
     /// The returned nodes are too overloaded to answer, and each reply would carry a whole frontier.
     #[test]
-    fn questions_to_returned_nodes_are_rate_limited_and_reach_all() {
+    fn requests_to_returned_nodes_are_rate_limited_and_reach_all() {
         let state = LayoutState::new(Arc::new(Layout::build_uniform(300, 3)));
         let mut recovered = RecoveredState::new(NodeId(0));
         let partitions = state.list_node_partitions(NodeId(0)).into_iter();
@@ -200,31 +200,31 @@ mod tests {
             let time =
                 Time { monotonic: Duration::from_millis(milliseconds), unix_microseconds: 0 };
             for action in protocol.handle_events(time, events.drain(..)) {
-                if let Action::Send(node, _, Message::LastCommitsQuestion) = action {
+                if let Action::Send(node, _, Message::LastCommitsRequest) = action {
                     receivers.push(node);
                 }
             }
         }
-        assert!(receivers.len() <= 5 * 64, "{} questions in 5 s", receivers.len());
+        assert!(receivers.len() <= 5 * 64, "{} requests in 5 s", receivers.len());
         assert!(BTreeSet::from_iter(receivers).len() > 280);
     }
 
-    /// Each of 300 nodes has seen all others return, and handles 150 questions or replies a second, in
+    /// Each of 300 nodes has seen all others return, and handles 150 requests or replies a second, in
     /// the order of their arrival. A lasting queue would delay its pushes until it reports a stall, after
     /// which all nodes ask it again.
     #[test]
-    fn overloaded_nodes_answer_all_questions_within_20_seconds() {
+    fn overloaded_nodes_answer_all_requests_within_20_seconds() {
         simulate_overload(300, 200);
     }
 
     /// A queue of 3 s, which is 30 ticks, would make a node report a stall.
     #[test]
-    fn overloaded_nodes_answer_all_questions_without_a_growing_queue() {
+    fn overloaded_nodes_answer_all_requests_without_a_growing_queue() {
         let max_queue_length = simulate_overload(100, 100);
         assert!(max_queue_length < 30 * MESSAGES_PER_TICK, "{max_queue_length} queued messages");
     }
 
-    /// Asserts that all questions are answered after `tick_count` ticks, and returns the maximum
+    /// Asserts that all requests are answered after `tick_count` ticks, and returns the maximum
     /// queue length of any tick.
     fn simulate_overload(node_count: u16, tick_count: u32) -> usize {
         const TICK: Duration = Duration::from_millis(100);
@@ -246,7 +246,7 @@ mod tests {
             (context, rejoin_tracker)
         };
         let mut nodes: Vec<_> = (0..node_count).map(start_node).collect();
-        // The sender of each queued message, and whether that is a question.
+        // The sender of each queued message, and whether that is a request.
         let mut queues = vec![VecDeque::<(NodeId, bool)>::new(); nodes.len()];
         let mut max_queue_length = 0;
         for tick in 0..tick_count {

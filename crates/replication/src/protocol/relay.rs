@@ -46,7 +46,7 @@ struct Forward {
     /// The replicas that are known not to have received the deltas.
     unreached_nodes: BTreeSet<NodeId>,
     start_time: Duration,
-    question_times: BTreeMap<NodeId, Duration>,
+    request_times: BTreeMap<NodeId, Duration>,
     deadline: Duration,
     expiry_time: Duration,
 }
@@ -116,7 +116,7 @@ impl Queue {
             replies: BTreeMap::new(),
             unreached_nodes,
             start_time: context.now,
-            question_times: BTreeMap::new(),
+            request_times: BTreeMap::new(),
             deadline: context.now + lane.get_forward_timeout(),
             expiry_time: context.now + EXPIRY_FACTOR * lane.get_forward_timeout(),
         }
@@ -137,8 +137,8 @@ impl Forward {
         let awaited_nodes: Vec<_> = nodes.filter(is_awaited).collect();
         if !awaited_nodes.is_empty() && !context.is_due(self.deadline) {
             for node in awaited_nodes {
-                let question_time = self.question_times.entry(node).or_default();
-                context.watch_transfer(node, id, self.start_time, question_time);
+                let request_time = self.request_times.entry(node).or_default();
+                context.watch_transfer(node, id, self.start_time, request_time);
             }
             return false;
         }

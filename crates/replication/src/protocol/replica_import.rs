@@ -235,7 +235,7 @@ impl Protocol {
             if end < sequence && !frontier.covers_commit(commit) {
                 is_closed = false;
                 let owner = topology.find_origin_owner(origin);
-                self.context.send_control_message(owner, Message::FrontierQuestion(commit));
+                self.context.send_control_message(owner, Message::FrontierRequest(commit));
             }
         }
         for (origin, entry) in entries.into_iter().filter(|_| is_closed) {

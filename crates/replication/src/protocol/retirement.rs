@@ -26,7 +26,7 @@ const IDLE_TIME: Duration = Duration::from_secs(20);
 /// Layers are never dropped, so each retirement of an origin multiplies its next wait by this.
 const IDLE_TIME_FACTOR: u32 = 4;
 const MIN_LAYER_SIZE: usize = 8;
-const QUESTION_INTERVAL: Duration = Duration::from_millis(200);
+const REQUEST_INTERVAL: Duration = Duration::from_millis(200);
 
 /// [`Gossip`] as it travels: its frontier has only the entries that differ from `base`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -56,13 +56,13 @@ pub(super) struct Retirement {
     /// The last frontier that was sent, and its compact form. A recovering node's peers all ask for it.
     last_compaction: Option<(Arc<Frontier>, CompactFrontier)>,
     check_time: Duration,
-    question_time: Duration,
+    request_time: Duration,
 }
 
 impl Retirement {
     pub fn new(layers: Layers) -> Self {
         let id = layers.get_parent_id(layers.get_newest_id());
-        let (adoption, is_changed, candidates, check_time, question_time) = Default::default();
+        let (adoption, is_changed, candidates, check_time, request_time) = Default::default();
         let bases = Arc::new(Bases::new(layers, id));
         Self {
             bases,
@@ -71,7 +71,7 @@ impl Retirement {
             candidates,
             last_compaction: None,
             check_time,
-            question_time,
+            request_time,
         }
     }
 
@@ -104,7 +104,7 @@ impl Retirement {
             Message::CompactGossip(compact) => {
                 return self.expand_gossip(context, sender, *compact);
             }
-            Message::LayersQuestion => self.send_layers(context, sender),
+            Message::LayersRequest => self.send_layers(context, sender),
             Message::Layers(layers) => Arc::make_mut(&mut self.bases).layers.merge(&layers),
             other => return Some(other),
         }
@@ -129,9 +129,9 @@ impl Retirement {
             self.is_changed |= self.adoption.nodes != previous;
         }
         let is_known = [base, adoption.id].iter().all(|&id| self.bases.layers.contains(id));
-        if !is_known && context.now >= self.question_time {
-            self.question_time = context.now + QUESTION_INTERVAL;
-            context.send_control_message(sender, Message::LayersQuestion);
+        if !is_known && context.now >= self.request_time {
+            self.request_time = context.now + REQUEST_INTERVAL;
+            context.send_control_message(sender, Message::LayersRequest);
         }
         let frontier = self.bases.expand_frontier(base, gossip.frontier)?;
         Some(Message::Gossip(Gossip { frontier, ..gossip }))

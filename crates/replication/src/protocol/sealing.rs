@@ -151,7 +151,7 @@ impl Sealer {
         let previous = std::mem::replace(&mut self.unpublished, unpublished.collect());
         for &commit in previous.intersection(&self.unpublished) {
             let node = context.topology.find_origin_owner(commit.origin);
-            context.send_control_message(node, Message::FrontierQuestion(commit));
+            context.send_control_message(node, Message::FrontierRequest(commit));
         }
     }
 }
@@ -166,7 +166,7 @@ impl InventoryRound {
             self.send_time = context.start_timer(RESEND_INTERVAL);
             let topology = context.topology.clone();
             for node in topology.list_nodes().filter(|node| !self.inventories.contains_key(node)) {
-                let message = Message::InventoryQuestion { id: self.id, origin };
+                let message = Message::InventoryRequest { id: self.id, origin };
                 context.send_control_message(node, message);
             }
         }

@@ -1,7 +1,7 @@
 //! The mirrors that push commits of this node which its own log lacks.
 //!
 //! A replica that no peer can supply demands a commit from its origin's node. That node passes the
-//! demand on to such a mirror. It knows them from their questions, which repeat until the release.
+//! demand on to such a mirror. It knows them from their requests, which repeat until the release.
 
 use std::collections::BTreeMap;
 use std::ops::Range;

@@ -17,14 +17,14 @@ use super::{Message, RequestId, Response};
 const RESEND_INTERVAL: Duration = Duration::from_millis(500);
 const REPLICA_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// A question that its sender has not repeated for this long is forgotten.
-const QUESTION_EXPIRY: Duration = Duration::from_secs(5);
+/// A request that its sender has not repeated for this long is forgotten.
+const REQUEST_EXPIRY: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub(super) struct Visibility {
     waiters: BTreeMap<u64, Waiter>,
-    /// The questions that this node has yet to answer, by sender and id.
-    questions: BTreeMap<(NodeId, u64), Question>,
+    /// The requests that this node has yet to answer, by sender and id.
+    requests: BTreeMap<(NodeId, u64), PeerRequest>,
 }
 
 struct Waiter {
@@ -35,15 +35,15 @@ struct Waiter {
     deadline: Duration,
 }
 
-struct Question {
+struct PeerRequest {
     vector: VersionVector,
     replica_deadline: Duration,
     expiry_time: Duration,
 }
 
 impl Visibility {
-    pub fn has_questions(&self) -> bool {
-        !self.questions.is_empty()
+    pub fn has_requests(&self) -> bool {
+        !self.requests.is_empty()
     }
 
     pub fn add_waiter(
@@ -60,7 +60,7 @@ impl Visibility {
         self.waiters.insert(context.generate_id(), waiter);
     }
 
-    pub fn add_question(
+    pub fn add_request(
         &mut self,
         context: &Context,
         sender: NodeId,
@@ -68,32 +68,33 @@ impl Visibility {
         vector: VersionVector,
     ) {
         let (replica_deadline, expiry_time) =
-            (context.now + REPLICA_TIMEOUT, context.now + QUESTION_EXPIRY);
-        let question = Question { vector, replica_deadline, expiry_time };
-        self.questions.entry((sender, id)).or_insert(question).expiry_time = expiry_time;
+            (context.now + REPLICA_TIMEOUT, context.now + REQUEST_EXPIRY);
+        let peer_request = PeerRequest { vector, replica_deadline, expiry_time };
+        self.requests.entry((sender, id)).or_insert(peer_request).expiry_time = expiry_time;
     }
 
     pub fn handle_reply(&mut self, node: NodeId, id: u64) {
         self.waiters.entry(id).and_modify(|waiter| _ = waiter.unanswered_nodes.remove(&node));
     }
 
-    /// Answers the questions that `readable` and the replicas' vector `held` satisfy, or all of
+    /// Answers the requests that `readable` and the replicas' vector `held` satisfy, or all of
     /// them without `readable`.
-    pub fn answer_questions(
+    pub fn answer_requests(
         &mut self,
         context: &mut Context,
         readable: Option<&Frontier>,
         held: &VersionVector,
     ) {
-        self.questions.retain(|&(sender, id), question| {
+        self.requests.retain(|&(sender, id), peer_request| {
             let is_visible = readable.is_none_or(|readable| {
-                readable.covers(&question.vector)
-                    && (held.covers(&question.vector) || context.is_due(question.replica_deadline))
+                readable.covers(&peer_request.vector)
+                    && (held.covers(&peer_request.vector)
+                        || context.is_due(peer_request.replica_deadline))
             });
             if is_visible {
                 context.send_control_message(sender, Message::VisibilityReply { id });
             }
-            !is_visible && !context.is_due(question.expiry_time)
+            !is_visible && !context.is_due(peer_request.expiry_time)
         });
     }
 
@@ -129,7 +130,7 @@ impl Waiter {
             for node in nodes {
                 let (vector, gossip) = (self.vector.clone(), gossip.clone());
                 context
-                    .send_control_message(node, Message::VisibilityQuestion { id, vector, gossip });
+                    .send_control_message(node, Message::VisibilityRequest { id, vector, gossip });
             }
         }
         false

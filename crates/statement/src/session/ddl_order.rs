@@ -15,7 +15,7 @@ use super::cut::{SILENT_WRITER_RETRY_INTERVAL, SILENT_WRITER_TIMEOUT};
 use crate::system::fetch_deferred_commits;
 
 /// How long another node may take to list its deferred commits.
-const QUESTION_TIMEOUT: Duration = Duration::from_millis(500);
+const REQUEST_TIMEOUT: Duration = Duration::from_millis(500);
 
 impl Session {
     /// Waits until the client of `request`, which has DDL, has no silent writer, and its token no deferred
@@ -69,7 +69,7 @@ async fn has_deferred_commit(replication: &Replication, token: &VersionVector) -
     }
     nodes.remove(&replication.get_network().get_node_id());
     let mut commits = replication.list_deferred_commits().await?;
-    commits.extend(fetch_deferred_commits(replication, nodes, QUESTION_TIMEOUT).await);
+    commits.extend(fetch_deferred_commits(replication, nodes, REQUEST_TIMEOUT).await);
     Ok(commits.iter().any(|DeferredCommits { predecessor, .. }| {
         token.get_sequence(predecessor.origin) > predecessor.sequence
     }))

@@ -31,7 +31,7 @@ pub(super) struct Session {
 enum PendingRequest {
     /// An index into the writes of the history.
     Write(usize),
-    /// A question about the client of `writer`, which had acknowledged the commits `expected`.
+    /// A request about the client of `writer`, which had acknowledged the commits `expected`.
     ClientToken { id: RequestId, writer: NodeId, expected: VersionVector },
 }
 

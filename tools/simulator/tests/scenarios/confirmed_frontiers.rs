@@ -131,7 +131,7 @@ fn frontier_holds_the_commits_that_are_queued_behind_a_slow_disk() {
 }
 
 #[test]
-fn three_hundred_nodes_confirm_with_two_questions_each() {
+fn three_hundred_nodes_confirm_with_two_requests_each() {
     let (mut cluster, mut history) = start_cluster(300, 3);
     let hiding_commit = commit_at_node(&mut cluster, &mut history, FIRST);
     let nodes = cluster.list_nodes();

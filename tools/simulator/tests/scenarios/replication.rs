@@ -417,7 +417,7 @@ fn commits_wait_for_slow_replicas_but_not_for_stalled_ones() {
 }
 
 #[test]
-fn a_paused_node_delays_one_question_about_a_client() {
+fn a_paused_node_delays_one_request_about_a_client() {
     let (mut cluster, _) = start_cluster(6, 1);
     cluster.pause_node(NodeId(3), 10 * SECOND);
     for limit in [300 * MILLISECOND, 2 * MILLISECOND] {

@@ -95,7 +95,7 @@ impl Handovers {
                 && (topology.state.is_removed(origin.get_node())
                     || frontier.get_entry(origin).is_some_and(|entry| entry.is_sealed))
         };
-        let mut questions = Vec::new();
+        let mut requests = Vec::new();
         for partition in topology.state.current.list_node_partitions(context.node) {
             let Some(replica) = replicas.get_replica(partition.id) else { continue };
             let vector: VersionVector = replica.vector.iter().filter(may_be_void).collect();
@@ -109,13 +109,13 @@ impl Handovers {
                     && !topology.state.is_removed(node)
                     && self.replies.get(&(node, partition.id)) != Some(&handover)
             });
-            questions.extend(unconfirmed_nodes.map(|&node| (node, handover.clone())));
+            requests.extend(unconfirmed_nodes.map(|&node| (node, handover.clone())));
         }
-        if !questions.is_empty() && context.is_due(self.void_send_time) {
+        if !requests.is_empty() && context.is_due(self.void_send_time) {
             self.void_send_time = context.start_timer(RESEND_INTERVAL);
-            questions.iter().for_each(|(node, handover)| send_question(context, *node, handover));
+            requests.iter().for_each(|(node, handover)| send_request(context, *node, handover));
         }
-        questions.is_empty()
+        requests.is_empty()
     }
 
     /// Asks for the missing confirmations, and returns the replicas that have all.
@@ -131,7 +131,7 @@ impl Handovers {
         }
         self.send_time = context.start_timer(RESEND_INTERVAL);
         for (handover, nodes) in &self.handovers {
-            nodes.iter().for_each(|&node| send_question(context, node, handover));
+            nodes.iter().for_each(|&node| send_request(context, node, handover));
         }
         let confirmed = self.handovers.iter().filter(|(_, nodes)| nodes.is_empty());
         confirmed.map(|(handover, _)| (handover.partition.id, handover.vector.clone())).collect()
@@ -164,11 +164,11 @@ impl Protocol {
     }
 }
 
-fn send_question(context: &mut Context, node: NodeId, handover: &Handover) {
-    let question = Message::HandoverQuestion(handover.clone());
-    context.send_control_message(node, question.clone());
+fn send_request(context: &mut Context, node: NodeId, handover: &Handover) {
+    let request = Message::HandoverRequest(handover.clone());
+    context.send_control_message(node, request.clone());
     if context.peers.states.down.contains(node) {
-        context.search_proxies(&[node], &question);
+        context.search_proxies(&[node], &request);
     }
 }
 

@@ -175,7 +175,7 @@ impl Protocol {
                     self.gossiper.merge_state(&mut self.context, sender, &gossip);
                 }
             }
-            Message::HandoverQuestion(handover) => self.answer_handover(sender, handover),
+            Message::HandoverRequest(handover) => self.answer_handover(sender, handover),
             Message::HandoverReply(handover) => self.handovers.handle_reply(sender, &handover),
             other => return Some(other),
         }
@@ -324,7 +324,7 @@ impl Protocol {
 
     /// Returns whether this node is draining, and has no replica and no unreleased commit left (I8).
     fn is_drained(&self) -> bool {
-        let is_released = |(&origin, holder): (_, &super::Holder)| {
+        let is_released = |(&origin, holder): (_, &super::OriginPublisher)| {
             let is_void =
                 |from| self.view.get_seals().is_void(CommitId { origin, sequence: from + 1 });
             holder.held.get_start().is_none_or(is_void)

@@ -19,19 +19,19 @@ use super::pusher::{Pusher, RoundUrgency};
 use super::{Lane, Message, SetId};
 use crate::worker::{BuiltDeltas, DeltaRequest, Destination};
 
-const ORIGIN_QUESTION_TIMEOUT: Duration = Duration::from_millis(500);
-const FRONTIER_QUESTION_INTERVAL: Duration = Duration::from_secs(1);
+const ORIGIN_REQUEST_TIMEOUT: Duration = Duration::from_millis(500);
+const FRONTIER_REQUEST_INTERVAL: Duration = Duration::from_secs(1);
 /// The time that a slow link takes for each byte of a reply to a demand.
 const REPLY_BYTE_DURATION: Duration = Duration::from_micros(10);
 const MIN_REPLY_DURATION: Duration = Duration::from_millis(100);
 
-pub(super) struct Holder {
+pub(super) struct OriginPublisher {
     origin: OriginId,
     pub held: HeldRanges,
     /// It is `None` while a mirror is passive.
     pub pusher: Option<Pusher>,
     /// When a mirror next asks the origin's node.
-    question_time: Duration,
+    request_time: Duration,
     /// When a mirror takes over, unless the origin's node answers.
     takeover_time: Option<Duration>,
     /// The sequence that each replica has demanded commits after.
@@ -59,7 +59,7 @@ struct DemandReply {
     repetition_time: Duration,
 }
 
-impl Holder {
+impl OriginPublisher {
     /// `is_open` says that this boot writes `origin`, so that no replica has any of it yet.
     pub fn new(context: &Context, origin: OriginId, held: HeldRanges, is_open: bool) -> Self {
         let is_own = origin.get_node() == context.node;
@@ -67,7 +67,7 @@ impl Holder {
             origin,
             held,
             pusher: is_own.then(|| Pusher::new(context, origin, is_open)),
-            question_time: context.now + compute_stall_timeout(context),
+            request_time: context.now + compute_stall_timeout(context),
             takeover_time: None,
             demands: BTreeMap::new(),
             demand_replies: BTreeMap::new(),
@@ -84,14 +84,14 @@ impl Holder {
         let has_released = self.held.get_start().is_some_and(|from| from < sequence);
         if has_released {
             self.held.release_prefix(sequence);
-            self.question_time = context.now + compute_stall_timeout(context);
+            self.request_time = context.now + compute_stall_timeout(context);
         }
         has_released
     }
 
     /// Makes a mirror ask the origin's node at once, because that node has restarted.
-    pub fn expedite_question(&mut self) {
-        self.question_time = Duration::ZERO;
+    pub fn expedite_request(&mut self) {
+        self.request_time = Duration::ZERO;
     }
 
     pub fn handle_origin_reply(&mut self, context: &Context, is_pushing: bool) {
@@ -162,11 +162,11 @@ impl Holder {
             self.takeover_time = None;
             self.pusher.get_or_insert_with(|| Pusher::new(context, origin, false));
         }
-        if context.is_due(self.question_time) {
-            self.question_time = context.start_timer(compute_stall_timeout(context));
-            self.takeover_time = Some(context.start_timer(ORIGIN_QUESTION_TIMEOUT));
+        if context.is_due(self.request_time) {
+            self.request_time = context.start_timer(compute_stall_timeout(context));
+            self.takeover_time = Some(context.start_timer(ORIGIN_REQUEST_TIMEOUT));
             let (node, to) = (context.topology.find_origin_owner(origin), self.held.get_end());
-            context.send_control_message(node, Message::OriginQuestion { origin, from, to });
+            context.send_control_message(node, Message::OriginRequest { origin, from, to });
         }
     }
 
@@ -342,8 +342,8 @@ fn ask_for_dependency(
     if (node != context.node || is_closed_here())
         && awaited.is_none_or(|(commit, time)| commit != dependency || context.is_due(time))
     {
-        *awaited = Some((dependency, context.start_timer(FRONTIER_QUESTION_INTERVAL)));
-        context.send_control_message(node, Message::FrontierQuestion(dependency));
+        *awaited = Some((dependency, context.start_timer(FRONTIER_REQUEST_INTERVAL)));
+        context.send_control_message(node, Message::FrontierRequest(dependency));
     }
 }
 
