@@ -54,6 +54,11 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument(
         "--modify", action="store_true", help="update or delete rows before each random query"
     )
+    parser.add_argument(
+        "--partial-aggregates",
+        choices=("off", "on", "always"),
+        help="the value of rumordb.partial_aggregates, instead of off",
+    )
     return parser.parse_args()
 
 
@@ -83,6 +88,8 @@ def load_schema(
             path.unlink()
         peer.execute("CHECKPOINT")
         wait_until_compacted(Path(directory, "cluster"))
+        if arguments.partial_aggregates:
+            connection.execute(f"SET rumordb.partial_aggregates = {arguments.partial_aggregates}")
         yield Engines(connection, peer, arguments.timeout_seconds)
 
 
@@ -102,6 +109,12 @@ def compare_random_queries(
         if re.search(arguments.filter, name := f"{schema_name} {index}: {sql}"):
             run_counts = (arguments.runs, arguments.duckdb_runs)
             comparisons.append(engines.compare_query(name, sql, *run_counts))
+            # The partial aggregates of the query must be corrected for a further modification.
+            if arguments.modify and arguments.partial_aggregates:
+                modification = generate_modification(random.Random(name))
+                engines.connection.execute(modification)
+                engines.peer.execute(modification)
+                comparisons.append(engines.compare_query(f"modified {name}", sql, *run_counts))
     return comparisons
 
 

@@ -5,7 +5,7 @@ import subprocess
 import sys
 import time
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Any
 
@@ -28,8 +28,17 @@ def run_rumordb(*arguments: str | Path) -> None:
 
 
 def connect_to_cluster(cluster_directory: Path) -> Connection:
-    """Connect to the first node. Statements are never prepared, so each is planned anew."""
-    return psycopg.connect(read_dsn(cluster_directory), autocommit=True, prepare_threshold=None)
+    """Connect to the first node, as `connect_to_node` does."""
+    return connect_to_node(read_dsn(cluster_directory))
+
+
+def connect_to_node(dsn: str) -> Connection:
+    """Open a connection on which no statement is prepared, and a repeated query scans again."""
+    connection = psycopg.connect(dsn, autocommit=True, prepare_threshold=None)
+    # Release 0.2 has no partial aggregates, and refuses the parameter.
+    with suppress(psycopg.errors.UndefinedObject):
+        connection.execute("SET rumordb.partial_aggregates = off")
+    return connection
 
 
 def read_nodes(cluster_directory: Path) -> list[dict[str, Any]]:

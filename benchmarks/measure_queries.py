@@ -15,9 +15,9 @@ from itertools import cycle, islice
 from pathlib import Path
 
 import peers
-import psycopg
 from local_cluster import (
     Connection,
+    connect_to_node,
     read_dsn,
     read_nodes,
     start_loaded_cluster,
@@ -81,9 +81,7 @@ def measure_bursts(cluster_directory: Path, query_peer: QueryExecutor, run_count
     mix = list(islice(cycle(expected), BURST_SIZE))
     nodes = islice(cycle(read_nodes(cluster_directory)), BURST_SIZE)
     with ExitStack() as stack, ThreadPoolExecutor(BURST_SIZE) as pool:
-        connections = [
-            stack.enter_context(psycopg.connect(node["dsn"], autocommit=True)) for node in nodes
-        ]
+        connections = [stack.enter_context(connect_to_node(node["dsn"])) for node in nodes]
         for _ in range(run_count):
             serial_runs = list(map(time_query, connections, mix))
             start = time.perf_counter()

@@ -56,5 +56,5 @@ pub use nesting::decode_nested;
 pub use query_state::QueryId;
 pub use rank_filter::RankFilterExec;
 pub use rumordb_replication::{CompactCut, ReadDeadline};
-pub use runtime::yield_periodically;
+pub use runtime::{TimeSlice, yield_periodically};
 pub use scan::{ScanPruner, TableOverlay, TableScanExec};

@@ -10,6 +10,8 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, UNIX_EPOCH};
 
 use parking_lot::Mutex;
+use rumordb_types::hash::combine_hashes;
+use rumordb_types::{Cut, OriginId};
 use serde::{Deserialize, Serialize};
 use tokio::runtime::Handle;
 use tokio_util::sync::CancellationToken;
@@ -32,6 +34,17 @@ impl QueryId {
     pub fn generate_random() -> Self {
         let start_microseconds = UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
         Self { start_microseconds, random_bits: rand::random() }
+    }
+
+    /// Returns an id that all nodes derive from `cut`, under which unrelated tasks can share its reads.
+    pub fn from_cut(cut: &Cut) -> Self {
+        let add_entry = |hash, (origin, sequence): (OriginId, u64)| {
+            combine_hashes(combine_hashes(hash, origin.0), sequence)
+        };
+        Self {
+            start_microseconds: cut.timestamp.0,
+            random_bits: cut.vector.iter().fold(0, add_entry),
+        }
     }
 }
 

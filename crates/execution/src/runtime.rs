@@ -116,10 +116,12 @@ pub fn yield_periodically<T>(
 pub struct TimeSlice(Instant);
 
 impl TimeSlice {
+    /// Returns a slice that begins now.
     pub fn start() -> Self {
         Self(Instant::now())
     }
 
+    /// Lets other tasks run if the slice has ended, and begins the next.
     pub async fn yield_if_expired(&mut self) {
         if self.0.elapsed() >= TIME_SLICE {
             tokio::task::yield_now().await;

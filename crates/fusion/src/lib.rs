@@ -11,6 +11,7 @@ mod grouped_rows;
 mod inline_rows;
 mod lookup;
 mod node;
+mod partials;
 mod physical;
 mod resources;
 mod rewrite;
@@ -24,6 +25,7 @@ mod wire;
 
 pub use lookup::{count_uncached_segments, start_dimension_cache, start_lookup_service};
 pub use node::FusedScanNode;
+pub use partials::{PartialAggregates, count_partial_aggregates, start_partial_aggregates};
 pub use physical::FusionCodec;
 pub use rewrite::{FusionOptions, PlanningContext, fuse_plan};
 pub use sharing::{SharingPolicy, start_scan_sharing};

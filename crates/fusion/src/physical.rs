@@ -25,6 +25,7 @@ use rumordb_types::{SqlError, SqlResult};
 use tokio::sync::OnceCell;
 
 use crate::distinct_lists::COUNT_DISTINCT_VALUES;
+use crate::partials::maintain_view;
 use crate::scan::{Batches, VectorReader};
 use crate::sink::{Sink, SinkProgram};
 use crate::specification::ScanSpecification;
@@ -125,6 +126,9 @@ impl ExecutionPlan for FusedScanExec {
         let (specification, schema) = (Arc::clone(&self.specification), self.schema());
         let (sender, batches) = mpsc::channel(0);
         let worker = async move {
+            if specification.is_maintenance {
+                return maintain_view(&specification, &environment).await;
+            }
             let task = shared_task.get_or_try_init(|| {
                 ScanTask::start_task(&specification, schema.clone(), environment)
             });
@@ -164,6 +168,9 @@ async fn run_worker(task: &ScanTask, schema: SchemaRef, mut sender: BatchSender)
         sink.emit_shared_groups();
     }
     send_batches(sink.as_mut(), &mut sender).await?;
+    while let Some(batch) = task.take_kept_batch() {
+        send_batch(batch, &mut sender).await?;
+    }
     while let Some(sharing) = &task.sharing
         && let Some(batches) = sharing.await_subtask().await?
     {

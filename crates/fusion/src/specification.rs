@@ -18,6 +18,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer, de, ser};
 
 use crate::grouped_rows::{GroupedRows, format_column_name};
 use crate::inline_rows::InlineRows;
+use crate::partials::PartialAggregates;
 use crate::scan::ValueRange;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -30,6 +31,9 @@ pub(crate) struct ScanSpecification {
     pub reduction: Reduction,
     /// The only rows that a subtask of a shared scan reads.
     pub value_range: Option<ValueRange>,
+    pub partial_aggregates: PartialAggregates,
+    /// Whether this is a view whose partial aggregates the task only updates. It has no output then.
+    pub is_maintenance: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -135,6 +139,8 @@ impl ScanSpecification {
             outputs: Vec::new(),
             reduction: Reduction::None,
             value_range: None,
+            partial_aggregates: PartialAggregates::Off,
+            is_maintenance: false,
         }
     }
 

@@ -6,6 +6,7 @@
 
 use std::sync::{Arc, Weak};
 
+use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
 use futures::future::{try_join, try_join_all};
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
@@ -14,6 +15,7 @@ use rumordb_execution::TaskEnvironment;
 use rumordb_types::{SqlError, SqlResult, SqlState};
 
 use crate::lookup::{CacheReader, LookupClient};
+use crate::partials::read_partial_aggregates;
 use crate::resources::spawn_task;
 use crate::scan::{Program, SegmentScan, ValueRange, split_into_waves};
 use crate::sharing::ScanSharing;
@@ -29,6 +31,8 @@ pub(crate) struct ScanTask {
     pub sharing: Option<Arc<ScanSharing>>,
     /// Each worker holds a shared lock while it scans, so an exclusive lock waits for all of them.
     pub scanning_workers: tokio::sync::RwLock<()>,
+    /// The output of the segments that have partial aggregates, until a worker takes it.
+    kept_batches: Mutex<Vec<RecordBatch>>,
     value_range: Option<ValueRange>,
     ready_segments: tokio::sync::Mutex<BoxStream<'static, SqlResult<Arc<SegmentScan>>>>,
     started_segments: Mutex<Vec<Weak<SegmentScan>>>,
@@ -56,10 +60,25 @@ impl ScanTask {
         let selected = program.select_few_rows(specification, &snapshot, &environment).await?;
         let cache = CacheReader::new(specification, &program, selected.as_ref(), &environment)?;
         let (cache, is_selective) = (Arc::new(cache), selected.is_some());
-        let snapshot = selected.unwrap_or(snapshot);
+        let mut snapshot = selected.unwrap_or(snapshot);
+        let kept_batches = match is_selective {
+            true => None,
+            false => {
+                read_partial_aggregates(
+                    specification,
+                    &program,
+                    &schema,
+                    &mut snapshot.parts,
+                    &environment,
+                )
+                .await
+            }
+        };
         let program = Arc::new(program);
         let (waves, range) = (split_into_waves(snapshot.parts, pool), specification.value_range);
-        let sharing = ScanSharing::new(specification, schema, &environment);
+        // A subtask would also scan the rows that the partial aggregates hold.
+        let sharing = ScanSharing::new(specification, schema, &environment)
+            .filter(|_| kept_batches.is_none());
         let sharing = sharing.filter(|_| waves.len() == 1 && !is_selective).map(Arc::new);
         let list_scans = move |parts| {
             let mut scans = SegmentScan::list_scans(&program, parts);
@@ -82,11 +101,17 @@ impl ScanTask {
             environment,
             sink_program,
             sharing,
+            kept_batches: kept_batches.unwrap_or_default().into(),
             value_range: range,
             scanning_workers: Default::default(),
             ready_segments: ready_segments.fuse().boxed().into(),
             started_segments: Mutex::default(),
         })
+    }
+
+    /// Returns a batch of the partial aggregates that no other worker has taken.
+    pub fn take_kept_batch(&self) -> Option<RecordBatch> {
+        self.kept_batches.lock().pop()
     }
 
     /// Returns the next vectors of `scan` that no worker has claimed, and the rows to read from them.
@@ -112,7 +137,8 @@ impl ScanTask {
     }
 }
 
-async fn prepare_wave(
+/// Sets the lookup tables of the segments of `wave`.
+pub(crate) async fn prepare_wave(
     cache: Arc<CacheReader>,
     clients: Vec<Arc<LookupClient>>,
     sharing: Option<Arc<ScanSharing>>,

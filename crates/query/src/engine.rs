@@ -9,7 +9,8 @@ use datafusion::logical_expr::LogicalPlan;
 use futures::TryStreamExt;
 use rumordb_execution::{Executor, ExecutorOptions, TableOverlay, wrap_stream};
 use rumordb_fusion::{
-    FusionCodec, SharingPolicy, start_dimension_cache, start_lookup_service, start_scan_sharing,
+    FusionCodec, SharingPolicy, start_dimension_cache, start_lookup_service,
+    start_partial_aggregates, start_scan_sharing,
 };
 use rumordb_replication::{ReadDeadline, ReadPlan, Replication};
 use rumordb_sql::{convert_error, run_cancellable};
@@ -80,6 +81,7 @@ impl QueryEngine {
         let executor = Executor::start(replication, options, vec![Arc::new(FusionCodec)])?;
         start_lookup_service(&executor);
         start_dimension_cache(&executor);
+        start_partial_aggregates(&executor);
         start_scan_sharing(&executor, SharingPolicy::Adaptive);
         Ok(Arc::new(Self { executor, statistics, plan_cache: PlanCache::new().into(), thresholds }))
     }

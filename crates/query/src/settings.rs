@@ -3,6 +3,7 @@
 use std::fmt;
 use std::str::FromStr;
 
+pub use rumordb_fusion::PartialAggregates;
 use rumordb_types::{SqlError, SqlResult, SqlState};
 
 /// The values of the session parameters `rumordb.NAME`, for each field `NAME`.
@@ -16,6 +17,8 @@ pub struct QuerySettings {
     pub combiner: bool,
     /// The nodes among which a large hash shuffle moves rows.
     pub shuffle_scope: ShuffleScope,
+    /// Whether repeated aggregations keep and use the partial aggregates of segments.
+    pub partial_aggregates: PartialAggregates,
 }
 
 impl Default for QuerySettings {
@@ -25,6 +28,7 @@ impl Default for QuerySettings {
             skew_handling: true,
             combiner: true,
             shuffle_scope: ShuffleScope::Auto,
+            partial_aggregates: PartialAggregates::On,
         }
     }
 }

@@ -15,6 +15,8 @@ use crate::{Column, ColumnCursor, OffsetFrame, VECTOR_SIZE};
 
 /// Up to this many values are compared one after another. More are found by binary search.
 const MAX_COMPARED_VALUE_COUNT: usize = 16;
+/// More dictionary codes than this are found in a bitmap.
+const MAX_COMPARED_CODE_COUNT: usize = 8;
 /// The number of values whose comparisons share one branch.
 const CHUNK_LENGTH: usize = 64;
 
@@ -57,8 +59,20 @@ impl Column {
             });
         }
         let mut cursor = self.open_scan_cursor(vector_indices.len());
+        let many_codes = codes.as_deref().filter(|codes| codes.len() > MAX_COMPARED_CODE_COUNT);
+        let code_set = many_codes.map(build_code_set);
         for &index in vector_indices {
-            self.search_vector(&mut cursor, index, hashes, codes.as_deref(), &mut rows)?;
+            match &code_set {
+                Some(set) => append_members(
+                    &cursor.unpack_vector(index)?,
+                    set,
+                    (index * VECTOR_SIZE) as u32,
+                    &mut rows,
+                ),
+                None => {
+                    self.search_vector(&mut cursor, index, hashes, codes.as_deref(), &mut rows)?
+                }
+            }
             examined_row_count += self.get_vector_rows(index).len();
             if is_too_many(rows.len(), examined_row_count) {
                 return Ok(SearchResult { rows: None, examined_row_count });
@@ -101,6 +115,22 @@ impl Column {
             );
         }
         Ok(())
+    }
+}
+
+/// Returns the bitmap of the ascending `codes`, without its trailing unset words.
+fn build_code_set(codes: &[u32]) -> Vec<u64> {
+    let mut words = vec![0; codes.last().map_or(0, |&code| code as usize / 64 + 1)];
+    codes.iter().for_each(|&code| words[code as usize / 64] |= 1 << (code % 64));
+    words
+}
+
+/// Appends `first_row` plus the index of each of `codes` whose bit in `code_set` is set.
+fn append_members(codes: &[u32], code_set: &[u64], first_row: u32, rows: &mut Vec<u32>) {
+    for (&code, row) in codes.iter().zip(first_row..) {
+        if code_set.get(code as usize / 64).is_some_and(|word| word >> (code % 64) & 1 == 1) {
+            rows.push(row);
+        }
     }
 }
 

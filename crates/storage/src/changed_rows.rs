@@ -97,6 +97,16 @@ impl Storage {
         Ok(Some(ChangedRows { range, rows: keys.into_iter().zip(rows).collect() }))
     }
 
+    /// Returns the number of erasures that the replica of `partition` holds in `cut`, or at all.
+    pub fn count_erasures(
+        &self,
+        partition: PartitionId,
+        cut: Option<&VersionVector>,
+    ) -> SqlResult<usize> {
+        let replica = self.get_replica(partition)?;
+        Ok(replica.erasures.list_commits(cut.unwrap_or(&replica.vector)).count())
+    }
+
     /// Returns the stored segments that a scan of the newest rows of a table would read.
     pub fn list_scanned_segments(
         &self,

@@ -22,7 +22,10 @@ mod row_ranges;
 mod service;
 mod slices;
 
-pub(crate) use cache::CacheReader;
+pub(crate) use cache::{
+    Audience, CacheReader, DimensionChanges, DimensionColumns, DimensionRow, DimensionRows,
+    RefreshCut, RowReader,
+};
 pub use cache::{count_uncached_segments, start_dimension_cache};
 pub(crate) use client::LookupClient;
 pub use service::start_lookup_service;

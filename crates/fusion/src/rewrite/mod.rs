@@ -20,9 +20,9 @@ use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::logical_expr::{Aggregate, Expr, Join, JoinType, LogicalPlan, TableScan};
 use rumordb_types::{Distribution, TableSchema};
 
-use crate::FusedScanNode;
 use crate::inline_rows::InlineRows;
 use crate::specification::Reduction;
+use crate::{FusedScanNode, PartialAggregates};
 use pipeline::Pipeline;
 use value_size::interns_large_column;
 
@@ -70,6 +70,8 @@ pub struct FusionOptions {
     /// The estimated size up to which a task may hold the rows of keys that have several, or the
     /// distinct values of its grouping keys or of a dimension.
     pub max_task_bytes: f64,
+    /// Whether the scans keep and use partial aggregates.
+    pub partial_aggregates: PartialAggregates,
 }
 
 /// Replaces scans with their lookup joins and partial aggregates by [`FusedScanNode`] leaves.

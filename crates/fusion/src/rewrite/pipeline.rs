@@ -89,7 +89,10 @@ impl Rewriter<'_> {
             DFSchema::try_from_qualified_schema(scan.table_name.clone(), &table.to_arrow()).ok()?;
         let all_rows = LogicalPlan::TableScan(TableScan { filters: Vec::new(), ..scan.clone() });
         let mut pipeline = Pipeline {
-            scan: ScanSpecification::new(table),
+            scan: ScanSpecification {
+                partial_aggregates: self.options.partial_aggregates,
+                ..ScanSpecification::new(table)
+            },
             columns: list_columns(&scan.projected_schema),
             filtered_row_count: 0.0,
             stored_row_count: self.context.estimate_row_count(&all_rows),

@@ -53,6 +53,8 @@ pub(crate) enum EntryCodes {
     Computed(ScalarBuffer<u32>),
     /// One code per entry of the earlier lookup with this index.
     Chained(usize, IntegerVector),
+    /// One code for each of the ascending `rows`, which are the only ones that are scanned.
+    Listed { rows: ScalarBuffer<u32>, codes: ScalarBuffer<u32> },
     /// Each row is an entry.
     RowIndices,
 }

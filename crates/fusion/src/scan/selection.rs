@@ -36,7 +36,15 @@ impl ScanSpecification {
     /// Returns the indices of the columns of the table that any expression reads.
     fn list_stored_columns(&self) -> Vec<usize> {
         // The pattern is exhaustive, because a column that is not listed reads as NULL.
-        let Self { table, steps, outputs, reduction, value_range: _ } = self;
+        let Self {
+            table,
+            steps,
+            outputs,
+            reduction,
+            value_range: _,
+            partial_aggregates: _,
+            is_maintenance: _,
+        } = self;
         let mut expressions: Vec<&Expression> = outputs.iter().collect();
         for step in steps {
             match step {

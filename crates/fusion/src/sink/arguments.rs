@@ -134,7 +134,8 @@ fn evaluate_argument(argument: &IntegerExpression, reader: &mut VectorReader) ->
     Ok(values.try_to_vector(&argument.encoding).map_or(values, Values::Vector))
 }
 
-fn find_or_append<T: PartialEq>(elements: &mut Vec<T>, element: T) -> usize {
+/// Returns the index of `element` in `elements`, to which it is appended if it is new.
+pub(crate) fn find_or_append<T: PartialEq>(elements: &mut Vec<T>, element: T) -> usize {
     elements.iter().position(|other| *other == element).unwrap_or_else(|| {
         elements.push(element);
         elements.len() - 1

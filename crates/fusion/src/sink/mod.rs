@@ -18,6 +18,7 @@ use crate::resources::get_memory_limit;
 use crate::scan::{Output, OutputCompiler, VectorReader};
 use crate::specification::{Reduction, ScanSpecification};
 use aggregation::{Aggregation, AggregationSink};
+pub(crate) use arguments::find_or_append;
 use distinct::{DistinctCount, DistinctSink};
 use projection::ProjectionSink;
 

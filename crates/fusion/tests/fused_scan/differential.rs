@@ -424,9 +424,10 @@ async fn compare_each_kind(fixture: Fixture) {
         let description = fixture.describe_leaves(&sql, Mode::SendKeys);
         assert!(description.contains(expected_description), "{sql}: {description}");
         compare_with_plain_plan(&fixture, &sql, &MODES).await;
+        compare_with_plain_plan(&fixture, &sql, &[Mode::PartialAggregates; 2]).await;
     }
     for (sql, expected_state) in FAILING_QUERIES {
-        for mode in [Mode::Plain, Mode::SendKeys, Mode::FetchRows] {
+        for mode in [Mode::Plain, Mode::SendKeys, Mode::FetchRows, Mode::PartialAggregates] {
             let error = fixture.run_sql(&sql.replace("$ITEMS", ITEMS), mode).await.unwrap_err();
             assert_eq!(error.state, *expected_state, "{mode:?}: {sql}: {error}");
         }
@@ -446,7 +447,12 @@ async fn random_queries_equal_the_plain_plan() {
         }
         let sql = generate_query(&mut random);
         assert!(fixture.describe_leaves(&sql, Mode::FetchRows).ends_with("combiner"), "{sql}");
-        compare_with_plain_plan(&fixture, &sql, &[MODES[index % MODES.len()]]).await;
+        compare_with_plain_plan(
+            &fixture,
+            &sql,
+            &[MODES[index % MODES.len()], Mode::PartialAggregates],
+        )
+        .await;
     }
     fixture.cluster.shutdown().await;
 }

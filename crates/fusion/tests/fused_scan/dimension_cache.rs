@@ -41,17 +41,17 @@ async fn compare_with_uncached(fixture: &Fixture, sql: &str, mode: Mode) {
     assert_eq!(actual, run_uncached(fixture, sql).await, "{sql}");
 }
 
-fn build_mutation(fixture: &Fixture, table_name: &str, operations: Vec<Operation>) -> Mutation {
+pub fn build_mutation(fixture: &Fixture, table_name: &str, operations: Vec<Operation>) -> Mutation {
     Mutation { schema: fixture.get_schema(table_name), body: MutationBody::Operations(operations) }
 }
 
-fn build_update(id: Value, column: u64, value: Value) -> Operation {
+pub fn build_update(id: Value, column: u64, value: Value) -> Operation {
     let assignment = Assignment { column: ColumnId(column), action: AssignmentAction::Set(value) };
     Operation::Update { key: vec![id], assignments: vec![assignment] }
 }
 
 /// Updates, deletes and inserts items, and inserts sales of known, new and missing items.
-fn generate_mutations(fixture: &Fixture, random: &mut StdRng) -> Vec<Mutation> {
+pub fn generate_mutations(fixture: &Fixture, random: &mut StdRng) -> Vec<Mutation> {
     let (mut items, mut sales) = (Vec::new(), Vec::new());
     for _ in 0..12 {
         let [id, sold_id] = [(); 2].map(|()| {

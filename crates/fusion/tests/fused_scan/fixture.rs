@@ -3,6 +3,7 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use arrow::array::RecordBatch;
 use arrow::util::display::array_value_to_string;
@@ -24,9 +25,9 @@ use rumordb_execution::{
     ExchangeReadExec, Executor, ExecutorOptions, Placement, Routing, Stage, StageGraph,
 };
 use rumordb_fusion::{
-    FusedScanNode, FusionCodec, FusionOptions, PlanningContext, SharingPolicy,
-    count_uncached_segments, fuse_plan, start_dimension_cache, start_lookup_service,
-    start_scan_sharing,
+    FusedScanNode, FusionCodec, FusionOptions, PartialAggregates, PlanningContext, SharingPolicy,
+    count_partial_aggregates, count_uncached_segments, fuse_plan, start_dimension_cache,
+    start_lookup_service, start_partial_aggregates, start_scan_sharing,
 };
 use rumordb_replication::ReadPlan;
 use rumordb_replication::testing::TestCluster;
@@ -48,6 +49,8 @@ pub enum Mode {
     SendKeys,
     FetchRows,
     WithoutCombiner,
+    /// Like `FetchRows`, with partial aggregates wherever they are valid.
+    PartialAggregates,
 }
 
 /// The columns, and the sorted rows as text.
@@ -71,6 +74,14 @@ pub struct LeafRunner {
     pub read_plan: ReadPlan,
     /// The only partition of the fact table to scan.
     pub partition: Option<rumordb_types::PartitionId>,
+    scanned_row_count: Arc<AtomicU64>,
+}
+
+impl LeafRunner {
+    /// Returns the number of rows that leaves have read since the previous call.
+    pub fn take_scanned_row_count(&self) -> u64 {
+        self.scanned_row_count.swap(0, Relaxed)
+    }
 }
 
 impl Fixture {
@@ -112,12 +123,23 @@ impl Fixture {
         cluster.commit_visibly(loads).await;
         let token = cluster.commit_visibly(changes).await;
         let read_plan = cluster.get_node(0).choose_cut(&token).await.unwrap();
-        let runner = LeafRunner { executor: executors[0].clone(), read_plan, partition: None };
+        let runner = LeafRunner {
+            executor: executors[0].clone(),
+            read_plan,
+            partition: None,
+            scanned_row_count: Arc::default(),
+        };
         Self { cluster, runner, executors, tables: memory_tables }
     }
 
     pub fn enable_dimension_cache(&self) {
         self.executors.iter().for_each(start_dimension_cache);
+        self.executors.iter().for_each(start_partial_aggregates);
+    }
+
+    /// Returns the number of partial aggregates of each node.
+    pub fn count_partial_aggregates(&self) -> Vec<usize> {
+        self.executors.iter().map(|executor| count_partial_aggregates(executor)).collect()
     }
 
     pub fn count_uncached_segments(&self) -> usize {
@@ -178,7 +200,11 @@ impl Fixture {
         let options = FusionOptions {
             partition_count: self.runner.read_plan.replicas.len(),
             is_combiner_enabled: mode != Mode::WithoutCombiner,
-            is_semi_join_forced: mode != Mode::FetchRows,
+            is_semi_join_forced: !matches!(mode, Mode::FetchRows | Mode::PartialAggregates),
+            partial_aggregates: match mode {
+                Mode::PartialAggregates => PartialAggregates::Always,
+                _ => PartialAggregates::Off,
+            },
             max_task_bytes: 1e9,
         };
         if mode == Mode::Plain { Ok(plan) } else { fuse_plan(plan, self, options) }
@@ -289,7 +315,12 @@ impl ExtensionPlanner for LeafRunner {
             ),
         ];
         let rows = self.executor.execute(StageGraph { stages }, self.read_plan.clone());
-        let batches = rows.map_err(wrap_error)?.try_collect().await.map_err(wrap_error)?;
+        let rows = rows.map_err(wrap_error)?;
+        let metrics = rows.get_metrics_handle();
+        let batches = rows.try_collect().await.map_err(wrap_error)?;
+        for node in metrics.get_metrics().sum_by_node().values() {
+            self.scanned_row_count.fetch_add(node.rows_scanned, Relaxed);
+        }
         Ok(Some(MemorySourceConfig::try_new_exec(&[batches], schema, None)?))
     }
 }

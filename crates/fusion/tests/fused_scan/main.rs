@@ -4,5 +4,6 @@ mod differential;
 mod dimension_cache;
 mod failures;
 mod fixture;
+mod partial_aggregates;
 mod sharing;
 mod tables;

@@ -26,6 +26,7 @@ pub(super) fn fuse_scans(
         partition_count: environment.layout.partitions.len(),
         is_combiner_enabled: environment.settings.combiner,
         is_semi_join_forced: environment.settings.join_strategy == JoinStrategy::SemiJoin,
+        partial_aggregates: environment.settings.partial_aggregates,
         max_task_bytes: 2.0 * environment.thresholds.max_broadcast_bytes,
     };
     fuse_plan(plan, environment, options)

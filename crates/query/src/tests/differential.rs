@@ -128,8 +128,13 @@ async fn volatile_keys_are_evaluated_once_per_row() {
         [ShuffleScope::Auto, ShuffleScope::EachRegion]
     ) {
         let sql = sql.replace("$KEY", "floor(s.id * 0 + random() * 5)::bigint");
-        let settings =
-            QuerySettings { join_strategy, combiner, skew_handling: true, shuffle_scope };
+        let settings = QuerySettings {
+            join_strategy,
+            combiner,
+            skew_handling: true,
+            shuffle_scope,
+            ..QuerySettings::default()
+        };
         let actual = fixture.run_query(&sql, settings).await;
         assert_eq!(actual.unwrap(), [expected], "{sql} with {settings:?}");
     }
@@ -200,6 +205,7 @@ fn choose_settings(rotation: usize) -> Vec<QuerySettings> {
             join_strategy,
             skew_handling,
             combiner,
+            partial_aggregates: crate::PartialAggregates::Always,
         })
         .collect_vec();
     if std::env::var_os("RUMORDB_EXHAUSTIVE_TESTS").is_some() {

@@ -24,6 +24,7 @@ const AUTO: QuerySettings = QuerySettings {
     join_strategy: JoinStrategy::Auto,
     skew_handling: true,
     combiner: true,
+    partial_aggregates: crate::PartialAggregates::Off,
     shuffle_scope: ShuffleScope::Auto,
 };
 const SHUFFLE: QuerySettings = QuerySettings { join_strategy: JoinStrategy::Shuffle, ..AUTO };

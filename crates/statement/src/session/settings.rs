@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use rumordb_query::{JoinStrategy, QuerySettings, ShuffleScope};
+use rumordb_query::{JoinStrategy, PartialAggregates, QuerySettings, ShuffleScope};
 use rumordb_sql::{TimeZone, parse_text};
 use rumordb_types::{ColumnType, SqlError, SqlResult, SqlState, Value};
 
@@ -67,6 +67,7 @@ const DEFINITIONS: &[Definition] = &[
     ("row_security", "on", Domain::Boolean, false),
     ("rumordb.combiner", "on", Domain::Boolean, false),
     ("rumordb.join_strategy", "auto", Domain::JoinStrategy, false),
+    ("rumordb.partial_aggregates", "on", Domain::OneOf(&["on", "off", "always"]), false),
     ("rumordb.shuffle_scope", "auto", Domain::OneOf(&ShuffleScope::NAMES), false),
     ("rumordb.skew_handling", "on", Domain::Boolean, false),
     ("search_path", "\"$user\", public", Domain::SearchPath, false),
@@ -217,6 +218,15 @@ impl Settings {
             join_strategy: join_strategy.unwrap_or(JoinStrategy::Auto),
             skew_handling: is_enabled("rumordb.skew_handling"),
             combiner: is_enabled("rumordb.combiner"),
+            partial_aggregates: match self
+                .values
+                .get("rumordb.partial_aggregates")
+                .map(String::as_str)
+            {
+                Some("off") => PartialAggregates::Off,
+                Some("always") => PartialAggregates::Always,
+                _ => PartialAggregates::On,
+            },
         }
     }
 

@@ -218,7 +218,7 @@ impl RequestGenerator {
             let queries = Query::list_price_join(ids, self.random.random());
             return Some(Request::Read {
                 queries,
-                settings: format_settings(strategy, true, true),
+                settings: self.add_partial_aggregates(format_settings(strategy, true, true)),
             });
         }
         let write = Write::Price {
@@ -308,14 +308,22 @@ impl RequestGenerator {
     fn generate_scans(&mut self) -> Request {
         if self.random.random_bool(STORE_TOTALS_SHARE) {
             let queries = vec![Query::StoreTotals { is_joined: self.random.random() }];
-            return Request::Read { queries, settings: format_settings("auto", true, true) };
+            let settings = self.add_partial_aggregates(format_settings("auto", true, true));
+            return Request::Read { queries, settings };
         }
         let query_count = if self.random.random_bool(0.3) { 3 } else { 1 };
         let queries = (0..query_count).map(|_| self.generate_scan()).collect();
         let strategy = JOIN_STRATEGIES.choose(&mut self.random).unwrap_or(&"auto");
         let (skew_handling, combiner) =
             (self.random.random_bool(0.8), self.random.random_bool(0.8));
-        Request::Read { queries, settings: format_settings(strategy, skew_handling, combiner) }
+        let settings = format_settings(strategy, skew_handling, combiner);
+        Request::Read { queries, settings: self.add_partial_aggregates(settings) }
+    }
+
+    /// Extends `settings`, so that half of the scans use partial aggregates although the tables are small.
+    fn add_partial_aggregates(&mut self, settings: String) -> String {
+        let value = if self.random.random() { "always" } else { "on" };
+        format!("{settings}; SET rumordb.partial_aggregates = {value}")
     }
 
     fn generate_scan(&mut self) -> Query {

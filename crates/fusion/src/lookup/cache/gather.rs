@@ -88,6 +88,9 @@ impl RowCaller {
         request: &RowRequest,
         query: Option<QueryId>,
     ) -> SqlResult<RowResponse> {
+        if let Some(response) = self.find_gathered_changes(request) {
+            return Ok(response);
+        }
         let partitions = &self.read_plan.layout.partitions;
         if self.read_plan.layout.nodes.len()
             <= MAX_DIRECT_OWNER_COUNT * rumordb_types::layout::REPLICA_COUNT

@@ -28,12 +28,17 @@ mod protocol;
 mod reader;
 mod refresh;
 mod relay;
+mod row_reader;
 mod segment_keys;
 mod state;
 
 use std::sync::Arc;
 
 pub(crate) use reader::CacheReader;
+pub(crate) use row_reader::{
+    Audience, DimensionChanges, DimensionColumns, DimensionRow, DimensionRows, RefreshCut,
+    RowReader,
+};
 use rumordb_execution::Executor;
 use rumordb_types::SqlResult;
 

@@ -60,6 +60,7 @@ pub(super) struct TableRequest {
     pub keys: Vec<u64>,
 }
 
+#[derive(Clone)]
 pub(super) struct RowResponse {
     pub cut: Cut,
     /// The cuts among which only the changed rows differ.

@@ -18,6 +18,7 @@ use super::backfill::run_backfill_step;
 use super::block::{Block, CachedColumn};
 use super::gather::{RowCaller, prefers_key_reads};
 use super::protocol::{RowRequest, RowResponse};
+use super::row_reader::RefreshCut;
 use super::state::{
     BlockId, CachedDimension, Contents, DimensionCache, KeyColumn, extract_changes,
 };
@@ -119,6 +120,7 @@ async fn run_round(executor: Arc<Executor>) -> SqlResult<()> {
     let response = caller.gather_through_relay(&request, None).await?;
     (caller.query, caller.read_plan.cut) =
         (response.query.unwrap_or(caller.query), response.cut.clone());
+    caller.executor.get_node_state::<RefreshCut>().record_cut(&response.cut);
     let (mut is_continuous, mut advanced) = (true, Vec::new());
     for refresh in refreshes {
         match refresh.advance_blocks(&response)? {

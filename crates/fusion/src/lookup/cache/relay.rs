@@ -120,16 +120,22 @@ async fn relay_query(
 }
 
 /// Returns whether a gather for `request` would add nothing to the `response` to `gathered`.
-fn includes_request(gathered: &RowRequest, response: &RowResponse, request: &RowRequest) -> bool {
+pub(super) fn includes_request(
+    gathered: &RowRequest,
+    response: &RowResponse,
+    request: &RowRequest,
+) -> bool {
     let labels = request.label.as_ref().zip(gathered.label.as_ref());
-    labels.is_some_and(|(label, gathered_label)| {
-        gathered_label.contains_range(label) || response.range.contains_range(label)
-    }) && request.tables.iter().all(|table| {
-        let known = gathered.tables.iter().find(|known| known.schema.id == table.schema.id);
-        known.is_some_and(|known| {
-            table.schema.columns.iter().all(|column| known.schema.columns.contains(column))
+    gathered.cut == request.cut
+        && labels.is_some_and(|(label, gathered_label)| {
+            gathered_label.contains_range(label) || response.range.contains_range(label)
         })
-    })
+        && request.tables.iter().all(|table| {
+            let known = gathered.tables.iter().find(|known| known.schema.id == table.schema.id);
+            known.is_some_and(|known| {
+                table.schema.columns.iter().all(|column| known.schema.columns.contains(column))
+            })
+        })
 }
 
 fn join_refresh_batch(executor: &Arc<Executor>, request: &RowRequest) -> BatchResult {

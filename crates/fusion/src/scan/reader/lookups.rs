@@ -15,6 +15,7 @@ use rumordb_types::SqlResult;
 
 use super::{Selection, VectorReader};
 use crate::scan::EntryCodes;
+use crate::scan::listed_rows::select_codes;
 use crate::scan::program::CompiledStep;
 
 /// The columns of a lookup table whose keys can have several rows.
@@ -220,6 +221,9 @@ impl VectorReader<'_> {
     fn read_entry_codes(&mut self, lookup: usize) -> SqlResult<ScalarBuffer<u32>> {
         match (&self.scan.get_lookup_table(lookup)?.codes, &self.selection) {
             (EntryCodes::Stored(index, domain), _) => self.read_codes(*index, domain),
+            (EntryCodes::Listed { rows, codes }, _) => {
+                Ok(select_codes(rows, codes, &self.list_rows()).into())
+            }
             (EntryCodes::RowIndices, _) => Ok(self.list_rows()),
             (EntryCodes::Computed(codes), Selection::Vector(index, None)) => {
                 Ok(codes.slice(index * VECTOR_SIZE, self.get_row_count()))

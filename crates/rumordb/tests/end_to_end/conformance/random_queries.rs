@@ -262,8 +262,9 @@ fn generate_settings(seed: u64) -> String {
     let strategy = pick_value(&["auto", "shuffle", "broadcast", "semi_join", "semi_join"]);
     let [combiner, skew_handling] = [0, 1].map(|_| pick_value(&["on", "on", "off"]));
     let scope = pick_element(random, &["auto", "auto", "each_region"]);
+    let partial_aggregates = pick_element(random, &["on", "always"]);
     format!(
-        "SET rumordb.join_strategy = {strategy}; SET rumordb.combiner = {combiner}; SET rumordb.skew_handling = {skew_handling}; SET rumordb.shuffle_scope = {scope};"
+        "SET rumordb.join_strategy = {strategy}; SET rumordb.combiner = {combiner}; SET rumordb.skew_handling = {skew_handling}; SET rumordb.shuffle_scope = {scope}; SET rumordb.partial_aggregates = {partial_aggregates};"
     )
 }
 

@@ -1,0 +1,235 @@
+//! Finds the rows of a segment whose contribution to a view can differ between two cuts.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+
+use arrow::buffer::ScalarBuffer;
+use itertools::Itertools;
+use rumordb_execution::TaskEnvironment;
+use rumordb_kernels::{GroupTable, IntegerVector};
+use rumordb_segment::{Column, IndexReason, VECTOR_SIZE};
+use rumordb_storage::SnapshotPart;
+use rumordb_types::SqlResult;
+use rumordb_types::hash::{hash_integer, invert_integer_hash};
+
+use super::aggregation::ViewProgram;
+use super::slopes::Shifts;
+use super::view::Partial;
+use crate::resources::reserve_memory;
+
+/// Correcting a row costs about as much as building the groups of this many.
+const BUILT_ROWS_PER_AFFECTED_ROW: usize = 16;
+/// The same where the correction yields slopes, so that it is the last one of those keys.
+const BUILT_ROWS_PER_SHIFTED_ROW: usize = 4;
+/// This many rows of a segment are corrected, however small it is.
+const MIN_AFFECTED_ROW_LIMIT: usize = 1024;
+/// The temporary memory of building an index.
+const INDEX_BYTES_PER_ROW: usize = 12;
+
+/// Some rows of one segment.
+#[derive(Default)]
+pub(super) struct RowList {
+    /// Ascending indices.
+    pub rows: ScalarBuffer<u32>,
+    /// For each dimension, the index of each row's key in [`RowFinder::distinct_keys`].
+    pub codes: Vec<ScalarBuffer<u32>>,
+}
+
+/// The affected rows of one segment, without those whose slopes are known.
+pub(super) struct AffectedRows {
+    /// The rows with any other difference than a shift.
+    pub changed: RowList,
+    /// The hashes of their keys in the dimension of the affine output.
+    pub changed_keys: HashSet<u64>,
+    /// The other rows of shifted keys.
+    pub shifted: RowList,
+}
+
+/// Searches several segments for the same changes.
+pub(super) struct RowFinder<'a> {
+    pub compiled: &'a ViewProgram,
+    pub environment: &'a TaskEnvironment,
+    /// For each dimension, the ascending hashes of the keys whose rows differ by more than a shift.
+    pub changed_keys: &'a [Vec<u64>],
+    pub shifts: &'a Shifts,
+    /// Whether many shifted rows are worth a correction.
+    pub invests_in_slopes: bool,
+    /// For each dimension, whether a search first builds the index of its column.
+    pub builds_indexes: &'a [bool],
+    /// For each dimension, the keys of all rows found so far.
+    pub distinct_keys: Vec<GroupTable>,
+}
+
+/// What a search has found: ascending rows, with the key of each.
+type FoundRows = Vec<(u32, i64)>;
+
+impl RowFinder<'_> {
+    /// Returns the rows in which `partial` and `part` differ, or `None` if they are too many.
+    pub fn find_affected_rows(
+        &mut self,
+        part: &SnapshotPart,
+        partial: &Partial,
+    ) -> SqlResult<Option<AffectedRows>> {
+        let compute_limit =
+            |divisor| MIN_AFFECTED_ROW_LIMIT.max(part.segment.get_row_count() / divisor);
+        let max_row_count = compute_limit(BUILT_ROWS_PER_AFFECTED_ROW);
+        let different_rows = match (&partial.excluded_rows, &part.excluded_rows) {
+            (Some(old), Some(new)) if !Arc::ptr_eq(old, new) => Arc::new(&**old ^ &**new),
+            (Some(rows), None) | (None, Some(rows)) => Arc::clone(rows),
+            _ => Arc::default(),
+        };
+        if different_rows.len() > max_row_count as u64 {
+            return Ok(None);
+        }
+        let columns = self.compiled.dimensions.iter();
+        let columns = columns.map(|one| part.segment.get_column(one.key_column)).collect_vec();
+        let (mut rows, mut found_rows) = (different_rows.iter().collect_vec(), Vec::new());
+        for (index, hashes) in self.changed_keys.iter().enumerate() {
+            let Some(found) = self.search_keys(index, columns[index], hashes, max_row_count)?
+            else {
+                return Ok(None);
+            };
+            rows = rows.into_iter().merge(found.iter().map(|&(row, _)| row)).dedup().collect();
+            found_rows.push(found);
+        }
+        let (changed, keys) = self.list_rows(rows, &columns, &found_rows)?;
+        let Some(dimension) = self.compiled.affine_output.map(|output| output.dimension) else {
+            return Ok(Some(AffectedRows {
+                changed,
+                changed_keys: HashSet::new(),
+                shifted: RowList::default(),
+            }));
+        };
+        let keys = keys.get(dimension).into_iter();
+        let keys =
+            keys.flat_map(|keys| (0..keys.get_length()).filter_map(|row| keys.get_value(row)));
+        let changed_keys: HashSet<_> = keys.map(|key| hash_integer(key as i64)).collect();
+        let lacks_slopes =
+            |hash: &u64| changed_keys.contains(hash) || !partial.slopes.contains_key(*hash);
+        let hashes =
+            self.shifts.keys().copied().filter(lacks_slopes).sorted_unstable().collect_vec();
+        let max_row_count = match self.invests_in_slopes {
+            true => compute_limit(BUILT_ROWS_PER_SHIFTED_ROW),
+            false => max_row_count,
+        };
+        let Some(mut found) =
+            self.search_keys(dimension, columns[dimension], &hashes, max_row_count)?
+        else {
+            return Ok(None);
+        };
+        found.retain(|(row, _)| changed.rows.binary_search(row).is_err());
+        let rows = found.iter().map(|&(row, _)| row).collect();
+        found_rows.iter_mut().for_each(Vec::clear);
+        found_rows[dimension] = found;
+        let (shifted, _) = self.list_rows(rows, &columns, &found_rows)?;
+        Ok(Some(AffectedRows { changed, changed_keys, shifted }))
+    }
+
+    /// Also returns the keys of `rows` in each of `columns`. `found_rows` has some of those.
+    fn list_rows(
+        &mut self,
+        rows: Vec<u32>,
+        columns: &[Option<&Column>],
+        found_rows: &[FoundRows],
+    ) -> SqlResult<(RowList, Vec<IntegerVector>)> {
+        if rows.is_empty() {
+            return Ok(Default::default());
+        }
+        let keys =
+            columns.iter().zip(found_rows).map(|(column, found)| read_keys(*column, &rows, found));
+        let keys: Vec<_> = keys.try_collect()?;
+        let assign_ids = |(keys, table): (&IntegerVector, &mut GroupTable)| {
+            let slices = (0..rows.len())
+                .step_by(VECTOR_SIZE)
+                .map(|start| keys.slice_values(start, VECTOR_SIZE.min(rows.len() - start)));
+            slices.flat_map(|slice| table.assign_ids(slice.get_length(), &[slice])).collect()
+        };
+        let codes = keys.iter().zip(&mut self.distinct_keys).map(assign_ids).collect();
+        Ok((RowList { rows: rows.into(), codes }, keys))
+    }
+
+    /// Finds the rows of `column` with one of the ascending `hashes`, unless they are too many.
+    fn search_keys(
+        &self,
+        dimension: usize,
+        column: Option<&Column>,
+        hashes: &[u64],
+        max_row_count: usize,
+    ) -> SqlResult<Option<FoundRows>> {
+        let Some(column) = column.filter(|_| !hashes.is_empty()) else {
+            return Ok(Some(Vec::new()));
+        };
+        let pool = self.environment.get_memory_pool();
+        if self.builds_indexes[dimension]
+            && column.needs_index(IndexReason::Declared)
+            && let Ok(_reservation) =
+                reserve_memory(pool, "index", INDEX_BYTES_PER_ROW * column.get_row_count())
+        {
+            column.build_index()?;
+        }
+        let vector_indices = Vec::from_iter(0..column.get_row_count().div_ceil(VECTOR_SIZE));
+        let search_rows = |hashes: &[u64]| {
+            column.search_rows(hashes, &vector_indices, |row_count, _| row_count > max_row_count)
+        };
+        if !column.has_index() || column.get_dictionary().is_none() {
+            let Some(rows) = search_rows(hashes)?.rows else { return Ok(None) };
+            if rows.is_empty() {
+                return Ok(Some(Vec::new()));
+            }
+            let keys = read_keys(Some(column), &rows, &[])?;
+            let found = rows
+                .into_iter()
+                .enumerate()
+                .filter_map(|(index, row)| Some((row, keys.get_value(index)? as i64)));
+            return Ok(Some(
+                found
+                    .filter(|&(_, key)| hashes.binary_search(&hash_integer(key)).is_ok())
+                    .collect(),
+            ));
+        }
+        // The search of one code is exact, so its rows need not be read to get their key.
+        let mut found = Vec::new();
+        for &hash in hashes {
+            let rows = search_rows(&[hash])?.rows;
+            let Some(rows) = rows.filter(|rows| found.len() + rows.len() <= max_row_count) else {
+                return Ok(None);
+            };
+            found.extend(rows.into_iter().map(|row| (row, invert_integer_hash(hash))));
+        }
+        if hashes.len() > 1 {
+            radsort::sort_by_key(&mut found, |&(row, _)| row);
+        }
+        Ok(Some(found))
+    }
+}
+
+/// Returns the values of `column` at the ascending `rows`, which include those of `found`.
+fn read_keys(
+    column: Option<&Column>,
+    rows: &[u32],
+    found: &[(u32, i64)],
+) -> SqlResult<IntegerVector> {
+    let Some(column) = column else { return Ok(IntegerVector::repeat_value(None, rows.len())) };
+    let read_rows = |rows: &[u32]| {
+        let vector_count = rows.len().min(column.get_row_count().div_ceil(VECTOR_SIZE));
+        IntegerVector::from_array(&column.open_scan_cursor(vector_count).take_distinct_rows(rows)?)
+    };
+    if found.is_empty() {
+        return read_rows(rows);
+    }
+    let keys = IntegerVector::from_integers(found.iter().map(|&(_, key)| key).collect());
+    if found.len() == rows.len() {
+        return Ok(keys);
+    }
+    let (mut indices, mut other_rows, mut found_count) = (Vec::new(), Vec::new(), 0);
+    for &row in rows {
+        if found.get(found_count).is_some_and(|&(found_row, _)| found_row == row) {
+            indices.push(found_count as u32);
+            found_count += 1;
+        } else {
+            indices.push((found.len() + other_rows.len()) as u32);
+            other_rows.push(row);
+        }
+    }
+    Ok(IntegerVector::build_table(&[keys, read_rows(&other_rows)?]).take_values(&indices))
+}

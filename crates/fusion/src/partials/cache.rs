@@ -1,0 +1,130 @@
+//! The views of a node, and the limit on their memory.
+
+use std::collections::HashMap;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock, Weak};
+use std::time::Duration;
+
+use datafusion::execution::memory_pool::MemoryPool;
+use itertools::Itertools;
+use parking_lot::Mutex;
+use rumordb_execution::Executor;
+use rumordb_types::{PartitionId, ReclaimableCache};
+
+use super::definition::remove_estimates;
+use super::view::View;
+use crate::resources::get_memory_limit;
+use crate::specification::ScanSpecification;
+
+/// The capacity, as a divisor of the memory limit of the node's queries.
+const MEMORY_LIMIT_DIVISOR: usize = 12;
+/// The share of the capacity that one view may fill, as a divisor.
+const VIEW_SHARE_DIVISOR: usize = 3;
+const MAX_VIEW_COUNT: usize = 512;
+/// The time after which a view that serves no query is discarded.
+pub(super) const RETENTION_PERIOD: Duration = Duration::from_secs(3600);
+/// The same for a view that has never served one on this node, and that no task has opened.
+const UNUSED_RETENTION_PERIOD: Duration = Duration::from_secs(900);
+const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub(super) struct ViewCache {
+    /// It is unset if the cache is disabled.
+    max_capacity: OnceLock<usize>,
+    /// The bytes by which [`ReclaimableCache::set_size_limit`] has lowered the capacity.
+    reclaimed_size: AtomicUsize,
+    views: Mutex<HashMap<ViewKey, Arc<View>>>,
+}
+
+#[derive(PartialEq, Eq, Hash)]
+struct ViewKey {
+    /// It includes the schemas of its tables, so a query never meets a view from before a change of those.
+    specification: ScanSpecification,
+    partition: PartitionId,
+    /// The number of erasures in the cuts of its tasks. So no view outlives an erasure.
+    erasure_count: usize,
+}
+
+impl ViewCache {
+    pub fn enable_cache(&self, query_pool: &Arc<dyn MemoryPool>) {
+        self.max_capacity.get_or_init(|| get_memory_limit(query_pool) / MEMORY_LIMIT_DIVISOR);
+    }
+
+    pub fn get_capacity(&self) -> usize {
+        self.max_capacity.get().map_or(0, |capacity| capacity - self.reclaimed_size.load(Relaxed))
+    }
+
+    /// Returns whether `view` may get further partial aggregates.
+    pub fn has_room(&self, view: &View) -> bool {
+        view.measure_size() < self.get_capacity() / VIEW_SHARE_DIVISOR
+    }
+
+    /// Returns the view of `specification`, and creates it on first use.
+    pub fn open_view(
+        &self,
+        specification: &ScanSpecification,
+        partition: PartitionId,
+        erasure_count: usize,
+    ) -> Arc<View> {
+        let key =
+            ViewKey { specification: remove_estimates(specification), partition, erasure_count };
+        let interner_limit = self.max_capacity.get().unwrap_or(&0) / VIEW_SHARE_DIVISOR;
+        let create_view = || Arc::new(View::new(specification.clone(), partition, interner_limit));
+        let view = Arc::clone(self.views.lock().entry(key).or_insert_with(create_view));
+        view.record_opening();
+        view
+    }
+
+    pub fn list_views(&self) -> Vec<Arc<View>> {
+        self.views.lock().values().cloned().collect()
+    }
+
+    /// Discards views until the rest fits: first those that have served no query, such as a standby's.
+    pub fn evict_views(&self) {
+        let (mut views, capacity) = (self.views.lock(), self.get_capacity());
+        let mut size: usize = views.values().map(|view| view.measure_size()).sum();
+        if size <= capacity && views.len() <= MAX_VIEW_COUNT {
+            return;
+        }
+        let entries = views.drain().sorted_by_cached_key(|(_, view)| view.get_usage());
+        let mut view_count = entries.len();
+        views.extend(entries.skip_while(|(_, view)| {
+            let is_evicted = size > capacity || view_count > MAX_VIEW_COUNT;
+            (size, view_count) = (size.saturating_sub(view.measure_size()), view_count - 1);
+            is_evicted
+        }));
+    }
+}
+
+impl ReclaimableCache for ViewCache {
+    fn measure_size(&self) -> usize {
+        self.views.lock().values().map(|view| view.measure_size()).sum()
+    }
+
+    fn set_size_limit(&self, size_limit: usize) {
+        let max_capacity = self.max_capacity.get().unwrap_or(&0);
+        self.reclaimed_size.store(max_capacity.saturating_sub(size_limit), Relaxed);
+        self.evict_views();
+    }
+}
+
+/// Discards what is unused, erased or obsolete, until `executor` is dropped.
+pub(super) async fn sweep_periodically(executor: Weak<Executor>) {
+    loop {
+        tokio::time::sleep(SWEEP_INTERVAL).await;
+        let Some(executor) = executor.upgrade() else { return };
+        let (cache, storage) =
+            (executor.get_node_state::<ViewCache>(), executor.get_replication().get_storage());
+        cache.views.lock().retain(|key, view| {
+            let usage = view.get_usage();
+            let is_used = usage.open_time.elapsed() < UNUSED_RETENTION_PERIOD
+                || usage.hit_time.is_some_and(|time| time.elapsed() < RETENTION_PERIOD);
+            let erasure_count = storage.count_erasures(key.partition, None);
+            is_used
+                && !view.is_exhausted()
+                && erasure_count.is_ok_and(|count| count == key.erasure_count)
+        });
+        cache.list_views().iter().for_each(|view| view.remove_obsolete_partials());
+        cache.evict_views();
+    }
+}

@@ -1,0 +1,62 @@
+//! Partial aggregates: a repeated star query costs its changes, and not its rows (I10).
+//!
+//! A *view* is the aggregation of a fused scan without the literals that usually vary (`definition`,
+//! `linear_sum`). For each large segment, a node keeps the view's groups (`aggregation`), with the rows
+//! that they exclude and the cut at which the dimensions were read, which is their *label* (`view`).
+//! The second query of a view computes them (`build`).
+//!
+//! A later task brings them to its own cut, whether that is newer, older or concurrent. It finds the
+//! rows of the dimensions that differ (`changes`, `dimensions`), and the rows of each segment that they
+//! or deletions affect (`affected_rows`). It subtracts those as they were at the label, and adds them as
+//! they are at the cut (`correction`). A repeated change of a price needs no rows (`slopes`). The task then
+//! filters and merges the groups, and scans only the segments that have none (`reader`).
+//!
+//! A background task does the same on all replicas, so that labels stay recent and a replica can take
+//! over (`maintenance`). Views can be discarded at any time (`cache`), and after any error here the
+//! task scans. So only the scan reports an error.
+
+mod affected_rows;
+mod aggregation;
+mod build;
+mod cache;
+mod changes;
+mod correction;
+mod definition;
+mod dimensions;
+mod linear_sum;
+mod maintenance;
+mod reader;
+mod slopes;
+mod view;
+
+use std::sync::Arc;
+
+pub(crate) use reader::{maintain_view, read_partial_aggregates};
+use rumordb_execution::Executor;
+use serde::{Deserialize, Serialize};
+
+/// Whether a scan keeps and uses partial aggregates.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum PartialAggregates {
+    /// It scans all rows.
+    Off,
+    /// It does so where it has run before, and where they are much smaller than their segments.
+    On,
+    /// It does so wherever that is valid, so that tests of small tables use them.
+    Always,
+}
+
+/// Makes the node of `executor` keep partial aggregates. It needs [`crate::start_dimension_cache`] on all nodes.
+pub fn start_partial_aggregates(executor: &Arc<Executor>) {
+    let cache = executor.get_node_state::<cache::ViewCache>();
+    cache.enable_cache(executor.get_memory_pool());
+    executor.register_cache(Arc::<cache::ViewCache>::downgrade(&cache));
+    executor.get_runtime().spawn(cache::sweep_periodically(Arc::downgrade(executor)));
+    executor.get_runtime().spawn(maintenance::maintain_periodically(Arc::downgrade(executor)));
+}
+
+/// Returns the number of partial aggregates of segments that this node keeps.
+pub fn count_partial_aggregates(executor: &Executor) -> usize {
+    let views = executor.get_node_state::<cache::ViewCache>().list_views();
+    views.iter().map(|view| view.count_partials()).sum()
+}

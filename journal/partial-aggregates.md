@@ -1,0 +1,59 @@
+# Partial aggregates for each segment
+
+## The problem
+
+Every main query scanned all sales, at 4 to 10 CPU ns a row. Twelve nodes with 3e8 sales collapsed at ten queries a second. A kept result is stale after 10 ms,
+because 100 prices change each second, and a view that keeps `item_id` to apply the price later removes only 9 to 42% of the rows.
+
+## The design
+
+A node keeps the groups of each large segment, with the cut at which it read the dimensions. A task corrects them to its own cut: it subtracts the affected rows as they were,
+and adds them as they are. `crates/fusion/src/partials/mod.rs` describes the parts.
+
+| choice | rejected alternative | reason |
+| --- | --- | --- |
+| The owners supply a changed key's old row, at the label. | Keep a copy of each block with each view, and compare it with the current one. | That costs 2 to 4 bytes for each dictionary entry and view, and a pass over all entries for each query. A replica refuses a cut that it cannot reproduce (I6), so an old row is exact or absent. |
+| Small dimensions are corrected like large ones. | Keep the groups by `store_id`, and join `stores` afterwards. | A segment then has 2,800 to 18,000 groups instead of 24 to 300, and a store rarely changes. |
+| Corrections run the view's compiled scan on a list of rows. | Evaluate Arrow batches with DataFusion. | The same kernels and interners serve builds and corrections, so the two cannot disagree. |
+| A view serves standby replicas through a query that only one replica may answer. | A service that distributes views and results. | Replicas have different segments, so only the definition could be sent. |
+
+## Measurements
+
+All are of one Xeon virtual machine with a load average of 50 to 150 on 32 cores, so only CPU times and row counts mean much. The planner, the network and the SQL endpoint were compiled at `opt-level = 1`.
+One node with two threads and 4 GiB had 1.02e8 sales and 1.4e6 items (`--scale 0.034`). The driver ran 20 main queries a second beside 600 rows/s, 100 price changes/s and 10 returns/s, and checked each answer.
+The CPU time is that of `system.query_history`, with the coordinator's part. Each row is one run.
+
+| state | CPU ms for each query |
+| --- | --: |
+| a scan, with cached blocks, idle | 380 to 460 |
+| the build, idle | 510 to 790 |
+| the build of the view by category, region and week | 1,600 to 1,900 |
+| partial aggregates, idle | 2.0 to 3.2 |
+| the same with a varying category | 3.1 to 4.7 |
+| under writes, with the first version (steps 1 and 2 below) | collapse: a median latency of 18 s |
+| under writes, while prices change for the first time | 34 to 45 |
+| under writes, once the slopes of those prices are known | 5.3 to 7.1 |
+
+## What each step gained, and what failed
+
+1. **Corrections by rows.** Idle, they gave the whole gain at once. Under the driver they gave nothing: it subtracts another fee from each sale in each query, so each query
+   had a view of its own. Three nodes with 3e7 sales collapsed at 50 queries a second, at 140 CPU ms each.
+2. **Literal terms and factors of sums** are now applied to the kept sum and count. The same run then took 10 CPU ms a query on all three nodes together.
+3. **The wrong guess** was that corrections are cheap enough to need no lock. At 1e8 rows the node collapsed again. The 2,000 items whose prices change have a third of the sales, so one
+   second of changes affects 1.6% of the rows. Without an index, each correction also searched 1e8 codes. Concurrent queries each repeated that work, fell behind, exceeded the limit
+   of affected rows, and scanned. Now one task at a time works on a view, the second search builds the index, and a view keeps up to four labels, so that a backlog finds one near its cuts.
+   These three changes were not measured apart.
+4. **Slopes.** A correction by rows costs about 300 ns for each affected row at this size, against 4 ns in a scan. It reads three columns at random, twice, and a third of its time went to searching the segments whose index did not fit
+   into the page cache. That is 0.7 cores for the price feed of one node, and a standby replica could not keep up. A sum that is affine in the price changes by its slope times the difference,
+   and the first correction of a key reveals that slope. Later changes cost about 24 groups in each segment instead of 400 rows. That is the difference between the last two rows of the table.
+
+## The roofline, and what is left
+
+A query must merge about 1,000 groups and scan up to 30,000 new rows, which needs about 0.3 ms. Five price changes touch 41 segments with 24 groups each, which needs under 0.1 ms.
+The measured 5.6 ms are mostly fixed costs, which the idle figure shows too: planning, decoding and compiling the scan, the call for the changes, and about 4 µs for each slope's small vectors.
+
+- The first change of each price still reads its rows. Slopes could be computed for the frequent keys during the build, at the cost of memory for prices that never change.
+- Integer products can overflow, so a sum such as `quantity * cents` has no slopes and no free literals. Bounds on the stored values could prove it safe.
+- Snowflake joins, and keys that are texts or have several columns, are scanned, because the owners list changes only by integer keys.
+- Nothing is on disk, so `CREATE MATERIALIZED VIEW` is not built on this, and a restarted node builds again.
+- Nothing was run on more than 21 nodes. There, the background runs of a region share their calls by using the cut of the last refresh, which is only reasoned.
