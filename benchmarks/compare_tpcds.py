@@ -27,7 +27,7 @@ def main() -> None:
     )
     arguments = parser.parse_args()
     generate = partial(generate_workload, arguments.generator_python, arguments.scale_factor)
-    run_comparison(generate, arguments.nodes, arguments.runs, INEXACT_QUERIES)
+    run_comparison(generate, arguments, INEXACT_QUERIES)
 
 
 def generate_workload(

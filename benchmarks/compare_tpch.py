@@ -14,7 +14,7 @@ def main() -> None:
     """Run the comparison."""
     arguments = build_argument_parser(__doc__).parse_args()
     generate = partial(generate_workload, arguments.scale_factor)
-    run_comparison(generate, arguments.nodes, arguments.runs)
+    run_comparison(generate, arguments)
 
 
 def generate_workload(scale_factor: Decimal, output_directory: Path) -> tuple[str, dict[str, str]]:

@@ -14,11 +14,15 @@ from decimal import Decimal
 from pathlib import Path
 
 import duckdb
+import local_cluster
+import psutil
 from compare_peers import print_row
-from local_cluster import load_table, start_cluster, wait_until_compacted
+from local_cluster import load_table, read_nodes, start_cluster, wait_until_compacted
 from workload import QueryExecutor, Rows
 
 NUMBER = int | float | Decimal
+# Returns a time in seconds.
+Clock = Callable[[], float]
 # Writes a Parquet file for each table into a directory. Returns the DDL and the queries by name.
 WorkloadGenerator = Callable[[Path], tuple[str, dict[str, str]]]
 
@@ -28,29 +32,37 @@ def build_argument_parser(description: str | None) -> argparse.ArgumentParser:
     parser = argparse.ArgumentParser(description=description)
     parser.add_argument("--scale-factor", type=Decimal, default=Decimal(1))
     parser.add_argument("--nodes", type=int, default=12)
-    parser.add_argument("--runs", type=int, default=5, help="timed runs after one warm-up run")
+    parser.add_argument("--runs", type=int, default=5, help="timed runs after the first")
+    parser.add_argument("--threads", type=int, help="query threads of each node")
+    parser.add_argument("--memory-mib", type=int, help="memory limit of each node")
+    parser.add_argument("--cpu-time", action="store_true", help="report CPU time, not wall time")
+    parser.add_argument("--binary", type=Path, default=local_cluster.node_binary)
     return parser
 
 
 def run_comparison(
     generate_workload: WorkloadGenerator,
-    node_count: int,
-    run_count: int,
+    arguments: argparse.Namespace,
     inexact_names: Sequence[str] = (),
 ) -> None:
     """Generate and load the tables, and print the times of each query.
 
     DuckDB's answers to the queries `inexact_names` are not exact, so only row counts are compared.
     """
+    local_cluster.node_binary = arguments.binary
+    limits = {"threads": arguments.threads, "memory-mib": arguments.memory_mib}
+    options = [f"--{name}={value}" for name, value in limits.items() if value]
     with (
         tempfile.TemporaryDirectory() as directory,
-        start_cluster(Path(directory, "cluster"), node_count) as connection,
+        start_cluster(Path(directory, "cluster"), arguments.nodes, *options) as connection,
         duckdb.connect(Path(directory, "peer.duckdb")) as peer,
     ):
         schema_sql, queries = generate_workload(Path(directory))
         connection.execute(schema_sql)
         peer.execute("SET enable_progress_bar = false")
         peer.execute("SET default_null_order = 'nulls_last_on_asc_first_on_desc'")
+        if arguments.threads:
+            peer.execute(f"SET threads = {arguments.nodes * arguments.threads}")
         for path in sorted(Path(directory).glob("*.parquet")):
             load_table(path.parent, Path(directory, "cluster"), path.stem)
             peer.read_parquet(str(path)).create(path.stem)
@@ -61,35 +73,53 @@ def run_comparison(
             lambda sql: connection.execute(sql).fetchall(),
             lambda sql: peer.execute(sql).fetchall(),
         ]
-        print_row(["median (max), ms", "rumordb", "DuckDB", "ratio"])
-        print_row(["---"] * 4)
-        medians = [
-            compare_query(engines, name, sql, run_count, name not in inexact_names)
+        nodes = [psutil.Process(node["pid"]) for node in read_nodes(Path(directory, "cluster"))]
+        cpu_clocks: list[Clock] = [
+            lambda: time.process_time() + sum(sum(node.cpu_times()[:2]) for node in nodes),
+            time.process_time,
+        ]
+        clocks = cpu_clocks if arguments.cpu_time else [time.perf_counter] * 2
+        first_titles = ["first: rumordb", "DuckDB", "ratio"]
+        print_row(["ms", *first_titles, "median (max): rumordb", "DuckDB", "ratio"])
+        print_row(["---"] * 7)
+        times = [
+            compare_query(engines, clocks, name, sql, arguments.runs, name not in inexact_names)
             for name, sql in queries.items()
         ]
-    means = [statistics.geometric_mean(column) for column in zip(*medians, strict=True)]
-    print_row(["geometric mean", *(f"{mean:.1f}" for mean in means), f"{means[0] / means[1]:.2f}"])
+    means = [statistics.geometric_mean(column) for column in zip(*times, strict=True)]
+    print_row(["geometric mean", *format_times(means[:2]), *format_times(means[2:])])
+
+
+def format_times(milliseconds: list[float]) -> list[str]:
+    """Return the cells for the times of both engines and their ratio."""
+    return [*(f"{value:.1f}" for value in milliseconds), f"{milliseconds[0] / milliseconds[1]:.2f}"]
 
 
 def compare_query(
-    engines: list[QueryExecutor], name: str, sql: str, run_count: int, is_exact: bool
+    engines: list[QueryExecutor],
+    clocks: list[Clock],
+    name: str,
+    sql: str,
+    run_count: int,
+    is_exact: bool,
 ) -> list[float]:
-    """Print the row of one query, and return the median milliseconds of each engine."""
+    """Print the row of one query. Return each engine's first, and then median, milliseconds."""
     samples: list[list[float]] = [[] for _ in engines]
     for _ in range(1 + run_count):
         answers = []
-        for execute_query, milliseconds in zip(engines, samples, strict=True):
-            start = time.perf_counter()
+        for execute_query, read_clock, milliseconds in zip(engines, clocks, samples, strict=True):
+            start = read_clock()
             answers.append(execute_query(sql))
-            milliseconds.append(1000 * (time.perf_counter() - start))
+            milliseconds.append(1000 * (read_clock() - start))
         if not is_exact:
             answers = [[(True,) for _ in rows] for rows in answers]
         if not are_answers_equal(*answers):
             raise SystemExit(f"the answers to {name} differ")
+    first_times = [runs[0] for runs in samples]
     medians = [statistics.median(runs[1:]) for runs in samples]
     cells = [f"{statistics.median(runs[1:]):.0f} ({max(runs[1:]):.0f})" for runs in samples]
-    print_row([name, *cells, f"{medians[0] / medians[1]:.2f}"])
-    return medians
+    print_row([name, *format_times(first_times), *cells, f"{medians[0] / medians[1]:.2f}"])
+    return first_times + medians
 
 
 def are_answers_equal(actual: Rows, expected: Rows) -> bool:

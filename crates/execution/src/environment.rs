@@ -76,7 +76,7 @@ impl TaskEnvironment {
         self.assignment.partitions.first().copied().unwrap_or_else(choose_any)
     }
 
-    /// Returns a filter that the only operator of the task may apply to its output.
+    /// Returns a filter that the only leaf of the task may apply to its output.
     pub fn get_split_filter(&self) -> Option<Arc<SplitFilter>> {
         self.split_filter.get().cloned()
     }

@@ -109,7 +109,8 @@ impl Executor {
         codecs: Vec<Arc<dyn PhysicalExtensionCodec>>,
     ) -> SqlResult<Arc<Self>> {
         options.query_thread_count = options.query_thread_count.max(1);
-        let query_runtime = QueryRuntime::start(options.query_thread_count)?;
+        let query_runtime =
+            QueryRuntime::start(options.query_thread_count, options.process_memory.clone())?;
         let spill_directory =
             options.spill_directory.as_deref().map(SpillDirectory::create).transpose()?;
         let task_context = Arc::new(build_task_context(&options, spill_directory.clone())?);
@@ -362,6 +363,7 @@ impl Executor {
     /// the limit to operators, some of which cannot spill.
     pub(crate) fn is_memory_short(&self, size: usize) -> bool {
         self.get_memory_pool().reserved() + size > self.options.memory_limit / 8 * 3
+            || self.admission.is_process_nearly_full()
     }
 
     /// Returns 0 for this node, 1 for another node of its region, and 2 otherwise.

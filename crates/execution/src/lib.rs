@@ -23,6 +23,7 @@ mod join;
 mod key_filter;
 mod lookup;
 mod metrics;
+mod narrow_expression;
 mod nesting;
 mod operators;
 mod protocol;

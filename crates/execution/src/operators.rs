@@ -21,12 +21,13 @@ use rumordb_types::{SqlError, SqlResult};
 use crate::batch::{BatchStream, convert_stream, wrap_stream};
 use crate::batch_size::SliceExec;
 use crate::join::JoinExec;
+use crate::scan::limit_scan;
 use crate::{KeyFilterExec, TaskEnvironment, aggregate, sort, window, yield_periodically};
 
 type Plan = Arc<dyn ExecutionPlan>;
 
-/// Replaces the operators of `plan`, connects its joins and key filters with its scans, and slices
-/// the input of expressions with large values.
+/// Replaces the operators of `plan`, connects its joins, key filters and limits with its scans, and
+/// slices the input of expressions with large values.
 pub fn instantiate_plan(plan: Plan) -> Result<Plan> {
     let instantiate_operator = |mut node: Plan| {
         if let Some(filter) = node.downcast_ref::<KeyFilterExec>() {
@@ -35,8 +36,10 @@ pub fn instantiate_plan(plan: Plan) -> Result<Plan> {
             return Ok(Transformed::yes(Arc::new(join) as _));
         }
         let is_sort = node.is::<SortExec>();
-        if is_sort {
-            let input = hide_unique_keys(node.children()[0].clone()).data;
+        if let Some(sort) = node.downcast_ref::<SortExec>() {
+            let limited = sort.fetch().map(|limit| limit_scan(sort.input(), sort.expr(), limit));
+            let input = limited.transpose()?.flatten().unwrap_or_else(|| sort.input().clone());
+            let input = hide_unique_keys(input).data;
             node = replace_children_if_necessary(node, vec![input])?;
         }
         let sliced_input = SliceExec::wrap_input(&node)?;

@@ -1,7 +1,8 @@
 //! Drops the rows that cannot be among the first of their window partition, before they are sorted.
 //!
-//! The filter buffers its input. Whenever the buffer has grown by a constant factor, it sorts the rows
-//! and keeps the first of each window partition. It emits those and starts anew when it lacks memory.
+//! The filter buffers its input. Whenever the buffer has grown by a constant factor, it keeps the first
+//! rows of each window partition. For a low limit it finds their sort keys by hashing, and sorts at most
+//! the rows that remain. It emits the kept rows and starts anew when it lacks memory.
 //! The kept rows stay in the order of the input, whose properties the operator declares.
 
 use std::fmt;
@@ -18,17 +19,21 @@ use datafusion::physical_plan::{
 };
 use futures::{StreamExt, TryStreamExt};
 use itertools::Itertools;
-use rumordb_kernels::IntegerVector;
+use rumordb_kernels::{
+    GroupTable, IntegerVector, LeadingRows, PartialAggregator, filter_values, gather_values,
+};
 use rumordb_sql::wrap_error;
 use rumordb_types::SqlResult;
 
 use crate::batch::*;
 use crate::runtime::{TimeSlice, yield_periodically};
-use crate::sort::{buffer_for_sort, can_convert_keys, emit_rows, sort_rows};
+use crate::sort::{buffer_for_sort, can_convert_keys, emit_rows, evaluate_sort_key, sort_rows};
 
 /// The rows are sorted when they are this many, and this multiple of those that the last sort kept.
 const MIN_SORTED_ROW_COUNT: usize = 1 << 16;
-const GROWTH_FACTOR: usize = 16;
+const GROWTH_FACTOR: usize = 6;
+/// Without a sort, a row can take time in proportion to the limit.
+const MAX_HASHED_LIMIT: usize = 128;
 
 /// Keeps at least the rows whose `rank`, or `dense_rank` if `is_dense`, is at most `limit`.
 #[derive(Clone, Debug)]
@@ -90,8 +95,9 @@ impl ExecutionPlan for RankFilterExec {
     ) -> Result<SendableRecordBatchStream> {
         let input = self.input.execute(partition, context.clone())?;
         let partition_keys = self.partition_keys.iter().cloned().map(PhysicalSortExpr::new_default);
+        let sort_keys = self.ordering.iter().filter(|key| !self.partition_keys.contains(&key.expr));
         let filter = RankFilter {
-            keys: partition_keys.chain(self.ordering.clone()).collect(),
+            keys: partition_keys.chain(sort_keys.cloned()).collect(),
             partition_key_count: self.partition_keys.len(),
             limit: self.limit.get().into(),
             ranking: if self.is_dense { Ranking::DenseRank } else { Ranking::Rank },
@@ -170,6 +176,71 @@ impl RankFilter {
 
     /// Returns the ascending indices of the `rows` whose rank is at most the limit.
     async fn select_rows(&self, rows: &RecordBatch) -> SqlResult<Vec<u32>> {
+        let Some((indices, is_exact)) = self.select_by_hashing(rows).await? else {
+            return self.select_by_sorting(rows).await;
+        };
+        if is_exact {
+            return Ok(indices);
+        }
+        let positions = self.select_by_sorting(&take_rows(rows, &indices)?).await?;
+        Ok(gather_values(&indices, &positions, |index| index))
+    }
+
+    /// Returns a superset of [`Self::select_rows`], and whether it has no other rows.
+    async fn select_by_hashing(&self, rows: &RecordBatch) -> SqlResult<Option<(Vec<u32>, bool)>> {
+        if self.limit > MAX_HASHED_LIMIT {
+            return Ok(None);
+        }
+        let Some((mut ids, group_count)) = self.number_partitions(rows).await? else {
+            return Ok(None);
+        };
+        if group_count * self.limit > rows.num_rows() {
+            return Ok(None);
+        }
+        let is_dense = matches!(self.ranking, Ranking::DenseRank);
+        let search = LeadingRows { group_count, limit: self.limit, is_dense };
+        let mut indices = Vec::from_iter(0..rows.num_rows() as u32);
+        for (position, key) in self.keys[self.partition_key_count..].iter().enumerate() {
+            if indices.len() <= group_count {
+                break;
+            }
+            // A later key only orders the rows that are tied in all earlier ones.
+            if position > 0 && self.limit > 1 {
+                return Ok(Some((indices, false)));
+            }
+            let values = match position {
+                0 => evaluate_sort_key(rows, key)?,
+                _ => evaluate_sort_key(&take_rows(rows, &indices)?, key)?,
+            };
+            let Some(is_kept) = search.select_rows(&ids, &values, key.options) else {
+                return Ok(Some((indices, false)));
+            };
+            (ids, indices) = (filter_values(&ids, &is_kept), filter_values(&indices, &is_kept));
+        }
+        Ok(Some((indices, true)))
+    }
+
+    /// Returns an id of the window partition of each of `rows`, and an upper bound on those ids.
+    /// Returns `None` if a [`GroupTable`] cannot hold the keys.
+    async fn number_partitions(&self, rows: &RecordBatch) -> SqlResult<Option<(Vec<u32>, usize)>> {
+        let keys = self.keys[..self.partition_key_count].iter();
+        let keys: Vec<_> = keys.map(|key| evaluate_sort_key(rows, key)).try_collect()?;
+        let is_narrow = |key: &IntegerVector| key.get_bounds().get_span() <= u64::MAX.into();
+        if keys.len() > PartialAggregator::MAX_KEY_COUNT || !keys.iter().all(is_narrow) {
+            return Ok(None);
+        }
+        let (mut table, mut time_slice) = (GroupTable::new(keys.len()), TimeSlice::start());
+        let mut ids = Vec::with_capacity(rows.num_rows());
+        for start in (0..rows.num_rows()).step_by(BATCH_ROW_COUNT) {
+            let row_count = BATCH_ROW_COUNT.min(rows.num_rows() - start);
+            let keys = keys.iter().map(|key| key.slice_values(start, row_count)).collect_vec();
+            ids.extend(table.assign_ids(row_count, &keys));
+            time_slice.yield_if_expired().await;
+        }
+        Ok(Some((ids, table.get_group_count())))
+    }
+
+    async fn select_by_sorting(&self, rows: &RecordBatch) -> SqlResult<Vec<u32>> {
         let (sorted_rows, keys) = sort_rows(rows, &self.keys)?;
         let (partition_keys, sort_keys) = keys.split_at(self.partition_key_count);
         let are_equal = |keys: &[IntegerVector], left: usize, right: usize| {

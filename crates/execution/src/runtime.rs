@@ -22,7 +22,7 @@ use tokio::task::JoinError;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::admission::{TaskPriority, Ticket};
+use crate::admission::{ProcessMemory, TaskPriority, Ticket};
 
 /// Operators recurse through plans and expressions. Only the pages in use take memory.
 const THREAD_STACK_SIZE: usize = 16 << 20;
@@ -45,19 +45,33 @@ pub struct QueryRuntime {
 }
 
 impl QueryRuntime {
-    pub fn start(thread_count: usize) -> SqlResult<Self> {
-        Self::start_threads("query", thread_count, QUERY_NICE_VALUE)
+    pub fn start(thread_count: usize, memory: Option<Arc<dyn ProcessMemory>>) -> SqlResult<Self> {
+        let mut builder = Builder::new_multi_thread();
+        if let Some(memory) = memory {
+            let build_hook = |is_active| {
+                let memory = memory.clone();
+                move || memory.set_thread_active(is_active)
+            };
+            builder.on_thread_unpark(build_hook(true));
+            builder.on_thread_park(build_hook(false)).on_thread_stop(build_hook(false));
+        }
+        Self::start_threads(builder, "query", thread_count, QUERY_NICE_VALUE)
     }
 
     /// Starts one thread that queries preempt.
     pub fn start_background() -> SqlResult<Self> {
-        Self::start_threads("cache-fill", 1, BACKGROUND_NICE_VALUE)
+        Self::start_threads(Builder::new_multi_thread(), "cache-fill", 1, BACKGROUND_NICE_VALUE)
     }
 
-    fn start_threads(name: &str, thread_count: usize, nice_value: i32) -> SqlResult<Self> {
+    fn start_threads(
+        mut builder: Builder,
+        name: &str,
+        thread_count: usize,
+        nice_value: i32,
+    ) -> SqlResult<Self> {
         // The tracer is global, so a second node in one process finds it already set.
         let _ = set_join_set_tracer(&MeterPropagator);
-        let runtime = Builder::new_multi_thread()
+        let runtime = builder
             .worker_threads(thread_count)
             .thread_name(name)
             .thread_stack_size(THREAD_STACK_SIZE)
@@ -235,7 +249,7 @@ mod tests {
 
     #[tokio::test]
     async fn time_of_a_spawned_task_counts_toward_its_parent() {
-        let (runtime, meter) = (QueryRuntime::start(2).unwrap(), CpuMeter::default());
+        let (runtime, meter) = (QueryRuntime::start(2, None).unwrap(), CpuMeter::default());
         let spin = async {
             let start = clock_gettime(ClockId::ThreadCPUTime);
             while (clock_gettime(ClockId::ThreadCPUTime) - start).tv_nsec < 20_000_000 {}

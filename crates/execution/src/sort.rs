@@ -11,7 +11,6 @@ use datafusion::physical_expr::PhysicalSortExpr;
 use datafusion::physical_plan::sorts::sort::SortExec;
 use datafusion::physical_plan::{ExecutionPlan, ExecutionPlanProperties};
 use futures::{StreamExt, TryStreamExt, stream};
-use itertools::Itertools;
 use rumordb_kernels::{IntegerVector, SortedRows, ValueInterner, gather_values, get_type_bounds};
 use rumordb_sql::{MAX_UNRESERVED_SIZE, convert_error};
 use rumordb_types::SqlResult;
@@ -89,12 +88,14 @@ pub fn sort_rows(
     rows: &RecordBatch,
     ordering: &[PhysicalSortExpr],
 ) -> SqlResult<(SortedRows, Vec<IntegerVector>)> {
-    let evaluate_key = |key: &PhysicalSortExpr| {
-        let values = evaluate_expression(&key.expr, rows).map_err(convert_error)?;
-        SqlResult::Ok((convert_key(&values)?, key.options))
-    };
-    let keys: Vec<_> = ordering.iter().map(evaluate_key).try_collect()?;
+    let keys = ordering.iter().map(|key| Ok((evaluate_sort_key(rows, key)?, key.options)));
+    let keys = keys.collect::<SqlResult<Vec<_>>>()?;
     Ok((SortedRows::new(rows.num_rows(), &keys), keys.into_iter().map(|(key, _)| key).collect()))
+}
+
+/// Returns `key` for `rows`, as integers of the same order.
+pub fn evaluate_sort_key(rows: &RecordBatch, key: &PhysicalSortExpr) -> SqlResult<IntegerVector> {
+    convert_key(&evaluate_expression(&key.expr, rows).map_err(convert_error)?)
 }
 
 /// Emits the `rows` with `indices`, in batches with a bounded amount of text.

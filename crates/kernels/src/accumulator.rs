@@ -4,6 +4,7 @@ use arrow::buffer::BooleanBuffer;
 use rumordb_types::{SqlError, SqlResult, SqlState};
 use serde::{Deserialize, Serialize};
 
+use crate::conversion::toggle_float_order;
 use crate::loops::{find_extremes, map_values, pack_bits, scatter_values};
 use crate::selection::{filter_bits, filter_values};
 use crate::vector::{IntegerVector, Lane};
@@ -16,6 +17,8 @@ pub enum AggregateFunction {
     Sum,
     Min,
     Max,
+    /// The sum of floats in the form of [`IntegerVector::from_array`], in the order of their rows.
+    FloatSum,
 }
 
 impl AggregateFunction {
@@ -30,7 +33,7 @@ impl AggregateFunction {
     pub fn get_name(self) -> &'static str {
         match self {
             Self::Count => "count",
-            Self::Sum => "sum",
+            Self::Sum | Self::FloatSum => "sum",
             Self::Min => "min",
             Self::Max => "max",
         }
@@ -54,6 +57,7 @@ impl AggregateFunction {
             |replacement: i128| find_extremes(&argument.replace_nulls(replacement as i64));
         let result = match self {
             Self::Count => Some(value_count as i64),
+            Self::FloatSum => return None,
             _ if magnitude > i64::MAX as u128 => return None,
             _ if value_count == 0 => None,
             Self::Sum => Some(argument.replace_nulls(0_i64).iter().sum()),
@@ -108,7 +112,10 @@ impl Accumulators {
     pub(crate) fn new(functions: impl IntoIterator<Item = AggregateFunction>) -> Self {
         let build_accumulator = |function: AggregateFunction| Accumulator {
             function,
-            states: States::I32(Vec::new()),
+            states: match function {
+                AggregateFunction::FloatSum => States::I64(Vec::new()),
+                _ => States::I32(Vec::new()),
+            },
             magnitude: 0,
             is_positive_sum: function.get_merge_function() == AggregateFunction::Sum,
             has_value: None,
@@ -199,6 +206,10 @@ impl Accumulator {
         slots: &[u32],
         argument: &IntegerVector,
     ) -> SqlResult<()> {
+        if let (AggregateFunction::FloatSum, States::I64(sums)) = (self.function, &mut self.states)
+        {
+            return add_floats(sums, slot_count, slots, argument);
+        }
         let ones =
             IntegerVector::repeat_value(Some(1), slots.len()).with_nulls(argument.nulls.clone());
         let argument = if self.function == AggregateFunction::Count { &ones } else { argument };
@@ -253,10 +264,33 @@ impl Accumulator {
     }
 }
 
+fn add_floats(
+    sums: &mut Vec<i64>,
+    slot_count: usize,
+    slots: &[u32],
+    argument: &IntegerVector,
+) -> SqlResult<()> {
+    let (identity, mut has_overflow) = (get_identity(AggregateFunction::FloatSum), false);
+    sums.resize(slot_count, identity);
+    scatter_values(sums, slots, &argument.replace_nulls(identity), |sum, value| {
+        let [sum, value] = [sum, value].map(|bits| f64::from_bits(toggle_float_order(bits) as u64));
+        has_overflow |= (sum + value).is_infinite() & sum.is_finite() & value.is_finite();
+        toggle_float_order((sum + value).to_bits() as i64)
+    });
+    match has_overflow {
+        true => Err(SqlError::new(
+            SqlState::NUMERIC_VALUE_OUT_OF_RANGE,
+            "double precision out of range",
+        )),
+        false => Ok(()),
+    }
+}
+
 /// Returns the value that does not change the result of `function`.
 fn get_identity<T: Lane>(function: AggregateFunction) -> T {
     T::truncate_from(match function {
         AggregateFunction::Count | AggregateFunction::Sum => 0,
+        AggregateFunction::FloatSum => toggle_float_order((-0.0_f64).to_bits() as i64).into(),
         AggregateFunction::Min => T::BOUNDS.max,
         AggregateFunction::Max => T::BOUNDS.min,
     })

@@ -8,7 +8,7 @@ use rumordb_types::SqlResult;
 use crate::accumulator::AggregateFunction;
 use crate::aggregator::{Groups, HashedGroups};
 use crate::shards::{
-    SHARD_COUNT, SPLIT_GROUP_COUNT, concatenate_groups, count_groups, divide_groups,
+    SPLIT_GROUP_COUNT, ShardedGroups, concatenate_groups, count_groups, divide_groups,
     merge_sparse_groups,
 };
 
@@ -21,8 +21,7 @@ pub struct FinalAggregator {
     functions: Vec<AggregateFunction>,
     table: Option<HashedGroups>,
     undivided_groups: Vec<Groups>,
-    shards: Vec<Vec<Groups>>,
-    shard_byte_count: usize,
+    shards: ShardedGroups,
 }
 
 impl FinalAggregator {
@@ -32,8 +31,7 @@ impl FinalAggregator {
             table: Some(HashedGroups::new(key_count, &functions)),
             functions,
             undivided_groups: Vec::new(),
-            shards: vec![Vec::new(); SHARD_COUNT],
-            shard_byte_count: 0,
+            shards: ShardedGroups::default(),
         }
     }
 
@@ -56,31 +54,20 @@ impl FinalAggregator {
             return Ok(table.read_groups());
         }
         self.fill_shards(1);
-        let shard = self
-            .shards
-            .iter_mut()
-            .find(|shard| !shard.is_empty())
-            .map(std::mem::take)
-            .unwrap_or_default();
-        self.shard_byte_count -= shard.iter().map(Groups::get_byte_count).sum::<usize>();
-        merge_sparse_groups(&self.functions, shard)
+        merge_sparse_groups(&self.functions, self.shards.take_shard().unwrap_or_default())
     }
 
     /// Returns the size of the buffers.
     pub fn get_byte_count(&self) -> usize {
         self.table.as_ref().map_or(0, HashedGroups::get_byte_count)
             + self.undivided_groups.iter().map(Groups::get_byte_count).sum::<usize>()
-            + self.shard_byte_count
+            + self.shards.get_byte_count()
     }
 
     fn fill_shards(&mut self, min_group_count: usize) {
         if count_groups(&self.undivided_groups) >= min_group_count {
-            for (index, groups) in
-                divide_groups(concatenate_groups(std::mem::take(&mut self.undivided_groups)))
-            {
-                self.shard_byte_count += groups.get_byte_count();
-                self.shards[index].push(groups);
-            }
+            let groups = concatenate_groups(std::mem::take(&mut self.undivided_groups));
+            self.shards.add_pieces(divide_groups(groups));
         }
     }
 }

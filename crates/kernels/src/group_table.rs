@@ -195,7 +195,7 @@ impl GroupTable {
     }
 
     /// Makes room for a total of `group_count` groups.
-    pub(crate) fn reserve_entries(&mut self, group_count: usize) {
+    fn reserve_entries(&mut self, group_count: usize) {
         let entry_count = (ENTRIES_PER_GROUP * group_count + 1).next_power_of_two();
         if entry_count <= self.entries.len() {
             return;

@@ -29,7 +29,7 @@ pub struct ValueInterner {
     converter: Option<RowConverter>,
     bytes: Vec<u8>,
     /// The start of each id's value in `bytes`, and then their end.
-    offsets: Vec<usize>,
+    offsets: Vec<u64>,
     short_values: GroupTable,
     /// The id of each group of `short_values`.
     short_ids: Vec<u32>,
@@ -146,7 +146,11 @@ impl ValueInterner {
         }
         let new_ids =
             Vec::from_iter(self.decoded_values.len() as u32..self.get_value_count() as u32);
-        self.decoded_values = concat(&[&self.decoded_values, &self.decode_values(&new_ids)?])?;
+        let new_values = self.decode_values(&new_ids)?;
+        self.decoded_values = match self.decoded_values.is_empty() {
+            true => new_values,
+            false => concat(&[&self.decoded_values, &new_values])?,
+        };
         Ok(Arc::clone(&self.decoded_values))
     }
 
@@ -172,9 +176,7 @@ impl ValueInterner {
     }
 
     fn decode_values(&self, ids: &[u32]) -> SqlResult<ArrayRef> {
-        let [starts, ends] =
-            [0, 1].map(|skip| gather_values(&self.offsets[skip..], ids, |offset| offset));
-        let values = gather_bytes(&self.bytes, &starts, &ends, None)?;
+        let values = gather_bytes(&self.bytes, &self.offsets, ids, None)?;
         Ok(match (&self.converter, self.decoded_values.data_type()) {
             (Some(converter), _) => {
                 converter.convert_rows(&converter.from_binary(values))?.remove(0)
@@ -186,7 +188,7 @@ impl ValueInterner {
 
     /// Returns the size of the buffers.
     pub fn get_byte_count(&self) -> usize {
-        let value_byte_count = self.bytes.capacity() + size_of::<usize>() * self.offsets.capacity();
+        let value_byte_count = self.bytes.capacity() + size_of::<u64>() * self.offsets.capacity();
         value_byte_count
             + self.long_ids.allocation_size()
             + self.short_values.get_byte_count()
@@ -226,9 +228,9 @@ fn pack_short_value(bytes: &[u8], length: usize) -> Option<[i64; 2]> {
 }
 
 /// Returns the id of the new `value`.
-fn append_value(bytes: &mut Vec<u8>, offsets: &mut Vec<usize>, value: &[u8]) -> u32 {
+fn append_value(bytes: &mut Vec<u8>, offsets: &mut Vec<u64>, value: &[u8]) -> u32 {
     bytes.extend_from_slice(value);
-    offsets.push(bytes.len());
+    offsets.push(bytes.len() as u64);
     offsets.len() as u32 - 2
 }
 
@@ -237,8 +239,8 @@ fn widen_hash(hash: u32) -> u64 {
     u64::from(hash) << 32 | u64::from(hash)
 }
 
-fn get_slice<'a>(bytes: &'a [u8], offsets: &[usize], id: usize) -> &'a [u8] {
-    &bytes[offsets[id]..offsets[id + 1]]
+fn get_slice<'a>(bytes: &'a [u8], offsets: &[u64], id: usize) -> &'a [u8] {
+    &bytes[offsets[id] as usize..offsets[id + 1] as usize]
 }
 
 impl IntegerVector {

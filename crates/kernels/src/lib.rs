@@ -20,9 +20,11 @@ mod final_aggregator;
 mod group_table;
 mod hash_index;
 mod interner;
+mod leading_rows;
 mod logic;
 mod loops;
 mod packing;
+mod representatives;
 mod runs;
 mod selection;
 mod shards;
@@ -46,6 +48,7 @@ pub use final_aggregator::FinalAggregator;
 pub use group_table::GroupTable;
 pub use hash_index::{HashIndex, NO_POSITION, PrefixMatches, find_slice, search_sorted_hashes};
 pub use interner::ValueInterner;
+pub use leading_rows::LeadingRows;
 pub use logic::{Comparison, choose_values, combine_conditions, compare_vectors};
 pub use loops::{
     find_extremes, gather_values, map_values, pack_bits, scatter_values, update_values, zip_values,
@@ -57,8 +60,8 @@ pub use selection::{
     list_set_bits, take_bits,
 };
 pub use shards::{
-    SHARD_COUNT, SPLIT_GROUP_COUNT, count_groups, merge_dense_groups, merge_sparse_groups,
-    split_into_shards,
+    SHARD_COUNT, SPLIT_GROUP_COUNT, ShardedGroups, concatenate_similar_groups, count_groups,
+    merge_dense_groups, merge_sparse_groups, split_into_shards,
 };
 pub use sort::SortedRows;
 pub use summands::{

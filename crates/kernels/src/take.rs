@@ -12,6 +12,7 @@ use arrow::buffer::{Buffer, NullBuffer, OffsetBuffer};
 use arrow::compute::take;
 use arrow::datatypes::{ArrowNativeType, DataType};
 use arrow::error::ArrowError;
+use rumordb_segment::prefetch_address;
 use rumordb_types::SqlResult;
 
 use crate::loops::{gather_values, zip_values};
@@ -19,6 +20,9 @@ use crate::selection::take_bits;
 
 /// A value up to this size is copied together with the bytes after it, which the next one overwrites.
 const SHORT_COPY_SIZE: usize = 32;
+/// The values of a larger array are prefetched this many rows ahead.
+const MAX_CACHED_SIZE: usize = 1 << 19;
+const PREFETCH_ROW_COUNT: usize = 16;
 
 /// Returns the value of `array` at each of `indices`, which must be below its length.
 pub fn take_array(array: &dyn Array, indices: &[u32]) -> SqlResult<ArrayRef> {
@@ -36,12 +40,11 @@ pub fn take_array(array: &dyn Array, indices: &[u32]) -> SqlResult<ArrayRef> {
         }
         (DataType::Decimal128(..), _) => gather_buffer::<i128>(array, indices),
         (DataType::Utf8, _) => {
-            let (offsets, bytes) =
-                (array.as_string::<i32>().offsets(), array.as_string::<i32>().values());
-            let [starts, ends] = [0, 1]
-                .map(|skip| gather_values(&offsets[skip..], indices, |offset| offset as usize));
-            let values = gather_bytes(bytes, &starts, &ends, take_nulls())?;
-            return Ok(Arc::new(StringArray::try_from_binary(values)?));
+            let texts = array.as_string::<i32>();
+            let (offsets, bytes, nulls) =
+                gather_bytes(texts.values(), texts.offsets(), indices, take_nulls())?.into_parts();
+            // SAFETY: each value is a whole value of `texts`, or empty.
+            return Ok(Arc::new(unsafe { StringArray::new_unchecked(offsets, bytes, nulls) }));
         }
         _ => return Ok(take(array, &UInt32Array::from(indices.to_vec()), None)?),
     };
@@ -49,37 +52,53 @@ pub fn take_array(array: &dyn Array, indices: &[u32]) -> SqlResult<ArrayRef> {
     Ok(make_array(builder.add_buffer(values).nulls(take_nulls()).build()?))
 }
 
-/// Returns the array whose values are the ranges of `bytes` from `starts` to `ends`.
-pub(crate) fn gather_bytes(
+/// Returns the values with `indices` of those that `offsets` delimit in `bytes`. It reads no value for
+/// a NULL of `nulls`.
+pub(crate) fn gather_bytes<O: ArrowNativeType>(
     bytes: &[u8],
-    starts: &[usize],
-    ends: &[usize],
+    offsets: &[O],
+    indices: &[u32],
     nulls: Option<NullBuffer>,
 ) -> SqlResult<BinaryArray> {
-    let mut lengths = zip_values(starts, ends, |start, end| end - start);
+    let (value_count, is_large) = (offsets.len() - 1, bytes.len() > MAX_CACHED_SIZE);
+    let starts = gather_values(&offsets[..value_count], indices, |offset| offset);
+    let ends = gather_values(&offsets[1..], indices, |offset| offset);
+    let mut lengths = zip_values(&starts, &ends, |start, end| end.as_usize() - start.as_usize());
     if let Some(nulls) = &nulls {
         crate::loops::replace_unset_values(&mut lengths, nulls.inner(), 0);
     }
-    let size = lengths.iter().sum::<usize>();
-    if size > i32::MAX as usize {
-        return Err(ArrowError::OffsetOverflowError(size).into());
-    }
+    let size =
+        lengths.iter().try_fold(0_i32, |size, &length| size.checked_add(length.try_into().ok()?));
+    let size = size.ok_or_else(|| ArrowError::OffsetOverflowError(lengths.iter().sum()))? as usize;
     // The last values of a small dictionary are frequent, and need bytes after them too.
-    let padded_bytes = (bytes.len() < size).then(|| [bytes, &[0; SHORT_COPY_SIZE]].concat());
+    let padded_bytes = (bytes.len() < size / 4).then(|| [bytes, &[0; SHORT_COPY_SIZE]].concat());
     let bytes = padded_bytes.as_deref().unwrap_or(bytes);
-    let (mut output, mut offsets) = (vec![0; size + SHORT_COPY_SIZE], vec![0; lengths.len() + 1]);
-    let mut position = 0;
-    for ((&start, &length), offset) in starts.iter().zip(&lengths).zip(&mut offsets[1..]) {
-        match bytes[start..].first_chunk::<SHORT_COPY_SIZE>().filter(|_| length <= SHORT_COPY_SIZE)
-        {
-            Some(chunk) => output[position..][..SHORT_COPY_SIZE].copy_from_slice(chunk),
-            None => output[position..][..length].copy_from_slice(&bytes[start..][..length]),
+    let mut output = Vec::<u8>::with_capacity(size + SHORT_COPY_SIZE);
+    let (mut output_offsets, mut position) = (vec![0; lengths.len() + 1], 0);
+    for (row, (&length, offset)) in lengths.iter().zip(&mut output_offsets[1..]).enumerate() {
+        if is_large && let Some(start) = starts.get(row + PREFETCH_ROW_COUNT) {
+            prefetch_address(bytes.as_ptr().wrapping_add(start.as_usize()));
+        }
+        let source = &bytes[starts[row].as_usize()..];
+        // SAFETY: `position + length` is at most `size`, the sum of the lengths, and `output` has room
+        // for `SHORT_COPY_SIZE` further bytes. `source` is checked to have the bytes that are read.
+        unsafe {
+            let target = output.as_mut_ptr().add(position);
+            match source.first_chunk::<SHORT_COPY_SIZE>().filter(|_| length <= SHORT_COPY_SIZE) {
+                Some(chunk) => target.cast::<[u8; SHORT_COPY_SIZE]>().write_unaligned(*chunk),
+                None => target.copy_from_nonoverlapping(source[..length].as_ptr(), length),
+            }
         }
         position += length;
         *offset = position as i32;
     }
-    output.truncate(size);
-    Ok(BinaryArray::try_new(OffsetBuffer::new(offsets.into()), output.into(), nulls)?)
+    assert!(nulls.as_ref().is_none_or(|nulls| nulls.len() == indices.len()));
+    // SAFETY: the loop has written `size` bytes, and offsets that ascend from 0 to `size`.
+    unsafe {
+        output.set_len(size);
+        let offsets = OffsetBuffer::new_unchecked(output_offsets.into());
+        Ok(BinaryArray::new_unchecked(offsets, output.into(), nulls))
+    }
 }
 
 #[cfg(test)]

@@ -122,6 +122,7 @@ fn fold_value(function: AggregateFunction, state: &mut Option<i128>, value: Opti
         AggregateFunction::Sum => values.reduce(|sum, value| sum + value),
         AggregateFunction::Min => values.min(),
         AggregateFunction::Max => values.max(),
+        AggregateFunction::FloatSum => unreachable!("the model has only integers"),
     };
 }
 

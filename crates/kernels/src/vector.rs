@@ -259,6 +259,15 @@ impl IntegerVector {
         taken.with_nulls(self.nulls.as_ref().map(|nulls| take_bits(nulls.inner(), indices).into()))
     }
 
+    /// Like [`Self::take_values`], but keeps the representation, which may be narrower.
+    pub(crate) fn take_stored_values(&self, indices: &[u32]) -> Self {
+        let taken = match_values!(self,
+            table => Self::from_lanes(gather_values(table, indices, |value| value), self.bounds),
+            constant => Self::repeat_value(Some(self.bounds.min), indices.len())
+        );
+        taken.with_nulls(self.nulls.as_ref().map(|nulls| take_bits(nulls.inner(), indices).into()))
+    }
+
     /// Returns the values at the set bits of `mask`, which must have the same length.
     pub fn filter_values(&self, mask: &BooleanBuffer) -> Self {
         let selected = match_values!(self,
@@ -313,6 +322,13 @@ impl IntegerVector {
             }
         };
         *self = replaced.with_nulls(nulls);
+    }
+
+    /// Makes the bounds those of the stored values.
+    pub(crate) fn narrow_bounds(&mut self) {
+        let measured =
+            match_values!(self, values => Self::measure_lanes(values.clone()), constant => return);
+        (self.values, self.bounds) = (measured.values, measured.bounds);
     }
 
     /// Returns a copy with exact bounds, in the smallest representation.

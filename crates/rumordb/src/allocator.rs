@@ -9,11 +9,13 @@ use std::ops::Range;
 
 use mimalloc::MiMalloc;
 
+use crate::allocator_cache::CachedAllocator;
+
 /// Smaller blocks fill their pages densely, and a larger one shares its page with no other.
 const MEDIUM_SIZES: Range<usize> = 1 << 10..128 << 10;
 
 #[global_allocator]
-static ALLOCATOR: SplitAllocator = SplitAllocator;
+static ALLOCATOR: CachedAllocator<SplitAllocator> = CachedAllocator(SplitAllocator);
 
 struct SplitAllocator;
 
@@ -64,6 +66,11 @@ unsafe impl GlobalAlloc for SplitAllocator {
             new_block
         }
     }
+}
+
+/// Makes the calling thread start or stop reusing the blocks that it frees.
+pub fn set_thread_caching(is_enabled: bool) {
+    ALLOCATOR.set_caching(is_enabled);
 }
 
 /// Returns the free pages between blocks of medium size to the operating system.

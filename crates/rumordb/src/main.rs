@@ -2,6 +2,7 @@
 
 mod admin;
 mod allocator;
+mod allocator_cache;
 mod cluster;
 mod config;
 mod config_directory;

@@ -10,7 +10,7 @@ use libmimalloc_sys::{
 };
 use rumordb_execution::ProcessMemory;
 
-use crate::allocator::trim_system_heap;
+use crate::allocator::{set_thread_caching, trim_system_heap};
 
 /// Transparent huge pages speed up queries, but would add 20 MiB to an idle node. They are off until
 /// the process has this size.
@@ -80,32 +80,31 @@ impl ResidentMemory {
     }
 
     fn measure_size(&self) -> usize {
-        let mut size = read_resident_size();
-
-        if size > Some(self.limit - 3 * self.get_reserve_size()) {
-            // The allocator otherwise keeps freed memory for up to a minute, and an operator that has
-            // reserved memory can fill it between two measurements.
+        let size = read_resident_size().unwrap_or(0);
+        // The allocator otherwise keeps freed memory for up to a minute, and an operator that has
+        // reserved memory can fill it between two measurements. Each release makes running queries
+        // fault their pages in again, so it is frequent only near the size at which they fail.
+        let reserve_size = self.get_reserve_size();
+        if size > self.limit - 2 * reserve_size {
             release_free_memory(true);
-            // Within a reserve of the size at which queries fail, free memory must not count.
-            let is_critical = read_resident_size() > Some(self.limit - 2 * self.get_reserve_size());
-            self.trim_heap(if is_critical {
-                CRITICAL_TRIM_INTERVAL
-            } else {
-                PRESSURE_TRIM_INTERVAL
-            });
-            size = read_resident_size();
+            self.trim_heap(CRITICAL_TRIM_INTERVAL);
+        } else if size > self.limit - 3 * reserve_size && self.trim_heap(PRESSURE_TRIM_INTERVAL) {
+            release_free_memory(true);
+        } else {
+            return size;
         }
-        size.unwrap_or(0)
+        read_resident_size().unwrap_or(0)
     }
 
-    /// Trims the heap of the system allocator, unless that happened within `interval`.
-    fn trim_heap(&self, interval: Duration) {
-        if let Ok(mut last_time) = self.last_trim_time.try_lock()
-            && last_time.elapsed() >= interval
-        {
-            trim_system_heap();
-            *last_time = Instant::now();
-        }
+    /// Trims the heap of the system allocator, unless that happened within `interval`. Returns whether it did.
+    fn trim_heap(&self, interval: Duration) -> bool {
+        let last_time = self.last_trim_time.try_lock().ok();
+        let Some(mut last_time) = last_time.filter(|time| time.elapsed() >= interval) else {
+            return false;
+        };
+        trim_system_heap();
+        *last_time = Instant::now();
+        true
     }
 }
 
@@ -121,6 +120,10 @@ impl ProcessMemory for ResidentMemory {
 
     fn measure_free_size_for_writes(&self) -> usize {
         (self.limit / 8 * 7).saturating_sub(self.measure_size())
+    }
+
+    fn set_thread_active(&self, is_active: bool) {
+        set_thread_caching(is_active);
     }
 }
 

@@ -13,7 +13,7 @@ use crate::functions::extraction::is_cyclic_field;
 use crate::match_arithmetic;
 
 /// The functions that have a result for all arguments.
-const TOTAL_FUNCTIONS: [&str; 11] = [
+const TOTAL_FUNCTIONS: [&str; 12] = [
     "coalesce",
     "date_part[double precision]",
     "date_trunc",
@@ -24,6 +24,7 @@ const TOTAL_FUNCTIONS: [&str; 11] = [
     "least",
     "nullif",
     "order_key",
+    "quotient_scale",
     "row_in_list",
 ];
 

@@ -13,7 +13,7 @@ mod ticket;
 
 use std::collections::BTreeMap;
 use std::fmt::Debug;
-use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Weak, mpsc};
 use std::time::{Duration, Instant};
 
@@ -32,6 +32,8 @@ use crate::QueryId;
 const REVIEW_INTERVAL: Duration = Duration::from_millis(2);
 /// The time that an evicted query has to free its memory, before the next one is evicted.
 const EVICTION_INTERVAL: Duration = Duration::from_millis(200);
+/// The free memory of the process below which operators spill, as a divisor of the limit of queries.
+const SPILL_HEADROOM_DIVISOR: usize = 5;
 
 /// The memory of the process that a node runs in.
 pub trait ProcessMemory: Debug + Send + Sync {
@@ -45,6 +47,9 @@ pub trait ProcessMemory: Debug + Send + Sync {
     fn measure_free_size_for_writes(&self) -> usize {
         self.measure_free_size()
     }
+
+    /// A query thread calls this when it starts to work, and again before it waits.
+    fn set_thread_active(&self, _is_active: bool) {}
 }
 
 /// The tickets of one node.
@@ -105,6 +110,13 @@ impl Admission {
             tickets.insert(query, Arc::downgrade(&ticket));
             ticket
         })
+    }
+
+    /// Returns whether the process is so near the size at which a query is evicted that whatever can be
+    /// spilled should be. Operators allocate the rest without a reservation.
+    pub fn is_process_nearly_full(&self) -> bool {
+        let free_size = self.node_memory.process_free_size.load(Relaxed);
+        free_size < self.node_memory.limit / SPILL_HEADROOM_DIVISOR
     }
 
     /// Returns the number of queries that hold anything on this node, and of those that are paused.

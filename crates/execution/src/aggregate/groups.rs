@@ -18,6 +18,8 @@ use crate::batch_size::RowSizes;
 
 /// The share of the memory limit that the groups may use, as a divisor.
 const MEMORY_SHARE_DIVISOR: usize = 8;
+/// The further divisor while the process is nearly full.
+const PRESSURE_DIVISOR: usize = 4;
 const MAX_BYTE_COUNT: usize = 1 << 30;
 /// Larger groups of a partial phase would miss the caches.
 const MAX_PARTIAL_BYTE_COUNT: usize = 16 << 20;
@@ -96,10 +98,11 @@ impl GroupState {
         Ok(())
     }
 
-    /// Returns whether the groups may stay in memory.
-    pub fn reserve_memory(&self) -> bool {
-        let byte_count = self.count_bytes();
-        byte_count <= self.byte_limit && self.reservation.try_resize(byte_count).is_ok()
+    /// Returns whether the groups may stay in memory, while the process `is_nearly_full` or not.
+    pub fn reserve_memory(&self, is_nearly_full: bool) -> bool {
+        let (byte_count, divisor) =
+            (self.count_bytes(), if is_nearly_full { PRESSURE_DIVISOR } else { 1 });
+        byte_count <= self.byte_limit / divisor && self.reservation.try_resize(byte_count).is_ok()
     }
 
     /// Iterates over the output for all groups, and frees their memory as it goes.

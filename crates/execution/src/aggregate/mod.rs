@@ -1,4 +1,5 @@
-//! The operator for every phase of a grouped `count`, `sum`, `min` or `max` of exact values.
+//! The operator for every phase of a grouped `count`, `sum`, `min` or `max` of exact values, and for
+//! the later phases of a sum of floats.
 //!
 //! If the groups exceed their memory, a phase that is not the final one emits them and starts anew.
 //! The final phase spills them in parts by the hash of their keys, and later merges one part after
@@ -80,7 +81,8 @@ impl Aggregation {
             for keys in key_sets {
                 state.add_rows(keys, &arguments, emitter).await?;
             }
-            if state.reserve_memory() || *spill_depth == SpilledRows::MAX_DEPTH {
+            let is_nearly_full = environment.get_executor().admission.is_process_nearly_full();
+            if state.reserve_memory(is_nearly_full) || *spill_depth == SpilledRows::MAX_DEPTH {
                 continue;
             }
             let full_state = std::mem::replace(&mut state, create_state()?);

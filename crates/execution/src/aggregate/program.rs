@@ -58,13 +58,21 @@ impl AggregateProgram {
             && (1..=PartialAggregator::MAX_KEY_COUNT).contains(&keys.num_group_exprs())
             && interned_types.len() <= MAX_INTERNED_KEY_COUNT
             && interned_types.into_iter().all(can_intern_type)
-            && result_fields.len() == aggregate.aggr_expr().len()
-            && result_fields.iter().all(|field| get_type_bounds(field.data_type()).is_some());
+            && result_fields.len() == aggregate.aggr_expr().len();
         is_supported.then_some(())?;
         let (mut functions, mut arguments) = (Vec::new(), Vec::new());
-        for (call, filter) in aggregate.aggr_expr().iter().zip(aggregate.filter_expr()) {
+        let calls = aggregate.aggr_expr().iter().zip(aggregate.filter_expr());
+        for ((call, filter), field) in calls.zip(result_fields) {
             let function = AggregateFunction::from_name(call.fun().name());
-            functions.push(function.filter(|_| !call.is_distinct())?);
+            functions.push(match (function.filter(|_| !call.is_distinct())?, field.data_type()) {
+                // A partial phase would change the order in which a small table's floats are added.
+                (AggregateFunction::Sum, DataType::Float64)
+                    if *aggregate.mode() != AggregateMode::Partial =>
+                {
+                    AggregateFunction::FloatSum
+                }
+                (function, data_type) => get_type_bounds(data_type).and(Some(function))?,
+            });
             let expression = call.expressions().into_iter().exactly_one().ok()?;
             arguments.push(Argument { expression, filter: filter.clone() });
         }

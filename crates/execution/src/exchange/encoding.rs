@@ -1,7 +1,8 @@
 //! The wire format of a record batch. Both ends know the schema, so only values are sent.
 //!
 //! Integers, decimals and times are bit-packed as offsets from their minimum, and a NULL takes only
-//! its validity bit. Strings are dictionary-coded if they repeat, and otherwise compressed with LZ4.
+//! its validity bit. Strings are dictionary-coded if they repeat. Otherwise short ones lose their
+//! common prefix, and long ones are compressed with LZ4.
 //! Nested types fall back to Arrow IPC. `journal/exchange.md` has the measurements.
 
 use std::borrow::Cow;
@@ -18,7 +19,7 @@ use arrow::ipc::writer::StreamWriter;
 use bytes::Bytes;
 use hashbrown::HashMap;
 use itertools::Itertools;
-use rumordb_kernels::{filter_values, list_set_bits, map_values, take_array};
+use rumordb_kernels::{filter_values, list_set_bits, map_values, take_array, zip_values};
 use rumordb_segment::{decode_hashes, encode_hashes};
 use rumordb_types::hash::{hash_integer, invert_integer_hash};
 use rumordb_types::{SqlError, SqlResult};
@@ -33,6 +34,11 @@ const MAX_CHUNK_TEXT_SIZE: usize = 1 << 20;
 
 /// Shorter string data is not compressed.
 const MIN_COMPRESSED_SIZE: usize = 256;
+/// Neither are strings of this mean length after their common prefix: LZ4 would take 35 ns for each, and
+/// save at most a few bytes.
+const MAX_UNCOMPRESSED_LENGTH: usize = 10;
+/// The longest common prefix, and the most bytes that one instruction copies.
+const COPY_SIZE: usize = 16;
 /// LZ4 expands data by at most this factor.
 const MAX_COMPRESSION_RATIO: usize = 255;
 
@@ -45,6 +51,7 @@ const RAW_TAG: u64 = 1;
 const DICTIONARY_TAG: u64 = 2;
 const COMPRESSED_TAG: u64 = 3;
 const HASH_LIST_TAG: u64 = 4;
+const PREFIX_TAG: u64 = 5;
 
 /// A column to encode.
 pub struct ChunkColumn {
@@ -296,9 +303,11 @@ fn write_dictionary(entries: &BinaryArray, codes: &[i64], output: &mut Vec<u8>) 
 }
 
 /// Returns the distinct strings of `array` and each row's index among them, unless over a quarter
-/// of the rows are distinct.
+/// of the rows are distinct, or nearly all of the first ones.
 fn build_dictionary(array: &BinaryArray) -> Option<(BinaryArray, Vec<i64>)> {
-    let mut codes_by_entry = HashMap::<&[u8], i64>::with_capacity(array.len() / 4 + 1);
+    // With few enough distinct values, this many rows are expected to have 8 repetitions.
+    let sample_size = 2 * array.len().isqrt();
+    let mut codes_by_entry = HashMap::<&[u8], i64>::with_capacity(2 * sample_size);
     let (mut entries, mut codes) = (Vec::new(), Vec::with_capacity(array.len()));
     for index in 0..array.len() {
         let value = array.value(index);
@@ -306,7 +315,7 @@ fn build_dictionary(array: &BinaryArray) -> Option<(BinaryArray, Vec<i64>)> {
             entries.push(value);
             entries.len() as i64 - 1
         }));
-        if entries.len() > array.len() / 4 {
+        if entries.len() > array.len() / 4 || (index + 1 == sample_size && entries.len() >= index) {
             return None;
         }
     }
@@ -316,11 +325,75 @@ fn build_dictionary(array: &BinaryArray) -> Option<(BinaryArray, Vec<i64>)> {
 fn encode_string_data(array: &BinaryArray, output: &mut Vec<u8>) {
     let offsets = array.offsets();
     let data = &array.values()[offsets[0] as usize..offsets[array.len()] as usize];
-    let compressed = (data.len() >= MIN_COMPRESSED_SIZE).then(|| lz4_flex::block::compress(data));
+    let mut lengths =
+        zip_values(&offsets[..array.len()], &offsets[1..], |start, end| i64::from(end - start));
+    let prefix = find_common_prefix(array);
+    let has_short_suffixes = data.len() <= array.len() * (prefix.len() + MAX_UNCOMPRESSED_LENGTH);
+    if has_short_suffixes && !prefix.is_empty() {
+        lengths.iter_mut().for_each(|length| *length -= prefix.len() as i64);
+        write_varint(PREFIX_TAG, output);
+        write_integers(&lengths, output);
+        write_bytes(prefix, output);
+        let mut suffixes = Vec::with_capacity(data.len() + COPY_SIZE);
+        for bounds in offsets.windows(2) {
+            let start = bounds[0] as usize + prefix.len();
+            append_bytes(&mut suffixes, &array.values()[start..], bounds[1] as usize - start);
+        }
+        return write_bytes(&suffixes, output);
+    }
+    let is_compressible = data.len() >= MIN_COMPRESSED_SIZE && !has_short_suffixes;
+    let compressed = is_compressible.then(|| lz4_flex::block::compress(data));
     let compressed = compressed.filter(|compressed| compressed.len() < data.len());
     write_varint(if compressed.is_some() { COMPRESSED_TAG } else { RAW_TAG }, output);
-    write_integers(&offsets.lengths().map(|length| length as i64).collect::<Vec<_>>(), output);
+    write_integers(&lengths, output);
     write_bytes(compressed.as_deref().unwrap_or(data), output);
+}
+
+/// Returns the longest prefix of all values of `array`, up to [`COPY_SIZE`] bytes.
+fn find_common_prefix(array: &BinaryArray) -> &[u8] {
+    let data = array.value_data();
+    let read_word = |start: i32| {
+        let bytes = &data[start as usize..];
+        bytes.first_chunk().map_or_else(|| read_last_word(bytes), |&word| u128::from_le_bytes(word))
+    };
+    let (offsets, first_word) = (array.offsets(), read_word(array.offsets()[0]));
+    let differences =
+        offsets[..array.len()].iter().fold(0, |bits, &start| bits | read_word(start) ^ first_word);
+    let length =
+        offsets.lengths().min().unwrap_or(0).min(differences.trailing_zeros() as usize / 8);
+    &array.values()[offsets[0] as usize..][..length]
+}
+
+#[cold]
+fn read_last_word(bytes: &[u8]) -> u128 {
+    bytes.iter().rev().fold(0, |word, &byte| word << 8 | u128::from(byte))
+}
+
+/// Appends the first `length` bytes of `source`, with one instruction if they are few.
+#[inline(always)]
+fn append_bytes(output: &mut Vec<u8>, source: &[u8], length: usize) {
+    match source.first_chunk::<COPY_SIZE>().filter(|_| length <= COPY_SIZE) {
+        Some(chunk) => {
+            output.extend_from_slice(chunk);
+            output.truncate(output.len() - COPY_SIZE + length);
+        }
+        None => output.extend_from_slice(&source[..length]),
+    }
+}
+
+/// Returns the values that consist of `prefix` and the next of `suffixes`, and adds the length of
+/// `prefix` to `lengths`, which are those of the suffixes.
+fn restore_prefixes(prefix: &[u8], mut suffixes: &[u8], lengths: &mut [usize]) -> Option<Vec<u8>> {
+    (prefix.len() <= COPY_SIZE && lengths.iter().sum::<usize>() == suffixes.len()).then_some(())?;
+    let padded_prefix = [prefix, &[0; COPY_SIZE]].concat();
+    let mut data = Vec::with_capacity(suffixes.len() + lengths.len() * prefix.len() + COPY_SIZE);
+    for length in lengths {
+        append_bytes(&mut data, &padded_prefix, prefix.len());
+        append_bytes(&mut data, suffixes, *length);
+        suffixes = &suffixes[*length..];
+        *length += prefix.len();
+    }
+    Some(data).filter(|data| data.len() <= i32::MAX as usize)
 }
 
 fn decode_strings(
@@ -353,13 +426,15 @@ fn decode_string_data(
     row_count: usize,
     nulls: Option<NullBuffer>,
 ) -> SqlResult<ArrayRef> {
-    let lengths = reader.read_integers(row_count, |length| length as u32 as usize)?;
+    let mut lengths = reader.read_integers(row_count, |length| length as u32 as usize)?;
     let (stored_data, size) = (reader.read_bytes()?, lengths.iter().sum::<usize>());
     if size > i32::MAX as usize {
         return Err(build_format_error());
     }
     let data = match tag {
         COMPRESSED_TAG => decompress_bytes(stored_data, size).ok_or_else(build_format_error)?,
+        PREFIX_TAG => restore_prefixes(stored_data, reader.read_bytes()?, &mut lengths)
+            .ok_or_else(build_format_error)?,
         _ => stored_data.to_vec(),
     };
     let array = BinaryArray::try_new(OffsetBuffer::from_lengths(lengths), data.into(), nulls)?;

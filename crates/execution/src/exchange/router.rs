@@ -29,7 +29,7 @@ use crate::key_filter::evaluate_keys;
 use crate::{HeavyHitterRouting, HeavyHitters, SelfJoinInput};
 
 /// The rows per destination that are collected before encoding.
-const TARGET_CHUNK_ROW_COUNT: usize = 2048;
+const TARGET_CHUNK_ROW_COUNT: usize = 4096;
 /// The most bytes that are collected before encoding, and their largest share of the memory limit, as
 /// a divisor. A node runs a router for each thread of each of its tasks.
 const MAX_PENDING_SIZE: usize = 8 << 20;

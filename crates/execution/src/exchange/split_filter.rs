@@ -3,17 +3,20 @@
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, BooleanArray, NullArray, RecordBatch};
+use datafusion::physical_expr::expressions::Column;
 use datafusion::physical_expr::utils::collect_columns;
-use datafusion::physical_plan::PhysicalExpr;
 use datafusion::physical_plan::coop::CooperativeExec;
+use datafusion::physical_plan::filter::FilterExec;
+use datafusion::physical_plan::projection::ProjectionExec;
+use datafusion::physical_plan::{ExecutionPlan, PhysicalExpr};
 use itertools::Itertools;
 use rumordb_kernels::pack_bits;
 use rumordb_types::SqlResult;
 
 use super::{ShareMapping, find_split_group, hash_keys};
-use crate::HeavyHitterRouting;
 use crate::key_filter::evaluate_keys;
 use crate::task::Fragment;
+use crate::{HeavyHitterRouting, KeyFilterExec};
 
 /// The filter tests this many upper bits of the hash of a key.
 const SLOT_BITS: u32 = 15;
@@ -27,13 +30,15 @@ pub struct SplitFilter {
 }
 
 impl SplitFilter {
-    /// Returns the filter of task `task_index`, if `fragment` is one leaf whose output is split.
+    /// Returns the filter of task `task_index`, if the output of `fragment` is split, and consists of the
+    /// rows of one leaf.
     pub(crate) fn new(fragment: &Fragment, task_index: usize) -> Option<Self> {
         let routing = fragment.output.hash_routing.as_ref()?;
         let ShareMapping::Split(groups) = &routing.share_mapping else { return None };
-        let mut leaf = &fragment.plan;
-        while leaf.is::<CooperativeExec>() {
-            leaf = leaf.children()[0];
+        let (mut leaf, mut keys) = (&fragment.plan, fragment.keys.clone());
+        while let [input] = leaf.children()[..] {
+            keys = keys.iter().map(|key| find_input_key(leaf, key)).collect::<Option<_>>()?;
+            leaf = input;
         }
         let heavy_hitters = routing.heavy_hitters.as_ref();
         if !leaf.children().is_empty()
@@ -50,9 +55,9 @@ impl SplitFilter {
         for &hash in heavy_hitters.iter().flat_map(|heavy| &heavy.hashes) {
             is_slot_kept[locate_slot(hash)] = true;
         }
-        let columns = fragment.keys.iter().flat_map(collect_columns).map(|column| column.index());
+        let columns = keys.iter().flat_map(collect_columns).map(|column| column.index());
         let columns = columns.sorted().dedup().collect_vec();
-        (!columns.is_empty()).then(|| Self { keys: fragment.keys.clone(), columns, is_slot_kept })
+        (!columns.is_empty()).then(|| Self { keys, columns, is_slot_kept })
     }
 
     /// Returns the ascending indices of the output columns of the leaf that the filter reads.
@@ -71,6 +76,26 @@ impl SplitFilter {
         let is_slot_kept = &*self.is_slot_kept;
         Ok(pack_bits(&hashes, |hash| is_slot_kept[locate_slot(hash)]).into())
     }
+}
+
+/// Returns `key` over the input of `operator`, if that handles each row by itself.
+fn find_input_key(
+    operator: &Arc<dyn ExecutionPlan>,
+    key: &Arc<dyn PhysicalExpr>,
+) -> Option<Arc<dyn PhysicalExpr>> {
+    if operator.is::<CooperativeExec>() || operator.is::<KeyFilterExec>() {
+        return Some(key.clone());
+    }
+    // Any other key may fail for a row that a filter removes.
+    let column = key.downcast_ref::<Column>()?;
+    if let Some(projection) = operator.downcast_ref::<ProjectionExec>() {
+        return Some(projection.expr()[column.index()].expr.clone())
+            .filter(|key| key.is::<Column>());
+    }
+    let filter = operator.downcast_ref::<FilterExec>().filter(|_| operator.fetch().is_none())?;
+    let index =
+        filter.projection().as_ref().map_or(column.index(), |indices| indices[column.index()]);
+    Some(Arc::new(Column::new(column.name(), index)))
 }
 
 #[inline]

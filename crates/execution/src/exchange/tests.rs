@@ -77,6 +77,14 @@ proptest! {
     }
 
     #[test]
+    fn texts_with_a_common_prefix_round_trip(prefix in "[aä]{0,12}", suffixes in prop::collection::vec(prop_oneof![9 => "[äöb]{0,5}", 1 => "x{30}"], 1..40)) {
+        let texts = StringArray::from_iter_values(suffixes.iter().map(|suffix| format!("{prefix}{suffix}")));
+        let batch = build_batch(vec![Arc::new(texts)]);
+        let chunks = encode_chunks(&batch, 0..suffixes.len()).unwrap();
+        prop_assert_eq!(decode_batch(&chunks[0], &batch.schema()).unwrap(), batch);
+    }
+
+    #[test]
     fn damaged_chunk_is_an_error_or_has_the_schema(values in generate_values(), position: prop::sample::Index, byte: u8) {
         let columns = build_columns(&values).into_iter().filter(|column| {
             !matches!(column.data_type(), DataType::Null | DataType::Dictionary(..)) && !column.data_type().is_nested()

@@ -5,6 +5,8 @@
 //! A join without a key is a hash join in which all keys are equal.
 
 mod build;
+mod hoisting;
+mod key_sets;
 mod probe;
 mod table;
 
@@ -29,6 +31,7 @@ use rumordb_sql::convert_error;
 use rumordb_types::SqlResult;
 
 use self::build::{BuildRows, BuildSide, JoinContext};
+use self::key_sets::KeySetBuilder;
 use crate::TaskEnvironment;
 use crate::batch::{convert_stream, wrap_stream};
 use crate::key_filter::{SharedKeySet, attach_to_scans, find_key_column};
@@ -59,8 +62,8 @@ struct JoinProgram {
     single_rows: [Option<SingleRows>; 2],
     columns: Vec<ColumnIndex>,
     schema: SchemaRef,
-    /// The sets that scans of the probe side read, each with its index in `keys`.
-    key_sets: Vec<(usize, SharedKeySet)>,
+    /// The sets that scans of the probe side read.
+    key_sets: Vec<KeySetBuilder>,
 }
 
 /// The rows of one input that a join emits without a row of the other.
@@ -82,15 +85,18 @@ impl JoinExec {
             return Ok(None);
         };
         let mut inputs = Vec::from_iter(plan.children().into_iter().cloned());
-        if !program.is_partitioned
-            && program.needs_probe_match()
-            && program.null_equality == NullEquality::NullEqualsNothing
-        {
+        let partition_count = match program.is_partitioned {
+            true => inputs[BUILD].output_partitioning().partition_count(),
+            false => 1,
+        };
+        if program.needs_probe_match() && program.null_equality == NullEquality::NullEqualsNothing {
             for (index, key) in program.keys[PROBE].iter().enumerate() {
                 let Some(column) = find_key_column(key, &inputs[PROBE]) else { continue };
                 let keys = SharedKeySet::default();
                 inputs[PROBE] = attach_to_scans(&inputs[PROBE], column, &keys)?;
-                program.key_sets.extend((Arc::strong_count(&keys) > 1).then_some((index, keys)));
+                if Arc::strong_count(&keys) > 1 {
+                    program.key_sets.push(KeySetBuilder::new(index, partition_count, keys));
+                }
             }
         }
         let (program, properties) = (Arc::new(program), plan.properties().clone());
@@ -106,14 +112,15 @@ impl JoinExec {
                 true => (input.execute(partition, context), 1),
                 false => (execute_stream(input, context), partition_count),
             };
-            let context = JoinContext { program: program.clone(), environment, spill_depth: 0 };
+            let context = JoinContext {
+                program: program.clone(),
+                environment: environment.clone(),
+                spill_depth: 0,
+            };
             let build_side = context.read_build_side(convert_stream(batches)?, probe_count).await?;
-            for (index, keys) in &program.key_sets {
-                // Without memory for a set, the scan keeps all rows.
-                if let BuildRows::Indexed(rows) = &build_side.rows
-                    && let Ok(set) = rows.build_key_set(*index)
-                {
-                    keys.get_or_init(|| set);
+            if let BuildRows::Indexed(rows) = &build_side.rows {
+                for keys in &program.key_sets {
+                    keys.add_partition(rows.list_key_values(keys.key_index)?, &environment);
                 }
             }
             Ok(build_side)

@@ -1,7 +1,7 @@
 //! Joins batches with a build side that is in memory.
 
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 
 use arrow::array::*;
 use arrow::buffer::{BooleanBuffer, NullBuffer, ScalarBuffer};
@@ -11,15 +11,18 @@ use datafusion::common::{JoinSide, NullEquality};
 use datafusion::execution::memory_pool::MemoryReservation;
 use datafusion::physical_plan::joins::utils::ColumnIndex;
 use itertools::Itertools;
-use rumordb_kernels::{gather_values, list_set_bits, pack_bits, take_array, zip_values};
+use rumordb_kernels::{
+    filter_values, gather_values, list_set_bits, pack_bits, take_array, zip_values,
+};
 use rumordb_sql::{RowSlice, convert_error};
 use rumordb_types::SqlResult;
 
+use super::hoisting::{HoistedFilter, hoist_filter};
 use super::table::{HashTable, RowPairs};
 use super::{BUILD, JoinProgram, PROBE, SingleRows};
 use crate::batch::{BATCH_ROW_COUNT, BatchEmitter, build_batch};
 use crate::batch_size::{RowSizes, list_large_value_offsets};
-use crate::key_filter::{KeySet, compute_fingerprints, evaluate_keys, is_integer_type};
+use crate::key_filter::{compute_fingerprints, evaluate_keys, is_integer_type};
 use crate::runtime::TimeSlice;
 use crate::scan::evaluate_predicate;
 
@@ -33,6 +36,8 @@ pub struct IndexedRows {
     table: HashTable,
     /// Empty unless the join emits build rows on their own.
     is_matched: Vec<AtomicBool>,
+    tested_pair_count: AtomicUsize,
+    hoisted_filter: OnceLock<Option<HoistedFilter>>,
     reservation: MemoryReservation,
 }
 
@@ -55,7 +60,9 @@ impl IndexedRows {
         let keys = program.evaluate_keys(BUILD, &rows)?;
         let flag_count = if program.single_rows[BUILD].is_some() { rows.num_rows() } else { 0 };
         Ok(Self {
-            table: HashTable::build(&keys.fingerprints, keys.nulls.as_ref()),
+            table: HashTable::build(&keys.fingerprints, keys.nulls.as_ref(), &reservation),
+            tested_pair_count: 0.into(),
+            hoisted_filter: OnceLock::new(),
             is_matched: (0..flag_count).map(|_| AtomicBool::new(false)).collect(),
             byte_offsets: rows
                 .columns()
@@ -73,10 +80,9 @@ impl IndexedRows {
         self.rows.num_rows()
     }
 
-    /// Returns the values of the key with `key_index`.
-    pub fn build_key_set(&self, key_index: usize) -> SqlResult<KeySet> {
-        let keys = compute_fingerprints(&self.key_columns[key_index..=key_index])?;
-        KeySet::build(&keys, self.reservation.new_empty())
+    /// Returns the fingerprints of the key with `key_index` alone.
+    pub fn list_key_values(&self, key_index: usize) -> SqlResult<ScalarBuffer<i64>> {
+        compute_fingerprints(&self.key_columns[key_index..=key_index])
     }
 
     /// Emits the output that `batch` of the probe side contributes.
@@ -122,7 +128,8 @@ impl IndexedRows {
             if needs_one_match {
                 search.pending.retain_pairs(|_, _, probe_row| !is_matched[probe_row]);
             } else if program.emits_pairs && pairs.get_length() > 0 {
-                for rows in self.take_pairs(batch, pairs, &program.columns, &program.schema) {
+                let (columns, schema) = (&program.columns, &program.schema);
+                for rows in self.take_pairs(self.rows.columns(), batch, pairs, columns, schema) {
                     emitter.emit(rows?).await;
                     time_slice.yield_if_expired().await;
                 }
@@ -158,20 +165,31 @@ impl IndexedRows {
         let Some(filter) = program.filter.as_ref().filter(|_| pairs.get_length() > 0) else {
             return Ok(());
         };
+        let tested_count = self.tested_pair_count.fetch_add(pairs.get_length(), Relaxed);
+        let hoist_parts = || hoist_filter(filter, &self.rows, &self.reservation);
+        let hoisted = (tested_count > self.get_row_count())
+            .then(|| self.hoisted_filter.get_or_init(hoist_parts).as_ref());
+        let (filter, build_columns) = match hoisted.flatten() {
+            Some(hoisted) => (&hoisted.filter, &hoisted.build_columns[..]),
+            None => (filter, self.rows.columns()),
+        };
         let mut selection = BooleanBufferBuilder::new(pairs.get_length());
-        for rows in self.take_pairs(batch, pairs.clone(), filter.column_indices(), filter.schema())
-        {
+        let (columns, schema) = (filter.column_indices(), filter.schema());
+        for rows in self.take_pairs(build_columns, batch, pairs.clone(), columns, schema) {
             let bits = evaluate_predicate(filter.expression(), &rows?);
             selection.append_buffer(&bits.map_err(convert_error)?);
         }
         let selection = selection.finish();
-        pairs.retain_pairs(|index, _, _| selection.value(index));
+        pairs.build_rows = filter_values(&pairs.build_rows, &selection);
+        pairs.probe_rows = filter_values(&pairs.probe_rows, &selection);
         Ok(())
     }
 
-    /// Returns the `columns` of `pairs`, in batches of bounded size.
+    /// Returns the `columns` of `pairs`, in batches of bounded size. `build_columns` are those of the
+    /// build side, and any further ones of a fixed size.
     fn take_pairs(
         &self,
+        build_columns: &[ArrayRef],
         batch: &RecordBatch,
         pairs: RowPairs,
         columns: &[ColumnIndex],
@@ -180,7 +198,9 @@ impl IndexedRows {
         let mut sizes = RowSizes::new(pairs.get_length());
         for column in columns {
             let (offsets, rows) = match column.side {
-                JoinSide::Left => (self.byte_offsets[column.index].clone(), &pairs.build_rows),
+                JoinSide::Left => {
+                    (self.byte_offsets.get(column.index).cloned().flatten(), &pairs.build_rows)
+                }
                 _ => (list_large_value_offsets(batch.column(column.index)), &pairs.probe_rows),
             };
             offsets.inspect(|offsets| sizes.add_values(offsets, rows));
@@ -188,8 +208,11 @@ impl IndexedRows {
         let rows = [pairs.build_rows, pairs.probe_rows];
         sizes.split_rows().into_iter().map(move |RowSlice { offset, row_count, .. }| {
             let [build_rows, probe_rows] = rows.each_ref().map(|rows| &rows[offset..][..row_count]);
+            let is_whole_batch = row_count == batch.num_rows()
+                && probe_rows.iter().zip(0..).fold(0, |bits, (row, index)| bits | row ^ index) == 0;
             let take_column = |column: &ColumnIndex| match column.side {
-                JoinSide::Left => take_array(self.rows.column(column.index), build_rows),
+                JoinSide::Left => take_array(&build_columns[column.index], build_rows),
+                _ if is_whole_batch => Ok(batch.column(column.index).clone()),
                 _ => take_array(batch.column(column.index), probe_rows),
             };
             build_batch(schema, columns.iter().map(take_column).try_collect()?, row_count)

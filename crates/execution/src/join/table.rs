@@ -3,21 +3,29 @@
 //! A batch is probed in rounds, each of which advances all its rows by one entry without a branch,
 //! so that the cache misses of different rows overlap. The chain of a frequent key would take
 //! thousands of rounds with few rows each, so the rest of a long chain is cached as lists of its rows.
+//!
+//! Fingerprints in a small range index the chains directly. If they are also distinct, a probe is one
+//! array access.
 
 use std::collections::HashMap;
 use std::sync::Arc;
 
 use arrow::buffer::{NullBuffer, ScalarBuffer};
+use datafusion::execution::memory_pool::MemoryReservation;
 use itertools::Itertools;
 use parking_lot::RwLock;
 use rumordb_kernels::{
-    filter_values, gather_values, list_set_bits, map_values, pack_bits, scatter_values,
+    filter_values, find_extremes, gather_values, list_set_bits, map_values, pack_bits,
+    scatter_values,
 };
 
 use crate::key_filter::mix_fingerprint;
 
 /// The most bytes that the table takes for a row.
 pub const BYTES_PER_ROW: usize = 32;
+/// Fingerprints index the chains directly if their range has at most this many slots, or as many per row.
+const SMALL_SLOT_COUNT: usize = 1 << 17;
+const MAX_SLOTS_PER_ROW: usize = 20;
 const END_OF_CHAIN: u32 = u32::MAX;
 /// The pairs after which a search pauses, and the comparisons.
 const PAIR_BATCH_SIZE: usize = 4096;
@@ -29,10 +37,51 @@ const SEGMENT_ROW_COUNT: usize = 256;
 pub struct HashTable {
     /// The first row of each chain.
     heads: Vec<u32>,
+    /// Empty if the slots are direct, and no chain has a second row.
     entries: Vec<Entry>,
-    shift: u32,
+    addressing: Addressing,
     /// By their first rows. Each is listed when a search first reaches it.
     segments: RwLock<HashMap<u32, Arc<ChainSegment>>>,
+}
+
+/// The function from a fingerprint to its index in [`HashTable::heads`].
+#[derive(Clone, Copy)]
+enum Addressing {
+    Hashed {
+        shift: u32,
+    },
+    /// The offset from `base`. All other fingerprints have `empty_slot`, which is the last.
+    Direct {
+        base: i64,
+        empty_slot: u64,
+    },
+}
+
+impl Addressing {
+    /// Returns the addressing for `fingerprints` and its slot count. Direct slots are added to `reservation`.
+    fn choose_addressing(fingerprints: &[i64], reservation: &MemoryReservation) -> (Self, usize) {
+        let (base, highest) = find_extremes(fingerprints).unwrap_or_default();
+        let (span, row_count) = (highest.abs_diff(base), fingerprints.len());
+        let slot_limit = SMALL_SLOT_COUNT.max(MAX_SLOTS_PER_ROW * row_count).min(i32::MAX as usize);
+        if span < slot_limit as u64
+            && reservation.try_grow(4 * (span as usize).saturating_sub(4 * row_count)).is_ok()
+        {
+            return (Self::Direct { base, empty_slot: span + 1 }, span as usize + 2);
+        }
+        let slot_count = (2 * row_count).next_power_of_two().max(1024);
+        (Self::Hashed { shift: 64 - slot_count.ilog2() }, slot_count)
+    }
+
+    fn compute_slots(self, fingerprints: &[i64]) -> Vec<u32> {
+        match self {
+            Self::Hashed { shift } => {
+                map_values(fingerprints, move |key| (mix_fingerprint(key) >> shift) as u32)
+            }
+            Self::Direct { base, empty_slot } => map_values(fingerprints, move |key| {
+                (key.wrapping_sub(base) as u64).min(empty_slot) as u32
+            }),
+        }
+    }
 }
 
 /// Consecutive entries of a chain.
@@ -67,27 +116,35 @@ pub struct Search {
 }
 
 impl HashTable {
-    /// Indexes the rows of `fingerprints` that are not in `nulls`.
-    pub fn build(fingerprints: &[i64], nulls: Option<&NullBuffer>) -> Self {
-        let slot_count = (2 * fingerprints.len()).next_power_of_two().max(1024);
-        let (mut heads, shift) = (vec![END_OF_CHAIN; slot_count], 64 - slot_count.ilog2());
+    /// Indexes the rows of `fingerprints` that are not in `nulls`. `reservation` must have
+    /// [`BYTES_PER_ROW`] for each, and can grow.
+    pub fn build(
+        fingerprints: &[i64],
+        nulls: Option<&NullBuffer>,
+        reservation: &MemoryReservation,
+    ) -> Self {
+        let (addressing, slot_count) = Addressing::choose_addressing(fingerprints, reservation);
+        let (mut heads, mut has_long_chain) = (vec![END_OF_CHAIN; slot_count], false);
         let mut entries =
             map_values(fingerprints, |fingerprint| Entry { fingerprint, next_row: END_OF_CHAIN });
         for start in (0..fingerprints.len()).step_by(PAIR_BATCH_SIZE) {
-            let rows = start as u32..fingerprints.len().min(start + PAIR_BATCH_SIZE) as u32;
-            let mut rows = Vec::from_iter(rows);
+            let end = fingerprints.len().min(start + PAIR_BATCH_SIZE);
+            let mut rows = Vec::from_iter(start as u32..end as u32);
+            let mut slots = addressing.compute_slots(&fingerprints[start..end]);
             if let Some(nulls) = nulls {
-                rows = filter_values(&rows, &nulls.inner().slice(start, rows.len()));
+                let is_valid = nulls.inner().slice(start, rows.len());
+                (rows, slots) = (filter_values(&rows, &is_valid), filter_values(&slots, &is_valid));
             }
-            let slots = gather_values(fingerprints, &rows, move |key| {
-                (mix_fingerprint(key) >> shift) as u32
-            });
             scatter_values(&mut heads, &slots, &rows, |head, row| {
                 entries[row as usize].next_row = head;
+                has_long_chain |= head != END_OF_CHAIN;
                 row
             });
         }
-        Self { heads, entries, shift, segments: RwLock::default() }
+        if !has_long_chain && matches!(addressing, Addressing::Direct { .. }) {
+            entries = Vec::new();
+        }
+        Self { heads, entries, addressing, segments: RwLock::default() }
     }
 
     /// Starts to look for the rows of `fingerprints` that are not in `nulls`.
@@ -96,14 +153,14 @@ impl HashTable {
         fingerprints: ScalarBuffer<i64>,
         nulls: Option<&NullBuffer>,
     ) -> Search {
-        let shift = self.shift;
-        let slots = map_values(&fingerprints, move |key| (mix_fingerprint(key) >> shift) as u32);
+        let slots = self.addressing.compute_slots(&fingerprints);
         let heads = gather_values(&self.heads, &slots, |head| head);
         let has_chain = pack_bits(&heads, |head| head != END_OF_CHAIN);
-        let probe_rows =
-            list_set_bits(&nulls.map_or(has_chain.clone(), |nulls| &has_chain & nulls.inner()));
-        let pending =
-            RowPairs { build_rows: map_values(&probe_rows, |row| heads[row as usize]), probe_rows };
+        let has_chain = nulls.map_or(has_chain.clone(), |nulls| &has_chain & nulls.inner());
+        let pending = RowPairs {
+            build_rows: filter_values(&heads, &has_chain),
+            probe_rows: list_set_bits(&has_chain),
+        };
         Search { fingerprints, pending, step_count: 0 }
     }
 
@@ -111,6 +168,9 @@ impl HashTable {
     /// With `stops_at_first`, a probe row is in at most one pair.
     pub fn find_pairs(&self, search: &mut Search, stops_at_first: bool) -> Option<RowPairs> {
         let Search { fingerprints, pending, step_count } = search;
+        if self.entries.is_empty() {
+            return Some(std::mem::take(pending)).filter(|pairs| pairs.get_length() > 0);
+        }
         let (mut pairs, mut comparison_count) = (RowPairs::default(), 0);
         let pair_limit = PAIR_BATCH_SIZE.max(fingerprints.len());
         while pending.get_length() > 0
@@ -226,24 +286,47 @@ impl RowPairs {
 
 #[cfg(test)]
 mod tests {
+    use datafusion::execution::memory_pool::{MemoryConsumer, UnboundedMemoryPool};
     use itertools::iproduct;
+    use proptest::collection::vec;
+    use proptest::prelude::*;
 
     use super::*;
+
+    fn check_pairs(build_keys: &[i64], probe_keys: &[i64]) {
+        let pool = Arc::new(UnboundedMemoryPool::default()) as _;
+        let table = HashTable::build(build_keys, None, &MemoryConsumer::new("").register(&pool));
+        let mut search = table.start_search(probe_keys.to_vec().into(), None);
+        let pairs = std::iter::from_fn(|| table.find_pairs(&mut search, false))
+            .flat_map(|pairs| pairs.build_rows.into_iter().zip(pairs.probe_rows));
+        let expected = iproduct!(0..build_keys.len() as u32, 0..probe_keys.len() as u32).filter(
+            |&(build_row, probe_row)| {
+                build_keys[build_row as usize] == probe_keys[probe_row as usize]
+            },
+        );
+        assert!(pairs.sorted().eq(expected));
+    }
+
+    proptest! {
+        #[test]
+        fn keys_in_any_range_yield_each_pair_once(
+            base in prop_oneof![Just(i64::MIN), Just(i64::MAX - 40), any::<i64>()],
+            step in prop_oneof![Just(1), Just(1_i64 << 40)],
+            build_offsets in vec(0..40_i64, 0..12),
+            probe_offsets in vec(-5..45_i64, 0..50),
+        ) {
+            let [build_keys, probe_keys] = [build_offsets, probe_offsets]
+                .map(|offsets| map_values(&offsets, |offset| base.wrapping_add(offset * step)));
+            check_pairs(&build_keys, &probe_keys);
+        }
+    }
 
     #[test]
     fn long_chains_with_one_or_two_keys_yield_each_pair_once() {
         let find_slot = |key| mix_fingerprint(key) >> 48;
-        let colliding_key = (2..).find(|&key| find_slot(key) == find_slot(0)).unwrap();
+        let colliding_key = (1 << 40..).find(|&key| find_slot(key) == find_slot(0)).unwrap();
         let build_keys =
             (0..3000).map(|row| [0, 1, colliding_key, -row][row as usize % 4]).collect_vec();
-        let probe_keys = vec![1, colliding_key, -7, 0, -8, 1];
-        let table = HashTable::build(&build_keys, None);
-        let mut search = table.start_search(probe_keys.clone().into(), None);
-        let pairs = std::iter::from_fn(|| table.find_pairs(&mut search, false))
-            .flat_map(|pairs| pairs.build_rows.into_iter().zip(pairs.probe_rows));
-        let expected = iproduct!(0..3000, 0..6).filter(|&(build_row, probe_row)| {
-            build_keys[build_row as usize] == probe_keys[probe_row as usize]
-        });
-        assert!(pairs.sorted().eq(expected));
+        check_pairs(&build_keys, &[1, colliding_key, -7, 0, -8, 1]);
     }
 }

@@ -25,7 +25,7 @@ pub use self::operator::KeyFilterExec;
 pub(crate) use self::set::KeySet;
 use crate::hash_keys;
 
-/// The keys that a scan keeps. They are set before it starts, or never.
+/// The keys that a scan keeps. It keeps all rows until they are set.
 pub(crate) type SharedKeySet = Arc<OnceLock<KeySet>>;
 
 /// Returns whether the values of `data_type` are integers of at most 64 bits, also in storage.

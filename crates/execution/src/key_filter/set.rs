@@ -26,10 +26,17 @@ pub struct KeySet {
 }
 
 impl KeySet {
-    /// Returns the set of `keys`, whose memory it adds to `reservation`.
-    pub fn build(keys: &[i64], reservation: MemoryReservation) -> SqlResult<Self> {
-        let mut set = Self::new(find_extremes(keys).unwrap_or_default(), keys.len(), reservation)?;
-        set.insert_keys(keys);
+    /// Returns the set of the keys of all `partitions`, whose memory it adds to `reservation`.
+    pub fn build(
+        partitions: &[impl AsRef<[i64]>],
+        reservation: MemoryReservation,
+    ) -> SqlResult<Self> {
+        let partitions = partitions.iter().map(AsRef::as_ref);
+        let bounds = partitions.clone().filter_map(find_extremes);
+        let bounds = bounds.reduce(|left, right| (left.0.min(right.0), left.1.max(right.1)));
+        let key_count = partitions.clone().map(<[_]>::len).sum();
+        let mut set = Self::new(bounds.unwrap_or_default(), key_count, reservation)?;
+        partitions.for_each(|keys| set.insert_keys(keys));
         Ok(set)
     }
 
@@ -104,7 +111,8 @@ mod tests {
 
     fn build_set(keys: &[i64]) -> KeySet {
         let pool = Arc::new(UnboundedMemoryPool::default()) as _;
-        KeySet::build(keys, MemoryConsumer::new("").register(&pool)).unwrap()
+        KeySet::build(&Vec::from_iter(keys.chunks(7)), MemoryConsumer::new("").register(&pool))
+            .unwrap()
     }
 
     #[test]

@@ -7,10 +7,7 @@ use arrow::buffer::BooleanBuffer;
 use arrow::compute::concat;
 use arrow::datatypes::SchemaRef;
 use datafusion::common::cast::as_boolean_array;
-use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::error::Result;
-use datafusion::physical_expr::expressions::Column;
-use datafusion::physical_expr::utils::collect_columns;
 use datafusion::physical_expr_common::physical_expr::is_volatile;
 use datafusion::physical_plan::PhysicalExpr;
 use itertools::Itertools;
@@ -18,8 +15,9 @@ use rumordb_segment::Segment;
 use rumordb_sql::convert_error;
 use rumordb_types::{SqlResult, TableSchema};
 
-use crate::batch::build_batch;
+use crate::SplitFilter;
 use crate::key_filter::{SharedKeySet, compute_fingerprints};
+use crate::narrow_expression::NarrowExpression;
 
 /// A condition on the rows of a table.
 #[derive(Clone, Debug)]
@@ -30,9 +28,9 @@ pub struct Filter {
 
 #[derive(Clone, Debug)]
 enum Test {
-    /// A predicate over a batch of only the columns that it reads.
-    Predicate(Arc<dyn PhysicalExpr>, SchemaRef),
+    Predicate(NarrowExpression),
     KeySet(SharedKeySet),
+    Split(Arc<SplitFilter>),
 }
 
 /// The filters of one segment, each with the dictionary codes that pass if those are known. Those
@@ -45,21 +43,18 @@ impl Filter {
         predicate: &Arc<dyn PhysicalExpr>,
         table_schema: &SchemaRef,
     ) -> Result<Self> {
-        let columns =
-            collect_columns(predicate).iter().map(Column::index).sorted().dedup().collect_vec();
-        let predicate = predicate.clone().transform_up(|node| {
-            let Some(column) = node.downcast_ref::<Column>() else {
-                return Ok(Transformed::no(node));
-            };
-            let position = columns.partition_point(|&index| index < column.index());
-            Ok(Transformed::yes(Arc::new(Column::new(column.name(), position)) as _))
-        })?;
-        let schema = Arc::new(table_schema.project(&columns)?);
-        Ok(Self { columns, test: Test::Predicate(predicate.data, schema) })
+        let predicate = NarrowExpression::new(predicate, table_schema)?;
+        Ok(Self { columns: predicate.columns.clone(), test: Test::Predicate(predicate) })
     }
 
     pub fn from_key_set(column: usize, keys: SharedKeySet) -> Self {
         Self { columns: vec![column], test: Test::KeySet(keys) }
+    }
+
+    /// Converts `filter`, which reads the output of a scan of the table columns in `projection`.
+    pub fn from_split_filter(filter: Arc<SplitFilter>, projection: &[usize]) -> Self {
+        let columns = filter.get_columns().iter().map(|&index| projection[index]).collect();
+        Self { columns, test: Test::Split(filter) }
     }
 
     /// Returns whether the scan may ignore the filter.
@@ -70,10 +65,12 @@ impl Filter {
     /// Returns which of `row_count` rows pass, given the `values` of [`Self::columns`].
     pub fn test_rows(&self, values: Vec<ArrayRef>, row_count: usize) -> SqlResult<BooleanBuffer> {
         match &self.test {
-            Test::Predicate(predicate, schema) => {
-                evaluate_predicate(predicate, &build_batch(schema, values, row_count)?)
-                    .map_err(convert_error)
-            }
+            Test::Predicate(predicate) => evaluate_predicate(
+                &predicate.expression,
+                &predicate.build_input(values, row_count)?,
+            )
+            .map_err(convert_error),
+            Test::Split(filter) => Ok(filter.test_rows(&values)?.into_parts().0),
             Test::KeySet(keys) => match keys.get() {
                 Some(keys) => Ok(keys.test_keys(&compute_fingerprints(&values)?)),
                 None => Ok(BooleanBuffer::new_set(row_count)),
@@ -92,9 +89,12 @@ impl Filter {
         let column =
             segment.get_column(table.columns[*self.columns.iter().exactly_one().ok()?].id)?;
         let dictionary = column.get_dictionary()?;
-        if dictionary.get_entry_count() > max_entry_count
-            || matches!(&self.test, Test::Predicate(predicate, _) if is_volatile(predicate))
-        {
+        let has_fixed_result = match &self.test {
+            Test::Predicate(predicate) => !is_volatile(&predicate.expression),
+            Test::KeySet(keys) => keys.get().is_some(),
+            Test::Split(_) => true,
+        };
+        if dictionary.get_entry_count() > max_entry_count || !has_fixed_result {
             return None;
         }
         let mut entries = dictionary.read_values().ok()?;

@@ -9,6 +9,7 @@ mod overlay;
 mod pruning;
 mod reader;
 mod selection;
+mod top_rows;
 mod work;
 
 use std::fmt;
@@ -34,6 +35,8 @@ pub(crate) use self::filter::evaluate_predicate;
 pub use self::overlay::TableOverlay;
 pub use self::pruning::ScanPruner;
 use self::reader::ScanProgram;
+use self::top_rows::TopRows;
+pub(crate) use self::top_rows::limit_scan;
 use self::work::ScanWork;
 use crate::TaskEnvironment;
 use crate::batch::wrap_stream;
@@ -45,6 +48,7 @@ pub struct TableScanExec {
     program: Arc<ScanProgram>,
     filters: Vec<Arc<dyn PhysicalExpr>>,
     overlay: Option<Arc<TableOverlay>>,
+    top_rows: Option<Arc<TopRows>>,
     properties: Arc<PlanProperties>,
     /// Whichever partition runs first starts it, and any that waits for it drives it.
     work: OnceLock<Shared<BoxFuture<'static, SqlResult<Arc<ScanWork>>>>>,
@@ -77,7 +81,14 @@ impl TableScanExec {
             Boundedness::Bounded,
         );
         let properties = Arc::new(properties.with_scheduling_type(SchedulingType::Cooperative));
-        Ok(Self { program, filters, overlay: None, properties, work: OnceLock::new() })
+        Ok(Self {
+            program,
+            filters,
+            overlay: None,
+            top_rows: None,
+            properties,
+            work: OnceLock::new(),
+        })
     }
 
     /// Returns this scan with a transaction's own writes applied.
@@ -92,11 +103,16 @@ impl TableScanExec {
         self.with_program(Arc::new(program))
     }
 
+    fn with_top_rows(&self, top_rows: TopRows) -> Self {
+        Self { top_rows: Some(top_rows.into()), ..self.with_program(self.program.clone()) }
+    }
+
     fn with_program(&self, program: Arc<ScanProgram>) -> Self {
         Self {
             program,
             filters: self.filters.clone(),
             overlay: self.overlay.clone(),
+            top_rows: self.top_rows.clone(),
             properties: self.properties.clone(),
             work: OnceLock::new(),
         }
@@ -207,11 +223,20 @@ impl ExecutionPlan for TableScanExec {
         partition: usize,
         context: Arc<TaskContext>,
     ) -> Result<SendableRecordBatchStream> {
-        let (environment, program) =
+        let (environment, mut program) =
             (TaskEnvironment::from_context(&context)?, self.program.clone());
+        if let Some(filter) = environment.get_split_filter() {
+            let filter = Filter::from_split_filter(filter, &program.projection);
+            Arc::make_mut(&mut program).filters.push(filter);
+        }
         let work = self.work.get_or_init(|| self.divide_work(environment.clone()).shared()).clone();
+        let top_rows = self.top_rows.clone();
         let batches = async_try_stream(move |emitter| async move {
-            work.await?.run_thread(partition, &program, environment, emitter).await
+            let work = work.await?;
+            match top_rows {
+                Some(top) => top.run_thread(&work, partition, &program, environment, emitter).await,
+                None => work.run_thread(partition, &program, environment, emitter).await,
+            }
         });
         Ok(wrap_stream(self.schema(), batches))
     }

@@ -158,7 +158,7 @@ impl<'a> SegmentReader<'a> {
     }
 
     /// A column that the segment predates is NULL.
-    fn read_columns(&mut self, columns: &[usize], rows: &[u32]) -> SqlResult<Vec<ArrayRef>> {
+    pub fn read_columns(&mut self, columns: &[usize], rows: &[u32]) -> SqlResult<Vec<ArrayRef>> {
         let table = &self.program.table;
         let read_column = |&column: &usize| match self.open_cursor(column) {
             Some(cursor) => cursor.take_distinct_rows(rows),

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use arrow::array::RecordBatch;
 use datafusion::execution::TryEmitter;
 use parking_lot::Mutex;
-use rumordb_segment::VECTOR_SIZE;
+use rumordb_segment::{Segment, VECTOR_SIZE};
 use rumordb_storage::TableSnapshot;
 use rumordb_types::{SqlError, SqlResult};
 use tokio::sync::OnceCell;
@@ -58,13 +58,7 @@ impl ScanWork {
     ) -> SqlResult<()> {
         let (mut next_morsel, mut time_slice) = (self.claim_morsel(thread), TimeSlice::start());
         while let Some(&ScanRange { part_index, .. }) = next_morsel.as_ref() {
-            let (part, (row_count, filters)) =
-                (&self.snapshot.parts[part_index], &self.segments[part_index]);
-            let arrange_filters = || async {
-                SegmentFilters::new(&program.filters, &program.table, &part.segment, *row_count)
-            };
-            let mut reader =
-                SegmentReader::new(program, part, filters.get_or_init(arrange_filters).await);
+            let mut reader = self.open_reader(part_index, program).await;
             let batch_row_count =
                 reader.choose_batch_row_count(&program.projection, VECTOR_SIZE)?;
             while let Some(morsel) = next_morsel.take_if(|morsel| morsel.part_index == part_index) {
@@ -84,8 +78,31 @@ impl ScanWork {
         Ok(())
     }
 
+    pub fn get_segment(&self, part_index: usize) -> &Segment {
+        &self.snapshot.parts[part_index].segment
+    }
+
+    /// Returns a reader of the part of the snapshot with `part_index`.
+    pub async fn open_reader<'a>(
+        &'a self,
+        part_index: usize,
+        program: &'a ScanProgram,
+    ) -> SegmentReader<'a> {
+        let (part, (row_count, filters)) =
+            (&self.snapshot.parts[part_index], &self.segments[part_index]);
+        let arrange_filters = || async {
+            SegmentFilters::new(&program.filters, &program.table, &part.segment, *row_count)
+        };
+        SegmentReader::new(program, part, filters.get_or_init(arrange_filters).await)
+    }
+
+    /// Makes `thread` claim its morsels in ascending order of `compute_priority`.
+    pub fn sort_morsels(&self, thread: usize, compute_priority: impl Fn(&ScanRange) -> i128) {
+        self.queues.lock()[thread].make_contiguous().sort_by_cached_key(compute_priority);
+    }
+
     /// A thread that has finished its own morsels takes the later half of the longest queue.
-    fn claim_morsel(&self, thread: usize) -> Option<ScanRange> {
+    pub fn claim_morsel(&self, thread: usize) -> Option<ScanRange> {
         let mut queues = self.queues.lock();
         if queues[thread].is_empty() {
             let longest = queues.iter_mut().max_by_key(|queue| queue.len())?;

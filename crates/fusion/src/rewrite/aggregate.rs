@@ -320,7 +320,9 @@ impl PartialPhase {
         let column = build_partial_column(index).into();
         match self {
             Self::Accumulation(aggregate) => match aggregate.function {
-                AggregateFunction::Count | AggregateFunction::Sum => build_sum(column),
+                AggregateFunction::Count | AggregateFunction::Sum | AggregateFunction::FloatSum => {
+                    build_sum(column)
+                }
                 AggregateFunction::Min => min(column),
                 AggregateFunction::Max => max(column),
             },

@@ -25,6 +25,8 @@ const VALUES_PER_BUCKET: f64 = 16_384.0;
 const MAX_LIST_COUNT: f64 = 32_768.0;
 /// A shorter list does not fill a compressed block.
 const MIN_ROWS_PER_LIST: f64 = 1024.0;
+/// If a task has fewer rows of a group, one list costs more than grouping those rows.
+const MIN_ROWS_PER_GROUP: f64 = 32.0;
 /// With fewer, the tasks that count the lists have unequal loads.
 const MIN_LISTS_PER_TASK: f64 = 16.0;
 /// Values count as dense up to this mean distance, which a common step can reduce further.
@@ -70,6 +72,9 @@ impl Rewriter<'_> {
             value_count.min(self.context.estimate_row_count(input) / group_count);
         let task_count = self.options.partition_count as f64;
         let task_row_count = self.context.estimate_row_count(input) / task_count;
+        if task_row_count < MIN_ROWS_PER_GROUP * group_count {
+            return Ok(None);
+        }
         let max_list_count =
             (task_row_count / MIN_ROWS_PER_LIST).max(MIN_LISTS_PER_TASK * task_count);
         let bucket_count = (values_per_group / VALUES_PER_BUCKET)

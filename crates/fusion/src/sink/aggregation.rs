@@ -13,8 +13,9 @@ use itertools::Itertools;
 use parking_lot::Mutex;
 use rumordb_execution::build_batch;
 use rumordb_kernels::{
-    AggregateFunction, GroupKey, Groups, PartialAggregator, SHARD_COUNT, SPLIT_GROUP_COUNT,
-    count_groups, merge_dense_groups, merge_sparse_groups, split_into_shards,
+    AggregateFunction, GroupKey, Groups, PartialAggregator, SPLIT_GROUP_COUNT, ShardedGroups,
+    concatenate_similar_groups, count_groups, merge_dense_groups, merge_sparse_groups,
+    split_into_shards,
 };
 use rumordb_types::SqlResult;
 
@@ -42,12 +43,13 @@ pub(crate) struct Aggregation {
 struct Shards {
     /// `None` until the shards have held a sample.
     has_unique_keys: Option<bool>,
-    batches: Vec<Vec<Groups>>,
-    byte_count: usize,
+    groups: ShardedGroups,
     memory: GroupMemory,
     /// The number of groups that were hashed, and how many remained of them.
     hashed_count: usize,
     remaining_count: usize,
+    /// The group count of the shard that was taken last.
+    previous_count: usize,
 }
 
 impl Aggregation {
@@ -69,21 +71,19 @@ impl Aggregation {
     fn add_to_shards(&self, batches: Vec<Groups>) -> bool {
         let pieces = split_into_shards(batches);
         let shards = &mut *self.shards.lock();
-        for (index, groups) in pieces {
-            shards.byte_count += groups.get_byte_count();
-            shards.batches[index].push(groups);
-        }
-        shards.memory.reserve_bytes(shards.byte_count)
+        shards.groups.add_pieces(pieces);
+        shards.memory.reserve_bytes(shards.groups.get_byte_count())
     }
 
     /// Returns whether the groups in the shards show that merging further ones would gain nothing.
     fn has_unique_keys(&self) -> SqlResult<bool> {
         let mut shards = self.shards.lock();
-        let group_counts = shards.batches.iter().map(|batches| count_groups(batches));
+        let group_counts = shards.groups.get_shards().iter().map(|batches| count_groups(batches));
         if shards.has_unique_keys.is_none()
             && group_counts.sum::<usize>() >= UNIQUENESS_SAMPLE_GROUP_COUNT
         {
-            let largest_shard = shards.batches.iter().max_by_key(|batches| count_groups(batches));
+            let largest_shard =
+                shards.groups.get_shards().iter().max_by_key(|batches| count_groups(batches));
             let sample = largest_shard.cloned().unwrap_or_default();
             // The codes of one segment are distinct, however often other segments repeat them.
             let has_codes =
@@ -111,6 +111,8 @@ impl Aggregation {
             let mut shards = self.shards.lock();
             shards.hashed_count += hashed_count;
             shards.remaining_count += count_groups(&batches);
+        } else {
+            batches = concatenate_similar_groups(batches);
         }
         batches.extend(dense_groups);
         Ok(Some(batches))
@@ -119,25 +121,26 @@ impl Aggregation {
 
 impl Shards {
     fn new(memory: GroupMemory) -> Self {
-        let batches = vec![Vec::new(); SHARD_COUNT];
         Self {
             has_unique_keys: None,
-            batches,
-            byte_count: 0,
+            groups: ShardedGroups::default(),
             memory,
             hashed_count: 0,
             remaining_count: 0,
+            previous_count: 0,
         }
     }
 
-    /// Also returns whether hashing has reduced the groups of earlier shards.
+    /// Also returns whether to hash its groups: if that has reduced those of earlier shards, or if the
+    /// shard is so much larger than the previous one that it has a frequent key, such as NULL.
     fn take_shard(&mut self) -> Option<(Vec<Groups>, bool)> {
-        let batches = std::mem::take(self.batches.iter_mut().find(|batches| !batches.is_empty())?);
-        self.byte_count -= batches.iter().map(Groups::get_byte_count).sum::<usize>();
-        self.memory.reserve_bytes(self.byte_count);
+        let batches = self.groups.take_shard()?;
+        self.memory.reserve_bytes(self.groups.get_byte_count());
         let is_reducing =
             100 * self.remaining_count <= MAX_REMAINING_PERCENTAGE * self.hashed_count;
-        Some((batches, is_reducing || self.hashed_count < SAMPLE_GROUP_COUNT))
+        let group_count = count_groups(&batches);
+        let is_skewed = group_count > 2 * std::mem::replace(&mut self.previous_count, group_count);
+        Some((batches, is_reducing || is_skewed || self.hashed_count < SAMPLE_GROUP_COUNT))
     }
 }
 
@@ -307,6 +310,20 @@ mod tests {
     fn unique_groups_bypass_the_shards_and_later_repetitions_still_count() {
         let keys = (0..400_000).chain(0..10_000).chain(390_000..400_000);
         assert_eq!(count_bypassing_groups(keys), 420_000 - UNIQUENESS_SAMPLE_GROUP_COUNT);
+    }
+
+    #[test]
+    fn shard_with_a_frequent_key_is_hashed_although_earlier_ones_were_not_reduced() {
+        let pool: Arc<dyn MemoryPool> = Arc::new(UnboundedMemoryPool::default());
+        let mut shards = Shards::new(GroupMemory::new(&pool, 1));
+        (shards.hashed_count, shards.remaining_count) = (SAMPLE_GROUP_COUNT, SAMPLE_GROUP_COUNT);
+        let build_groups =
+            |group_count| Groups { group_count, keys: Vec::new(), results: Vec::new() };
+        shards
+            .groups
+            .add_pieces([100, 110, 900, 90].map(build_groups).into_iter().enumerate().collect());
+        let decisions = std::iter::from_fn(|| shards.take_shard()).map(|(_, is_hashed)| is_hashed);
+        assert_eq!(decisions.skip(1).collect_vec(), [false, true, false]);
     }
 
     #[test]

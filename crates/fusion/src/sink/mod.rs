@@ -96,7 +96,8 @@ struct GroupMemory {
 impl GroupMemory {
     fn new(pool: &Arc<dyn MemoryPool>, worker_share_count: usize) -> Self {
         let share = MAX_GROUP_BYTE_COUNT.min(get_memory_limit(pool) / MEMORY_SHARE_DIVISOR);
-        let reservation = MemoryConsumer::new("groups of a fused scan").register(pool);
+        let reservation =
+            MemoryConsumer::new("groups of a fused scan").with_can_spill(true).register(pool);
         Self { byte_limit: share * worker_share_count, reservation }
     }
 

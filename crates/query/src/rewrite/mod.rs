@@ -26,6 +26,7 @@ mod top_groups;
 mod two_level;
 mod union_aggregates;
 mod unique_arguments;
+mod unused_sorts;
 mod window_edges;
 
 use std::cell::Cell;
@@ -64,6 +65,7 @@ use self::top_groups::select_top_groups;
 pub(crate) use self::two_level::SimpleCall;
 use self::union_aggregates::aggregate_union_inputs;
 pub(crate) use self::unique_arguments::remove_needless_distincts;
+use self::unused_sorts::remove_unused_sorts;
 use crate::distribute::{PlanningEnvironment, is_repeatable};
 use crate::estimate::{ColumnEstimate, estimate_combined_row_count, estimate_plan};
 use crate::shared_plan::SharedPlan;
@@ -78,7 +80,8 @@ pub(crate) fn rewrite_plan(
     environment: &PlanningEnvironment,
 ) -> Result<LogicalPlan> {
     let context = RewriteContext { environment, name_count: Cell::new(0) };
-    let simplified = remove_nested_aggregates(plan, &context)?
+    let simplified = remove_unused_sorts(plan, environment)?
+        .transform_data(|plan| remove_nested_aggregates(plan, &context))?
         .transform_data(|plan| remove_null_aware_joins(plan, &context))?
         .transform_data(|plan| group_distinct_windows(plan, &context))?
         .transform_data(|plan| aggregate_union_inputs(plan, &context))?

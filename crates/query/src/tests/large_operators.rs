@@ -113,3 +113,64 @@ async fn rank_filters_that_sort_several_times_equal_the_reference() {
     });
     compare_queries(Thresholds::new(1 << 30), 1 << 30, 10, queries).await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn first_rows_of_a_scan_equal_the_reference() {
+    let orderings = [
+        "id DESC",
+        "k NULLS FIRST, id DESC",
+        "k DESC NULLS LAST, id",
+        "quantity DESC, tag DESC NULLS LAST, amount, id",
+        "amount DESC, id",
+        "tag, -id",
+        "quantity > 2, amount::float8 / 3 DESC, id",
+    ];
+    let cases =
+        [("", "LIMIT 1"), ("WHERE tag <> 'a' OR k > 9", "LIMIT 9 OFFSET 4"), ("", "LIMIT 5000")];
+    let queries = iproduct!(orderings, cases).map(|(ordering, (filter, limit))| {
+        format!("SELECT * FROM (SELECT * FROM sales {filter}) sales ORDER BY {ordering} {limit}")
+    });
+    compare_queries(Thresholds::new(1 << 30), 1 << 30, 100, queries).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn rank_filters_that_hash_equal_the_reference() {
+    let windows = [
+        "PARTITION BY k % 500 ORDER BY quantity DESC, tag NULLS FIRST, id",
+        "PARTITION BY tag, quantity ORDER BY k DESC NULLS LAST",
+        "PARTITION BY (k % 500)::numeric * 100000000000000000000 ORDER BY amount",
+        "PARTITION BY k % 500 ORDER BY amount * 100000000000000000000 DESC",
+    ];
+    let queries = iproduct!(windows, [("rank", 1), ("rank", 3), ("dense_rank", 2)]).map(
+        |(window, (function, limit))| {
+            format!(
+                "SELECT * FROM (SELECT id, {function}() OVER ({window}) AS n FROM sales) r \
+                 WHERE n <= {limit}"
+            )
+        },
+    );
+    compare_queries(Thresholds::new(1 << 30), 1 << 30, 40, queries).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn join_conditions_with_one_sided_parts_equal_the_reference() {
+    // The last divides by zero for some build rows, whose pairs the `CASE` guards.
+    let conditions = [
+        "s.amount * 2 > i.amount / 3 + i.quantity",
+        "CASE WHEN s.quantity * i.quantity <> s.quantity THEN s.amount > 100 / (i.quantity - 1) END",
+    ];
+    let queries = iproduct!(conditions, ["INNER", "FULL"]).map(|(condition, join_type)| {
+        format!(
+            "SELECT s.id, i.id FROM sales s {join_type} JOIN items i ON s.k = i.id AND {condition}"
+        )
+    });
+    compare_queries(Thresholds::new(1 << 30), 1 << 30, 40, queries).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn float_sums_that_spill_equal_the_reference() {
+    // Multiples of 0.25 have the same sum in any order.
+    let sql = "SELECT id % 29000, sum(quantity::float8 / 4 - 1), sum(-0.0::float8 * id), \
+        sum(CASE WHEN k = 7 THEN 'infinity'::float8 END), count(*) FROM sales GROUP BY 1";
+    compare_queries(TINY_THRESHOLDS, 1 << 20, 50, [sql]).await;
+}

@@ -220,6 +220,34 @@ async fn query_sees_the_start_time_and_the_writes_of_its_transaction() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn order_of_a_subquery_is_computed_only_where_it_is_used() {
+    let first_sales = "(SELECT DISTINCT ON (amount) amount, k FROM sales ORDER BY amount, id) s";
+    let groups = "(SELECT amount, max(k) AS k FROM sales GROUP BY 1 ORDER BY 1) s";
+    let cases = [
+        (
+            format!(
+                "SELECT i.tag, count(*) FROM {first_sales} JOIN items i ON i.id = s.k GROUP BY 1"
+            ),
+            false,
+        ),
+        (format!("SELECT i.tag, s.amount FROM {groups} JOIN items i ON i.id = s.k"), false),
+        (format!("SELECT * FROM {groups}"), true),
+        (
+            format!(
+                "SELECT count(*) FROM (SELECT * FROM {groups} LIMIT 5) t JOIN items i ON i.id = t.k"
+            ),
+            true,
+        ),
+    ];
+    let fixture = Fixture::start(3, THRESHOLDS, generate_tables(20)).await;
+    for (sql, expects_merge) in cases {
+        let plan = fixture.explain_query(&sql, AUTO).await;
+        assert_eq!(plan.contains("SortPreservingMergeExec"), expects_merge, "{sql}\n{plan}");
+    }
+    fixture.shutdown().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn key_that_becomes_frequent_after_the_load_is_a_heavy_hitter() {
     let tables = generate_tables(20);
     let items = tables[2].0.clone();
