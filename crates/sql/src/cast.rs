@@ -389,3 +389,25 @@ pub(crate) fn format_array(array: &ArrayRef, zone: TimeZone) -> SqlResult<String
     }
     Ok(texts.finish())
 }
+
+/// Casts `texts` to `target`, with NULL for each that is no value of that type.
+pub(crate) fn cast_valid_texts(
+    texts: &ArrayRef,
+    target: &DataType,
+    zone: TimeZone,
+) -> SqlResult<ArrayRef> {
+    /// The class of SQLSTATEs that a value causes.
+    const DATA_EXCEPTION: &[u8] = b"22";
+    match cast_array_in_zone(texts, target, zone) {
+        Err(error) if error.state.0.starts_with(DATA_EXCEPTION) && texts.len() > 1 => {
+            let values =
+                (0..texts.len()).map(|row| cast_valid_texts(&texts.slice(row, 1), target, zone));
+            let values = values.collect::<SqlResult<Vec<_>>>()?;
+            Ok(arrow::compute::concat(&Vec::from_iter(values.iter().map(AsRef::as_ref)))?)
+        }
+        Err(error) if error.state.0.starts_with(DATA_EXCEPTION) => {
+            Ok(arrow::array::new_null_array(target, texts.len()))
+        }
+        result => result,
+    }
+}

@@ -31,7 +31,9 @@ mod window_order;
 pub use array_validation::find_invalid_value;
 pub use binder::aggregate_call::is_aggregate_name;
 pub use binder::long_array::MAX_EXPANDED_ARRAY_LENGTH;
-pub use binder::naming::{derive_column_name, is_keyword_function, normalize_identifier};
+pub use binder::naming::{
+    derive_column_name, is_default_collation, is_keyword_function, normalize_identifier,
+};
 pub use binder::set_function::is_set_function_name;
 pub use cancellation::{check_cancellation, check_planning_limits, run_cancellable};
 pub use cast::{assign_array, assign_array_in_zone, cast_array, check_assignment, match_utc_cast};

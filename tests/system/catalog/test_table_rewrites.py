@@ -28,8 +28,10 @@ def fetch_sales(connection):
         "DELETE FROM sales WHERE id = 1",
         "TRUNCATE sales",
         "ALTER TABLE sales ADD note text",
+        "ALTER TABLE sales ALTER quantity SET DEFAULT 1",
+        "CREATE VIEW totals AS SELECT sum(quantity) FROM sales",
     ],
-    ids=["insert", "update", "delete", "truncate", "add_column"],
+    ids=["insert", "update", "delete", "truncate", "add_column", "set_default", "create_view"],
 )
 def test_commit_fails_if_the_copy_lacks_a_write(start_cluster, statement):
     cluster = start_cluster()

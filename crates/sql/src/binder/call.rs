@@ -106,6 +106,10 @@ impl Binder<'_> {
         window: Option<WindowFunctionParams>,
         scope: &Scope,
     ) -> Result<Typed> {
+        // Only the node of a session generates these values.
+        if call.name.to_string() == "rumordb.next_id" {
+            return refuse("a generated key other than as a whole value of an inserted row");
+        }
         let name = split_function_name(&call.name)?;
         let list = match &call.args {
             FunctionArguments::None => return self.call_function(&name, Vec::new()),

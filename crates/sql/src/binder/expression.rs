@@ -15,7 +15,7 @@ use rumordb_types::SqlState;
 use super::comparison::find_keyword_operand;
 use super::decorrelation::find_subquery;
 use super::display_scale::derive_case_scale;
-use super::naming::{is_keyword_function, normalize_identifier};
+use super::naming::{is_default_collation, is_keyword_function, normalize_identifier};
 use super::scope::Scope;
 use super::set_function::reject_set_calls;
 use super::typed::{BOOLEAN, SqlType, Typed};
@@ -134,6 +134,9 @@ impl Binder<'_> {
                 data_type,
                 format: None,
             } => self.bind_cast(expr, data_type, scope),
+            Cast { kind: CastKind::TryCast, expr, data_type, format: None } => {
+                self.bind_try_cast(expr, data_type, scope)
+            }
             Interval(interval) => self.bind_interval(interval, scope),
             Array(array) => self.build_array(self.bind_expressions(&array.elem, scope)?),
             CompoundFieldAccess { root, access_chain } => {
@@ -146,14 +149,10 @@ impl Binder<'_> {
             }
             Function(call) => self.bind_call(call, scope),
             Subquery(query) => self.bind_scalar_subquery(query, scope),
-            Collate { expr, collation } => {
-                match collation.0.last().and_then(|part| part.as_ident()) {
-                    Some(name) if ["C", "POSIX", "default"].contains(&name.value.as_str()) => {
-                        self.bind_expression(expr, scope)
-                    }
-                    _ => refuse(format_args!("collation {collation}")),
-                }
+            Collate { expr, collation } if is_default_collation(collation) => {
+                self.bind_expression(expr, scope)
             }
+            Collate { collation, .. } => refuse(format_args!("collation {collation}")),
             _ => match self.bind_test(expression, scope)? {
                 Some(predicate) => Ok(Typed::new(predicate, BOOLEAN)),
                 None => self.bind_keyword_call(expression, scope),

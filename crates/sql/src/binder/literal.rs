@@ -18,6 +18,7 @@ use super::scope::Scope;
 use super::temporal_call::MIDNIGHT;
 use super::typed::{SqlType, TEXT, Typed};
 use super::{Binder, refuse};
+use crate::functions::internal::InternalFunction;
 use crate::parameters::{build_undefined_error, find_parameter_index};
 use crate::sql_type::{ROUNDED_NUMERIC, split_time_precision};
 use crate::text::number::{parse_big_decimal, round_to_scale};
@@ -178,6 +179,30 @@ impl Binder<'_> {
             return self.cast_to_type(value.map_expression(|key| cast(key, data_type)), target);
         }
         self.cast_to_type(value, target)
+    }
+
+    /// Binds `TRY_CAST(operand AS data_type)`, which is NULL for a text that is no value of that type.
+    pub(super) fn bind_try_cast(
+        &self,
+        operand: &ast::Expr,
+        data_type: &ast::DataType,
+        scope: &Scope,
+    ) -> Result<Typed> {
+        let value = self.bind_expression(operand, scope)?;
+        let target = match crate::convert_sql_type(data_type).map_err(crate::wrap_error)? {
+            _ if !value.sql_type.is_character() => {
+                return super::refuse(format_args!("TRY_CAST of type {}", value.sql_type));
+            }
+            column_type if column_type.to_arrow().is_string() => {
+                return self.cast_value(value, column_type);
+            }
+            ColumnType::UnconstrainedNumeric => SqlType::RoundedNumeric,
+            column_type => SqlType::Scalar(column_type),
+        };
+        let text = self.convert_value(value, super::typed::TEXT)?.expression;
+        let arguments =
+            vec![text, super::temporal_call::build_zone_literal(self.time_zone).expression];
+        Ok(Typed::new(InternalFunction::TryCast.build_call(arguments, &target.to_arrow())?, target))
     }
 
     pub(super) fn cast_to_type(&self, value: Typed, target: SqlType) -> Result<Typed> {

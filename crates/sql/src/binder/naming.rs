@@ -1,7 +1,7 @@
 //! PostgreSQL's rules for identifiers and for the names of result columns.
 
 use datafusion::sql::sqlparser::ast::{
-    AccessExpr, DataType, Expr, Ident, SelectItem, SetExpr, TrimWhereField,
+    AccessExpr, DataType, Expr, Ident, ObjectName, SelectItem, SetExpr, TrimWhereField,
 };
 
 use crate::sql_type::split_time_precision;
@@ -113,4 +113,10 @@ pub fn is_keyword_function(name: &Ident) -> bool {
         "user",
     ];
     name.quote_style.is_none() && NAMES.iter().any(|known| name.value.eq_ignore_ascii_case(known))
+}
+
+/// Returns whether `collation` sorts by code point, as all text does.
+pub fn is_default_collation(collation: &ObjectName) -> bool {
+    let name = collation.0.last().and_then(|part| part.as_ident());
+    name.is_some_and(|name| ["C", "POSIX", "default"].contains(&name.value.as_str()))
 }

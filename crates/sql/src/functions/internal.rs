@@ -21,7 +21,7 @@ use super::{
     regex, row_encoding, series, string, temporal_cast,
 };
 use crate::TimeZone;
-use crate::cast::cast_array_in_zone;
+use crate::cast::{cast_array_in_zone, cast_valid_texts};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) enum InternalFunction {
@@ -99,10 +99,12 @@ pub(crate) enum InternalFunction {
     PackPair,
     /// `(bytes)`: the value of `PackPair`.
     UnpackValue,
+    /// `(text, time zone)`: the cast of the text, or NULL where that fails.
+    TryCast,
 }
 
 /// The functions with their names, in the order of their declaration.
-const FUNCTION_NAMES: [(InternalFunction, &str); 37] = [
+const FUNCTION_NAMES: [(InternalFunction, &str); 38] = [
     (InternalFunction::ArrayFunction, "array_function"),
     (InternalFunction::Cast, "cast_value"),
     (InternalFunction::OrderKey, "order_key"),
@@ -140,6 +142,7 @@ const FUNCTION_NAMES: [(InternalFunction, &str); 37] = [
     (InternalFunction::HashRow, "hash_row"),
     (InternalFunction::PackPair, "pack_pair"),
     (InternalFunction::UnpackValue, "unpack_value"),
+    (InternalFunction::TryCast, "try_cast_text"),
 ];
 
 pub(super) static INTERNAL_FUNCTIONS: LazyLock<[Arc<ScalarUDF>; FUNCTION_NAMES.len()]> =
@@ -181,6 +184,7 @@ impl InternalFunction {
         match self {
             Self::ArrayFunction => super::array::apply_function(arguments, result_type),
             Self::Cast => cast_array_in_zone(&arguments[0], result_type, read_zone(1)?),
+            Self::TryCast => cast_valid_texts(&arguments[0], result_type, read_zone(1)?),
             Self::Series => series::build_series(arguments, read_zone(3)?),
             Self::RegexFunction => regex::apply_function(arguments, result_type),
             Self::FormatNumeric => numeric::format_values(arguments),

@@ -108,6 +108,12 @@ pub fn parse_statement(sql: &str, is_template: bool) -> SqlResult<(Statement, us
         if let Some(statement) = schema::parse_schema_statement(parser)? {
             return Ok(statement);
         }
+        // `sqlparser` knows only one order of their options, which is not that of pg_dump.
+        for command in ["CREATE SEQUENCE", "ALTER SEQUENCE"] {
+            if consume_words(parser, command) {
+                return Ok(cursor::refuse_statement(parser, command));
+            }
+        }
         if consume_words(parser, "copy") {
             return copy::parse_copy(parser).map(Statement::Copy);
         }

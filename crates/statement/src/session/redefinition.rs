@@ -17,6 +17,7 @@ use rumordb_types::{ColumnId, SqlError, SqlResult, SqlState};
 
 use super::rewrite::{build_query, build_use_error};
 use super::token_catalog::DdlKind;
+use super::views::list_dependent_views;
 use super::{Arguments, Session};
 use crate::parser::syntax::{quote_name, quote_relation_name};
 use crate::plan::ddl::{CreateTableLikePlan, Redefinition, build_similar_table};
@@ -34,18 +35,19 @@ impl Session {
         let Some(definition) = change.build_definition(table)? else { return Ok(()) };
         self.check_catalog_is_complete(DdlKind::Relation)?;
         if let Redefinition::SetType(name, _) = change
-            && let Some(view) = self.list_dependent_views(&table.name).first()
+            && let Some(view) = list_dependent_views(&self.snapshot.catalog, &table.name).first()
         {
             return Err(SqlError::unsupported(format_args!(
                 "a change of the type of column \"{name}\" while view \"{}\" reads its table",
                 view.name
             )));
         }
+        let source_catalog = self.get_committed_catalog();
         self.prepare_rewrite(table, COMMAND).await?;
         if let Redefinition::AddPrimaryKey(names) = change {
             self.check_key_is_unique(table, names).await?;
         }
-        let rows = self.start_rewrite(table, COMMAND).await?;
+        let rows = self.start_rewrite(table, COMMAND, Some(source_catalog)).await?;
         // The query may have waited for its cut, or been planned on the catalog at that cut.
         self.snapshot.restricted_catalog = None;
         self.update_token_catalog().await?;
@@ -55,7 +57,7 @@ impl Session {
         if newest.schema != table.schema || newest.definition != table.definition {
             return Err(build_use_error(table, COMMAND));
         }
-        let views = self.list_dependent_views(&table.name);
+        let views = list_dependent_views(&self.snapshot.catalog, &table.name);
         self.record_ddl_target(&newest, TableUse::Removal);
         let new_table = self.replace_relation(&newest, definition)?;
         for index in &newest.indexes {

@@ -9,11 +9,12 @@ use std::time::Duration;
 
 use datafusion::sql::sqlparser::ast;
 use futures::future::try_join_all;
-use rumordb_catalog::CatalogTable;
+use rumordb_catalog::{Catalog, CatalogTable};
 use rumordb_maintenance::wait_for_acknowledged_commits;
 use rumordb_storage::{WriteFilter, WriteSummary};
 use rumordb_types::{HybridTimestamp, SqlError, SqlResult, SqlState, VersionVector};
 
+use super::views::list_dependent_views;
 use super::{Arguments, Rows, Session};
 use crate::parser::parse_query;
 use crate::parser::syntax::{TableName, quote_relation_name};
@@ -33,6 +34,30 @@ pub(super) struct RewrittenTable {
     table: Arc<CatalogTable>,
     /// The commits that the copy includes.
     read_cut: VersionVector,
+    /// The committed catalog, if the transaction has also copied the table's definition and views from it.
+    source_catalog: Option<Arc<Catalog>>,
+}
+
+impl RewrittenTable {
+    /// Returns whether `catalog` has the table as the transaction has copied it.
+    fn matches_catalog(&self, catalog: &Catalog) -> bool {
+        let describe_table = |catalog: &Catalog| {
+            let table = catalog.find_table(&self.table.name)?;
+            let views = list_dependent_views(catalog, &table.name);
+            let relations = views.iter().chain([table]).map(|relation| {
+                let CatalogTable {
+                    schema, definition, owner, comments, indexes, retention, ..
+                } = CatalogTable::clone(relation);
+                (schema, definition, owner, comments, indexes, retention)
+            });
+            Some(Vec::from_iter(relations))
+        };
+        catalog.list_tables().any(|newest| newest.schema == self.table.schema)
+            && self
+                .source_catalog
+                .as_ref()
+                .is_none_or(|source| describe_table(source) == describe_table(catalog))
+    }
 }
 
 impl Session {
@@ -45,7 +70,7 @@ impl Session {
         self.refresh_catalog().await?;
         self.snapshot.catalog = self.get_catalog();
         let table = self.find_target_table(name)?;
-        let rows = self.start_rewrite(&table, COMMAND).await?;
+        let rows = self.start_rewrite(&table, COMMAND, None).await?;
         self.execute_ddl(&DdlPlan::Truncate(vec![name.clone()]), &Arguments::default()).await?;
         let new_table = self.find_target_table(name)?;
         if table.schema.columns != new_table.schema.columns {
@@ -74,6 +99,7 @@ impl Session {
         &mut self,
         table: &CatalogTable,
         command: &'static str,
+        source_catalog: Option<Arc<Catalog>>,
     ) -> SqlResult<Rows> {
         let shared_version = self.find_shared_version(table);
         let query =
@@ -89,8 +115,13 @@ impl Session {
         }
         let mutation_index = self.transaction.writes.get_mutation_count();
         let read_cut = self.transaction.cut.as_ref().unwrap_or(&self.token).vector.clone();
-        let rewritten =
-            shared_version.map(|table| RewrittenTable { mutation_index, command, table, read_cut });
+        let rewritten = shared_version.map(|table| RewrittenTable {
+            mutation_index,
+            command,
+            table,
+            read_cut,
+            source_catalog,
+        });
         self.scope.rewritten_tables.extend(rewritten);
         Ok(rows)
     }
@@ -116,8 +147,7 @@ impl Session {
         for rewritten @ RewrittenTable { command, table, .. } in tables {
             let has_later_writes = self.has_later_writes(rewritten).await?;
             let catalog = self.node.replication.get_storage().get_catalog();
-            if has_later_writes || catalog.list_tables().all(|newest| newest.schema != table.schema)
-            {
+            if has_later_writes || !rewritten.matches_catalog(&catalog) {
                 return Err(build_use_error(table, command));
             }
         }

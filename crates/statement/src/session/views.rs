@@ -5,8 +5,8 @@ use std::sync::Arc;
 use datafusion::sql::sqlparser::ast;
 use itertools::Itertools;
 use rumordb_catalog::{
-    Alteration, CatalogTable, CatalogView, ColumnSpecification, NewRelation, TableDefinition,
-    ViewQuery,
+    Alteration, Catalog, CatalogTable, CatalogView, ColumnSpecification, NewRelation,
+    TableDefinition, ViewQuery,
 };
 use rumordb_sql::ResultColumn;
 use rumordb_types::{ColumnId, ColumnType, Distribution, SqlError, SqlResult, SqlState};
@@ -99,7 +99,7 @@ impl Session {
     ) -> SqlResult<()> {
         let mut index = 0;
         while let Some(name) = relations.get(index).map(|relation| relation.name.clone()) {
-            for view in self.list_dependent_views(&name) {
+            for view in list_dependent_views(&self.snapshot.catalog, &name) {
                 if relations.iter().all(|known| known.name != view.name) {
                     self.cascade_to_view(&format!("\"{name}\""), &view, is_cascading)?;
                     relations.push(view);
@@ -118,7 +118,7 @@ impl Session {
         table_name: &str,
     ) -> SqlResult<Vec<Arc<CatalogTable>>> {
         let (context, mut views) =
-            (self.build_query_context(), self.list_dependent_views(table_name));
+            (self.build_query_context(), list_dependent_views(&self.snapshot.catalog, table_name));
         let reads_dropped_column = move |view: &Arc<CatalogTable>| {
             let query = parser::parse_query(&format!(
                 "SELECT 1 FROM {}",
@@ -154,16 +154,6 @@ impl Session {
         Ok(())
     }
 
-    pub(super) fn list_dependent_views(&self, full_name: &str) -> Vec<Arc<CatalogTable>> {
-        let is_dependent =
-            |view: &CatalogView| view.list_source_names().any(|name| name == full_name);
-        let relations = self.snapshot.catalog.list_tables();
-        relations
-            .filter(|relation| relation.view.as_ref().is_some_and(is_dependent))
-            .cloned()
-            .collect()
-    }
-
     /// Gives `target` those comments of `source` whose column, or `None` for the relation, `is_copied`.
     pub(super) fn copy_comments(
         &mut self,
@@ -178,6 +168,13 @@ impl Session {
             },
         )
     }
+}
+
+/// Returns the views of `catalog` that name the relation `full_name`.
+pub(super) fn list_dependent_views(catalog: &Catalog, full_name: &str) -> Vec<Arc<CatalogTable>> {
+    let is_dependent = |view: &CatalogView| view.list_source_names().any(|name| name == full_name);
+    let relations = catalog.list_tables();
+    relations.filter(|relation| relation.view.as_ref().is_some_and(is_dependent)).cloned().collect()
 }
 
 fn list_column_names(table: &CatalogTable) -> Vec<String> {

@@ -9,7 +9,7 @@ use std::iter::once;
 use datafusion::sql::sqlparser::ast::{self, ColumnOption, Expr, TableConstraint};
 use itertools::Itertools;
 use rumordb_catalog::{ColumnSpecification, TableDefinition};
-use rumordb_sql::{ResultColumn, convert_sql_type};
+use rumordb_sql::{ResultColumn, convert_sql_type, is_default_collation};
 use rumordb_types::{ColumnType, Distribution, SqlError, SqlResult, SqlState, Value};
 
 use crate::id_generator::NEXT_ID_CALL;
@@ -160,6 +160,7 @@ impl TableBuilder {
         for option in &definition.options {
             match &option.option {
                 ColumnOption::Null | ColumnOption::ForeignKey(_) => {}
+                ColumnOption::Collation(name) if is_default_collation(name) => {}
                 ColumnOption::NotNull => column.is_nullable = false,
                 ColumnOption::Default(expression) => {
                     column.default = Some(format_default(expression)?)
