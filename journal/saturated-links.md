@@ -57,6 +57,9 @@ Simulated with 6 nodes and 3,000 rows/s, once each. The bandwidth is a multiple 
 
 The earlier figures are from before the simulator's fault was fixed, which may have made them worse.
 
+A cut of 24 hours at 10 rows/s cleared in 159 s over a link of 331 kB/s, against an expected 297 s. `region-cut --minutes 1440`, which also restarts two
+nodes each minute, had not ended after 40 minutes of CPU time, and was not investigated.
+
 With the remote mirror, a backlog can clear sooner than expected, because a saturated link suspends the remote copies.
 
 ## What remains
