@@ -1161,6 +1161,25 @@ class Checker:
             if node in pair and fault["name"] != "packet_loss"
         }
 
+    def list_valid_notices(self, event):
+        """Return the notices of `event`. If it has not read, add those that earlier commits of its connection
+        got since the start of a current fault, because a connection gets that notice once for each outage."""
+        notices = list_notices(event)
+        if any("the result may lack" in notice for notice in notices) or "rows" in event:
+            return notices
+        start_time = min(
+            (fault["start"] for fault in self.get_faults(event, NOTICE_SECONDS)),
+            default=event["start"],
+        )
+        return notices + [
+            notice
+            for other in self.events
+            if (other["client"], other["connected"]) == (event["client"], event["connected"])
+            and start_time <= other["end"] <= event["start"]
+            for notice in list_notices(other)
+            if notice.startswith("the write may become visible")
+        ]
+
     def needs_token(self, write, event):
         """Return whether only a token makes `event`, of the same client, follow `write`.
 
@@ -1169,7 +1188,7 @@ class Checker:
         if (
             event["kind"] not in ROAMING_KINDS
             or self.is_order_promised(write, event)
-            or not re.search(rf"\bn{write['node']}\b", " ".join(list_notices(event)))
+            or not re.search(rf"\bn{write['node']}\b", " ".join(self.list_valid_notices(event)))
         ):
             return False
         reachable = self.list_reachable_nodes(write["node"], write, 2)

@@ -12,7 +12,7 @@ use rumordb_fusion::{
     FusionCodec, SharingPolicy, start_dimension_cache, start_lookup_service,
     start_partial_aggregates, start_scan_sharing,
 };
-use rumordb_replication::{ReadDeadline, ReadPlan, Replication};
+use rumordb_replication::{CutCompleteness, ReadDeadline, ReadPlan, Replication};
 use rumordb_sql::{convert_error, run_cancellable};
 use rumordb_types::{Cut, SqlError, SqlResult, TableId};
 use tokio_util::sync::CancellationToken;
@@ -59,6 +59,8 @@ pub struct QueryOutput {
     pub cut: Option<Cut>,
     /// The text of each `NOTICE` for the client.
     pub notices: Vec<String>,
+    /// How far `cut` has the writes of all nodes, unless the request has fixed it.
+    pub completeness: CutCompleteness,
     /// The work of each node, complete once `stream` has ended.
     pub usage: QueryUsage,
 }
@@ -109,7 +111,7 @@ impl QueryEngine {
         };
         let stages = self.plan_stages(query, request, read_plan.clone()).await?;
         let (cut, notices) = (has_cut.then(|| read_plan.cut.clone()), read_plan.notices.clone());
-        let layout = read_plan.layout.clone();
+        let (layout, completeness) = (read_plan.layout.clone(), read_plan.completeness);
         let mut metrics: Vec<_> =
             stages.subqueries.iter().map(|subquery| subquery.1.clone()).collect();
         let stream = if matches!(plan, LogicalPlan::Explain(_)) {
@@ -124,7 +126,13 @@ impl QueryEngine {
                 wrap_stream(rows.get_schema(), rows)
             }
         };
-        Ok(QueryOutput { stream, cut, notices, usage: QueryUsage::new(&layout, metrics) })
+        Ok(QueryOutput {
+            stream,
+            cut,
+            notices,
+            completeness,
+            usage: QueryUsage::new(&layout, metrics),
+        })
     }
 
     /// Returns the executor, which also reads rows by primary key.

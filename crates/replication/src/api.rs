@@ -110,10 +110,32 @@ pub struct ReadPlan {
     pub replicas: Vec<Vec<NodeId>>,
     /// The `NOTICE` messages that name the regions whose recent writes the cut lacks.
     pub notices: Vec<String>,
+    /// How far the cut has the writes of all nodes.
+    pub completeness: CutCompleteness,
     /// The nodes that have missed a deadline, or would have to fetch a backlog to read the cut.
     pub avoided_nodes: BTreeSet<NodeId>,
     /// When the statement stops waiting for unavailable data.
     pub deadline: ReadDeadline,
+}
+
+/// The time up to which a cut has every acknowledged write. Both times are those of the wall clock of the
+/// node that has chosen the cut, in microseconds since 1970.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct CutCompleteness {
+    /// The cut has the writes before this time. It is `None` if the node knows no such time.
+    pub complete_until: Option<u64>,
+    /// When the cut was chosen.
+    pub choice_time: u64,
+}
+
+impl CutCompleteness {
+    /// A node notices a missing write within this time, so no cut is known to be more recent.
+    pub const MIN_STALENESS: Duration = Duration::from_secs(15);
+
+    /// Returns the age of the oldest write that the cut may have lacked when it was chosen.
+    pub fn compute_staleness(self) -> Option<Duration> {
+        Some(Duration::from_micros(self.choice_time.saturating_sub(self.complete_until?)))
+    }
 }
 
 /// One limit for all waits of a statement, so that missing data is reported within 10 seconds

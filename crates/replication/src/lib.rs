@@ -26,8 +26,8 @@ pub mod worker;
 
 pub use api::{
     CATCH_UP_CALL_TIMEOUT, ClientToken, CommitReceipt, CommitRequest, ConfirmationRequest,
-    DeferredCommits, FrontierConfirmation, MirrorPlacement, NodeState, ReadCut, ReadDeadline,
-    ReadPlan, ReplicationOptions, WriteOrder,
+    CutCompleteness, DeferredCommits, FrontierConfirmation, MirrorPlacement, NodeState, ReadCut,
+    ReadDeadline, ReadPlan, ReplicationOptions, WriteOrder,
 };
 pub use batch::{MAX_COMMIT_SIZE, PreparedCommit};
 pub use driver::{Replication, ThreadPriority};

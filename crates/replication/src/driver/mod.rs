@@ -221,7 +221,10 @@ impl Replication {
         if view.is_ready() {
             view.check_token(&mut token.clone())?;
             let mut plan = view.choose_cut(token, self.clock.get_unix_microseconds());
-            plan.notices.extend(self.build_duplicate_notices(view.get_layout()));
+            for notice in self.build_duplicate_notices(view.get_layout()) {
+                plan.notices.push(notice);
+                plan.completeness.complete_until = None;
+            }
             return Ok(plan);
         }
         let (layout, id) = (self.network.get_layout(), self.network.get_node_id());

@@ -21,13 +21,14 @@ use super::peers::NodeStates;
 use super::rejoin_tracker::PAUSE_THRESHOLD;
 use super::retained::{Snapshot, is_held_without};
 use super::{Bases, Topology, UnverifiedDisk};
-use crate::{LayoutState, NodeState, ReadPlan};
+use crate::{CutCompleteness, LayoutState, NodeState, ReadPlan};
 
 /// A cut may omit known commits for this long without a notice: that is ordinary staleness.
 const NOTICE_DELAY_MICROSECONDS: u64 = 2_000_000;
 
 /// A notice names a node at most this long after the first of its writes that the cut lacks.
-pub(super) const DETECTION_DELAY_MICROSECONDS: u64 = 15_000_000;
+pub(super) const DETECTION_DELAY_MICROSECONDS: u64 =
+    CutCompleteness::MIN_STALENESS.as_micros() as u64;
 
 /// Queries avoid a whole region while more than one in this many of its nodes have a backlog. A scan
 /// looks up its join keys in its own region, and would have to send those of the lagging replicas
@@ -271,7 +272,35 @@ impl View {
             }));
         }
         notices.extend(self.build_disk_notice());
-        ReadPlan { notices, ..plan }
+        let complete_until = self.find_complete_time(unix_microseconds);
+        let completeness = CutCompleteness { complete_until, choice_time: unix_microseconds };
+        ReadPlan { notices, completeness, ..plan }
+    }
+
+    /// Returns a time of this node's wall clock before which the readable frontier has all writes. It
+    /// subtracts durations of the cluster clock, so the wall clocks of other nodes do not matter.
+    fn find_complete_time(&self, unix_microseconds: u64) -> Option<u64> {
+        let time = self.freeze_time.unwrap_or(u64::MAX).min(self.build_time).min(unix_microseconds);
+        let mut complete_time = time.saturating_sub(DETECTION_DELAY_MICROSECONDS);
+        let nodes = self.collect_incomplete_nodes(unix_microseconds);
+        let members = self.topology.state.members.keys().copied();
+        let outage_starts =
+            members.filter(|&node| nodes.contains(node)).map(|node| self.find_outage_start(node));
+        let disk_start = (self.unverified_disk.iter())
+            .map(|disk| disk.last_commit_time.0.saturating_sub(DETECTION_DELAY_MICROSECONDS));
+        if let Some(start) = outage_starts.chain(disk_start).min() {
+            // Without a record of the cluster clock, this node cannot measure an age.
+            self.clock.convert_to_wall_time(self.node, start).filter(|_| start > 0)?;
+            complete_time = complete_time
+                .min(self.build_time.checked_sub(self.clock.time.saturating_sub(start))?);
+        }
+        Some(complete_time)
+    }
+
+    /// Returns a value that stays the same during one outage of `node`, or `None` unless that is down.
+    pub fn find_outage_id(&self, node: NodeId) -> Option<u64> {
+        let time = self.completeness_times.get(&node).map_or(0, |time| time.timestamp);
+        self.states.down.contains(node).then_some(time)
     }
 
     /// Returns the age of the frontier of [`Self::choose_earlier_cut`], if there is one.

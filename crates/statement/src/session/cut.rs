@@ -12,7 +12,9 @@ use chrono::Utc;
 use itertools::Itertools;
 use rumordb_catalog::{CATALOG_TABLE_ID, CatalogTable};
 use rumordb_replication::protocol::{Access, WriterLease};
-use rumordb_replication::{CommitReceipt, CommitRequest, NodeState, ReadPlan, WriteOrder};
+use rumordb_replication::{
+    CommitReceipt, CommitRequest, CutCompleteness, NodeState, ReadPlan, WriteOrder,
+};
 use rumordb_types::{
     ClientId, Cut, NodeId, OriginId, SqlError, SqlResult, SqlState, VersionVector,
 };
@@ -121,7 +123,13 @@ impl Session {
     }
 
     /// Records that the transaction has read `cut`.
-    pub(super) fn record_read(&mut self, cut: Cut, mut notices: Vec<String>) {
+    pub(super) fn record_read(
+        &mut self,
+        cut: Cut,
+        mut notices: Vec<String>,
+        completeness: CutCompleteness,
+    ) {
+        self.record_completeness(completeness);
         match self.transaction.cut {
             Some(_) => notices.extend_from_slice(&self.client_writes.cut_notices),
             None => {
@@ -214,7 +222,7 @@ impl Session {
     }
 
     fn report_unordered_writes(&mut self, nodes: &[NodeId]) {
-        if !nodes.is_empty() {
+        if self.record_unordered_nodes(nodes) {
             self.add_notice(format!(
                 "the write may become visible before this client's writes at nodes that did not \
                  answer: {}",

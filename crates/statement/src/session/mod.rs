@@ -45,6 +45,7 @@ mod search_path;
 mod settings;
 mod skipped_writes;
 mod snapshot;
+mod staleness;
 mod statement_memory;
 mod temporary;
 mod token_catalog;
@@ -125,6 +126,7 @@ pub struct Session {
     /// The arrival of the latest message from the client.
     message_time: DateTime<Utc>,
     notices: Vec<Notice>,
+    staleness: staleness::StalenessState,
     last_cut: Option<VersionVector>,
     last_usage: Option<QueryUsage>,
     /// The layout of the session's last backup. The reference keeps its replicas.
@@ -166,6 +168,7 @@ impl Session {
             read_set: ReadSet::new(Arc::new(SessionClock(Instant::now()))),
             message_time: DateTime::UNIX_EPOCH,
             notices: Vec::new(),
+            staleness: Default::default(),
             last_cut: None,
             last_usage: None,
             backup_layout: None,

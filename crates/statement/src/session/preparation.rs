@@ -297,6 +297,7 @@ impl Session {
             table_sizes: None,
             transaction_timestamp: self.get_transaction_time().timestamp_micros(),
             statement_timestamp: self.message_time.timestamp_micros(),
+            completeness: self.get_cut_completeness(),
             is_describing: false,
         }
     }

@@ -97,6 +97,10 @@ impl Session {
                         self.bind_query(query.clone(), arguments.clone(), inputs.clone()).await?;
                 }
             }
+            if bound.uses_completeness && self.transaction.cut.is_none() {
+                self.fix_query_cut(&bound).await?;
+                bound = self.bind_query(query.clone(), arguments.clone(), inputs.clone()).await?;
+            }
             if bound.describes_catalog {
                 self.select_described_catalog().await?;
                 self.check_catalog_tables(&bound.catalog_table_names)?;
@@ -125,6 +129,9 @@ impl Session {
             let accesses = self.classify_accesses(&bound);
             let output =
                 registration.run_step(self.node.engine.execute_plan(bound.plan, request)).await?;
+            if output.cut.is_some() || bound.conflict_table.is_some() {
+                self.check_staleness(output.completeness, &output.notices)?;
+            }
             self.check_query_names(&names, output.cut.as_ref()).await?;
             let mut batches = Box::pin(output.stream.map_err(convert_error).peekable());
             if output.cut.is_some() || bound.conflict_table.is_some() {
@@ -139,7 +146,7 @@ impl Session {
                 }
             }
             if let Some(cut) = output.cut {
-                self.record_read(cut, output.notices);
+                self.record_read(cut, output.notices, output.completeness);
                 for (table, access) in bound.stored_tables.iter().zip(&accesses) {
                     self.read_set.record_query(&self.transaction, table, access.clone());
                 }
@@ -309,6 +316,9 @@ impl Session {
         }
         self.check_client_writes_are_known()?;
         let read_plan = self.choose_read_plan(kind).await?;
+        if kind != ReadKind::BeforeWrite {
+            self.check_staleness(read_plan.completeness, &read_plan.notices)?;
+        }
         let executor = self.node.engine.get_executor();
         let (node, reservation) = (self.node.clone(), RowReservation::default());
         let visit_row = |key: &Row, row: &mut Row| {
@@ -330,7 +340,7 @@ impl Session {
                 (Err(error), _) | (_, Err(error)) => return Err(error),
             }
         };
-        self.record_read(read_plan.cut, read_plan.notices);
+        self.record_read(read_plan.cut, read_plan.notices, read_plan.completeness);
         Ok(rows)
     }
 
@@ -388,12 +398,16 @@ impl Session {
         if query.conflict_table.is_some() || !relations.is_empty() {
             self.refresh_token(ReadKind::Scan, &relations).await?;
             if let Some(plan) = self.choose_earlier_cut() {
-                self.record_read(plan.cut, plan.notices);
+                self.record_read(plan.cut, plan.notices, plan.completeness);
             }
         }
         if let Some(table) = &query.conflict_table {
             let read_plan = self.choose_read_plan(ReadKind::Scan).await?;
-            self.record_read(read_plan.cut.clone(), read_plan.notices.clone());
+            self.record_read(
+                read_plan.cut.clone(),
+                read_plan.notices.clone(),
+                read_plan.completeness,
+            );
             table.set_source(system::ConflictSource {
                 replication: self.node.replication.clone(),
                 read_plan,

@@ -15,6 +15,9 @@ use crate::parser::parse_search_path;
 
 const MAX_SEARCH_PATH_BYTES: usize = 10_000;
 const SERVER_VERSION: &str = concat!("15.0 (rumordb ", env!("CARGO_PKG_VERSION"), ")");
+const MAX_STALENESS: &str = "rumordb.max_staleness";
+/// No cut is known to be more recent than 15 s, so a lower limit would fail queries without any fault.
+const MIN_STALENESS_LIMIT: Duration = Duration::from_secs(20);
 const SESSION_AUTHORIZATION: &str = "session_authorization";
 
 /// The values that a parameter accepts.
@@ -24,6 +27,8 @@ enum Domain {
     Text,
     Boolean,
     Duration,
+    /// 0, or a duration of at least [`MIN_STALENESS_LIMIT`].
+    Staleness,
     JoinStrategy,
     SearchPath,
     TimeZone,
@@ -68,6 +73,7 @@ const DEFINITIONS: &[Definition] = &[
     ("rumordb.combiner", "on", Domain::Boolean, false),
     ("rumordb.join_strategy", "auto", Domain::JoinStrategy, false),
     ("rumordb.partial_aggregates", "on", Domain::OneOf(&["on", "off", "always"]), false),
+    (MAX_STALENESS, "0", Domain::Staleness, false),
     ("rumordb.shuffle_scope", "auto", Domain::OneOf(&ShuffleScope::NAMES), false),
     ("rumordb.skew_handling", "on", Domain::Boolean, false),
     ("search_path", "\"$user\", public", Domain::SearchPath, false),
@@ -165,6 +171,11 @@ impl Settings {
     /// Returns `idle_in_transaction_session_timeout`, unless it is 0.
     pub fn get_idle_transaction_timeout(&self) -> Option<Duration> {
         self.get_timeout("idle_in_transaction_session_timeout")
+    }
+
+    /// Returns `rumordb.max_staleness`, unless it is 0.
+    pub(crate) fn get_max_staleness(&self) -> Option<Duration> {
+        self.get_timeout(MAX_STALENESS)
     }
 
     fn get_timeout(&self, name: &str) -> Option<Duration> {
@@ -271,7 +282,17 @@ fn normalize_value(&(name, default, domain, _): &Definition, value: &str) -> Sql
         Domain::Boolean => parse_text(ColumnType::Boolean, value)
             .ok()
             .map(|parsed| if parsed == Value::Boolean(true) { "on" } else { "off" }.to_owned()),
-        Domain::Duration => parse_duration(&lowercase).map(format_duration),
+        Domain::Staleness
+            if parse_duration(&lowercase).is_some_and(|milliseconds| {
+                (1..MIN_STALENESS_LIMIT.as_millis() as u64).contains(&milliseconds)
+            }) =>
+        {
+            let message = format!(
+                "parameter \"{name}\" must be 0 or at least {MIN_STALENESS_LIMIT:?}, not \"{value}\""
+            );
+            return Err(SqlError::new(SqlState::INVALID_PARAMETER_VALUE, message));
+        }
+        Domain::Duration | Domain::Staleness => parse_duration(&lowercase).map(format_duration),
         Domain::SearchPath => {
             check_complexity(value.len(), MAX_SEARCH_PATH_BYTES, "bytes of search_path")?;
             parse_search_path(value).map(|_| value.to_owned())

@@ -186,7 +186,7 @@ impl Session {
                 && (self.get_settings().is_read_only()
                     || self.get_transaction_catalog().is_within_cut(&read_plan.cut.vector))
             {
-                self.record_read(read_plan.cut, read_plan.notices);
+                self.record_read(read_plan.cut, read_plan.notices, read_plan.completeness);
             }
         }
         self.refresh_catalog().await?;

@@ -39,6 +39,7 @@ impl History {
             .filter(|&id| !cluster.seals.is_void(id));
         let time = cluster.nodes[usize::from(node.0)].get_time(cluster.now).unix_microseconds;
         let mut notices = None;
+        self.check_completeness(cluster, node, missing_commits.clone());
         for commit in missing_commits {
             let writer = commit.origin.get_node();
             let notices =
@@ -54,12 +55,38 @@ impl History {
         notices.is_some()
     }
 
-    /// Returns when `commit` was acknowledged, and which nodes have it in their logs and cuts.
-    fn describe_commit(&self, cluster: &Cluster, commit: CommitId) -> String {
+    /// Checks that `missing_commits` were acknowledged after the time up to which the cut of `node` is complete.
+    fn check_completeness(
+        &self,
+        cluster: &Cluster,
+        node: NodeId,
+        missing_commits: impl Iterator<Item = CommitId>,
+    ) {
+        let mut staleness = None;
+        for commit in missing_commits {
+            let time = cluster.nodes[usize::from(node.0)].get_time(cluster.now).unix_microseconds;
+            let staleness = *staleness.get_or_insert_with(|| {
+                let plan = cluster.get_view(node).unwrap().choose_cut(&Cut::default(), time);
+                plan.completeness.compute_staleness().unwrap_or(Duration::MAX)
+            });
+            let age = cluster.now - self.find_acknowledgement_time(commit).unwrap();
+            assert!(
+                age <= staleness,
+                "at {:?} the cut of node {node} lacks commit {commit} of age {age:?}, and reports a staleness of {staleness:?}",
+                cluster.now
+            );
+        }
+    }
+
+    fn find_acknowledgement_time(&self, commit: CommitId) -> Option<Duration> {
         let has_commit =
             |write: &&Write| write.get_receipt().is_some_and(|receipt| receipt.id == commit);
-        let time =
-            self.writes.iter().find(has_commit).map(|write| write.start_time + write.latency);
+        self.writes.iter().find(has_commit).map(|write| write.start_time + write.latency)
+    }
+
+    /// Returns when `commit` was acknowledged, and which nodes have it in their logs and cuts.
+    fn describe_commit(&self, cluster: &Cluster, commit: CommitId) -> String {
+        let time = self.find_acknowledgement_time(commit);
         let describe_node = |node| {
             let is_in_log = cluster.recover_durable_state(node).is_in_log(commit);
             let is_readable = (cluster.get_view(node))

@@ -27,6 +27,7 @@ use datafusion::sql::sqlparser::ast;
 use itertools::Itertools;
 use rumordb_catalog::{Catalog, CatalogTable};
 use rumordb_query::StoredTable;
+use rumordb_replication::CutCompleteness;
 use rumordb_sql::{Parameter, ResultColumn, TableResolver, TimeZone, convert_error};
 use rumordb_types::{ColumnType, SqlError, SqlResult, TableSchema, Value};
 
@@ -74,6 +75,8 @@ pub struct QueryContext {
     pub(crate) transaction_timestamp: i64,
     /// The arrival of the latest message from the client, in the same unit.
     pub(crate) statement_timestamp: i64,
+    /// The completeness of the transaction's cut, once it has one.
+    pub completeness: Option<CutCompleteness>,
     /// Whether the statement is being described, and will not run.
     pub(crate) is_describing: bool,
 }
@@ -95,6 +98,8 @@ pub struct BoundQuery {
     pub catalog_table_names: Vec<String>,
     /// Whether the plan depends on [`QueryContext::table_sizes`].
     pub uses_table_sizes: bool,
+    /// Whether the plan depends on [`QueryContext::completeness`].
+    pub uses_completeness: bool,
     /// The index of the column in which the plan returns process ids, and the signal for them.
     pub signal_call: Option<(usize, Signal)>,
     /// The calls of `set_config`, which the session must apply.
@@ -152,6 +157,7 @@ impl QueryContext {
             describes_catalog: resolver.catalog_rows.get().is_some(),
             catalog_table_names: resolver.catalog_table_names.into_inner(),
             uses_table_sizes: resolver.uses_table_sizes.get(),
+            uses_completeness: resolver.uses_completeness.get(),
             signal_call,
             setting_changes,
             setting_query,
@@ -249,6 +255,7 @@ struct Resolver<'a> {
     catalog_rows: OnceCell<SqlResult<Box<dyn BuiltinRows>>>,
     catalog_table_names: RefCell<Vec<String>>,
     uses_table_sizes: Cell<bool>,
+    uses_completeness: Cell<bool>,
 }
 
 impl<'a> Resolver<'a> {
@@ -262,6 +269,7 @@ impl<'a> Resolver<'a> {
             catalog_rows: OnceCell::new(),
             catalog_table_names: RefCell::default(),
             uses_table_sizes: Cell::new(false),
+            uses_completeness: Cell::new(false),
         }
     }
 
@@ -354,7 +362,7 @@ impl TableResolver for Resolver<'_> {
         let QueryContext { settings, transaction_timestamp, statement_timestamp, .. } =
             self.context;
         let column_type = match name {
-            "now" | "statement_timestamp" => ColumnType::TimestampTz,
+            "now" | "statement_timestamp" | "rumordb.complete_until" => ColumnType::TimestampTz,
             "pg_backend_pid" => ColumnType::Integer,
             _ => ColumnType::Text,
         };
@@ -362,6 +370,12 @@ impl TableResolver for Resolver<'_> {
             ("now", []) => Ok(format_value(column_type, &Value::Integer(*transaction_timestamp))),
             ("statement_timestamp", []) => {
                 Ok(format_value(column_type, &Value::Integer(*statement_timestamp)))
+            }
+            ("rumordb.complete_until", []) => {
+                self.uses_completeness.set(true);
+                let time = self.context.completeness.and_then(|known| known.complete_until);
+                let format_time = |time| format_value(column_type, &Value::Integer(time as i64));
+                Ok(time.map_or_else(|| "-infinity".to_owned(), format_time))
             }
             ("current_setting", [setting]) => settings.get_value(setting),
             ("current_user" | "current_role" | "session_user" | "user", []) => {
