@@ -34,6 +34,12 @@ The CPU time is that of `system.query_history`, with the coordinator's part. Eac
 | under writes, while prices change for the first time | 34 to 45 |
 | under writes, once the slopes of those prices are known | 5.3 to 7.1 |
 
+Three nodes with 3e7 sales ran the main query alternately without and with partial aggregates, idle: 129, 116 and 112 CPU ms against 6.0, 6.1 and 5.7. After `SIGKILL` of one node, the next
+query scanned no row, and took 6.2 CPU ms.
+
+Latency was not established. Those three nodes answered 50 queries a second beside 6,000 rows/s and 100 price changes/s with a median of 60 ms at a load average of 100, before steps 3 and 4. With those steps, at a load
+average of 225, the median was 17 s, although a query took only 8 to 30 CPU ms. Query threads have a low priority and probably starved, but that run does not rule out waits for a view's lock.
+
 ## What each step gained, and what failed
 
 1. **Corrections by rows.** Idle, they gave the whole gain at once. Under the driver they gave nothing: it subtracts another fee from each sale in each query, so each query
@@ -49,8 +55,8 @@ The CPU time is that of `system.query_history`, with the coordinator's part. Eac
 
 ## The roofline, and what is left
 
-A query must merge about 1,000 groups and scan up to 30,000 new rows, which needs about 0.3 ms. Five price changes touch 41 segments with 24 groups each, which needs under 0.1 ms.
-The measured 5.6 ms are mostly fixed costs, which the idle figure shows too: planning, decoding and compiling the scan, the call for the changes, and about 4 µs for each slope's small vectors.
+A query must merge about 1,000 groups and scan up to 30,000 new rows, which needs an estimated 0.3 ms. Five price changes touch 41 segments with 24 groups each, which needs under 0.1 ms.
+The measured 5.6 ms are mostly fixed costs, which the idle figure shows too: planning, decoding and compiling the scan, the call for the changes, and the small vectors of each slope.
 
 - The first change of each price still reads its rows. Slopes could be computed for the frequent keys during the build, at the cost of memory for prices that never change.
 - Integer products can overflow, so a sum such as `quantity * cents` has no slopes and no free literals. Bounds on the stored values could prove it safe.

@@ -17,6 +17,7 @@ mod work_table;
 
 pub use distribute::Thresholds;
 pub use engine::{QueryEngine, QueryOutput, QueryRequest};
+pub use rumordb_fusion::count_partial_aggregates;
 pub use settings::{JoinStrategy, PartialAggregates, QuerySettings, ShuffleScope};
 pub use stored_table::{StoredTable, find_table_schema};
 pub use usage::QueryUsage;

@@ -137,6 +137,11 @@ impl Collector for NodeCollector {
             ),
             ("running_queries", "Queries with state on this node", self.0.count_queries() as u64),
             (
+                "partial_aggregates",
+                "Partial aggregates of segments that this node keeps",
+                rumordb_query::count_partial_aggregates(&self.0) as u64,
+            ),
+            (
                 "query_memory_bytes",
                 "Memory reserved by queries",
                 self.0.get_memory_pool().reserved() as u64,

@@ -2,6 +2,8 @@
 
 import itertools
 import random
+import re
+import urllib.request
 from datetime import datetime, timedelta
 
 import psycopg
@@ -62,6 +64,13 @@ def count_scanned_rows(connection, query):
     return fetch_value(connection, "SELECT sum(rows_scanned) FROM system.last_query")
 
 
+def count_partial_aggregates(node):
+    with urllib.request.urlopen(f"http://{node['http_address']}/metrics") as reply:
+        return int(
+            re.search(r"^rumordb_partial_aggregates (\d+)", reply.read().decode(), re.MULTILINE)[1]
+        )
+
+
 def draw_query(generator):
     """Return one of a few star queries, with random literals."""
     time = START_TIME + timedelta(days=generator.randrange(DAY_COUNT))
@@ -105,7 +114,8 @@ def check_random_steps(connections, generator, step_count):
 
 
 def test_repeated_query_reads_its_changes_whatever_its_literals(start_cluster):
-    connection = create_shop(start_cluster(memory_mib=1024), LARGE_SALE_COUNT)
+    cluster = start_cluster(memory_mib=1024)
+    connection = create_shop(cluster, LARGE_SALE_COUNT)
     generator, numbers = random.Random(1), itertools.count(1)
     templates = [
         MAIN_QUERY.replace("s.discount", "s.discount - {0}.25"),
@@ -128,6 +138,13 @@ def test_repeated_query_reads_its_changes_whatever_its_literals(start_cluster):
             return row_count < LARGE_SALE_COUNT / 10
 
         wait_until(reads_few_rows, 120, "the query reads a tenth of the sales")
+    wait_until(
+        lambda: (
+            count_scanned_rows(connection, MAIN_QUERY) < LARGE_SALE_COUNT
+            and any(map(count_partial_aggregates, cluster.nodes))
+        ),
+        description="the metric counts partial aggregates",
+    )
     connection.execute("SET rumordb.partial_aggregates = off")
     assert count_scanned_rows(connection, MAIN_QUERY) > LARGE_SALE_COUNT * 0.99
 
