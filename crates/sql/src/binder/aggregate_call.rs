@@ -19,7 +19,7 @@ use super::catalog::OID;
 use super::comparison::{build_comparison_key, build_order_key, select_by_order};
 use super::display_scale::derive_extreme_scale;
 use super::typed::{BIGINT, BOOLEAN, DOUBLE_PRECISION, INTEGER, INTERVAL, SqlType, TEXT, Typed};
-use super::{Binder, refuse};
+use super::{Binder, build_unsupported_error};
 use crate::functions::decimal::{MAX_EXACT_PRODUCT_SCALE, find_decimal_size};
 use crate::functions::internal::InternalFunction;
 use crate::functions::sorted_list::ARRAY_AGG;
@@ -213,7 +213,10 @@ impl Binder<'_> {
             ("array_agg", [value])
                 if options.is_distinct && value.sql_type.needs_comparison_key() =>
             {
-                return refuse(format_args!("array_agg with DISTINCT of type {}", value.sql_type));
+                return build_unsupported_error(format_args!(
+                    "array_agg with DISTINCT of type {}",
+                    value.sql_type
+                ));
             }
             ("array_agg", [Typed { expression, sql_type, .. }]) => (
                 self.build_aggregate(name, vec![expression.clone()], options)?,
@@ -412,7 +415,7 @@ impl Binder<'_> {
         options: &AggregateOptions,
     ) -> Result<Typed> {
         if options.is_distinct {
-            return refuse(format_args!("{name} with DISTINCT"));
+            return build_unsupported_error(format_args!("{name} with DISTINCT"));
         }
         if name == "regr_count" {
             let pair = when(arguments[0].clone().is_not_null(), arguments[1].clone()).end()?;

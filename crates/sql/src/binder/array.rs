@@ -18,7 +18,7 @@ use super::operator::fail_undefined_operator;
 use super::scope::{Relation, Scope};
 use super::subquery::split_sort;
 use super::typed::{BIGINT, BOOLEAN, INTEGER, INTERVAL, SqlType, TEXT, Typed};
-use super::{Binder, fail, refuse};
+use super::{Binder, build_unsupported_error, fail};
 use crate::functions::internal::InternalFunction;
 use crate::functions::sorted_list::build_list_call;
 use crate::text::array::parse_elements;
@@ -35,7 +35,7 @@ pub(super) fn find_array_type(element_type: SqlType) -> Result<SqlType> {
         {
             Ok(SqlType::Catalog(found.array_oid))
         }
-        _ => refuse(format_args!("an array of type {element_type}")),
+        _ => build_unsupported_error(format_args!("an array of type {element_type}")),
     }
 }
 
@@ -48,7 +48,7 @@ pub(super) fn has_comparable_elements(sql_type: SqlType) -> bool {
 /// Refuses the text of an array of `sql_type` if that depends on the scales of its elements.
 pub(super) fn reject_variable_elements(sql_type: SqlType) -> Result<()> {
     if sql_type.find_element_type().is_some_and(SqlType::has_variable_scale) {
-        return refuse("the text of a numeric[] with fractional digits");
+        return build_unsupported_error("the text of a numeric[] with fractional digits");
     }
     Ok(())
 }
@@ -98,7 +98,7 @@ impl Binder<'_> {
             ast::Expr::Array(array) => {
                 let elements = self.bind_expressions(&array.elem, scope)?;
                 if elements.iter().any(|element| element.sql_type.to_arrow().is_list()) {
-                    return refuse("an array with several dimensions");
+                    return build_unsupported_error("an array with several dimensions");
                 }
                 Ok(Some(elements))
             }
@@ -132,7 +132,9 @@ impl Binder<'_> {
                 )
             ) =>
             {
-                refuse("a cast of a computed array to a character type with a length")
+                build_unsupported_error(
+                    "a cast of a computed array to a character type with a length",
+                )
             }
             None => {
                 let value = self.bind_expression(operand, scope)?;
@@ -221,7 +223,7 @@ impl Binder<'_> {
                 if sql_type.find_element_type().is_none()
                     || sql_type.get_first_subscript() != Some(1)
                 {
-                    return refuse("a slice of this type");
+                    return build_unsupported_error("a slice of this type");
                 }
                 let bind_bound = |bound: &Option<ast::Expr>, default: i32| {
                     let Some(bound) = bound else { return Ok(lit(default)) };
@@ -243,7 +245,9 @@ impl Binder<'_> {
                     sql_type,
                 )
             }
-            (_, [.., other]) => refuse(format_args!("the subscript or field {other}")),
+            (_, [.., other]) => {
+                build_unsupported_error(format_args!("the subscript or field {other}"))
+            }
         }
     }
 
@@ -274,7 +278,9 @@ impl Binder<'_> {
                 Some(Operator::NotEq) => "<>".to_owned(),
                 Some(comparison) => comparison.to_string(),
                 None => {
-                    return refuse(format_args!("the operator {operator} with a computed array"));
+                    return build_unsupported_error(format_args!(
+                        "the operator {operator} with a computed array"
+                    ));
                 }
             };
         let (array, value) = self.unify_with_element(array, value)?;
@@ -289,7 +295,7 @@ impl Binder<'_> {
         let first_array_type = if is_array(left.sql_type) { left.sql_type } else { right.sql_type };
         // The result would have the lower bound of `right` only if `left` is empty.
         if first_array_type.get_first_subscript() > right.sql_type.get_first_subscript() {
-            return refuse("appending an array with the lower bound 0");
+            return build_unsupported_error("appending an array with the lower bound 0");
         }
         let convert_operand = |operand: Typed| match is_array(operand.sql_type) {
             true => Ok(erase_lower_bound(operand)),
@@ -308,7 +314,9 @@ impl Binder<'_> {
         let (arrays, array_type) =
             self.unify_values([left, right].map(erase_lower_bound).into(), symbol)?;
         if !has_comparable_elements(array_type) {
-            return refuse(format_args!("the operator {symbol} for type {array_type}"));
+            return build_unsupported_error(format_args!(
+                "the operator {symbol} for type {array_type}"
+            ));
         }
         build_call(symbol, arrays, BOOLEAN)
     }
@@ -340,7 +348,7 @@ impl Binder<'_> {
                 };
                 let (bounds, value) = self.convert_with_element(bounds, value.clone())?;
                 if value.sql_type == INTERVAL {
-                    return refuse("width_bucket of intervals");
+                    return build_unsupported_error("width_bucket of intervals");
                 }
                 build_call(name, vec![bounds.expression, value.expression], INTEGER)?
             }
@@ -360,7 +368,7 @@ impl Binder<'_> {
                 reject_variable_elements(array.sql_type)?;
                 let array = match array.sql_type {
                     SqlType::Array(ColumnType::Char { .. }) => {
-                        return refuse("array_to_string of type character[]");
+                        return build_unsupported_error("array_to_string of type character[]");
                     }
                     // The cast applies the session's time zone.
                     SqlType::Array(ColumnType::TimestampTz) => {
@@ -449,7 +457,10 @@ impl Binder<'_> {
     fn unify_with_element(&self, array: Typed, value: Typed) -> Result<(Expr, Expr)> {
         let (array, value) = self.convert_with_element(array, value)?;
         if !has_comparable_elements(array.sql_type) {
-            return refuse(format_args!("a search in a computed array of type {}", value.sql_type));
+            return build_unsupported_error(format_args!(
+                "a search in a computed array of type {}",
+                value.sql_type
+            ));
         }
         Ok((array.expression, value.expression))
     }

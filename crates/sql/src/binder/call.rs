@@ -23,7 +23,7 @@ use super::set_function::reject_set_calls;
 use super::temporal_call::INTERVAL_PARAMETERS;
 use super::typed::{SqlType, Typed};
 use super::window::reject_windows;
-use super::{Binder, fail, refuse};
+use super::{Binder, build_unsupported_error, fail};
 use crate::{can_fail, wrap_error};
 
 /// Returns the name of a function without the schema `pg_catalog`.
@@ -53,7 +53,10 @@ pub(super) fn fail_undefined_function<T>(name: &str, argument_types: &[SqlType])
         || name == "substring" && argument_types.iter().all(|known| known.is_character())
         || argument_types.contains(&SqlType::Scalar(rumordb_types::ColumnType::Bytea))
     {
-        return refuse(format_args!("the function {name}({})", argument_types.iter().join(", ")));
+        return build_unsupported_error(format_args!(
+            "the function {name}({})",
+            argument_types.iter().join(", ")
+        ));
     }
     let error = SqlError::new(
         SqlState::UNDEFINED_FUNCTION,
@@ -68,7 +71,7 @@ fn reject_unsupported_function(name: &str) -> Result<()> {
         .split_ascii_whitespace()
         .contains(&name)
         || ["pg_", "has_", "hash", "txid_", "lo_"].iter().any(|prefix| name.starts_with(prefix));
-    if is_known { refuse(format_args!("the function {name}")) } else { Ok(()) }
+    if is_known { build_unsupported_error(format_args!("the function {name}")) } else { Ok(()) }
 }
 
 /// Moves the named `arguments` of `make_interval` to their positions, with 0 for the missing ones.
@@ -111,7 +114,9 @@ impl Binder<'_> {
     ) -> Result<Typed> {
         // Only the node of a session generates these values.
         if call.name.to_string() == "rumordb.next_id" {
-            return refuse("a generated key other than as a whole value of an inserted row");
+            return build_unsupported_error(
+                "a generated key other than as a whole value of an inserted row",
+            );
         }
         let name = split_function_name(&call.name)?;
         let list = match &call.args {
@@ -120,16 +125,16 @@ impl Binder<'_> {
                 return self.bind_array_subquery(query, scope);
             }
             FunctionArguments::List(list) if call.null_treatment.is_none() => list,
-            _ => return refuse(format_args!("the call {call}")),
+            _ => return build_unsupported_error(format_args!("the call {call}")),
         };
         let order_by = match &list.clauses[..] {
             [] => &call.within_group,
             [FunctionArgumentClause::OrderBy(keys)] => keys,
-            _ => return refuse(format_args!("the call {call}")),
+            _ => return build_unsupported_error(format_args!("the call {call}")),
         };
         let mut arguments = match (&list.args[..], name.as_str()) {
             // Its second argument is a keyword.
-            (_, "normalize") => return refuse("the function normalize"),
+            (_, "normalize") => return build_unsupported_error("the function normalize"),
             ([FunctionArg::Unnamed(FunctionArgExpr::Wildcard)], "count") => {
                 vec![Typed::from_scalar(1i64)]
             }
@@ -148,7 +153,7 @@ impl Binder<'_> {
         let is_distinct = list.duplicate_treatment == Some(DuplicateTreatment::Distinct);
         if !is_aggregate_name(&name) {
             if !call.within_group.is_empty() {
-                return refuse(format_args!("{name} with WITHIN GROUP"));
+                return build_unsupported_error(format_args!("{name} with WITHIN GROUP"));
             }
             if is_distinct || call.filter.is_some() || !order_by.is_empty() {
                 reject_unsupported_function(name.as_str())?;
@@ -184,12 +189,14 @@ impl Binder<'_> {
             .transpose()?;
         let mut order_by = self.bind_sort_keys(order_by, scope)?;
         if window.is_some() && (is_distinct || !order_by.is_empty()) {
-            return refuse("DISTINCT or ORDER BY in the call of a window function");
+            return build_unsupported_error(
+                "DISTINCT or ORDER BY in the call of a window function",
+            );
         }
         let is_float = |argument: &Typed| argument.sql_type.to_arrow().is_floating();
         let is_distinct = is_distinct && !matches!(name.as_str(), "min" | "max");
         if is_distinct && matches!(name.as_str(), "max_by" | "median" | "min_by") {
-            return refuse(format_args!("{name} with DISTINCT"));
+            return build_unsupported_error(format_args!("{name} with DISTINCT"));
         }
         let grouped_float = (arguments.last().cloned()).filter(|value| {
             is_float(value) && (is_distinct || matches!(name.as_str(), "mode" | "percentile_disc"))
@@ -251,7 +258,9 @@ impl Binder<'_> {
             // The outer columns in the definition of a `WITH` query do not count.
             Ok(result)
         } else {
-            refuse("an aggregate of a subquery that reads only the columns of an outer query")
+            build_unsupported_error(
+                "an aggregate of a subquery that reads only the columns of an outer query",
+            )
         }
     }
 
@@ -264,7 +273,7 @@ impl Binder<'_> {
             FunctionArg::Unnamed(FunctionArgExpr::Expr(expression)) => {
                 self.bind_expression(expression, scope)
             }
-            _ => refuse(format_args!("the argument {argument}")),
+            _ => build_unsupported_error(format_args!("the argument {argument}")),
         };
         arguments.iter().map(bind_argument).collect()
     }
@@ -291,7 +300,11 @@ impl Binder<'_> {
                 .is_some_and(|column| self.primary_keys.borrow().contains(&vec![column.clone()]))
         };
         values.find(is_key).map_or_else(
-            || refuse(format_args!("count({table}.*) without a primary key of one column")),
+            || {
+                build_unsupported_error(format_args!(
+                    "count({table}.*) without a primary key of one column"
+                ))
+            },
             Ok,
         )
     }

@@ -13,7 +13,7 @@ use super::coercion::compute_conversion_cost;
 use super::literal::evaluate_constant;
 use super::scope::{Relation, Scope, ScopeColumn};
 use super::typed::{BIGINT, BOOLEAN, INTEGER, SqlType, TEXT, Typed};
-use super::{Binder, fail, refuse};
+use super::{Binder, build_unsupported_error, fail};
 use crate::functions::catalog::LOOK_UP;
 use crate::pg_type::{JSON_OID, OID_TYPE_OID, RECORD_OID, REGPROC_OID, REGTYPE_OID};
 use crate::{resolve_type_oid, wrap_error};
@@ -56,7 +56,7 @@ pub(super) fn build_options_query(arguments: &[ast::FunctionArg]) -> Result<Box<
         )),
     ] = arguments
     else {
-        return refuse("pg_options_to_table of anything but a column");
+        return build_unsupported_error("pg_options_to_table of anything but a column");
     };
     let sql = format!(
         "SELECT split_part(o, '=', 1) AS option_name, substr(o, strpos(o, '=') + 1) AS option_value \
@@ -111,9 +111,11 @@ impl Binder<'_> {
         let source = value.sql_type;
         let converted = match target {
             _ if source == target => None,
-            _ if [source, target].contains(&RECORD) => return refuse("this use of a record"),
+            _ if [source, target].contains(&RECORD) => {
+                return build_unsupported_error("this use of a record");
+            }
             JSON if !value.expression.as_literal().is_some_and(|literal| literal.is_null()) => {
-                return refuse("type json");
+                return build_unsupported_error("type json");
             }
             SqlType::Catalog(_)
                 if target.to_base_type() == BIGINT && (target == OID || !source.is_character()) =>
@@ -171,7 +173,12 @@ impl Binder<'_> {
         let (position, field_type) = match (record.sql_type, name) {
             (RECORD, "x") => (1i64, BIGINT),
             (RECORD, "n") => (2, INTEGER),
-            _ => return refuse(format_args!("the field {name} of type {}", record.sql_type)),
+            _ => {
+                return build_unsupported_error(format_args!(
+                    "the field {name} of type {}",
+                    record.sql_type
+                ));
+            }
         };
         let field =
             self.call_datafusion("array_element", vec![record.expression, lit(position)])?;
@@ -254,7 +261,11 @@ impl Binder<'_> {
                     self.convert_value(value.clone(), TEXT)?
                 }
                 known if known.is_character() => quote_text(value)?,
-                other => return refuse(format_args!("json_build_object of type {other}")),
+                other => {
+                    return build_unsupported_error(format_args!(
+                        "json_build_object of type {other}"
+                    ));
+                }
             };
             parts.extend((parts.len() > 1).then(|| lit(", ")));
             let text = self.call_datafusion("coalesce", vec![text.expression, lit("null")])?;
@@ -271,7 +282,10 @@ impl Binder<'_> {
             .find_element_type()
             .is_some_and(|element| element.to_arrow().is_integer())
         {
-            return refuse(format_args!("_pg_expandarray of type {}", array.sql_type));
+            return build_unsupported_error(format_args!(
+                "_pg_expandarray of type {}",
+                array.sql_type
+            ));
         }
         let array = self.convert_value(array.clone(), SqlType::Array(ColumnType::BigInt))?;
         let position =

@@ -11,7 +11,7 @@ use super::inherited_order::limit_rows;
 use super::naming::normalize_identifier;
 use super::scope::{Relation, Scope};
 use super::source_order::{depends_on_source_order, reads_table};
-use super::{Binder, is_uncorrelated, refuse};
+use super::{Binder, build_unsupported_error, is_uncorrelated};
 use crate::has_volatile_expression;
 use crate::shared_plans::{count_unstable_nodes, find_root_aggregate};
 use crate::tie_breaking::break_correlated_ties;
@@ -77,7 +77,7 @@ impl Binder<'_> {
         let is_volatile = |node| has_volatile_expression(node) && !shared_nodes.contains_key(node);
         if count_unstable_nodes(&plan).keys().any(is_volatile) {
             let name = &table.alias.name;
-            return refuse(format_args!(
+            return build_unsupported_error(format_args!(
                 "a second reference to the correlated and volatile WITH query {name}"
             ));
         }

@@ -17,7 +17,7 @@ use super::long_array::LongArray;
 use super::operator::fail_undefined_operator;
 use super::scope::Scope;
 use super::typed::{DOUBLE_PRECISION, INTERVAL, SqlType, TEXT, TIMESTAMP_TZ, Typed};
-use super::{Binder, fail, refuse};
+use super::{Binder, build_unsupported_error, fail};
 use crate::TimeZone;
 use crate::functions::decimal::find_decimal_size;
 use crate::functions::internal::InternalFunction;
@@ -131,7 +131,9 @@ impl Binder<'_> {
         scope: &Scope,
     ) -> Result<Expr> {
         if let (ast::Expr::Tuple(_), ast::Expr::Subquery(_)) = (left, right) {
-            return refuse("the comparison of a row with a subquery, other than by IN,");
+            return build_unsupported_error(
+                "the comparison of a row with a subquery, other than by IN,",
+            );
         }
         if let Some(result) = self.compare_whole_rows(left, operator, right, scope)? {
             return Ok(result);
@@ -185,7 +187,7 @@ impl Binder<'_> {
                 }
             });
         }
-        result.map_or_else(|| refuse("a row without fields"), Ok)
+        result.map_or_else(|| build_unsupported_error("a row without fields"), Ok)
     }
 
     pub(super) fn compare_values(
@@ -237,7 +239,7 @@ impl Binder<'_> {
         if may_be_rounded_literal(&left)
             && candidates.iter().any(|candidate| candidate.expression == left.expression)
         {
-            return refuse(format_args!(
+            return build_unsupported_error(format_args!(
                 "a comparison of numbers that agree in their first {ROUNDED_NUMERIC_SCALE} decimal places"
             ));
         }
@@ -260,7 +262,9 @@ impl Binder<'_> {
                                 | Operator::IsNotDistinctFrom
                         ) && super::array::has_comparable_elements(found)) =>
                 {
-                    return refuse(format_args!("the comparison {found} {operator} {found}"));
+                    return build_unsupported_error(format_args!(
+                        "the comparison {found} {operator} {found}"
+                    ));
                 }
                 Some(found) => found,
                 None => {
@@ -425,7 +429,9 @@ impl Binder<'_> {
                 (Some(operator), _) => {
                     self.bind_quantified_subquery(left, operator, query, is_all, scope)
                 }
-                (None, _) => refuse(format_args!("the operator {operator} with a subquery")),
+                (None, _) => {
+                    build_unsupported_error(format_args!("the operator {operator} with a subquery"))
+                }
             };
         }
         let mut left = self.bind_expression(left, scope)?;

@@ -14,9 +14,9 @@ use datafusion::logical_expr::{
 };
 use itertools::Itertools;
 
+use super::build_unsupported_error;
 use super::decorrelation::is_uncorrelated;
 use super::domain::add_partition_keys;
-use super::refuse;
 use crate::count_work_table_scans;
 
 /// Returns `query` with the first term `initial`, whose last columns are `keys`. Each row of the
@@ -27,10 +27,12 @@ pub(super) fn add_recursion_keys(
     keys: &[Column],
 ) -> Result<LogicalPlan> {
     if !is_uncorrelated(&query.recursive_term) {
-        return refuse("an outer column in the recursive term of a WITH query");
+        return build_unsupported_error("an outer column in the recursive term of a WITH query");
     }
     if count_work_table_scans(query) > 1 {
-        return refuse("a correlated recursion that reads its previous rows twice");
+        return build_unsupported_error(
+            "a correlated recursion that reads its previous rows twice",
+        );
     }
     let fields = initial.schema().fields();
     let key_fields = fields[fields.len() - keys.len()..].iter();
@@ -73,7 +75,12 @@ pub(super) fn add_recursion_keys(
                     .window(calls.collect::<Result<Vec<_>>>()?)?
                     .build()?
             }
-            _ => return refuse(format_args!("a correlated recursion with {}", node.display())),
+            _ => {
+                return build_unsupported_error(format_args!(
+                    "a correlated recursion with {}",
+                    node.display()
+                ));
+            }
         }))
     };
     let recursive = (*query.recursive_term).clone().transform_up(add_keys)?.data;

@@ -28,7 +28,7 @@ use super::lateral_filters::LateralFilterPushdown;
 use super::outer_floats::append_columns;
 use super::subquery_guards::guard_subqueries;
 use super::tiny_floats::skip_tiny_products;
-use super::{Binder, fail, refuse};
+use super::{Binder, build_unsupported_error, fail};
 use crate::fallibility::can_operation_fail;
 use crate::functions::internal::InternalFunction;
 use crate::optimizer::add_filter;
@@ -161,7 +161,7 @@ impl Binder<'_> {
             }
             LogicalPlan::Projection(_) => (node.inputs()[0].clone(), node.expressions()),
             _ => {
-                return refuse(
+                return build_unsupported_error(
                     "this kind of correlated subquery in a join condition or a sort key",
                 );
             }
@@ -268,7 +268,7 @@ impl Binder<'_> {
         let (LogicalPlan::Subquery(subquery), JoinType::Inner | JoinType::Left) =
             (&*join.right, join.join_type)
         else {
-            return refuse("LATERAL in a RIGHT or FULL join");
+            return build_unsupported_error("LATERAL in a RIGHT or FULL join");
         };
         if join.join_type == JoinType::Inner
             && let Some(extended) = Domain::extend_rows(self, &join.left, &subquery.subquery)?

@@ -21,7 +21,7 @@ use super::correlated_recursion::add_recursion_keys;
 use super::grouping::list_grouped_columns;
 use super::outer_floats::{append_columns, holds_floats};
 use super::subquery::{build_subquery, split_sort};
-use super::{Binder, refuse};
+use super::{Binder, build_unsupported_error};
 use crate::functions::internal::InternalFunction;
 use crate::{find_root_aggregate, is_fence};
 
@@ -222,7 +222,7 @@ impl<'a> Domain<'a> {
                 return self.push_into_aggregate(aggregate, builder, expressions, keys);
             }
             _ => {
-                return refuse(format_args!(
+                return build_unsupported_error(format_args!(
                     "a correlated subquery with the operator {}",
                     plan.display()
                 ));
@@ -367,7 +367,11 @@ impl<'a> Domain<'a> {
         match empty_set_count {
             0 => return Ok((grouped, keys)),
             1 => {}
-            _ => return refuse("several empty grouping sets in a correlated subquery"),
+            _ => {
+                return build_unsupported_error(
+                    "several empty grouping sets in a correlated subquery",
+                );
+            }
         }
         // Without keys, a value of the domain that has no rows still has a result.
         let (values, value_keys) = self.build_values()?;
@@ -397,7 +401,7 @@ impl<'a> Domain<'a> {
         let (SkipType::Literal(skip_count), FetchType::Literal(fetch_count)) =
             (limit.get_skip_type()?, limit.get_fetch_type()?)
         else {
-            return refuse("LIMIT with a count that is not constant");
+            return build_unsupported_error("LIMIT with a count that is not constant");
         };
         let (unsorted, order) = split_sort(&limit.input);
         let (input, keys) = self.push_into_plan(&unsorted)?;

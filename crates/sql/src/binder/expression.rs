@@ -20,7 +20,7 @@ use super::scope::Scope;
 use super::set_function::reject_set_calls;
 use super::typed::{BOOLEAN, SqlType, Typed};
 use super::unused_operands::{affects_row_count, restore_operands};
-use super::{Binder, fail, refuse};
+use super::{Binder, build_unsupported_error, fail};
 use crate::optimizer::measure_expansion;
 use crate::shared_plans::has_volatile_call;
 use crate::{check_planning_limits, wrap_error};
@@ -111,7 +111,7 @@ impl Binder<'_> {
             CompoundIdentifier(names) => {
                 match &names.iter().map(normalize_identifier).collect_vec()[..] {
                     [.., qualifier, name] => scope.resolve_column(Some(qualifier), name),
-                    _ => refuse(expression),
+                    _ => build_unsupported_error(expression),
                 }
             }
             Nested(inner) => self.bind_expression(inner, scope),
@@ -152,7 +152,9 @@ impl Binder<'_> {
             Collate { expr, collation } if is_default_collation(collation) => {
                 self.bind_expression(expr, scope)
             }
-            Collate { collation, .. } => refuse(format_args!("collation {collation}")),
+            Collate { collation, .. } => {
+                build_unsupported_error(format_args!("collation {collation}"))
+            }
             _ => match self.bind_test(expression, scope)? {
                 Some(predicate) => Ok(Typed::new(predicate, BOOLEAN)),
                 None => self.bind_keyword_call(expression, scope),
@@ -295,7 +297,7 @@ impl Binder<'_> {
                         .collect(),
                 )
             }
-            _ => return refuse(format_args!("the expression {expression}")),
+            _ => return build_unsupported_error(format_args!("the expression {expression}")),
         };
         self.call_function(name, self.bind_expressions(arguments.into_iter().flatten(), scope)?)
     }

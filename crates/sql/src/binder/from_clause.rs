@@ -19,7 +19,7 @@ use super::domain::list_outer_columns;
 use super::naming::normalize_identifier;
 use super::scope::{Relation, Scope, ScopeColumn, Visibility, find_column};
 use super::typed::{DOUBLE_PRECISION, SqlType, Typed};
-use super::{Binder, build_error, fail, refuse};
+use super::{Binder, build_error, build_unsupported_error, fail};
 use crate::functions::internal::InternalFunction;
 use crate::tokens::JOIN_ALIAS;
 use crate::volatility::has_repeated_call;
@@ -69,7 +69,7 @@ impl Binder<'_> {
                         (JoinType::Right, constraint)
                     }
                     JoinOperator::FullOuter(constraint) => (JoinType::Full, constraint),
-                    _ => return refuse(format_args!("the join {join}")),
+                    _ => return build_unsupported_error(format_args!("the join {join}")),
                 };
                 let lateral_scope = lateral_scope.enter_relation(&left);
                 let right = self.bind_table_factor(&join.relation, scope, &lateral_scope)?;
@@ -150,7 +150,9 @@ impl Binder<'_> {
             return Ok(Relation { plan, columns: product.columns });
         }
         if join_type != JoinType::Inner && has_repeated_call(&condition) {
-            return refuse("this use of a volatile function in the condition of an outer join");
+            return build_unsupported_error(
+                "this use of a volatile function in the condition of an outer join",
+            );
         }
         if needs_join(&condition) {
             let plan = self.join_through_matches(left.plan, right_plan, join_type, condition)?;
@@ -210,7 +212,7 @@ impl Binder<'_> {
         let (Some(Bernoulli | System), Some(ast::TableSampleQuantity { value, unit: None, .. })) =
             (&sample.name, &sample.quantity)
         else {
-            return refuse(sample);
+            return build_unsupported_error(sample);
         };
         let percent = self.require_type(
             self.bind_expression(value, &Scope::default())?,
@@ -223,7 +225,9 @@ impl Binder<'_> {
         let is_own_key =
             |key: &Vec<Column>| key.iter().all(|column| table.schema().has_column(column));
         let Some(key) = self.primary_keys.borrow().last().cloned().filter(is_own_key) else {
-            return refuse("TABLESAMPLE with REPEATABLE of anything but a stored table");
+            return build_unsupported_error(
+                "TABLESAMPLE with REPEATABLE of anything but a stored table",
+            );
         };
         let seed =
             self.bind_expression(&ast::Expr::Value(seed.value.clone()), &Scope::default())?;

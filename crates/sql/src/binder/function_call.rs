@@ -19,7 +19,7 @@ use super::scope::Scope;
 use super::tiny_floats::round_sum;
 use super::typed::{BIGINT, DOUBLE_PRECISION, INTEGER, SqlType, TEXT, Typed};
 use super::unused_operands::attach_operands;
-use super::{Binder, refuse};
+use super::{Binder, build_unsupported_error};
 use crate::functions::builtin::{Builtin, Implementation, list_overloads};
 use crate::functions::decimal::find_decimal_size;
 use crate::functions::internal::InternalFunction;
@@ -131,7 +131,7 @@ impl Binder<'_> {
                     name,
                     vec![value.clone(), self.convert_to_numeric(divisor.clone())?],
                 ),
-            (REVERSED_SUBSTRING, _) => refuse(name),
+            (REVERSED_SUBSTRING, _) => build_unsupported_error(name),
             ("ceiling", _) => self.call_function("ceil", arguments),
             ("pow", _) => self.call_function("power", arguments),
             ("abs", [value]) if value.sql_type.to_arrow().is_numeric() => Ok(Typed::new(
@@ -165,9 +165,9 @@ impl Binder<'_> {
                         self.round_numeric(name, self.convert_to_numeric(value.clone())?, digits)
                     }
                     Some(_) => self.convert_to_numeric(Typed::from_untyped(None)),
-                    _ => {
-                        refuse(format_args!("{name} with a number of digits that is not constant"))
-                    }
+                    _ => build_unsupported_error(format_args!(
+                        "{name} with a number of digits that is not constant"
+                    )),
                 }
             }
             ("sqrt" | "exp" | "ln" | "log" | "log10", [value]) if is_numeric(value) => {
@@ -220,7 +220,9 @@ impl Binder<'_> {
             let (key, others) =
                 self.build_comparable_keys(value.clone(), Operator::Eq, vec![other])?;
             if key != value.expression {
-                return refuse("nullif of a volatile value and a value of another type");
+                return build_unsupported_error(
+                    "nullif of a volatile value and a value of another type",
+                );
             }
             return Ok(Typed::new(
                 self.call_datafusion("nullif", [vec![key], others].concat())?,
@@ -252,7 +254,9 @@ impl Binder<'_> {
         };
         let selected = match name {
             "coalesce" => select(values.iter().flat_map(list_operands).collect()),
-            _ if sql_type.to_arrow().is_list() => refuse(format_args!("{name} of arrays")),
+            _ if sql_type.to_arrow().is_list() => {
+                build_unsupported_error(format_args!("{name} of arrays"))
+            }
             // Equal values of these types can differ.
             _ if sql_type.needs_comparison_key() || sql_type.to_arrow().is_floating() => {
                 let arguments = [vec![lit(name == "greatest")], values.clone()].concat();
@@ -316,7 +320,7 @@ impl Binder<'_> {
     /// Rounds a NUMERIC to `digits` after the decimal point, in the way that `name` says.
     fn round_numeric(&self, name: &str, value: Typed, digits: i64) -> Result<Typed> {
         if digits.saturating_abs() > ROUNDED_NUMERIC_SCALE.into() {
-            return refuse(format_args!("{name} to {digits} digits"));
+            return build_unsupported_error(format_args!("{name} to {digits} digits"));
         }
         let scale = digits.max(0) as i8;
         let precision = find_decimal_size(&value.sql_type.to_arrow())

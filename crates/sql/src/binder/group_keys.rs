@@ -12,7 +12,7 @@ use super::scope::{Scope, find_column};
 use super::typed::Typed;
 use super::volatile_keys::find_key;
 use super::window::reject_windows;
-use super::{Binder, fail, refuse};
+use super::{Binder, build_unsupported_error, fail};
 use crate::tokens::{DISTINCT_GROUPING, is_marker};
 use crate::{check_result_width, wrap_error};
 
@@ -36,7 +36,7 @@ impl Binder<'_> {
     ) -> Result<Grouping> {
         let elements = match group_by {
             GroupByExpr::Expressions(elements, modifiers) if modifiers.is_empty() => elements,
-            _ => return refuse(group_by),
+            _ => return build_unsupported_error(group_by),
         };
         check_result_width(elements.len()).map_err(wrap_error)?;
         if has_grouping_sets(group_by) {
@@ -63,7 +63,9 @@ impl Binder<'_> {
             .filter(|item| item.1.expression.as_literal().is_some_and(|literal| !literal.is_null()))
         {
             if !sets.iter().map(|set| set.contains(constant)).all_equal() {
-                return refuse("a selected constant that is a key of only some grouping sets");
+                return build_unsupported_error(
+                    "a selected constant that is a key of only some grouping sets",
+                );
             }
         }
         // A volatile key that repeats a select item or an earlier key is the same call.

@@ -20,7 +20,7 @@ use super::decorrelation::{find_subquery, has_subquery, list_subquery_columns};
 use super::domain::list_outer_columns;
 use super::group_keys::Grouping;
 use super::typed::{INTERVAL, SqlType, TEXT, Typed};
-use super::{Binder, fail, refuse};
+use super::{Binder, build_unsupported_error, fail};
 use crate::functions::internal::InternalFunction;
 use crate::functions::ordering::INTERVAL_LENGTH;
 
@@ -218,7 +218,9 @@ impl Binder<'_> {
                 .exists(|part| Ok(InternalFunction::FormatNumeric.match_call(part).is_some()))?;
             replace_subexpressions(expression, &replacements, |column| {
                 if reads_scale {
-                    return refuse("the text of a numeric group key whose scale varies by row");
+                    return build_unsupported_error(
+                        "the text of a numeric group key whose scale varies by row",
+                    );
                 }
                 let message = format!(
                     "column \"{}\" must appear in the GROUP BY clause or be used in an aggregate function",

@@ -16,7 +16,7 @@ use super::literal::evaluate_constant;
 use super::scope::Scope;
 use super::subquery::split_sort;
 use super::typed::{BIGINT, Typed};
-use super::{Binder, fail, refuse};
+use super::{Binder, build_unsupported_error, fail};
 use crate::optimizer::{BARRIER_MARKER, FENCE_MARKER, build_barrier};
 use crate::tokens::is_marker;
 
@@ -44,7 +44,7 @@ impl Binder<'_> {
             Some(LimitClause::LimitOffset { limit, offset, limit_by }) if limit_by.is_empty() => {
                 (limit.as_ref(), offset.as_ref().map(|offset| &offset.value))
             }
-            Some(other) => return refuse(other),
+            Some(other) => return build_unsupported_error(other),
             None => (None, None),
         };
         let has_marker = |marker| offset.is_some_and(|offset| is_marker(offset, marker));
@@ -59,7 +59,7 @@ impl Binder<'_> {
             };
         }
         match &query.fetch {
-            Some(fetch) if fetch.percent => return refuse(fetch),
+            Some(fetch) if fetch.percent => return build_unsupported_error(fetch),
             Some(fetch) => limit = fetch.quantity.as_ref().or(Some(&one)),
             None if limit.is_none() && offset.is_none() => return Ok(plan),
             None => {}
@@ -81,7 +81,9 @@ impl Binder<'_> {
                     fetch_count.filter(|count| count.checked_add(skip_count).is_some());
                 (skip_count as usize, fetch_count.map(|count| count as usize))
             }
-            _ if has_ties => return refuse("WITH TIES with a count that is not constant"),
+            _ if has_ties => {
+                return build_unsupported_error("WITH TIES with a count that is not constant");
+            }
             _ => return self.limit_by_row_number(plan, counts),
         };
         let (plan, fetch_count) = match fetch_count {
@@ -100,7 +102,9 @@ impl Binder<'_> {
         [skip_count, fetch_count]: [Expr; 2],
     ) -> Result<LogicalPlan> {
         if skip_count.is_volatile() || fetch_count.is_volatile() {
-            return refuse("a volatile function in LIMIT or OFFSET outside a subquery");
+            return build_unsupported_error(
+                "a volatile function in LIMIT or OFFSET outside a subquery",
+            );
         }
         let (input, order) = split_sort(&plan);
         let (numbered, number) = self.number_rows(input, Vec::new(), order.clone())?;

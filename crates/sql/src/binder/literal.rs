@@ -17,7 +17,7 @@ use super::coercion::cast_literal;
 use super::scope::Scope;
 use super::temporal_call::MIDNIGHT;
 use super::typed::{SqlType, TEXT, Typed};
-use super::{Binder, refuse};
+use super::{Binder, build_unsupported_error};
 use crate::functions::internal::InternalFunction;
 use crate::parameters::{build_undefined_error, find_parameter_index};
 use crate::sql_type::{ROUNDED_NUMERIC, split_time_precision};
@@ -87,12 +87,12 @@ impl Binder<'_> {
                 self.convert_value(Typed::from_untyped(Some(text.clone())), SqlType::PaddedText)
             }
             ast::Value::HexStringLiteral(_) | ast::Value::SingleQuotedByteStringLiteral(_) => {
-                refuse("a bit string")
+                build_unsupported_error("a bit string")
             }
-            _ => value
-                .clone()
-                .into_string()
-                .map_or_else(|| refuse(value), |text| Ok(Typed::from_untyped(Some(text)))),
+            _ => value.clone().into_string().map_or_else(
+                || build_unsupported_error(value),
+                |text| Ok(Typed::from_untyped(Some(text))),
+            ),
         }
     }
 
@@ -129,7 +129,7 @@ impl Binder<'_> {
             {
                 format!("{text} {unit}")
             }
-            _ => return refuse(interval),
+            _ => return build_unsupported_error(interval),
         };
         self.convert_value(Typed::from_untyped(Some(text)), SqlType::Scalar(ColumnType::Interval))
     }
@@ -191,7 +191,10 @@ impl Binder<'_> {
         let value = self.bind_expression(operand, scope)?;
         let target = match crate::convert_sql_type(data_type).map_err(crate::wrap_error)? {
             _ if !value.sql_type.is_character() => {
-                return super::refuse(format_args!("TRY_CAST of type {}", value.sql_type));
+                return super::build_unsupported_error(format_args!(
+                    "TRY_CAST of type {}",
+                    value.sql_type
+                ));
             }
             column_type if column_type.to_arrow().is_string() => {
                 return self.cast_value(value, column_type);

@@ -4,7 +4,7 @@
 
 use datafusion::common::Result;
 
-use super::refuse;
+use super::build_unsupported_error;
 use super::typed::{SqlType, Typed};
 
 /// Returns `array` for an operation that does not depend on its lower bound.
@@ -29,7 +29,7 @@ pub(super) fn has_mixed_lower_bounds(arrays: &[Typed]) -> bool {
 pub(super) fn require_first_subscript(array: &Typed) -> Result<i32> {
     match array.sql_type.get_first_subscript() {
         Some(first_subscript) => Ok(first_subscript),
-        None => refuse("a subscript of an array whose lower bound can be 0 or 1"),
+        None => build_unsupported_error("a subscript of an array whose lower bound can be 0 or 1"),
     }
 }
 
@@ -43,7 +43,10 @@ pub(super) fn copy_lower_bound(array: Typed, source_type: SqlType) -> Result<Typ
         _ => SqlType::ZeroBasedArray(array.sql_type.to_oid()),
     };
     if sql_type.to_arrow() != array.sql_type.to_arrow() {
-        return refuse(format_args!("the lower bound 0 for type {}", array.sql_type));
+        return build_unsupported_error(format_args!(
+            "the lower bound 0 for type {}",
+            array.sql_type
+        ));
     }
     Ok(Typed { sql_type, ..array })
 }
@@ -56,7 +59,7 @@ pub(super) fn check_lower_bound(value: &Typed, target: SqlType) -> Result<()> {
     }) && value.sql_type.get_first_subscript() != target.get_first_subscript()
         && !value.expression.as_literal().is_some_and(|literal| literal.is_null())
     {
-        return refuse("this use of an array with the lower bound 0");
+        return build_unsupported_error("this use of an array with the lower bound 0");
     }
     Ok(())
 }

@@ -228,6 +228,6 @@ fn build_error(state: SqlState, message: impl Into<String>) -> DataFusionError {
     wrap_error(SqlError::new(state, message))
 }
 
-fn refuse<T>(feature: impl Display) -> Result<T> {
+fn build_unsupported_error<T>(feature: impl Display) -> Result<T> {
     Err(wrap_error(SqlError::unsupported(format_args!("{:.200}", feature.to_string()))))
 }

@@ -12,7 +12,7 @@ use super::display_scale::derive_arithmetic_scale;
 use super::literal::{build_number_literal, evaluate_constant};
 use super::scope::Scope;
 use super::typed::{BOOLEAN, DOUBLE_PRECISION, INTERVAL, SqlType, TEXT, Typed};
-use super::{Binder, fail, refuse};
+use super::{Binder, build_unsupported_error, fail};
 use crate::build_arithmetic;
 use crate::functions::internal::InternalFunction;
 
@@ -58,7 +58,7 @@ impl Binder<'_> {
                     _ => Ok(value.map_expression(|expression| fold_constant(-expression))),
                 }
             }
-            _ => refuse(format_args!("the prefix operator {operator}")),
+            _ => build_unsupported_error(format_args!("the prefix operator {operator}")),
         }
     }
 
@@ -152,7 +152,7 @@ impl Binder<'_> {
             PGRegexNotIMatch => self.match_regex(left, Operator::RegexNotIMatch, right)?,
             _ => match convert_comparison_operator(operator) {
                 Some(comparison) => self.compare_values(left, comparison, right)?,
-                None => return refuse(format_args!("the operator {operator}")),
+                None => return build_unsupported_error(format_args!("the operator {operator}")),
             },
         };
         Ok(Typed::new(predicate, BOOLEAN))
@@ -244,7 +244,7 @@ impl Binder<'_> {
         pattern: Typed,
     ) -> Result<(Expr, Expr)> {
         if text.sql_type == SqlType::Scalar(ColumnType::Bytea) && operator == "~~" {
-            return refuse("LIKE of byte strings");
+            return build_unsupported_error("LIKE of byte strings");
         }
         if !text.sql_type.is_character() || !pattern.sql_type.is_character() {
             return fail_undefined_operator(text.sql_type, operator, pattern.sql_type);
@@ -260,7 +260,7 @@ impl Binder<'_> {
             return self.concatenate_arrays(left, right);
         }
         if has_type(|sql_type| sql_type == SqlType::Scalar(ColumnType::Bytea)) {
-            return refuse("the concatenation of byte strings");
+            return build_unsupported_error("the concatenation of byte strings");
         }
         if !has_type(SqlType::is_character) {
             return fail_undefined_operator(left.sql_type, "||", right.sql_type);

@@ -15,7 +15,7 @@ use itertools::Itertools;
 use super::decorrelation::find_subquery;
 use super::domain::list_outer_columns;
 use super::outer_floats::build_exact_key;
-use super::{Binder, refuse};
+use super::{Binder, build_unsupported_error};
 
 impl Binder<'_> {
     pub(super) fn join_through_matches(
@@ -26,10 +26,12 @@ impl Binder<'_> {
         condition: Expr,
     ) -> Result<LogicalPlan> {
         if matches!(right, LogicalPlan::Subquery(_)) {
-            return refuse("a subquery in the condition of a lateral outer join");
+            return build_unsupported_error("a subquery in the condition of a lateral outer join");
         }
         if condition.is_volatile() {
-            return refuse("a subquery and a volatile function in the condition of one outer join");
+            return build_unsupported_error(
+                "a subquery and a volatile function in the condition of one outer join",
+            );
         }
         self.count_relation()?;
         let columns = list_condition_columns(&condition)?;

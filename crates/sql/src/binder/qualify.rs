@@ -9,7 +9,7 @@ use super::scope::{Scope, ScopeColumn};
 use super::set_function::reject_set_calls;
 use super::typed::Typed;
 use super::window::WINDOWING_ERROR;
-use super::{Binder, fail, refuse};
+use super::{Binder, build_unsupported_error, fail};
 
 impl Binder<'_> {
     /// Binds `condition`, in which a name that no input column has refers to one of the select `items`.
@@ -40,7 +40,9 @@ impl Binder<'_> {
 pub(super) fn plan_qualify(input: LogicalPlan, condition: Expr) -> Result<LogicalPlan> {
     // A select item that the condition names would get another value.
     if condition.is_volatile() {
-        return refuse("a volatile function outside the window functions of QUALIFY");
+        return build_unsupported_error(
+            "a volatile function outside the window functions of QUALIFY",
+        );
     }
     LogicalPlanBuilder::new(input).filter(condition)?.build()
 }

@@ -15,7 +15,7 @@ use super::naming::{normalize_identifier, select_by_name};
 use super::scope::{Relation, Scope};
 use super::set_function::reject_set_calls;
 use super::typed::{INTEGER, Typed};
-use super::{Binder, build_error, fail, refuse};
+use super::{Binder, build_error, build_unsupported_error, fail};
 
 impl Binder<'_> {
     pub(super) fn bind_query(&self, query: &ast::Query, parent: &Scope) -> Result<Relation> {
@@ -36,7 +36,7 @@ impl Binder<'_> {
     ) -> Result<Relation> {
         self.count_relation()?;
         if !query.locks.is_empty() {
-            return refuse("FOR UPDATE or FOR SHARE");
+            return build_unsupported_error("FOR UPDATE or FOR SHARE");
         }
         let scope = open_query_scope(query, parent, returns_scales)?;
         if let Some(merged) = merge_outer_clauses(query) {
@@ -44,7 +44,7 @@ impl Binder<'_> {
         }
         let order_by = match query.order_by.as_ref().map(|order_by| &order_by.kind) {
             Some(OrderByKind::Expressions(expressions)) => &expressions[..],
-            Some(OrderByKind::All(_)) => return refuse("ORDER BY ALL"),
+            Some(OrderByKind::All(_)) => return build_unsupported_error("ORDER BY ALL"),
             None => &[],
         };
         let relation = match &*query.body {
@@ -68,7 +68,7 @@ impl Binder<'_> {
                 *set_quantifier,
                 self.bind_query_body(right, scope)?,
             ),
-            _ => refuse(format_args!("the query {body}")),
+            _ => build_unsupported_error(format_args!("the query {body}")),
         }
     }
 
@@ -177,7 +177,7 @@ pub(super) fn open_query_scope<'a>(
             SetExpr::Insert(_) | SetExpr::Update(_) | SetExpr::Delete(_) | SetExpr::Merge(_)
         )
     }) {
-        return refuse("a data-modifying statement in WITH");
+        return build_unsupported_error("a data-modifying statement in WITH");
     }
     Ok(Scope {
         parent: Some(parent),
@@ -265,7 +265,7 @@ fn match_signed_number(expression: &ast::Expr) -> Option<(&str, bool)> {
 /// Returns the sort of `value` in the direction of `key`. NULL is larger than every value.
 pub(super) fn build_sort_key(value: Typed, key: &ast::OrderByExpr) -> Result<SortExpr> {
     let is_descending = match &key.options.sort {
-        Some(OrderBySort::Using(_)) => return refuse("ORDER BY ... USING"),
+        Some(OrderBySort::Using(_)) => return build_unsupported_error("ORDER BY ... USING"),
         direction => *direction == Some(OrderBySort::Desc),
     };
     Ok(build_order_key(value)?

@@ -17,7 +17,7 @@ use super::common_table::count_references;
 use super::query::open_query_scope;
 use super::scope::{Relation, Scope};
 use super::typed::{SqlType, TEXT, Typed};
-use super::{Binder, fail, refuse};
+use super::{Binder, build_unsupported_error, fail};
 
 const INVALID_RECURSION: SqlState = SqlState(*b"42P19");
 
@@ -106,7 +106,7 @@ impl Binder<'_> {
         };
         let is_distinct = *set_quantifier != SetQuantifier::All;
         if is_distinct && work_table.columns.iter().any(|column| column.1.needs_comparison_key()) {
-            return refuse(
+            return build_unsupported_error(
                 "an interval, or a character without a length, in a recursive UNION without ALL",
             );
         }

@@ -12,7 +12,7 @@ use rumordb_types::SqlState;
 use super::decorrelation::find_subquery;
 use super::naming::{normalize_identifier, select_by_name};
 use super::typed::{SqlType, TEXT, Typed};
-use super::{build_error, fail, refuse};
+use super::{build_error, build_unsupported_error, fail};
 
 /// A plan with the names by which SQL refers to its columns.
 pub(super) struct Relation {
@@ -140,7 +140,7 @@ impl<'a> Scope<'a> {
                 && !scope.columns.is_empty()
                 && !self.has_column_name(name)
             {
-                return refuse(format_args!("the system column {name}"));
+                return build_unsupported_error(format_args!("the system column {name}"));
             }
             if qualifier.is_some()
                 && scope.columns.iter().any(|column| column.qualifier.as_deref() == qualifier)
@@ -158,7 +158,7 @@ impl<'a> Scope<'a> {
                 .flat_map(|scope| scope.columns)
                 .any(|column| column.qualifier.as_deref() == Some(name)) =>
             {
-                refuse(format_args!("the reference to the whole row of {name}"))
+                build_unsupported_error(format_args!("the reference to the whole row of {name}"))
             }
             None => fail(SqlState::UNDEFINED_COLUMN, format!("column \"{name}\" does not exist")),
         }
@@ -235,7 +235,10 @@ impl<'a> Scope<'a> {
                 || find_subquery(part).is_some())
         };
         if column.value.expression.exists(is_evaluated_once)? {
-            return refuse(format_args!("the select item {} in a subquery", column.name));
+            return build_unsupported_error(format_args!(
+                "the select item {} in a subquery",
+                column.name
+            ));
         }
         let refer_to_column = |expression| {
             match (expression, self.schema) {

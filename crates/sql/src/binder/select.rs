@@ -24,7 +24,7 @@ use super::set_function::{list_set_calls, reject_set_calls};
 use super::typed::{SqlType, Typed};
 use super::volatile_keys::unify_volatile_keys;
 use super::window::reject_windows;
-use super::{Binder, fail, refuse};
+use super::{Binder, build_unsupported_error, fail};
 use crate::volatility::is_equal_without_numbers;
 use crate::{check_result_width, wrap_error};
 
@@ -253,7 +253,7 @@ impl Binder<'_> {
                         name.0.last().and_then(|part| part.as_ident()).map(normalize_identifier);
                     items.extend(scope.expand_wildcard(qualifier.as_deref())?);
                 }
-                _ => return refuse(format_args!("the select item {item}")),
+                _ => return build_unsupported_error(format_args!("the select item {item}")),
             }
             check_result_width(items.len()).map_err(wrap_error)?;
         }
@@ -307,7 +307,10 @@ fn check_clauses(select: &ast::Select) -> Result<()> {
         ),
         (select.projection.is_empty(), "an empty select list"),
     ];
-    foreign_clauses.iter().find(|clause| clause.0).map_or(Ok(()), |clause| refuse(clause.1))
+    foreign_clauses
+        .iter()
+        .find(|clause| clause.0)
+        .map_or(Ok(()), |clause| build_unsupported_error(clause.1))
 }
 
 /// Sorts by `keys`, and keeps the first `column_count` columns.

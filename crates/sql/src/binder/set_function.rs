@@ -22,7 +22,7 @@ use super::naming::normalize_identifier;
 use super::scope::{Relation, Scope};
 use super::temporal_call::build_zone_literal;
 use super::typed::{BIGINT, INTERVAL, SqlType, TIMESTAMP, TIMESTAMP_TZ, Typed};
-use super::{Binder, refuse};
+use super::{Binder, build_unsupported_error};
 use crate::TimeZone;
 use crate::functions::internal::InternalFunction;
 
@@ -73,7 +73,7 @@ pub(super) fn list_set_calls<'e>(expressions: impl IntoIterator<Item = &'e Expr>
 
 pub(super) fn reject_set_calls(expression: &Expr, clause: &str) -> Result<()> {
     if expression.exists(|part| Ok(matches!(part, Expr::Unnest(_))))? {
-        return refuse(format_args!("a set-returning function in {clause}"));
+        return build_unsupported_error(format_args!("a set-returning function in {clause}"));
     }
     Ok(())
 }
@@ -133,7 +133,7 @@ impl Binder<'_> {
                 let arrays = self.bind_expressions(array_exprs, scope)?.into_iter();
                 ("unnest".into(), arrays.map(|array| vec![array]).collect(), alias, with_ordinality)
             }
-            _ => return refuse(format_args!("the table expression {factor}")),
+            _ => return build_unsupported_error(format_args!("the table expression {factor}")),
         };
         let values: Vec<_> = calls
             .into_iter()

@@ -16,7 +16,7 @@ use super::display_scale::attach_scale_columns;
 use super::outer_floats::append_columns;
 use super::scope::Relation;
 use super::typed::{INTEGER, Typed};
-use super::{Binder, fail, refuse};
+use super::{Binder, build_unsupported_error, fail};
 
 impl Binder<'_> {
     pub(super) fn combine_relations(
@@ -29,7 +29,7 @@ impl Binder<'_> {
         let keeps_duplicates = match quantifier {
             SetQuantifier::All => true,
             SetQuantifier::Distinct | SetQuantifier::None => false,
-            _ => return refuse(format_args!("{operator} {quantifier}")),
+            _ => return build_unsupported_error(format_args!("{operator} {quantifier}")),
         };
         let (left, right) = self.align_types(left, operator, right)?;
         let combined = match operator {

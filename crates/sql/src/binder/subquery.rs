@@ -21,7 +21,7 @@ use super::inherited_order::limit_rows;
 use super::row_bound::has_at_most_one_row;
 use super::scope::{Relation, Scope};
 use super::typed::{BOOLEAN, INTEGER, SqlType, Typed};
-use super::{Binder, fail, refuse};
+use super::{Binder, build_unsupported_error, fail};
 use crate::functions::internal::InternalFunction;
 use crate::functions::sorted_list::build_list_call;
 use crate::shared_plans::is_nondeterministic;
@@ -79,7 +79,7 @@ impl Binder<'_> {
         Ok(result.select_scale(&columns[0].value, |scale| {
             // A second run could select another row. After an error, the scale stays unknown.
             if is_nondeterministic(&plan) {
-                return refuse("the scale of a nondeterministic subquery");
+                return build_unsupported_error("the scale of a nondeterministic subquery");
             }
             let Relation { plan, columns } =
                 self.project_items(plan, vec![("scale".into(), Typed::new(scale, INTEGER))])?;
@@ -165,7 +165,7 @@ impl Binder<'_> {
             return Ok(if is_all { !has_match } else { has_match });
         }
         if fields.iter().any(|field| !has_call(field) && field.expression.is_volatile()) {
-            return refuse("a volatile function before IN with this subquery");
+            return build_unsupported_error("a volatile function before IN with this subquery");
         }
         let anchor = scope.schema.and_then(|schema| schema.columns().into_iter().next());
         let mut window_operands = Vec::new();
@@ -177,7 +177,7 @@ impl Binder<'_> {
                 Ok(reference)
             }
             true if field.expression.contains_outer() || anchor.is_none() => {
-                refuse("a correlated aggregate before IN with this subquery")
+                build_unsupported_error("a correlated aggregate before IN with this subquery")
             }
             true => self.defer_to_outer_query(field, anchor.clone()),
         };

@@ -14,7 +14,7 @@ use super::naming::normalize_identifier;
 use super::operator::fail_undefined_operator;
 use super::scope::Scope;
 use super::typed::{BIGINT, BOOLEAN, INTEGER, SqlType, Typed};
-use super::{Binder, fail, refuse};
+use super::{Binder, build_unsupported_error, fail};
 use crate::functions::internal::InternalFunction;
 
 /// The constructor of each range type, with the type of its elements.
@@ -65,7 +65,7 @@ impl Binder<'_> {
         }
         // PostgreSQL reads a string literal as a range.
         if element.sql_type == SqlType::Unknown {
-            return refuse(format_args!("a value of type {name}"));
+            return build_unsupported_error(format_args!("a value of type {name}"));
         }
         if compute_conversion_cost(element.sql_type, target) != Some(0) {
             return fail_undefined_operator(target, &operator.to_string(), element.sql_type);
@@ -76,12 +76,16 @@ impl Binder<'_> {
             Some(Some("(]")) => (Operator::Gt, Operator::LtEq),
             Some(Some("()")) => (Operator::Gt, Operator::Lt),
             Some(Some(_)) => return fail(SqlState::SYNTAX_ERROR, "invalid range bound flags"),
-            Some(None) => return refuse(format_args!("{name} with flags that are not constant")),
+            Some(None) => {
+                return build_unsupported_error(format_args!(
+                    "{name} with flags that are not constant"
+                ));
+            }
         };
         let cast_bound = |index: usize| self.cast_value(arguments[index].clone(), element_type);
         let operands = [cast_bound(0)?, cast_bound(1)?, element];
         if operands.iter().any(|operand| operand.expression.is_volatile()) {
-            return refuse("a volatile function in a comparison with a range");
+            return build_unsupported_error("a volatile function in a comparison with a range");
         }
         check_repetition(&operands, 3)?;
         let [lower, upper, element] = &operands;
@@ -122,7 +126,10 @@ impl Binder<'_> {
         };
         let text = self.bind_expression(expr, scope)?;
         if !text.sql_type.is_character() {
-            return refuse(format_args!("the cast of type {} to bit", text.sql_type));
+            return build_unsupported_error(format_args!(
+                "the cast of type {} to bit",
+                text.sql_type
+            ));
         }
         if *bit_count > if target == INTEGER { 32 } else { 64 } {
             return fail(SqlState::NUMERIC_VALUE_OUT_OF_RANGE, format!("{target} out of range"));

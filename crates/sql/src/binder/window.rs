@@ -111,7 +111,7 @@ impl Binder<'_> {
                 if has_subquery(&arguments[0].expression)
                     || arguments[0].expression.any_column_refs() =>
             {
-                return super::refuse("ntile with a count that is not constant");
+                return super::build_unsupported_error("ntile with a count that is not constant");
             }
             ("ntile", 1) => {
                 let count = self.require_type(arguments.remove(0), BIGINT, name)?;
@@ -127,7 +127,7 @@ impl Binder<'_> {
                 let (mut values, sql_type) = self.unify_values(arguments, name)?;
                 values.splice(1..1, offset);
                 if values.get(1).is_some_and(|offset| offset.as_literal().is_none()) {
-                    return super::refuse(format_args!(
+                    return super::build_unsupported_error(format_args!(
                         "{name} with an offset that is not constant"
                     ));
                 }

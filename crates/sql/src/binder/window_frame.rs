@@ -19,7 +19,7 @@ use super::literal::evaluate_constant;
 use super::scope::Scope;
 use super::typed::{BIGINT, DOUBLE_PRECISION, INTERVAL, SqlType, TIMESTAMP, Typed};
 use super::window::WINDOWING_ERROR;
-use super::{Binder, fail, refuse};
+use super::{Binder, build_unsupported_error, fail};
 use crate::TimeZone;
 use crate::functions::custom_frame::{Exclusion, Frame, Units, VALUE_FUNCTIONS};
 use crate::functions::internal::InternalFunction;
@@ -118,7 +118,10 @@ impl Binder<'_> {
             return self.align_temporal_range(key, offsets);
         }
         if !key.sql_type.to_arrow().is_numeric() {
-            return refuse(format_args!("RANGE with an offset for the type {}", key.sql_type));
+            return build_unsupported_error(format_args!(
+                "RANGE with an offset for the type {}",
+                key.sql_type
+            ));
         }
         let values = offsets.iter().cloned().chain([key.clone()]).collect();
         let target = match self.unify_values(values, "RANGE")?.1.to_arrow() {
@@ -136,7 +139,7 @@ impl Binder<'_> {
 
     fn align_temporal_range(&self, key: &mut Typed, offsets: Vec<Typed>) -> Result<Vec<Expr>> {
         if offsets.iter().any(|offset| !matches!(offset.sql_type, INTERVAL | SqlType::Unknown)) {
-            return refuse(format_args!(
+            return build_unsupported_error(format_args!(
                 "RANGE over the type {} with an offset that is not an interval",
                 key.sql_type
             ));
@@ -168,7 +171,7 @@ impl Binder<'_> {
 
     fn evaluate_offset(&self, offset: Expr, units: WindowFrameUnits) -> Result<ScalarValue> {
         let Some(mut offset) = evaluate_constant(&offset) else {
-            return refuse("a frame offset that is not constant");
+            return build_unsupported_error("a frame offset that is not constant");
         };
         let zero = ScalarValue::new_zero(&offset.data_type())?;
         // A parameter is NULL while the statement is described.
