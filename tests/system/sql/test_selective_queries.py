@@ -138,6 +138,49 @@ def test_selective_join_reads_few_rows_on_the_nodes_of_one_region(start_cluster)
     ]
 
 
+def test_keys_of_a_small_input_restrict_the_scans_of_large_tables(start_cluster):
+    cluster = start_cluster(3, memory_mib=1024)
+    connection = create_shop(cluster, 600_000)
+    cluster.run_statements(
+        "CREATE TABLE customers (customer_id int PRIMARY KEY, email text, age int)",
+        "INSERT INTO customers SELECT n, 'email ' || n, n % 90 FROM generate_series(0, 199999) n",
+        "CREATE TABLE receipts (receipt text PRIMARY KEY, total int)",
+        "INSERT INTO receipts SELECT 'receipt ' || 2 * n, n FROM generate_series(0, 199999) n",
+    )
+    connection = cluster.connect()
+    scanning = cluster.connect()
+    scanning.execute("SET rumordb.join_strategy = shuffle")
+    customer = "customers c {} sales s USING (customer_id)"
+    restricted_queries = [
+        f"SELECT sale_id, age FROM {customer.format('JOIN')} WHERE email = 'email 14728'",
+        f"SELECT count(*), sum(quantity) FROM {customer.format('JOIN')} WHERE email = 'absent'",
+        f"SELECT email, sale_id FROM {customer.format('LEFT JOIN')} WHERE email IN ('email 5', 'email 7')",
+        f"""SELECT sale_id, total FROM {customer.format("JOIN")} LEFT JOIN receipts USING (receipt)
+            WHERE email = 'email 29456'""",
+        "SELECT sale_id, total FROM sales JOIN receipts USING (receipt) WHERE sale_id BETWEEN 1000 AND 1020",
+        "SELECT sale_id FROM sales WHERE customer_id IN (SELECT customer_id FROM customers WHERE email = 'email 9')",
+        """SELECT email FROM customers c WHERE email IN ('email 5', 'email 7', 'email 150000')
+           AND NOT EXISTS (SELECT FROM sales s WHERE s.customer_id = c.customer_id)""",
+    ]
+    other_queries = [
+        "SELECT count(*), count(email) FROM sales s LEFT JOIN customers c ON s.customer_id = c.customer_id AND email = 'email 7'",
+        "SELECT count(*) FROM sales FULL JOIN (SELECT * FROM customers WHERE email = 'email 7') c USING (customer_id)",
+        "SELECT count(*) FROM sales WHERE customer_id NOT IN (SELECT customer_id FROM customers WHERE email = 'email 7')",
+        """SELECT count(*) FROM sales s JOIN (SELECT customer_id FROM sales WHERE sale_id = 0 OR quantity IS NULL AND sale_id = 7) t
+           ON s.customer_id IS NOT DISTINCT FROM t.customer_id""",
+    ]
+    for query in restricted_queries + other_queries:
+        expected_rows = sorted(fetch_rows(scanning, query), key=repr)
+        assert sorted(fetch_rows(connection, query), key=repr) == expected_rows, query
+    for query in restricted_queries:
+        assert "evaluated during planning" in explain_query(connection, query), query
+
+    with connection.transaction(force_rollback=True):
+        connection.execute("UPDATE customers SET email = 'absent' WHERE customer_id = 14728")
+        assert fetch_rows(connection, restricted_queries[0]) == []
+        assert fetch_rows(connection, restricted_queries[1])[0][0] > 0
+
+
 def test_repeated_searches_build_an_index(start_cluster):
     connection = create_shop(start_cluster(1), 200_000)
     query = "SELECT sum(quantity) FROM sales WHERE customer_id = 14728"

@@ -87,6 +87,9 @@ impl Rewriter<'_> {
         let table_keys = table.inline_all(keys, plan.schema())?;
         let row_count = table.filtered_row_count;
         let is_forced = self.options.is_semi_join_forced;
+        if !is_forced && self.is_plain_key_read_cheaper(fact, &table, request) {
+            return None;
+        }
         let (source, key_indices, may_send_keys) = match find_primary_key(&table, &table_keys) {
             Some(indices) => (
                 DimensionSource::PrimaryKey,
@@ -265,6 +268,24 @@ impl Rewriter<'_> {
                     .into_iter()
                     .zip(plan.schema().fields())
                     .all(has_few_values)
+    }
+
+    /// Returns whether few fact rows join a large `table` whose filter lists its rows. A plain scan finds
+    /// those through an index, whereas an owner scans all rows for any lookup but that of an integer key.
+    fn is_plain_key_read_cheaper(
+        &self,
+        fact: &Pipeline,
+        table: &Pipeline,
+        request: &LookupRequest,
+    ) -> bool {
+        let is_list = |step: &Step| matches!(step, Step::Filter(Expression(Expr::InList(list))) if !list.negated);
+        let has_integer_key = Dimension::new(Arc::clone(&table.scan.table)).has_integer_key()
+            && find_integer_key_column(fact, request).is_some();
+        !has_integer_key
+            && table.scan.steps.iter().any(is_list)
+            && table.stored_row_count / self.options.partition_count as f64 > SMALL_TASK_ROW_COUNT
+            && table.filtered_row_count <= SMALL_DIMENSION_ROW_COUNT
+            && self.estimate_task_rows(request) <= SMALL_TASK_ROW_COUNT
     }
 
     /// Returns whether an equality or a range of the primary key leaves so few fact rows that the

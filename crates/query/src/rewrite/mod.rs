@@ -11,6 +11,7 @@ mod global_window;
 mod group_reduction;
 mod grouping_sets;
 mod join_order;
+mod key_propagation;
 mod nested_aggregates;
 mod not_in;
 mod outer_aggregation;
@@ -48,6 +49,7 @@ use self::global_window::partition_global_windows;
 use self::group_reduction::reduce_joined_groups;
 use self::grouping_sets::separate_grouping_sets;
 use self::join_order::reorder_joins;
+use self::key_propagation::propagate_keys;
 use self::nested_aggregates::remove_nested_aggregates;
 use self::not_in::remove_null_aware_joins;
 use self::outer_aggregation::aggregate_inner_joins;
@@ -86,7 +88,7 @@ pub(crate) fn rewrite_plan(
         .transform_data(|plan| group_distinct_windows(plan, &context))?
         .transform_data(|plan| aggregate_union_inputs(plan, &context))?
         .transform_data(|plan| aggregate_below_period_joins(plan, &context))?;
-    let plan = context.remove_unused_columns(simplified)?;
+    let plan = propagate_keys(context.remove_unused_columns(simplified)?, environment)?;
     let plan = share_common_aggregates(select_top_groups(plan, &context)?, &context)?;
     context.rewrite_aggregates(context.rewrite_joins(plan)?)
 }
