@@ -47,6 +47,7 @@ of its replicas has another damaged partition, where separate tasks would each f
 
 Comparing codes was 10% of the samples of the five kinds together, and 2% with indexes. A column is indexed without a declaration after 16 full searches, which cost about one build.
 An index takes only free capacity, so it never evicts a key filter, and a table larger than the cache causes no cycle of builds.
+`CREATE INDEX` and `REINDEX` add an annotation with the name. A new kind of `SetIndex` entry would have let a `REINDEX` override a concurrent `DROP INDEX`.
 
 ## The cliff below 8 sales for each item
 

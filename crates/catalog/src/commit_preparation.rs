@@ -160,8 +160,20 @@ impl Catalog {
         let schemas: BTreeSet<_> = schemas.into_iter().duplicates().collect();
         let indexes: BTreeSet<_> = indexes.into_iter().duplicates().collect();
 
+        let created_names = entries.iter().filter_map(|entry| match entry {
+            Entry::SetIndex { index, exists: true, version, .. } => Some((
+                index.name.clone(),
+                indexes.contains(&identify_index(&index.name, true, *version)),
+            )),
+            _ => None,
+        });
+        let is_transient_by_name: std::collections::BTreeMap<_, _> = created_names.collect();
+
         entries.retain(|entry| match entry {
             _ if tables.contains(&entry.get_table_id()) => false,
+            _ if let Some(name) = entry.find_built_index() => {
+                is_transient_by_name.get(&name) != Some(&true)
+            }
             Entry::SetSchema { name, generation, .. } => {
                 !schemas.contains(&SchemaId::derive(name, *generation))
             }

@@ -53,7 +53,7 @@ pub struct ViewQuery {
     pub dependencies: BTreeMap<String, Vec<String>>,
 }
 
-/// What `CREATE INDEX` declares. It has no effect on storage.
+/// What `CREATE INDEX` declares. No stored data depends on it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct IndexDefinition {
     /// The full name, in the schema of its table.

@@ -13,6 +13,7 @@
 
 mod access;
 mod alteration;
+mod built_indexes;
 mod checkpoints;
 mod commit_preparation;
 mod conflicts;
@@ -128,6 +129,7 @@ pub struct Catalog {
     indexes: OrdMap<String, (u64, Option<(TableId, IndexDefinition)>)>,
     /// The names of all indexes that each table has had.
     index_names: OrdMap<TableId, OrdSet<String>>,
+    built_index_names: OrdSet<String>,
     retention_policies: OrdMap<TableId, retention::PolicyChanges>,
     access: Arc<AccessControl>,
     /// The commits that changed `access` or a schema, and their dependencies.

@@ -176,12 +176,12 @@ impl Catalog {
                 let load = commit.id.map(|commit| (commit, cut.timestamp));
                 self.edit_alterations(id).first_loads.extend(load);
             }
+            Entry::Annotation { .. } => self.built_index_names.extend(entry.find_built_index()),
             Entry::TruncateTable { .. }
             | Entry::ReplaceGeneration { .. }
             | Entry::RetireGeneration(_)
             | Entry::PurgeGeneration { .. }
             | Entry::SweepGenerations { .. }
-            | Entry::Annotation { .. }
             | Entry::Omitted { .. } => {}
         }
         if self.drops.contains_key(&id) {

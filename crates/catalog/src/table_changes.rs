@@ -106,6 +106,7 @@ impl TableChanges {
                 | Entry::CreateView { .. }
                 | Entry::AlterTable { alteration: Alteration::SetComment(..), .. }
                 | Entry::SetIndex { .. } => Some(OptionalKind::Relation),
+                _ if entry.find_built_index().is_some() => Some(OptionalKind::Relation),
                 _ => dropped.contains(&table).then_some(OptionalKind::Relation),
             };
             let is_omitted = |&kind: &OptionalKind| {

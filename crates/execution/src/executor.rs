@@ -140,6 +140,8 @@ impl Executor {
         });
         executor.register_services();
         tokio::spawn(relay::maintain_connections(Arc::downgrade(&executor)));
+        let maintenance = crate::scan::maintain_indexes(Arc::downgrade(&executor));
+        executor.get_background_runtime().spawn(maintenance);
         Ok(executor)
     }
 

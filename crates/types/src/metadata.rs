@@ -19,6 +19,8 @@ pub enum MetadataTag {
     RenameCut = 10,
     /// The names under which a commit has written its tables.
     NameUse = 11,
+    /// The name of an index that nodes build.
+    BuiltIndex = 34,
     /// A deletion has seen an insert if it has seen a resend of that.
     ResendRule = 60,
 }

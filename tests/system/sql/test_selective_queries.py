@@ -1,12 +1,14 @@
 """Queries that select few rows of a large table: their answers, the rows that they read, indexes and cached plans."""
 
 import random
+import time
 from datetime import datetime, timedelta
 
 import psycopg
 import pytest
 from support.cluster import fetch_rows, fetch_value, wait_until
 from support.connections import connect_with_token, run_until_visible
+from support.upgrades import start_previous_cluster, upgrade_nodes
 
 SALE_COUNT, ITEM_COUNT = 1_200_000, 30_000
 START_TIME = datetime(2026, 1, 1)
@@ -188,6 +190,75 @@ def test_repeated_searches_build_an_index(start_cluster):
     expected_rows = fetch_rows(connection, query)
     wait_until(lambda: count_scanned_rows(connection, query) < 50_000, 120)
     assert fetch_rows(connection, query) == expected_rows
+
+
+CREATE_CARDS = (
+    "CREATE TABLE cards (id int PRIMARY KEY, old_code bigint, new_code bigint)",
+    "INSERT INTO cards SELECT n, n * 7919 % 50021, n * 7919 % 50021 FROM generate_series(1::bigint, 200000) n",
+)
+
+
+def has_index(connection, column_name):
+    """Search so few rows of `cards`, and so rarely, that polling builds no index within two minutes."""
+    time.sleep(0.4)
+    query = f"SELECT id FROM cards WHERE {column_name} = 7919 AND id < 4000"
+    return count_scanned_rows(connection, query) < 1000
+
+
+@pytest.mark.upgrade
+def test_index_of_an_earlier_release_is_built_only_after_reindex(start_cluster):
+    create_table, insert_rows = CREATE_CARDS
+    statements = (create_table, "CREATE INDEX old_index ON cards (old_code)")
+    cluster = start_previous_cluster(start_cluster, *statements, node_count=1)
+    upgrade_nodes(cluster, 0)
+    connection = cluster.connect()
+    connection.execute(insert_rows)
+    connection.execute("CREATE INDEX new_index ON cards (new_code)")
+    wait_until(lambda: has_index(connection, "new_code"), 120)
+    assert not has_index(connection, "old_code")
+    connection.execute("REINDEX INDEX old_index")
+    wait_until(lambda: has_index(connection, "old_code"), 120)
+
+
+def test_declared_index_is_built_in_the_background_also_after_a_restart(start_cluster):
+    cluster = start_cluster(1)
+    cluster.run_statements(*CREATE_CARDS, "CREATE INDEX ON cards (new_code)")
+    for _ in range(2):
+        connection = cluster.connect()
+        wait_until(lambda connection=connection: has_index(connection, "new_code"), 120)
+        assert not has_index(connection, "old_code")
+        cluster.restart_nodes(0)
+
+
+def test_reindex_checks_its_target_and_the_owner(start_cluster):
+    cluster = start_cluster(1)
+    cluster.create_roles("clerk")
+    cluster.run_statements(
+        "ALTER ROLE clerk NOSUPERUSER",
+        "CREATE TABLE cards (id int PRIMARY KEY, code int)",
+        "CREATE INDEX by_code ON cards (code)",
+    )
+    connection, clerk = cluster.connect(), cluster.connect(role="clerk")
+    for target in [
+        "INDEX by_code",
+        "TABLE CONCURRENTLY public.cards",
+        "(VERBOSE) SCHEMA public",
+        "DATABASE",
+    ]:
+        assert connection.execute(f"REINDEX {target}").statusmessage == "REINDEX"
+        with pytest.raises(psycopg.errors.InsufficientPrivilege):
+            clerk.execute(f"REINDEX {target}")
+    for target, expected_sqlstate in [
+        ("INDEX absent", "42P01"),
+        ("TABLE absent", "42P01"),
+        ("SCHEMA absent", "3F000"),
+        ("DATABASE other", "0A000"),
+        ("SYSTEM", "0A000"),
+        ("cards", "42601"),
+    ]:
+        with pytest.raises(psycopg.Error) as error:
+            connection.execute(f"REINDEX {target}")
+        assert error.value.sqlstate == expected_sqlstate, target
 
 
 def test_cached_plan_takes_new_literals_and_follows_definitions_settings_and_privileges(

@@ -32,6 +32,7 @@ use rumordb_types::{SqlResult, TableSchema};
 
 use self::filter::Filter;
 pub(crate) use self::filter::evaluate_predicate;
+pub(crate) use self::indexing::maintain_indexes;
 pub use self::overlay::TableOverlay;
 pub use self::pruning::ScanPruner;
 use self::reader::ScanProgram;

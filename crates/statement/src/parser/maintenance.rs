@@ -1,12 +1,22 @@
-//! The grammar of `ANALYZE`, `VACUUM`, `PURGE` and `LOCK`.
+//! The grammar of `ANALYZE`, `VACUUM`, `PURGE`, `REINDEX` and `LOCK`.
 
+use datafusion::sql::sqlparser::ast::ObjectName;
 use datafusion::sql::sqlparser::parser::Parser;
 use datafusion::sql::sqlparser::tokenizer::Token;
 
 use super::cursor::refuse_statement;
 use super::{
-    ParserResult, Statement, consume_any_words, consume_words, is_at_end, parse_name_list,
+    ParserResult, Statement, consume_any_words, consume_words, is_at_end, parse_name,
+    parse_name_list,
 };
+
+/// The indexes that a `REINDEX` names.
+pub enum ReindexTarget {
+    Index(ObjectName),
+    Table(ObjectName),
+    Schema(String),
+    Database(Option<String>),
+}
 
 /// Consumes nothing if the statement is another.
 pub(super) fn parse_maintenance_statement(parser: &mut Parser) -> ParserResult<Option<Statement>> {
@@ -17,6 +27,9 @@ pub(super) fn parse_maintenance_statement(parser: &mut Parser) -> ParserResult<O
             return Ok(Some(refuse_statement(parser, "LOCK in a mode other than ACCESS SHARE")));
         }
         return Ok(Some(Statement::LockTables(tables)));
+    }
+    if consume_words(parser, "reindex") {
+        return parse_reindex(parser).map(Some);
     }
     if consume_words(parser, "purge") {
         let tables = parser.parse_comma_separated(|parser| parser.parse_object_name(false))?;
@@ -49,4 +62,23 @@ pub(super) fn parse_maintenance_statement(parser: &mut Parser) -> ParserResult<O
     let tables =
         if is_at_end(parser) { Vec::new() } else { parser.parse_comma_separated(parse_table)? };
     Ok(Some(Statement::Maintenance { tag, is_full, tables }))
+}
+
+/// Parses what follows `REINDEX`. A build blocks nothing, so `CONCURRENTLY` and the options have no effect.
+fn parse_reindex(parser: &mut Parser) -> ParserResult<Statement> {
+    if parser.peek_token_ref().token == Token::LParen {
+        parser.parse_utility_options()?;
+    }
+    let kinds = ["index", "table", "schema", "database", "system"];
+    let kind = kinds.into_iter().find(|kind| consume_words(parser, kind));
+    consume_words(parser, "concurrently");
+    Ok(Statement::Reindex(match kind {
+        Some("index") => ReindexTarget::Index(parser.parse_object_name(false)?),
+        Some("table") => ReindexTarget::Table(parser.parse_object_name(false)?),
+        Some("schema") => ReindexTarget::Schema(parse_name(parser)?),
+        Some("database") if is_at_end(parser) => ReindexTarget::Database(None),
+        Some("database") => ReindexTarget::Database(Some(parse_name(parser)?)),
+        Some(_) => return Ok(refuse_statement(parser, "REINDEX SYSTEM")),
+        None => return parser.expected("INDEX, TABLE, SCHEMA or DATABASE", parser.peek_token()),
+    }))
 }

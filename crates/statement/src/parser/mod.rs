@@ -33,6 +33,7 @@ use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
 use datafusion::sql::sqlparser::parser::{Parser, ParserError};
 use datafusion::sql::sqlparser::tokenizer::{Token, Tokenizer};
 pub use lexer::{LexedStatement, split_statements};
+pub use maintenance::ReindexTarget;
 pub use prepare::PreparedCommand;
 pub use procedure::{BackupCall, ExportSubject};
 use rumordb_types::{SqlError, SqlResult, SqlState};
@@ -67,6 +68,7 @@ pub enum Statement {
         tables: Vec<ast::ObjectName>,
     },
     Purge(Vec<ast::ObjectName>),
+    Reindex(ReindexTarget),
     /// Valid in PostgreSQL, with the name of the feature.
     Unsupported(&'static str),
     Other(Box<ast::Statement>),

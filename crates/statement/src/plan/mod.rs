@@ -188,6 +188,7 @@ fn plan_statement(statement: Statement, name_scope: &NameScope) -> SqlResult<Pla
             return Ok(PlanKind::DeclareCursor(declaration, query.into()));
         }
         Statement::Fetch(statement) => return Ok(PlanKind::Fetch(statement)),
+        Statement::Reindex(target) => return Ok(PlanKind::Ddl(DdlPlan::Reindex(target))),
         Statement::Purge(tables) => {
             let names =
                 tables.iter().map(parser::syntax::get_table_name).collect::<SqlResult<_>>()?;

@@ -157,7 +157,11 @@ impl Session {
             };
             self.check_name_is_free(&moved.name, false)?;
             self.set_index(table, index.clone(), false)?;
+            let moved_name = moved.name.clone();
             self.set_index(table, moved, true)?;
+            if self.statement_catalog.is_index_built(&index.name) {
+                self.build_index(table, &moved_name)?;
+            }
         }
         let is_replacement = self.get_committed_catalog().find_table(&name.to_string()).is_some()
             || self.ddl_history.list_dropped_names().contains(&name.to_string());
@@ -243,7 +247,7 @@ impl Session {
         Ok(())
     }
 
-    /// Records the index, for the tools that create and reflect one. No result depends on it.
+    /// Records the index, which each node then builds in the background. No result depends on it.
     pub(super) fn create_index(&mut self, plan: &CreateIndexPlan) -> SqlResult<()> {
         let table = self.find_target_table(&plan.table_name)?;
         self.require_ownership(&table)?;
@@ -254,11 +258,16 @@ impl Session {
         if !self.check_name_is_free(&name, plan.if_not_exists)? {
             return Ok(());
         }
-        self.add_notice(format!(
-            "index \"{}\" is recorded in the catalog, but not built: it makes no query faster",
-            plan.name
-        ));
-        self.set_index(&table, IndexDefinition { name, columns }, true)
+        self.set_index(&table, IndexDefinition { name: name.clone(), columns }, true)?;
+        self.build_index(&table, &name)
+    }
+
+    /// Makes the nodes build the index with the full name `name`, unless they do.
+    pub(super) fn build_index(&mut self, table: &CatalogTable, name: &str) -> SqlResult<()> {
+        if self.statement_catalog.is_index_built(name) {
+            return Ok(());
+        }
+        self.change_catalog(|catalog| Ok(catalog.build_reindex_mutation(table, name)))
     }
 
     /// Creates `index`, or else drops it.
@@ -281,13 +290,7 @@ impl Session {
     pub(super) fn drop_indexes(&mut self, names: &[TableName], if_exists: bool) -> SqlResult<()> {
         for name in names {
             let message = format!("index \"{name}\" does not exist");
-            let name_scope = self.get_name_scope();
-            let mut full_names = name_scope
-                .list_candidate_schemas(name)
-                .map(|schema| RelationName::new(schema, &name.name).to_string());
-            match full_names.find_map(|name| {
-                Some((name_scope.catalog.find_indexed_table(&name)?.clone(), name))
-            }) {
+            match self.find_index(name) {
                 Some((table, name)) => {
                     self.require_ownership(&table)?;
                     let index = IndexDefinition { name, columns: Vec::new() };

@@ -41,6 +41,7 @@ impl Session {
             DdlPlan::Alter(plan) => plan.command,
             DdlPlan::Schema(statement) => statement.get_command(),
             DdlPlan::CreateIndex(_) => "CREATE INDEX",
+            DdlPlan::Reindex(_) => "REINDEX",
             DdlPlan::DropIndexes { .. } => "DROP INDEX",
         };
         self.check_transaction_is_writable(command)?;
@@ -77,6 +78,7 @@ impl Session {
             DdlPlan::Alter(plan) => self.alter_relation(plan).await?,
             DdlPlan::Schema(statement) => self.change_schemas(statement).await?,
             DdlPlan::CreateIndex(plan) => self.create_index(plan)?,
+            DdlPlan::Reindex(target) => self.rebuild_indexes(target)?,
             DdlPlan::DropIndexes { names, if_exists } => self.drop_indexes(names, *if_exists)?,
         }
         Ok(Outcome::Completed(command.to_owned()))

@@ -18,6 +18,7 @@ mod ddl_order;
 mod defaults;
 mod first_catalog;
 mod identity;
+mod indexes;
 mod insert;
 mod key_list;
 mod memory;

@@ -118,8 +118,9 @@ impl Session {
         indexes.into_iter().try_for_each(|(name, column_names)| {
             self.check_name_is_free(&name, false)?;
             let columns = column_names.iter().map(find_id).collect::<SqlResult<_>>()?;
-            let index = IndexDefinition { name, columns };
-            self.change_catalog(|catalog| Ok(catalog.build_index_mutation(&table, index, true)))
+            let index = IndexDefinition { name: name.clone(), columns };
+            self.change_catalog(|catalog| Ok(catalog.build_index_mutation(&table, index, true)))?;
+            self.build_index(&table, &name)
         })
     }
 

@@ -48,6 +48,7 @@ pub enum DdlPlan {
     Alter(AlterPlan),
     Schema(SchemaStatement),
     CreateIndex(CreateIndexPlan),
+    Reindex(crate::parser::ReindexTarget),
     DropIndexes {
         names: Vec<TableName>,
         if_exists: bool,
