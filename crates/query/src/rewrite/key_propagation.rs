@@ -135,8 +135,9 @@ fn trace_column(plan: &LogicalPlan, index: usize) -> Option<ScanColumn<'_>> {
         }
         LogicalPlan::SubqueryAlias(_) | LogicalPlan::Filter(_) => (0, index),
         LogicalPlan::Projection(projection) => {
-            let column = projection.expr[index].clone().unalias();
-            (0, projection.input.schema().maybe_index_of_column(column.try_as_col()?)?)
+            let (output, schema) =
+                (projection.expr[index].clone().unalias(), projection.input.schema());
+            (0, schema.maybe_index_of_column(find_key_column(&output, schema)?)?)
         }
         LogicalPlan::Join(join) => {
             let left_count = join.left.schema().fields().len();
