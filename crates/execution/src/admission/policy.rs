@@ -78,7 +78,7 @@ pub fn choose_paused_queries(
 /// Returns the indices of the paused queries whose tasks should free their memory and start again.
 ///
 /// Each long query takes memory before it is known to be long. Without preemption, many of them would
-/// fill the half that short queries need. While a short query is paused, the newest are preempted until the rest hold 3/8 of
+/// fill the half that short queries need. While a short query is paused, the longest and largest are preempted until the rest hold 3/8 of
 /// `memory_limit`. They continue only when the queries other than the oldest hold under a quarter.
 pub fn choose_preempted_queries(
     queries: &[Usage],
@@ -97,9 +97,10 @@ pub fn choose_preempted_queries(
         paused_size > memory_limit / 8 * 3
             && query.memory_size > compute_small_size(memory_limit)
             && query.idle_time < STALL_TIMEOUT
-            && !query.may_overtake(memory_limit)
     };
-    (0..queries.len()).filter(|&index| is_paused[index]).filter(is_excessive).collect()
+    let indices = is_paused.iter().positions(|&is_paused| is_paused);
+    let get_rank = |&index: &usize| (queries[index].get_level(), queries[index].memory_size);
+    indices.sorted_by_key(get_rank).filter(is_excessive).collect()
 }
 
 impl Usage {
@@ -160,11 +161,19 @@ mod tests {
         let mut queries = [long, long, long, long, long, long, short].map(|one| build_usage(&one));
         let is_paused = choose_paused_queries(&queries, 1280, usize::MAX);
         assert_eq!(is_paused, [false, true, true, true, true, true, true]);
-        assert_eq!(choose_preempted_queries(&queries, &is_paused, 1280), [4, 5]);
-        queries[4..6].fill(Usage { memory_size: 0, was_preempted: true, ..build_usage(&long) });
+        assert_eq!(choose_preempted_queries(&queries, &is_paused, 1280), [3, 4, 5]);
+        queries[3..6].fill(Usage { memory_size: 0, was_preempted: true, ..build_usage(&long) });
         let is_paused = choose_paused_queries(&queries, 1280, usize::MAX);
         assert_eq!(is_paused, [false, true, true, true, true, true, false]);
         assert_eq!(choose_preempted_queries(&queries, &is_paused, 1280), [0; 0]);
+    }
+
+    #[test]
+    fn queries_that_were_paused_while_still_short_are_preempted_too() {
+        let mut queries = vec![build_usage(&(20, 70, 0)); 11];
+        queries.push(build_usage(&(0, 0, 0)));
+        let is_paused = choose_paused_queries(&queries, 1280, usize::MAX);
+        assert_eq!(choose_preempted_queries(&queries, &is_paused, 1280), [7, 8, 9, 10]);
     }
 
     #[test]
