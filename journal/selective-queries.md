@@ -31,6 +31,10 @@ The search stops once more than one row in 32 matches, so a frequent value waste
 The block of the copied segment is assembled from the cached blocks, as that of any new segment is. That needs the changed rows of the dimension
 from every owner. For up to 64 keys, reading the keys themselves asks fewer owners for fewer rows, and caches no column that only such queries read.
 
+That covers an integer primary key on the other side. For a text key, or a filter on the smaller table, the planner first runs the scan that has few rows, and adds its keys to
+the other scan as an `IN` list. Done in each task instead, every task would ask every owner, and the planner would not know that the stage is selective. The small scan runs twice,
+because its rows as constants would hide its table from the later rewrites. The sales of one brand (about 8 items) took 61 to 77 CPU ms before and 25 to 44 after, while indexes were being built.
+
 ## Few nodes
 
 A task costs about 1 ms before it reads a row: decoding, compiling, and the calls for its dimensions. So a selective stage has one task for all partitions
