@@ -159,7 +159,7 @@ impl Session {
             self.set_index(table, index.clone(), false)?;
             let moved_name = moved.name.clone();
             self.set_index(table, moved, true)?;
-            if self.statement_catalog.is_index_built(&index.name) {
+            if self.snapshot.catalog.is_index_built(&index.name) {
                 self.build_index(table, &moved_name)?;
             }
         }
@@ -264,7 +264,7 @@ impl Session {
 
     /// Makes the nodes build the index with the full name `name`, unless they do.
     pub(super) fn build_index(&mut self, table: &CatalogTable, name: &str) -> SqlResult<()> {
-        if self.statement_catalog.is_index_built(name) {
+        if self.snapshot.catalog.is_index_built(name) {
             return Ok(());
         }
         self.change_catalog(|catalog| Ok(catalog.build_reindex_mutation(table, name)))

@@ -24,7 +24,7 @@ impl Session {
 
     /// An index that is already built never differs from its segments, so this does nothing for it.
     pub(super) fn rebuild_indexes(&mut self, target: &ReindexTarget) -> SqlResult<()> {
-        let catalog = self.statement_catalog.clone();
+        let catalog = self.snapshot.catalog.clone();
         let tables = catalog.list_tables().filter(|table| !table.is_temporary()).cloned();
         let (tables, index_name) = match target {
             ReindexTarget::Index(name) => {
