@@ -34,6 +34,11 @@ impl Default for QuerySettings {
 }
 
 impl QuerySettings {
+    /// Returns whether a setting forces a part of the plan. Kept aggregates change no plan.
+    pub(crate) fn forces_strategy(&self) -> bool {
+        *self != Self { partial_aggregates: self.partial_aggregates, ..Self::default() }
+    }
+
     /// Returns whether a plan may ship keys to reduce rows, as fused scans do too.
     pub(crate) fn allows_semi_join(&self) -> bool {
         matches!(self.join_strategy, JoinStrategy::Auto | JoinStrategy::SemiJoin)

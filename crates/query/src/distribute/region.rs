@@ -90,7 +90,7 @@ impl<'a> Distributor<'a> {
             _ if region_count == 1 || environment.has_backlog => false,
             ShuffleScope::EachRegion => true,
             // A setting that forces a strategy asks for a comparison on the same nodes.
-            _ if environment.settings != Default::default() => false,
+            _ if environment.settings.forces_strategy() => false,
             _ => {
                 self.is_large_shuffle(work)
                     && environment.compute_link_penalty(self.count_nodes()) > 1.0
@@ -123,7 +123,7 @@ impl<'a> Distributor<'a> {
         };
         let split_stages = (0..self.stages.len()).filter(is_split).collect_vec();
         if settings.shuffle_scope == ShuffleScope::OneRegion
-            || settings == Default::default() && self.is_faster_in_one_region(&split_stages)
+            || !settings.forces_strategy() && self.is_faster_in_one_region(&split_stages)
         {
             return self.move_to_one_region();
         }

@@ -46,7 +46,7 @@ pub(super) fn select_top_groups(
     context: &RewriteContext,
 ) -> Result<LogicalPlan> {
     let environment = context.environment;
-    if environment.settings != Default::default() {
+    if environment.settings.forces_strategy() {
         return Ok(plan);
     }
     let rewritten = plan.transform_down(|node| match &node {
