@@ -105,6 +105,17 @@ impl File for DiskFile {
         add_path(&self.path, self.file.read_exact_at(buffer, offset).map_err(classify_error))
     }
 
+    #[cfg(target_os = "linux")]
+    fn prefetch_range(&self, range: std::ops::Range<u64>) {
+        /// The kernel shortens a request to the read-ahead size of the device, which has this default.
+        const REQUEST_LENGTH: u64 = 128 << 10;
+        for offset in range.clone().step_by(REQUEST_LENGTH as usize) {
+            let length = std::num::NonZeroU64::new(REQUEST_LENGTH.min(range.end - offset));
+            // The read itself reports any failure.
+            _ = rustix::fs::fadvise(&self.file, offset, length, rustix::fs::Advice::WillNeed);
+        }
+    }
+
     fn write_all_at(&self, data: &[u8], offset: u64) -> io::Result<()> {
         add_path(&self.path, self.file.write_all_at(data, offset))
     }

@@ -8,6 +8,7 @@ mod memory;
 
 use std::fmt::Debug;
 use std::io;
+use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -80,6 +81,8 @@ pub trait File: Debug + Send + Sync {
     /// Fills `buffer` from `offset`. A block that the device cannot read is an error of the kind
     /// [`io::ErrorKind::InvalidData`], which callers treat like a wrong checksum.
     fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()>;
+    /// Starts to read `range` from the device, without waiting for it, so that a later read is fast.
+    fn prefetch_range(&self, _range: Range<u64>) {}
     /// Writes `data` at `offset`, extending the file as needed.
     fn write_all_at(&self, data: &[u8], offset: u64) -> io::Result<()>;
     /// Returns the length in bytes.

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 use std::sync::atomic::AtomicUsize;
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, Weak};
 
 use arrow::array::Array;
 use rumordb_types::{ColumnType, SqlResult, Value};
@@ -19,6 +19,16 @@ use crate::{
 /// A column of a segment. Cloning is cheap.
 #[derive(Clone, Debug)]
 pub struct Column(Arc<ColumnState>);
+
+/// A reference to a column that does not keep its segment open.
+#[derive(Debug)]
+pub(crate) struct WeakColumn(Weak<ColumnState>);
+
+impl WeakColumn {
+    pub fn upgrade_column(&self) -> Option<Column> {
+        self.0.upgrade().map(Column)
+    }
+}
 
 #[derive(Debug)]
 struct ColumnState {
@@ -156,6 +166,18 @@ impl Column {
     /// few, their pages stay in the page cache.
     pub fn open_scan_cursor(&self, vector_count: usize) -> ColumnCursor {
         ColumnCursor::new(self.clone(), VectorPages::for_scan(self, vector_count))
+    }
+
+    /// Returns a hash of the locations and the checksums of all pages, which is equal in each process.
+    pub fn compute_digest(&self) -> u64 {
+        let description = (self.0.column_type, self.0.row_count, self.get_encoding());
+        let mut bytes = Vec::new();
+        postcard::to_extend(&description, &mut bytes).expect("a footer is stored in this encoding");
+        rumordb_types::hash::hash_bytes(&bytes)
+    }
+
+    pub(crate) fn downgrade_column(&self) -> WeakColumn {
+        WeakColumn(Arc::downgrade(&self.0))
     }
 
     pub(crate) fn get_index(&self) -> usize {

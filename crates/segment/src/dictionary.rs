@@ -6,7 +6,7 @@ use std::sync::Arc;
 use arrow::array::{Array, ArrayRef, BinaryArray, UInt32Array};
 use arrow::compute::take;
 use rumordb_types::hash::{hash_array, invert_integer_hash};
-use rumordb_types::{ColumnType, HashRange, SqlResult};
+use rumordb_types::{ColumnType, HashRange, SqlError, SqlResult};
 
 use crate::byte_page::{BytePageReader, concatenate_parts};
 use crate::cache::{CacheKey, Cacheable};
@@ -106,31 +106,37 @@ impl Dictionary {
     /// Returns the ascending codes of the entries whose hashes are among the ascending `hashes`.
     /// It reads only the pages of an integer dictionary that can hold them.
     pub(crate) fn find_codes(&self, hashes: &[u64]) -> SqlResult<Vec<u32>> {
-        let find_indices = |entries: &[u64], hash: u64| {
-            entries.partition_point(|&entry| entry < hash) as u32
-                ..entries.partition_point(|&entry| entry <= hash) as u32
+        if let DictionaryPages::Hashes(_) = self.pages {
+            return Ok(self.find_integer_codes(hashes)?.into_iter().flatten().collect());
+        }
+        let entries = self.read_entries()?;
+        let find_indices = |&hash: &u64| {
+            entries.get_hashes().partition_point(|&entry| entry < hash) as u32
+                ..entries.get_hashes().partition_point(|&entry| entry <= hash) as u32
         };
+        Ok(hashes.iter().flat_map(find_indices).collect())
+    }
+
+    /// Returns the code of each of the ascending `hashes` in a dictionary of integers.
+    pub(crate) fn find_integer_codes(&self, hashes: &[u64]) -> SqlResult<Vec<Option<u32>>> {
         let DictionaryPages::Hashes(pages) = &self.pages else {
-            let entries = self.read_entries()?;
-            let codes = hashes.iter().flat_map(|&hash| find_indices(entries.get_hashes(), hash));
-            return Ok(codes.collect());
+            return Err(SqlError::internal("expected a dictionary of integers"));
         };
-        let (mut reader, mut entries, mut codes) =
-            (PageReader::new(&self.source), Vec::new(), Vec::new());
+        let (mut reader, mut entries) = (PageReader::new(&self.source), Vec::new());
         let mut decoded_index = None;
-        for &hash in hashes {
+        let find_code = |hash: &u64| {
             // The hashes of integers are distinct, so at most one page has each.
-            let page_count = pages.partition_point(|page| page.first_hash <= hash);
-            let Some(page_index) = page_count.checked_sub(1) else { continue };
+            let page_count = pages.partition_point(|page| page.first_hash <= *hash);
+            let Some(page_index) = page_count.checked_sub(1) else { return Ok(None) };
             if decoded_index.replace(page_index) != Some(page_index) {
                 let mut page = reader.read_page(pages[page_index].page)?;
                 entries.clear();
                 decode_hash_page(&mut page, page_index, self.entry_count, &mut entries)?;
             }
-            let first_code = (page_index * HASH_BLOCK_SIZE) as u32;
-            codes.extend(find_indices(&entries, hash).map(|index| first_code + index));
-        }
-        Ok(codes)
+            let index = entries.binary_search(hash).ok();
+            Ok(index.map(|index| (page_index * HASH_BLOCK_SIZE + index) as u32))
+        };
+        hashes.iter().map(find_code).collect()
     }
 
     /// Appends the hashes in `range` to `output` as [`encode_hashes`] does, and returns their codes.

@@ -20,7 +20,7 @@ use crate::cache::{CacheKey, Cacheable};
 use crate::footer::HashPage;
 use crate::hash_list::{HASH_BLOCK_SIZE, decode_hash_page, encode_hashes, find_hash_pages};
 use crate::hash_sort::find_hash_bounds;
-use crate::key_filter::KeyFilter;
+use crate::key_filter::{FilterShare, KeyFilter};
 use crate::key_probe::sort_integer_keys;
 use crate::page::{PageReader, PageSink, PageSource};
 use crate::{Column, KeyEntries, KeyProbe, VECTOR_SIZE, check_integrity, sort_hashes};
@@ -63,6 +63,8 @@ pub struct KeyIndex {
     unfiltered_key_count: AtomicUsize,
     /// The filter of a segment in memory, which has no cache.
     resident_filter: OnceLock<Arc<KeyFilter>>,
+    /// Set when a segment with a cache first builds its filter.
+    filter_share: OnceLock<FilterShare>,
 }
 
 impl Cacheable for KeyEntries {
@@ -80,7 +82,7 @@ impl KeyIndex {
     ) -> Self {
         let ascending_keys =
             key_columns.first().filter(|_| pages.is_empty()).cloned().map(AscendingKeys::new);
-        let (unfiltered_key_count, resident_filter) = Default::default();
+        let (unfiltered_key_count, resident_filter, filter_share) = Default::default();
         Self {
             source,
             row_count,
@@ -89,6 +91,7 @@ impl KeyIndex {
             ascending_keys,
             unfiltered_key_count,
             resident_filter,
+            filter_share,
         }
     }
 
@@ -200,10 +203,18 @@ impl KeyIndex {
     }
 
     fn find_filter(&self) -> Option<Arc<KeyFilter>> {
-        match &self.source.cache {
-            Some(cache) => cache.find_entry(self.source.id, CacheKey::KeyFilter),
-            None => self.resident_filter.get().cloned(),
-        }
+        let Some(cache) = &self.source.cache else { return self.resident_filter.get().cloned() };
+        let filter = cache.find_entry(self.source.id, CacheKey::KeyFilter)?;
+        let Some(smaller_filter) = self.shrink_filter(&filter) else { return Some(filter) };
+        cache.remove_entry(self.source.id, CacheKey::KeyFilter);
+        self.source.get_or_load(CacheKey::KeyFilter, || Ok(smaller_filter)).ok()
+    }
+
+    /// Returns a copy of `filter` within this segment's share of the memory, if it exceeds that.
+    fn shrink_filter(&self, filter: &KeyFilter) -> Option<KeyFilter> {
+        let budget = &self.source.cache.as_ref()?.filter_budget;
+        let share = self.filter_share.get_or_init(|| budget.add_filter(self.row_count));
+        filter.shrink_blocks(share.choose_word_count())
     }
 
     /// Returns the filter if it exists, or if it pays off with `count_keys` more lookups. One that
@@ -221,7 +232,9 @@ impl KeyIndex {
             return Ok(None);
         }
         self.unfiltered_key_count.store(0, Ordering::Relaxed);
-        let filter = self.source.get_or_load(CacheKey::KeyFilter, || self.build_filter())?;
+        let filter = self.source.get_or_load(CacheKey::KeyFilter, || {
+            self.build_filter().map(|filter| self.shrink_filter(&filter).unwrap_or(filter))
+        })?;
         if self.source.cache.is_none() {
             self.resident_filter.get_or_init(|| Arc::clone(&filter));
         }

@@ -23,6 +23,7 @@ mod column_index;
 mod cursor;
 mod dictionary;
 mod dictionary_builder;
+mod dictionary_index;
 mod footer;
 #[cfg(test)]
 mod fuzz_tests;
@@ -49,6 +50,7 @@ pub use column_index::IndexReason;
 pub use cursor::ColumnCursor;
 pub use dictionary::Dictionary;
 pub use dictionary_builder::DictionaryCodes;
+pub use dictionary_index::{DictionaryIndex, Fingerprints};
 pub use hash_list::{decode_hashes, encode_hashes};
 pub use hash_sort::{KeyEntries, sort_hashes};
 pub use integer_vector::OffsetFrame;

@@ -139,6 +139,14 @@ impl PageSource {
         }
     }
 
+    /// Starts to read the bytes from `first_page` through `last_page` from the device.
+    pub fn prefetch_pages(&self, first_page: PageLocation, last_page: PageLocation) {
+        if let Medium::File { file, start } = &self.medium {
+            let end = last_page.offset.saturating_add(last_page.length.into()).min(self.length);
+            file.prefetch_range(start + first_page.offset.min(end)..start + end);
+        }
+    }
+
     /// Returns the result of `load`, through the cache if there is one.
     pub fn get_or_load<T: Cacheable>(
         &self,

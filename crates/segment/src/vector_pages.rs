@@ -1,8 +1,10 @@
 //! The pages of a column's packed vectors, which scans read through the page cache.
 //!
 //! Copying a page from the kernel and verifying it costs more than unpacking it. So the cache keeps
-//! groups of verified pages, still packed.
+//! groups of verified pages, still packed. After a miss, the device reads the next groups of the column
+//! while the scan processes this one.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use rumordb_types::SqlResult;
@@ -16,12 +18,22 @@ use crate::page::PageReader;
 const VECTORS_PER_GROUP: usize = 64;
 /// A scan uses the cache if it reads at least this fraction of a group, as a divisor.
 const MIN_SCAN_DIVISOR: usize = 4;
+/// The number of groups after a missed one that are read ahead.
+const READ_AHEAD_GROUP_COUNT: usize = 2;
 
 /// Where a cursor gets the pages of vectors.
 pub enum VectorPages {
     Uncached,
-    /// The index and the pages of the group that was read last.
-    Cached(Option<(usize, Arc<PageGroup>)>),
+    Cached(GroupReader),
+}
+
+pub struct GroupReader {
+    /// The index of the group that was read last, and its pages unless the cache has refused them.
+    last_group: Option<(usize, Option<Arc<PageGroup>>)>,
+    /// The number of vectors that the scan reads after those of the groups so far, at least.
+    remaining_vector_count: usize,
+    /// The index of the first vector that has not been read ahead.
+    read_ahead_end: usize,
 }
 
 pub struct PageGroup {
@@ -41,7 +53,11 @@ impl VectorPages {
     pub fn for_scan(column: &Column, vector_count: usize) -> Self {
         let group_size = VECTORS_PER_GROUP.min(column.get_encoding().get_vectors().len());
         match column.get_source().cache.is_some() && vector_count * MIN_SCAN_DIVISOR >= group_size {
-            true => Self::Cached(None),
+            true => Self::Cached(GroupReader {
+                last_group: None,
+                remaining_vector_count: vector_count,
+                read_ahead_end: 0,
+            }),
             false => Self::Uncached,
         }
     }
@@ -55,22 +71,54 @@ impl VectorPages {
     ) -> SqlResult<&'a [u8]> {
         let vectors = column.get_encoding().get_vectors();
         crate::prefetch_address(vectors.as_ptr().wrapping_add(vector_index + 2));
-        let Self::Cached(last_group) = self else {
-            return reader.read_page(vectors[vector_index].page);
-        };
         let (group_index, page_index) =
             (vector_index / VECTORS_PER_GROUP, vector_index % VECTORS_PER_GROUP);
-        let group = match last_group.take().filter(|(index, _)| *index == group_index) {
-            Some((_, group)) => group,
-            None => {
-                let start = group_index * VECTORS_PER_GROUP;
-                let vectors = &vectors[start..vectors.len().min(start + VECTORS_PER_GROUP)];
-                let key = CacheKey::PageGroup { column_index: column.get_index(), group_index };
-                column.get_source().get_or_load(key, || PageGroup::read_group(reader, vectors))?
+        if let Self::Cached(groups) = self {
+            if groups.last_group.as_ref().is_none_or(|(index, _)| *index != group_index) {
+                let group = groups.load_group(column, reader, vector_index)?;
+                groups.last_group = Some((group_index, group));
             }
-        };
-        let (_, group) = last_group.insert((group_index, group));
-        Ok(&group.bytes[group.offsets[page_index]..group.offsets[page_index + 1]])
+            if let Some((_, Some(group))) = &groups.last_group {
+                return Ok(&group.bytes[group.offsets[page_index]..group.offsets[page_index + 1]]);
+            }
+        }
+        reader.read_page(vectors[vector_index].page)
+    }
+}
+
+impl GroupReader {
+    /// Returns the group with `vector_index`, if the cache has it or admits it.
+    fn load_group(
+        &mut self,
+        column: &Column,
+        reader: &mut PageReader,
+        vector_index: usize,
+    ) -> SqlResult<Option<Arc<PageGroup>>> {
+        let (source, vectors) = (column.get_source(), column.get_encoding().get_vectors());
+        let group_index = vector_index / VECTORS_PER_GROUP;
+        let start = group_index * VECTORS_PER_GROUP;
+        let end = vectors.len().min(start + VECTORS_PER_GROUP);
+        let ahead_count = (end - vector_index + READ_AHEAD_GROUP_COUNT * VECTORS_PER_GROUP)
+            .min(self.remaining_vector_count);
+        self.remaining_vector_count =
+            self.remaining_vector_count.saturating_sub(end - vector_index);
+        let key = CacheKey::PageGroup { column_index: column.get_index(), group_index };
+        let Some(cache) = &source.cache else { return Ok(None) };
+        if let Some(group) = cache.find_entry(source.id, key) {
+            return Ok(Some(group));
+        }
+        self.read_ahead(column, vector_index..vectors.len().min(vector_index + ahead_count));
+        let read_group = || PageGroup::read_group(reader, &vectors[start..end]);
+        cache.admit_column_pages().then(|| source.get_or_load(key, read_group)).transpose()
+    }
+
+    fn read_ahead(&mut self, column: &Column, vector_indices: Range<usize>) {
+        let new_indices = vector_indices.start.max(self.read_ahead_end)..vector_indices.end;
+        let vectors = column.get_encoding().get_vectors().get(new_indices).unwrap_or_default();
+        if let Some((first, last)) = vectors.first().zip(vectors.last()) {
+            column.get_source().prefetch_pages(first.page, last.page);
+            self.read_ahead_end = vector_indices.end;
+        }
     }
 }
 

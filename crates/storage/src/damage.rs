@@ -6,6 +6,7 @@
 //!
 //! Damage to a page that no query reads is found by the background verification. It reads one
 //! segment after another at a limited rate: quickly those of earlier boots, and then all, repeatedly.
+//! While scans read the disk too, it continues at the lower rate.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -26,6 +27,8 @@ use crate::stored_segment::StoredSegment;
 const BOOT_VERIFICATION_RATE: u64 = 32 << 20;
 /// The rate of all later passes.
 const PERIODIC_VERIFICATION_RATE: u64 = 1 << 20;
+/// The time for which the verification waits after a scan has read the disk.
+const YIELD_MICROSECONDS: u64 = 1_000_000;
 const PASS_INTERVAL_MICROSECONDS: u64 = 60_000_000;
 
 /// The progress of the background verification.
@@ -39,6 +42,8 @@ pub(crate) struct Verification {
     next_id: u64,
     /// The wall-clock microseconds during which no segment is due. A clock that is set back ends it.
     pause: Range<u64>,
+    /// The longer pause of the periodic rate, during which the verification yields to scans.
+    longest_pause: Range<u64>,
 }
 
 impl Verification {
@@ -91,6 +96,11 @@ impl Storage {
             (self.verification.lock(), self.clock.get_unix_microseconds());
         if verification.pause.contains(&now) {
             return;
+        } else if self.files.page_cache.take_scan_miss()
+            && verification.longest_pause.contains(&now)
+        {
+            verification.pause = now..verification.longest_pause.end.min(now + YIELD_MICROSECONDS);
+            return;
         }
         let segment = list_file_segments(&self.state.load())
             .filter(|segment| segment.id >= verification.next_id)
@@ -103,7 +113,8 @@ impl Storage {
         let is_unverified = verification.unverified_ids.contains(&segment.id);
         let rate = if is_unverified { BOOT_VERIFICATION_RATE } else { PERIODIC_VERIFICATION_RATE };
         verification.next_id = segment.id + 1;
-        verification.pause = now..now + segment.get_byte_count() * 1_000_000 / rate;
+        [verification.pause, verification.longest_pause] = [rate, PERIODIC_VERIFICATION_RATE]
+            .map(|rate| now..now + segment.get_byte_count() * 1_000_000 / rate);
         drop(verification);
         if let Err(error) = self.verify_segment(&segment) {
             tracing::error!(%error, "a segment is damaged");

@@ -275,6 +275,10 @@ impl File for IncrementallySyncedFile {
         self.file.read_exact_at(buffer, offset)
     }
 
+    fn prefetch_range(&self, range: Range<u64>) {
+        self.file.prefetch_range(range);
+    }
+
     fn write_all_at(&self, data: &[u8], mut offset: u64) -> io::Result<()> {
         for chunk in data.chunks(SYNC_BYTE_COUNT as usize) {
             let length = chunk.len() as u64;

@@ -1,0 +1,196 @@
+//! Finds keys in a stored dictionary of integers, with 1.3 bytes of memory for each entry.
+//!
+//! The ascending hashes are divided into buckets of equal width. Memory holds the first code of each
+//! bucket, and a *fingerprint* of each hash. Only a key whose fingerprint is in its bucket costs the
+//! read of a page, which about one absent key in sixteen does.
+
+use std::collections::HashMap;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use rumordb_types::{SqlError, SqlResult};
+use serde::{Deserialize, Serialize};
+
+use crate::column::WeakColumn;
+use crate::{Column, Dictionary};
+
+const ENTRIES_PER_BUCKET: usize = 16;
+/// The same keys change repeatedly, so one result is remembered for each so many entries.
+const ENTRIES_PER_REMEMBERED_KEY: usize = 512;
+const BYTES_PER_REMEMBERED_KEY: usize = 40;
+
+/// An index of a column's dictionary. It does not keep the file of the segment open.
+#[derive(Debug)]
+pub struct DictionaryIndex {
+    column: WeakColumn,
+    fingerprints: Fingerprints,
+    remembered_codes: Mutex<HashMap<u64, Option<u32>>>,
+}
+
+/// The part of a [`DictionaryIndex`] that is computed from the hashes.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Fingerprints {
+    lowest_hash: u64,
+    /// The number of hash values in a bucket.
+    bucket_width: u64,
+    /// The first code of each bucket, and then the entry count.
+    bucket_starts: Vec<u32>,
+    values: Bytes,
+}
+
+impl Fingerprints {
+    /// `hashes` must be ascending.
+    pub fn from_hashes(hashes: &[u64]) -> Self {
+        let lowest_hash = hashes.first().copied().unwrap_or(0);
+        let bucket_count = 2 + hashes.len() / ENTRIES_PER_BUCKET;
+        let span = hashes.last().map_or(0, |highest_hash| highest_hash - lowest_hash);
+        let bucket_width = span / bucket_count as u64 + 1;
+        let mut bucket_starts = vec![0; bucket_count + 1];
+        for hash in hashes {
+            bucket_starts[((hash - lowest_hash) / bucket_width) as usize + 1] += 1;
+        }
+        (0..bucket_count).for_each(|bucket| bucket_starts[bucket + 1] += bucket_starts[bucket]);
+        let values = hashes.iter().copied().map(compute_fingerprint).collect();
+        Self { lowest_hash, bucket_width, bucket_starts, values }
+    }
+
+    /// Returns the number of hashes.
+    pub fn get_count(&self) -> usize {
+        self.values.len()
+    }
+
+    fn may_contain(&self, hash: u64) -> bool {
+        let bucket = hash.wrapping_sub(self.lowest_hash) / self.bucket_width;
+        let Some(&[start, end, ..]) = self.bucket_starts.get(bucket as usize..) else {
+            return false;
+        };
+        self.values[start as usize..end as usize].contains(&compute_fingerprint(hash))
+    }
+}
+
+impl DictionaryIndex {
+    /// `fingerprints` are those of the dictionary of the integer `column`.
+    pub fn new(column: &Column, fingerprints: Fingerprints) -> Self {
+        Self { column: column.downgrade_column(), fingerprints, remembered_codes: Mutex::default() }
+    }
+
+    /// Returns the argument of [`Self::new`].
+    pub fn get_fingerprints(&self) -> &Fingerprints {
+        &self.fingerprints
+    }
+
+    /// Returns the codes of those of the ascending `hashes` that the dictionary has, and their indices
+    /// in `hashes`. It can fail once the segment has been dropped.
+    pub fn find_entries(&self, hashes: &[u64]) -> SqlResult<(Vec<u32>, Vec<u32>)> {
+        let candidates =
+            (0..).zip(hashes).filter(|(_, hash)| self.fingerprints.may_contain(**hash));
+        let (indices, candidates): (Vec<u32>, Vec<u64>) = candidates.unzip();
+        let codes = match candidates.len() <= self.get_remembered_key_limit() {
+            true => self.recall_codes(&candidates)?,
+            false => self.read_codes(&candidates)?,
+        };
+        Ok(codes.into_iter().zip(indices).filter_map(|(code, index)| Some((code?, index))).unzip())
+    }
+
+    /// Returns all hashes of the dictionary. It fails once the segment has been dropped.
+    pub fn read_hashes(&self) -> SqlResult<Vec<u64>> {
+        self.visit_dictionary(Dictionary::read_hashes)
+    }
+
+    /// Returns an upper bound of the size on the heap.
+    pub fn get_byte_count(&self) -> usize {
+        size_of_val(&*self.fingerprints.bucket_starts)
+            + self.fingerprints.get_count()
+            + self.get_remembered_key_limit() * BYTES_PER_REMEMBERED_KEY
+    }
+
+    fn get_remembered_key_limit(&self) -> usize {
+        self.fingerprints.get_count() / ENTRIES_PER_REMEMBERED_KEY
+    }
+
+    /// Does what [`Self::read_codes`] does, and reads only for those of `hashes` that are not remembered.
+    fn recall_codes(&self, hashes: &[u64]) -> SqlResult<Vec<Option<u32>>> {
+        let mut remembered = self.remembered_codes.lock();
+        let mut new_hashes = hashes.to_vec();
+        new_hashes.retain(|hash| !remembered.contains_key(hash));
+        if remembered.len() + new_hashes.len() > self.get_remembered_key_limit() {
+            remembered.clear();
+            new_hashes = hashes.to_vec();
+        }
+        remembered.extend(
+            self.read_codes(&new_hashes)?
+                .into_iter()
+                .zip(new_hashes)
+                .map(|(code, hash)| (hash, code)),
+        );
+        Ok(hashes.iter().map(|hash| remembered[hash]).collect())
+    }
+
+    fn read_codes(&self, hashes: &[u64]) -> SqlResult<Vec<Option<u32>>> {
+        if hashes.is_empty() {
+            return Ok(Vec::new());
+        }
+        self.visit_dictionary(|dictionary| dictionary.find_integer_codes(hashes))
+    }
+
+    fn visit_dictionary<T>(&self, visit: impl FnOnce(&Dictionary) -> SqlResult<T>) -> SqlResult<T> {
+        let column = self.column.upgrade_column();
+        let dictionary = column.as_ref().and_then(Column::get_dictionary);
+        visit(dictionary.ok_or_else(|| SqlError::internal("the segment has been dropped"))?)
+    }
+}
+
+fn compute_fingerprint(hash: u64) -> u8 {
+    // The hashes of one bucket are close to each other, so they are mixed again.
+    ((hash ^ hash >> 32).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 56) as u8
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use arrow::array::Int64Array;
+    use rumordb_types::hash::hash_integer;
+    use rumordb_types::{ColumnId, ColumnType};
+
+    use super::*;
+    use crate::{Segment, SegmentSchema, SegmentWriter};
+
+    const KEY_COUNT: i64 = 20_000;
+
+    /// Returns a column in which each of the even multiples of 1009 below the key count repeats.
+    fn build_column() -> Column {
+        let columns = vec![(ColumnId(1), ColumnType::BigInt)];
+        let mut writer = SegmentWriter::for_memory(SegmentSchema { columns, key_columns: vec![] });
+        let keys = (0..8 * KEY_COUNT).map(|row| row * 7919 % KEY_COUNT * 2 * 1009);
+        writer.append_rows(&[Arc::new(Int64Array::from_iter_values(keys))]).unwrap();
+        let segment = Segment::open_bytes(writer.finish_block().unwrap()).unwrap();
+        segment.get_column(ColumnId(1)).unwrap().clone()
+    }
+
+    #[test]
+    fn finds_exactly_the_stored_keys_and_reads_for_few_others() {
+        let column = build_column();
+        let stored = column.get_dictionary().unwrap().read_hashes().unwrap();
+        let index = DictionaryIndex::new(&column, Fingerprints::from_hashes(&stored));
+        for keys in [0..30, 0..30, 20..60, 50..120, 0..2 * KEY_COUNT + 100] {
+            let hashes = keys.map(|key| hash_integer(key * 1009)).chain([0, u64::MAX]);
+            let hashes = Vec::from_iter(std::collections::BTreeSet::from_iter(hashes));
+            let find_code = |(hash, index)| Some((stored.binary_search(hash).ok()? as u32, index));
+            let expected = hashes.iter().zip(0..).filter_map(find_code).unzip();
+            assert_eq!(index.find_entries(&hashes).unwrap(), expected);
+        }
+        let absent_hashes = (0..10_000).map(|key| hash_integer(2 * key + 1));
+        assert!(absent_hashes.filter(|&hash| index.fingerprints.may_contain(hash)).count() < 800);
+        assert!(index.get_byte_count() < stored.len() * 14 / 10);
+    }
+
+    #[test]
+    fn index_of_a_dropped_segment_fails_instead_of_missing_a_key() {
+        let column = build_column();
+        let stored = column.get_dictionary().unwrap().read_hashes().unwrap();
+        let index = DictionaryIndex::new(&column, Fingerprints::from_hashes(&stored));
+        drop(column);
+        assert!(index.find_entries(&stored[..1]).is_err());
+    }
+}
