@@ -77,17 +77,20 @@ impl ScanTask {
         let program = Arc::new(program);
         let (waves, range) = (split_into_waves(snapshot.parts, pool), specification.value_range);
         // A subtask would also scan the rows that the partial aggregates hold.
-        let sharing = ScanSharing::new(specification, schema, &environment)
-            .filter(|_| kept_batches.is_none());
-        let sharing = sharing.filter(|_| waves.len() == 1 && !is_selective).map(Arc::new);
-        let list_scans = move |parts| {
-            let mut scans = SegmentScan::list_scans(&program, parts);
+        let sharing = ScanSharing::new(specification, schema, &environment);
+        let sharing = sharing.filter(|_| kept_batches.is_none() && !is_selective).map(Arc::new);
+        let waves = waves.into_iter().map(move |parts| SegmentScan::list_scans(&program, parts));
+        let waves = waves.collect::<Vec<_>>();
+        sharing.iter().for_each(|sharing| sharing.register_scans(waves.iter().flatten()));
+        let range_sharing = sharing.clone();
+        let select_scans = move |mut scans: Vec<Arc<SegmentScan>>| {
+            let range = range_sharing.as_ref().map_or(range, |sharing| sharing.get_own_range());
             scans.retain(|scan| !scan.select_vectors(&scan.vector_indices, range).is_empty());
             scans
         };
         let (wave_sharing, is_remote_subtask) = (sharing.clone(), environment.is_remote_subtask());
         let ready_segments = stream::iter(waves)
-            .map(list_scans)
+            .map(select_scans)
             .filter(|wave| std::future::ready(!wave.is_empty()))
             .map(move |wave| {
                 let (cache, clients, sharing) =
@@ -165,6 +168,6 @@ pub(crate) async fn prepare_wave(
     let prefetches: Vec<_> = lookups.iter().map(|(client, _)| client.prefetch_rows()).collect();
     try_join(try_join_all(prefetches), resolve_lookups).await?;
     let has_sent_keys = lookups.iter().any(|(client, _)| !client.has_small_dimension());
-    sharing.inspect(|sharing| sharing.share_scans(&mut wave, has_sent_keys));
+    sharing.inspect(|sharing| sharing.share_wave(&mut wave, has_sent_keys));
     Ok(wave)
 }

@@ -86,6 +86,21 @@ impl SegmentScan {
         scan
     }
 
+    /// Returns a scan of the same vectors that shares neither claims nor memory with this one.
+    pub fn copy_without_state(&self) -> Self {
+        Self {
+            program: Arc::clone(&self.program),
+            segment: Arc::clone(&self.segment),
+            wave: Arc::new(Wave::new(&self.program.table, Vec::new(), 0)),
+            vector_indices: self.vector_indices.clone(),
+            lookup_tables: Vec::new(),
+            excluded_rows: None,
+            precomputed: Vec::new(),
+            dictionaries: Vec::new(),
+            claimed_vector_count: AtomicUsize::new(0),
+        }
+    }
+
     /// Returns the number of rows of the vectors to scan.
     pub fn count_rows(&self) -> usize {
         self.count_rows_of(&self.vector_indices)

@@ -70,8 +70,9 @@ pub(crate) struct ScanSharing {
 
 #[derive(Default)]
 struct State {
-    /// All segments of the task, or none if it is not shared.
-    scans: Vec<Arc<SegmentScan>>,
+    /// The claims in the segments of all waves, or none if the task is not shared. These are copies,
+    /// so that the lookup tables of a finished wave are released.
+    scans: Vec<SegmentScan>,
     own_range: Option<ValueRange>,
     start_time: Option<Instant>,
     claimed_row_count: usize,
@@ -111,26 +112,42 @@ impl ScanSharing {
     }
 
     /// Starts to share `scans`, which are all segments of the task and have no claimed vector.
-    /// `has_sent_keys` says that their lookups were not cached, so that a subtask would repeat them.
-    pub fn share_scans(&self, scans: &mut [Arc<SegmentScan>], has_sent_keys: bool) {
-        let row_count = scans.iter().map(|scan| scan.count_rows()).sum();
-        if self.policy == SharingPolicy::Always
-            || (row_count >= MIN_SHARED_ROW_COUNT && !has_sent_keys)
-        {
-            // Only values above all claimed ones can move, and small segments have the latest rows.
-            scans.sort_by_cached_key(|scan| scan.count_rows() < row_count / SMALL_SEGMENT_DIVISOR);
+    pub fn register_scans<'a>(&self, scans: impl Iterator<Item = &'a Arc<SegmentScan>> + Clone) {
+        let row_count = scans.clone().map(|scan| scan.count_rows()).sum();
+        if self.policy == SharingPolicy::Always || row_count >= MIN_SHARED_ROW_COUNT {
             let mut state = self.state.lock();
-            (state.scans, state.remaining_row_count) = (scans.to_vec(), row_count);
+            state.scans = scans.map(|scan| scan.copy_without_state()).collect();
+            state.remaining_row_count = row_count;
         }
+    }
+
+    /// Orders the segments of a `wave` that no worker has started. `has_sent_keys` says that their
+    /// lookups were not cached. A subtask would repeat them, so no further rows are given away then.
+    pub fn share_wave(&self, wave: &mut [Arc<SegmentScan>], has_sent_keys: bool) {
+        let mut state = self.state.lock();
+        if has_sent_keys && self.policy != SharingPolicy::Always {
+            state.scans.clear();
+        } else if !state.scans.is_empty() {
+            // Only values above all claimed ones can move, and small segments have the latest rows.
+            let row_count: usize = wave.iter().map(|scan| scan.count_rows()).sum();
+            wave.sort_by_cached_key(|scan| scan.count_rows() < row_count / SMALL_SEGMENT_DIVISOR);
+        }
+    }
+
+    /// Returns the rows that the task has kept, unless those are all.
+    pub fn get_own_range(&self) -> Option<ValueRange> {
+        self.state.lock().own_range
     }
 
     /// Claims vectors of `scan`, and returns them with the range of the rows to read from them.
     pub fn claim_vectors<'a>(&self, scan: &'a SegmentScan) -> (&'a [usize], Option<ValueRange>) {
         let state = &mut *self.state.lock();
         let (vector_indices, own_range) = (scan.claim_vectors(), state.own_range);
-        if state.scans.is_empty() {
+        let is_copy = |copy: &&SegmentScan| Arc::ptr_eq(&copy.segment, &scan.segment);
+        let Some(copy) = state.scans.iter().find(is_copy) else {
             return (vector_indices, own_range);
-        }
+        };
+        copy.claim_vectors();
         let age = state.start_time.get_or_insert_with(Instant::now).elapsed();
         if age >= state.report_time.map_or(FIRST_REPORT_DELAY, |time| time * 3) {
             self.report_progress(state, age);

@@ -1,7 +1,5 @@
 //! Cuts ranges of values off the unscanned part of a task.
 
-use std::sync::Arc;
-
 use rumordb_segment::Column;
 
 use crate::scan::{SegmentScan, ValueRange};
@@ -16,7 +14,7 @@ pub(super) struct MovableVectors {
 
 impl MovableVectors {
     /// Uses the column of `own_range`, or else that with the most such rows, such as the time of a sale.
-    pub fn find_vectors(scans: &[Arc<SegmentScan>], own_range: Option<ValueRange>) -> Option<Self> {
+    pub fn find_vectors(scans: &[SegmentScan], own_range: Option<ValueRange>) -> Option<Self> {
         let first = scans.first()?;
         let ranges = match own_range {
             Some(range) => vec![range],
@@ -41,7 +39,7 @@ impl MovableVectors {
         self.own_range.split_above(min?.checked_sub(1)?)
     }
 
-    fn for_range(scans: &[Arc<SegmentScan>], own_range: ValueRange) -> Self {
+    fn for_range(scans: &[SegmentScan], own_range: ValueRange) -> Self {
         let (mut vectors, mut claimed_max) = (Vec::new(), None);
         for scan in scans {
             let Some(column) = scan.get_column(own_range.column) else { continue };

@@ -12,7 +12,17 @@ const SQL: &str = "SELECT category, count(*), count(sold_at), sum(quantity * pri
 
 #[tokio::test(flavor = "multi_thread")]
 async fn subtasks_count_each_row_once_also_if_their_replicas_fail() {
-    let mut fixture = Fixture::start(3, generate_tables(30_000), 1 << 30).await;
+    check_subtasks(30_000, 1 << 30).await;
+}
+
+/// A wave has at most 32,768 rows at this limit, and a partition has 50,000.
+#[tokio::test(flavor = "multi_thread")]
+async fn scan_of_several_waves_is_shared() {
+    check_subtasks(150_000, 4 << 20).await;
+}
+
+async fn check_subtasks(sale_count: i64, memory_limit: usize) {
+    let mut fixture = Fixture::start(3, generate_tables(sale_count), memory_limit).await;
     let expected = fixture.run_sql(SQL, Mode::Plain).await.unwrap();
     assert_eq!(fixture.run_sql(SQL, Mode::SendKeys).await.unwrap(), expected);
 
