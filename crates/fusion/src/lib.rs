@@ -23,7 +23,10 @@ mod split_filter;
 mod task;
 mod wire;
 
-pub use lookup::{count_uncached_segments, start_dimension_cache, start_lookup_service};
+pub use lookup::{
+    count_uncached_segments, limit_dimension_cache, restore_dimension_cache, save_dimension_cache,
+    start_dimension_cache, start_lookup_service,
+};
 pub use node::FusedScanNode;
 pub use partials::{PartialAggregates, count_partial_aggregates, start_partial_aggregates};
 pub use physical::FusionCodec;

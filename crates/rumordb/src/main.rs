@@ -17,6 +17,7 @@ mod peer_addresses;
 mod removal_marker;
 mod resident_memory;
 mod resources;
+mod saved_cache;
 mod sql_client;
 
 use std::io::{BufWriter, Write};

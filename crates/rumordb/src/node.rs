@@ -13,7 +13,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use rumordb_execution::ExecutorOptions;
+use rumordb_execution::{Executor, ExecutorOptions};
 use rumordb_network::{Network, NetworkConfig, NetworkSockets, NodeKeys};
 use rumordb_postgres::{PostgresConfig, PostgresServer, TlsIdentity};
 use rumordb_query::{QueryEngine, Thresholds};
@@ -33,6 +33,7 @@ use crate::peer_addresses::{
 };
 use crate::removal_marker::RemovalMarker;
 use crate::resident_memory::ResidentMemory;
+use crate::saved_cache::{SavedCache, save_cache};
 use crate::{new_cluster_marker, resources};
 
 /// The time that running statements and open transactions get to finish at a shutdown.
@@ -162,8 +163,9 @@ async fn serve_until_signal(
     let removal_marker = RemovalMarker::new(config);
     removal_marker.check_start(config)?;
     let directory = DataDirectory::open_for_node(config, &keys)?;
-    let (replication, server) =
+    let (executor, server) =
         start_services(config, budget, keys, &directory, transfer_runtime).await?;
+    let replication = executor.get_replication().clone();
     tokio::spawn(removal_marker.record_removal(replication.subscribe_layout_state()));
     if directory.predates_release_0_2() {
         tokio::spawn(rumordb_maintenance::scrub_legacy_upserts(replication.clone()));
@@ -190,6 +192,9 @@ async fn serve_until_signal(
         replication.get_network().shutdown().await;
     };
     let result = tokio::time::timeout(SHUTDOWN_TIMEOUT, shutdown).await;
+    if result.is_ok() {
+        save_cache(config, &executor);
+    }
     // Other threads may still write, so the lock must last until the process ends.
     std::mem::forget(directory);
     result.with_context(|| format!("the shutdown did not finish within {SHUTDOWN_TIMEOUT:?}"))
@@ -201,7 +206,7 @@ async fn start_services(
     keys: NodeKeys,
     directory: &DataDirectory,
     transfer_runtime: &Handle,
-) -> Result<(Arc<Replication>, PostgresServer)> {
+) -> Result<(Arc<Executor>, PostgresServer)> {
     let member = config.get_own_member();
     let mut addresses = resolve_startup_addresses(config).await;
     let listen_address = choose_listen_address(config, &addresses)?;
@@ -211,6 +216,7 @@ async fn start_services(
     let ports = [member.peer_port, member.sql_port, member.http_port];
     wait_for_free_ports(listen_address, ports).await;
 
+    let saved_cache = SavedCache::take_file(config)?;
     // Storage opens before the network, so that peers see a recovering log as a node that is down.
     let (file_system, clock) = (directory.get_file_system(), Arc::new(SystemClock));
     let mut layout_state = config.build_layout_state();
@@ -247,11 +253,13 @@ async fn start_services(
         budget.thresholds,
     )?;
     let executor = engine.get_executor().clone();
+    saved_cache.start_restore(&executor);
     let server = PostgresServer::start(postgres_config, replication.clone(), engine)
         .await
         .with_context(|| describe_bind_failure(sql_address, "sql_port"))?;
-    start_monitoring(SocketAddr::new(listen_address, member.http_port), executor, &server).await?;
-    Ok((replication, server))
+    start_monitoring(SocketAddr::new(listen_address, member.http_port), executor.clone(), &server)
+        .await?;
+    Ok((executor, server))
 }
 
 /// All partitions fill at the same rate, so equal segment sizes would make every node write its

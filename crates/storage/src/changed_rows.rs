@@ -10,9 +10,10 @@ use std::sync::Arc;
 
 use itertools::Itertools;
 use rumordb_segment::Segment;
-use rumordb_types::{PartitionId, SqlResult, TableSchema, Value, VersionVector};
+use rumordb_types::{PartitionId, SqlResult, TableId, TableSchema, Value, VersionVector};
 
 use crate::Storage;
+use crate::replica::Replica;
 
 /// A few keys can have many recent operations, so this many are read for each permitted key.
 const MAX_OPERATIONS_PER_KEY: usize = 16;
@@ -53,6 +54,18 @@ impl CutRange {
     }
 }
 
+impl Replica {
+    /// Returns whether the expiries of `table` may remove different rows at the cuts of `range`.
+    pub fn has_expiry_changes(&self, table: TableId, range: &CutRange) -> bool {
+        // An erasure can change what the expiries do.
+        let count_expiries = |vector| match self.list_expiries(table, vector).len() {
+            0 => 0,
+            count => count + self.erasures.list_commits(vector).count(),
+        };
+        count_expiries(&range.floor) < count_expiries(&range.ceiling)
+    }
+}
+
 impl Storage {
     /// Returns the rows at `cut` that may differ from those at another cut which covers `floor`.
     /// Returns `None` if there are more than `max_key_count`, or if an expiry may have removed rows.
@@ -70,12 +83,7 @@ impl Storage {
         let Some(table) = replica.find_readable_table(schema.id, cut)? else {
             return Ok(Some(ChangedRows { range, rows: Vec::new() }));
         };
-        // An erasure can change what the expiries do.
-        let count_expiries = |vector| match replica.list_expiries(schema.id, vector).len() {
-            0 => 0,
-            count => count + replica.erasures.list_commits(vector).count(),
-        };
-        if count_expiries(&range.floor) < count_expiries(&range.ceiling) {
+        if replica.has_expiry_changes(schema.id, &range) {
             return Ok(None);
         }
         let (mut keys, mut operation_count) = (BTreeSet::new(), 0);

@@ -15,6 +15,7 @@
 //! outlives a call, and the crate reaches files and time only through its parameters.
 
 mod blocks;
+mod changed_keys;
 mod changed_rows;
 mod commit_cache;
 mod commit_index;

@@ -26,6 +26,9 @@ pub(crate) use cache::{
     Audience, CacheReader, DimensionChanges, DimensionColumns, DimensionRow, DimensionRows,
     RefreshCut, RowReader,
 };
-pub use cache::{count_uncached_segments, start_dimension_cache};
+pub use cache::{
+    count_uncached_segments, limit_dimension_cache, restore_dimension_cache, save_dimension_cache,
+    start_dimension_cache,
+};
 pub(crate) use client::LookupClient;
 pub use service::start_lookup_service;

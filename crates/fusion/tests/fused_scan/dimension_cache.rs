@@ -114,6 +114,30 @@ async fn cached_join_is_exact_at_every_cut_of_a_random_history() {
     check_random_history(6, 25).await;
 }
 
+/// The first limit takes the hashes from the blocks, and the second also evicts some of those.
+#[tokio::test(flavor = "multi_thread")]
+async fn cached_join_is_exact_in_a_cache_that_is_too_small() {
+    let mut tables = generate_tables(150_000);
+    tables.truncate(3);
+    for (row, index) in tables[0].rows.iter_mut().zip(0..) {
+        row[1] = build_item_id(index * 7919 % 4001);
+    }
+    let mut fixture = Fixture::start(3, tables, 1 << 30).await;
+    fixture.enable_dimension_cache();
+    compare_with_uncached(&fixture, QUERIES[1], Mode::SendKeys).await;
+    let mut random = StdRng::seed_from_u64(1);
+    for size_limit in [200_000, 70_000] {
+        assert!(fixture.limit_dimension_caches(size_limit) > 0, "expected some blocks to stay");
+        for sql in [QUERIES[1], QUERIES[4], QUERIES[1]] {
+            let mutations = generate_mutations(&fixture, &mut random);
+            let token = fixture.cluster.commit_visibly(mutations).await;
+            fixture.runner.read_plan.cut.join(&token);
+            compare_with_uncached(&fixture, sql, Mode::SendKeys).await;
+        }
+    }
+    fixture.cluster.shutdown().await;
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn cached_join_is_exact_through_relays_and_collectors() {
     check_random_history(39, 4).await;
@@ -133,6 +157,36 @@ async fn cached_join_is_exact_before_and_after_too_many_changes() {
     for cut in [&new_cut, &old_cut, &new_cut] {
         fixture.runner.read_plan.cut = cut.clone();
         compare_with_uncached(&fixture, QUERIES[0], Mode::SendKeys).await;
+    }
+    fixture.cluster.shutdown().await;
+}
+
+/// The blocks have more keys than the feed changes, so they are updated instead of fetched again.
+#[tokio::test(flavor = "multi_thread")]
+async fn cached_join_is_exact_around_a_price_feed() {
+    let mut tables = generate_tables(240_000);
+    tables.truncate(3);
+    for (row, index) in tables[0].rows.iter_mut().zip(0..) {
+        row[1] = build_item_id(index * 7919 % 50_021);
+    }
+    let mut fixture = Fixture::start(3, tables, 1 << 30).await;
+    fixture.enable_dimension_cache();
+    compare_with_uncached(&fixture, QUERIES[1], Mode::SendKeys).await;
+    let changes = (0..36_000).map(|rank| match (build_item_id(rank), rank % 9) {
+        (id, 0) => Operation::Delete { key: vec![id] },
+        (id, 1) => {
+            let row = [id, Value::Text("new".into()), Value::Decimal(7), Value::Decimal(1)];
+            Operation::Insert { row: row.into_iter().pad_using(7, |_| Value::Null).collect() }
+        }
+        (id, _) => build_update(id, 2, Value::Decimal(rank.into())),
+    });
+    let feed = build_mutation(&fixture, "items", changes.collect());
+    let old_cut = fixture.runner.read_plan.cut.clone();
+    let mut new_cut = fixture.cluster.commit_visibly(vec![feed]).await;
+    new_cut.join(&old_cut);
+    for cut in [&new_cut, &old_cut, &new_cut, &new_cut] {
+        fixture.runner.read_plan.cut = cut.clone();
+        compare_with_uncached(&fixture, QUERIES[1], Mode::SendKeys).await;
     }
     fixture.cluster.shutdown().await;
 }

@@ -26,8 +26,8 @@ use rumordb_execution::{
 };
 use rumordb_fusion::{
     FusedScanNode, FusionCodec, FusionOptions, PartialAggregates, PlanningContext, SharingPolicy,
-    count_partial_aggregates, count_uncached_segments, fuse_plan, start_dimension_cache,
-    start_lookup_service, start_partial_aggregates, start_scan_sharing,
+    count_partial_aggregates, count_uncached_segments, fuse_plan, limit_dimension_cache,
+    start_dimension_cache, start_lookup_service, start_partial_aggregates, start_scan_sharing,
 };
 use rumordb_replication::ReadPlan;
 use rumordb_replication::testing::TestCluster;
@@ -140,6 +140,13 @@ impl Fixture {
     /// Returns the number of partial aggregates of each node.
     pub fn count_partial_aggregates(&self) -> Vec<usize> {
         self.executors.iter().map(|executor| count_partial_aggregates(executor)).collect()
+    }
+
+    /// Returns the size of the largest cache.
+    pub fn limit_dimension_caches(&self, size_limit: usize) -> usize {
+        let sizes =
+            self.executors.iter().map(|executor| limit_dimension_cache(executor, size_limit));
+        sizes.max().unwrap()
     }
 
     pub fn count_uncached_segments(&self) -> usize {

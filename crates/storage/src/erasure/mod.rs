@@ -207,7 +207,19 @@ impl Storage {
             .collect()
     }
 
-    /// Returns the smallest vector with those of them that are in `cut`.
+    /// Returns whether a row of `table` at a cut that covers `floor` may have values that this node
+    /// has erased, or has been asked to: by an erasure, an expiry or the removal of the table.
+    pub fn may_have_erased_rows(&self, table: TableId, floor: &VersionVector) -> bool {
+        let has_later_expiry = |replica: &Arc<Replica>| {
+            let count_expiries = |vector| replica.list_expiries(table, vector).len();
+            count_expiries(floor) < count_expiries(&replica.vector)
+        };
+        self.get_catalog().list_tables().all(|found| found.schema.id != table)
+            || self.list_held_erasures().into_iter().any(|commit| !floor.contains_commit(commit))
+            || self.state.load().replicas.values().any(has_later_expiry)
+    }
+
+    /// Returns the smallest vector with those of [`Self::list_held_erasures`] that are in `cut`.
     pub fn list_erasures(&self, cut: &VersionVector) -> VersionVector {
         let commits =
             self.list_held_erasures().into_iter().filter(|&commit| cut.contains_commit(commit));

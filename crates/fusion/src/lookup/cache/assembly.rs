@@ -14,11 +14,11 @@ use rumordb_kernels::{
 use rumordb_types::SqlResult;
 use rumordb_types::layout::split_hash_space;
 
-use super::block::{Block, CachedColumn, EntryValues, intersect_hashes};
+use super::block::{Block, CachedColumn, EntryValues, SegmentBlock};
 use super::gather::RowCaller;
 use super::protocol::project_schema;
 use super::segment_keys::{StoredKeys, deduplicate_hashes};
-use super::state::{BlockId, CachedDimension, Contents, KeyColumn, SegmentBlock};
+use super::state::{BlockId, CachedDimension, Contents, KeyColumn};
 use crate::lookup::LookupClient;
 use crate::resources::reserve_memory;
 use crate::specification::Expression;
@@ -31,6 +31,10 @@ const BYTES_PER_VALUE: usize = 8;
 /// The number of keys that are sorted or searched together, within a core's cache. Fresh memory for
 /// whole lists would cost more in page faults than the computation does.
 const KEYS_PER_RANGE: usize = 24_000;
+
+/// The number of blocks without their hashes in which keys are searched. The next would supply few
+/// further keys, and the cost of a new segment would grow with the table.
+const MAX_INDEXED_SOURCE_COUNT: usize = 8;
 
 pub(super) struct Assembly {
     columns: Vec<Arc<CachedColumn>>,
@@ -57,17 +61,15 @@ struct KeyRange {
 
 impl KeyRange {
     /// Finds the ascending `keys` in `sources`, and appends the others to `unknown_keys`.
-    fn find_keys(keys: &[u64], sources: &[Block], unknown_keys: &mut Vec<u64>) -> Self {
+    fn find_keys(keys: &[u64], sources: &[SegmentBlock], unknown_keys: &mut Vec<u64>) -> Self {
         let (mut range, mut remaining, mut next_entry) = (Self::default(), keys.to_vec(), 0..);
         let mut indices = (0..keys.len() as u32).collect_vec();
         for source in sources {
-            let (Some(&first), Some(&last)) = (remaining.first(), remaining.last()) else { break };
-            let slice = find_slice(&source.hashes, &(first..=last));
-            let (mut entries, found) = intersect_hashes(&source.hashes[slice.clone()], &remaining);
+            // A source fails if compaction has removed its segment. The owners have its keys too.
+            let (entries, found) = source.keys.find_entries(&remaining).unwrap_or_default();
             if found.is_empty() {
                 continue;
             }
-            entries.iter_mut().for_each(|entry| *entry += slice.start as u32);
             range.pieces.push(source.values.take_entries(&entries));
             range.entries.resize(keys.len(), 0);
             for (&position, entry) in found.iter().zip(&mut next_entry) {
@@ -101,23 +103,21 @@ impl Assembly {
         let byte_count = key_count * (BYTES_PER_KEY + BYTES_PER_VALUE * columns.len());
         let reservation = reserve_memory(pool, "keys of new segments", byte_count)?;
         let read_keys = |source: &KeyColumn| {
-            let keys = match contents.blocks.get(&source.get_block_id()) {
-                Some(stored) => Arc::clone(&stored.keys),
-                None => Arc::new(StoredKeys::read_keys(&source.segment, &source.column)?),
-            };
-            Ok((source.get_block_id(), keys))
+            let keys = contents.blocks.get(&source.get_block_id()).map(|stored| &stored.keys);
+            if let Some((keys, hashes)) = keys.and_then(|keys| Some((keys, keys.get_hashes()?))) {
+                return Ok(((source.get_block_id(), Arc::clone(keys)), hashes.clone()));
+            }
+            let (keys, hashes) = StoredKeys::read_keys(&source.segment, &source.column)?;
+            Ok(((source.get_block_id(), Arc::new(keys)), hashes))
         };
-        let segments = key_columns.iter().map(read_keys).collect::<SqlResult<Vec<_>>>()?;
-        let sources =
-            contents.blocks.values().filter_map(|stored| stored.block.select_columns(columns));
-        let sources = sources.sorted_by_key(|source| Reverse(source.hashes.len())).collect_vec();
+        let (segments, hash_lists): (Vec<_>, Vec<_>) =
+            key_columns.iter().map(read_keys).collect::<SqlResult<_>>()?;
+        let sources = choose_sources(contents, columns);
         let mut members = segments.iter().map(|_| BooleanBufferBuilder::new(0)).collect_vec();
         let (mut ranges, mut unknown_keys) = (Vec::new(), Vec::with_capacity(key_count));
         for range in split_hash_space(1 + key_count / KEYS_PER_RANGE) {
-            let slices = segments
-                .iter()
-                .map(|(_, keys)| &keys.hashes[find_slice(&keys.hashes, &range)])
-                .collect_vec();
+            let slices =
+                hash_lists.iter().map(|hashes| &hashes[find_slice(hashes, &range)]).collect_vec();
             let (keys, indices) = deduplicate_hashes(&slices.concat());
             let mut indices = indices.into_iter();
             for (members, slice) in members.iter_mut().zip(slices) {
@@ -136,38 +136,13 @@ impl Assembly {
         })
     }
 
-    /// Fetches the unknown keys as the ordinary lookup does: each owner scans its rows.
+    /// Returns the block of the unknown keys.
     pub async fn fetch_by_scan(
         &self,
         dimension: &CachedDimension,
         caller: &RowCaller,
     ) -> SqlResult<Block> {
-        let table =
-            project_schema(&dimension.schema, self.columns.iter().map(|column| &column.definition));
-        let build_output = |column: &Arc<CachedColumn>| {
-            Expression(Column::new_unqualified(column.definition.id.to_string()).into())
-        };
-        let outputs =
-            self.columns.iter().map(|column| (build_output(column), column.encoding.clone()));
-        let RowCaller { executor, query, read_plan, environment } = caller;
-        let client = LookupClient::for_columns(
-            table,
-            outputs.collect(),
-            executor,
-            *query,
-            read_plan,
-            environment.as_ref(),
-        )?;
-        let pieces = Arc::new(client).fetch_hashes(self.unknown_keys.clone()).await?;
-        let pieces = pieces.into_iter().map(|piece| {
-            let columns = spread_values(&piece.matches, piece.columns);
-            EntryValues {
-                columns: self.columns.iter().cloned().zip(columns).collect(),
-                matches: piece.matches,
-            }
-        });
-        let values = EntryValues::concatenate_pieces(&pieces.collect_vec(), &self.columns);
-        Ok(Block { hashes: self.unknown_keys.clone(), values })
+        fetch_by_scan(dimension, &self.columns, self.unknown_keys.clone(), caller).await
     }
 
     /// Returns the block of each segment, given the `fetched` block of the unknown keys.
@@ -199,17 +174,63 @@ impl Assembly {
             ),
         };
         let build_block = |((id, keys), members): ((BlockId, Arc<StoredKeys>), BooleanBuffer)| {
-            let values = match keys.hashes.len() < KEYS_PER_RANGE {
+            let values = match keys.get_count() < KEYS_PER_RANGE {
                 true => EntryValues::concatenate_pieces(
                     &[values.take_entries(&list_set_bits(&members))],
                     &self.columns,
                 ),
                 false => values.filter_entries(&members),
             };
-            (id, SegmentBlock { block: Block { hashes: keys.hashes.clone(), values }, keys })
+            (id, SegmentBlock { keys, values })
         };
         Ok(self.segments.into_iter().zip(self.members).map(build_block).collect())
     }
+}
+
+/// Fetches the keys with the ascending `hashes` as the ordinary lookup does: each owner scans its rows.
+pub(super) async fn fetch_by_scan(
+    dimension: &CachedDimension,
+    columns: &[Arc<CachedColumn>],
+    hashes: ScalarBuffer<u64>,
+    caller: &RowCaller,
+) -> SqlResult<Block> {
+    let table = project_schema(&dimension.schema, columns.iter().map(|column| &column.definition));
+    let build_output = |column: &Arc<CachedColumn>| {
+        Expression(Column::new_unqualified(column.definition.id.to_string()).into())
+    };
+    let outputs = columns.iter().map(|column| (build_output(column), column.encoding.clone()));
+    let RowCaller { executor, query, read_plan, environment } = caller;
+    let client = LookupClient::for_columns(
+        table,
+        outputs.collect(),
+        executor,
+        *query,
+        read_plan,
+        environment.as_ref(),
+    )?;
+    let pieces = Arc::new(client).fetch_hashes(hashes.clone()).await?;
+    let pieces = pieces.into_iter().map(|piece| {
+        let values = spread_values(&piece.matches, piece.columns);
+        EntryValues {
+            columns: columns.iter().cloned().zip(values).collect(),
+            matches: piece.matches,
+        }
+    });
+    let values = EntryValues::concatenate_pieces(&pieces.collect_vec(), columns);
+    match values.matches.len() == hashes.len() {
+        true => Ok(Block { hashes, values }),
+        false => Err(build_protocol_error("expected a reply for each requested key")),
+    }
+}
+
+/// Returns the blocks that are searched for the keys of new segments, in that order.
+fn choose_sources(contents: &Contents, columns: &[Arc<CachedColumn>]) -> Vec<SegmentBlock> {
+    let blocks = contents.blocks.values().filter_map(|stored| stored.select_columns(columns));
+    let (mut sources, indexed_blocks): (Vec<_>, Vec<_>) = blocks
+        .sorted_by_key(|block| Reverse(block.keys.get_count()))
+        .partition(|block| block.keys.get_hashes().is_some());
+    sources.extend(indexed_blocks.into_iter().take(MAX_INDEXED_SOURCE_COUNT));
+    sources
 }
 
 /// Converts `columns` from one value for each set bit of `matches` to one for each bit.

@@ -12,6 +12,7 @@ use rumordb_types::SqlResult;
 
 use super::assembly::Assembly;
 use super::block::CachedColumn;
+use super::bulk_changes::update_stale_blocks;
 use super::gather::RowCaller;
 use super::protocol::RowResponse;
 use super::refresh::Inventory;
@@ -30,6 +31,17 @@ pub(super) async fn run_backfill_step(
     response: &RowResponse,
     caller: &RowCaller,
 ) -> SqlResult<()> {
+    let cache = caller.executor.get_node_state::<DimensionCache>();
+    for only_used in [true, false] {
+        // A query that needs these blocks waits for them, instead of building them anew.
+        let _build_lock =
+            if only_used { Some(cache.build_failure_time.lock().await) } else { None };
+        let stale = dimension.take_stale_blocks(only_used);
+        if !stale.blocks.is_empty() {
+            update_stale_blocks(dimension, stale, caller).await;
+            return Ok(());
+        }
+    }
     let Inventory { contents, mut missing, obsolete_blocks } =
         Inventory::take_inventory(dimension, columns, &caller.executor)?;
     let label = contents.label.clone().unwrap_or_else(|| CutRange::from_cut(&response.cut.vector));
@@ -37,8 +49,10 @@ pub(super) async fn run_backfill_step(
         return Ok(());
     };
     missing.sort_by_cached_key(|column| {
-        Reverse((dimension.is_block_requested(column.get_block_id()), column.estimate_key_count()))
+        let frequency = dimension.find_frequency(column.get_block_id());
+        Reverse((frequency.map(|frequency| frequency.ceil() as u64), column.estimate_key_count()))
     });
+    cache.retain_admitted_blocks(dimension, &mut missing, columns.len());
     let Some(first_id) = missing.first().map(KeyColumn::get_block_id) else { return Ok(()) };
     let (present_columns, new_columns): (Vec<_>, Vec<_>) = columns
         .iter()
@@ -56,11 +70,7 @@ pub(super) async fn run_backfill_step(
         key_count += column.estimate_key_count();
         !is_step_full || column.estimate_key_count() <= MAX_SMALL_KEY_COUNT
     });
-    let mut chosen = chosen.collect_vec();
-    caller
-        .executor
-        .get_node_state::<DimensionCache>()
-        .retain_background_blocks(&mut chosen, new_columns.len());
+    let chosen = chosen.collect_vec();
 
     let assembly = Assembly::start_assembly(
         &chosen,
@@ -74,10 +84,11 @@ pub(super) async fn run_backfill_step(
     dimension.remove_blocks(&obsolete_blocks);
     let fetched = assembly.fetch_by_scan(dimension, caller).await?;
     let mut blocks = assembly.finish_blocks(fetched)?;
-    blocks.iter_mut().for_each(|(_, new)| new.block.apply_changes(&changes));
+    blocks.iter_mut().try_for_each(|(_, new)| new.apply_changes(&changes))?;
     // If the blocks were discarded meanwhile, a cut before the cause would have them discarded again.
     if dimension.copy_contents().generation == generation {
         dimension.insert_blocks(&blocks, &response.cut.vector);
+        cache.evict_blocks();
     }
     Ok(())
 }

@@ -13,8 +13,12 @@ use rumordb_types::array::build_array;
 use rumordb_types::{ColumnDefinition, ColumnId, SqlResult, Value};
 
 use super::protocol::KeyedRow;
+use super::segment_keys::StoredKeys;
 use crate::scan::Encoding;
 use crate::wire::build_protocol_error;
+
+/// Lists whose lengths differ by less than this factor are merged, instead of searched.
+const MAX_MERGED_LENGTH_RATIO: usize = 6;
 
 /// A column of a dimension. Vectors are comparable only if they belong to the same instance, because
 /// a column that is discarded and cached again numbers its texts anew.
@@ -32,10 +36,18 @@ pub(super) struct EntryValues {
     pub columns: Vec<(Arc<CachedColumn>, IntegerVector)>,
 }
 
+/// Rows that the owners have sent.
 #[derive(Clone)]
 pub(super) struct Block {
     /// The ascending hashes of the keys.
     pub hashes: ScalarBuffer<u64>,
+    pub values: EntryValues,
+}
+
+/// The values for the keys of one segment.
+#[derive(Clone)]
+pub(super) struct SegmentBlock {
+    pub keys: Arc<StoredKeys>,
     pub values: EntryValues,
 }
 
@@ -123,20 +135,28 @@ impl Block {
             values: EntryValues { columns, ..values },
         })
     }
+}
 
+impl SegmentBlock {
     /// Returns the block with exactly `columns`, if it has them all.
     pub fn select_columns(&self, columns: &[Arc<CachedColumn>]) -> Option<Self> {
         let select_column =
             |column| Some((Arc::clone(column), self.values.find_column(column)?.clone()));
         let columns = columns.iter().map(select_column).collect::<Option<_>>()?;
         let values = EntryValues { matches: self.values.matches.clone(), columns };
-        Some(Self { hashes: self.hashes.clone(), values })
+        Some(Self { keys: Arc::clone(&self.keys), values })
     }
 
     /// Gives the keys that `changes` has too their values there, and removes the columns that
     /// `changes` lacks. A buffer is copied only if it is shared.
-    pub fn apply_changes(&mut self, changes: &Self) {
-        let (entries, change_entries) = intersect_hashes(&self.hashes, &changes.hashes);
+    pub fn apply_changes(&mut self, changes: &Block) -> SqlResult<()> {
+        self.replace_entries(self.keys.find_entries(&changes.hashes)?, changes);
+        Ok(())
+    }
+
+    /// Does what [`Self::apply_changes`] does, given the result of [`StoredKeys::find_entries`].
+    pub fn replace_entries(&mut self, found_entries: (Vec<u32>, Vec<u32>), changes: &Block) {
+        let (entries, change_entries) = found_entries;
         let EntryValues { matches, columns } = &mut self.values;
         let has_row = take_bits(&changes.values.matches, &change_entries);
         let flipped_entries = filter_values(&entries, &(&has_row ^ &take_bits(matches, &entries)));
@@ -158,8 +178,25 @@ pub(super) fn intersect_hashes(left: &[u64], right: &[u64]) -> (Vec<u32>, Vec<u3
     if left.len() < right.len() {
         let (right_indices, left_indices) = intersect_hashes(right, left);
         return (left_indices, right_indices);
+    } else if left.len() < right.len() * MAX_MERGED_LENGTH_RATIO {
+        return merge_hashes(left, right);
     }
     let indices = search_sorted_hashes(left, right);
     let is_found = pack_bits(&indices, |index| index != NO_POSITION);
     (filter_values(&indices, &is_found), list_set_bits(&is_found))
+}
+
+/// Does what [`intersect_hashes`] does in one pass without branches. `right` is the shorter list.
+fn merge_hashes(left: &[u64], right: &[u64]) -> (Vec<u32>, Vec<u32>) {
+    let (mut left_indices, mut right_indices) = (vec![0; right.len()], vec![0; right.len()]);
+    let (mut left_index, mut right_index, mut count) = (0, 0, 0);
+    while let (Some(left_hash), Some(right_hash)) = (left.get(left_index), right.get(right_index)) {
+        (left_indices[count], right_indices[count]) = (left_index as u32, right_index as u32);
+        count += usize::from(left_hash == right_hash);
+        left_index += usize::from(left_hash <= right_hash);
+        right_index += usize::from(right_hash <= left_hash);
+    }
+    left_indices.truncate(count);
+    right_indices.truncate(count);
+    (left_indices, right_indices)
 }

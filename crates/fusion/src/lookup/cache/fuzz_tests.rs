@@ -1,5 +1,6 @@
 //! Wrong requests for changed rows, and wrong responses.
 
+use super::bulk_changes::KeyRequest;
 use super::protocol::{EncodedRequest, EncodedResponse, Role};
 use crate::lookup::fuzz_tests::fuzz_type;
 
@@ -7,4 +8,5 @@ use crate::lookup::fuzz_tests::fuzz_type;
 fn fuzz_row_messages() {
     fuzz_type::<(Role, EncodedRequest)>();
     fuzz_type::<EncodedResponse>();
+    fuzz_type::<KeyRequest>();
 }

@@ -121,7 +121,7 @@ impl RowCaller {
         }
     }
 
-    fn rank_replicas(&self, partition: PartitionId) -> Vec<NodeId> {
+    pub fn rank_replicas(&self, partition: PartitionId) -> Vec<NodeId> {
         let mut replicas = self.executor.rank_replicas(&self.read_plan, partition);
         // A replica with a backlog would pull it at once, past the limits of reconciliation.
         let is_current = |node: &NodeId| !self.read_plan.avoided_nodes.contains(node);

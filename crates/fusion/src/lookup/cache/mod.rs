@@ -15,11 +15,15 @@
 //! has are fetched (`assembly`). Background tasks (`refresh`, `backfill`) do that for all replicas of
 //! the node, also those that it scans only after a failure, and move the label to a recent cut.
 //!
-//! Blocks can be discarded at any time. Whatever they cannot serve takes the ordinary lookup.
+//! Single blocks can be evicted at any time (`budget`). Whatever they cannot serve takes the ordinary lookup.
+//! A node that stops writes them to a file (`saved`). After a large change of the dimension, they are
+//! updated by column instead of by row (`bulk_changes`).
 
 mod assembly;
 mod backfill;
 mod block;
+mod budget;
+mod bulk_changes;
 mod evaluation;
 #[cfg(test)]
 mod fuzz_tests;
@@ -29,6 +33,8 @@ mod reader;
 mod refresh;
 mod relay;
 mod row_reader;
+mod saved;
+mod saved_block;
 mod segment_keys;
 mod state;
 
@@ -40,7 +46,8 @@ pub(crate) use row_reader::{
     RowReader,
 };
 use rumordb_execution::Executor;
-use rumordb_types::SqlResult;
+use rumordb_types::{ReclaimableCache, SqlResult};
+pub use saved::{restore_dimension_cache, save_dimension_cache};
 
 /// Makes the node of `executor` keep the dimension columns that its scans look up. All nodes of a
 /// cluster must do so, or none. Call it on the network's runtime.
@@ -49,7 +56,16 @@ pub fn start_dimension_cache(executor: &Arc<Executor>) {
     cache.enable_cache(executor.get_memory_pool());
     executor.register_cache(Arc::<state::DimensionCache>::downgrade(&cache));
     relay::start_row_service(executor);
+    bulk_changes::start_changed_key_service(executor);
     executor.get_runtime().spawn(refresh::refresh_periodically(Arc::downgrade(executor)));
+}
+
+/// Makes the cached dimension columns of a node shrink to `size_limit` bytes, as memory pressure does.
+/// Returns their remaining size.
+pub fn limit_dimension_cache(executor: &Executor, size_limit: usize) -> usize {
+    let cache = executor.get_node_state::<state::DimensionCache>();
+    cache.set_size_limit(size_limit);
+    cache.measure_size()
 }
 
 /// Returns the number of this node's segments that lack a cached column, once for each join.

@@ -1,6 +1,8 @@
 //! Gives the segments of a task their lookup tables from the node's blocks, at the query's cut.
 
+use std::cell::LazyCell;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use futures::future::{join, try_join_all};
@@ -10,13 +12,14 @@ use rumordb_storage::{CutRange, TableSnapshot};
 use rumordb_types::{ColumnId, Distribution, SqlResult};
 
 use super::assembly::Assembly;
-use super::block::{Block, CachedColumn};
+use super::block::{Block, CachedColumn, SegmentBlock};
+use super::bulk_changes::update_stale_blocks;
 use super::evaluation::{Evaluator, list_input_columns};
 use super::gather::{RowCaller, build_unavailable_error, prefers_key_reads};
 use super::protocol::{RowRequest, RowResponse};
 use super::segment_keys::select_visible_keys;
 use super::state::{
-    BlockId, CachedDimension, Contents, DimensionCache, KeyColumn, SegmentBlock, extract_changes,
+    BlockId, CachedDimension, Contents, DimensionCache, KeyColumn, extract_changes,
 };
 use crate::scan::{Program, SegmentScan};
 use crate::specification::{DimensionSource, Lookup, LookupMethod, ScanSpecification};
@@ -40,6 +43,8 @@ pub(crate) struct CacheReader {
     caller: RowCaller,
     environment: Arc<TaskEnvironment>,
     lookups: Vec<CachedLookup>,
+    /// Whether the task has inserted blocks since its last eviction.
+    has_new_blocks: AtomicBool,
 }
 
 /// A join of a stored integer column with the primary key of a hash-split table.
@@ -141,7 +146,8 @@ impl CacheReader {
             read_plan: environment.get_read_plan().clone(),
             environment: Some(Arc::clone(environment)),
         };
-        Ok(Self { cache, caller, environment: Arc::clone(environment), lookups })
+        let (environment, has_new_blocks) = (Arc::clone(environment), AtomicBool::new(false));
+        Ok(Self { cache, caller, environment, lookups, has_new_blocks })
     }
 
     /// Sets those lookup tables of `wave` that blocks can supply. After a failure the ordinary
@@ -150,12 +156,21 @@ impl CacheReader {
         // The second attempt follows the discarding of blocks, and fetches new ones.
         for _ in 0..2 {
             match self.try_resolve_segments(wave).await {
-                Ok(true) => return,
+                Ok(true) => break,
                 Ok(false) => {}
                 Err(error) => {
-                    return tracing::debug!(%error, "cannot use the cached dimension columns");
+                    tracing::debug!(%error, "cannot use the cached dimension columns");
+                    break;
                 }
             }
+        }
+        for lookup in self.lookups.iter().filter(|lookup| !lookup.is_selective) {
+            lookup.dimension.record_uses(wave.iter().map(|scan| {
+                (scan.segment.get_id(), scan.program.table.columns[lookup.key_column].id)
+            }));
+        }
+        if self.has_new_blocks.swap(false, Ordering::Relaxed) {
+            self.cache.evict_blocks();
         }
     }
 
@@ -188,6 +203,12 @@ impl CacheReader {
         }
         let (reader, wave) = (Arc::clone(self), wave.to_vec());
         let build = async move {
+            for CachedLookup { dimension, .. } in &reader.lookups {
+                if reader.is_cut_recent() {
+                    let stale = dimension.take_stale_blocks(true);
+                    update_stale_blocks(dimension, stale, &reader.caller).await;
+                }
+            }
             let result = reader.execute_plans(reader.plan_lookups(&wave)?).await;
             result.inspect_err(|_| *failure_time = Some(Instant::now()))
         };
@@ -232,7 +253,8 @@ impl CacheReader {
                 }
             };
             if is_kept && is_cut_recent {
-                blocks.iter_mut().for_each(|(_, new)| new.block.apply_changes(&changes));
+                blocks.iter_mut().try_for_each(|(_, new)| new.apply_changes(&changes))?;
+                self.has_new_blocks.store(true, Ordering::Relaxed);
                 dimension.insert_blocks(&blocks, &self.caller.read_plan.cut.vector);
             }
             plan.contents.blocks.extend(blocks);
@@ -248,7 +270,7 @@ impl CacheReader {
     ) -> SqlResult<LookupPlan<'a>> {
         let contents = lookup.dimension.copy_contents();
         let has_sources = contents.blocks.keys().any(|&id| contents.has_block(id, &lookup.columns));
-        let mut free_size = self.cache.get_capacity().saturating_sub(self.cache.measure_size());
+        let mut budget = LazyCell::new(|| self.cache.compute_budget());
         let (mut scans, mut new_columns) = (Vec::new(), Vec::new());
         for scan in wave.iter().filter(|scan| !scan.has_lookup_table(lookup.index)) {
             let column_id = scan.program.table.columns[lookup.key_column].id;
@@ -263,11 +285,10 @@ impl CacheReader {
                     || lookup.lookup.method == LookupMethod::SendKeys
                         && key_count
                             <= scan.estimate_selected_rows(filters)? * MAX_KEYS_PER_SELECTED_ROW;
-                if !is_cheaper || size > free_size {
-                    lookup.dimension.request_block(column.get_block_id());
+                let frequency = lookup.dimension.find_frequency(column.get_block_id());
+                if !is_cheaper || !budget.admit_block(size, frequency.or(Some(0.0))) {
                     continue;
                 }
-                free_size -= size;
                 new_columns.push(column.clone());
             }
             scans.push((scan, column));
@@ -351,17 +372,18 @@ impl CacheReader {
             Evaluator::compile_lookup(lookup, *index, &plan.scans[0].0.program, columns, pool)?;
         let shared = Arc::new((evaluator, changes));
         for (scan, column) in plan.scans {
-            let SegmentBlock { keys, block } = &plan.contents.blocks[&column.get_block_id()];
+            let block = &plan.contents.blocks[&column.get_block_id()];
             let Some(mut block) = block.select_columns(columns) else { continue };
-            let (shared, keys, key_column) = (Arc::clone(&shared), Arc::clone(keys), *key_column);
+            let (shared, key_column) = (Arc::clone(&shared), *key_column);
             let row_count = scan.count_rows();
             scan.set_lookup_table(*index, move || {
                 let (evaluator, changes) = &*shared;
-                block.apply_changes(changes);
-                let values =
-                    keys.get_code_entries().map(|entries| block.values.take_entries(entries));
+                block.apply_changes(changes)?;
+                let SegmentBlock { keys, values } = block;
+                let code_values =
+                    keys.get_code_entries().map(|entries| values.take_entries(entries));
                 let codes = keys.build_codes(key_column, column.column.clone());
-                evaluator.build_table(codes, values.unwrap_or(block.values), column, row_count)
+                evaluator.build_table(codes, code_values.unwrap_or(values), column, row_count)
             });
         }
         Ok(())

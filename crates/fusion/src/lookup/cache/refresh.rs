@@ -147,7 +147,7 @@ impl Refresh {
         let Inventory { contents, mut missing, mut obsolete_blocks } =
             Inventory::take_inventory(&dimension, &columns, &caller.executor)?;
         missing.sort_by_cached_key(KeyColumn::estimate_key_count);
-        cache.retain_background_blocks(&mut missing, columns.len());
+        cache.retain_admitted_blocks(&dimension, &mut missing, columns.len());
         let small_count =
             missing.partition_point(|column| column.estimate_key_count() <= MAX_SMALL_KEY_COUNT);
         let pool = caller.executor.get_memory_pool();
@@ -191,7 +191,7 @@ impl Refresh {
         {
             let fetched = Block::from_rows(&rows.requested_rows, &rows.column_ids, &self.columns)?;
             let mut blocks = assembly.finish_blocks(fetched)?;
-            blocks.iter_mut().for_each(|(_, new)| new.block.apply_changes(changes));
+            blocks.iter_mut().try_for_each(|(_, new)| new.apply_changes(changes))?;
             self.dimension.insert_blocks(&blocks, &response.cut.vector);
         }
         self.dimension.remove_blocks(&self.obsolete_blocks);
@@ -226,29 +226,34 @@ impl Refresh {
     }
 }
 
+/// Returns the columns that refer to `dimension` in the segments of all replicas of this node.
+pub(super) fn list_key_columns(
+    dimension: &CachedDimension,
+    executor: &Executor,
+) -> SqlResult<Vec<KeyColumn>> {
+    let (storage, mut key_columns) = (executor.get_replication().get_storage(), Vec::new());
+    let partitions = storage.list_replicas().into_iter().map(|(partition, _)| partition.id);
+    for (partition, (table, column)) in partitions.cartesian_product(dimension.list_references()) {
+        let segments = storage.list_scanned_segments(partition, &table)?;
+        key_columns
+            .extend(segments.iter().filter_map(|segment| KeyColumn::find_column(segment, column)));
+    }
+    Ok(key_columns)
+}
+
 impl Inventory {
     pub fn take_inventory(
         dimension: &CachedDimension,
         columns: &[Arc<CachedColumn>],
         executor: &Executor,
     ) -> SqlResult<Self> {
-        let (storage, contents) =
-            (executor.get_replication().get_storage(), dimension.copy_contents());
-        let partitions = storage.list_replicas().into_iter().map(|(partition, _)| partition.id);
-        let mut missing = Vec::new();
-        for (partition, (table, column)) in
-            partitions.cartesian_product(dimension.list_references())
-        {
-            let segments = storage.list_scanned_segments(partition, &table)?;
-            missing.extend(
-                segments.iter().filter_map(|segment| KeyColumn::find_column(segment, column)),
-            );
-        }
+        let contents = dimension.copy_contents();
+        let mut missing = list_key_columns(dimension, executor)?;
         let stored_ids: HashSet<_> = missing.iter().map(KeyColumn::get_block_id).collect();
         let obsolete_blocks =
             contents.blocks.keys().copied().filter(|id| !stored_ids.contains(id)).collect();
         missing.retain(|column| !contents.has_block(column.get_block_id(), columns));
-        dimension.retain_requests(&missing);
+        dimension.retain_frequencies(&stored_ids);
         Ok(Self { contents, missing, obsolete_blocks })
     }
 }

@@ -1,26 +1,46 @@
 //! The distinct keys of a stored integer column, whatever the cut and the query.
 
+use std::sync::Arc;
+
 use arrow::buffer::ScalarBuffer;
-use rumordb_kernels::{IntegerVector, map_values};
-use rumordb_segment::{Column, Segment, sort_hashes};
+use rumordb_kernels::{IntegerVector, find_slice, map_values};
+use rumordb_segment::{Column, DictionaryIndex, Fingerprints, Segment, sort_hashes};
 use rumordb_types::SqlResult;
 use rumordb_types::hash::hash_integer;
 
+use super::block::intersect_hashes;
 use crate::scan::{Domain, EntryCodes, SegmentScan};
 
 /// The highest number of integers in a range whose members all count as keys.
 const MAX_RANGE_SIZE: usize = 1 << 16;
 
+/// A smaller dictionary keeps its hashes in memory.
+const MIN_INDEXED_KEY_COUNT: usize = 1024;
+
+/// A search for more than this part of the key count, as a divisor, reads the whole dictionary.
+const DENSE_SEARCH_DIVISOR: usize = 4;
+
 /// Reading the keys of more rows costs more than fetching a few needless ones.
 const MAX_FILTERED_ROW_COUNT: usize = 1 << 15;
 
+/// The index of a key among the ascending hashes of all is its *entry*.
+#[derive(Clone)]
 pub(super) struct StoredKeys {
-    /// The ascending hashes of the keys. An index in this list is an *entry*.
-    pub hashes: ScalarBuffer<u64>,
+    key_count: usize,
+    list: KeyList,
     numbering: Numbering,
 }
 
+#[derive(Clone)]
+enum KeyList {
+    Hashes(ScalarBuffer<u64>),
+    /// A dictionary whose hashes are still in memory.
+    IndexedHashes(ScalarBuffer<u64>, Arc<DictionaryIndex>),
+    Index(Arc<DictionaryIndex>),
+}
+
 /// How a row finds its entry.
+#[derive(Clone)]
 enum Numbering {
     /// Its stored code is the entry.
     Dictionary,
@@ -31,7 +51,8 @@ enum Numbering {
 }
 
 impl StoredKeys {
-    pub fn read_keys(segment: &Segment, column: &Column) -> SqlResult<Self> {
+    /// Also returns the ascending hashes of the keys.
+    pub fn read_keys(segment: &Segment, column: &Column) -> SqlResult<(Self, ScalarBuffer<u64>)> {
         let (hashes, numbering) = if let Some(dictionary) = column.get_dictionary() {
             (dictionary.read_hashes()?, Numbering::Dictionary)
         } else if let Some((start, size)) = find_small_range(segment, column) {
@@ -48,7 +69,80 @@ impl StoredKeys {
             }
             (hashes, Numbering::Rows(entries.into()))
         };
-        Ok(Self { hashes: hashes.into(), numbering })
+        let hashes = ScalarBuffer::from(hashes);
+        let list = match numbering {
+            Numbering::Dictionary if hashes.len() >= MIN_INDEXED_KEY_COUNT => {
+                let index = DictionaryIndex::new(column, Fingerprints::from_hashes(&hashes));
+                KeyList::IndexedHashes(hashes.clone(), index.into())
+            }
+            _ => KeyList::Hashes(hashes.clone()),
+        };
+        Ok((Self { key_count: hashes.len(), list, numbering }, hashes))
+    }
+
+    /// Returns the keys of `column` without their hashes, given a result of [`Self::copy_fingerprints`].
+    pub fn from_fingerprints(column: &Column, fingerprints: Fingerprints) -> Self {
+        Self {
+            key_count: fingerprints.get_count(),
+            list: KeyList::Index(DictionaryIndex::new(column, fingerprints).into()),
+            numbering: Numbering::Dictionary,
+        }
+    }
+
+    /// Returns `None` unless the hashes have been dropped.
+    pub fn copy_fingerprints(&self) -> Option<Fingerprints> {
+        let KeyList::Index(index) = &self.list else { return None };
+        Some(index.get_fingerprints().clone())
+    }
+
+    pub fn get_count(&self) -> usize {
+        self.key_count
+    }
+
+    /// Returns the ascending hashes, if they are in memory.
+    pub fn get_hashes(&self) -> Option<&ScalarBuffer<u64>> {
+        match &self.list {
+            KeyList::Hashes(hashes) | KeyList::IndexedHashes(hashes, _) => Some(hashes),
+            KeyList::Index(_) => None,
+        }
+    }
+
+    /// Returns the entries of those of the ascending `hashes` that are keys, and their indices in
+    /// `hashes`. It can fail once the segment has been dropped.
+    pub fn find_entries(&self, hashes: &[u64]) -> SqlResult<(Vec<u32>, Vec<u32>)> {
+        let own_hashes = match &self.list {
+            KeyList::Hashes(hashes) | KeyList::IndexedHashes(hashes, _) => hashes,
+            KeyList::Index(index) if hashes.len() > self.key_count / DENSE_SEARCH_DIVISOR => {
+                return Ok(intersect_hashes(&index.read_hashes()?, hashes));
+            }
+            KeyList::Index(index) => return index.find_entries(hashes),
+        };
+        let (Some(&first), Some(&last)) = (hashes.first(), hashes.last()) else {
+            return Ok(Default::default());
+        };
+        let slice = find_slice(own_hashes, &(first..=last));
+        // The search interpolates over the whole hash space, so it is slower in most of a list.
+        let slice = if slice.len() > own_hashes.len() / 2 { 0..own_hashes.len() } else { slice };
+        let (mut entries, indices) = intersect_hashes(&own_hashes[slice.clone()], hashes);
+        entries.iter_mut().for_each(|entry| *entry += slice.start as u32);
+        Ok((entries, indices))
+    }
+
+    /// Returns the bytes that [`Self::drop_hashes`] releases.
+    pub fn measure_droppable_hashes(&self) -> usize {
+        if let KeyList::IndexedHashes(hashes, _) = &self.list { hashes.inner().len() } else { 0 }
+    }
+
+    /// Makes [`Self::find_entries`] read the stored dictionary, if there is a large one.
+    pub fn drop_hashes(&mut self) {
+        if let KeyList::IndexedHashes(_, index) = &self.list {
+            self.list = KeyList::Index(Arc::clone(index));
+        }
+    }
+
+    /// Returns the usual size of each key, without the hashes that can be dropped.
+    pub fn estimate_bytes_per_key(column: &Column) -> usize {
+        if column.get_dictionary().is_some() { 2 } else { 12 }
     }
 
     /// Returns an upper bound of the number of keys, without reading a page.
@@ -67,7 +161,7 @@ impl StoredKeys {
         };
         EntryCodes::Stored(
             column_index,
-            Domain { column, entry_count: self.hashes.len(), range_start },
+            Domain { column, entry_count: self.key_count, range_start },
         )
     }
 
@@ -76,8 +170,13 @@ impl StoredKeys {
         if let Numbering::Range { entries, .. } = &self.numbering { Some(entries) } else { None }
     }
 
+    /// Returns the size without [`Self::measure_droppable_hashes`].
     pub fn get_byte_count(&self) -> usize {
-        size_of_val(&*self.hashes)
+        let list_size = match &self.list {
+            KeyList::Hashes(hashes) => hashes.inner().len(),
+            KeyList::IndexedHashes(_, index) | KeyList::Index(index) => index.get_byte_count(),
+        };
+        list_size
             + match &self.numbering {
                 Numbering::Dictionary => 0,
                 Numbering::Range { entries, .. } | Numbering::Rows(entries) => {

@@ -6,6 +6,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use datafusion::execution::memory_pool::{MemoryPool, UnboundedMemoryPool};
+use itertools::Itertools;
 use parking_lot::Mutex;
 use rumordb_segment::{Column, Segment};
 use rumordb_storage::CutRange;
@@ -13,7 +14,8 @@ use rumordb_types::{
     ColumnDefinition, ColumnId, ReclaimableCache, SqlResult, TableId, TableSchema, VersionVector,
 };
 
-use super::block::{Block, CachedColumn};
+use super::block::{Block, CachedColumn, SegmentBlock};
+use super::budget::{BlockUsage, Budget, Frequency, choose_evictions};
 use super::protocol::{RowResponse, TableRequest, project_schema};
 use super::segment_keys::StoredKeys;
 use crate::resources::get_memory_limit;
@@ -22,13 +24,14 @@ use crate::scan::Encoding;
 /// The capacity, as a divisor of the memory limit of the node's queries.
 const MEMORY_LIMIT_DIVISOR: usize = 4;
 /// The time after which a column that no query uses is discarded.
-const RETENTION_PERIOD: Duration = Duration::from_secs(3600);
+pub(super) const RETENTION_PERIOD: Duration = Duration::from_secs(3600);
 /// The same while the cache is full.
 const FULL_RETENTION_PERIOD: Duration = Duration::from_secs(60);
+/// The time after which stale blocks that nothing has updated are discarded.
+const STALE_RETENTION_PERIOD: Duration = Duration::from_secs(300);
 const MAX_FAILURE_COUNT: usize = 8;
 /// The pause of the backfill doubles after each failed step, up to this many times.
 const MAX_BACKOFF_EXPONENT: u32 = 5;
-const ESTIMATED_BYTES_PER_KEY: usize = 9;
 const ESTIMATED_BYTES_PER_VALUE: usize = 4;
 
 /// The id of a segment of a fact table, and its column of keys.
@@ -40,12 +43,6 @@ pub(super) struct KeyColumn {
     pub segment: Arc<Segment>,
     pub column: Column,
     id: ColumnId,
-}
-
-#[derive(Clone)]
-pub(super) struct SegmentBlock {
-    pub keys: Arc<StoredKeys>,
-    pub block: Block,
 }
 
 /// The cached dimensions of one node.
@@ -72,12 +69,14 @@ pub(super) struct CachedDimension {
 #[derive(Default)]
 struct DimensionState {
     contents: Contents,
+    /// Blocks that have left `contents` because of too many changes, and when they did.
+    stale_contents: Option<(Contents, Instant)>,
     /// Each column with the time of its last use.
     columns: Vec<(Arc<CachedColumn>, Instant)>,
     /// The columns of fact tables that queries have joined with this dimension.
     references: HashMap<(TableId, ColumnId), Arc<TableSchema>>,
-    /// The missing blocks that queries would have used. The backfill builds them first.
-    requested_blocks: HashSet<BlockId>,
+    /// How often queries have needed each block, whether or not it exists.
+    frequencies: HashMap<BlockId, Frequency>,
     last_use_time: Option<Instant>,
     /// The number of consecutive responses that have lacked changes.
     failure_count: usize,
@@ -114,8 +113,8 @@ impl KeyColumn {
     }
 
     pub fn estimate_block_size(&self, column_count: usize) -> usize {
-        self.estimate_key_count()
-            * (ESTIMATED_BYTES_PER_KEY + ESTIMATED_BYTES_PER_VALUE * column_count)
+        let key_size = StoredKeys::estimate_bytes_per_key(&self.column);
+        self.estimate_key_count() * (key_size + ESTIMATED_BYTES_PER_VALUE * column_count)
     }
 }
 
@@ -162,17 +161,61 @@ impl DimensionCache {
         self.list_dimensions().iter().map(|dimension| dimension.measure_size()).sum()
     }
 
-    /// Keeps those of `key_columns` whose blocks fit, if the last quarter of the capacity is left to
-    /// the segments that queries scan.
-    pub fn retain_background_blocks(&self, key_columns: &mut Vec<KeyColumn>, column_count: usize) {
-        let mut free_size = (self.get_capacity() / 4 * 3).saturating_sub(self.measure_size());
+    pub fn compute_budget(&self) -> Budget {
+        let (capacity, blocks) = self.describe_blocks();
+        Budget::new(capacity, blocks.into_iter().map(|(.., usage)| usage).collect())
+    }
+
+    /// Returns the capacity that the interned values leave to the blocks, and all blocks.
+    fn describe_blocks(&self) -> (usize, Vec<(Arc<CachedDimension>, BlockId, BlockUsage)>) {
+        let (mut capacity, mut blocks, now) = (self.get_capacity(), Vec::new(), Instant::now());
+        for dimension in self.list_dimensions() {
+            capacity = capacity.saturating_sub(dimension.interner_pool.reserved());
+            let state = dimension.state.lock();
+            blocks.extend(state.contents.blocks.iter().map(|(id, block)| {
+                let frequency = state.frequencies.get(id).map(|value| value.compute_value(now));
+                let usage = BlockUsage {
+                    size: block.keys.get_byte_count() + block.values.get_byte_count(),
+                    hash_size: block.keys.measure_droppable_hashes(),
+                    frequency: frequency.unwrap_or(0.0),
+                };
+                (Arc::clone(&dimension), *id, usage)
+            }));
+        }
+        (capacity, blocks)
+    }
+
+    /// Keeps those of `key_columns` whose blocks of `dimension` the cache admits, in their order.
+    pub fn retain_admitted_blocks(
+        &self,
+        dimension: &CachedDimension,
+        key_columns: &mut Vec<KeyColumn>,
+        column_count: usize,
+    ) {
+        let mut budget = self.compute_budget();
         key_columns.retain(|column| {
-            let rest = free_size.checked_sub(column.estimate_block_size(column_count));
-            rest.inspect(|&rest| free_size = rest).is_some()
+            let frequency = dimension.find_frequency(column.get_block_id());
+            budget.admit_block(column.estimate_block_size(column_count), frequency)
         });
     }
 
-    /// Discards unused columns and dimensions, and then whole dimensions until the rest fits.
+    /// Drops hashes and then single blocks until the rest fits.
+    pub fn evict_blocks(&self) {
+        let (capacity, blocks) = self.describe_blocks();
+        let usages = blocks.iter().map(|(.., usage)| *usage).collect_vec();
+        let evictions = choose_evictions(capacity, &usages);
+        for (dimension, id, _) in evictions.dropped_blocks.iter().map(|&index| &blocks[index]) {
+            dimension.remove_blocks(&[*id]);
+        }
+        for (dimension, id, _) in evictions.dropped_hashes.iter().map(|&index| &blocks[index]) {
+            if let Some(block) = dimension.state.lock().contents.blocks.get_mut(id) {
+                Arc::make_mut(&mut block.keys).drop_hashes();
+            }
+        }
+    }
+
+    /// Discards unused columns and dimensions, and evicts blocks. It discards further dimensions only
+    /// if their interned values alone exceed the capacity.
     pub fn evict_dimensions(&self) {
         let capacity = self.get_capacity();
         let is_full = self.measure_size() > capacity / 8 * 7;
@@ -180,9 +223,20 @@ impl DimensionCache {
         self.dimensions.lock().retain(|_, dimension| {
             let mut state = dimension.state.lock();
             state.columns.retain(|(_, use_time)| use_time.elapsed() < period);
+            state.stale_contents.take_if(|(_, time)| time.elapsed() > STALE_RETENTION_PERIOD);
             state.last_use_time.is_none_or(|time| time.elapsed() < period)
         });
-        while self.measure_size() > capacity {
+        self.evict_blocks();
+        if self.measure_size() > capacity {
+            self.list_dimensions()
+                .iter()
+                .for_each(|dimension| drop(dimension.take_stale_blocks(false)));
+        }
+        let measure_interners = || {
+            let dimensions = self.list_dimensions();
+            dimensions.iter().map(|dimension| dimension.interner_pool.reserved()).sum::<usize>()
+        };
+        while measure_interners() > capacity {
             let mut dimensions = self.dimensions.lock();
             let oldest =
                 dimensions.values().min_by_key(|dimension| dimension.state.lock().last_use_time);
@@ -251,18 +305,21 @@ impl CachedDimension {
         TableRequest { schema, keys: keys.to_vec() }
     }
 
-    pub fn request_block(&self, id: BlockId) {
-        self.state.lock().requested_blocks.insert(id);
+    /// Records that a query has needed the blocks with `ids`.
+    pub fn record_uses(&self, ids: impl Iterator<Item = BlockId>) {
+        let (frequencies, now) = (&mut self.state.lock().frequencies, Instant::now());
+        ids.for_each(|id| frequencies.entry(id).or_insert(Frequency::new(now)).record_scan(now));
     }
 
-    pub fn is_block_requested(&self, id: BlockId) -> bool {
-        self.state.lock().requested_blocks.contains(&id)
+    /// Returns `None` if no query has needed the block with `id`.
+    pub fn find_frequency(&self, id: BlockId) -> Option<f64> {
+        let frequency = self.state.lock().frequencies.get(&id).copied();
+        frequency.map(|frequency| frequency.compute_value(Instant::now()))
     }
 
-    /// Forgets the requests for all blocks but those of `missing`.
-    pub fn retain_requests(&self, missing: &[KeyColumn]) {
-        let is_missing = |id: &BlockId| missing.iter().any(|column| column.get_block_id() == *id);
-        self.state.lock().requested_blocks.retain(is_missing);
+    /// Forgets the uses of all blocks but those with `ids`.
+    pub fn retain_frequencies(&self, ids: &HashSet<BlockId>) {
+        self.state.lock().frequencies.retain(|id, _| ids.contains(id));
     }
 
     pub fn record_scan(&self) {
@@ -291,9 +348,9 @@ impl CachedDimension {
         for (id, new) in blocks {
             let mut new = new.clone();
             let old = contents.blocks.remove(id);
-            for (column, values) in old.into_iter().flat_map(|old| old.block.values.columns) {
-                if new.block.values.find_column(&column).is_none() {
-                    new.block.values.columns.push((column, values));
+            for (column, values) in old.into_iter().flat_map(|old| old.values.columns) {
+                if new.values.find_column(&column).is_none() {
+                    new.values.columns.push((column, values));
                 }
             }
             contents.blocks.insert(*id, new);
@@ -303,10 +360,21 @@ impl CachedDimension {
     /// Brings all blocks to `cut`, if `changes` has every difference among the cuts of `range` and
     /// that range contains the label.
     pub fn advance_blocks(&self, changes: &Block, range: &CutRange, cut: &VersionVector) {
+        // A search can read the disk, so it must not hold the lock that all queries take.
+        let mut found_entries: HashMap<_, _> = (self.copy_contents().blocks.into_iter())
+            .map(|(id, block)| (id, block.keys))
+            .collect_vec()
+            .into_iter()
+            .map(|(id, keys)| (id, keys.find_entries(&changes.hashes)))
+            .collect();
         let DimensionState { contents, failure_count, .. } = &mut *self.state.lock();
         *failure_count = 0;
         if let Some(label) = contents.label.as_mut().filter(|label| range.contains_range(label)) {
-            contents.blocks.values_mut().for_each(|stored| stored.block.apply_changes(changes));
+            contents.blocks.retain(|id, block| {
+                let entries = found_entries.remove(id);
+                let entries = entries.unwrap_or_else(|| block.keys.find_entries(&changes.hashes));
+                entries.map(|entries| block.replace_entries(entries, changes)).is_ok()
+            });
             *label = CutRange::from_cut(cut);
         }
     }
@@ -316,7 +384,7 @@ impl CachedDimension {
         ids.iter().for_each(|id| drop(contents.blocks.remove(id)));
     }
 
-    /// Records that `response` lacks changes that the blocks of `generation` need. They are discarded
+    /// Records that `response` lacks changes that the blocks of `generation` need. They become stale
     /// if the changes are too many. If instead an owner lacks a commit of the label, it usually
     /// receives that soon, but never if the commit has become void.
     pub fn record_incomplete_changes(&self, response: &RowResponse, generation: u64) {
@@ -330,23 +398,45 @@ impl CachedDimension {
                 state.references.clear();
                 state.failure_count = 0;
             }
-            state.contents = Contents { generation: generation + 1, ..Contents::default() };
+            let empty = Contents { generation: generation + 1, ..Contents::default() };
+            let old = std::mem::replace(&mut state.contents, empty);
+            let stale_size =
+                state.stale_contents.as_ref().map_or(0, |(stale, _)| stale.measure_size());
+            if response.find_table(self.schema.id).is_none() && old.measure_size() > stale_size {
+                state.stale_contents = Some((old, Instant::now()));
+            }
             state.last_scan_time = Some(Instant::now());
         }
     }
 
+    /// Removes and returns the stale blocks, or with `only_used` those that a query has needed.
+    pub fn take_stale_blocks(&self, only_used: bool) -> Contents {
+        let DimensionState { stale_contents, frequencies, .. } = &mut *self.state.lock();
+        let Some((stale, _)) = stale_contents else { return Contents::default() };
+        let blocks = stale.blocks.extract_if(|id, _| !only_used || frequencies.contains_key(id));
+        let taken =
+            Contents { blocks: blocks.collect(), label: stale.label.clone(), generation: 0 };
+        stale_contents.take_if(|(stale, _)| stale.blocks.is_empty());
+        taken
+    }
+
     fn measure_size(&self) -> usize {
         let state = self.state.lock();
-        let blocks = state.contents.blocks.values();
-        let sizes = blocks
-            .map(|stored| stored.keys.get_byte_count() + stored.block.values.get_byte_count());
-        self.interner_pool.reserved() + sizes.sum::<usize>()
+        let stale_size = state.stale_contents.as_ref().map_or(0, |(stale, _)| stale.measure_size());
+        self.interner_pool.reserved() + state.contents.measure_size() + stale_size
     }
 }
 
 impl Contents {
+    fn measure_size(&self) -> usize {
+        let sizes = self.blocks.values().map(|SegmentBlock { keys, values }| {
+            keys.get_byte_count() + keys.measure_droppable_hashes() + values.get_byte_count()
+        });
+        sizes.sum()
+    }
+
     pub fn has_block(&self, id: BlockId, columns: &[Arc<CachedColumn>]) -> bool {
-        self.blocks.get(&id).is_some_and(|stored| stored.block.values.has_columns(columns))
+        self.blocks.get(&id).is_some_and(|stored| stored.values.has_columns(columns))
     }
 }
 
