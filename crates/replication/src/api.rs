@@ -242,7 +242,7 @@ pub enum MirrorPlacement {
     /// At the nearest node only. That saves each commit a round trip between regions, and their link
     /// one of three copies. It is not the default, because a destroyed region then loses its last
     /// acknowledged commits. Choose it if commit latency matters more than those, or if they can be
-    /// sent again. `journal/remote-mirror.md` has the measurements.
+    /// sent again. `journal/design/remote-mirror.md` has the measurements.
     Near,
 }
 

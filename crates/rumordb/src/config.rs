@@ -49,7 +49,7 @@ pub struct NodeConfig {
     pub region_link_mbit_per_second: Option<NonZeroUsize>,
     /// Where a commit must have a copy before it is acknowledged. The default is `"remote"`. With `"near"`
     /// a commit saves a round trip between regions, but a destroyed region loses its last commits. Use it
-    /// if they can be sent again (`journal/remote-mirror.md`).
+    /// if they can be sent again (`journal/design/remote-mirror.md`).
     pub mirror: Option<MirrorPlacement>,
     /// The rows of a full segment. Tests lower it, so that small tables have many segments.
     pub segment_row_count: Option<NonZeroUsize>,

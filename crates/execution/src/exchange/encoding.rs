@@ -3,7 +3,7 @@
 //! Integers, decimals and times are bit-packed as offsets from their minimum, and a NULL takes only
 //! its validity bit. Strings are dictionary-coded if they repeat. Otherwise short ones lose their
 //! common prefix, and long ones are compressed with LZ4.
-//! Nested types fall back to Arrow IPC. `journal/exchange.md` has the measurements.
+//! Nested types fall back to Arrow IPC. `journal/design/exchange.md` has the measurements.
 
 use std::borrow::Cow;
 use std::io::Cursor;

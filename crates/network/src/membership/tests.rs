@@ -270,7 +270,7 @@ fn restarts_of_all_nodes_do_not_increase_the_traffic() {
 
 #[test]
 fn each_kind_of_fault_is_reported_and_no_healthy_node() {
-    // With SIMULATION_NODES=12,300,1000 this prints the figures of journal/membership.md.
+    // With SIMULATION_NODES=12,300,1000 this prints the figures of journal/design/membership.md.
     let node_counts = std::env::var("SIMULATION_NODES").unwrap_or_else(|_| "12".to_owned());
     for node_count in node_counts.split(',').map(|count| count.parse().unwrap()) {
         let mut simulation = Simulation::start(node_count);

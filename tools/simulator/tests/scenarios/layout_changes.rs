@@ -23,7 +23,7 @@ fn get_phase(cluster: &Cluster, node: NodeId) -> LayoutPhase {
     cluster.get_view(node).unwrap().get_layout_state().phase
 }
 
-/// `LAYOUT_TEST_NODES=300` gives the figures of journal/layout-changes.md.
+/// `LAYOUT_TEST_NODES=300` gives the figures of journal/design/layout-changes.md.
 fn get_large_node_count() -> u16 {
     std::env::var("LAYOUT_TEST_NODES").map_or(30, |count| count.parse().unwrap())
 }

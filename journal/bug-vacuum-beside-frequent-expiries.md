@@ -1,22 +1,0 @@
-# VACUUM does not return beside frequent expiries
-
-**Found by** an independent, model-run test of the core under faults.
-
-**Symptom.** A table with retention has one million upserts of live keys, and one expiry a second. Each idle node uses almost a full core, and `VACUUM` had not returned after 160 s.
-
-**Cause.** After each expiry, `reclaim_segment` checked all segments again, and that reads the whole histories of the updated keys. The search took longer than the
-interval between expiries, and preceded each single step of an erasure.
-
-**Fix.** The steps of an erasure precede the search, and a long search ends after its current segment while `VACUUM` waits. A step that applies an expiry also performs
-a rewrite. Segments are checked again only after a pause of nine times the duration of their checks, and at most a minute.
-
-**Cost.** Expired rows of such a table stay on disk for up to a minute longer. The check of one segment cannot be interrupted, and its duration still grows with the
-number of operations times the number of expiries.
-
-**Still open without ample disk space.** Commit 48f3a7f5 applied the fix on every disk. `VACUUM` then [filled a small one](bug-vacuum-copies-expired-rows.md), or
-[failed during the pause](bug-vacuum-during-a-pause-of-reclamation.md). So the earlier order applies there, and by the code the symptom too. That has no test.
-
-**Test.** `test_vacuum_returns_during_expiries_beside_refreshed_keys` in `storage/test_vacuum.py`.
-
-**Related.** `fetch_all_commits` in `postgres/src/expiry/scheduler.rs` compared the number of answers with that of the reachable nodes, and now compares the sets. A joining
-node could not replace a silent one, because a change of the node states discards the expiry. By the code, a node that returned and failed again within one round could. That was not reproduced, and has no test.

@@ -1,0 +1,24 @@
+# Bugs: limits
+
+These entries cover memory, timeouts, and the sizes of statements and of the catalog.
+
+- [A cancelled statement kept its threads busy](cancelled-query-threads.md)
+- [Any role could put every node above its memory limit for good](catalog-history-memory.md)
+- [Reading the conflicts of one key ended all its replicas](conflicts-of-one-key-memory.md)
+- [One statement overflowed the stack of a node](deep-statement.md)
+- [Small queries took gigabytes while they were planned](expanding-plans.md)
+- [Updates of one growing row took a node past its memory limit](growing-row-exceeds-the-memory-limit.md)
+- [Idle HTTP connections made a node refuse writes](idle-http-connections.md)
+- [Resident memory that no query held](idle-resident-memory.md)
+- [A long history after an expiry exceeds the memory limit](long-history-after-expiry.md)
+- [Eight lateral joins failed with 54001](many-lateral-joins.md)
+- [Parsed statements were outside the memory limit](parsed-statement-memory.md)
+- [Sixteen timed-out statements blocked the writes of a node](planning-blocks-writes.md)
+- [Writes by key loaded all their stored rows unreserved](rows-read-by-key-memory.md)
+- [A scan of large values took a node past its memory limit](scan-of-large-values.md)
+- [A spilling query made a node refuse writes](spill-fills-disk.md)
+- [`pg_terminate_backend` did not end a client that does not read](terminate-unread-connection.md)
+- [A query string failed with 57014 after its commit](timeout-after-the-commit-of-a-query-string.md)
+- [A cancelled window keeps its query thread](uncancelled-moving-frame.md)
+- [Some functions allocated large values unchecked](unchecked-value-memory.md)
+- [Window functions took a node past its memory limit](window-result-memory.md)

@@ -1,0 +1,51 @@
+# Bugs: storage
+
+These entries cover retention, erasure, and full, hung or damaged disks.
+
+- [Added nodes let a minority expire rows](added-nodes-give-a-minority-expiries.md)
+- [The bound of a former retention column removed current rows](bound-of-a-former-retention-column.md)
+- [An erasure gave a conflict the id of another](conflict-id-after-erasure.md)
+- [An unrelated expiry removes the conflict of an erased row](conflict-lost-after-erasure.md)
+- [The copies of late rows exceed the reserve of a full disk](copies-of-late-rows-exceed-the-reserve.md)
+- [One damaged log frame lost all later commits of a cut-off node](damaged-frame-voids-its-successors.md)
+- [A damaged `identity.json` stopped a node](damaged-identity.md)
+- [A node with a hung disk cannot follow DDL](ddl-beside-a-hung-disk.md)
+- [Deleted keys stay, and a losing insert outlives the winner (not fixed)](deleted-keys-stay.md)
+- [New rows vanish after a former retention column is dropped](dropped-retention-column.md)
+- [An erasure beside a rename lost rows silently](erasure-beside-a-rename.md)
+- [An erasure lists a row that never existed](erasure-lists-the-values-of-an-upsert.md)
+- [An expiry with a new bound and an old cut](expiry-at-an-old-cut.md)
+- [A failed transaction kept dropped rows on disk](failed-transaction-keeps-rows.md)
+- [One full disk stops all expiry](full-disk-stops-expiry.md)
+- [One hung disk blocked `wait_until_visible` at every node](hung-disk-blocks-visibility-wait.md)
+- [One hung disk stalled queries for 120 s](hung-disk-stalls-reads.md)
+- [A node with a hung disk stayed ready](hung-disk-stays-ready.md)
+- [One hung disk stopped all expiry](hung-disk-stops-expiry.md)
+- [An insert over an irreparable row hides its node's later writes](insert-over-an-irreparable-row.md)
+- [An insert yields to an expired row](insert-yields-to-expired-row.md)
+- [An upsert at a cut-off node replaces an expired row without a conflict (partly fixed)](late-upsert-has-no-conflict.md)
+- [The order of the keys in `lost_values` depends on the replica](order-of-lost-values.md)
+- [A pause of 5 s failed an open transaction](paused-transaction-loses-its-cut.md)
+- [The policy of one of two equal creations expired the rows of the other](policy-of-a-concurrent-create-table.md)
+- [A node that missed an erasure fails queries while it catches up](query-refused-after-missed-erasure.md)
+- [One irreparable segment stopped the repair of all others](repair-stops-at-one-segment.md)
+- [Replicas that were damaged in different pages stayed unreadable](replicas-damaged-in-different-pages.md)
+- [A node with a hung disk could not scan a replicated table](replicated-table-on-a-hung-disk.md)
+- [Replication filled a disk, which then no statement could free](replication-fills-disk.md)
+- [The reused key of an expired row](reused-expired-key.md)
+- [A shorter retention policy beats a concurrent longer one](shorter-policy-wins.md)
+- [One failed disk made system.replicas fail at all nodes](system-replicas-with-a-failed-disk.md)
+- [An open transaction lost a dropped table after a minute](transaction-loses-a-dropped-table.md)
+- [A wrong manifest gives a key two current rows](two-current-rows-in-a-manifest.md)
+- [`VACUUM` leaves the deleted values of a discarded table in the logs](vacuum-after-a-discarded-table.md)
+- [VACUUM does not return after many dropped tables](vacuum-after-many-dropped-tables.md)
+- [VACUUM does not return beside frequent expiries](vacuum-beside-frequent-expiries.md)
+- [VACUUM warns beside steady inserts on a small disk](vacuum-beside-inserts-on-a-small-disk.md)
+- [VACUUM fills a disk with copies of expired rows](vacuum-copies-expired-rows.md)
+- [`VACUUM` takes the answer of an added node for that of an unreachable one](vacuum-counts-an-added-node.md)
+- [VACUUM fails while reclamation pauses](vacuum-during-a-pause-of-reclamation.md)
+- [VACUUM lists the values of a resent and deleted row](vacuum-lists-a-resent-insert.md)
+- [`VACUUM` never returns](vacuum-never-returns.md)
+- [`VACUUM` omits deletions without a warning](vacuum-omits-deletions.md)
+- [A `VACUUM` returns a row of a reused key after an expiry](vacuum-returns-a-row-of-a-reused-key.md)
+- [The timeouts of a `VACUUM` add up to over 30 s](vacuum-timeouts-add-up.md)

@@ -1,0 +1,53 @@
+# Bugs: tools
+
+These entries cover `rumordb load`, backups, drivers and connection pools.
+
+- [A chunk that the loader had given up committed after the load](abandoned-chunk.md)
+- [An Arrow COPY stored values outside their types](arrow-copy-out-of-range.md)
+- [A backup failed if all three nodes that held its cut restarted](backup-after-three-restarts.md)
+- [The files of one backup took each other's memory](backup-competes-with-itself.md)
+- [A backup left no memory for statements](backup-fills-the-memory-pool.md)
+- [The first release restored a newer backup wrongly](backup-format-version.md)
+- [A restart of one node released a backup's cut](backup-loses-its-cut.md)
+- [A backup of large values passed the memory limit](backup-of-large-values.md)
+- [A backup could not start again after a void commit](backup-restart-after-a-void-commit.md)
+- [A backup that started again could take an earlier cut](backup-restarts-at-an-earlier-cut.md)
+- [The checker rejected a valid `dropped_table` conflict](checker-rejects-a-dropped-table-conflict.md)
+- [A file with only some columns cannot be loaded](chunks-ignore-omitted-columns.md)
+- [Uneven or repeated long values could not be loaded or restored](chunks-larger-than-their-weight.md)
+- [`CREATE TABLE AS` rounded later rows, or refused its own](computed-column-types.md)
+- [COPY stored other rows than PostgreSQL](copy-end-marker.md)
+- [A file without a header was split at the wrong delimiter](delimiter-without-header.md)
+- [pg_dump dropped the column list of a view](dumped-view-column-list.md)
+- [A file that was replaced during a load was read with its old header](file-replaced-during-a-load.md)
+- [A load stored a column that --ignore-column named](ignored-column-is-loaded.md)
+- [A load or restore reported chunks whose commit was refused](ignored-commit-of-a-chunk.md)
+- [`--ignore-column` drops a field that names a column exactly](ignored-name-hides-a-column.md)
+- [The catalog omits the direction of an index](index-direction-is-discarded.md)
+- [An updatable result set of JDBC fails with a syntax error](jdbc-update-row.md)
+- [A load in the first seconds of a partition did not end](load-at-the-start-of-a-partition.md)
+- [The loader silently dropped an offset, a field and a NULL](load-drops-parts-of-values.md)
+- [The loader ignored the options of its connection string](load-ignores-connection-options.md)
+- [A load sent rows to the table that a lagging node still knew](load-into-outdated-table.md)
+- [A load wrote a table outside its search_path](load-outside-its-search-path.md)
+- [A load stored rows twice in a table with DISTRIBUTED BY and no primary key](load-repeats-rows-with-hidden-key.md)
+- [A load rounded a float that lies between two shortest texts](load-rounds-a-tied-float.md)
+- [The loader rounded intervals and replaced invalid UTF-16](load-rounds-intervals.md)
+- [A load silently truncated trailing spaces](load-truncates-trailing-spaces.md)
+- [A load waits for the heal if its role has a deferred write](load-waits-for-heal-after-deferred-write.md)
+- [A client missed its own DDL at a node that was catching up](own-ddl-at-lagging-node.md)
+- [A Parquet timestamp lost its zone if the writer had converted its unit](parquet-time-zone.md)
+- [Parquet values changed on their way through text](parquet-values-through-text.md)
+- [A load of some columns dropped a repeated key without a conflict](partial-load-drops-a-repeated-key.md)
+- [A price list erased columns of rows that its node had not seen](partial-load-into-empty-table.md)
+- [A price list of a role without UPDATE changed nothing](partial-load-without-update.md)
+- [A cut-off node refused a price list](price-list-in-a-partition.md)
+- [A resent insert empties the values of a restored row](resent-part-of-a-restored-row.md)
+- [A backup could not be restored after concurrent DDL](restore-after-concurrent-ddl.md)
+- [A restore during a partition exposed half of a table](restore-during-a-partition.md)
+- [A backup with a grown row cannot be restored](restore-of-a-grown-row.md)
+- [A backup with many comments could not be restored](restore-of-a-large-catalog.md)
+- [A backup with an infinite TIMESTAMPTZ could not be restored](restore-of-infinite-timestamptz.md)
+- [A restore turned the view of a dropped role into an invoker's view](restored-view-of-a-dropped-owner.md)
+- [A load that stopped reported rows that were not visible yet](stopped-load-hides-its-rows.md)
+- [The tools discarded the server's notices](tools-discard-notices.md)
