@@ -89,11 +89,12 @@ A second cause was that paused queries keep their memory. Eight spilling queries
 | --- | --- |
 | A higher threshold for queries with little CPU time | Not enough, by reasoning: every long query starts as a short one, so a few more of them fill any threshold. |
 | Make paused queries spill | Not built: only some operators can, and they would write tiny runs. |
-| **That threshold, and preemption above it** (chosen) | While a short query is paused, the longest paused queries drop their tasks. Tasks could already start again after an eviction. |
+| **That threshold, and preemption above it** (chosen) | While a short query is paused, other paused queries drop their tasks. Tasks could already start again after an eviction. |
 
 Beside eight spilling queries on three nodes of 256 MiB with 12 million rows, the median of that top-10 query fell from 7.9 s to 0.23 s, and its maximum from 11.6 s to 1.3 s.
 Alone it takes 0.07 s. The last spilling query ended after 14.4 and 14.6 s (one run each, on a saturated machine).
 We first exempted the queries that still counted as short. Twelve endless joins that started together were then all paused within their first 256 ms, and blocked every other query.
+Choosing the victims by CPU time then starved a short query in about one run of 30, probably because it had used more than those joins. So the newest of them are kept.
 
 Preemption frees neither finished outputs nor a task that reads a stream. The peaks of the burst test are 94 to 119 MiB of 256 (one run).
 

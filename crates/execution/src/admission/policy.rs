@@ -78,7 +78,7 @@ pub fn choose_paused_queries(
 /// Returns the indices of the paused queries whose tasks should free their memory and start again.
 ///
 /// Each long query takes memory before it is known to be long. Without preemption, many of them would
-/// fill the half that short queries need. While a short query is paused, the longest and largest are preempted until the rest hold 3/8 of
+/// fill the half that short queries need. While a short query is paused, the newest long ones are preempted until the rest hold 3/8 of
 /// `memory_limit`. They continue only when the queries other than the oldest hold under a quarter.
 pub fn choose_preempted_queries(
     queries: &[Usage],
@@ -99,7 +99,11 @@ pub fn choose_preempted_queries(
             && query.idle_time < STALL_TIMEOUT
     };
     let indices = is_paused.iter().positions(|&is_paused| is_paused);
-    let get_rank = |&index: &usize| (queries[index].get_level(), queries[index].memory_size);
+    // Of the queries that may still be short, one that has waited longer is more probably long.
+    let get_rank = |&index: &usize| match queries[index].may_overtake(memory_limit) {
+        true => -(index as isize),
+        false => index as isize,
+    };
     indices.sorted_by_key(get_rank).filter(is_excessive).collect()
 }
 
@@ -171,9 +175,9 @@ mod tests {
     #[test]
     fn queries_that_were_paused_while_still_short_are_preempted_too() {
         let mut queries = vec![build_usage(&(20, 70, 0)); 11];
-        queries.push(build_usage(&(0, 0, 0)));
+        queries.push(build_usage(&(40, 20, 0)));
         let is_paused = choose_paused_queries(&queries, 1280, usize::MAX);
-        assert_eq!(choose_preempted_queries(&queries, &is_paused, 1280), [7, 8, 9, 10]);
+        assert_eq!(choose_preempted_queries(&queries, &is_paused, 1280), [4, 3, 2, 1]);
     }
 
     #[test]
