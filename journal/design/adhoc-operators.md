@@ -38,7 +38,8 @@ bound on the rows of a list of distinct values. The random queries and the diffe
 ## Queries that were written afterwards
 
 The 20 queries of `crates/workload/sql/web_shop` have another schema, and nothing was changed after they first ran.
-[Performance](../../docs/performance.md#ad-hoc-queries-on-another-schema) has their figures.
+[Performance](../../docs/performance.md#ad-hoc-queries-on-another-schema) has their figures. In three alternating runs, the geometric mean of our CPU time over DuckDB's went
+from 0.80, 0.86 and 0.77 to 0.66, 0.68 and 0.59. That omits `newest_orders_with_coupon`, which went from about 200 ms to 30 ms or less, near the resolution of the clock.
 
 ## Decisions
 
@@ -68,7 +69,7 @@ the cache. A query thread now reuses its last freed block of each size class, an
 **Memory.** Exchange buffers and groups took process memory until none was left, and the next unreserved allocation then evicted the query. They now spill while a
 fifth of the query memory is still free. Half of the CPU time near the limit was page faults, because each measurement forced the allocator to release its pages. That now
 happens at every measurement only within one reserve of the eviction size. With the shrinking caches, five large groupings finished on nodes of 256 MiB, and four of them on nodes of 192 MiB.
-They took 1.7 to 5 times their usual CPU time at 256 MiB.
+They took 1.6 to 5 times their usual CPU time at 256 MiB. The float average still fails at 192 MiB. `test_group_spills.py` is smaller than the failing cases, and also passes on the earlier build.
 
 ## The roofline, and what is missing
 
@@ -79,4 +80,5 @@ My guess that hashing dominates was wrong: it was 5%. The time is in the number 
 and the consumer's shards), and become Arrow arrays twice. The two drivers now share their shards and kernels, but remain two. Texts are still decoded before an exchange.
 A dictionary for each destination would not help on 300 nodes, where a destination receives fewer rows than a column has brands.
 
-TPC-H and TPC-DS have flat profiles at this size, with no function above 5%, and their means hardly changed.
+TPC-H and TPC-DS have flat profiles at this size, with no function above 5%, and they gained nothing. The geometric means of first executions after a restart were 162, 137 and 105 ms before
+and 141, 150 and 108 ms after for TPC-H, and 164, 183 and 148 ms before and 188, 190 and 135 ms after for TPC-DS.
