@@ -101,6 +101,7 @@ Add a new entry to the list on this page, or to that of its subject.
 - [Limits of query availability that remain](design/query-availability-limits.md)
 - [Operators for ad-hoc queries](design/adhoc-operators.md)
 - [Partial aggregates for each segment](design/partial-aggregates.md)
+- [Caches for two years of sales](design/large-tables.md)
 
 ### Tools and operation
 
