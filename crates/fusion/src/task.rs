@@ -1,7 +1,7 @@
 //! The fused scan of one partition, which several workers share.
 //!
-//! Segments go through their lookups in waves, which bounds memory and batches messages. The next
-//! wave is prepared while the workers scan this one. A worker takes a whole segment, so that its
+//! Segments go through their lookups in segment groups, which bounds memory and batches messages. The next
+//! segment group is prepared while the workers scan this one. A worker takes a whole segment, so that its
 //! lookup tables stay in one core's cache, and shares another worker's only when none is left.
 
 use std::sync::{Arc, Weak};
@@ -17,13 +17,13 @@ use rumordb_types::{SqlError, SqlResult, SqlState};
 use crate::lookup::{CacheReader, LookupClient};
 use crate::partials::read_partial_aggregates;
 use crate::resources::spawn_task;
-use crate::scan::{Program, SegmentScan, ValueRange, split_into_waves};
+use crate::scan::{Program, SegmentScan, ValueRange, split_into_segment_groups};
 use crate::sharing::ScanSharing;
 use crate::sink::SinkProgram;
 use crate::specification::ScanSpecification;
 use crate::split_filter::add_split_filter;
 
-const CONCURRENT_WAVE_COUNT: usize = 2;
+const CONCURRENT_SEGMENT_GROUP_COUNT: usize = 2;
 
 pub(crate) struct ScanTask {
     pub environment: Arc<TaskEnvironment>,
@@ -75,30 +75,39 @@ impl ScanTask {
             }
         };
         let program = Arc::new(program);
-        let (waves, range) = (split_into_waves(snapshot.parts, pool), specification.value_range);
+        let (segment_groups, range) =
+            (split_into_segment_groups(snapshot.parts, pool), specification.value_range);
         // A subtask would also scan the rows that the partial aggregates hold.
         let sharing = ScanSharing::new(specification, schema, &environment);
         let sharing = sharing.filter(|_| kept_batches.is_none() && !is_selective).map(Arc::new);
-        let waves = waves.into_iter().map(move |parts| SegmentScan::list_scans(&program, parts));
-        let waves = waves.collect::<Vec<_>>();
-        sharing.iter().for_each(|sharing| sharing.register_scans(waves.iter().flatten()));
+        let segment_groups =
+            segment_groups.into_iter().map(move |parts| SegmentScan::list_scans(&program, parts));
+        let segment_groups = segment_groups.collect::<Vec<_>>();
+        sharing.iter().for_each(|sharing| sharing.register_scans(segment_groups.iter().flatten()));
         let range_sharing = sharing.clone();
         let select_scans = move |mut scans: Vec<Arc<SegmentScan>>| {
             let range = range_sharing.as_ref().map_or(range, |sharing| sharing.get_own_range());
             scans.retain(|scan| !scan.select_vectors(&scan.vector_indices, range).is_empty());
             scans
         };
-        let (wave_sharing, is_remote_subtask) = (sharing.clone(), environment.is_remote_subtask());
-        let ready_segments = stream::iter(waves)
+        let (segment_group_sharing, is_remote_subtask) =
+            (sharing.clone(), environment.is_remote_subtask());
+        let ready_segments = stream::iter(segment_groups)
             .map(select_scans)
-            .filter(|wave| std::future::ready(!wave.is_empty()))
-            .map(move |wave| {
+            .filter(|segment_group| std::future::ready(!segment_group.is_empty()))
+            .map(move |segment_group| {
                 let (cache, clients, sharing) =
-                    (cache.clone(), clients.clone(), wave_sharing.clone());
-                spawn_task(prepare_wave(cache, clients, sharing, wave, is_remote_subtask))
+                    (cache.clone(), clients.clone(), segment_group_sharing.clone());
+                spawn_task(prepare_segment_group(
+                    cache,
+                    clients,
+                    sharing,
+                    segment_group,
+                    is_remote_subtask,
+                ))
             })
-            .buffered(CONCURRENT_WAVE_COUNT)
-            .map_ok(|wave| stream::iter(wave).map(Ok))
+            .buffered(CONCURRENT_SEGMENT_GROUP_COUNT)
+            .map_ok(|segment_group| stream::iter(segment_group).map(Ok))
             .try_flatten();
         Ok(Self {
             environment,
@@ -140,21 +149,21 @@ impl ScanTask {
     }
 }
 
-/// Sets the lookup tables of the segments of `wave`.
-pub(crate) async fn prepare_wave(
+/// Sets the lookup tables of the segments of `segment_group`.
+pub(crate) async fn prepare_segment_group(
     cache: Arc<CacheReader>,
     clients: Vec<Arc<LookupClient>>,
     sharing: Option<Arc<ScanSharing>>,
-    mut wave: Vec<Arc<SegmentScan>>,
+    mut segment_group: Vec<Arc<SegmentScan>>,
     is_remote_subtask: bool,
 ) -> SqlResult<Vec<Arc<SegmentScan>>> {
-    if is_remote_subtask && cache.needs_large_build(&wave)? {
+    if is_remote_subtask && cache.needs_large_build(&segment_group)? {
         let message = "the replica has not cached the dimensions of the subtask";
         return Err(SqlError::new(SqlState::DATA_UNAVAILABLE, message));
     }
-    cache.resolve_segments(&wave).await;
+    cache.resolve_segments(&segment_group).await;
     let list_unresolved_scans = |(index, client)| {
-        let scans = wave.iter().filter(|scan| !scan.has_lookup_table(index)).cloned();
+        let scans = segment_group.iter().filter(|scan| !scan.has_lookup_table(index)).cloned();
         Some((client, scans.collect::<Vec<_>>())).filter(|(_, scans)| !scans.is_empty())
     };
     let lookups: Vec<_> = clients.iter().enumerate().filter_map(list_unresolved_scans).collect();
@@ -168,6 +177,6 @@ pub(crate) async fn prepare_wave(
     let prefetches: Vec<_> = lookups.iter().map(|(client, _)| client.prefetch_rows()).collect();
     try_join(try_join_all(prefetches), resolve_lookups).await?;
     let has_sent_keys = lookups.iter().any(|(client, _)| !client.has_small_dimension());
-    sharing.inspect(|sharing| sharing.share_wave(&mut wave, has_sent_keys));
-    Ok(wave)
+    sharing.inspect(|sharing| sharing.share_segment_group(&mut segment_group, has_sent_keys));
+    Ok(segment_group)
 }

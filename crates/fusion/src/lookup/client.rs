@@ -1,4 +1,4 @@
-//! The requester's side of a lookup: it gives each segment of a wave its [`LookupTable`].
+//! The requester's side of a lookup: it gives each segment of a segment group its [`LookupTable`].
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -167,7 +167,7 @@ impl LookupClient {
         }))
         .await?;
         merge_derived_keys(scans, &mut segments, &self.lookup, &self.pool)?;
-        // The first list of entries is the wave's dictionary, if that is used.
+        // The first list of entries is the segment group's dictionary, if that is used.
         let root = self.choose_merged_dictionary(&segments);
         let mut lists = Vec::from_iter(root.clone());
         let mut users = Vec::new();
@@ -214,7 +214,7 @@ impl LookupClient {
         Ok(())
     }
 
-    /// Returns the wave's dictionary, unless the entries of its `segments` are cheaper to send.
+    /// Returns the segment group's dictionary, unless the entries of its `segments` are cheaper to send.
     fn choose_merged_dictionary(&self, segments: &[SegmentKeys]) -> Option<Entries> {
         let subsets = segments.iter().filter_map(|keys| keys.merged.as_ref());
         let (root, _) = subsets.clone().next()?;

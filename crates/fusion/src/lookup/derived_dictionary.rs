@@ -2,7 +2,7 @@
 //!
 //! The dictionary of a text or UUID column lacks only the fingerprints of its entries. A composite key
 //! also needs a code for each row. Both are derived from all stored rows of an immutable segment, so
-//! the page cache keeps them for every query and cut. So it does with their union over a wave.
+//! the page cache keeps them for every query and cut. So it does with their union over a segment group.
 
 use std::collections::HashMap;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
@@ -24,7 +24,7 @@ use crate::scan::{Domain, EntryCodes, IntegerExpression, Program, SegmentScan, V
 use crate::specification::{Dimension, Expression, Lookup, ScanSpecification};
 
 const PURPOSE: &str = "dictionary of a join key";
-/// A union is built if the query reads all but this fraction of the wave's rows, as a divisor. It is
+/// A union is built if the query reads all but this fraction of the segment group's rows, as a divisor. It is
 /// used until it lacks this fraction of the entries.
 const MAX_UNMERGED_DIVISOR: usize = 8;
 /// The memory that building a union needs for each entry of a segment.
@@ -112,7 +112,7 @@ impl DerivedDictionary {
     }
 }
 
-/// The union of the derived dictionaries of a wave.
+/// The union of the derived dictionaries of a segment group.
 struct DictionaryUnion {
     entries: Entries,
     /// The entries that each segment has, by segment id.
@@ -134,10 +134,11 @@ pub(super) fn merge_derived_keys(
 ) -> SqlResult<()> {
     let derived = scans.iter().zip(&*segments).filter(|(_, keys)| keys.is_derived).collect_vec();
     let [(first_scan, _), _, ..] = derived[..] else { return Ok(()) };
-    let wave = &first_scan.wave.segments;
-    let wave_row_count: usize = wave.iter().map(|segment| segment.get_row_count()).sum();
+    let segment_group = &first_scan.segment_group.segments;
+    let segment_group_row_count: usize =
+        segment_group.iter().map(|segment| segment.get_row_count()).sum();
     let row_count: usize = derived.iter().map(|(scan, _)| scan.segment.get_row_count()).sum();
-    if wave_row_count - row_count > wave_row_count / MAX_UNMERGED_DIVISOR
+    if segment_group_row_count - row_count > segment_group_row_count / MAX_UNMERGED_DIVISOR
         || !is_distributed_by_key(&lookup.dimension)
     {
         return Ok(());
@@ -155,8 +156,8 @@ pub(super) fn merge_derived_keys(
         unite_entries(&lookup.dimension, &sources)
     };
     let id = identify_key(&first_scan.program.table, lookup);
-    let union = wave[0].load_index(id, is_current, build_union)?;
-    // A wave sends one union, so this one replaces that of the stored dictionaries.
+    let union = segment_group[0].load_index(id, is_current, build_union)?;
+    // A segment group sends one union, so this one replaces that of the stored dictionaries.
     for (scan, keys) in scans.iter().zip(segments) {
         let members = union.members.get(&scan.segment.get_id()).filter(|_| keys.is_derived);
         keys.merged = members.map(|members| (union.entries.clone(), members.clone()));
@@ -231,7 +232,7 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn wave_with_stored_and_derived_dictionaries_has_one_union() {
+    async fn segment_group_with_stored_and_derived_dictionaries_has_one_union() {
         let columns = ["id", "key"].into_iter().zip(0..).map(|(name, id)| ColumnDefinition {
             id: ColumnId(id),
             name: name.into(),

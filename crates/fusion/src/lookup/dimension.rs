@@ -71,7 +71,9 @@ impl DimensionIndex {
         let table = &dimension.table;
         let (scans, [keys, outputs]) = compile_dimension(dimension, snapshot, pool)?;
         let cached = match has_many_qualifying_rows(&scans)? {
-            true => Some(PrimaryKeyIndex::load_index(table, &scans[0].wave.segments, pool)?),
+            true => {
+                Some(PrimaryKeyIndex::load_index(table, &scans[0].segment_group.segments, pool)?)
+            }
             false => None,
         };
         let reservation = reserve_memory(pool, PURPOSE, 0)?;
@@ -344,7 +346,7 @@ fn retain_matches(positions: Vec<u32>, matches: &BooleanBuffer) -> Vec<u32> {
 }
 
 fn has_many_qualifying_rows(scans: &[Arc<SegmentScan>]) -> SqlResult<bool> {
-    let segments = scans.iter().take(1).flat_map(|scan| &scan.wave.segments);
+    let segments = scans.iter().take(1).flat_map(|scan| &scan.segment_group.segments);
     let stored_row_count: usize = segments.map(|segment| segment.get_row_count()).sum();
     let estimates = scans.iter().map(|scan| scan.estimate_selected_rows(scan.program.get_steps()));
     Ok(estimates.sum::<SqlResult<usize>>()? * CACHED_ROWS_PER_INDEXED_ROW > stored_row_count)

@@ -1,4 +1,4 @@
-//! The distinct join keys of a segment or a wave, which are called entries.
+//! The distinct join keys of a segment or a segment group, which are called entries.
 
 use std::sync::Arc;
 
@@ -42,7 +42,7 @@ pub(super) struct SegmentKeys {
     pub entries: Entries,
     /// Whether a further entry after the others stands for the keys that contain a NULL.
     pub has_null_entry: bool,
-    /// The dictionary of the wave, and which of its entries `entries` are.
+    /// The dictionary of the segment group, and which of its entries `entries` are.
     pub merged: Option<(Entries, BooleanBuffer)>,
     /// Whether `entries` are those of the segment's [`DerivedDictionary`].
     pub is_derived: bool,

@@ -25,7 +25,7 @@ use super::protocol::{PartitionReply, ReplyMatches};
 use crate::resources::{reserve_memory, run_in_parallel};
 use crate::scan::{
     EntryCodes, IntegerExpression, LookupTable, Matches, Program, SegmentScan, VectorReader,
-    split_into_waves,
+    split_into_segment_groups,
 };
 use crate::specification::{Dimension, Expression, LookupKind};
 use crate::wire::build_protocol_error;
@@ -53,7 +53,7 @@ impl KeySet {
         })?;
         let (program, reservation, mut lists) =
             (Arc::new(program), reserve_memory(pool, PURPOSE, 0)?, Vec::new());
-        for parts in split_into_waves(snapshot.parts, pool) {
+        for parts in split_into_segment_groups(snapshot.parts, pool) {
             let scans = SegmentScan::list_scans(&program, parts).into_iter();
             let segments =
                 scans.map(|scan| collect_segment_keys(scan, Arc::clone(&key), Arc::clone(pool)));
@@ -144,7 +144,7 @@ fn find_visible_entries(
     Ok(scan.segment.load_index(column, is_current, scan_codes)?.entries.clone())
 }
 
-/// The primary keys of a wave.
+/// The primary keys of a segment group.
 pub(super) struct OwnKeys {
     keys: PrimaryKeyIndex,
     _reservation: MemoryReservation,
@@ -153,7 +153,7 @@ pub(super) struct OwnKeys {
 impl OwnKeys {
     pub async fn index_keys(scan: &SegmentScan, pool: &Arc<dyn MemoryPool>) -> SqlResult<Self> {
         let (keys, reservation) =
-            PrimaryKeyIndex::load_index(&scan.program.table, &scan.wave.segments, pool)?;
+            PrimaryKeyIndex::load_index(&scan.program.table, &scan.segment_group.segments, pool)?;
         Ok(Self { keys, _reservation: reservation })
     }
 

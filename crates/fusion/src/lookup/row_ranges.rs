@@ -49,7 +49,7 @@ impl RowRanges {
     }
 }
 
-/// Concatenates the rows of the replies to one wave.
+/// Concatenates the rows of the replies to one segment group.
 pub(super) struct RowCollector {
     /// The number of rows, and the outputs of each reply.
     pieces: Mutex<(usize, Vec<Vec<IntegerVector>>)>,

@@ -16,8 +16,8 @@ use super::cache::ViewCache;
 use super::view::{Label, Partial, View};
 use crate::lookup::{CacheReader, LookupClient};
 use crate::resources::{reserve_memory, spawn_task};
-use crate::scan::{Batches, SegmentScan, VectorReader, split_into_waves};
-use crate::task::prepare_wave;
+use crate::scan::{Batches, SegmentScan, VectorReader, split_into_segment_groups};
+use crate::task::prepare_segment_group;
 
 /// A partial aggregate is kept if its segment has at least this many rows for each group.
 const MIN_ROWS_PER_GROUP: usize = 16;
@@ -47,10 +47,11 @@ pub(super) async fn build_partials(
     let label =
         Arc::new(Label { cut: cut.clone(), known_rows: vec![Arc::default(); clients.len()] });
     let is_forced = specification.partial_aggregates == PartialAggregates::Always;
-    for mut wave in split_into_waves(parts, environment.get_memory_pool()) {
-        wave.retain(|part| view.accepts_segment(&part.segment) && cache.has_room(view));
-        let scans = SegmentScan::list_scans(program, wave);
-        let scans = prepare_wave(blocks.clone(), clients.clone(), None, scans, false).await?;
+    for mut segment_group in split_into_segment_groups(parts, environment.get_memory_pool()) {
+        segment_group.retain(|part| view.accepts_segment(&part.segment) && cache.has_room(view));
+        let scans = SegmentScan::list_scans(program, segment_group);
+        let scans =
+            prepare_segment_group(blocks.clone(), clients.clone(), None, scans, false).await?;
         let start_build = |scan: Arc<SegmentScan>| {
             let is_accepted = view.accepts_segment(&scan.segment) && cache.has_room(view);
             let (compiled, environment) = (Arc::clone(&compiled), Arc::clone(environment));

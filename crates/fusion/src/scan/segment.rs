@@ -15,8 +15,8 @@ use rumordb_storage::SnapshotPart;
 use rumordb_types::{SqlError, SqlResult};
 
 use super::lookup_table::{LazyLookupTable, LookupTable};
+use super::segment_group::SegmentGroup;
 use super::single_column::PrecomputedValues;
-use super::wave::Wave;
 use super::{Batches, Program, ValueRange, VectorReader};
 use crate::resources::VECTORS_PER_YIELD;
 
@@ -29,7 +29,7 @@ const MAX_RANGE_SIZE: u64 = 1 << 16;
 pub(crate) struct SegmentScan {
     pub program: Arc<Program>,
     pub segment: Arc<Segment>,
-    pub wave: Arc<Wave>,
+    pub segment_group: Arc<SegmentGroup>,
     /// The vectors that the filters' bounds do not exclude.
     pub vector_indices: Vec<usize>,
     /// The result of each lookup, which is set before any step reads it.
@@ -52,7 +52,7 @@ pub(crate) struct Domain {
 }
 
 impl SegmentScan {
-    /// Returns the scans of those of `parts` that can hold a matching row. They form one wave.
+    /// Returns the scans of those of `parts` that can hold a matching row. They form one segment group.
     pub fn list_scans(program: &Arc<Program>, parts: Vec<SnapshotPart>) -> Vec<Arc<Self>> {
         fn repeat_default<T: Default>(count: usize) -> Vec<T> {
             std::iter::repeat_with(T::default).take(count).collect()
@@ -61,9 +61,9 @@ impl SegmentScan {
         let parts =
             parts.into_iter().map(|part| (program.pruner.select_vectors(&part.segment), part));
         let parts = parts.filter(|(vector_indices, _)| !vector_indices.is_empty()).collect_vec();
-        let wave = Arc::new(Wave::new(&program.table, segments, parts.len()));
+        let segment_group = Arc::new(SegmentGroup::new(&program.table, segments, parts.len()));
         let scans = parts.into_iter().map(|(vector_indices, part)| Self {
-            wave: Arc::clone(&wave),
+            segment_group: Arc::clone(&segment_group),
             program: Arc::clone(program),
             vector_indices,
             segment: part.segment,
@@ -91,7 +91,7 @@ impl SegmentScan {
         Self {
             program: Arc::clone(&self.program),
             segment: Arc::clone(&self.segment),
-            wave: Arc::new(Wave::new(&self.program.table, Vec::new(), 0)),
+            segment_group: Arc::new(SegmentGroup::new(&self.program.table, Vec::new(), 0)),
             vector_indices: self.vector_indices.clone(),
             lookup_tables: Vec::new(),
             excluded_rows: None,
@@ -212,13 +212,13 @@ impl SegmentScan {
         self.dictionaries[index].get_or_init(read_dictionary).clone().map(Some)
     }
 
-    /// Returns the wave's dictionary of the integer column `index`, and the entries of it that this
+    /// Returns the segment group's dictionary of the integer column `index`, and the entries of it that this
     /// segment has, unless the segment is not part of it.
     pub fn find_merged_dictionary(
         &self,
         index: usize,
     ) -> SqlResult<Option<(Arc<KeyDictionary>, BooleanBuffer)>> {
-        let merged = self.wave.load_dictionary(self.program.table.columns[index].id)?;
+        let merged = self.segment_group.load_dictionary(self.program.table.columns[index].id)?;
         Ok(merged.and_then(|merged| {
             Some((Arc::clone(&merged.root), merged.members.get(&self.segment.get_id())?.clone()))
         }))

@@ -70,8 +70,8 @@ pub(crate) struct ScanSharing {
 
 #[derive(Default)]
 struct State {
-    /// The claims in the segments of all waves, or none if the task is not shared. These are copies,
-    /// so that the lookup tables of a finished wave are released.
+    /// The claims in the segments of all segment groups, or none if the task is not shared. These are copies,
+    /// so that the lookup tables of a finished segment group are released.
     scans: Vec<SegmentScan>,
     own_range: Option<ValueRange>,
     start_time: Option<Instant>,
@@ -121,16 +121,17 @@ impl ScanSharing {
         }
     }
 
-    /// Orders the segments of a `wave` that no worker has started. `has_sent_keys` says that their
+    /// Orders the segments of a `segment_group` that no worker has started. `has_sent_keys` says that their
     /// lookups were not cached. A subtask would repeat them, so no further rows are given away then.
-    pub fn share_wave(&self, wave: &mut [Arc<SegmentScan>], has_sent_keys: bool) {
+    pub fn share_segment_group(&self, segment_group: &mut [Arc<SegmentScan>], has_sent_keys: bool) {
         let mut state = self.state.lock();
         if has_sent_keys && self.policy != SharingPolicy::Always {
             state.scans.clear();
         } else if !state.scans.is_empty() {
             // Only values above all claimed ones can move, and small segments have the latest rows.
-            let row_count: usize = wave.iter().map(|scan| scan.count_rows()).sum();
-            wave.sort_by_cached_key(|scan| scan.count_rows() < row_count / SMALL_SEGMENT_DIVISOR);
+            let row_count: usize = segment_group.iter().map(|scan| scan.count_rows()).sum();
+            segment_group
+                .sort_by_cached_key(|scan| scan.count_rows() < row_count / SMALL_SEGMENT_DIVISOR);
         }
     }
 

@@ -15,9 +15,9 @@ async fn subtasks_count_each_row_once_also_if_their_replicas_fail() {
     check_subtasks(30_000, 1 << 30).await;
 }
 
-/// A wave has at most 32,768 rows at this limit, and a partition has 50,000.
+/// A segment group has at most 32,768 rows at this limit, and a partition has 50,000.
 #[tokio::test(flavor = "multi_thread")]
-async fn scan_of_several_waves_is_shared() {
+async fn scan_of_several_segment_groups_is_shared() {
     check_subtasks(150_000, 4 << 20).await;
 }
 

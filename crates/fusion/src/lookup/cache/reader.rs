@@ -60,7 +60,7 @@ struct CachedLookup {
     is_selective: bool,
 }
 
-/// The segments of a wave that blocks serve for one lookup.
+/// The segments of a segment group that blocks serve for one lookup.
 struct LookupPlan<'a> {
     lookup: &'a CachedLookup,
     contents: Contents,
@@ -150,12 +150,12 @@ impl CacheReader {
         Ok(Self { cache, caller, environment, lookups, has_new_blocks })
     }
 
-    /// Sets those lookup tables of `wave` that blocks can supply. After a failure the ordinary
+    /// Sets those lookup tables of `segment_group` that blocks can supply. After a failure the ordinary
     /// lookup sets the others, or reports which data is unavailable.
-    pub async fn resolve_segments(self: &Arc<Self>, wave: &[Arc<SegmentScan>]) {
+    pub async fn resolve_segments(self: &Arc<Self>, segment_group: &[Arc<SegmentScan>]) {
         // The second attempt follows the discarding of blocks, and fetches new ones.
         for _ in 0..2 {
-            match self.try_resolve_segments(wave).await {
+            match self.try_resolve_segments(segment_group).await {
                 Ok(true) => break,
                 Ok(false) => {}
                 Err(error) => {
@@ -165,7 +165,7 @@ impl CacheReader {
             }
         }
         for lookup in self.lookups.iter().filter(|lookup| !lookup.is_selective) {
-            lookup.dimension.record_uses(wave.iter().map(|scan| {
+            lookup.dimension.record_uses(segment_group.iter().map(|scan| {
                 (scan.segment.get_id(), scan.program.table.columns[lookup.key_column].id)
             }));
         }
@@ -175,8 +175,8 @@ impl CacheReader {
     }
 
     /// Returns whether [`Self::resolve_segments`] would first have to build large blocks.
-    pub fn needs_large_build(&self, wave: &[Arc<SegmentScan>]) -> SqlResult<bool> {
-        Ok(self.plan_lookups(wave)?.iter().any(LookupPlan::is_large))
+    pub fn needs_large_build(&self, segment_group: &[Arc<SegmentScan>]) -> SqlResult<bool> {
+        Ok(self.plan_lookups(segment_group)?.iter().any(LookupPlan::is_large))
     }
 
     /// Returns false if the blocks of a dimension were discarded because it has too many changes.
@@ -184,8 +184,11 @@ impl CacheReader {
     /// A large build costs up to ten warm scans. If each waiting query repeated it, or a cancelled task
     /// abandoned it, a cold cluster would fall further behind with every query. So a node runs one at a
     /// time, and to its end.
-    async fn try_resolve_segments(self: &Arc<Self>, wave: &[Arc<SegmentScan>]) -> SqlResult<bool> {
-        let plans = self.plan_lookups(wave)?;
+    async fn try_resolve_segments(
+        self: &Arc<Self>,
+        segment_group: &[Arc<SegmentScan>],
+    ) -> SqlResult<bool> {
+        let plans = self.plan_lookups(segment_group)?;
         if !plans.iter().any(LookupPlan::is_large) {
             return self.execute_plans(plans).await;
         }
@@ -197,11 +200,11 @@ impl CacheReader {
             tokio::time::timeout(wait_timeout, lock).await.map_err(build_unavailable_error)?;
         if *failure_time > Some(arrival_time) {
             return Err(build_unavailable_error("the fetch of another query has failed"));
-        } else if !self.needs_large_build(wave)? {
+        } else if !self.needs_large_build(segment_group)? {
             drop(failure_time);
-            return self.execute_plans(self.plan_lookups(wave)?).await;
+            return self.execute_plans(self.plan_lookups(segment_group)?).await;
         }
-        let (reader, wave) = (Arc::clone(self), wave.to_vec());
+        let (reader, segment_group) = (Arc::clone(self), segment_group.to_vec());
         let build = async move {
             for CachedLookup { dimension, .. } in &reader.lookups {
                 if reader.is_cut_recent() {
@@ -209,7 +212,7 @@ impl CacheReader {
                     update_stale_blocks(dimension, stale, &reader.caller).await;
                 }
             }
-            let result = reader.execute_plans(reader.plan_lookups(&wave)?).await;
+            let result = reader.execute_plans(reader.plan_lookups(&segment_group)?).await;
             result.inspect_err(|_| *failure_time = Some(Instant::now()))
         };
         let (executor, query) = (Arc::clone(&self.caller.executor), self.caller.query);
@@ -220,8 +223,11 @@ impl CacheReader {
         Ok(is_complete)
     }
 
-    fn plan_lookups<'a>(&'a self, wave: &'a [Arc<SegmentScan>]) -> SqlResult<Vec<LookupPlan<'a>>> {
-        let plans = self.lookups.iter().map(|lookup| self.plan_lookup(lookup, wave));
+    fn plan_lookups<'a>(
+        &'a self,
+        segment_group: &'a [Arc<SegmentScan>],
+    ) -> SqlResult<Vec<LookupPlan<'a>>> {
+        let plans = self.lookups.iter().map(|lookup| self.plan_lookup(lookup, segment_group));
         plans.filter_ok(|plan| !plan.scans.is_empty()).try_collect()
     }
 
@@ -266,13 +272,13 @@ impl CacheReader {
     fn plan_lookup<'a>(
         &self,
         lookup: &'a CachedLookup,
-        wave: &'a [Arc<SegmentScan>],
+        segment_group: &'a [Arc<SegmentScan>],
     ) -> SqlResult<LookupPlan<'a>> {
         let contents = lookup.dimension.copy_contents();
         let has_sources = contents.blocks.keys().any(|&id| contents.has_block(id, &lookup.columns));
         let mut budget = LazyCell::new(|| self.cache.compute_budget());
         let (mut scans, mut new_columns) = (Vec::new(), Vec::new());
-        for scan in wave.iter().filter(|scan| !scan.has_lookup_table(lookup.index)) {
+        for scan in segment_group.iter().filter(|scan| !scan.has_lookup_table(lookup.index)) {
             let column_id = scan.program.table.columns[lookup.key_column].id;
             let Some(column) = KeyColumn::find_column(&scan.segment, column_id) else { continue };
             if lookup.is_selective {

@@ -1,7 +1,7 @@
 //! Consecutive segments of a partition, and the merged dictionaries of their columns.
 //!
 //! The dictionaries of a column share many entries. Their union is an index of the node's own data,
-//! which the page cache keeps. With it, a key is looked up once per wave instead of once per
+//! which the page cache keeps. With it, a key is looked up once per segment group instead of once per
 //! segment, and the groups of different segments merge by position.
 
 use std::collections::HashMap;
@@ -18,9 +18,9 @@ use rumordb_types::{ColumnId, SqlResult, TableSchema};
 
 use crate::resources::get_memory_limit;
 
-const MAX_WAVE_ROW_COUNT: usize = 32_000_000;
-/// The bytes of the node's memory limit per row of a wave, which itself needs about 5.
-const MEMORY_LIMIT_PER_WAVE_ROW: usize = 128;
+const MAX_SEGMENT_GROUP_ROW_COUNT: usize = 32_000_000;
+/// The bytes of the node's memory limit per row of a segment group, which itself needs about 5.
+const MEMORY_LIMIT_PER_SEGMENT_GROUP_ROW: usize = 128;
 /// A segment is merged if its dictionary has at least this fraction of the largest one's entries,
 /// as a divisor. Smaller segments are soon replaced by compaction.
 const MIN_SIZE_DIVISOR: usize = 4;
@@ -30,7 +30,7 @@ const MAX_UNMERGED_DIVISOR: usize = 8;
 const ENTRIES_PER_RANGE: usize = 24_000;
 
 #[derive(Debug)]
-pub(crate) struct Wave {
+pub(crate) struct SegmentGroup {
     /// Includes the segments that the filters exclude, so that no index depends on a query.
     pub segments: Vec<Arc<Segment>>,
     /// Empty if the query reads only one segment.
@@ -50,7 +50,7 @@ impl Cacheable for MergedDictionary {
     }
 }
 
-impl Wave {
+impl SegmentGroup {
     pub fn new(table: &TableSchema, segments: Vec<Arc<Segment>>, scanned_count: usize) -> Self {
         let columns = table.columns.iter().filter(|_| scanned_count > 1);
         Self {
@@ -88,26 +88,27 @@ impl Wave {
     }
 }
 
-/// Divides `parts` into waves whose size suits the limit of `pool`.
-pub(crate) fn split_into_waves(
+/// Divides `parts` into segment groups whose size suits the limit of `pool`.
+pub(crate) fn split_into_segment_groups(
     parts: Vec<SnapshotPart>,
     pool: &Arc<dyn MemoryPool>,
 ) -> Vec<Vec<SnapshotPart>> {
-    let row_limit = MAX_WAVE_ROW_COUNT.min(get_memory_limit(pool) / MEMORY_LIMIT_PER_WAVE_ROW);
-    let mut waves: Vec<Vec<_>> = Vec::new();
-    let mut wave_row_count = 0;
+    let row_limit = MAX_SEGMENT_GROUP_ROW_COUNT
+        .min(get_memory_limit(pool) / MEMORY_LIMIT_PER_SEGMENT_GROUP_ROW);
+    let mut segment_groups: Vec<Vec<_>> = Vec::new();
+    let mut segment_group_row_count = 0;
     for part in parts {
         let row_count = part.segment.get_row_count();
-        wave_row_count += row_count;
-        match waves.last_mut() {
-            Some(wave) if wave_row_count <= row_limit => wave.push(part),
+        segment_group_row_count += row_count;
+        match segment_groups.last_mut() {
+            Some(segment_group) if segment_group_row_count <= row_limit => segment_group.push(part),
             _ => {
-                wave_row_count = row_count;
-                waves.push(vec![part]);
+                segment_group_row_count = row_count;
+                segment_groups.push(vec![part]);
             }
         }
     }
-    waves
+    segment_groups
 }
 
 /// `entry_count` is the total of `sources`.
