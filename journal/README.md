@@ -54,6 +54,7 @@ Add a new entry to the list on this page, or to that of its subject.
 - [Increments, skipped writes and defaults that were wrong at their limits](design/increments-without-their-row.md)
 - [Read-your-writes for clients without a token](design/clients-without-tokens.md)
 - [Session tokens on pooled connections](design/pooled-connections.md)
+- [Store nodes, their receipts and the change stream](design/stores.md)
 
 ### Catalog
 

@@ -64,6 +64,8 @@ pub enum DatabasePrivilege {
     Create,
     /// It may create temporary tables.
     Temporary,
+    /// It is the role of a store, which may run no SQL. No `GRANT` or `REVOKE` names this.
+    Store,
 }
 
 /// What can be granted and revoked.

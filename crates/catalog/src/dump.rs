@@ -195,7 +195,8 @@ impl Catalog {
             dump.schemas.push(name.to_owned());
             dump.schema_grants.push(SchemaDump { name: name.to_owned(), grants });
         }
-        let privileges = [DatabasePrivilege::Create, DatabasePrivilege::Temporary];
+        let privileges =
+            [DatabasePrivilege::Create, DatabasePrivilege::Temporary, DatabasePrivilege::Store];
         dump.database_grants = Some(self.list_grants(privileges, Permission::Database));
         dump
     }

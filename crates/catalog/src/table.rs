@@ -107,6 +107,11 @@ impl CatalogTable {
         is_placeholder(&self.schema, index)
     }
 
+    /// Returns whether the table has had the column `id`, and it is dropped.
+    pub fn has_dropped_column(&self, id: ColumnId) -> bool {
+        self.schema.find_column_by_id(derive_placeholder_id(id)).is_some()
+    }
+
     /// Returns the schema that a copy of the table has, such as a restored one.
     pub fn build_schema_without_dropped_columns(&self) -> TableSchema {
         let mut schema = TableSchema::clone(&self.schema);
@@ -155,8 +160,7 @@ impl CatalogTable {
                     default: None,
                     missing_value: Value::Null,
                 };
-                *stored =
-                    declared.build_definition(ColumnId(hash_to_integer(&("dropped", stored.id))));
+                *stored = declared.build_definition(derive_placeholder_id(stored.id));
             }
         }
         self.stored_schema = self.schema.clone();
@@ -283,6 +287,10 @@ impl Catalog {
         table.comments.retain(|column, _| column.as_ref().is_none_or(has_column));
         Some(table)
     }
+}
+
+fn derive_placeholder_id(dropped: ColumnId) -> ColumnId {
+    ColumnId(hash_to_integer(&("dropped", dropped)))
 }
 
 /// Returns whether the column of `schema` with `index` stands for a dropped one.

@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use rumordb_replication::ReadPlan;
 use rumordb_storage::TableSnapshot;
 use rumordb_types::{
-    Distribution, NodeId, PartitionId, SqlError, SqlResult, SqlState, TableSchema,
+    Distribution, NodeId, PartitionId, SqlError, SqlResult, SqlState, TableSchema, VersionVector,
 };
 
 use crate::admission::Ticket;
@@ -94,6 +94,29 @@ impl TaskEnvironment {
     /// Returns the rows of `schema` at the query's cut: those of the task's partitions, or all rows
     /// of a replicated table.
     pub async fn read_snapshot(&self, schema: &TableSchema) -> SqlResult<TableSnapshot> {
+        let ReadPlan { cut, deadline, .. } = &*self.read_plan;
+        self.read_partitions(schema, |id| self.executor.read_snapshot(id, schema, cut, *deadline))
+            .await
+    }
+
+    /// Returns those rows of `schema` that the first of `cuts` has and the second lacks.
+    pub(crate) async fn read_row_difference(
+        &self,
+        schema: &TableSchema,
+        cuts: [&VersionVector; 2],
+    ) -> SqlResult<TableSnapshot> {
+        let deadline = self.read_plan.deadline;
+        self.read_partitions(schema, |id| {
+            self.executor.read_row_difference(id, schema, cuts, deadline)
+        })
+        .await
+    }
+
+    async fn read_partitions<F: Future<Output = SqlResult<TableSnapshot>>>(
+        &self,
+        schema: &TableSchema,
+        read_partition: impl Fn(PartitionId) -> F,
+    ) -> SqlResult<TableSnapshot> {
         let partitions = match &schema.distribution {
             Distribution::Replicated => &[self.choose_local_partition()][..],
             Distribution::Hash(_) => &self.assignment.partitions,
@@ -102,10 +125,8 @@ impl TaskEnvironment {
             let message = format!("table {} is scanned by a task without a partition", schema.name);
             return Err(SqlError::internal(message));
         }
-        let ReadPlan { cut, deadline, .. } = &*self.read_plan;
-        let read_partition =
-            |&id: &PartitionId| self.executor.read_snapshot(id, schema, cut, *deadline);
-        let snapshots = try_join_all(partitions.iter().map(read_partition).collect_vec()).await;
+        let snapshots =
+            try_join_all(partitions.iter().copied().map(read_partition).collect_vec()).await;
         let snapshots = snapshots.map_err(|error| SqlError {
             message: format!("cannot read table \"{}\": {}", schema.name, error.message),
             ..error

@@ -194,6 +194,22 @@ impl Executor {
         self.replication.get_storage().read_snapshot(partition, schema, &cut.vector)
     }
 
+    /// Does the same for both `cuts`, and returns the rows that only the first has.
+    pub(crate) async fn read_row_difference(
+        &self,
+        partition: PartitionId,
+        schema: &TableSchema,
+        cuts: [&rumordb_types::VersionVector; 2],
+        deadline: ReadDeadline,
+    ) -> SqlResult<TableSnapshot> {
+        for cut in cuts {
+            self.replication
+                .catch_up_to_cut(partition, cut, deadline.limit_timeout(CUT_TIMEOUT))
+                .await?;
+        }
+        self.replication.get_storage().read_row_difference(partition, schema, cuts[0], cuts[1])
+    }
+
     /// Runs `future` on the query threads as work of `query`, and returns its output and its CPU
     /// time. Dropping the returned future cancels it.
     pub async fn run_measured<T: Send + 'static>(

@@ -58,4 +58,4 @@ pub use query_state::QueryId;
 pub use rank_filter::RankFilterExec;
 pub use rumordb_replication::{CompactCut, ReadDeadline};
 pub use runtime::{TimeSlice, yield_periodically};
-pub use scan::{ScanPruner, TableOverlay, TableScanExec};
+pub use scan::{CutDifference, ScanPruner, TableOverlay, TableScanExec};

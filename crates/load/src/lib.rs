@@ -40,6 +40,7 @@ pub use crate::options::{
     TextDialect,
 };
 use crate::source::{Source, stream_pieces};
+pub use crate::tls::create_tls_connector;
 
 /// The reason why a load failed. It prints with its SQLSTATE and its hint.
 #[derive(Debug)]

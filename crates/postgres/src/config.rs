@@ -24,6 +24,8 @@ pub struct PostgresConfig {
     pub client_addresses: BTreeMap<NodeId, (String, u16)>,
     /// Whether an earlier process on this data directory has seen the whole cluster without a commit.
     pub has_joined_new_cluster: bool,
+    /// The store whose tills this endpoint serves, if it is not a node of the cluster.
+    pub store: Option<std::sync::Arc<rumordb_store::Store>>,
 }
 
 /// A certificate chain with its private key.

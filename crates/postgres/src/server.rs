@@ -80,6 +80,7 @@ impl PostgresServer {
             token_key: config.token_key,
             client_addresses: config.client_addresses.clone(),
             has_joined_new_cluster: config.has_joined_new_cluster,
+            store: config.store.clone(),
             builtin_catalog: &PgCatalog,
             build_verifier,
         };

@@ -48,7 +48,7 @@ pub fn write_cluster_files(
         output_directory.display()
     );
     let cluster_keys = ClusterKeys::generate()?;
-    let password = Alphanumeric.sample_string(&mut rand::rng(), PASSWORD_LENGTH);
+    let password = generate_password();
     create_private_directory(output_directory)?;
     write_private_file(
         &output_directory.join(AUTHORITY_KEY_FILE),
@@ -166,6 +166,11 @@ fn write_node_files(
         write_private_file(&directory.join(name), &contents)?;
     }
     Ok(File::open(directory)?.sync_all()?)
+}
+
+/// Returns a random password that needs no percent-encoding.
+pub fn generate_password() -> String {
+    Alphanumeric.sample_string(&mut rand::rng(), PASSWORD_LENGTH)
 }
 
 pub fn create_private_directory(path: &Path) -> Result<()> {

@@ -29,7 +29,7 @@ pub struct InitOptions {
 pub struct Ports {
     /// The TCP port for SQL clients
     #[arg(long, default_value_t = DEFAULT_PORTS.sql_port)]
-    sql_port: u16,
+    pub sql_port: u16,
     /// The TCP and UDP port for other nodes
     #[arg(long, default_value_t = DEFAULT_PORTS.peer_port)]
     peer_port: u16,

@@ -19,6 +19,7 @@ mod resident_memory;
 mod resources;
 mod saved_cache;
 mod sql_client;
+mod store;
 
 use std::io::{BufWriter, Write};
 use std::path::PathBuf;
@@ -44,12 +45,18 @@ enum Command {
     Cluster(cluster::ClusterCommand),
     /// Write the configuration and keys for a cluster of separate machines
     Init(init::InitOptions),
-    /// Add and remove the nodes of a running cluster, and replace their certificates
+    /// Add and remove the nodes and stores of a running cluster, and replace their certificates
     #[command(subcommand)]
     Admin(admin::AdminCommand),
     /// Run one node in the foreground
     Node {
         /// The node's configuration file
+        #[arg(long, value_name = "FILE")]
+        config: PathBuf,
+    },
+    /// Run the node of a store in the foreground
+    Store {
+        /// The store's configuration file
         #[arg(long, value_name = "FILE")]
         config: PathBuf,
     },
@@ -95,6 +102,7 @@ fn run_command(command: Command) -> Result<()> {
         Command::Init(options) => init::run_init(options),
         Command::Admin(command) => run_async(admin::run_command(command)),
         Command::Node { config } => node::run_node(&config),
+        Command::Store { config } => store::run_store(&config),
         Command::Load(options) => run_async(run_load(options)),
         Command::Backup(options) => {
             run_async(report_transfer("saved", backup::write_backup(options)))

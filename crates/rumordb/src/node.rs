@@ -7,7 +7,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, IsTerminal};
 use std::net::SocketAddr;
-use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -37,12 +36,12 @@ use crate::saved_cache::{SavedCache, save_cache};
 use crate::{new_cluster_marker, resources};
 
 /// The time that running statements and open transactions get to finish at a shutdown.
-const DRAIN_TIMEOUT: Duration = Duration::from_secs(10);
+pub const DRAIN_TIMEOUT: Duration = Duration::from_secs(10);
 /// Acknowledged writes are already durable, so a shutdown that takes longer is abandoned.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Client sessions describe direct plans and drop syntax trees, which recurses over the statement.
-const THREAD_STACK_SIZE: usize = 8 << 20;
+pub const THREAD_STACK_SIZE: usize = 8 << 20;
 
 /// The memory that a merge needs for each row of its result.
 const MERGE_BYTES_PER_ROW: usize = 80;
@@ -55,14 +54,7 @@ const MIN_MIB_PER_THREAD: usize = 64;
 const SPILL_DIRECTORY: &str = "spill";
 
 pub fn run_node(config_path: &Path) -> Result<()> {
-    let filter =
-        EnvFilter::try_from_default_env().unwrap_or_else(|_| EnvFilter::new("warn,rumordb=info"));
-    let subscriber = tracing_subscriber::fmt().with_env_filter(filter).with_writer(io::stderr);
-    let subscriber = subscriber.log_internal_errors(false);
-    match io::stderr().is_terminal() {
-        true => subscriber.init(),
-        false => subscriber.json().flatten_event(true).init(),
-    }
+    start_logging();
     let config = NodeConfig::read_file(config_path)?;
     let budget = ResourceBudget::compute(&config);
     let build_runtime = |thread_name: &str, priority: ThreadPriority| {
@@ -87,63 +79,76 @@ pub fn run_node(config_path: &Path) -> Result<()> {
     result
 }
 
+/// Sends the log to standard error, as JSON unless that is a terminal.
+pub fn start_logging() {
+    let filter =
+        EnvFilter::try_from_default_env().unwrap_or_else(|_| EnvFilter::new("warn,rumordb=info"));
+    let subscriber = tracing_subscriber::fmt().with_env_filter(filter).with_writer(io::stderr);
+    let subscriber = subscriber.log_internal_errors(false);
+    match io::stderr().is_terminal() {
+        true => subscriber.init(),
+        false => subscriber.json().flatten_event(true).init(),
+    }
+}
+
 /// The division of a node's threads and memory among its parts.
-struct ResourceBudget {
+pub struct ResourceBudget {
     network_thread_count: usize,
-    executor: ExecutorOptions,
-    storage: StorageOptions,
-    replication: ReplicationOptions,
-    thresholds: Thresholds,
+    pub executor: ExecutorOptions,
+    pub storage: StorageOptions,
+    pub replication: ReplicationOptions,
+    pub thresholds: Thresholds,
 }
 
 impl ResourceBudget {
-    fn compute(config: &NodeConfig) -> Self {
-        let thread_count = config.thread_count.unwrap_or_else(resources::get_core_count).get();
-        let memory_mib =
-            config.memory_limit_mib.unwrap_or_else(resources::compute_default_memory_mib);
+    /// Divides `thread_count` and `memory_mib`, with the defaults of all other settings.
+    pub fn divide(thread_count: usize, memory_mib: usize, data_directory: &Path) -> Self {
         let thread_count = thread_count.min(memory_mib / MIN_MIB_PER_THREAD);
         let memory_size = memory_mib.saturating_mul(1 << 20);
         let query_memory_size = memory_size / 8 * 5;
         let (storage, replication) = (StorageOptions::default(), ReplicationOptions::default());
-        let mut thresholds = Thresholds::new(query_memory_size);
-        if let Some(rate) = config.region_link_mbit_per_second {
-            thresholds.link_bytes_per_second = rate.get() as f64 * 125_000.0;
-        }
-        if let Some(row_count) = config.task_row_count {
-            thresholds.bytes_per_task *= row_count.get() as f64 / thresholds.rows_per_thread;
-            thresholds.rows_per_thread = row_count.get() as f64;
-            thresholds.merge_fan_in = (row_count.get() / 10).clamp(2, thresholds.merge_fan_in);
-        }
         Self {
-            thresholds,
-            replication: ReplicationOptions {
-                memory_limit: memory_size as u64,
-                mirror_placement: config.mirror.unwrap_or_default(),
-                region_link_bytes_per_second: config
-                    .region_link_mbit_per_second
-                    .map_or(replication.region_link_bytes_per_second, |rate| {
-                        (rate.get() as u64).saturating_mul(125_000)
-                    }),
-                ..replication
-            },
+            thresholds: Thresholds::new(query_memory_size),
+            replication: ReplicationOptions { memory_limit: memory_size as u64, ..replication },
             network_thread_count: (thread_count / 2).clamp(2, 8),
             executor: ExecutorOptions {
                 query_thread_count: thread_count,
                 memory_limit: query_memory_size,
-                spill_directory: Some(config.data_directory.join(SPILL_DIRECTORY)),
+                spill_directory: Some(data_directory.join(SPILL_DIRECTORY)),
                 process_memory: Some(ResidentMemory::start_monitor(memory_size)),
             },
             storage: StorageOptions {
-                segment_row_count: config.segment_row_count.map_or(
-                    storage.segment_row_count.min(memory_size / 4 / MERGE_BYTES_PER_ROW),
-                    NonZeroUsize::get,
-                ),
+                segment_row_count: storage
+                    .segment_row_count
+                    .min(memory_size / 4 / MERGE_BYTES_PER_ROW),
                 cache_byte_count: memory_size / 4,
                 thread_count: thread_count.min(memory_size / MEMORY_PER_STORAGE_THREAD).clamp(1, 8),
                 checkpoint_byte_count: storage.checkpoint_byte_count.min(memory_size as u64 / 16),
                 ..storage
             },
         }
+    }
+
+    fn compute(config: &NodeConfig) -> Self {
+        let thread_count = config.thread_count.unwrap_or_else(resources::get_core_count).get();
+        let memory_mib =
+            config.memory_limit_mib.unwrap_or_else(resources::compute_default_memory_mib);
+        let mut budget = Self::divide(thread_count, memory_mib, &config.data_directory);
+        let Self { storage, replication, thresholds, .. } = &mut budget;
+        if let Some(rate) = config.region_link_mbit_per_second {
+            thresholds.link_bytes_per_second = rate.get() as f64 * 125_000.0;
+            replication.region_link_bytes_per_second = (rate.get() as u64).saturating_mul(125_000);
+        }
+        if let Some(row_count) = config.task_row_count {
+            thresholds.bytes_per_task *= row_count.get() as f64 / thresholds.rows_per_thread;
+            thresholds.rows_per_thread = row_count.get() as f64;
+            thresholds.merge_fan_in = (row_count.get() / 10).clamp(2, thresholds.merge_fan_in);
+        }
+        if let Some(row_count) = config.segment_row_count {
+            storage.segment_row_count = row_count.get();
+        }
+        replication.mirror_placement = config.mirror.unwrap_or_default();
+        budget
     }
 }
 
@@ -309,6 +314,7 @@ fn build_postgres_config(
         open_file_limit: resources::get_open_file_limit(),
         client_addresses: client_addresses.collect(),
         has_joined_new_cluster: false,
+        store: None,
     })
 }
 

@@ -255,6 +255,9 @@ impl Rewriter<'_> {
             && self.list_elements(next).len() > 1
         {
             self.deletions.insert(index);
+        } else if self.has_phrase(index, "into local") {
+            // The parser takes an unquoted `LOCAL` for a keyword of Hive.
+            self.replace_range(index + 1..index + 2, [Token::make_word("local", Some('"'))]);
         } else if self.has_phrase(index, "table") && self.starts_table_query(index) {
             self.replace_range(
                 index..next,
@@ -543,6 +546,7 @@ impl Rewriter<'_> {
         let has_name = matches!(self.tokens.get(index + 1), Some(Token::Word(_)))
             && !self.has_phrase(index + 1, "from");
         has_name
+            && !self.has_phrase(0, "create publication")
             && (index == 0
                 || matches!(self.tokens[index - 1], Token::LParen | Token::RParen)
                 || self.has_word(

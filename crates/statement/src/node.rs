@@ -24,7 +24,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::BuiltinCatalog;
 use crate::plan::PlanCache;
-use crate::session::{StatementMemory, TemporarySchemas};
+use crate::session::{FeedRounds, StatementMemory, TemporarySchemas};
 use crate::system::{
     ConflictCursors, ConnectionRegistry, QueryHistory, RunningQueries, register_service,
 };
@@ -58,6 +58,8 @@ pub struct NodeConfig {
     pub client_addresses: BTreeMap<NodeId, (String, u16)>,
     /// Whether an earlier process on this data directory has seen the whole cluster without a commit.
     pub has_joined_new_cluster: bool,
+    /// The store whose tills the sessions serve, if this is not a node of the cluster.
+    pub store: Option<Arc<rumordb_store::Store>>,
     /// The tables of `pg_catalog` and `information_schema`.
     pub builtin_catalog: &'static dyn BuiltinCatalog,
     /// Derives the verifiers of the protocol's authentication method.
@@ -91,6 +93,9 @@ pub struct Node {
     pub administrator: Arc<str>,
     /// See [`NodeConfig::has_joined_new_cluster`].
     pub has_joined_new_cluster: bool,
+    /// See [`NodeConfig::store`].
+    pub store: Option<Arc<rumordb_store::Store>>,
+    pub(crate) feed_rounds: FeedRounds,
     client_addresses: BTreeMap<NodeId, (String, u16)>,
     planning_permits: Semaphore,
     slow_planning_permits: Semaphore,
@@ -124,6 +129,8 @@ impl Node {
             token_key: config.token_key,
             administrator: config.administrator.into(),
             has_joined_new_cluster: config.has_joined_new_cluster,
+            store: config.store,
+            feed_rounds: FeedRounds::default(),
             client_addresses: config.client_addresses,
             planning_permits: Semaphore::new(PLANNING_THREAD_COUNT),
             slow_planning_permits: Semaphore::new(SLOW_PLANNING_THREAD_COUNT),

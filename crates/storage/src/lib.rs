@@ -51,6 +51,7 @@ mod repair;
 mod replay;
 mod replica;
 mod resolution;
+mod row_difference;
 mod segment_delta;
 mod snapshot;
 mod state;

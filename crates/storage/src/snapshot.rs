@@ -56,7 +56,17 @@ impl TableSnapshot {
 }
 
 pub(crate) fn build_snapshot(table: &Table, cut: &VersionVector) -> SqlResult<TableSnapshot> {
-    let version = table.versions.get(table.find_nearest_version(cut, MIN_SAVED_OPERATION_COUNT)?);
+    let version_index = table.find_nearest_version(cut, MIN_SAVED_OPERATION_COUNT)?;
+    build_snapshot_from_version(table, cut, Some(version_index))
+}
+
+/// Starts from the version with `version_index`, or from the table itself if there is none.
+pub(crate) fn build_snapshot_from_version(
+    table: &Table,
+    cut: &VersionVector,
+    version_index: Option<usize>,
+) -> SqlResult<TableSnapshot> {
+    let version = version_index.and_then(|index| table.versions.get(index));
     let (mut segments, mut excluded) = (Vec::new(), Vec::new());
     let mut add_part = |segment: &Arc<StoredSegment>, invisible: RoaringBitmap| -> SqlResult<()> {
         let invisible = invisible | table.expiries.find_hidden_rows(segment)?;

@@ -34,5 +34,5 @@ pub use validator::{
 };
 pub use write_set::{
     MAX_TRANSACTION_BYTES, TableIndex, WriteSet, check_transaction_size, measure_blocks,
-    measure_operations,
+    measure_operations, visit_block,
 };

@@ -258,7 +258,7 @@ impl TableIndex {
 }
 
 /// Passes the rows of `block`, which has the columns of `schema`, to `visit` as inserts.
-fn visit_block(
+pub fn visit_block(
     schema: &TableSchema,
     block: Block,
     mut visit: impl FnMut(Vec<Operation>) -> SqlResult<()>,

@@ -3,6 +3,7 @@
 //! The threads of a task share one snapshot. The vectors that min/max bounds and the key index
 //! cannot rule out are divided among them.
 
+mod difference;
 mod filter;
 mod indexing;
 mod overlay;
@@ -30,6 +31,7 @@ use futures::future::{BoxFuture, Shared};
 use itertools::Itertools;
 use rumordb_types::{SqlResult, TableSchema};
 
+pub use self::difference::CutDifference;
 use self::filter::Filter;
 pub(crate) use self::filter::evaluate_predicate;
 pub(crate) use self::indexing::maintain_indexes;
@@ -160,7 +162,11 @@ impl TableScanExec {
         let columns = filter_columns.chain(self.get_projection()).copied().unique().collect_vec();
         let partition_count = self.properties.partitioning.partition_count();
         Box::pin(async move {
-            let mut snapshot = environment.read_snapshot(&table).await?;
+            let mut snapshot =
+                match overlay.as_ref().and_then(|overlay| overlay.difference.as_ref()) {
+                    Some(difference) => difference.read_snapshot(&environment, &table).await?,
+                    None => environment.read_snapshot(&table).await?,
+                };
             if let Some(overlay) = overlay {
                 let layout = &environment.get_read_plan().layout;
                 let partition = environment.get_partition().and_then(|id| layout.get_partition(id));

@@ -18,6 +18,8 @@ pub struct TableOverlay {
     pub rows: Vec<Vec<Value>>,
     /// The primary keys of the deleted rows.
     pub deleted_keys: Vec<Vec<Value>>,
+    /// The rows that the scan reads in place of the stored ones.
+    pub difference: Option<super::CutDifference>,
 }
 
 impl TableOverlay {

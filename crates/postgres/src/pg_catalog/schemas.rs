@@ -41,7 +41,8 @@ impl CatalogRows {
             description = "standard public schema"
         );
         self.add_row("pg_description", fields);
-        let SearchPath { temporary_schema, temporary_index, schemas } = &*name_scope.search_path;
+        let SearchPath { temporary_schema, temporary_index, schemas, .. } =
+            &*name_scope.search_path;
         let implicit = Some("pg_catalog".to_owned()).filter(|name| !schemas.contains(name));
         let (earlier, later) = schemas.split_at(temporary_index.unwrap_or(0));
         let [listed, unlisted] = [true, false].map(|is_listed| {

@@ -232,6 +232,7 @@ mod tests {
         let cluster = TestCluster::start(1, 1).await;
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let config = PostgresConfig {
+            store: None,
             listen_address: listener.local_addr().unwrap(),
             user: "rumordb".into(),
             password: "secret".into(),

@@ -37,6 +37,7 @@ impl SqlCluster {
     pub async fn start_endpoints(cluster: TestCluster, options: ExecutorOptions) -> Self {
         let identity = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap();
         let config = PostgresConfig {
+            store: None,
             listen_address: "127.0.0.1:0".parse().unwrap(),
             user: "rumordb".into(),
             password: "secret".into(),

@@ -205,6 +205,7 @@ async fn skew_handling_balances_bytes_and_the_combiner_reduces_them() {
 async fn query_sees_the_start_time_and_the_writes_of_its_transaction() {
     let tables = generate_tables(1);
     let overlay = TableOverlay {
+        difference: None,
         rows: vec![build_row(1), build_row(5000)],
         deleted_keys: vec![vec![Value::Integer(0)]],
     };

@@ -1,4 +1,4 @@
-//! The `admin` commands, which bootstrap a running cluster, add and remove its nodes, and replace their keys.
+//! The `admin` commands, which bootstrap a running cluster, add and remove its nodes and stores, and replace their keys.
 //!
 //! A command first sends its request to any node, and then changes the files. So it can be repeated
 //! after a failure.
@@ -7,8 +7,9 @@ mod addition;
 mod connection;
 mod rotation;
 mod status;
+mod stores;
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use clap::{ArgGroup, Args, Subcommand};
@@ -16,6 +17,7 @@ use serde_json::Value;
 
 use self::addition::AdditionOptions;
 use self::connection::AdminConnection;
+pub use self::stores::{StoreOptions, add_store};
 use crate::cluster::LocalCluster;
 use crate::config::{MANIFEST_FILE, read_text};
 use crate::config_directory::{update_node_lists, write_manifest};
@@ -29,6 +31,13 @@ pub enum AdminCommand {
         #[command(flatten)]
         options: AdditionOptions,
     },
+    /// Add a store, and write its configuration. `rumordb store` runs it
+    AddStore {
+        #[command(flatten)]
+        location: Location,
+        #[command(flatten)]
+        options: StoreOptions,
+    },
     /// Let a new cluster take statements before all its nodes have started
     Bootstrap {
         #[command(flatten)]
@@ -40,6 +49,14 @@ pub enum AdminCommand {
         location: Location,
         #[command(flatten)]
         options: RemovalOptions,
+    },
+    /// Remove a store and its role. Transactions that it has not forwarded stay on its disk
+    RemoveStore {
+        #[command(flatten)]
+        location: Location,
+        /// The id of the store
+        #[arg(long, value_name = "N")]
+        id: i32,
     },
     /// Remove the void commits from the logs of nodes. Those may be their only copies
     DiscardVoidCommits {
@@ -99,6 +116,11 @@ pub struct RemovalOptions {
 }
 
 impl Location {
+    /// Returns the location of the local cluster in `directory`.
+    pub fn from_local_directory(directory: &Path) -> Self {
+        Self { local_directory: Some(directory.into()), config_directory: None, dsn: None }
+    }
+
     /// Returns the entries of `cluster.json`, or none without a directory.
     fn read_manifest(&self) -> Result<Vec<Value>> {
         let Some(directory) = self.local_directory.as_ref().or(self.config_directory.as_ref())
@@ -116,6 +138,23 @@ pub async fn run_command(command: AdminCommand) -> Result<()> {
     match command {
         AdminCommand::AddNode { location, options } => {
             addition::add_nodes(&location, options).await
+        }
+        AdminCommand::AddStore { location, options } => {
+            add_store(&location, &options).await?;
+            let (id, directory) = (options.id, options.output_directory.display());
+            println!(
+                "Copy {directory} to store {id}, and run `rumordb store --config store.toml` there."
+            );
+            println!("store.json has the connection string of its tills.");
+            println!("It can write a table after `GRANT INSERT ON table TO store_{id}`.");
+            Ok(())
+        }
+        AdminCommand::RemoveStore { location, id } => {
+            AdminConnection::new(&location)?
+                .call_procedure("remove_store", &[id.to_string()])
+                .await?;
+            println!("removed store {id}");
+            Ok(())
         }
         AdminCommand::Bootstrap { location } => {
             AdminConnection::new(&location)?.call_procedure("bootstrap", &[]).await?;

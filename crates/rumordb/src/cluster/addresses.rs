@@ -3,7 +3,7 @@
 //! On Linux all of 127.0.0.0/8 is local, so each node has its own address and all use the same
 //! ports. Other systems have only 127.0.0.1, so there each node has its own ports.
 
-use std::net::{Ipv4Addr, TcpListener, UdpSocket};
+use std::net::{Ipv4Addr, SocketAddr, TcpListener, UdpSocket};
 
 use anyhow::{Context, Result, ensure};
 
@@ -54,6 +54,21 @@ pub fn allocate_members(
 /// Returns the first of 1,000 loopback addresses that no other cluster is likely to use.
 pub fn choose_random_address() -> Ipv4Addr {
     Ipv4Addr::new(127, rand::random_range(1..128), rand::random_range(0..64) * 4, 1)
+}
+
+/// Returns a free address for a store beside a local cluster. Without an address of its own, it gets a port.
+pub fn choose_store_address() -> Result<SocketAddr> {
+    let address = Ipv4Addr::new(
+        127,
+        rand::random_range(128..255),
+        rand::random(),
+        rand::random_range(1..255),
+    );
+    let listener = TcpListener::bind((address, DEFAULT_PORTS.sql_port))
+        .or_else(|_| TcpListener::bind((Ipv4Addr::LOCALHOST, 0)));
+    listener
+        .and_then(|listener| listener.local_addr())
+        .context("cannot find a free loopback address")
 }
 
 /// Returns the node with `index` of the cluster of `members`. Its `region` is by default the one

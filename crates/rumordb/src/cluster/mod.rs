@@ -12,7 +12,7 @@ use anyhow::Result;
 use clap::{Args, Subcommand, value_parser};
 use futures::future::try_join_all;
 
-pub use self::addresses::{allocate_added_member, choose_random_address};
+pub use self::addresses::{allocate_added_member, choose_random_address, choose_store_address};
 pub use self::directory::{LocalCluster, LocalNode};
 use crate::sql_client::print_table;
 

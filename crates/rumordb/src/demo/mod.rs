@@ -1,5 +1,6 @@
-//! The `demo` command: the retail workload on a temporary local cluster, with a network partition.
+//! The `demo` command: the retail workload on a temporary local cluster, with a network partition and a store.
 
+mod store;
 mod writers;
 
 use std::collections::BTreeMap;
@@ -70,7 +71,13 @@ pub async fn run_demo(options: DemoOptions) -> Result<()> {
 async fn run_steps(cluster: &mut LocalCluster, dataset: Dataset, directory: &Path) -> Result<()> {
     println!("1. Starting {NODE_COUNT} node processes in 3 regions, in {}", directory.display());
     cluster.start_nodes().await?;
-    let cluster = &*cluster;
+    show_cluster(cluster, dataset, directory).await?;
+
+    println!("\n6. Running a store node, which sells while it reaches no other node");
+    store::show_store(cluster, directory).await
+}
+
+async fn show_cluster(cluster: &LocalCluster, dataset: Dataset, directory: &Path) -> Result<()> {
     let isolated_node = cluster.nodes.iter().find(|node| node.region == ISOLATED_REGION);
     let print_notice = |message: &str| println!("{INDENT}NOTICE: {message}");
     let client = connect_with_notices(&cluster.nodes[0].dsn, print_notice).await?;

@@ -172,7 +172,7 @@ async fn demo_converges_and_removes_its_files() {
     let mut command = build_command(["demo", "--scale", "0.00001"]);
     command.env("TMPDIR", directory.path());
     let output = String::from_utf8(run_successfully(command).await.stdout).unwrap();
-    for expected in ["sales: 30000 rows", "identical replicas", "outlet"] {
+    for expected in ["sales: 30000 rows", "identical replicas", "outlet", "all 100 offline sales"] {
         assert!(output.contains(expected), "{expected} is missing in:\n{output}");
     }
     assert_eq!(directory.path().read_dir().unwrap().count(), 0);

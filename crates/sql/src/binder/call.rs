@@ -38,7 +38,9 @@ pub(super) fn split_function_name(name: &ast::ObjectName) -> Result<String> {
         {
             Ok(name.clone())
         }
-        [schema, name] if schema == "rumordb" && name == "complete_until" => {
+        [schema, name]
+            if schema == "rumordb" && matches!(name.as_str(), "complete_until" | "current_cut") =>
+        {
             Ok(format!("{schema}.{name}"))
         }
         _ => fail(SqlState::UNDEFINED_FUNCTION, format!("function {name} does not exist")),

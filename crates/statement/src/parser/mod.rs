@@ -16,6 +16,7 @@ mod lexer;
 mod maintenance;
 mod prepare;
 mod procedure;
+mod publication;
 mod schema;
 mod storage_parameters;
 pub mod syntax;
@@ -36,6 +37,7 @@ pub use lexer::{LexedStatement, split_statements};
 pub use maintenance::ReindexTarget;
 pub use prepare::PreparedCommand;
 pub use procedure::{BackupCall, ExportSubject};
+pub use publication::{PublicationItem, StoreStatement};
 use rumordb_types::{SqlError, SqlResult, SqlState};
 pub use schema::SchemaStatement;
 pub use storage_parameters::StorageParameters;
@@ -55,6 +57,7 @@ pub enum Statement {
     CreateTable(Box<ast::CreateTable>, TableOptions),
     Alter(AlterStatement),
     Schema(SchemaStatement),
+    Store(StoreStatement),
     CreateTableAs(CreateTableAs),
     CreateTableLike(CreateTableLike),
     DeclareCursor(CursorDeclaration, Box<ast::Statement>),
@@ -116,6 +119,9 @@ pub fn parse_statement(sql: &str, is_template: bool) -> SqlResult<(Statement, us
                 return Ok(cursor::refuse_statement(parser, command));
             }
         }
+        if let Some(statement) = publication::parse_store_statement(parser)? {
+            return Ok(statement);
+        }
         if consume_words(parser, "copy") {
             return copy::parse_copy(parser).map(Statement::Copy);
         }
@@ -151,6 +157,16 @@ pub fn parse_check_constraint(sql: &str) -> SqlResult<(String, ast::Expr)> {
 /// Parses a query that this crate has composed or that the catalog stores.
 pub fn parse_query(sql: &str) -> SqlResult<Box<ast::Query>> {
     parse_tokens(tokenize_sql(sql)?, |parser| parser.parse_query())
+}
+
+/// Does the same, and returns it as a statement.
+pub fn parse_statement_of_query(sql: &str) -> SqlResult<std::sync::Arc<ast::Statement>> {
+    parse_query(sql).map(|query| ast::Statement::Query(query).into())
+}
+
+/// Parses the name of a table that a function has got as text.
+pub fn parse_object_name(text: &str) -> SqlResult<ast::ObjectName> {
+    parse_tokens(tokenize_sql(text)?, |parser| parser.parse_object_name(false))
 }
 
 /// Parses the value of the setting `search_path`. Outside quotes, a name ends at a comma or a space.

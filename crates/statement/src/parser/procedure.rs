@@ -36,6 +36,9 @@ pub(super) fn parse_call(parser: &mut Parser) -> ParserResult<Option<Statement>>
     }
     parser.expect_token(&Token::Period)?;
     let (name_token, name) = (parser.peek_token(), parse_name(parser)?);
+    if let Some(statement) = super::publication::parse_store_call(parser, &name)? {
+        return Ok(Some(statement));
+    }
     let arguments = parser.parse_parenthesized(|parser| {
         parser.parse_comma_separated0(parse_option_value, Token::RParen)
     })?;

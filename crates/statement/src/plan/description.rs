@@ -14,7 +14,7 @@ use rumordb_types::{ColumnType, SqlResult, TableSchema};
 use super::ddl::{CreateTableAsPlan, DdlPlan};
 use super::query::{QueryContext, build_indexed_input, build_row_input};
 use super::{Cell, ConflictAction, InsertPlan, InsertSource, Operand, Plan, PlanKind, Returning};
-use crate::parser::ControlStatement;
+use crate::parser::{ControlStatement, StoreStatement};
 use crate::session::{describe_backup_call, describe_show};
 use crate::values::{Argument, ParameterType};
 
@@ -85,7 +85,8 @@ impl Inference<'_> {
         match plan {
             PlanKind::Control(ControlStatement::Show(name)) => describe_show(Some(name)).map(Some),
             PlanKind::Control(ControlStatement::ShowAll) => describe_show(None).map(Some),
-            PlanKind::Control(ControlStatement::Backup(_)) => Ok(Some(describe_backup_call())),
+            PlanKind::Control(ControlStatement::Backup(_))
+            | PlanKind::Store(StoreStatement::Exchange) => Ok(Some(describe_backup_call())),
             PlanKind::Query(_, Some(lookup)) => {
                 self.add_operands(&lookup.table.schema, lookup.key.list_operands().into_iter());
                 self.relations.push(lookup.table.clone());

@@ -48,7 +48,8 @@ pub use key::KeyLookup;
 pub use key_predicate::{KeyListError, KeyPredicate, KeyQuery, check_key_count};
 pub use modify::{KeyedModification, ModifyPlan};
 pub use names::{
-    BUILTIN_SCHEMAS, NameScope, SearchPath, TEMPORARY_SCHEMA_ALIAS, build_undefined_schema_error,
+    BUILTIN_SCHEMAS, NameScope, STORE_SCHEMA, SearchPath, TEMPORARY_SCHEMA_ALIAS,
+    build_undefined_schema_error,
 };
 pub use operand::{Bindings, Operand};
 pub use projection::{ColumnProjection, Returning};
@@ -76,6 +77,7 @@ pub enum PlanKind {
     Transaction(TransactionStatement),
     Control(ControlStatement),
     Ddl(DdlPlan),
+    Store(parser::StoreStatement),
     /// A query or an `EXPLAIN`, with its direct form if it has one.
     Query(Arc<ast::Statement>, Option<KeyLookup>),
     Insert(Arc<InsertPlan>),
@@ -169,6 +171,7 @@ fn plan_statement(statement: Statement, name_scope: &NameScope) -> SqlResult<Pla
         Statement::Control(statement) => return Ok(PlanKind::Control(statement)),
         Statement::Access(statement) => return Ok(PlanKind::Ddl(DdlPlan::Access(statement))),
         Statement::RestoreCatalog(json) => return Ok(PlanKind::Ddl(DdlPlan::RestoreCatalog(json))),
+        Statement::Store(statement) => return Ok(PlanKind::Store(statement)),
         Statement::Copy(statement) => return copy::plan_copy(statement, name_scope),
         Statement::CreateTable(table, options) => {
             return DdlPlan::build_create_table(&table, options).map(PlanKind::Ddl);

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use rumordb_catalog::{Catalog, CatalogTable, TEMPORARY_SCHEMA_PREFIX};
+use rumordb_store::LOCAL_SCHEMA;
 use rumordb_types::{SqlError, SqlResult, SqlState};
 
 use super::build_undefined_table_error;
@@ -11,6 +12,8 @@ use crate::parser::syntax::TableName;
 
 /// The schemas whose tables are built in.
 pub const BUILTIN_SCHEMAS: [&str; 3] = ["pg_catalog", "information_schema", "system"];
+/// The schema of the tables of publications and stores. `system` has two of them under the same names.
+pub const STORE_SCHEMA: &str = "rumordb_stores";
 /// The name by which each session knows the schema of its own temporary tables.
 pub const TEMPORARY_SCHEMA_ALIAS: &str = "pg_temp";
 
@@ -23,6 +26,8 @@ pub struct SearchPath {
     pub temporary_index: Option<usize>,
     /// The entries of the setting that exist and that the role may use.
     pub schemas: Vec<String>,
+    /// Whether the session is at a store node.
+    pub is_at_store: bool,
 }
 
 /// What the names in a statement mean.
@@ -47,7 +52,7 @@ impl NameScope {
         &'a self,
         name: &'a TableName,
     ) -> impl Iterator<Item = &'a str> {
-        let SearchPath { temporary_schema, temporary_index, schemas } = &*self.search_path;
+        let SearchPath { temporary_schema, temporary_index, schemas, .. } = &*self.search_path;
         let (schema, (earlier, later)) = match name.schema.as_deref() {
             None => (temporary_schema.as_deref(), schemas.split_at(temporary_index.unwrap_or(0))),
             Some(TEMPORARY_SCHEMA_ALIAS) => (temporary_schema.as_deref(), Default::default()),
@@ -67,9 +72,11 @@ impl NameScope {
 
     /// Returns the stored table or the view that `name` refers to.
     pub fn find_relation(&self, name: &TableName) -> Option<&Arc<CatalogTable>> {
-        let mut schemas = self.list_candidate_schemas(name);
-        let relation =
-            schemas.find_map(|schema| self.catalog.find_relation_in(schema, &name.name))?;
+        let is_store_table = ["stores", "store_rejections"].contains(&name.name.as_str());
+        let relation = self.list_candidate_schemas(name).find_map(|schema| {
+            let schema = if is_store_table && schema == "system" { STORE_SCHEMA } else { schema };
+            self.catalog.find_relation_in(schema, &name.name)
+        })?;
         // Only a superuser's table may hide one of `pg_catalog` from other roles.
         let is_hidden = name.schema.is_none()
             && relation.owner.is_some()
@@ -96,6 +103,13 @@ impl NameScope {
     /// Returns the stored table that a write to `name` changes.
     pub fn get_table(&self, name: &TableName) -> SqlResult<Arc<CatalogTable>> {
         super::find_table(&self.catalog, &self.get_relation(name)?.name)
+    }
+
+    /// Returns the table that an insert into `table` writes. At a store node that is its local copy.
+    pub fn get_insert_target(&self, table: Arc<CatalogTable>) -> Arc<CatalogTable> {
+        let find_copy =
+            || self.catalog.find_relation_in(LOCAL_SCHEMA, &table.sql_name.name).cloned();
+        self.search_path.is_at_store.then(find_copy).flatten().unwrap_or(table)
     }
 }
 

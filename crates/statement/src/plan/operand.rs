@@ -32,7 +32,7 @@ pub struct Bindings<'a> {
     /// The start of the transaction, in microseconds since 1970.
     pub transaction_timestamp: i64,
     pub time_zone: TimeZone,
-    /// Absent while a query is planned.
+    /// Absent while a query is planned, and at a store node.
     pub id_generator: Option<IdGenerator>,
     /// The row that `ON CONFLICT DO UPDATE` could not insert.
     pub excluded_row: &'a [Value],
@@ -92,7 +92,7 @@ impl Operand {
             ),
             Self::NextId => {
                 let generator = bindings.id_generator.ok_or_else(|| {
-                    SqlError::unsupported(format_args!("{NEXT_ID_CALL} in a query"))
+                    SqlError::unsupported(format_args!("{NEXT_ID_CALL} in a query or at a store"))
                 })?;
                 Argument::Typed(ColumnType::BigInt, Value::Integer(generator.generate_id()?))
             }

@@ -20,6 +20,7 @@ impl Session {
     /// Checks what `plan` does besides running queries.
     pub(super) fn authorize_plan(&self, plan: &PlanKind) -> SqlResult<()> {
         use Privilege::{Delete, Insert, Select, Update};
+        self.authorize_store_plan(plan)?;
         let (table, privileges): (_, &[_]) = match plan {
             PlanKind::Query(_, Some(lookup)) => (&lookup.table, &[Select]),
             PlanKind::Insert(insert) => match (&insert.on_conflict, &insert.returning) {
@@ -39,7 +40,7 @@ impl Session {
             }
             PlanKind::CopyIn(copy) => (&copy.mapping.table, &[Insert]),
             // These check their objects when they have resolved them.
-            PlanKind::Ddl(_) | PlanKind::LockTables(_) => return Ok(()),
+            PlanKind::Ddl(_) | PlanKind::LockTables(_) | PlanKind::Store(_) => return Ok(()),
             PlanKind::DeleteConflicts(_) | PlanKind::CancelQueries(_) => {
                 return self.require_superuser("delete from a system table");
             }
@@ -68,6 +69,7 @@ impl Session {
 
     /// Checks every table and view that `query` reads.
     pub(super) fn authorize_query(&self, query: &BoundQuery) -> SqlResult<()> {
+        self.check_till_query(query)?;
         for (table, _) in query.system_tables.iter().filter(|(table, _)| !table.is_public()) {
             let reads = query.relations.system_reads.iter().filter(|read| read.0 == *table);
             let mut readers = reads.map(|(_, reader)| reader);

@@ -26,7 +26,7 @@ use crate::plan::{Bindings, Cell, ColumnMapping};
 use crate::values::{Argument, Row, convert_column_array, read_rows};
 
 /// The row count from which a statement writes blocks.
-const MIN_BULK_ROW_COUNT: usize = 10_000;
+pub(super) const MIN_BULK_ROW_COUNT: usize = 10_000;
 /// The uncompressed size of the rows that are split into one block for each partition.
 const BLOCK_INPUT_BYTES: usize = 448 << 20;
 /// A batch exists as received, as converted, and as divided among the partitions.

@@ -65,6 +65,7 @@ impl Session {
         kind: ReadKind,
         tables: &[Arc<CatalogTable>],
     ) -> SqlResult<()> {
+        self.prepare_till_read(kind, tables).await?;
         if kind != ReadKind::BeforeWrite {
             self.wait_for_client_writes(tables).await?;
             self.check_definitions_are_readable(tables).await?;

@@ -7,6 +7,7 @@ mod backup;
 mod bulk;
 mod catalog;
 mod catalog_limits;
+mod changes;
 mod check;
 mod conflict_deletion;
 mod control;
@@ -48,6 +49,7 @@ mod skipped_writes;
 mod snapshot;
 mod staleness;
 mod statement_memory;
+mod stores;
 mod temporary;
 mod token_catalog;
 mod transaction;
@@ -76,6 +78,7 @@ use self::missing_ddl::MissingDdl;
 use self::read_tracking::SessionClock;
 use self::search_path::CachedSearchPath;
 use self::snapshot::Snapshot;
+pub use self::stores::FeedRounds;
 use self::token_catalog::TokenCatalog;
 use self::transaction::{ScopedSettings, TransactionScope};
 use crate::id_generator::IdGenerator;
@@ -132,6 +135,7 @@ pub struct Session {
     last_usage: Option<QueryUsage>,
     /// The layout of the session's last backup. The reference keeps its replicas.
     backup_layout: Option<Arc<Layout>>,
+    gateway_state: Option<Box<stores::GatewayState>>,
 }
 
 impl Session {
@@ -173,6 +177,7 @@ impl Session {
             last_cut: None,
             last_usage: None,
             backup_layout: None,
+            gateway_state: None,
         };
         session.apply_startup_parameters(parameters)?;
         session.scoped_client = ScopedClient::new(session.client);
@@ -247,7 +252,10 @@ impl Session {
         {
             return Err(build_undefined_parameter_error(&format!("${}", plan.parameter_count)));
         }
-        if let Some((table, _)) = find_write_target(&plan.kind) {
+        // The inserts of a store name their tables, so a reload of its copy does not affect them.
+        if let Some((table, _)) =
+            find_write_target(&plan.kind).filter(|_| self.node.store.is_none())
+        {
             self.check_write_target(table).await?;
         }
         self.scope.has_query |=
@@ -258,6 +266,9 @@ impl Session {
             PlanKind::Empty | PlanKind::Transaction(_) => Ok(Outcome::Completed(String::new())),
             PlanKind::Control(statement) => Box::pin(self.execute_control(statement)).await,
             PlanKind::Ddl(plan) => Box::pin(self.execute_ddl(plan, arguments)).await,
+            PlanKind::Store(statement) => {
+                Box::pin(self.execute_store_statement(statement, arguments)).await
+            }
             PlanKind::Query(query, lookup) => {
                 Box::pin(self.execute_query(query, lookup.as_ref(), arguments)).await
             }
@@ -295,7 +306,9 @@ impl Session {
     fn build_bindings<'a>(&mut self, arguments: &'a [Argument]) -> Bindings<'a> {
         let transaction_timestamp = self.get_transaction_time().timestamp_micros();
         let time_zone = self.get_settings().get_time_zone();
-        let id_generator = Some(IdGenerator::new(&self.node.replication));
+        // A store has no node id in the cluster, so its values would not be unique.
+        let id_generator =
+            self.node.store.is_none().then(|| IdGenerator::new(&self.node.replication));
         Bindings { arguments, transaction_timestamp, time_zone, id_generator, excluded_row: &[] }
     }
 

@@ -294,6 +294,7 @@ impl Session {
             administrator: self.node.administrator.clone(),
             principal: self.principal.clone(),
             process_id: self.get_connection().process_id,
+            store_id: self.node.store.as_ref().map(|store| store.get_id()),
             table_sizes: None,
             transaction_timestamp: self.get_transaction_time().timestamp_micros(),
             statement_timestamp: self.message_time.timestamp_micros(),

@@ -83,6 +83,7 @@ impl Session {
         async move {
             let connection = self.get_connection().clone();
             let registration = self.node.running_queries.register_query(query.clone(), connection);
+            let query = self.resolve_current_cut(query).await?;
             let mut bound =
                 self.bind_query(query.clone(), arguments.clone(), inputs.clone()).await?;
             if let Some(setting_query) = &bound.setting_query {
@@ -419,7 +420,8 @@ impl Session {
             let rows = self.list_system_rows(*table).await?;
             *provider.batches[0].write().await = vec![build_batch(&table.list_columns(), &rows)?];
         }
-        let uncommitted = self.build_overlays(&query.stored_tables).await?;
+        let mut uncommitted = self.build_overlays(&query.stored_tables).await?;
+        uncommitted.extend(self.build_change_overlays(&query.relations.change_scans).await?);
         Ok(QueryRequest {
             token: self.transaction.cut.as_ref().unwrap_or(&self.token).clone(),
             is_cut_fixed: self.transaction.cut.is_some(),
@@ -474,7 +476,10 @@ impl Session {
                 system::list_expiries(&self.node.replication)
             }
             SystemTable::RecycleBin => self.list_recycle_bin().await?,
-            SystemTable::Conflicts => Vec::new(),
+            SystemTable::Outbox => self.list_outbox_rows(),
+            SystemTable::Conflicts | SystemTable::Stores | SystemTable::StoreRejections => {
+                Vec::new()
+            }
         })
     }
 

@@ -69,6 +69,7 @@ impl Session {
                 .clone()
                 .filter(|name| catalog.find_schema(name).is_some()),
             temporary_index,
+            is_at_store: self.node.store.is_some(),
             schemas,
         }
     }

@@ -31,6 +31,7 @@ impl Session {
 
     /// Fixes the transaction's cut before `query` runs, because its plan depends on that cut.
     pub(super) async fn fix_query_cut(&mut self, query: &BoundQuery) -> SqlResult<()> {
+        self.refuse_at_store("rumordb.complete_until()")?;
         let relations = [&query.stored_tables[..], &query.relations.views].concat();
         self.refresh_token(ReadKind::Scan, &relations).await?;
         let plan = self.choose_read_plan(ReadKind::Scan).await?;

@@ -216,7 +216,7 @@ impl Session {
         if matches!(&body, MutationBody::Operations(operations) if operations.is_empty()) {
             return Ok(());
         }
-        if !self.has_privilege(table, Privilege::Update) {
+        if self.node.store.is_some() || !self.has_privilege(table, Privilege::Update) {
             body.forbid_replacement();
         }
         self.join_local_client_token();
@@ -280,7 +280,9 @@ impl Session {
                 mutations.iter().filter(|mutation| mutation.schema.id == CATALOG_TABLE_ID);
             ddl = Some(Vec::from_iter(entries.cloned())).filter(|entries| !entries.is_empty());
         }
-        if !mutations.is_empty() {
+        if let Some(store) = self.node.store.clone().filter(|_| !mutations.is_empty()) {
+            Box::pin(self.commit_at_store(store, std::mem::take(mutations))).await?;
+        } else if !mutations.is_empty() {
             let has_client_writes = has_joined_client_writes && block == BlockState::Implicit;
             self.prepare_client_commit(has_client_writes).await;
             let reader = ReplicaReader { node: &self.node, deadline: self.snapshot.deadline };

@@ -17,12 +17,15 @@ use super::redefinition::find_same_column;
 use super::token_catalog::DdlKind;
 use crate::parser::{self, Persistence, syntax};
 use crate::plan::ddl::{CreateViewPlan, build_result_columns};
-use crate::plan::query::rename_query_columns;
+use crate::plan::query::{calls_current_cut, rename_query_columns};
 use crate::values::{TypeFamily, get_type_family};
 
 impl Session {
     pub(super) async fn create_view(&mut self, plan: &CreateViewPlan) -> SqlResult<()> {
         let bound = self.bind_query(plan.query.clone(), Arc::default(), Vec::new()).await?;
+        if !bound.relations.change_scans.is_empty() || calls_current_cut(&plan.query) {
+            return Err(SqlError::unsupported("rumordb.changes or rumordb.current_cut in a view"));
+        }
         let (context, text) = (self.build_query_context(), plan.query_text.clone());
         let format_query =
             move || context.name_scope.qualify_table_names(&context.add_offsets_to_query(text)?);

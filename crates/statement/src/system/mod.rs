@@ -53,6 +53,10 @@ pub enum SystemTable {
     Columns,
     Expiries,
     RecycleBin,
+    /// This and the next one are empty. [`crate::plan::STORE_SCHEMA`] hides them once it exists.
+    Stores,
+    StoreRejections,
+    Outbox,
 }
 
 impl SystemTable {
@@ -74,6 +78,9 @@ impl SystemTable {
             "columns" => Self::Columns,
             "expiries" => Self::Expiries,
             "recycle_bin" => Self::RecycleBin,
+            "stores" => Self::Stores,
+            "store_rejections" => Self::StoreRejections,
+            "outbox" => Self::Outbox,
             _ => return None,
         })
     }
@@ -81,11 +88,11 @@ impl SystemTable {
     /// Returns whether every role may read the table. Some then show only the role's own rows.
     pub fn is_public(self) -> bool {
         use SystemTable::{
-            Columns, Connections, LastQuery, Nodes, QueryHistory, RecycleBin, Tables,
+            Columns, Connections, LastQuery, Nodes, QueryHistory, RecycleBin, Stores, Tables,
         };
         matches!(
             self,
-            Columns | Connections | LastQuery | Nodes | QueryHistory | RecycleBin | Tables
+            Columns | Connections | LastQuery | Nodes | QueryHistory | RecycleBin | Stores | Tables
         )
     }
 
@@ -214,6 +221,28 @@ impl SystemTable {
                 ("removed_at", ColumnType::TimestampTz),
                 ("row_count", BigInt),
                 ("stored_bytes", BigInt),
+            ],
+            Self::Stores => &[
+                ("store_id", Integer),
+                ("complete_until", ColumnType::TimestampTz),
+                ("publication", Text),
+            ],
+            Self::StoreRejections => &[
+                ("store_id", Integer),
+                ("boot_id", BigInt),
+                ("sequence", BigInt),
+                ("rejected_at", ColumnType::TimestampTz),
+                ("error_code", Text),
+                ("reason", Text),
+                ("is_applied", Boolean),
+                ("statements", Text),
+            ],
+            Self::Outbox => &[
+                ("store_id", Integer),
+                ("pending_count", BigInt),
+                ("gateway", Text),
+                ("copy_updated_at", ColumnType::TimestampTz),
+                ("error", Text),
             ],
             Self::Columns => &[
                 ("table_name", Text),

@@ -3,6 +3,7 @@
 //! Besides the stored and the system tables, a query that this crate composes can name *inputs*,
 //! which are batches of the statement.
 
+mod changes;
 mod definitions;
 mod depth;
 mod rewrite;
@@ -31,6 +32,7 @@ use rumordb_replication::CutCompleteness;
 use rumordb_sql::{Parameter, ResultColumn, TableResolver, TimeZone, convert_error};
 use rumordb_types::{ColumnType, SqlError, SqlResult, TableSchema, Value};
 
+pub use self::changes::{ChangeScan, bind_current_cut, calls_current_cut};
 use self::set_config::{
     extract_setting_changes, extract_setting_query, is_set_config_call,
     replace_calls_with_arguments,
@@ -69,6 +71,8 @@ pub struct QueryContext {
     /// The role of the session.
     pub principal: Principal,
     pub(crate) process_id: i32,
+    /// The value of `current_store()`, at a store node.
+    pub(crate) store_id: Option<i32>,
     /// Without them, `pg_table_size` returns NULL.
     pub table_sizes: Option<TableSizes>,
     /// The start of the transaction, in microseconds since 1970.
@@ -323,6 +327,10 @@ impl TableResolver for Resolver<'_> {
     }
 
     fn find_schema(&self, name: &TableReference) -> Option<Arc<TableSchema>> {
+        let index = name.schema()?.strip_prefix(changes::CHANGE_SCHEMA_PREFIX);
+        if let Some(index) = index.and_then(|index| index.parse::<usize>().ok()) {
+            return Some(self.relations.change_scans.get(index)?.scanned_schema.clone());
+        }
         Some(self.relations.find_table(name.schema())?.0.schema.clone())
     }
 
@@ -363,7 +371,7 @@ impl TableResolver for Resolver<'_> {
             self.context;
         let column_type = match name {
             "now" | "statement_timestamp" | "rumordb.complete_until" => ColumnType::TimestampTz,
-            "pg_backend_pid" => ColumnType::Integer,
+            "pg_backend_pid" | "current_store" => ColumnType::Integer,
             _ => ColumnType::Text,
         };
         let text = match (name, arguments) {
@@ -382,6 +390,14 @@ impl TableResolver for Resolver<'_> {
                 settings.get_value("session_authorization")
             }
             ("pg_backend_pid", []) => Ok(self.context.process_id.to_string()),
+            (changes::CURRENT_CUT_FUNCTION, [cut]) => Ok(cut.clone()),
+            ("current_store", []) => {
+                self.context.store_id.map(|id| id.to_string()).ok_or_else(|| {
+                    SqlError::unsupported(
+                        "current_store() outside a store or the filter of a publication",
+                    )
+                })
+            }
             ("version", []) => {
                 settings.get_value("server_version").map(|version| format!("PostgreSQL {version}"))
             }

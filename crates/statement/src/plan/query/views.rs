@@ -41,6 +41,8 @@ pub struct Relations {
     pub reads: Vec<(Arc<CatalogTable>, Principal)>,
     /// Likewise the tables of the schema `system`.
     pub system_reads: Vec<(SystemTable, Principal)>,
+    /// The scans of the calls of `rumordb.changes`.
+    pub change_scans: Vec<super::ChangeScan>,
     /// Each reference to a stored table.
     pub(super) tables: Vec<(Arc<CatalogTable>, Option<ViewColumns>)>,
 }
@@ -84,6 +86,7 @@ pub(super) fn expand_views(
         expander.relations.named.insert(relation.name.clone(), relation.clone());
         expander.resolve_relation(factor, &name, relation, None, &context.principal)
     })?;
+    super::changes::expand_changes(query, context, &mut expander.relations)?;
     // The binder ignores the schema in `schema.table.column`.
     match qualifiers
         .iter()

@@ -1,0 +1,341 @@
+//! Reads the changes of publications for the stores of a gateway.
+//!
+//! Requests wait for the next *round*, which chooses one cut. The stores that have equal publications and cuts
+//! form a group, and one query of `rumordb.changes` for each table serves them all. After a round all its
+//! stores have its cut, so the work of a gateway does not grow with their number.
+//!
+//! A store without a comparable cut, or with too many changes, *reloads* its tables at a cut of its own.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use arrow::array::{AsArray, RecordBatch};
+use arrow::datatypes::Int32Type;
+use bytes::Bytes;
+use futures::TryStreamExt;
+use itertools::Itertools;
+use parking_lot::Mutex;
+use rumordb_catalog::CatalogTable;
+use rumordb_sql::TimeZone;
+use rumordb_store::message::{
+    BootId, ChangeRequest, FeedPosition, MAX_CHANGE_BYTES, Response, RowChange, hash_tables,
+};
+use rumordb_types::{Cut, SqlError, SqlResult, SqlState};
+use tokio::sync::oneshot;
+
+use super::build_text_argument;
+use super::publication::{Filter, Publication, join_conditions, list_published_columns};
+use crate::node::Node;
+use crate::parser::syntax::{quote_name, quote_relation_name};
+use crate::session::changes::{format_cut, parse_cut};
+use crate::session::{BatchStream, Session};
+use crate::values::{convert_computed_columns, read_rows};
+
+/// The time from the first request of a round to its start.
+const ROUND_DELAY: Duration = Duration::from_millis(1500);
+/// A page ends with the batch that reaches this size.
+const PAGE_BYTES: usize = 256 << 10;
+/// The boots of one request. Only a store that starts this often while it is offline has more.
+const MAX_BOOT_COUNT: usize = 1000;
+const STORE_VALUE: &str = "\"rumordb stores\".\"rumordb store id\"";
+
+/// The requests that wait for the next round of a node.
+#[derive(Default)]
+pub struct FeedRounds {
+    /// By the hash of the tables and the cut.
+    groups: Mutex<HashMap<(u64, String), Group>>,
+    /// The publication that each store has last had.
+    publications: Mutex<HashMap<i32, Arc<Publication>>>,
+}
+
+struct Group {
+    publication: Arc<Publication>,
+    since: Cut,
+    members: Vec<Member>,
+}
+
+struct Member {
+    store_id: i32,
+    boot_ids: Vec<BootId>,
+    /// Gets `None` if the store must reload.
+    sender: oneshot::Sender<SqlResult<Option<Response>>>,
+}
+
+/// Encoded changes by store. Those with the key `None` are for all stores.
+type RoutedChanges = HashMap<Option<i32>, Vec<u8>>;
+
+/// The reads of a publication for some stores, at one cut.
+struct FeedReader {
+    session: Session,
+    publication: Arc<Publication>,
+    store_ids: Vec<i32>,
+    /// The text of the cut.
+    cut: String,
+}
+
+/// The remaining rows of a reload. It keeps its cut readable.
+pub(super) struct Reload {
+    reader: FeedReader,
+    table_index: usize,
+    batches: Option<BatchStream>,
+}
+
+/// Returns the response to `request` of `store_id`, and the reload that it starts, if any.
+pub(super) async fn read_changes(
+    node: &Arc<Node>,
+    store_id: i32,
+    ChangeRequest { tables_hash, cut, mut boot_ids }: ChangeRequest,
+) -> SqlResult<(Response, Option<Reload>)> {
+    boot_ids.truncate(MAX_BOOT_COUNT);
+    let publication = node.feed_rounds.read_publication(node, store_id).await?;
+    let since = match cut.as_ref().map(|text| parse_cut(node, text)).transpose() {
+        Err(error) if error.state == SqlState::DATA_UNAVAILABLE => return Err(error),
+        since => since.ok().flatten(),
+    };
+    if let (Some(text), Some(since)) = (cut, since.clone())
+        && tables_hash == hash_tables(&publication.tables)
+    {
+        let (sender, response) = oneshot::channel();
+        let member = Member { store_id, boot_ids: boot_ids.clone(), sender };
+        let group = Group { publication: publication.clone(), since, members: Vec::new() };
+        join_round(node, (tables_hash, text), group, member);
+        match response.await.map_err(|_| SqlError::internal("the round of changes has panicked"))? {
+            Ok(Some(response)) => return Ok((response, None)),
+            Err(error) if error.state != SqlState::SNAPSHOT_TOO_OLD => return Err(error),
+            _ => {}
+        }
+    }
+    // DDL during the round can be the cause.
+    let publication = node.feed_rounds.read_publication(node, store_id).await?;
+    let cut = node.replication.choose_cut(&since.unwrap_or_default()).await?.cut;
+    let mut reader = FeedReader::open(node.clone(), publication.clone(), vec![store_id], cut)?;
+    let position = reader.read_positions(&boot_ids).await?(store_id);
+    let reload = Reload { reader, table_index: 0, batches: None };
+    Ok((Response::Reload(position, publication.tables.clone()), Some(reload)))
+}
+
+impl FeedRounds {
+    async fn read_publication(
+        &self,
+        node: &Arc<Node>,
+        store_id: i32,
+    ) -> SqlResult<Arc<Publication>> {
+        let cached = self.publications.lock().get(&store_id).cloned();
+        let publication = Publication::read(node, store_id, cached).await?;
+        let mut publications = self.publications.lock();
+        // The entry of a store that has left must not retain an outdated catalog.
+        publications.retain(|_, known| Arc::ptr_eq(&known.catalog, &publication.catalog));
+        publications.insert(store_id, publication.clone());
+        Ok(publication)
+    }
+}
+
+/// Adds `member` to the group with `key`, which is `new_group` if the round lacks it.
+fn join_round(node: &Arc<Node>, key: (u64, String), new_group: Group, member: Member) {
+    let mut groups = node.feed_rounds.groups.lock();
+    if groups.is_empty() {
+        tokio::spawn(run_round(node.clone()));
+    }
+    groups.entry(key).or_insert(new_group).members.push(member);
+}
+
+async fn run_round(node: Arc<Node>) {
+    tokio::time::sleep(ROUND_DELAY).await;
+    let cut = node.replication.choose_cut(&Cut::default()).await.map(|plan| plan.cut);
+    for ((_, since), group) in std::mem::take(&mut *node.feed_rounds.groups.lock()) {
+        let (node, cut) = (node.clone(), cut.clone());
+        tokio::spawn(async move {
+            let responses = async { read_group_changes(node, &group, &since, cut?).await }.await;
+            let mut responses = responses.map(Vec::into_iter);
+            for member in group.members {
+                let response = responses.as_mut().map(|responses| responses.next().flatten());
+                let _ = member.sender.send(response.map_err(|error| error.clone()));
+            }
+        });
+    }
+}
+
+/// Returns the response to each member of `group`, or `None` if it has too many changes.
+async fn read_group_changes(
+    node: Arc<Node>,
+    group: &Group,
+    since: &str,
+    mut cut: Cut,
+) -> SqlResult<Vec<Option<Response>>> {
+    cut.join(&group.since);
+    let store_ids = group.members.iter().map(|member| member.store_id).sorted().dedup().collect();
+    let mut reader = FeedReader::open(node, group.publication.clone(), store_ids, cut)?;
+    let (mut tables, mut sizes) = (Vec::new(), HashMap::<Option<i32>, usize>::new());
+    let is_too_large = |sizes: &HashMap<_, usize>, store_id| {
+        [None, Some(store_id)].iter().filter_map(|key| sizes.get(key)).sum::<usize>()
+            > MAX_CHANGE_BYTES
+    };
+    for index in 0..group.publication.tables.len() {
+        let (mut batches, mut changes) =
+            (reader.stream_changes(index, since).await?, RoutedChanges::new());
+        while let Some(batch) = batches.try_next().await? {
+            for (key, bytes) in reader.encode_changes(index, batch).await? {
+                let size = sizes.entry(key).or_default();
+                *size += bytes.len();
+                if *size <= MAX_CHANGE_BYTES {
+                    changes.entry(key).or_default().extend(bytes);
+                }
+            }
+            if reader.store_ids.iter().all(|&store_id| is_too_large(&sizes, store_id)) {
+                return Ok(Vec::new());
+            }
+        }
+        let changes = changes.into_iter().map(|(key, bytes)| (key, Bytes::from(bytes)));
+        tables.push(changes.collect::<HashMap<_, _>>());
+    }
+    let boot_ids =
+        group.members.iter().flat_map(|member| member.boot_ids.clone()).sorted().collect_vec();
+    let build_position = reader.read_positions(&boot_ids).await?;
+    let build_response = |&Member { store_id, .. }: &Member| {
+        let list_parts = |changes: &HashMap<_, Bytes>| {
+            [None, Some(store_id)].iter().filter_map(|key| changes.get(key).cloned()).collect()
+        };
+        let response =
+            Response::Changes(build_position(store_id), tables.iter().map(list_parts).collect());
+        (!is_too_large(&sizes, store_id)).then_some(response)
+    };
+    Ok(group.members.iter().map(build_response).collect())
+}
+
+impl Reload {
+    /// Returns the index of a table and some of its encoded rows, or `None` after the last.
+    pub async fn read_page(&mut self) -> SqlResult<Option<(usize, Bytes)>> {
+        while self.table_index < self.reader.publication.tables.len() {
+            let (index, mut page) = (self.table_index, Vec::new());
+            let batches = match &mut self.batches {
+                Some(batches) => batches,
+                None => self.batches.insert(self.reader.stream_changes(index, "").await?),
+            };
+            while page.len() < PAGE_BYTES {
+                let Some(batch) = batches.try_next().await? else {
+                    (self.table_index, self.batches) = (index + 1, None);
+                    break;
+                };
+                page.extend(
+                    self.reader.encode_changes(index, batch).await?.into_values().flatten(),
+                );
+            }
+            if !page.is_empty() {
+                return Ok(Some((index, page.into())));
+            }
+        }
+        Ok(None)
+    }
+}
+
+impl FeedReader {
+    /// Starts a transaction at `cut`, joined with the definitions of `publication`.
+    fn open(
+        node: Arc<Node>,
+        publication: Arc<Publication>,
+        store_ids: Vec<i32>,
+        mut cut: Cut,
+    ) -> SqlResult<Self> {
+        publication.sources.iter().for_each(|table| cut.join(&table.creation));
+        let (text, mut session) = (format_cut(&node, &cut)?, Session::start_internal(node)?);
+        session.record_read(cut, Vec::new(), Default::default());
+        Ok(Self { session, publication, store_ids, cut: text })
+    }
+
+    /// Returns a function from the id of a store to its position.
+    async fn read_positions(
+        &mut self,
+        boot_ids: &[BootId],
+    ) -> SqlResult<impl Fn(i32) -> FeedPosition + use<>> {
+        let (stores, cut) =
+            (self.session.read_progress(&self.store_ids, boot_ids).await?, self.cut.clone());
+        Ok(move |store_id| {
+            let boots = stores.get(&store_id).into_iter().flatten();
+            let sequences = boots.map(|(&boot_id, progress)| (boot_id, progress.applied_sequence));
+            FeedPosition { cut: cut.clone(), sequences: sequences.collect() }
+        })
+    }
+
+    /// Returns the store or NULL, the sign and the published columns of the changes of the table with `index`.
+    async fn stream_changes(&mut self, index: usize, since: &str) -> SqlResult<BatchStream> {
+        let (publication, store_ids) = (self.publication.clone(), self.store_ids.clone());
+        let format_query = move || format_change_query(&publication, index, &store_ids);
+        let query = self.session.node.run_planning(format_query).await?;
+        self.session.stream_rows(&query, &[build_text_argument(since)]).await
+    }
+
+    async fn encode_changes(
+        &mut self,
+        index: usize,
+        batch: RecordBatch,
+    ) -> SqlResult<RoutedChanges> {
+        let publication = self.publication.clone();
+        let byte_count = crate::session::bulk::measure_batch(&batch);
+        let encode = move || {
+            encode_changes(
+                &publication.sources[index],
+                &publication.tables[index].primary_key,
+                &batch,
+            )
+        };
+        self.session.node.run_conversion(byte_count, encode).await
+    }
+}
+
+/// Returns the query of [`FeedReader::stream_changes`], whose parameter is the earlier cut.
+fn format_change_query(
+    publication: &Publication,
+    index: usize,
+    store_ids: &[i32],
+) -> SqlResult<String> {
+    let (table, alias) = (&publication.tables[index], quote_name(&publication.tables[index].name));
+    let format_column =
+        |index: usize| format!("{alias}.{}", quote_name(&table.columns[index].1.name));
+    let mut filter = Filter::parse(table.filter.as_deref(), STORE_VALUE)?;
+    let (mut store_value, mut join) = ("NULL", String::new());
+    if filter.depends_on_store {
+        let rows = store_ids.iter().map(|id| format!("({id})")).join(", ");
+        store_value = STORE_VALUE;
+        join = format!(", (VALUES {rows}) AS \"rumordb stores\" (\"rumordb store id\")");
+    }
+    // This condition reaches the scan, so the rows of other gateways' stores stay at their replicas.
+    let scan_condition =
+        |column| format!("{} IN ({})", format_column(column), store_ids.iter().join(", "));
+    filter.row_conditions.extend(table.store_column.map(scan_condition));
+    let name = quote_relation_name(&publication.sources[index].sql_name);
+    // A removed row may have satisfied the conditions on the time when it was sent.
+    Ok(format!(
+        "SELECT CAST({store_value} AS integer), rumordb_sign, {} \
+         FROM rumordb.changes('{}', $1, true) AS {alias}{join} \
+         WHERE {} AND (rumordb_sign < 0 OR {})",
+        (0..table.columns.len()).map(format_column).join(", "),
+        name.replace('\'', "''"),
+        join_conditions(filter.store_condition.iter().chain(&filter.row_conditions)),
+        join_conditions(&filter.time_conditions),
+    ))
+}
+
+/// Encodes a `batch` of [`FeedReader::stream_changes`]. `primary_key` indexes the published columns.
+fn encode_changes(
+    table: &CatalogTable,
+    primary_key: &[usize],
+    batch: &RecordBatch,
+) -> SqlResult<RoutedChanges> {
+    let [store_ids, signs] = [0, 1].map(|column| batch.column(column).as_primitive::<Int32Type>());
+    let (columns, arrays) = (list_published_columns(table), &batch.columns()[2..]);
+    let arrays = convert_computed_columns(&table.schema, &columns, arrays, TimeZone::UTC)?;
+    let mut changes = RoutedChanges::new();
+    for ((row, store_id), &sign) in
+        read_rows(&arrays)?.into_iter().zip(store_ids).zip(signs.values())
+    {
+        let change = match sign > 0 {
+            true => RowChange::Added(row),
+            false => {
+                RowChange::Removed(primary_key.iter().map(|&column| row[column].clone()).collect())
+            }
+        };
+        change.append_encoding(changes.entry(store_id).or_default());
+    }
+    Ok(changes)
+}

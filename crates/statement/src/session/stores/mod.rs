@@ -1,0 +1,205 @@
+//! The statements of stores, in the cluster and at a store node.
+//!
+//! The cluster keeps publications, receipts and rejections in ordinary tables (`tables.sql`), so they are
+//! read at a cut, replicated and backed up like any other. `administration` changes them.
+//!
+//! A store's role can run only `CALL rumordb.exchange($1)`. Its gateway answers through *internal sessions*,
+//! which have all privileges: `forwarding` commits the store's transactions once `validation` has accepted
+//! them, and `feed` reads the rows of its `publication`. `till` has the sessions of a store node itself.
+
+mod administration;
+mod feed;
+mod forwarding;
+mod publication;
+mod receipts;
+mod till;
+mod validation;
+
+use std::net::Ipv4Addr;
+use std::sync::Arc;
+
+use futures::TryStreamExt;
+use rumordb_catalog::{CatalogTable, DatabasePrivilege, Permission};
+use rumordb_replication::service::convert_join_error;
+use rumordb_store::message::{Request, Response, build_message_error};
+use rumordb_types::{ColumnType, SqlError, SqlResult, SqlState, Value};
+
+pub use self::feed::FeedRounds;
+use self::feed::Reload;
+use self::forwarding::Forwarder;
+use super::{Arguments, BatchStream, Outcome, RowSource, Rows, Session, describe_backup_call};
+use crate::node::Node;
+use crate::parser::StoreStatement;
+use crate::plan::{PlanKind, STORE_SCHEMA, find_table};
+use crate::principal::Principal;
+use crate::values::{Argument, Row, build_batch, read_rows};
+
+const ROLE_PREFIX: &str = "store_";
+/// A message of any size counts as this large, because it is compressed.
+const MESSAGE_CONVERSION_BYTES: usize = 1 << 20;
+/// The compressed size of the request of an idle store.
+const SMALL_MESSAGE_BYTES: usize = 128;
+
+/// What a gateway keeps between the messages of one connection of a store. An error discards it.
+#[derive(Default)]
+pub(super) struct GatewayState {
+    forwarder: Option<Forwarder>,
+    reload: Option<Reload>,
+}
+
+impl Session {
+    pub(super) async fn execute_store_statement(
+        &mut self,
+        statement: &StoreStatement,
+        arguments: &Arguments,
+    ) -> SqlResult<Outcome> {
+        match statement {
+            StoreStatement::Exchange => self.exchange_messages(arguments.clone()).await,
+            _ => self.administer_stores(statement).await.map(|tag| Outcome::Completed(tag.into())),
+        }
+    }
+
+    /// Fails for what a store node, or the role of a store, may not run.
+    pub(super) fn authorize_store_plan(&self, plan: &PlanKind) -> SqlResult<()> {
+        if self.node.store.is_some() {
+            return till::check_till_plan(plan);
+        }
+        if matches!(plan, PlanKind::Store(StoreStatement::Exchange)) || !self.is_store_role() {
+            return Ok(());
+        }
+        let message = "permission denied: the role of a store can only be used by `rumordb store`";
+        Err(SqlError::new(SqlState::INSUFFICIENT_PRIVILEGE, message))
+    }
+
+    fn is_store_role(&self) -> bool {
+        let Principal::Role(name, role) = &self.principal else { return false };
+        let permission = Permission::Database(Some(*role), DatabasePrivilege::Store);
+        let get_catalog = || self.node.replication.get_storage().get_catalog();
+        name.starts_with(ROLE_PREFIX)
+            && get_catalog().get_access_control().has_permission(permission)
+    }
+
+    /// Returns the id of the session's store. A store that may no longer log in has none.
+    fn authenticate_store(&self) -> SqlResult<i32> {
+        let catalog = self.node.replication.get_storage().get_catalog();
+        let access = catalog.get_access_control();
+        if let Principal::Role(name, role) = &self.principal
+            && self.is_store_role()
+            && access.find_role(name) == Some(*role)
+            && access.has_permission(Permission::Login(*role))
+            && let Ok(id) = name[ROLE_PREFIX.len()..].parse()
+        {
+            return Ok(id);
+        }
+        let user = self.get_settings().get_user();
+        let message = format!("permission denied: role \"{user}\" is not a store, or is revoked");
+        Err(SqlError::new(SqlState::INSUFFICIENT_PRIVILEGE, message))
+    }
+
+    async fn exchange_messages(&mut self, arguments: Arguments) -> SqlResult<Outcome> {
+        let (store_id, node) = (self.authenticate_store()?, self.node.clone());
+        let is_small = get_message(&arguments)?.len() <= SMALL_MESSAGE_BYTES;
+        let decode = move || Request::decode_message(get_message(&arguments)?);
+        let request = node
+            .run_conversion(if is_small { 0 } else { MESSAGE_CONVERSION_BYTES }, decode)
+            .await?;
+        let GatewayState { forwarder, reload } = *self.gateway_state.take().unwrap_or_default();
+        let (response, state) = match request {
+            Request::Forward(batch) => {
+                let mut forwarder = match forwarder {
+                    Some(forwarder) => forwarder,
+                    None => Forwarder::new(node.clone(), self.principal.clone(), store_id)?,
+                };
+                // A closed connection must not interrupt the commit.
+                let task = tokio::spawn(async move {
+                    forwarder.forward_batch(batch).await.map(|receipt| (receipt, forwarder))
+                });
+                let (receipt, forwarder) = task.await.map_err(convert_join_error)??;
+                (Response::Receipt(receipt), GatewayState { forwarder: Some(forwarder), reload })
+            }
+            Request::ReadChanges(request) => {
+                drop(reload);
+                let (response, reload) = feed::read_changes(&node, store_id, request).await?;
+                (response, GatewayState { forwarder, reload })
+            }
+            Request::ReadPage => {
+                let mut reload = reload.ok_or_else(|| build_message_error("no reload is open"))?;
+                let page = reload.read_page().await?;
+                let reload = page.is_some().then_some(reload);
+                (Response::Page(page), GatewayState { forwarder, reload })
+            }
+        };
+        self.gateway_state = Some(state.into());
+        let is_small = matches!(response, Response::Receipt(_));
+        let encode = move || response.encode_message();
+        let message = node
+            .run_conversion(if is_small { 0 } else { MESSAGE_CONVERSION_BYTES }, encode)
+            .await?;
+        let columns = describe_backup_call();
+        let source = RowSource::Batch(build_batch(&columns, &[vec![Value::Bytes(message)]])?);
+        Ok(Outcome::Rows(Rows { columns, source, command: "SELECT" }))
+    }
+
+    /// Starts a session that has all privileges, and is a client of its own.
+    fn start_internal(node: Arc<Node>) -> SqlResult<Self> {
+        let parameters = [
+            ("user", &*node.administrator),
+            ("application_name", "rumordb gateway"),
+            ("rumordb.session_token", ""),
+        ];
+        let parameters = parameters.map(|(name, value)| (name.to_owned(), value.to_owned())).into();
+        let mut session =
+            Self::start(node, Principal::Administrator, Ipv4Addr::LOCALHOST.into(), parameters)?;
+        session.record_message_time();
+        Ok(session)
+    }
+
+    /// Runs the statements `sql` in the open transaction, and returns the result of the last.
+    async fn run_sql(&mut self, sql: &str, arguments: &[Argument]) -> SqlResult<Outcome> {
+        let (sql, statements) = self.split_query(sql.to_owned()).await?;
+        let mut outcome = Outcome::Completed(String::new());
+        for statement in statements {
+            let statement = self.prepare_statement(&sql, statement).await?;
+            let arguments =
+                if statement.literals.is_empty() { arguments } else { &statement.literals };
+            outcome = self.execute_nested_statement(&statement, arguments.to_vec()).await?;
+        }
+        Ok(outcome)
+    }
+
+    fn execute_nested_statement<'a>(
+        &'a mut self,
+        statement: &'a super::PreparedStatement,
+        arguments: Vec<Argument>,
+    ) -> futures::future::BoxFuture<'a, SqlResult<Outcome>> {
+        Box::pin(self.execute_statement(statement, arguments))
+    }
+
+    async fn stream_rows(&mut self, query: &str, arguments: &[Argument]) -> SqlResult<BatchStream> {
+        match self.run_sql(query, arguments).await? {
+            Outcome::Rows(rows) => Ok(self.node.run_stream(rows.source.into_stream())),
+            _ => Err(SqlError::internal(format!("{query} returns no rows"))),
+        }
+    }
+
+    async fn query_rows(&mut self, query: &str, arguments: &[Argument]) -> SqlResult<Vec<Row>> {
+        let batches = self.stream_rows(query, arguments).await?;
+        batches.and_then(async |batch| read_rows(batch.columns())).try_concat().await
+    }
+}
+
+fn get_message(arguments: &Arguments) -> SqlResult<&[u8]> {
+    match &arguments[..] {
+        [Argument::Typed(_, Value::Bytes(message))] => Ok(message),
+        _ => Err(build_message_error("expected one parameter of type bytea")),
+    }
+}
+
+fn build_text_argument(text: &str) -> Argument {
+    Argument::Typed(ColumnType::Text, Value::Text(text.into()))
+}
+
+/// Returns the table `name` of `tables.sql`.
+fn get_store_table(node: &Node, name: &str) -> SqlResult<Arc<CatalogTable>> {
+    find_table(&node.replication.get_storage().get_catalog(), &format!("{STORE_SCHEMA}.{name}"))
+}

@@ -1,0 +1,89 @@
+//! The receipts that say how much of a store's outbox a cut holds.
+//!
+//! A receipt commits with its batch, and names the last sequence of the boot that is applied or rejected. That
+//! alone would lose a batch that becomes void while a later one survives. So a receipt also names the
+//! unreplicated commits on which it relies. If one of them is void, only its replicated sequence counts.
+
+use std::collections::{BTreeMap, HashMap};
+
+use itertools::Itertools;
+use rumordb_store::message::BootId;
+use rumordb_types::{Seals, SqlError, SqlResult, Value, VersionVector};
+
+use crate::session::Session;
+
+/// The progress of one boot of a store.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub(super) struct BootProgress {
+    /// The cut holds the entries up to this sequence.
+    pub applied_sequence: u64,
+    /// The entries up to this sequence cannot become void.
+    pub replicated_sequence: u64,
+}
+
+impl BootProgress {
+    fn add_receipt(&mut self, receipt: Self, mut commits: VersionVector, seals: &Seals) {
+        let has_void_commit = seals.remove_void_commits(&mut commits).is_some();
+        let valid =
+            if has_void_commit { receipt.replicated_sequence } else { receipt.applied_sequence };
+        self.applied_sequence = self.applied_sequence.max(valid);
+        self.replicated_sequence = self.replicated_sequence.max(receipt.replicated_sequence);
+    }
+}
+
+impl Session {
+    /// Returns the progress at the transaction's cut of each of `boot_ids` that has receipts, by store.
+    pub(super) async fn read_progress(
+        &mut self,
+        store_ids: &[i32],
+        boot_ids: &[BootId],
+    ) -> SqlResult<HashMap<i32, BTreeMap<BootId, BootProgress>>> {
+        let sql = format!(
+            "SELECT store_id, boot_id, applied_sequence, replicated_sequence, unreplicated_commits \
+             FROM rumordb_stores.receipts WHERE store_id IN ({}) AND boot_id IN ({})",
+            store_ids.iter().join(", "),
+            boot_ids.iter().chain([&0]).map(|id| format!("'{id}'")).join(", "),
+        );
+        let rows = self.query_rows(&sql, &[]).await?;
+        let view = self.node.replication.get_view();
+        let mut stores = HashMap::<_, BTreeMap<_, BootProgress>>::new();
+        for row in rows {
+            use Value::{Bytes, Integer};
+            let [
+                Integer(store_id),
+                Integer(boot_id),
+                Integer(applied),
+                Integer(replicated),
+                Bytes(commits),
+            ] = &row[..]
+            else {
+                return Err(SqlError::internal("a receipt has other columns"));
+            };
+            let commits = postcard::from_bytes(commits)
+                .map_err(|error| SqlError::internal(format!("invalid receipt: {error}")))?;
+            let (applied_sequence, replicated_sequence) = (*applied as u64, *replicated as u64);
+            let progress = stores.entry(*store_id as i32).or_default().entry(*boot_id).or_default();
+            let receipt = BootProgress { applied_sequence, replicated_sequence };
+            progress.add_receipt(receipt, commits, view.get_seals());
+        }
+        Ok(stores)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rumordb_types::OriginId;
+
+    use super::*;
+
+    #[test]
+    fn receipt_after_a_void_batch_counts_only_up_to_its_replicated_sequence() {
+        let receipt = BootProgress { applied_sequence: 30, replicated_sequence: 10 };
+        for (last_valid_commit, expected_sequence) in [(5, 30), (4, 10)] {
+            let seals = Seals::from_iter([(OriginId(1), last_valid_commit)]);
+            let mut progress = BootProgress::default();
+            progress.add_receipt(receipt, [(OriginId(1), 5)].into_iter().collect(), &seals);
+            assert_eq!(progress.applied_sequence, expected_sequence);
+        }
+    }
+}

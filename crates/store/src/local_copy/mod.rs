@@ -1,0 +1,208 @@
+//! The published rows at a store, in the tables of a one-node cluster.
+//!
+//! The copy equals one cut of the cluster, plus the outbox entries after the *covered sequence*. Those are
+//! applied before the next query, so a till's commit waits for no second fsync. Their rows are *pending*: a
+//! hidden column holds the entry's sequence. Once a cut covers the entry, a row that this cut lacks is
+//! deleted, because the cluster has rejected, deleted or filtered it out.
+//!
+//! `changes` applies the feed and the outbox, and `reload` replaces all tables. A state file holds the cut. It
+//! is removed from the file before the rows change, so a crash in between causes a reload and no wrong row.
+
+mod changes;
+mod reload;
+
+use std::collections::HashMap;
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use chrono::{DateTime, TimeDelta, Utc};
+use parking_lot::RwLock;
+use rumordb_catalog::{CATALOG_TABLE_ID, CatalogTable};
+use rumordb_filesystem::FileSystem;
+use rumordb_replication::{CommitRequest, Replication};
+use rumordb_types::{CommitId, Cut, Mutation, PartitionId, SqlError, SqlResult, SqlState, TableId};
+use serde::{Deserialize, Serialize};
+
+use crate::message::{
+    ChangeRequest, PublishedTable, append_checksum, encode_value, hash_tables, verify_checksum,
+};
+use crate::{Outbox, run_blocking};
+
+/// The schema of the tables that hold the copy.
+pub const LOCAL_SCHEMA: &str = "local";
+const STATE_FILE: &str = "local_copy.state";
+const FORMAT_VERSION: u8 = 1;
+/// A one-node cluster has only this partition.
+const PARTITION: PartitionId = PartitionId(0);
+const APPLY_TIMEOUT: Duration = Duration::from_secs(60);
+/// A reload removes the rows that a filter on the time no longer selects, and the history of all others.
+const RELOAD_INTERVAL: TimeDelta = TimeDelta::days(1);
+
+/// The published table of each local table that this process has had. Open transactions name earlier ones.
+pub(crate) type TableRegistry = RwLock<HashMap<TableId, Arc<PublishedTable>>>;
+
+pub(crate) struct LocalCopy {
+    replication: Arc<Replication>,
+    file_system: Arc<dyn FileSystem>,
+    outbox: Arc<Outbox>,
+    registry: Arc<TableRegistry>,
+    /// All commits of the one-node cluster that this type has made or found.
+    token: Cut,
+    current: CopyState,
+    /// The tables of an unfinished reload.
+    staged: CopyState,
+    /// The entries up to this sequence are in the tables of `current`.
+    applied_sequence: u64,
+}
+
+/// One set of local tables.
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct CopyState {
+    tables: Vec<Arc<PublishedTable>>,
+    /// The id of the local table of each of `tables`.
+    local_ids: Vec<TableId>,
+    /// The time of the reload. Without one, the tables take inserts and answer no query.
+    load_time: Option<DateTime<Utc>>,
+    /// The cut of the cluster that the rows have, unless it is unknown.
+    cut: Option<String>,
+    covered_sequence: u64,
+    /// A local commit that the state presumes. A damaged log can have lost it.
+    last_commit: Option<CommitId>,
+}
+
+impl LocalCopy {
+    /// Recovers the copy, or creates empty tables if only the state file remains of it.
+    pub async fn open(
+        replication: Arc<Replication>,
+        file_system: Arc<dyn FileSystem>,
+        outbox: Arc<Outbox>,
+        registry: Arc<TableRegistry>,
+    ) -> SqlResult<Self> {
+        replication.wait_until_ready().await;
+        let mut token = replication.get_view().build_newest_cut();
+        for (origin, _, end) in replication.list_log_ranges().await? {
+            token.vector.advance_origin(origin, end);
+        }
+        replication.get_view().get_seals().remove_void_commits(&mut token.vector);
+        replication.wait_for_cut(PARTITION, &token.vector, APPLY_TIMEOUT).await?;
+        let states = read_states(&*file_system)?;
+        let (current, staged, applied_sequence) = Default::default();
+        let mut copy = Self {
+            replication,
+            file_system,
+            outbox,
+            registry,
+            token,
+            current,
+            staged,
+            applied_sequence,
+        };
+        match states.iter().find(|state| copy.is_intact(state)) {
+            Some(state) => copy.current = state.clone(),
+            None => {
+                copy.current.tables = states.into_iter().next().unwrap_or_default().tables;
+                copy.discard_rows().await?;
+            }
+        }
+        copy.applied_sequence = copy.current.covered_sequence;
+        copy.drop_unused_tables().await?;
+        copy.register_tables(&copy.current);
+        Ok(copy)
+    }
+
+    pub fn is_loaded(&self) -> bool {
+        self.current.load_time.is_some()
+    }
+
+    /// Returns the sequence up to which the copy needs no entry of the outbox.
+    pub fn get_covered_sequence(&self) -> u64 {
+        self.current.covered_sequence
+    }
+
+    pub fn build_change_request(&self) -> ChangeRequest {
+        let is_recent = |time: DateTime<Utc>| (Utc::now() - time).abs() < RELOAD_INTERVAL;
+        let tables: Vec<_> = self.current.tables.iter().map(|table| (**table).clone()).collect();
+        ChangeRequest {
+            tables_hash: hash_tables(&tables),
+            cut: self.current.cut.clone().filter(|_| self.current.load_time.is_some_and(is_recent)),
+            boot_ids: self.outbox.list_boot_ids(),
+        }
+    }
+
+    /// Applies the outbox, and returns a cut with no part of any later change.
+    pub async fn choose_read_cut(&mut self) -> SqlResult<Cut> {
+        if !self.is_loaded() {
+            let message = "this store has not loaded its local copy from the cluster";
+            return Err(SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message)
+                .with_hint("system.outbox shows the state of the link. Inserts work meanwhile."));
+        }
+        if self.applied_sequence < self.outbox.get_last_sequence() {
+            let (state, start_sequence) = (self.current.clone(), self.applied_sequence);
+            self.applied_sequence = self.apply_outbox(&state, start_sequence).await?;
+        }
+        // The readable cut adds the commits of erasures and purges.
+        let mut cut = self.replication.get_view().get_readable_cut().clone();
+        cut.join(&self.token);
+        Ok(cut)
+    }
+
+    fn is_intact(&self, state: &CopyState) -> bool {
+        let catalog = self.replication.get_storage().get_catalog();
+        let is_current = |(table, id): (&Arc<PublishedTable>, &TableId)| {
+            let local = catalog.find_relation_in(LOCAL_SCHEMA, &table.name);
+            local.is_some_and(|local| local.schema.id == *id)
+        };
+        let is_loaded = state.load_time.is_some();
+        let covered_sequences =
+            self.outbox.get_released_sequence()..=self.outbox.get_last_sequence();
+        state.tables.iter().zip(&state.local_ids).all(is_current)
+            && state.last_commit.is_none_or(|commit| self.token.vector.contains_commit(commit))
+            && (!is_loaded || covered_sequences.contains(&state.covered_sequence))
+    }
+
+    fn get_local_table(&self, id: TableId) -> SqlResult<Arc<CatalogTable>> {
+        let catalog = self.replication.get_storage().get_catalog();
+        let table = catalog.find_relation_by_privilege_id(id).cloned();
+        table.ok_or_else(|| SqlError::internal(format!("the local copy has no table {id}")))
+    }
+
+    /// Commits `mutations`, and waits until the replica has them. Returns the commit, unless they are empty.
+    async fn commit_mutations(&mut self, mutations: Vec<Mutation>) -> SqlResult<Option<CommitId>> {
+        if mutations.is_empty() {
+            return Ok(None);
+        }
+        let has_ddl = mutations.iter().any(|mutation| mutation.schema.id == CATALOG_TABLE_ID);
+        let request = CommitRequest { token: self.token.clone(), mutations, ..Default::default() };
+        let receipt = self.replication.commit(request).await?;
+        self.token = receipt.token;
+        self.replication.wait_for_cut(PARTITION, &self.token.vector, APPLY_TIMEOUT).await?;
+        if has_ddl {
+            self.replication.wait_until_visible(&self.token, APPLY_TIMEOUT).await?;
+        }
+        Ok(Some(receipt.id))
+    }
+
+    /// Replaces the state file. The next process takes the first of `states` that matches the tables.
+    async fn write_states(&self, states: &[&CopyState]) -> SqlResult<()> {
+        let contents = append_checksum(encode_value(&(FORMAT_VERSION, states)));
+        let file_system = self.file_system.clone();
+        run_blocking(move || Ok(file_system.replace_file(Path::new(STATE_FILE), &contents)?)).await
+    }
+}
+
+/// Returns the states in the file, or none if it is missing or damaged.
+fn read_states(file_system: &dyn FileSystem) -> SqlResult<Vec<CopyState>> {
+    let contents = match file_system.read_file(Path::new(STATE_FILE)) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Vec::new()),
+        result => result?,
+    };
+    if let Some([FORMAT_VERSION, payload @ ..]) = verify_checksum(&contents)
+        && let Ok(states) = postcard::from_bytes(payload)
+    {
+        return Ok(states);
+    }
+    tracing::warn!(file = STATE_FILE, "ignoring a file that is damaged or of another version");
+    Ok(Vec::new())
+}

@@ -1,0 +1,400 @@
+//! The durable queue of a store's transactions: a directory of append-only files.
+//!
+//! The name of a file has its first sequence and its boot. Sequences ascend across boots, because the last
+//! file is never removed. A file is never appended to after a restart or a failed write, so only its last
+//! frames can be torn. Concurrent appends share one write and one fsync.
+
+mod frame;
+
+use std::collections::BTreeMap;
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use bytes::Bytes;
+use itertools::Itertools;
+use parking_lot::{Mutex, RwLock};
+use rumordb_filesystem::{File, FileSystem};
+use rumordb_types::{SqlError, SqlResult, SqlState};
+use tokio::sync::oneshot;
+
+use self::frame::{encode_header, parse_frames};
+use crate::message::{Batch, BootId};
+
+const DIRECTORY: &str = "outbox";
+/// Holds the format version and the id of the store.
+const IDENTITY_FILE: &str = "outbox/identity";
+const FORMAT_VERSION: u32 = 1;
+/// A file ends with the write that reaches this size.
+const FILE_BYTES: u64 = 256 << 10;
+/// A batch ends with the entry that reaches this size.
+const BATCH_BYTES: usize = 1 << 20;
+/// Appends leave this part of the disk's reserve free, as a divisor. The local copy leaves all of it, so
+/// it cannot take the space of the tills, and releasing entries always has room.
+const RESERVE_DIVISOR: u64 = 2;
+
+type PendingAppend = (Vec<u8>, oneshot::Sender<SqlResult<()>>);
+
+/// The transactions that the cluster may still need from this store.
+pub struct Outbox {
+    file_system: Arc<dyn FileSystem>,
+    /// The boot of each file, by its first sequence. A reader holds the lock, so that none is removed.
+    files: RwLock<BTreeMap<u64, BootId>>,
+    /// The last file with its length, unless a write to it has failed.
+    active_file: Mutex<Option<(Arc<dyn File>, u64)>>,
+    pending_appends: Mutex<Vec<PendingAppend>>,
+    boot_id: BootId,
+    /// The earlier boots that had entries when this one started, each with its last sequence.
+    earlier_boots: Vec<(BootId, u64)>,
+    last_sequence: AtomicU64,
+    released_sequence: AtomicU64,
+}
+
+impl Outbox {
+    /// Opens or creates the outbox of `store_id`. No other process may use `file_system`.
+    pub fn open(file_system: Arc<dyn FileSystem>, store_id: i32) -> SqlResult<Self> {
+        file_system.create_directory(Path::new(DIRECTORY))?;
+        check_identity(&*file_system, store_id)?;
+        let names = file_system.list_directory(Path::new(DIRECTORY))?;
+        let mut files = BTreeMap::new();
+        let mut last_sequence = 0;
+        for (first_sequence, boot_id) in names.iter().filter_map(|name| parse_file_name(name)) {
+            let path = build_path(first_sequence, boot_id);
+            // The previous process may have ended between a write and its fsync.
+            file_system.open_file(&path)?.sync_data()?;
+            let entries =
+                parse_frames(file_system.read_file(&path)?.into(), boot_id, first_sequence);
+            last_sequence =
+                entries.last().map_or(last_sequence.max(first_sequence - 1), |entry| entry.0);
+            files.extend((!entries.is_empty()).then_some((first_sequence, boot_id)));
+        }
+        let ends = files.keys().skip(1).map(|next| next - 1).chain([last_sequence]);
+        let boots = files.values().copied().zip(ends);
+        let outbox = Self {
+            earlier_boots: boots
+                .coalesce(|a, b| if a.0 == b.0 { Ok(b) } else { Err((a, b)) })
+                .collect(),
+            released_sequence: files.keys().next().map_or(last_sequence, |first| first - 1).into(),
+            last_sequence: last_sequence.into(),
+            file_system,
+            files: files.into(),
+            active_file: Mutex::default(),
+            pending_appends: Mutex::default(),
+            boot_id: rand::random(),
+        };
+        // A store with a full disk must still forward its entries.
+        let Ok(file) = outbox.create_file() else { return Ok(outbox) };
+        *outbox.active_file.lock() = Some((file, 0));
+        for (first_sequence, boot_id) in names.iter().filter_map(|name| parse_file_name(name)) {
+            if outbox.files.read().get(&first_sequence) != Some(&boot_id) {
+                outbox.file_system.remove_file(&build_path(first_sequence, boot_id))?;
+            }
+        }
+        Ok(outbox)
+    }
+
+    /// Returns the sequence of the last acknowledged append.
+    pub(crate) fn get_last_sequence(&self) -> u64 {
+        self.last_sequence.load(Ordering::Acquire)
+    }
+
+    /// Returns the sequence up to which the entries are removed.
+    pub(crate) fn get_released_sequence(&self) -> u64 {
+        self.released_sequence.load(Ordering::Acquire)
+    }
+
+    /// Returns the boots that can have entries.
+    pub(crate) fn list_boot_ids(&self) -> Vec<BootId> {
+        self.iter_boots().map(|(boot_id, _)| boot_id).collect()
+    }
+
+    /// Returns the end of the prefix of the outbox that a cut with the last `sequences` of the boots holds.
+    pub(crate) fn find_covered_sequence(&self, sequences: &BTreeMap<BootId, u64>) -> u64 {
+        let mut covered = self.get_released_sequence();
+        for (boot_id, end) in self.iter_boots() {
+            // After the restore of an old disk, the cluster has later entries of a boot than the outbox.
+            covered = covered.max(sequences.get(&boot_id).map_or(0, |&last| last.min(end)));
+            if covered < end {
+                break;
+            }
+        }
+        covered
+    }
+
+    /// Appends `entry`, and returns once it is durable.
+    pub(crate) async fn append_entry(self: &Arc<Self>, entry: Vec<u8>) -> SqlResult<()> {
+        let ((sender, result), outbox) = (oneshot::channel(), self.clone());
+        let is_first = {
+            let mut appends = self.pending_appends.lock();
+            appends.push((entry, sender));
+            appends.len() == 1
+        };
+        // One task writes each group, so that waiting commits occupy no threads.
+        if is_first {
+            tokio::task::spawn_blocking(move || outbox.write_pending_appends());
+        }
+        result.await.map_err(|_| SqlError::internal("the write to the outbox has panicked"))?
+    }
+
+    /// Returns the entries of one boot that follow `start_sequence`. `applied` names a boot and a sequence
+    /// up to which its entries are omitted.
+    pub(crate) fn read_batch(
+        &self,
+        start_sequence: u64,
+        applied: (BootId, u64),
+    ) -> SqlResult<Batch> {
+        let (boot_id, entries) = (self.boot_id, Vec::new());
+        let mut batch = Batch { boot_id, entries, end_sequence: start_sequence, is_last: true };
+        let (last_sequence, files, mut byte_count) =
+            (self.get_last_sequence(), self.files.read(), 0);
+        let ends = files.keys().skip(1).map(|next| next - 1).chain([last_sequence]);
+        for ((&first_sequence, &boot_id), end) in files.iter().zip(ends) {
+            let omitted_end = if boot_id == applied.0 { applied.1 } else { 0 };
+            let sequences =
+                first_sequence.max(start_sequence.max(omitted_end) + 1)..=end.min(last_sequence);
+            let mut contents = Bytes::new();
+            if !sequences.is_empty() {
+                contents = self.file_system.read_file(&build_path(first_sequence, boot_id))?.into();
+            }
+            let mut entries = parse_frames(contents, boot_id, first_sequence);
+            entries.retain(|(sequence, _)| sequences.contains(sequence));
+            // The end of the file is lost. The gateway lists an empty entry as damaged.
+            if !sequences.is_empty()
+                && entries.last().is_none_or(|entry| entry.0 < *sequences.end())
+            {
+                entries.push((*sequences.end(), Bytes::new()));
+            }
+            for (sequence, entry) in entries {
+                if !batch.entries.is_empty()
+                    && (boot_id != batch.boot_id || byte_count >= BATCH_BYTES)
+                {
+                    return Ok(Batch { is_last: false, ..batch });
+                }
+                (batch.boot_id, batch.end_sequence) = (boot_id, sequence);
+                byte_count += entry.len();
+                batch.entries.push((sequence, entry));
+            }
+            batch.end_sequence = batch.end_sequence.max(*sequences.end());
+        }
+        Ok(batch)
+    }
+
+    /// Removes the files that have no entry after `sequence`.
+    pub(crate) fn release_entries(&self, sequence: u64) -> SqlResult<()> {
+        self.released_sequence.fetch_max(sequence, Ordering::AcqRel);
+        let mut active_file = self.active_file.lock();
+        if self.files.read().last_key_value().is_some_and(|(&first, _)| first <= sequence) {
+            // If the disk is full, the removal of the earlier files makes room for the next attempt.
+            *active_file = self.create_file().ok().map(|file| (file, 0));
+        }
+        drop(active_file);
+        let mut files = self.files.write();
+        let first_kept = files.range(..=sequence + 1).next_back().map_or(0, |(&first, _)| first);
+        let released = files.extract_if(..first_kept, |_, _| true).collect_vec();
+        drop(files);
+        for (first_sequence, boot_id) in released {
+            self.file_system.remove_file(&build_path(first_sequence, boot_id))?;
+        }
+        Ok(())
+    }
+
+    fn iter_boots(&self) -> impl Iterator<Item = (BootId, u64)> {
+        let released = self.get_released_sequence();
+        let earlier = self.earlier_boots.iter().copied().filter(move |boot| boot.1 > released);
+        earlier.chain([(self.boot_id, u64::MAX)])
+    }
+
+    fn write_pending_appends(&self) {
+        let mut active_file = self.active_file.lock();
+        let appends = std::mem::take(&mut *self.pending_appends.lock());
+        let (entries, senders): (Vec<_>, Vec<_>) = appends.into_iter().unzip();
+        if !entries.is_empty() {
+            let result = self
+                .check_space(&entries)
+                .and_then(|()| self.write_entries(&mut active_file, entries));
+            senders.into_iter().for_each(|sender| _ = sender.send(result.clone()));
+        }
+    }
+
+    fn check_space(&self, entries: &[Vec<u8>]) -> SqlResult<()> {
+        let Some(space) = self.file_system.measure_space() else { return Ok(()) };
+        let byte_count: usize = entries.iter().map(Vec::len).sum();
+        let required = space.compute_reserve() / RESERVE_DIVISOR + 2 * byte_count as u64;
+        if space.free_byte_count >= required {
+            return Ok(());
+        }
+        let message = format!(
+            "the disk of this store is full: {} bytes are free, and the commit needs {required}",
+            space.free_byte_count
+        );
+        Err(SqlError::new(SqlState::DISK_FULL, message).with_hint(
+            "Earlier transactions are kept, and free their space once they are forwarded.",
+        ))
+    }
+
+    fn write_entries(
+        &self,
+        active_file: &mut Option<(Arc<dyn File>, u64)>,
+        entries: Vec<Vec<u8>>,
+    ) -> SqlResult<()> {
+        let (file, length) = match active_file.take().filter(|(_, length)| *length < FILE_BYTES) {
+            Some(active) => active,
+            None => (self.create_file()?, 0),
+        };
+        let (mut sequence, mut frames) = (self.get_last_sequence(), Vec::new());
+        for entry in entries {
+            sequence += 1;
+            frames.extend(encode_header(self.boot_id, sequence, &entry));
+            frames.extend(entry);
+        }
+        if let Err(error) = file.write_all_at(&frames, length).and_then(|()| file.sync_data()) {
+            let message = format!("cannot write to the outbox: {error}");
+            return Err(match file.set_length(length).and_then(|()| file.sync_data()) {
+                Ok(()) => SqlError { message, ..error.into() },
+                // The next process finds the frames, unless this one starts another file.
+                Err(_) => SqlError::new(SqlState::STATEMENT_COMPLETION_UNKNOWN, message),
+            });
+        }
+        *active_file = Some((file, length + frames.len() as u64));
+        self.last_sequence.store(sequence, Ordering::Release);
+        Ok(())
+    }
+
+    /// Starts the file of the next sequence. The caller holds the lock of `active_file`.
+    fn create_file(&self) -> SqlResult<Arc<dyn File>> {
+        let first_sequence = self.get_last_sequence() + 1;
+        let file = self.file_system.create_file(&build_path(first_sequence, self.boot_id))?;
+        self.file_system.sync_directory(Path::new(DIRECTORY))?;
+        self.files.write().insert(first_sequence, self.boot_id);
+        Ok(file)
+    }
+}
+
+/// Fails if the outbox has another format or belongs to another store.
+fn check_identity(file_system: &dyn FileSystem, store_id: i32) -> SqlResult<()> {
+    let expected = format!("format {FORMAT_VERSION} of store {store_id}");
+    match file_system.read_file(Path::new(IDENTITY_FILE)) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => {
+            Ok(file_system.replace_file(Path::new(IDENTITY_FILE), expected.as_bytes())?)
+        }
+        Err(error) => Err(error.into()),
+        Ok(stored) if stored == expected.as_bytes() => Ok(()),
+        Ok(stored) => {
+            let stored = stored.escape_ascii();
+            let message =
+                format!("{IDENTITY_FILE} says \"{stored}\", but \"{expected}\" is expected");
+            Err(SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message))
+        }
+    }
+}
+
+fn build_path(first_sequence: u64, boot_id: BootId) -> PathBuf {
+    Path::new(DIRECTORY).join(format!("{first_sequence:020}_{boot_id:016x}"))
+}
+
+fn parse_file_name(name: &str) -> Option<(u64, BootId)> {
+    let (sequence, boot_id) = name.split_once('_')?;
+    let sequence = sequence.parse().ok().filter(|&sequence| sequence > 0)?;
+    Some((sequence, u64::from_str_radix(boot_id, 16).ok()? as BootId))
+}
+
+#[cfg(test)]
+mod tests {
+    use rumordb_filesystem::MemoryFileSystem;
+
+    use super::*;
+
+    const NO_OMISSION: (BootId, u64) = (0, 0);
+
+    fn append_entry(outbox: &Outbox, byte_count: usize) -> SqlResult<()> {
+        let (sender, mut result) = oneshot::channel();
+        outbox.pending_appends.lock().push((vec![1; byte_count], sender));
+        outbox.write_pending_appends();
+        result.try_recv().unwrap()
+    }
+
+    fn start_boot(file_system: &Arc<MemoryFileSystem>, entry_count: usize) -> Outbox {
+        let outbox = Outbox::open(file_system.clone(), 17).unwrap();
+        (0..entry_count).for_each(|_| append_entry(&outbox, 1).unwrap());
+        outbox
+    }
+
+    fn list_sequences(batch: &Batch) -> Vec<u64> {
+        batch.entries.iter().map(|entry| entry.0).collect()
+    }
+
+    #[test]
+    fn batch_has_one_boot_and_omits_applied_entries() {
+        let file_system = Arc::default();
+        let first_id = start_boot(&file_system, 3).boot_id;
+        start_boot(&file_system, 0);
+        let outbox = start_boot(&file_system, 2);
+        let batch = outbox.read_batch(0, (first_id, 1)).unwrap();
+        assert_eq!((list_sequences(&batch), batch.boot_id), (vec![2, 3], first_id));
+        assert_eq!((batch.end_sequence, batch.is_last), (3, false));
+        // The cluster has later entries of the first boot than this disk, whose last boot reuses sequences.
+        let batch = outbox.read_batch(0, (first_id, 9)).unwrap();
+        assert_eq!((list_sequences(&batch), batch.boot_id), (vec![4, 5], outbox.boot_id));
+        assert_eq!((batch.end_sequence, batch.is_last), (5, true));
+        assert_eq!(outbox.find_covered_sequence(&[(first_id, 9)].into()), 3);
+        assert_eq!(outbox.find_covered_sequence(&[(first_id, 9), (outbox.boot_id, 4)].into()), 4);
+        assert_eq!(outbox.find_covered_sequence(&[(first_id, 2), (outbox.boot_id, 4)].into()), 2);
+    }
+
+    #[test]
+    fn released_files_are_removed_and_sequences_continue() {
+        let file_system = Arc::default();
+        let outbox = start_boot(&file_system, 0);
+        (0..3).for_each(|_| append_entry(&outbox, FILE_BYTES as usize).unwrap());
+        outbox.release_entries(2).unwrap();
+        let outbox = start_boot(&file_system, 1);
+        assert_eq!(list_sequences(&outbox.read_batch(0, NO_OMISSION).unwrap()), [3]);
+        outbox.release_entries(4).unwrap();
+        let outbox = start_boot(&file_system, 1);
+        assert_eq!(list_sequences(&outbox.read_batch(0, NO_OMISSION).unwrap()), [5]);
+        assert_eq!(file_system.list_directory(Path::new(DIRECTORY)).unwrap().len(), 2);
+    }
+
+    #[test]
+    fn power_loss_at_any_write_keeps_each_acknowledged_entry() {
+        for change_count in 0..40 {
+            let file_system = Arc::<MemoryFileSystem>::default();
+            let outbox = start_boot(&file_system, 0);
+            file_system.schedule_power_loss(Some(change_count));
+            let (mut acknowledged, mut released) = (0, 0);
+            while append_entry(&outbox, 100_000).is_ok() {
+                acknowledged += 1;
+                if acknowledged % 4 == 0 {
+                    released = acknowledged - 1;
+                    let _ = outbox.release_entries(released);
+                }
+            }
+            let outbox = start_boot(&Arc::new(file_system.copy_durable_state()), 0);
+            let batch = outbox.read_batch(released, NO_OMISSION).unwrap();
+            assert_eq!(list_sequences(&batch), Vec::from_iter(released + 1..=acknowledged));
+            assert!(batch.entries.iter().all(|(_, entry)| entry.len() == 100_000));
+        }
+    }
+
+    #[test]
+    fn refused_append_leaves_no_entry() {
+        let file_system = Arc::default();
+        let outbox = start_boot(&file_system, 1);
+        file_system.set_full(true);
+        assert_eq!(append_entry(&outbox, 2).unwrap_err().state, SqlState::DISK_FULL);
+        assert_eq!(start_boot(&file_system, 0).get_last_sequence(), 1);
+        file_system.set_full(false);
+        append_entry(&outbox, 3).unwrap();
+        let batch = start_boot(&file_system, 0).read_batch(0, NO_OMISSION).unwrap();
+        assert_eq!(batch.entries, [(1, vec![1].into()), (2, vec![1; 3].into())]);
+    }
+
+    #[test]
+    fn outbox_of_another_store_is_refused() {
+        let file_system = Arc::default();
+        start_boot(&file_system, 1);
+        let error = Outbox::open(file_system, 18).err().unwrap();
+        assert_eq!(error.state, SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE);
+    }
+}

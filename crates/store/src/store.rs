@@ -1,0 +1,208 @@
+//! What the sessions of a store node and its uplink share.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use chrono::{DateTime, Utc};
+use rumordb_filesystem::FileSystem;
+use rumordb_replication::Replication;
+use rumordb_types::{Cut, SqlError, SqlResult, SqlState, TableId};
+use tokio::sync::{Mutex, watch};
+use tokio::time::timeout;
+
+use crate::local_copy::{LocalCopy, TableRegistry};
+use crate::message::PublishedTable;
+use crate::transaction::Transaction;
+use crate::{Outbox, run_blocking};
+
+/// How long a commit without the privilege `INSERT` waits for receipts that may bring a new grant.
+const GRANT_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// A running store node.
+pub struct Store {
+    id: i32,
+    pub(crate) outbox: Arc<Outbox>,
+    pub(crate) local_copy: Arc<Mutex<LocalCopy>>,
+    /// Held by the one task that applies a gateway's changes.
+    pub(crate) feed_lock: Mutex<()>,
+    tables: Arc<TableRegistry>,
+    link: watch::Sender<LinkState>,
+}
+
+#[derive(Default)]
+struct LinkState {
+    gateway: Option<String>,
+    replicated_sequence: u64,
+    /// The last receipt's tables with `INSERT`. Before the first one, the cluster alone checks privileges.
+    writable_tables: Option<BTreeSet<String>>,
+    forward_error: Option<String>,
+    feed_error: Option<String>,
+    copy_update_time: Option<DateTime<Utc>>,
+}
+
+/// The row of `system.outbox`.
+pub struct StoreStatus {
+    /// The acknowledged transactions that are not known to be replicated in the cluster.
+    pub pending_count: u64,
+    /// The address of the gateway, while one answers.
+    pub gateway: Option<String>,
+    /// When this process has last updated the local copy, by the clock of the store.
+    pub copy_update_time: Option<DateTime<Utc>>,
+    /// Why forwarding, or else updating the local copy, currently fails.
+    pub error: Option<String>,
+}
+
+impl Store {
+    /// Opens the store `id`. `replication` is the one-node cluster of its local copy, whose definitions
+    /// and position are in `file_system`.
+    pub async fn open(
+        id: i32,
+        outbox: Outbox,
+        replication: Arc<Replication>,
+        file_system: Arc<dyn FileSystem>,
+    ) -> SqlResult<Arc<Self>> {
+        let (outbox, tables) = (Arc::new(outbox), Arc::<TableRegistry>::default());
+        let copy =
+            LocalCopy::open(replication, file_system, outbox.clone(), tables.clone()).await?;
+        let replicated_sequence = outbox.get_released_sequence();
+        Ok(Arc::new(Self {
+            id,
+            outbox,
+            local_copy: Arc::new(copy.into()),
+            feed_lock: Mutex::default(),
+            tables,
+            link: watch::Sender::new(LinkState { replicated_sequence, ..LinkState::default() }),
+        }))
+    }
+
+    /// Returns the value of `current_store()`.
+    pub fn get_id(&self) -> i32 {
+        self.id
+    }
+
+    /// Returns the published table for which this process has had the local table `id`.
+    pub fn find_published_table(&self, id: TableId) -> Option<Arc<PublishedTable>> {
+        self.tables.read().get(&id).cloned()
+    }
+
+    /// Makes `transaction` durable in the outbox.
+    pub async fn commit_transaction(&self, transaction: Transaction) -> SqlResult<()> {
+        self.check_privileges(&transaction).await?;
+        let entry = transaction.encode_entry()?;
+        drop(transaction);
+        self.outbox.append_entry(entry).await
+    }
+
+    /// Returns a cut of the local copy that holds all acknowledged transactions.
+    pub async fn choose_read_cut(&self) -> SqlResult<Cut> {
+        // A cancelled statement must not interrupt a change of the copy.
+        let mut copy = self.local_copy.clone().lock_owned().await;
+        let task = tokio::spawn(async move { copy.choose_read_cut().await });
+        task.await.map_err(|error| SqlError::internal(error.to_string()))?
+    }
+
+    /// Returns the progress of the uplink.
+    pub fn get_status(&self) -> StoreStatus {
+        let link = self.link.borrow();
+        StoreStatus {
+            pending_count: self.outbox.get_last_sequence().saturating_sub(link.replicated_sequence),
+            gateway: link.gateway.clone(),
+            copy_update_time: link.copy_update_time,
+            error: link.forward_error.clone().or_else(|| link.feed_error.clone()),
+        }
+    }
+
+    /// Waits until the store has a local copy, which a new one must first load from a gateway.
+    pub async fn wait_for_local_copy(&self) {
+        if !self.local_copy.lock().await.is_loaded() {
+            let _ = self.link.subscribe().wait_for(|link| link.copy_update_time.is_some()).await;
+        }
+    }
+
+    pub(crate) fn get_replicated_sequence(&self) -> u64 {
+        self.link.borrow().replicated_sequence
+    }
+
+    pub(crate) fn record_receipt(
+        &self,
+        address: &str,
+        replicated_sequence: u64,
+        writable_tables: BTreeSet<String>,
+    ) {
+        self.link.send_modify(|link| {
+            if link.gateway.replace(address.into()).is_none() {
+                tracing::info!(gateway = address, "forwarding the outbox");
+            }
+            link.replicated_sequence = link.replicated_sequence.max(replicated_sequence);
+            (link.writable_tables, link.forward_error) = (Some(writable_tables), None);
+        });
+    }
+
+    pub(crate) fn record_link_error(&self, address: &str, error: &SqlError) {
+        self.link.send_modify(|link| {
+            if link.gateway.take().is_some() || link.forward_error.is_none() {
+                tracing::warn!(gateway = address, %error, "cannot forward the outbox");
+            }
+            link.forward_error = Some(format!("gateway {address}: {error}"));
+        });
+    }
+
+    /// Removes the entries that neither the cluster nor the updated local copy needs any longer.
+    pub(crate) async fn record_feed_step(&self) -> SqlResult<()> {
+        self.link.send_modify(|link| {
+            (link.copy_update_time, link.feed_error) = (Some(Utc::now()), None);
+        });
+        let covered_sequence = self.local_copy.lock().await.get_covered_sequence();
+        self.release_entries(covered_sequence).await
+    }
+
+    /// Ends an unfinished reload. With a full disk the copy is given up, because it would keep the outbox
+    /// from releasing its space.
+    pub(crate) async fn recover_from_feed_error(&self, error: Option<SqlError>) {
+        let is_disk_full = error.as_ref().is_some_and(|error| error.state == SqlState::DISK_FULL);
+        if let Some(error) = error {
+            tracing::warn!(%error, "cannot update the local copy");
+            let message = format!("cannot update the local copy: {error}");
+            self.link.send_modify(|link| link.feed_error = Some(message));
+        }
+        let recovery = async {
+            let mut copy = self.local_copy.lock().await;
+            copy.drop_unused_tables().await?;
+            if is_disk_full && self.get_replicated_sequence() > copy.get_covered_sequence() {
+                copy.discard_rows().await?;
+            }
+            if copy.is_loaded() { Ok(()) } else { self.release_entries(u64::MAX).await }
+        };
+        if let Err(error) = recovery.await {
+            tracing::warn!(%error, "cannot free the space of the local copy");
+        }
+    }
+
+    /// Applies the new entries of the outbox ahead of the next query, which reports any error.
+    pub(crate) async fn prepare_local_copy(&self) {
+        let _ = self.choose_read_cut().await;
+    }
+
+    async fn release_entries(&self, max_sequence: u64) -> SqlResult<()> {
+        let (outbox, sequence) = (self.outbox.clone(), self.get_replicated_sequence());
+        run_blocking(move || outbox.release_entries(sequence.min(max_sequence))).await
+    }
+
+    /// Refuses what the cluster is known to reject. The gateway does not rely on this check.
+    async fn check_privileges(&self, transaction: &Transaction) -> SqlResult<()> {
+        let find_denied_table = |link: &LinkState| {
+            let mut names = transaction.inserts.iter().map(|insert| &insert.target.table_name);
+            names.find(|name| link.writable_tables.as_ref().is_some_and(|all| !all.contains(*name)))
+        };
+        let mut link = self.link.subscribe();
+        let grant =
+            link.wait_for(|link| link.gateway.is_none() || find_denied_table(link).is_none());
+        drop(timeout(GRANT_TIMEOUT, grant).await);
+        let Some(name) = find_denied_table(&link.borrow()) else { return Ok(()) };
+        let message =
+            format!("permission denied for table {name}: role \"store_{}\" lacks INSERT", self.id);
+        Err(SqlError::new(SqlState::INSUFFICIENT_PRIVILEGE, message)
+            .with_hint("Grant it in the cluster."))
+    }
+}

@@ -1,0 +1,69 @@
+# Store nodes
+
+## The problem
+
+A store must keep selling while its link is down, and 300 machines cannot put a member into each of 1,400 stores. A member would also be the wrong
+thing there: it receives other stores' rows and the superuser's password, cannot total its own day offline, and blocks layout changes and purges.
+
+## The store is a client
+
+| option | why not |
+| --- | --- |
+| An origin for each store | It needs no deduplication, but each version vector grows by 1,400 entries and by one with each boot. A stolen store could send two contents under one commit id, and replicas would diverge. |
+| Commits with the store's timestamps | A wrong clock could backdate writes below a confirmed frontier, or advance the cluster clock. |
+| **A gateway commits for the store** | Chosen. The cluster's protocol and stored formats do not change, except for one privilege that marks a store's role. |
+
+The link is the SQL endpoint, with one procedure whose parameter is a binary message. That reuses TLS, SCRAM, connection limits and draining. Channel
+binding authenticates the gateway, so a store needs no certificate of the cluster and survives their rotation. The first plan identified a store's role by
+its name. That would have locked out every existing role called `store_17`, a likely name here. A marker that `REVOKE` can remove would have failed open.
+
+Rows travel as text with their column ids and names. The gateway parses them with the code of any client's literals, so an untrusted store cannot place a value
+outside its type, a widened type needs no rule, and a rejected transaction is easy to show as SQL.
+
+## The outbox
+
+| option | result |
+| --- | --- |
+| A table of the store's one-node cluster | Not built. Each released entry would leave a deletion that is never reclaimed, and a damaged replica of a one-node cluster is set aside, with the only copy of the sales. |
+| A `redb` file | Built, and it passed the tests with kills, old disks and a full disk. One changed byte of one entry then made the next start fail with "All roots are corrupted": the store could neither sell nor forward any of its other entries. |
+| **Append-only files of frames** | Chosen. It took about as many lines as the wrapper of `redb`. A damaged entry becomes one rejection. |
+
+The cluster's commit log was no option either: its frames, index and release rule are those of origins and mirrors.
+
+A commit writes only the outbox. The local copy applies entries before the next query, or never if the cluster's changes bring the rows first. So a
+commit has one fsync, the copy has one writer, and the copy can be thrown away.
+
+The first version started one blocking task for each append. Tasks whose entries an earlier one had written still waited for the lock, so 4 tills left 57
+threads. With 8 tills and 140,000 commits, the next query failed with `53200`. Now only the first append of a group starts a task.
+
+## Receipts
+
+A high-water mark is wrong on its own. If batch 1 becomes void with its gateway's disk and batch 2 survives on a mirror, the mark says that both are there.
+
+| option | why not |
+| --- | --- |
+| One row for each batch | 1,400 rows a second that need a retention period, and `system.stores` would scan them all. |
+| Wait for each batch to be replicated | Nothing would reach the gateway's side while its region is cut off. |
+| **A mark, with the unreplicated commits on which it relies** | Chosen. If one of those is void, a second, lower mark counts. Each connection has a row of its own, so a failover causes no conflict. |
+
+The unit test of `receipts.rs` covers that rule. The system tests destroy a gateway's disk, but do not construct a surviving later batch.
+
+If a receipt is not visible at the next gateway, the batch commits twice. For inserts that is harmless, except beside a deletion of the row. For an increment it
+would not be, so a store refuses updates until replay can skip an operation by its store, boot and sequence. Entries already have that identity.
+
+## Changes
+
+`rumordb.changes` subtracts two snapshots that are built from the same segments. The alternative was to list the keys with operations in only one cut and to look
+each up twice. The subtraction needs no lookup for a plain insert, and covers expiries without a rule of its own.
+
+The two sides are ordinary scans of table ids that have no rows, with an overlay that names the real table and the earlier cut. The fused scan and its caches
+already skip tables with an overlay, and filters, joins, retries and memory limits apply unchanged. A service with cursors, like that of `system.conflicts`,
+would have brought all rows to the coordinator.
+
+One query for each store would be 1,400 scans of all partitions in each round. A gateway instead groups the requests by their cut, and answers all at one new cut. So
+its stores form one group after one round, and it needs no buffer of past changes.
+
+## What is not built
+
+Updates and deletions at a store, subqueries in filters, a notice that names lagging stores, the reclamation of old receipts, and a limit on the rate of backlogs.
+The history checker has no stores; `tests/system/stores` has a smaller check of the same kind.
