@@ -37,8 +37,9 @@ The CPU time is that of `system.query_history`, with the coordinator's part. Eac
 Three nodes with 3e7 sales ran the main query alternately without and with partial aggregates, idle: 129, 116 and 112 CPU ms against 6.0, 6.1 and 5.7. After `SIGKILL` of one node, the next
 query scanned no row, and took 6.2 CPU ms.
 
-Latency was not established. Those three nodes answered 50 queries a second beside 6,000 rows/s and 100 price changes/s with a median of 60 ms at a load average of 100, before steps 3 and 4. With those steps, at a load
-average of 225, the median was 17 s, although a query took only 8 to 30 CPU ms. Query threads have a low priority and probably starved, but that run does not rule out waits for a view's lock.
+Those three nodes also answered 50 main queries a second beside 6,000 rows/s and 100 price changes/s, from a cold start. At a load average of 75 to 130, the median was 44 ms and the p99 191 ms.
+At a load average of 225, and with 10 returns a second, the median was 17 s, although a query took only 8 to 30 CPU ms. Query threads have a low priority and probably starved, but that run does not rule out
+waits for a view's lock. Twelve nodes with 3e8 sales were not measured.
 
 ## What each step gained, and what failed
 
