@@ -64,3 +64,9 @@ The measured 5.6 ms are mostly fixed costs, which the idle figure shows too: pla
 - Snowflake joins, and keys that are texts or have several columns, are scanned, because the owners list changes only by integer keys.
 - Nothing is on disk, so `CREATE MATERIALIZED VIEW` is not built on this, and a restarted node builds again.
 - Nothing was run on more than 21 nodes. There, the background runs of a region share their calls by using the cut of the last refresh, which is only reasoned.
+
+## Dictionary codes as keys
+
+The history checker found wrong groups on the first version: 1,398 of 1,400 rows of a `GROUP BY` of sparse integers, from the query's second run on. The scan groups such a column by
+the codes of its segment's dictionary, and a merge decodes them only if it meets two dictionaries. The conversion of kept groups read the codes as values. About 30,000 comparisons with
+scans and with PostgreSQL had passed before, none of which took that path. A collector now decodes its keys when it finishes, so no kept group refers to a dictionary.

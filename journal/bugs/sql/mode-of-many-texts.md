@@ -15,3 +15,6 @@ That applies from 50,000 estimated rows on, unless a percentile or a mode of the
 
 **Under load.** The first test failed in 11 of 300 runs on an overloaded machine. The check of `repeat` in `result_size.rs` counts the pending allocations of other threads, which end within milliseconds.
 `wait_for_allocation` now waits up to 1 s for them, so a true `53200` can come that much later. Before, 3 of 194 runs failed, and then none of 189 beside them. With its final condition, none of 146 failed.
+
+**Still open.** It failed in 1 of 48 later runs on an overloaded machine, with 14,776 KiB free for an expression of 15,424 KiB. The guess was that operators spill too late, so their headroom was
+raised by the expression's size. With that, 1 of 136 runs failed with nearly the same figures, and the change was dropped.

@@ -123,6 +123,7 @@ def test_destroyed_region_loses_no_acknowledged_load(cluster):
 
 
 @needs_loop_devices
+@pytest.mark.load_sensitive
 def test_region_that_is_destroyed_just_after_a_heal_keeps_the_writes_since(cluster):
     with delay_region_links(cluster, ROUND_TRIP_SECONDS):
         with run_stores(cluster) as baskets:

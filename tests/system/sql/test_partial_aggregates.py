@@ -225,3 +225,23 @@ def test_role_without_privilege_gets_no_kept_answer(start_cluster):
     analyst.execute("SET rumordb.partial_aggregates = always")
     with pytest.raises(psycopg.errors.InsufficientPrivilege):
         analyst.execute(MAIN_QUERY)
+
+
+def test_sparse_integer_keys_keep_their_values(start_cluster):
+    """A segment stores such a column as codes of a dictionary."""
+    connection = start_cluster(1).connect()
+    connection.execute(
+        """CREATE TABLE sales (id bigint PRIMARY KEY, store_id bigint, amount bigint NOT NULL);
+           INSERT INTO sales SELECT n, nullif(1000003 * (n % 1400), 0), n FROM generate_series(1::bigint, 3000) n"""
+    )
+    queries = [
+        "SELECT store_id, count(*), sum(amount) FROM sales GROUP BY 1 ORDER BY 1",
+        "SELECT count(*), sum(amount) FROM sales WHERE store_id > 700002100",
+    ]
+    for deletion in ("id = 0", "id % 50 = 1"):
+        connection.execute(f"DELETE FROM sales WHERE {deletion}")
+        connection.execute("SET rumordb.partial_aggregates = off")
+        expected = [fetch_rows(connection, query) for query in queries]
+        connection.execute("SET rumordb.partial_aggregates = always")
+        for _ in range(3):
+            assert [fetch_rows(connection, query) for query in queries] == expected

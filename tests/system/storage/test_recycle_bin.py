@@ -222,6 +222,7 @@ def test_empty_disk_receives_the_recycled_rows_and_their_conflicts(start_cluster
     assert fetch_lost_values(connection) == expected_conflicts
 
 
+@pytest.mark.load_sensitive
 def test_short_disk_space_purges_the_oldest_tables(start_cluster_with_small_disks):
     """The disk has 64 MiB, and its reserve is 8 MiB. It does not become full."""
     connection = start_cluster_with_small_disks(1, [0]).connect()

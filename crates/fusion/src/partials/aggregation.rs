@@ -208,10 +208,13 @@ impl GroupCollector<'_> {
         self.aggregator.get_byte_count() + sizes.sum::<usize>()
     }
 
-    /// Returns the groups of all rows. Some can be equal.
+    /// Returns the groups of all rows. Some can be equal. No key is a code of a segment's dictionary.
     pub fn finish_groups(mut self) -> SqlResult<Vec<Groups>> {
         self.aggregator.finish_groups()?;
         self.finished_groups.extend(self.aggregator.take_finished_groups());
+        for key in self.finished_groups.iter_mut().flat_map(|groups| &mut groups.keys) {
+            *key = key.decode_values().into();
+        }
         Ok(self.finished_groups)
     }
 }

@@ -71,7 +71,12 @@ impl Session {
         for view in views {
             self.replace_relation(&view, view.definition.clone())?;
         }
-        self.insert_copied_rows(&self.get_relation(&table.name)?, rows).await
+        let new_table = self.get_relation(&table.name)?;
+        let retyped_column = match change {
+            Redefinition::SetType(name, _) => new_table.schema.find_column_by_name(name),
+            _ => None,
+        };
+        self.insert_copied_rows(&new_table, rows, retyped_column).await
     }
 
     /// Executes `CREATE TABLE ... (LIKE source ...)`.

@@ -76,7 +76,7 @@ impl Session {
         if table.schema.columns != new_table.schema.columns {
             return Err(build_use_error(&table, COMMAND));
         }
-        self.insert_copied_rows(&new_table, rows).await?;
+        self.insert_copied_rows(&new_table, rows, None).await?;
         self.commit_implicit_transaction().await
     }
 
@@ -126,15 +126,20 @@ impl Session {
         Ok(rows)
     }
 
-    /// Inserts the `rows` of [`Self::start_rewrite`] into `table`.
+    /// Inserts the `rows` of [`Self::start_rewrite`] into `table`, in which the column with the index
+    /// `retyped_column` has another type.
     pub(super) async fn insert_copied_rows(
         &mut self,
         table: &Arc<CatalogTable>,
         rows: Rows,
+        retyped_column: Option<usize>,
     ) -> SqlResult<()> {
         let mut mapping = ColumnMapping::build(table, list_visible_columns(&table.schema))?;
-        // Concurrent updates can have left a row that violates a `CHECK`.
-        mapping.conditions.clear();
+        // Concurrent updates can have left a row that violates a `CHECK`, so only those are evaluated
+        // whose result the new type can change.
+        mapping.conditions.retain(|condition| {
+            retyped_column.is_some_and(|index| condition.columns.contains(&index))
+        });
         let batches = self.node.run_stream(rows.source.into_stream());
         self.insert_batches(mapping.into(), batches).await.map(drop)
     }

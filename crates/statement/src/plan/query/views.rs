@@ -19,6 +19,7 @@ use super::QueryContext;
 use super::table_references::{set_table_name, visit_table_references};
 use crate::limits::{MAX_VIEW_BYTES, MAX_VIEW_DEPTH, check_complexity};
 use crate::parser::syntax::{self, TableName};
+use crate::plan::ddl::HIDDEN_KEY_NAME;
 use crate::plan::{NameScope, build_undefined_table_error};
 use crate::principal::Principal;
 use crate::system::SystemTable;
@@ -268,7 +269,16 @@ impl ViewExpander<'_> {
                 .column_names
                 .iter()
                 .map(|name| table.schema.find_column_by_name(name.as_ref()?));
-            let columns = known_names.iter().cloned().zip(indices).collect();
+            // `ADD PRIMARY KEY` removes the hidden key, which no wildcard has included.
+            let is_removed_key = |(name, index): &(String, Option<usize>)| {
+                index.is_none() && name == HIDDEN_KEY_NAME
+            };
+            let columns = known_names
+                .iter()
+                .cloned()
+                .zip(indices)
+                .filter(|column| !is_removed_key(column))
+                .collect();
             self.resolve_relation(factor, &name, table, Some(columns), reader)
         })?;
         self.open_views.pop();
