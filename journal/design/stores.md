@@ -51,6 +51,18 @@ The unit test of `receipts.rs` covers that rule. The system tests destroy a gate
 If a receipt is not visible at the next gateway, the batch commits twice. For inserts that is harmless, except beside a deletion of the row. For an increment it
 would not be, so a store refuses updates until replay can skip an operation by its store, boot and sequence. Entries already have that identity.
 
+## Failover to a gateway that lacks replicated entries
+
+A tester cut n0 off, forwarded sale 2 through n1, and moved the store to n0. The store does not resend replicated entries, and nothing made the new connection
+depend on them. So n0 committed sale 3 with a mark that also covered sale 2: its cut had a gap, `complete_until` was too late, and the local copy deleted sale 2.
+
+Now a receipt returns the gateway's token of the last replicated batch. The store writes it to `outbox/released_cut` before it removes entries, and sends it with the
+first batch of each connection and with each request that can cause a reload. A gateway that cannot read that cut fails, and the store tries the next.
+Keeping entries until all nodes have them was not built: one stopped node would fill every store's disk.
+
+Two cases still lose the dependency: a damaged `released_cut` is ignored like the token of another cluster, and with no free block at all the entries are removed before
+the file is written, so a crash can come between. Either needs a failover to a cut-off gateway at the same time to show a gap, which ends with the partition.
+
 ## Changes
 
 `rumordb.changes` subtracts two snapshots that are built from the same segments. The alternative was to list the keys with operations in only one cut and to look

@@ -59,6 +59,9 @@ pub struct Batch {
     pub end_sequence: u64,
     /// Whether the outbox had no later entry when the previous receipt of the connection had arrived.
     pub is_last: bool,
+    /// In the first batch of a connection, the [`Receipt::replicated_cut`] of the entries that the
+    /// connection does not send. All its commits depend on this cut.
+    pub predecessor_cut: Option<String>,
 }
 
 /// The response to a [`Batch`].
@@ -68,6 +71,8 @@ pub struct Receipt {
     pub applied_sequence: u64,
     /// The batches of this connection cannot become void up to this `end_sequence`.
     pub replicated_sequence: u64,
+    /// A cut that holds the entries up to `replicated_sequence`, if that has advanced.
+    pub replicated_cut: Option<String>,
     /// The published tables on which the store has `INSERT`.
     pub writable_tables: BTreeSet<String>,
 }
@@ -79,6 +84,8 @@ pub struct ChangeRequest {
     pub tables_hash: u64,
     /// Its cut, or `None` to request a reload.
     pub cut: Option<String>,
+    /// A cut that holds the entries that have left the outbox. The cut of a reload includes it.
+    pub released_cut: Option<String>,
     /// The boots that can have entries in the outbox.
     pub boot_ids: Vec<BootId>,
 }

@@ -34,6 +34,8 @@ pub struct Store {
 struct LinkState {
     gateway: Option<String>,
     replicated_sequence: u64,
+    /// A cut of the cluster that holds the entries up to `replicated_sequence`.
+    replicated_cut: Option<String>,
     /// The last receipt's tables with `INSERT`. Before the first one, the cluster alone checks privileges.
     writable_tables: Option<BTreeSet<String>>,
     forward_error: Option<String>,
@@ -65,14 +67,18 @@ impl Store {
         let (outbox, tables) = (Arc::new(outbox), Arc::<TableRegistry>::default());
         let copy =
             LocalCopy::open(replication, file_system, outbox.clone(), tables.clone()).await?;
-        let replicated_sequence = outbox.get_released_sequence();
+        let link = LinkState {
+            replicated_sequence: outbox.get_released_sequence(),
+            replicated_cut: outbox.get_released_cut(),
+            ..LinkState::default()
+        };
         Ok(Arc::new(Self {
             id,
             outbox,
             local_copy: Arc::new(copy.into()),
             feed_lock: Mutex::default(),
             tables,
-            link: watch::Sender::new(LinkState { replicated_sequence, ..LinkState::default() }),
+            link: watch::Sender::new(link),
         }))
     }
 
@@ -124,17 +130,27 @@ impl Store {
         self.link.borrow().replicated_sequence
     }
 
+    /// Returns the replicated sequence, and a cut that holds the entries up to it.
+    pub(crate) fn get_replicated_position(&self) -> (u64, Option<String>) {
+        let link = self.link.borrow();
+        (link.replicated_sequence, link.replicated_cut.clone())
+    }
+
     pub(crate) fn record_receipt(
         &self,
         address: &str,
         replicated_sequence: u64,
+        replicated_cut: Option<String>,
         writable_tables: BTreeSet<String>,
     ) {
         self.link.send_modify(|link| {
             if link.gateway.replace(address.into()).is_none() {
                 tracing::info!(gateway = address, "forwarding the outbox");
             }
-            link.replicated_sequence = link.replicated_sequence.max(replicated_sequence);
+            if replicated_sequence > link.replicated_sequence {
+                (link.replicated_sequence, link.replicated_cut) =
+                    (replicated_sequence, replicated_cut);
+            }
             (link.writable_tables, link.forward_error) = (Some(writable_tables), None);
         });
     }
@@ -185,8 +201,9 @@ impl Store {
     }
 
     async fn release_entries(&self, max_sequence: u64) -> SqlResult<()> {
-        let (outbox, sequence) = (self.outbox.clone(), self.get_replicated_sequence());
-        run_blocking(move || outbox.release_entries(sequence.min(max_sequence))).await
+        let (outbox, (sequence, cut)) = (self.outbox.clone(), self.get_replicated_position());
+        run_blocking(move || outbox.release_replicated_entries(sequence.min(max_sequence), cut))
+            .await
     }
 
     /// Refuses what the cluster is known to reject. The gateway does not rely on this check.

@@ -1,7 +1,8 @@
 //! The two connections of a store to its gateway: one forwards the outbox, and one feeds the local copy.
 //!
 //! Each connection to a gateway forwards all entries that are not known to be replicated, and the gateway
-//! omits those that have a receipt. So the store keeps no state about a gateway, and can use any.
+//! omits those that have a receipt. Its commits depend on a cut that holds the earlier entries. So the store
+//! keeps no state about a gateway, and can use any that can read this cut.
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -62,11 +63,12 @@ impl Store {
         address: &str,
         replication_timeout: &mut Duration,
     ) -> SqlResult<Infallible> {
-        let mut sent_sequence = self.get_replicated_sequence();
+        let (mut sent_sequence, mut predecessor_cut) = self.get_replicated_position();
         let (mut applied, mut progress_time) = ((0, 0), Instant::now());
         loop {
             let (start_time, outbox) = (tokio::time::Instant::now(), self.outbox.clone());
-            let batch = run_blocking(move || outbox.read_batch(sent_sequence, applied)).await?;
+            let mut batch = run_blocking(move || outbox.read_batch(sent_sequence, applied)).await?;
+            batch.predecessor_cut = predecessor_cut.take();
             let (boot_id, end_sequence, is_last) =
                 (batch.boot_id, batch.end_sequence, batch.is_last);
             let response = connection.exchange_messages(Request::Forward(batch), FORWARD_TIMEOUT);
@@ -79,7 +81,12 @@ impl Store {
                 (*replication_timeout, progress_time) = (MIN_REPLICATION_TIMEOUT, Instant::now());
             }
             (sent_sequence, applied) = (end_sequence, (boot_id, receipt.applied_sequence));
-            self.record_receipt(address, replicated_sequence, receipt.writable_tables);
+            self.record_receipt(
+                address,
+                replicated_sequence,
+                receipt.replicated_cut,
+                receipt.writable_tables,
+            );
             if is_last && progress_time.elapsed() > *replication_timeout {
                 let message = format!("no batch was replicated within {replication_timeout:?}");
                 *replication_timeout = MAX_REPLICATION_TIMEOUT.min(*replication_timeout * 2);

@@ -186,6 +186,52 @@ def test_sales_at_an_isolated_gateway_are_sent_again(start_cluster, add_store, i
     wait_for_rows(till, "SELECT sale_id FROM local.sales ORDER BY 1", [(1,), (2,), (3,)])
 
 
+@pytest.mark.parametrize("is_store_restarted", [False, True])
+def test_failover_to_an_isolated_gateway_leaves_no_gap(
+    start_cluster, add_store, is_store_restarted
+):
+    cluster, store, _, till = start_shop(start_cluster, add_store, node_count=3)
+    store.set_links(1)
+    insert_sales(till, [1])
+    store.wait_until_forwarded()
+    office = connect_with_token(cluster, 0)
+    wait_until_complete(office)
+    cluster.partition_nodes(0)
+    wait_until(lambda: count_nodes(cluster, 0, "down") == 2, TIMEOUT_SECONDS)
+    isolation_time = fetch_value(office, "SELECT now()")
+    insert_sales(till, [2])
+    store.wait_until_forwarded()
+    if is_store_restarted:
+        outbox_pattern = f"{store.data_directory}/outbox/0*"
+        wait_until(
+            lambda: [int(os.path.basename(path)[:20]) for path in glob.glob(outbox_pattern)] == [3],
+            TIMEOUT_SECONDS,
+            "sale 2 has left the outbox",
+        )
+        store.kill()
+    # All links lead to n0, so that no other gateway's error replaces its error in system.outbox.
+    store.set_links()
+    for link in store.links:
+        link.target_address = store.links[0].target_address
+    store.set_links(0, 1, 2)
+    if is_store_restarted:
+        till = store.start()
+    insert_sales(till, [3])
+
+    def has_gateway_answered():
+        error = fetch_value(till, "SELECT error FROM system.outbox") or ""
+        return "cannot read" in error or list_sale_ids(office) != [1]
+
+    wait_until(has_gateway_answered, TIMEOUT_SECONDS)
+    assert list_sale_ids(office) == [1]
+    assert fetch_value(office, "SELECT complete_until FROM system.stores") < isolation_time
+    assert list_sale_ids(till, "local.sales") == [1, 2, 3]
+    cluster.heal_partition()
+    wait_until_complete(office)
+    assert list_sale_ids(office) == list_sale_ids(till, "local.sales") == [1, 2, 3]
+    assert count_problems(office) == (0, 0)
+
+
 def sell_until_stopped(store, till_index, stop):
     """Commit baskets of two sales and a payment, and return the acknowledged and all attempted ids."""
     acknowledged, till = [], None

@@ -94,16 +94,21 @@ pub(super) fn format_cut(node: &Node, cut: &Cut) -> SqlResult<String> {
 
 /// Reverses [`format_cut`]. Fails with SQLSTATE 72000 if the cut has void commits.
 pub(super) fn parse_cut(node: &Node, text: &str) -> SqlResult<Cut> {
+    let mut cut = decode_cut(node, text)?;
+    match node.replication.get_view().get_seals().remove_void_commits(&mut cut.vector) {
+        Some(commit) => Err(build_outdated_error(&format!("commit {commit} was lost with a disk"))),
+        None => Ok(cut),
+    }
+}
+
+/// Reverses [`format_cut`]. The result can have void commits.
+pub(super) fn decode_cut(node: &Node, text: &str) -> SqlResult<Cut> {
     let (cut, _) = decode_token(&node.token_key, text).map_err(|_| {
         let message =
             "invalid cut: expected '' or a result of rumordb.current_cut() in this cluster";
         SqlError::new(SqlState::INVALID_PARAMETER_VALUE, message)
     })?;
-    let mut cut = node.replication.expand_cut(&cut)?;
-    match node.replication.get_view().get_seals().remove_void_commits(&mut cut.vector) {
-        Some(commit) => Err(build_outdated_error(&format!("commit {commit} was lost with a disk"))),
-        None => Ok(cut),
-    }
+    node.replication.expand_cut(&cut)
 }
 
 fn build_outdated_error(cause: &str) -> SqlError {

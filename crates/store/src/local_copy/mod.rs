@@ -127,6 +127,7 @@ impl LocalCopy {
         ChangeRequest {
             tables_hash: hash_tables(&tables),
             cut: self.current.cut.clone().filter(|_| self.current.load_time.is_some_and(is_recent)),
+            released_cut: self.outbox.get_released_cut(),
             boot_ids: self.outbox.list_boot_ids(),
         }
     }

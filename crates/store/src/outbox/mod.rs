@@ -25,6 +25,8 @@ use crate::message::{Batch, BootId};
 const DIRECTORY: &str = "outbox";
 /// Holds the format version and the id of the store.
 const IDENTITY_FILE: &str = "outbox/identity";
+/// Holds a cut of the cluster that has all released entries, as a session token.
+const RELEASED_CUT_FILE: &str = "outbox/released_cut";
 const FORMAT_VERSION: u32 = 1;
 /// A file ends with the write that reaches this size.
 const FILE_BYTES: u64 = 256 << 10;
@@ -49,6 +51,8 @@ pub struct Outbox {
     earlier_boots: Vec<(BootId, u64)>,
     last_sequence: AtomicU64,
     released_sequence: AtomicU64,
+    /// The contents of [`RELEASED_CUT_FILE`].
+    released_cut: Mutex<Option<String>>,
 }
 
 impl Outbox {
@@ -71,7 +75,12 @@ impl Outbox {
         }
         let ends = files.keys().skip(1).map(|next| next - 1).chain([last_sequence]);
         let boots = files.values().copied().zip(ends);
+        let released_cut = match file_system.read_file(Path::new(RELEASED_CUT_FILE)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => None,
+            contents => Some(String::from_utf8_lossy(&contents?).into_owned()),
+        };
         let outbox = Self {
+            released_cut: released_cut.into(),
             earlier_boots: boots
                 .coalesce(|a, b| if a.0 == b.0 { Ok(b) } else { Err((a, b)) })
                 .collect(),
@@ -102,6 +111,11 @@ impl Outbox {
     /// Returns the sequence up to which the entries are removed.
     pub(crate) fn get_released_sequence(&self) -> u64 {
         self.released_sequence.load(Ordering::Acquire)
+    }
+
+    /// Returns a cut of the cluster that holds the removed entries.
+    pub(crate) fn get_released_cut(&self) -> Option<String> {
+        self.released_cut.lock().clone()
     }
 
     /// Returns the boots that can have entries.
@@ -144,8 +158,8 @@ impl Outbox {
         start_sequence: u64,
         applied: (BootId, u64),
     ) -> SqlResult<Batch> {
-        let (boot_id, entries) = (self.boot_id, Vec::new());
-        let mut batch = Batch { boot_id, entries, end_sequence: start_sequence, is_last: true };
+        let (boot_id, end_sequence) = (self.boot_id, start_sequence);
+        let mut batch = Batch { boot_id, end_sequence, is_last: true, ..Batch::default() };
         let (last_sequence, files, mut byte_count) =
             (self.get_last_sequence(), self.files.read(), 0);
         let ends = files.keys().skip(1).map(|next| next - 1).chain([last_sequence]);
@@ -180,8 +194,32 @@ impl Outbox {
         Ok(batch)
     }
 
+    /// Makes `cut` durable, which holds the entries up to `sequence`, and then removes them.
+    pub(crate) fn release_replicated_entries(
+        &self,
+        sequence: u64,
+        cut: Option<String>,
+    ) -> SqlResult<()> {
+        let Some(cut) = cut.filter(|cut| self.released_cut.lock().as_ref() != Some(cut)) else {
+            return self.release_entries(sequence);
+        };
+        let write_cut = || -> SqlResult<()> {
+            Ok(self.file_system.replace_file(Path::new(RELEASED_CUT_FILE), cut.as_bytes())?)
+        };
+        match write_cut() {
+            // Only the removal frees space, and without it the store would refuse all commits.
+            Err(error) if error.state == SqlState::DISK_FULL => {
+                self.release_entries(sequence)?;
+                write_cut()?;
+            }
+            result => result?,
+        }
+        *self.released_cut.lock() = Some(cut);
+        self.release_entries(sequence)
+    }
+
     /// Removes the files that have no entry after `sequence`.
-    pub(crate) fn release_entries(&self, sequence: u64) -> SqlResult<()> {
+    fn release_entries(&self, sequence: u64) -> SqlResult<()> {
         self.released_sequence.fetch_max(sequence, Ordering::AcqRel);
         let mut active_file = self.active_file.lock();
         if self.files.read().last_key_value().is_some_and(|(&first, _)| first <= sequence) {

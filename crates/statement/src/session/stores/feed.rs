@@ -24,8 +24,8 @@ use rumordb_store::message::{
 use rumordb_types::{Cut, SqlError, SqlResult, SqlState};
 use tokio::sync::oneshot;
 
-use super::build_text_argument;
 use super::publication::{Filter, Publication, join_conditions, list_published_columns};
+use super::{build_text_argument, parse_replicated_cut};
 use crate::node::Node;
 use crate::parser::syntax::{quote_name, quote_relation_name};
 use crate::session::changes::{format_cut, parse_cut};
@@ -85,7 +85,7 @@ pub(super) struct Reload {
 pub(super) async fn read_changes(
     node: &Arc<Node>,
     store_id: i32,
-    ChangeRequest { tables_hash, cut, mut boot_ids }: ChangeRequest,
+    ChangeRequest { tables_hash, cut, released_cut, mut boot_ids }: ChangeRequest,
 ) -> SqlResult<(Response, Option<Reload>)> {
     boot_ids.truncate(MAX_BOOT_COUNT);
     let publication = node.feed_rounds.read_publication(node, store_id).await?;
@@ -108,7 +108,9 @@ pub(super) async fn read_changes(
     }
     // DDL during the round can be the cause.
     let publication = node.feed_rounds.read_publication(node, store_id).await?;
-    let cut = node.replication.choose_cut(&since.unwrap_or_default()).await?.cut;
+    let mut token = parse_replicated_cut(node, released_cut.as_deref())?;
+    token.join(&since.unwrap_or_default());
+    let cut = node.replication.choose_cut(&token).await?.cut;
     let mut reader = FeedReader::open(node.clone(), publication.clone(), vec![store_id], cut)?;
     let position = reader.read_positions(&boot_ids).await?(store_id);
     let reload = Reload { reader, table_index: 0, batches: None };

@@ -1,7 +1,8 @@
 //! Commits the batches of one connection of a store, each with its receipt.
 //!
 //! The commits have the gateway's origins and timestamps, so the clock of a store orders nothing. Each depends
-//! on the previous one and on the receipts that were read, so a cut holds a prefix of the outbox. If a
+//! on the previous one, on the receipts that were read and on the cut of the entries that earlier connections
+//! have replicated, so a cut holds a prefix of the outbox. If a
 //! receipt is not yet visible here, its batch commits twice, and the identical rows count once.
 
 use std::collections::VecDeque;
@@ -18,14 +19,15 @@ use rumordb_types::{
     VersionVector,
 };
 
-use super::get_store_table;
 use super::publication::Publication;
 use super::receipts::BootProgress;
 use super::validation::{Rejection, TableRows, Validator};
+use super::{get_store_table, parse_replicated_cut};
 use crate::node::Node;
 use crate::principal::Principal;
 use crate::session::Session;
 use crate::session::bulk::{MIN_BULK_ROW_COUNT, measure_batch};
+use crate::session::changes::format_cut;
 use crate::values::read_rows;
 
 /// The time between two receipts of an idle store.
@@ -62,6 +64,8 @@ struct UnreplicatedBatch {
     applied: (BootId, u64),
     /// The commits of the batch, of its predecessors, and of the receipts that have replaced entries.
     commits: VersionVector,
+    /// The token of the session after the batch.
+    cut: String,
 }
 
 impl Forwarder {
@@ -87,9 +91,11 @@ impl Forwarder {
             return Err(build_message_error("the sequences of a batch do not ascend"));
         }
         self.session.record_message_time();
-        let mut receipt = self.take_receipt_row(batch.boot_id).await?;
-        self.confirm_batches(&mut receipt)?;
         let node = self.session.node.clone();
+        // If this node cannot obtain the cut, the read of the receipts fails and the store tries another.
+        self.session.token.join(&parse_replicated_cut(&node, batch.predecessor_cut.as_deref())?);
+        let mut receipt = self.take_receipt_row(batch.boot_id).await?;
+        let replicated_cut = self.confirm_batches(&mut receipt)?;
         let publication = Publication::read(&node, self.store_id, self.publication.take()).await?;
         let has_entries = !batch.entries.is_empty();
         batch.entries.retain(|(sequence, _)| *sequence > receipt.progress.applied_sequence);
@@ -112,6 +118,7 @@ impl Forwarder {
                 end_sequence: batch.end_sequence,
                 applied: (receipt.boot_id, applied_sequence),
                 commits: self.list_unreplicated_commits(),
+                cut: format_cut(&node, &self.session.token)?,
             });
         }
         let validator = self.build_validator(&publication);
@@ -124,6 +131,7 @@ impl Forwarder {
         Ok(Receipt {
             applied_sequence,
             replicated_sequence: self.replicated_sequence,
+            replicated_cut,
             writable_tables,
         })
     }
@@ -139,8 +147,9 @@ impl Forwarder {
         Ok(ReceiptRow { boot_id, connection_id: rand::random(), progress, is_inserted: false })
     }
 
-    /// Advances the replicated sequences. Fails if a batch has become void, so that the store resends it.
-    fn confirm_batches(&mut self, receipt: &mut ReceiptRow) -> SqlResult<()> {
+    /// Advances the replicated sequences, and returns the cut of the last batch that this confirms. Fails if a
+    /// batch has become void, so that the store resends it.
+    fn confirm_batches(&mut self, receipt: &mut ReceiptRow) -> SqlResult<Option<String>> {
         let view = self.session.node.replication.get_view();
         view.check_token(&mut self.session.token)?;
         let batches = &mut self.unreplicated_batches;
@@ -153,6 +162,7 @@ impl Forwarder {
             let message = format!("commit {commit} was lost with a disk");
             return Err(SqlError::new(SqlState::DATA_UNAVAILABLE, message));
         }
+        let mut replicated_cut = None;
         while let Some(batch) =
             batches.pop_front_if(|batch| view.replicated_commits.covers(&batch.commits))
         {
@@ -160,8 +170,9 @@ impl Forwarder {
             if batch.applied.0 == receipt.boot_id {
                 receipt.progress.replicated_sequence = batch.applied.1;
             }
+            replicated_cut = Some(batch.cut);
         }
-        Ok(())
+        Ok(replicated_cut)
     }
 
     fn list_unreplicated_commits(&self) -> VersionVector {

@@ -22,11 +22,12 @@ use futures::TryStreamExt;
 use rumordb_catalog::{CatalogTable, DatabasePrivilege, Permission};
 use rumordb_replication::service::convert_join_error;
 use rumordb_store::message::{Request, Response, build_message_error};
-use rumordb_types::{ColumnType, SqlError, SqlResult, SqlState, Value};
+use rumordb_types::{ColumnType, Cut, SqlError, SqlResult, SqlState, Value};
 
 pub use self::feed::FeedRounds;
 use self::feed::Reload;
 use self::forwarding::Forwarder;
+use super::changes::decode_cut;
 use super::{Arguments, BatchStream, Outcome, RowSource, Rows, Session, describe_backup_call};
 use crate::node::Node;
 use crate::parser::StoreStatement;
@@ -193,6 +194,17 @@ fn get_message(arguments: &Arguments) -> SqlResult<&[u8]> {
         [Argument::Typed(_, Value::Bytes(message))] => Ok(message),
         _ => Err(build_message_error("expected one parameter of type bytea")),
     }
+}
+
+/// Returns the cut `text` of a store's replicated entries, without void commits. A cut of another cluster,
+/// such as the source of a restored backup, counts as empty.
+fn parse_replicated_cut(node: &Node, text: Option<&str>) -> SqlResult<Cut> {
+    let mut cut = match text.map(|text| decode_cut(node, text)).transpose() {
+        Err(error) if error.state == SqlState::DATA_UNAVAILABLE => return Err(error),
+        cut => cut.ok().flatten().unwrap_or_default(),
+    };
+    node.replication.get_view().get_seals().remove_void_commits(&mut cut.vector);
+    Ok(cut)
 }
 
 fn build_text_argument(text: &str) -> Argument {
