@@ -75,6 +75,16 @@ would have brought all rows to the coordinator.
 One query for each store would be 1,400 scans of all partitions in each round. A gateway instead groups the requests by their cut, and answers all at one new cut. So
 its stores form one group after one round, and it needs no buffer of past changes.
 
+## Copied tables and erasure
+
+An `ALTER TABLE` that copies a table gives all columns new ids, and the first version then matched them by the names that the store knew. After `RENAME amount
+TO amount_cents`, `ADD amount` and a copy, an offline value was stored in the new `amount`. Comparing names and indices would not detect a last column that is dropped and added again.
+The catalog keeps dropped definitions, so `trace_copied_columns` takes a column's last name in the source table and finds the column that the copy declared with it.
+Copies of one transaction have no order, so a column that an intermediate copy has renamed gets no match, and the transaction is kept as a rejection.
+The result is part of `PublishedTable`, so the gateway and the local copy use the same mapping.
+
+A reload dropped the earlier tables, but erased values stayed in the active file of the local copy's commit log until a restart. Each reload now retires and truncates that log.
+
 ## What is not built
 
 Updates and deletions at a store, subqueries in filters, a notice that names lagging stores, the reclamation of old receipts, and a limit on the rate of backlogs.

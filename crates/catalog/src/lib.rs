@@ -33,6 +33,7 @@ mod retention;
 mod schemas;
 mod table;
 mod table_changes;
+mod table_copies;
 mod uncommitted;
 mod view;
 mod void_ddl;

@@ -117,6 +117,9 @@ pub struct PublishedTable {
     pub id: TableId,
     /// The columns without the dropped ones, each with its id in the cluster.
     pub columns: Vec<(ColumnId, ColumnSpecification)>,
+    /// The column ids of the tables from which `ALTER TABLE` has copied this one, each with its id in
+    /// `columns` if that is certain.
+    pub copied_columns: Vec<(ColumnId, Option<ColumnId>)>,
     /// The indices of the primary key columns, in key order.
     pub primary_key: Vec<usize>,
     /// The `CHECK` constraints, as SQL text.

@@ -167,9 +167,20 @@ impl PublishedTable {
         SqlError::new(SqlState::INSUFFICIENT_PRIVILEGE, message)
     }
 
+    /// Returns whether `ALTER TABLE` has copied this table from the one that `target` describes.
+    pub fn is_copy_of(&self, target: &InsertTarget) -> bool {
+        let is_copied =
+            |column: &TargetColumn| self.copied_columns.iter().any(|(id, _)| *id == column.id);
+        target.columns.iter().any(is_copied)
+    }
+
     /// Returns the index of the column that `column` of `target` now means. It is found by name only if
-    /// another table or a copy has taken the name, because a dropped column's name can be in use again.
+    /// an unrelated table has taken the name, because a dropped column's name can be in use again.
     pub fn find_column(&self, target: &InsertTarget, column: &TargetColumn) -> Option<usize> {
+        if self.is_copy_of(target) {
+            let (_, copy) = self.copied_columns.iter().find(|(id, _)| *id == column.id)?;
+            return self.columns.iter().position(|(id, _)| Some(*id) == *copy);
+        }
         let has_column = |known: &TargetColumn| self.columns.iter().any(|(id, _)| *id == known.id);
         let is_same_table = target.columns.iter().any(has_column);
         self.columns.iter().position(|(id, current)| match is_same_table {
@@ -219,6 +230,7 @@ mod tests {
             (ColumnId(id), column)
         };
         let table = PublishedTable {
+            copied_columns: Vec::new(),
             name: "sales".into(),
             id: TableId(7),
             columns: vec![

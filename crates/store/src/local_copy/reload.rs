@@ -4,6 +4,7 @@
 //! send the inserts into that to the copy, and refuse its queries.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use chrono::Utc;
 use itertools::Itertools;
@@ -11,6 +12,7 @@ use rumordb_catalog::{
     Alteration, Catalog, CatalogChange, CatalogTable, ColumnSpecification, NewRelation,
     PUBLIC_SCHEMA, RelationName, TableDefinition, bind_ddl_to_statement,
 };
+use rumordb_replication::Replication;
 use rumordb_types::{
     ColumnType, Cut, Distribution, Mutation, Operation, SqlError, SqlResult, TableId, Value,
 };
@@ -18,9 +20,11 @@ use rumordb_types::{
 use super::changes::{build_confirmed_row, build_mutation};
 use super::{CopyState, LOCAL_SCHEMA, LocalCopy};
 use crate::message::{FeedPosition, PublishedTable, RowChange, build_message_error};
+use crate::run_blocking;
 
 const STAGING_SCHEMA: &str = "rumordb_staging";
 const PENDING_COLUMN: &str = "rumordb pending sequence";
+const TRUNCATION_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The DDL of one commit, and the catalog that results from it.
 struct CatalogEdit {
@@ -64,6 +68,12 @@ impl LocalCopy {
         self.publish_staging_tables().await?;
         self.applied_sequence = applied_sequence;
         tracing::info!(table_count = self.current.tables.len(), "loaded the local copy");
+        let replication = self.replication.clone();
+        tokio::spawn(async move {
+            if let Err(error) = remove_log_files(replication).await {
+                tracing::warn!(%error, "cannot truncate the commit log of the local copy");
+            }
+        });
         Ok(())
     }
 
@@ -122,6 +132,20 @@ impl LocalCopy {
         self.token.join(&edit.token);
         self.commit_mutations(edit.mutations).await.map(drop)
     }
+}
+
+/// Removes the existing files of the commit log, which can hold values that the cluster has erased.
+async fn remove_log_files(replication: Arc<Replication>) -> SqlResult<()> {
+    let shared_replication = replication.clone();
+    let retire_files = move || {
+        shared_replication.retire_log_files();
+        SqlResult::Ok(())
+    };
+    run_blocking(retire_files).await?;
+    while replication.truncate_retired_log_files().await? {
+        tokio::time::sleep(TRUNCATION_INTERVAL).await;
+    }
+    Ok(())
 }
 
 impl CatalogEdit {

@@ -108,7 +108,7 @@ impl Publication {
             let source = (catalog.find_relation_in(&entry.name.schema, &entry.name.name))
                 .or_else(|| catalog.find_relation_by_privilege_id(entry.table_id));
             if let Some(source) = source.filter(|source| source.view.is_none()) {
-                tables.push(describe_table(source, entry)?);
+                tables.push(describe_table(&catalog, source, entry)?);
                 sources.push(source.clone());
             }
         }
@@ -194,7 +194,11 @@ async fn read_text(
     }
 }
 
-fn describe_table(table: &CatalogTable, entry: PublicationEntry) -> SqlResult<PublishedTable> {
+fn describe_table(
+    catalog: &Catalog,
+    table: &CatalogTable,
+    entry: PublicationEntry,
+) -> SqlResult<PublishedTable> {
     let columns = list_published_columns(table).into_iter();
     let columns = columns
         .map(|index| (table.schema.columns[index].id, table.definition.columns[index].clone()))
@@ -209,6 +213,7 @@ fn describe_table(table: &CatalogTable, entry: PublicationEntry) -> SqlResult<Pu
         name: entry.name.name,
         id: table.privilege_id,
         columns,
+        copied_columns: catalog.trace_copied_columns(table),
         primary_key: table.build_schema_without_dropped_columns().primary_key,
         checks: list_current_checks(table)?,
         filter: entry.filter,

@@ -170,6 +170,14 @@ impl Validator {
                     columns.push((source, index))
                 }
                 None if table.has_dropped_column(column.id) => dropped_columns.push(source),
+                None if published.is_copy_of(target) => {
+                    let message = format!(
+                        "column \"{}\" of relation \"{name}\" has no certain match, because ALTER \
+                         TABLE has copied the table and the column was dropped or renamed",
+                        column.name
+                    );
+                    return Err(SqlError::new(SqlState::UNDEFINED_COLUMN, message));
+                }
                 _ => {
                     let message =
                         format!("column \"{}\" of relation \"{name}\" does not exist", column.name);

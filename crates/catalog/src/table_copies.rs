@@ -1,0 +1,55 @@
+//! Traces columns through the forms of `ALTER TABLE` that copy a table, which give all columns new ids.
+
+use rumordb_types::ColumnId;
+
+use super::{Catalog, CatalogTable};
+
+impl Catalog {
+    /// Returns each column of the tables from which `table` was copied, with the id that it has in
+    /// `table`. That is `None` if the column is dropped, or if an intermediate copy has renamed it.
+    pub fn trace_copied_columns(&self, table: &CatalogTable) -> Vec<(ColumnId, Option<ColumnId>)> {
+        if !self.privilege_heirs.contains_key(&table.privilege_id) {
+            return Vec::new();
+        }
+        let sources = self.creations.iter().filter(|&(&id, creation)| {
+            let privilege_id = creation.entry.get_inherited_privilege_id().unwrap_or(id);
+            id != table.original_id && privilege_id == table.privilege_id
+        });
+        let sources: Vec<_> =
+            sources.filter_map(|(&id, creation)| self.resolve_table(id, creation)).collect();
+        let mut columns = Vec::new();
+        for source in &sources {
+            // Copies of one transaction have no order, so each counts as later than the others.
+            let is_later = |other: &&CatalogTable| {
+                other.original_id != source.original_id
+                    && (self.is_created_after(other, source)
+                        || !self.is_created_after(source, other))
+            };
+            let later_copies: Vec<_> = sources.iter().filter(is_later).collect();
+            for (index, column) in source.schema.columns.iter().enumerate() {
+                let keeps_name = |copy: &&CatalogTable| {
+                    find_declared_column(copy, &column.name)
+                        .is_some_and(|index| copy.schema.columns[index].name == column.name)
+                };
+                let is_traceable = !source.is_column_dropped(index)
+                    && self.is_created_after(table, source)
+                    && later_copies.iter().all(keeps_name);
+                let target = find_declared_column(table, &column.name).filter(|_| is_traceable);
+                columns.push((column.id, target.map(|index| table.schema.columns[index].id)));
+            }
+        }
+        columns
+    }
+
+    /// Returns whether the commit that created `table` is or depends on the one that created `other`.
+    fn is_created_after(&self, table: &CatalogTable, other: &CatalogTable) -> bool {
+        let get_vector = |table: &CatalogTable| &self.creations[&table.original_id].cut.vector;
+        get_vector(table).covers(get_vector(other))
+    }
+}
+
+/// Returns the index of the column that `table` was created with under `name`, unless it is dropped.
+fn find_declared_column(table: &CatalogTable, name: &str) -> Option<usize> {
+    let index = table.declared_names.iter().position(|declared| declared == name);
+    index.filter(|&index| !table.is_column_dropped(index))
+}
