@@ -39,7 +39,7 @@ query scanned no row, and took 6.2 CPU ms.
 
 Those three nodes also answered 50 main queries a second beside 6,000 rows/s and 100 price changes/s, from a cold start. At a load average of 75 to 130, the median was 44 ms and the p99 191 ms.
 At a load average of 225, and with 10 returns a second, the median was 17 s, although a query took only 8 to 30 CPU ms. Query threads have a low priority and probably starved, but that run does not rule out
-waits for a view's lock. Twelve nodes with 3e8 sales were not measured.
+waits for a view's lock.
 
 ## What each step gained, and what failed
 
@@ -70,3 +70,24 @@ The measured 5.6 ms are mostly fixed costs, which the idle figure shows too: pla
 The history checker found wrong groups on the first version: 1,398 of 1,400 rows of a `GROUP BY` of sparse integers, from the query's second run on. The scan groups such a column by
 the codes of its segment's dictionary, and a merge decodes them only if it meets two dictionaries. The conversion of kept groups read the codes as values. About 30,000 comparisons with
 scans and with PostgreSQL had passed before, none of which took that path. A collector now decodes its keys when it finishes, so no kept group refers to a dictionary.
+
+## Twelve nodes, from a cold start
+
+Commits 253e50f (before partial aggregates) and fc3a7a2 alternated as release builds on 32 AMD EPYC cores that ran nothing else, with [these commands](../../docs/performance.md#many-queries-under-writes):
+3e8 sales, 60,000 rows/s, 100 price changes/s and 50 main queries a second from 24 analysts, starting 15 s after the load. The old commit got that load for only 4 s, so that its backlog ended. That understates
+its latency, and its writes stopped before most of its queries ran. The virtual CPUs waited for the host for 26 to 34 s in each round of the old commit, and for 83 to 189 s in the longer rounds of the new one.
+
+| commit | run | start and load, s | completed a second | first query, s | median / p99, s | second half: median / p99, s | rows/s | commit p99, ms |
+| --- | --: | --: | --: | --: | --: | --: | --: | --: |
+| 253e50f | 1 | 56 | 7.7 | 3.4 | 13.4 / 21.9 | 18.0 / 22.0 | 56,713 | 592 |
+| 253e50f | 2 | 40 | 6.4 | 3.7 | 20.0 / 27.3 | 24.1 / 27.3 | 41,430 | 1,769 |
+| 253e50f | 3 | 52 | 7.2 | 2.3 | 16.0 / 23.7 | 20.5 / 23.7 | 55,330 | 553 |
+| fc3a7a2 | 1 | 47 | 48.5 | 2.7 | 9.2 / 12.5 | 6.2 / 9.7 | 59,972 | 93 |
+| fc3a7a2 | 2 | 46 | 44.3 | 2.2 | 13.7 / 21.5 | 9.8 / 16.0 | 59,890 | 3,641 |
+| fc3a7a2 | 3 | 50 | 49.2 | 2.8 | 5.3 / 7.4 | 3.7 / 6.1 | 59,925 | 76 |
+
+No query failed. The old commit did not sustain the write rate, and its 200 answers in each run were exact. The 1,500 answers in each run of the new commit are unchecked, because `rumordb-bench verify` exceeded the 25 s that we gave it.
+
+The completion rate is about seven times higher, and the target of a median under 100 ms is missed. The latency falls in the second half, so the cluster then completes more than 50 queries a second, but
+30 s did not show its steady state. We have no profile of the backlog. The candidates are the builds of the views, the first change of each price, and compaction after the load, for which the runs did not wait.
+The next measurement should wait for compaction, last several minutes, and check its answers.

@@ -72,3 +72,25 @@ A template is kept only if it gives the same plan as the values did, so a shape 
 The aim of 0.5 ms at the coordinator and 0.2 ms on a node is missed by far. We guessed that planning dominated. It was 18% of a basket query, and 43% was the kernel,
 mostly waking threads: a query passes between the network, blocking, transfer and query threads dozens of times. Binding (6%), the cost-based steps (8%), and
 decoding and compiling in each task (8%) remain too.
+
+## The dashboard mix on twelve nodes
+
+Commits 253e50f (before this work and partial aggregates) and fc3a7a2 alternated as release builds on 32 AMD EPYC cores that ran nothing else, with [these commands](../../docs/performance.md#many-queries-under-writes):
+6e7 sales, 3,000 rows/s, 100 price changes/s and 10 returns a second, starting 4 s after the load. The old commit got that load for only 3 s, so that its backlog ended. The host had
+[some CPU contention](partial-aggregates.md#twelve-nodes-from-a-cold-start). The new figures include kept partial aggregates.
+
+| commit | offered a second | run | completed a second | median / p99, s | second half: median / p99, s | commit p99, ms | staleness p99, ms |
+| --- | --- | --: | --: | --: | --: | --: | --: |
+| 253e50f | 500 for 3 s | 1 | 64 | 12.9 / 20.8 | 16.7 / 20.9 | 51 | 357 |
+| 253e50f | 500 for 3 s | 2 | 64 | 12.2 / 20.6 | 16.3 / 20.7 | 59 | 352 |
+| 253e50f | 500 for 3 s | 3 | 58 | 14.1 / 23.1 | 18.1 / 23.3 | 69 | 357 |
+| fc3a7a2 | 500 for 20 s | 1 | 405 | 4.9 / 11.6 | 6.2 / 11.2 | 17 | 379 |
+| fc3a7a2 | 500 for 20 s | 2 | 409 | 4.8 / 11.7 | 5.8 / 11.1 | 17 | 363 |
+| fc3a7a2 | 500 for 20 s | 3 | 441 | 2.4 / 8.2 | 3.4 / 8.6 | 11 | 364 |
+| fc3a7a2 | 1,000 for 15 s | 1 | 555 | 11.8 / 16.5 | 12.2 / 15.9 | 18 | 385 |
+| fc3a7a2 | 1,000 for 15 s | 2 | 512 | 12.7 / 17.6 | 13.8 / 17.8 | 23 | 376 |
+| fc3a7a2 | 1,000 for 15 s | 3 | 592 | 10.1 / 15.0 | 10.7 / 14.3 | 14 | 381 |
+
+Every answer was exact, no query failed, and each run wrote at least 2,990 rows/s. At the same offered rate the new commit completes about seven times as many queries. The target of 1,000 a second with a p99 of 250 ms is missed.
+We guessed that 500 a second were sustainable from a cold start, and they were not, so no run shows the latency without a backlog. The writes stop with the schedule, and the rest of the backlog drains without them,
+which favors the old commit and the rate of 1,000. DuckDB and ClickHouse were not run.
