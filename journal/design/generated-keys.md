@@ -31,3 +31,5 @@ The time wraps around instead of overflowing. One node with a wall clock in the 
 - No 32-bit value can hold a node and a time, so `SERIAL` stays refused. Changing its type silently to `BIGINT` would break clients that read four bytes.
 - `GENERATED ALWAYS` needs a stored flag that refuses explicit values, which the catalog lacks.
 - A backup that is restored into a cluster whose clock is behind that of its source can meet its own values again, at the same node number and microsecond.
+- The premise about restarts does not hold exactly. In one of three full test runs, a single node whose wall clock was set back by a day restarted after SIGKILL and generated a value 54 ms below its last one.
+  The cause is not traced. The generator reads the cluster clock alone, and should probably also exceed the timestamps of the node's stored commits.
