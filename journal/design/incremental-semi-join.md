@@ -19,7 +19,7 @@ Computed for one node of the fleet: 1e7 sales, 2 cores, 100 price updates a seco
 
 ## The designs
 
-**A. The requester keeps the columns** (commit 40f8208, chosen). [The architecture](../../docs/architecture.md#cached-dimension-columns)
+**A. The requester keeps the columns** (commit 40f8208, chosen). [The architecture](../../docs/internals/fused-scans.md#cached-dimension-columns)
 describes it. Three decisions shaped it:
 
 - *The label is a range of cuts, and the difference is defined by a floor.* An owner lists every key with an operation outside the

@@ -4,7 +4,7 @@
 
 The node list and the layout were fixed by the configuration files. A cluster must grow from 3 to 300 nodes under load, without
 consensus, without a row ever having fewer copies, and while any node may come back with an old disk. The
-[architecture page](../../docs/architecture.md#layout-changes) describes the result. The options below were rejected by reasoning, and
+[architecture page](../../docs/internals/membership.md#layout-changes) describes the result. The options below were rejected by reasoning, and
 were not built.
 
 ## Options

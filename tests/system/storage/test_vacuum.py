@@ -26,7 +26,7 @@ from support.node_states import count_down_nodes, count_nodes, wait_for_down_nod
 
 # The replicas discard a table a minute after its purge.
 DISCARD_DELAY_SECONDS = 70
-# docs/guarantees.md requires a response within this time.
+# docs/fault-testing.md requires a response within this time.
 RESPONSE_TIMEOUT_SECONDS = 30
 SETUP = (
     "CREATE TABLE sales (id int PRIMARY KEY)",
