@@ -60,8 +60,19 @@ Now a receipt returns the gateway's token of the last replicated batch. The stor
 first batch of each connection and with each request that can cause a reload. A gateway that cannot read that cut fails, and the store tries the next.
 Keeping entries until all nodes have them was not built: one stopped node would fill every store's disk.
 
-Two cases still lose the dependency: a damaged `released_cut` is ignored like the token of another cluster, and with no free block at all the entries are removed before
-the file is written, so a crash can come between. Either needs a failover to a cut-off gateway at the same time to show a gap, which ends with the partition.
+That first version still lost the dependency in two cases: a damaged or missing `released_cut` was ignored like the token of another cluster, and with no free block the
+entries were removed before the file was written, so a crash could come between. The test above showed the gap with a damaged, a missing and an outdated file.
+
+| option | result |
+| --- | --- |
+| Two copies of the file, in preallocated space | Not built. It makes the cases rarer, and a copy-on-write file system still needs a free block. |
+| The gateway looks for the receipt of the previous entry | Not built. A cluster that is restored from a backup never has it, and the store no longer knows that entry's boot. |
+| **A cut that cannot be verified means all commits** | Chosen. The file has a checksum and the sequence that its cut covers, so the store detects all three cases. For any token that it has not issued, the gateway takes a confirmed frontier. |
+
+The price is that such a store forwards nothing while any node is down. It keeps selling, and its first receipt gives it a cut again.
+
+An old or empty disk cannot be detected: its files are consistent. It would need a confirmed frontier at every start, so that no restarted store could forward while
+a node is down. The manual states that limit instead.
 
 ## Changes
 

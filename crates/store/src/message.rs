@@ -21,6 +21,9 @@ const MAX_RESPONSE_BYTES: usize = 64 << 20;
 /// The encoded size of the changes that a store applies in one commit. Larger ones cause a reload.
 pub const MAX_CHANGE_BYTES: usize = 2 << 20;
 
+/// Stands for the cut of a store's replicated entries if the store has lost it. It is no valid session token.
+pub const UNKNOWN_CUT: &str = "unknown";
+
 /// A random number that a store process chooses when it starts.
 pub type BootId = i64;
 

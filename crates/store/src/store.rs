@@ -147,7 +147,8 @@ impl Store {
             if link.gateway.replace(address.into()).is_none() {
                 tracing::info!(gateway = address, "forwarding the outbox");
             }
-            if replicated_sequence > link.replicated_sequence {
+            // A cut for the same sequence replaces one that is unknown or of another cluster.
+            if replicated_sequence >= link.replicated_sequence && replicated_cut.is_some() {
                 (link.replicated_sequence, link.replicated_cut) =
                     (replicated_sequence, replicated_cut);
             }
@@ -202,8 +203,7 @@ impl Store {
 
     async fn release_entries(&self, max_sequence: u64) -> SqlResult<()> {
         let (outbox, (sequence, cut)) = (self.outbox.clone(), self.get_replicated_position());
-        run_blocking(move || outbox.release_replicated_entries(sequence.min(max_sequence), cut))
-            .await
+        run_blocking(move || outbox.release_replicated_entries(sequence, cut, max_sequence)).await
     }
 
     /// Refuses what the cluster is known to reject. The gateway does not rely on this check.

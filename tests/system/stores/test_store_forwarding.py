@@ -186,10 +186,10 @@ def test_sales_at_an_isolated_gateway_are_sent_again(start_cluster, add_store, i
     wait_for_rows(till, "SELECT sale_id FROM local.sales ORDER BY 1", [(1,), (2,), (3,)])
 
 
-@pytest.mark.parametrize("is_store_restarted", [False, True])
-def test_failover_to_an_isolated_gateway_leaves_no_gap(
-    start_cluster, add_store, is_store_restarted
-):
+@pytest.mark.parametrize("fault", [None, "restart", "damaged_cut", "missing_cut", "outdated_cut"])
+def test_failover_to_an_isolated_gateway_leaves_no_gap(start_cluster, add_store, fault):
+    """`outdated_cut` is what a crash on a full disk leaves: the entries are removed first."""
+    is_store_restarted = fault is not None
     cluster, store, _, till = start_shop(start_cluster, add_store, node_count=3)
     store.set_links(1)
     insert_sales(till, [1])
@@ -199,6 +199,9 @@ def test_failover_to_an_isolated_gateway_leaves_no_gap(
     cluster.partition_nodes(0)
     wait_until(lambda: count_nodes(cluster, 0, "down") == 2, TIMEOUT_SECONDS)
     isolation_time = fetch_value(office, "SELECT now()")
+    cut_path = store.data_directory / "outbox/released_cut"
+    wait_until(cut_path.exists, TIMEOUT_SECONDS)
+    earlier_cut = cut_path.read_bytes()
     insert_sales(till, [2])
     store.wait_until_forwarded()
     if is_store_restarted:
@@ -209,6 +212,12 @@ def test_failover_to_an_isolated_gateway_leaves_no_gap(
             "sale 2 has left the outbox",
         )
         store.kill()
+    if fault == "damaged_cut":
+        cut_path.write_bytes(cut_path.read_bytes().swapcase())
+    elif fault == "missing_cut":
+        cut_path.unlink()
+    elif fault == "outdated_cut":
+        cut_path.write_bytes(earlier_cut)
     # All links lead to n0, so that no other gateway's error replaces its error in system.outbox.
     store.set_links()
     for link in store.links:
@@ -230,6 +239,13 @@ def test_failover_to_an_isolated_gateway_leaves_no_gap(
     wait_until_complete(office)
     assert list_sale_ids(office) == list_sale_ids(till, "local.sales") == [1, 2, 3]
     assert count_problems(office) == (0, 0)
+    # The store has a cut again, so it forwards although a node is down.
+    store.wait_until_forwarded()
+    store.set_links()
+    cluster.kill_nodes(2)
+    insert_sales(till, [4])
+    store.set_links(0)
+    wait_for_rows(office, "SELECT count(*) FROM sales", [(4,)])
 
 
 def sell_until_stopped(store, till_index, stop):

@@ -20,12 +20,12 @@ use rumordb_types::{SqlError, SqlResult, SqlState};
 use tokio::sync::oneshot;
 
 use self::frame::{encode_header, parse_frames};
-use crate::message::{Batch, BootId};
+use crate::message::{Batch, BootId, UNKNOWN_CUT, append_checksum, encode_value, verify_checksum};
 
 const DIRECTORY: &str = "outbox";
 /// Holds the format version and the id of the store.
 const IDENTITY_FILE: &str = "outbox/identity";
-/// Holds a cut of the cluster that has all released entries, as a session token.
+/// Holds a sequence, a cut of the cluster that has the entries up to it, and a checksum.
 const RELEASED_CUT_FILE: &str = "outbox/released_cut";
 const FORMAT_VERSION: u32 = 1;
 /// A file ends with the write that reaches this size.
@@ -51,7 +51,7 @@ pub struct Outbox {
     earlier_boots: Vec<(BootId, u64)>,
     last_sequence: AtomicU64,
     released_sequence: AtomicU64,
-    /// The contents of [`RELEASED_CUT_FILE`].
+    /// A cut that holds the removed entries, or [`UNKNOWN_CUT`]. It is `None` before the first removal.
     released_cut: Mutex<Option<String>>,
 }
 
@@ -75,16 +75,13 @@ impl Outbox {
         }
         let ends = files.keys().skip(1).map(|next| next - 1).chain([last_sequence]);
         let boots = files.values().copied().zip(ends);
-        let released_cut = match file_system.read_file(Path::new(RELEASED_CUT_FILE)) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => None,
-            contents => Some(String::from_utf8_lossy(&contents?).into_owned()),
-        };
+        let released_sequence = files.keys().next().map_or(last_sequence, |first| first - 1);
         let outbox = Self {
-            released_cut: released_cut.into(),
+            released_cut: read_released_cut(&*file_system, released_sequence).into(),
             earlier_boots: boots
                 .coalesce(|a, b| if a.0 == b.0 { Ok(b) } else { Err((a, b)) })
                 .collect(),
-            released_sequence: files.keys().next().map_or(last_sequence, |first| first - 1).into(),
+            released_sequence: released_sequence.into(),
             last_sequence: last_sequence.into(),
             file_system,
             files: files.into(),
@@ -194,21 +191,26 @@ impl Outbox {
         Ok(batch)
     }
 
-    /// Makes `cut` durable, which holds the entries up to `sequence`, and then removes them.
+    /// Makes `cut` durable, which holds the entries up to `replicated_sequence`. Then removes those of them
+    /// that are not after `max_sequence`.
     pub(crate) fn release_replicated_entries(
         &self,
-        sequence: u64,
+        replicated_sequence: u64,
         cut: Option<String>,
+        max_sequence: u64,
     ) -> SqlResult<()> {
+        let sequence = replicated_sequence.min(max_sequence);
         let Some(cut) = cut.filter(|cut| self.released_cut.lock().as_ref() != Some(cut)) else {
             return self.release_entries(sequence);
         };
+        let contents = append_checksum(encode_value(&(replicated_sequence, &cut)));
         let write_cut = || -> SqlResult<()> {
-            Ok(self.file_system.replace_file(Path::new(RELEASED_CUT_FILE), cut.as_bytes())?)
+            Ok(self.file_system.replace_file(Path::new(RELEASED_CUT_FILE), &contents)?)
         };
         match write_cut() {
-            // Only the removal frees space, and without it the store would refuse all commits.
+            // Only the removal frees space. After a crash in between, the file has too low a sequence.
             Err(error) if error.state == SqlState::DISK_FULL => {
+                *self.released_cut.lock() = Some(UNKNOWN_CUT.into());
                 self.release_entries(sequence)?;
                 write_cut()?;
             }
@@ -306,6 +308,15 @@ impl Outbox {
         self.file_system.sync_directory(Path::new(DIRECTORY))?;
         self.files.write().insert(first_sequence, self.boot_id);
         Ok(file)
+    }
+}
+
+/// Returns the stored cut if it is intact and holds the entries up to `released_sequence`.
+fn read_released_cut(file_system: &dyn FileSystem, released_sequence: u64) -> Option<String> {
+    let contents = file_system.read_file(Path::new(RELEASED_CUT_FILE)).unwrap_or_default();
+    match verify_checksum(&contents).map(postcard::from_bytes::<(u64, String)>) {
+        Some(Ok((sequence, cut))) if sequence >= released_sequence => Some(cut),
+        _ => (released_sequence > 0).then(|| UNKNOWN_CUT.into()),
     }
 }
 
@@ -413,6 +424,25 @@ mod tests {
             assert_eq!(list_sequences(&batch), Vec::from_iter(released + 1..=acknowledged));
             assert!(batch.entries.iter().all(|(_, entry)| entry.len() == 100_000));
         }
+    }
+
+    #[test]
+    fn crash_on_a_full_disk_leaves_no_cut_that_lacks_a_removed_entry() {
+        let file_system = Arc::default();
+        let outbox = start_boot(&file_system, 0);
+        (0..3).for_each(|_| append_entry(&outbox, FILE_BYTES as usize).unwrap());
+        assert_eq!(
+            start_boot(&Arc::new(file_system.copy_durable_state()), 0).get_released_cut(),
+            None
+        );
+        outbox.release_replicated_entries(1, Some("first".into()), 1).unwrap();
+        file_system.set_full(true);
+        assert_eq!(start_boot(&file_system, 0).get_released_cut().unwrap(), "first");
+        outbox.release_replicated_entries(2, Some("second".into()), 2).unwrap_err();
+        assert_eq!(outbox.get_released_cut().unwrap(), UNKNOWN_CUT);
+        let outbox = start_boot(&file_system, 0);
+        assert_eq!(outbox.get_released_sequence(), 2);
+        assert_eq!(outbox.get_released_cut().unwrap(), UNKNOWN_CUT);
     }
 
     #[test]

@@ -25,7 +25,7 @@ use rumordb_types::{Cut, SqlError, SqlResult, SqlState};
 use tokio::sync::oneshot;
 
 use super::publication::{Filter, Publication, join_conditions, list_published_columns};
-use super::{build_text_argument, parse_replicated_cut};
+use super::{build_text_argument, resolve_replicated_cut};
 use crate::node::Node;
 use crate::parser::syntax::{quote_name, quote_relation_name};
 use crate::session::changes::{format_cut, parse_cut};
@@ -108,7 +108,7 @@ pub(super) async fn read_changes(
     }
     // DDL during the round can be the cause.
     let publication = node.feed_rounds.read_publication(node, store_id).await?;
-    let mut token = parse_replicated_cut(node, released_cut.as_deref())?;
+    let mut token = resolve_replicated_cut(node, released_cut.as_deref()).await?;
     token.join(&since.unwrap_or_default());
     let cut = node.replication.choose_cut(&token).await?.cut;
     let mut reader = FeedReader::open(node.clone(), publication.clone(), vec![store_id], cut)?;

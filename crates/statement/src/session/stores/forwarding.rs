@@ -22,7 +22,7 @@ use rumordb_types::{
 use super::publication::Publication;
 use super::receipts::BootProgress;
 use super::validation::{Rejection, TableRows, Validator};
-use super::{get_store_table, parse_replicated_cut};
+use super::{get_store_table, resolve_replicated_cut};
 use crate::node::Node;
 use crate::principal::Principal;
 use crate::session::Session;
@@ -93,7 +93,8 @@ impl Forwarder {
         self.session.record_message_time();
         let node = self.session.node.clone();
         // If this node cannot obtain the cut, the read of the receipts fails and the store tries another.
-        self.session.token.join(&parse_replicated_cut(&node, batch.predecessor_cut.as_deref())?);
+        let predecessors = resolve_replicated_cut(&node, batch.predecessor_cut.as_deref()).await?;
+        self.session.token.join(&predecessors);
         let mut receipt = self.take_receipt_row(batch.boot_id).await?;
         let replicated_cut = self.confirm_batches(&mut receipt)?;
         let publication = Publication::read(&node, self.store_id, self.publication.take()).await?;

@@ -17,10 +17,13 @@ mod validation;
 
 use std::net::Ipv4Addr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::TryStreamExt;
+use itertools::Itertools;
 use rumordb_catalog::{CatalogTable, DatabasePrivilege, Permission};
-use rumordb_replication::service::convert_join_error;
+use rumordb_replication::ConfirmationRequest;
+use rumordb_replication::service::{convert_join_error, get_node_name};
 use rumordb_store::message::{Request, Response, build_message_error};
 use rumordb_types::{ColumnType, Cut, SqlError, SqlResult, SqlState, Value};
 
@@ -40,6 +43,8 @@ const ROLE_PREFIX: &str = "store_";
 const MESSAGE_CONVERSION_BYTES: usize = 1 << 20;
 /// The compressed size of the request of an idle store.
 const SMALL_MESSAGE_BYTES: usize = 128;
+/// It ends before the store's timeout for a receipt.
+const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(8);
 
 /// What a gateway keeps between the messages of one connection of a store. An error discards it.
 #[derive(Default)]
@@ -196,15 +201,37 @@ fn get_message(arguments: &Arguments) -> SqlResult<&[u8]> {
     }
 }
 
-/// Returns the cut `text` of a store's replicated entries, without void commits. A cut of another cluster,
-/// such as the source of a restored backup, counts as empty.
-fn parse_replicated_cut(node: &Node, text: Option<&str>) -> SqlResult<Cut> {
+/// Returns a cut without void commits that holds a store's replicated entries, whose cut is `text`. If this
+/// cluster has not issued `text`, any commit can have such an entry, so all members are asked for theirs.
+async fn resolve_replicated_cut(node: &Node, text: Option<&str>) -> SqlResult<Cut> {
     let mut cut = match text.map(|text| decode_cut(node, text)).transpose() {
+        Ok(cut) => cut.unwrap_or_default(),
         Err(error) if error.state == SqlState::DATA_UNAVAILABLE => return Err(error),
-        cut => cut.ok().flatten().unwrap_or_default(),
+        Err(_) => collect_all_commits(node).await?,
     };
     node.replication.get_view().get_seals().remove_void_commits(&mut cut.vector);
     Ok(cut)
+}
+
+/// Returns a cut with every commit that any node has acknowledged before the call.
+async fn collect_all_commits(node: &Node) -> SqlResult<Cut> {
+    // The failure of a forced request is not announced as a blocked purge.
+    let request = ConfirmationRequest {
+        hiding_commits: Default::default(),
+        is_forced: true,
+        timeout: CONFIRMATION_TIMEOUT,
+    };
+    let confirmation = node.replication.confirm_frontier(request).await?;
+    if confirmation.blocking_nodes.is_empty() {
+        return Ok(confirmation.cut);
+    }
+    let layout = node.replication.get_network().get_layout();
+    let names = confirmation.blocking_nodes.iter().map(|&id| get_node_name(&layout, id)).join(", ");
+    let message = format!(
+        "cannot read the commits of {names}, which are needed because the file \
+         outbox/released_cut of the store is damaged or of another cluster"
+    );
+    Err(SqlError::new(SqlState::DATA_UNAVAILABLE, message))
 }
 
 fn build_text_argument(text: &str) -> Argument {
