@@ -31,5 +31,14 @@ The time wraps around instead of overflowing. One node with a wall clock in the 
 - No 32-bit value can hold a node and a time, so `SERIAL` stays refused. Changing its type silently to `BIGINT` would break clients that read four bytes.
 - `GENERATED ALWAYS` needs a stored flag that refuses explicit values, which the catalog lacks.
 - A backup that is restored into a cluster whose clock is behind that of its source can meet its own values again, at the same node number and microsecond.
-- The premise about restarts does not hold exactly. In one of three full test runs, a single node whose wall clock was set back by a day restarted after SIGKILL and generated a value 54 ms below its last one.
-  The cause is not traced. The generator reads the cluster clock alone, and should probably also exceed the timestamps of the node's stored commits.
+- A node with an emptied disk that reaches no peer knows only its wall clock. If that is behind, it can meet its own values again, at the same microsecond. The second row is then a listed conflict.
+
+## A wrong premise
+
+The first version assumed that the cluster clock never moves back across a restart. Only commit timestamps had that property. A single node whose wall clock was set back by a day restarted after SIGKILL, and
+generated a value 54 ms below its last one, in about half of the runs. There were two causes:
+
+- The clock is stored every 2 s. Normally the downtime covers the difference, but a wall clock that is set back shows no downtime. The clock then jumped to the last commit's timestamp only if that was over 500 ms ahead.
+  It now always starts at that timestamp or later.
+- By reading: the generator kept the highest offset between the cluster clock and the monotonic clock. A slowed cluster clock loses 43 s a day, so the generator ran ahead of the commits by that much, and went back at any restart.
+  It now reads the clock for each value.

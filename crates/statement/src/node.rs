@@ -23,6 +23,7 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::BuiltinCatalog;
+use crate::id_generator::IdGenerator;
 use crate::plan::PlanCache;
 use crate::session::{FeedRounds, StatementMemory, TemporarySchemas};
 use crate::system::{
@@ -73,6 +74,7 @@ pub struct Node {
     pub(crate) engine: Arc<QueryEngine>,
     pub(crate) session_state: Arc<SessionState>,
     pub(crate) plan_cache: PlanCache,
+    pub(crate) id_generator: Arc<IdGenerator>,
     /// The memory budget of parsed and prepared statements.
     pub statement_memory: StatementMemory,
     pub(crate) running_queries: Arc<RunningQueries>,
@@ -112,6 +114,7 @@ impl Node {
         let memory_limit = engine.get_executor().get_resource_usage().memory_limit;
         let node = Arc::new(Self {
             running_queries: RunningQueries::new(memory_limit),
+            id_generator: Arc::new(IdGenerator::new(replication.clone())),
             replication,
             engine,
             session_state: Arc::new(rumordb_sql::build_session_state()),

@@ -1,5 +1,6 @@
 """`BIGSERIAL` and identity columns."""
 
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
@@ -48,9 +49,6 @@ def test_keys_grow_across_a_restart_and_a_backup(start_cluster, tmp_path):
     assert fetch_value(target.connect(), "SELECT count(*) FROM sales") == 25_008
 
 
-@pytest.mark.xfail(
-    reason="after a crash, the generator can start milliseconds before its last value", strict=False
-)
 def test_keys_grow_after_the_wall_clock_is_set_back(start_cluster):
     cluster = start_cluster(1)
     cluster.run_statements(CREATION)
@@ -61,6 +59,20 @@ def test_keys_grow_after_the_wall_clock_is_set_back(start_cluster):
     keys.append(fetch_value(cluster.connect(), INSERT_ROW))
     assert keys[1] - keys[0] > 86_000 * 1_000_000 << 12
     assert keys[2] > keys[1]
+
+
+def test_keys_grow_across_crashes_while_the_wall_clock_is_behind(start_cluster):
+    cluster = start_cluster(1)
+    cluster.run_statements(CREATION)
+    keys = []
+    for offset_seconds in [86_400, 80_000, 70_000, 60_000, 50_000]:
+        restart_with_clock_offset(cluster, 0, offset_seconds)
+        connection = cluster.connect()
+        keys.append(fetch_value(connection, INSERT_ROW))
+        # The stored clock is older than this commit, by less than a jump of the clock.
+        time.sleep(0.4)
+        keys.append(fetch_value(connection, INSERT_ROW))
+    assert keys == sorted(set(keys))
 
 
 @pytest.mark.parametrize(

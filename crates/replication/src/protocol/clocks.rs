@@ -4,9 +4,10 @@
 //! reading makes jump passes it on to a few others. The requests of `gossip` and the messages about clients
 //! carry a reading too, which follows a drift. A delayed reading is too low, and so has no effect.
 //!
-//! A node stores its clock every few seconds, and never starts below that time. It cannot tell the time for
-//! which it was stopped from a change of its wall clock. So if it had a lead, it takes the time of a peer, and
-//! only without an answer adds the stored lead to its wall clock. Its commits wait for that.
+//! A node stores its clock every few seconds, and never starts below that time or below the timestamp of its
+//! last commit. It cannot tell the time for which it was stopped from a change of its wall clock. So if it had
+//! a lead, it takes the time of a peer, and only without an answer adds the stored lead to its wall clock. Its
+//! commits wait for that.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -83,16 +84,18 @@ impl ClockSnapshot {
 }
 
 impl Clocks {
-    pub fn new(stored: StoredClock, time: Time) -> Self {
+    /// `last_timestamp` is that of the node's last commit, which can be later than the `stored` time.
+    pub fn new(stored: StoredClock, last_timestamp: HybridTimestamp, time: Time) -> Self {
         let stored_wall_time = stored.time.saturating_sub(stored.lead);
         let downtime = time.unix_microseconds.saturating_sub(stored_wall_time);
         let stored_clock = RunningClock::new(stored.time, Duration::ZERO);
         let implied_time = RunningClock { is_slowed: stored.is_slowed, ..stored_clock }
             .get_time(Duration::from_micros(downtime));
+        let jump = last_timestamp.0.saturating_sub(implied_time.max(time.unix_microseconds));
         Self {
-            cluster: ClusterClock::new(stored.time, time),
+            cluster: ClusterClock::new(stored.time.max(last_timestamp.0), time),
             wall_clocks: BTreeMap::new(),
-            is_lower_bound: stored.is_lower_bound,
+            is_lower_bound: stored.is_lower_bound || jump > JUMP_MICROSECONDS,
             pending_start: Some((stored, RunningClock::new(implied_time, time.monotonic))),
             is_exchange_due: false,
             store_time: time.monotonic,
@@ -212,6 +215,8 @@ impl Context {
         let (lead, peer_leads) = (self.clocks.cluster.get_lead(), self.list_peer_leads().collect());
         let is_slowed = lead > MAX_LEAD_MICROSECONDS
             && self.list_peer_leads().all(|(_, lead)| lead > MAX_LEAD_MICROSECONDS);
+        // Readers of the view must not run ahead of the clock.
+        self.peers.is_changed |= is_slowed != self.clocks.cluster.clock.is_slowed;
         self.clocks.cluster.set_slowed(is_slowed);
         let (time, is_lower_bound) = (self.get_cluster_time(), self.clocks.is_lower_bound);
         let stored = StoredClock { time, lead, is_slowed, is_lower_bound, peer_leads };

@@ -7,7 +7,7 @@ use std::time::Duration;
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 use rumordb_network::TrafficClass;
-use rumordb_types::{NodeId, OriginId, PartitionId, SqlResult};
+use rumordb_types::{HybridTimestamp, NodeId, OriginId, PartitionId, SqlResult};
 
 use super::clients::MirrorReporter;
 use super::clocks::{Clocks, StoredClock};
@@ -57,7 +57,7 @@ impl Context {
         topology: Arc<Topology>,
         options: &ReplicationOptions,
         seed: u64,
-        (time, stored_clock): (Time, StoredClock),
+        (time, stored_clock, last_timestamp): (Time, StoredClock, HybridTimestamp),
     ) -> Self {
         let random = Xoshiro256PlusPlus::seed_from_u64(seed);
         Self {
@@ -66,7 +66,7 @@ impl Context {
             boot_time: time.monotonic,
             now: time.monotonic,
             unix_microseconds: time.unix_microseconds,
-            clocks: Clocks::new(stored_clock, time),
+            clocks: Clocks::new(stored_clock, last_timestamp, time),
             peers: Peers::new(node, &topology),
             followers: Followers::default(),
             mirror_placement: options.mirror_placement,

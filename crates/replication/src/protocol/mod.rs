@@ -190,17 +190,17 @@ impl Protocol {
         seed: u64,
         time: Time,
     ) -> Self {
-        let clocks = (time, recovered.clock.clone());
-        let mut context = Context::new(recovered.node, topology, options, seed, clocks);
-        let scrubber = Scrubber::new(&mut context, options.scrub_interval);
-        let writers = Lane::ALL.map(|lane| Writer::new(&mut context, lane));
         let frontier = recovered.checkpoint.frontiers.last().cloned().unwrap_or_default();
         let own_entries = frontier.iter().map(|(origin, entry)| (origin, entry.timestamp));
         let own_logs = recovered.origins.iter().map(|(&origin, held)| (origin, held.timestamp));
         let own_timestamps =
-            own_entries.chain(own_logs).filter(|(origin, _)| origin.get_node() == context.node);
+            own_entries.chain(own_logs).filter(|(origin, _)| origin.get_node() == recovered.node);
         let last_timestamp =
             own_timestamps.map(|(_, timestamp)| timestamp).max().unwrap_or_default();
+        let clocks = (time, recovered.clock.clone(), last_timestamp);
+        let mut context = Context::new(recovered.node, topology, options, seed, clocks);
+        let scrubber = Scrubber::new(&mut context, options.scrub_interval);
+        let writers = Lane::ALL.map(|lane| Writer::new(&mut context, lane));
         let recovery = Recovery::new(&context, &recovered, &frontier, last_timestamp);
 
         let checkpointer =

@@ -237,7 +237,7 @@ mod tests {
                 topology.clone(),
                 &options,
                 1,
-                (time, Default::default()),
+                (time, Default::default(), Default::default()),
             );
             let mut rejoin_tracker = RejoinTracker::new(&mut context, false);
             for neighbor in context.peers.neighbors.clone() {

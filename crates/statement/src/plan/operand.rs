@@ -1,6 +1,7 @@
 //! The expressions that direct plans evaluate themselves.
 
 use std::borrow::Cow;
+use std::sync::Arc;
 
 use datafusion::sql::sqlparser::ast::{self, CastKind, Expr, UnaryOperator};
 use rumordb_sql::{TimeZone, check_assignment, convert_sql_type};
@@ -26,14 +27,14 @@ pub enum Operand {
 }
 
 /// What the operands of one execution refer to.
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 pub struct Bindings<'a> {
     pub arguments: &'a [Argument],
     /// The start of the transaction, in microseconds since 1970.
     pub transaction_timestamp: i64,
     pub time_zone: TimeZone,
     /// Absent while a query is planned, and at a store node.
-    pub id_generator: Option<IdGenerator>,
+    pub id_generator: Option<Arc<IdGenerator>>,
     /// The row that `ON CONFLICT DO UPDATE` could not insert.
     pub excluded_row: &'a [Value],
 }
@@ -91,7 +92,7 @@ impl Operand {
                 Value::Integer(bindings.transaction_timestamp),
             ),
             Self::NextId => {
-                let generator = bindings.id_generator.ok_or_else(|| {
+                let generator = bindings.id_generator.as_ref().ok_or_else(|| {
                     SqlError::unsupported(format_args!("{NEXT_ID_CALL} in a query or at a store"))
                 })?;
                 Argument::Typed(ColumnType::BigInt, Value::Integer(generator.generate_id()?))

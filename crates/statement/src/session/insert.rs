@@ -230,7 +230,7 @@ impl Session {
         let bindings = self.build_bindings(arguments);
         // An assignment that is invalid for a row is an error only if that row conflicts.
         let bind_row = |row: &Row| {
-            let bindings = Bindings { excluded_row: row, ..bindings };
+            let bindings = Bindings { excluded_row: row, ..bindings.clone() };
             AssignmentPlan::bind_list_directly(&update.assignments, schema, &bindings)
                 .ok()
                 .flatten()

@@ -81,7 +81,6 @@ use self::snapshot::Snapshot;
 pub use self::stores::FeedRounds;
 use self::token_catalog::TokenCatalog;
 use self::transaction::{ScopedSettings, TransactionScope};
-use crate::id_generator::IdGenerator;
 use crate::node::Node;
 use crate::parser::syntax::build_undefined_parameter_error;
 use crate::parser::{BackupCall, ControlStatement};
@@ -307,8 +306,7 @@ impl Session {
         let transaction_timestamp = self.get_transaction_time().timestamp_micros();
         let time_zone = self.get_settings().get_time_zone();
         // A store has no node id in the cluster, so its values would not be unique.
-        let id_generator =
-            self.node.store.is_none().then(|| IdGenerator::new(&self.node.replication));
+        let id_generator = self.node.store.is_none().then(|| self.node.id_generator.clone());
         Bindings { arguments, transaction_timestamp, time_zone, id_generator, excluded_row: &[] }
     }
 

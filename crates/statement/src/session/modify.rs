@@ -244,7 +244,7 @@ impl Session {
                 arguments: &arguments,
                 transaction_timestamp,
                 time_zone,
-                id_generator,
+                id_generator: id_generator.clone(),
                 excluded_row: &[],
             };
             let part =
