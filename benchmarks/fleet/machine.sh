@@ -6,7 +6,8 @@
 # BUNDLE_DIRECTORY  holds rumordb, rumordb-bench, schema.sql and config/ from `rumordb init`
 # OUTPUT_DIRECTORY  receives the logs, samples and records
 # MACHINE_INDEX     the node's number, or the client machine's number among the clients
-# SCALE             1 is 3e9 sales
+# SCALE             1 is 3e9 sales and 60,000 rows/s
+# DATASET_OPTIONS   optional: the options of `rumordb-bench` that select other data than wide rows at SCALE
 set -euo pipefail
 
 PATH=$BUNDLE_DIRECTORY:$PATH
@@ -14,6 +15,7 @@ cluster_file=$BUNDLE_DIRECTORY/config/cluster.json
 config_file=$BUNDLE_DIRECTORY/config/n$MACHINE_INDEX/node.toml
 process_id_file=$OUTPUT_DIRECTORY/node.pid
 node_count=$(jq '.nodes | length' "$cluster_file")
+read -ra dataset_options <<<"${DATASET_OPTIONS:---scale $SCALE --wide}"
 
 read_node_field() {
     jq --raw-output ".nodes[$MACHINE_INDEX].$1" "$cluster_file"
@@ -79,7 +81,7 @@ create_tables() {
 load_shard() {
     local directory
     directory=$(mktemp --directory)
-    rumordb-bench generate --scale "$SCALE" --wide \
+    rumordb-bench generate "${dataset_options[@]}" \
         --shard-count "$node_count" --shard-index "$MACHINE_INDEX" "$directory"
     for table in stores items sales; do
         rumordb load --dsn "$(read_node_field dsn)" --connections 1 --table $table \
@@ -118,7 +120,7 @@ time_queries() {
 # No two drivers of a benchmark may have the same number, since it selects their baskets.
 drive_load() {
     local output=$OUTPUT_DIRECTORY/driver-$1
-    rumordb-bench drive --cluster "$cluster_file" --scale "$SCALE" --wide --role-prefix client_ \
+    rumordb-bench drive --cluster "$cluster_file" "${dataset_options[@]}" --role-prefix client_ \
         --first-basket $(($2 * 100000000)) --record "$output.record" --requests "$output.csv" \
         "${@:3}" | tail --lines 1 | tee "$output.json"
 }

@@ -19,6 +19,7 @@ list_analyst_options() {
     idle) echo --queries-per-second 0 ;;
     sparse) echo --queries-per-second "$( ((MACHINE_INDEX == 0)) && echo 0.0556 || echo 0)" ;;
     throughput) echo --queries-per-second 1.667 ;;
+    dashboards) echo --dashboards --queries-per-second "${DASHBOARDS_PER_SECOND:-10}" ;;
     recent)
         echo --queries-per-second 0.5 --query=floor_without_items \
             --query=recent_{last_week,one_day_by_category,one_store_by_week}
