@@ -138,6 +138,14 @@ impl Storage {
         (!entries.is_empty()).then(|| build_entry_mutation(&EXPIRY_SCHEMA, &entries))
     }
 
+    /// Returns the commits of the expiries of `table` and of their purges that each replica holds.
+    pub fn list_held_expiry_commits(&self, table: TableId) -> Vec<CommitId> {
+        let state = self.state.load();
+        let replicas = state.replicas.values();
+        let expiries = replicas.flat_map(|replica| replica.list_expiries(table, &replica.vector));
+        expiries.map(|expiry| expiry.commit).collect()
+    }
+
     /// Returns the valid expiries of the existing tables that any replica holds.
     pub fn list_expiries(&self) -> Vec<ExpirySummary> {
         let (state, catalog, mut summaries) = (self.state.load(), self.get_catalog(), Vec::new());

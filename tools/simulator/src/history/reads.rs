@@ -159,9 +159,7 @@ pub fn read_rows(
     let names_later_expiry = |message: &str| {
         let processes = cluster.nodes.iter().filter_map(|node| node.process.as_ref());
         let mut commits = processes.flat_map(|Process { storage, .. }| {
-            let expiries = storage.list_expiries().into_iter();
-            let expiries = expiries.filter(|expiry| expiry.table_name == schema.name);
-            expiries.map(|expiry| expiry.commit).chain(storage.list_held_erasures())
+            [storage.list_held_expiry_commits(schema.id), storage.list_held_erasures()].concat()
         });
         commits.any(|commit| {
             !plan.cut.vector.contains_commit(commit)
