@@ -1161,24 +1161,38 @@ class Checker:
             if node in pair and fault["name"] != "packet_loss"
         }
 
-    def list_valid_notices(self, event):
-        """Return the notices of `event`. If it has not read, add those that earlier commits of its connection
-        got since the start of a current fault, because a connection gets that notice once for each outage."""
-        notices = list_notices(event)
-        if any("the result may lack" in notice for notice in notices) or "rows" in event:
-            return notices
-        start_time = min(
-            (fault["start"] for fault in self.get_faults(event, NOTICE_SECONDS)),
-            default=event["start"],
-        )
-        return notices + [
-            notice
-            for other in self.events
-            if (other["client"], other["connected"]) == (event["client"], event["connected"])
-            and start_time <= other["end"] <= event["start"]
+    def find_outage_start(self, node, event):
+        """Return since when faults, with gaps below GRACE_SECONDS, have hidden `node` from that of `event`."""
+        start_time = event["end"]
+        for fault in sorted(self.faults, key=lambda fault: -fault["end"]):
+            is_hidden = node in fault["down"] + fault["recovering"] or any(
+                {node, event["node"]} == set(pair) for pair in fault["blocked"]
+            )
+            if is_hidden and min(start_time, event["start"]) <= fault["end"] + GRACE_SECONDS:
+                start_time = min(start_time, fault["start"])
+        return start_time
+
+    def has_client_notice(self, event, node):
+        """Return whether a notice tells `event` that it may lack the writes of its client at `node`.
+
+        For a commit that has not read, an earlier commit of its connection in the same outage may have got it."""
+        events = [event]
+        if "sequence" in event and all(
+            statement["label"] != "read" for statement in event["statements"]
+        ):
+            start_time = self.find_outage_start(node, event)
+            events += [
+                other
+                for other in self.events
+                if (other["client"], other["connected"]) == (event["client"], event["connected"])
+                and "sequence" in other
+                and start_time <= other["end"] <= event["start"]
+            ]
+        return any(
+            re.search(rf"this client's .* did not answer: .*\bn{node}\b", notice)
+            for other in events
             for notice in list_notices(other)
-            if notice.startswith("the write may become visible")
-        ]
+        )
 
     def needs_token(self, write, event):
         """Return whether only a token makes `event`, of the same client, follow `write`.
@@ -1188,7 +1202,7 @@ class Checker:
         if (
             event["kind"] not in ROAMING_KINDS
             or self.is_order_promised(write, event)
-            or not re.search(rf"\bn{write['node']}\b", " ".join(self.list_valid_notices(event)))
+            or not self.has_client_notice(event, write["node"])
         ):
             return False
         reachable = self.list_reachable_nodes(write["node"], write, 2)
@@ -1263,7 +1277,7 @@ class Checker:
         for write in missing:
             self.assert_promise(
                 "G15.ClientNotices",
-                re.search(rf"\bn{write['node']}\b", " ".join(list_notices(event))),
+                self.has_client_notice(event, write["node"]),
                 event,
                 detail,
             )
@@ -1380,18 +1394,18 @@ class Checker:
                     - self.layout["clock_offset"]
                     for notice in notices
                     for text in re.findall(
-                        rf"writes made (?:in region {region} )?since (\S+ \S+) UTC", notice
+                        rf"writes made in region {region} since (\S+ \S+) UTC", notice
                     )
                 ]
                 detail = {key: write[key] for key in ("chain", "sequence", "node", "end")}
-                unknown_time = rf"writes made (?:in region {region} )?since an unknown time"
+                unknown_time = rf"writes made in region {region} since an unknown time"
                 if self.has_restarted(event):  # Only then can its node lack a record of the clock.
                     times += [0 for notice in notices if re.search(unknown_time, notice)]
                 self.assert_promise(f"G9.NoticeRegion{suffix}", times, event, detail)
                 if times:
                     self.assert_promise(
                         "G9.NoticeTime",
-                        min(times) <= write["end"] + 2,
+                        min(times) <= write["end"],
                         event,
                         detail | {"since": min(times)},
                     )
@@ -1610,6 +1624,10 @@ def run_self_test(record):
             event["rows"] for event in events if "rows" in event and "error" not in event
         )
 
+    def replace_answer_with_notice(events, notice):
+        replace_with_first_answer(events)
+        find_snapshot(events, "ledger")["statements"][0]["notices"].append(notice)
+
     def remove_final_chain(events):
         for rows in find_event(events, "final")["answers"]:
             rows.remove(next(row for row in rows if row[0] == "journal"))
@@ -1626,6 +1644,12 @@ def run_self_test(record):
         ("Q9.CheckRange", lambda events: change_row(events, "stock", 3, 2000)),
         ("G5.MonotonicReads", replace_with_first_answer),
         ("G9.NoticeRegion", replace_with_first_answer),
+        (
+            "G9.NoticeRegion",
+            lambda events: replace_answer_with_notice(
+                events, "the result may lack writes made since 2000-01-01 00:00:00 UTC"
+            ),
+        ),
         ("G18.LastCut", replace_with_first_answer),
         ("G1.Durability", remove_final_chain),
         (
