@@ -124,6 +124,7 @@ Add a new entry to the list on this page, or to that of its subject.
 
 - [The deterministic simulation](design/simulation.md)
 - [The history checker](design/history-checker.md)
+- [Store nodes and region faults in the history checker](design/checker-stores.md)
 - [Finding wrong answers](design/differential-testing.md)
 - [Fuzzing the decoders](design/fuzzing.md)
 - [The duration of CI](design/ci-duration.md)

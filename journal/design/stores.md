@@ -99,4 +99,3 @@ A reload dropped the earlier tables, but erased values stayed in the active file
 ## What is not built
 
 Updates and deletions at a store, subqueries in filters, a notice that names lagging stores, the reclamation of old receipts, and a limit on the rate of backlogs.
-The history checker has no stores; `tests/system/stores` has a smaller check of the same kind.

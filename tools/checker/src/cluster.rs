@@ -21,6 +21,7 @@ use crate::nodes::{NodeList, read_entries};
 pub struct NodeLocation {
     name: String,
     pub address: Ipv4Addr,
+    pub http_address: String,
     pub data_directory: PathBuf,
 }
 

@@ -23,6 +23,7 @@ mod observer;
 mod probe;
 mod run;
 mod schema;
+mod stores;
 mod summary;
 mod vacuum;
 

@@ -8,6 +8,7 @@ use futures::future::{OptionFuture, join, join_all, try_join};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use rustix::process::Signal;
+use tokio_util::sync::CancellationToken;
 
 use crate::backup::take_backup;
 use crate::client::Recorder;
@@ -16,6 +17,7 @@ use crate::faults::{FaultInjector, LayoutPlan, sample_replicas};
 use crate::history::{ClientKind, FaultKind, History, ReplicaState};
 use crate::load::{Load, LoadOptions};
 use crate::observer::Digests;
+use crate::stores::StoreNodes;
 use crate::{Limits, NetworkNamespace};
 
 const CLIENT_KINDS: [ClientKind; 4] = [
@@ -49,6 +51,9 @@ pub struct RunOptions {
     /// The numbers of nodes that the cluster has in turn, instead of random layout changes
     #[arg(long, value_delimiter = ',', value_parser = clap::value_parser!(u16).range(3..))]
     pub resize: Vec<u16>,
+    /// The number of store nodes, which have their own faults
+    #[arg(long = "store-nodes", default_value_t = 4)]
+    pub store_node_count: u32,
     /// The clients
     #[command(flatten)]
     pub load: LoadOptions,
@@ -81,16 +86,22 @@ async fn run_phases(load: &Load<'_>, mut injector: FaultInjector<'_>) -> Result<
     injector.start_nodes(&load.nodes.list_members()).await?;
     load.create_tables().await?;
     let (options, mut backup) = (injector.options, None);
+    let mut stores = StoreNodes::start(load, options, injector.cluster).await?;
+    let (namespace, stop_stores) = (injector.namespace, CancellationToken::new());
     let faults = async {
+        let _stop_on_drop = stop_stores.drop_guard_ref();
         ((), backup) = tokio::select! {
             result = try_join(injector.inject_faults(), take_backup(load, options)) => result?,
             never = sample_replicas(&load.nodes, &load.recorder) => never,
         };
         injector.restart_exited_nodes().await
     };
-    load.run_clients(|id| CLIENT_KINDS[id as usize % CLIENT_KINDS.len()], faults).await?;
+    let clients = load.run_clients(|id| CLIENT_KINDS[id as usize % CLIENT_KINDS.len()], faults);
+    try_join(clients, stores.run_workload(namespace, &stop_stores)).await?;
+    stores.finish_forwarding().await?;
     let digests = load.wait_for_convergence().await?;
     load.read_final_state().await?;
+    stores.read_final_state().await?;
     injector.restart_exited_nodes().await?;
     let all_nodes = load.nodes.list_members();
     injector.cluster.end_nodes(&all_nodes, Signal::TERM).await?;

@@ -5,7 +5,10 @@ use std::fmt;
 
 use itertools::Itertools;
 
-use crate::history::{ClientKind, History, Operation, Outcome, Query, Request, Write};
+use crate::history::{
+    ClientKind, History, Operation, Outcome, Query, Request, SnapshotSource, StoreFaultKind,
+    StoreHistory, Write,
+};
 use crate::schema::Basket;
 
 /// The number of operations by request and outcome, and of the final conflicts by kind.
@@ -47,6 +50,7 @@ impl Summary {
         for fault in &history.faults {
             *counts.entry(format!("fault {:?}", fault.kind)).or_default() += 1;
         }
+        count_store_events(&history.stores, &mut counts);
         for change in history.layout_changes.iter().filter(|change| change.end_time.is_some()) {
             *counts.entry(format!("nodes in layout change {:?}", change.action)).or_default() +=
                 change.nodes.len();
@@ -81,6 +85,26 @@ impl fmt::Display for Summary {
             line_count * 1000 / load_milliseconds.max(1)
         )?;
         write!(formatter, "{:>8} ms until convergence", self.convergence_milliseconds)
+    }
+}
+
+fn count_store_events(history: &StoreHistory, counts: &mut BTreeMap<String, usize>) {
+    let sales = history.sales.iter().map(|sale| match sale.outcome {
+        Outcome::Acknowledged { .. } => "sale acknowledged".into(),
+        _ => "sale interrupted".into(),
+    });
+    let snapshots = history.snapshots.iter().filter(|snapshot| snapshot.contents.is_ok());
+    let snapshots = snapshots.map(|snapshot| match snapshot.source {
+        SnapshotSource::Node(_) => "snapshot of the cluster".into(),
+        SnapshotSource::LocalCopy(_) => "snapshot of a local copy".into(),
+    });
+    let faults = history.faults.iter().map(|fault| match fault.kind {
+        StoreFaultKind::OldDisk { .. } => "fault OldDisk".into(),
+        kind => format!("fault {kind:?}"),
+    });
+    let ddl = std::iter::repeat_n("DDL acknowledged".to_owned(), history.ddl_count);
+    for event in sales.chain(snapshots).chain(faults).chain(ddl) {
+        *counts.entry(format!("store nodes: {event}")).or_default() += 1;
     }
 }
 

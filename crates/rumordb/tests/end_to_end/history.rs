@@ -58,6 +58,7 @@ async fn check_run(
         node_memory_mib: 1024,
         load: LoadOptions { vacuum_interval_seconds, ..build_load_options(&directory, 20) },
         phase_seconds: 3,
+        store_node_count: 1,
         resize,
         faults,
     };
@@ -73,6 +74,8 @@ async fn check_run(
         "lookup answered",
         "scan answered",
         "scan of the restored backup answered",
+        "store nodes: sale acknowledged",
+        "store nodes: fault OldDisk",
     ] {
         assert!(summary.counts.contains_key(event), "the run has no {event}:\n{summary}");
     }

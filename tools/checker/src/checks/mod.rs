@@ -19,6 +19,7 @@ mod registers;
 mod requirements;
 mod sessions;
 mod stock;
+mod stores;
 mod tables;
 #[cfg(test)]
 mod tests;
@@ -70,11 +71,17 @@ pub enum Promise {
     Redundancy,
     /// A row disappears only after its retention period, and no expired or deleted row returns.
     Expiry,
+    /// A cut holds a store's transactions whole, once and in order, and in the end all acknowledged ones.
+    StoreDelivery,
+    /// A local copy holds one cut of the store's rows, and all its acknowledged transactions.
+    LocalCopies,
+    /// A running store takes every transaction and answers every query, also while it is offline.
+    StoreAvailability,
 }
 
 impl Promise {
     /// All promises.
-    pub const ALL: [Self; 18] = [
+    pub const ALL: [Self; 21] = [
         Self::Durability,
         Self::WriteAvailability,
         Self::Atomicity,
@@ -93,13 +100,19 @@ impl Promise {
         Self::Backups,
         Self::Redundancy,
         Self::Expiry,
+        Self::StoreDelivery,
+        Self::LocalCopies,
+        Self::StoreAvailability,
     ];
 
-    /// Returns false if `history` lacks the backup or the layout change that this promise is about.
+    /// Returns false if `history` lacks the backup, the layout change or the stores that this promise is about.
     pub fn is_tested_by(self, history: &History) -> bool {
         match self {
             Self::Backups => history.backup_cut.is_some(),
             Self::Redundancy => !history.layout_changes.is_empty(),
+            Self::StoreDelivery | Self::LocalCopies | Self::StoreAvailability => {
+                !history.stores.sales.is_empty()
+            }
             _ => true,
         }
     }
@@ -176,6 +189,7 @@ pub fn check_history(history: &History, limits: Limits) -> Vec<Violation> {
     availability::check_availability(history, limits, &origins, &mut report);
     convergence::check_convergence(history, limits, &mut report);
     copies::check_copies(history, limits, &mut report);
+    stores::check_stores(&history.stores, &mut report);
     report.0.sort_by_key(|violation| violation.time);
     report.0
 }

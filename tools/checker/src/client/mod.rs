@@ -318,7 +318,7 @@ impl RecordingClient {
     }
 }
 
-fn convert_error(error: tokio_postgres::Error) -> Outcome {
+pub fn convert_error(error: tokio_postgres::Error) -> Outcome {
     error.as_db_error().map_or(Outcome::Disconnected, |error| Outcome::Failed {
         code: error.code().code().into(),
         message: error.message().into(),

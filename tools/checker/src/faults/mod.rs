@@ -6,6 +6,7 @@
 //! survive the loss of that disk.
 
 mod layout;
+mod regions;
 
 use std::time::Duration;
 
@@ -46,10 +47,7 @@ impl FaultInjector<'_> {
     pub async fn inject_faults(&mut self) -> Result<()> {
         let deadline = Instant::now() + Duration::from_secs(self.options.load.duration_seconds);
         let mut kinds = self.options.faults.clone();
-        kinds.retain(|&kind| {
-            !matches!(kind, FaultKind::OneWayPartition | FaultKind::PartialPartition)
-                || self.namespace.is_some()
-        });
+        kinds.retain(|&kind| !kind.needs_namespace() || self.namespace.is_some());
         let mut round = Vec::new();
         for fault_count in 0.. {
             if fault_count >= kinds.len()
@@ -100,6 +98,8 @@ impl FaultInjector<'_> {
         match kind {
             FaultKind::LayoutChange => self.start_random_layout_change().await,
             FaultKind::RollingRestart => self.restart_each_node().await,
+            FaultKind::SaturatedLink => self.saturate_link().await.map(|()| true),
+            FaultKind::DestroyedRegion => self.destroy_region().await,
             _ if kind.affects_disk() => Ok((!self.is_removing_dead_node()
                 || self.finish_layout_change().await?)
                 && self.wait_for_recovery().await

@@ -40,8 +40,12 @@ pub enum FaultKind {
     OneWayPartition,
     /// A partition in which some nodes reach both sides; needs a network namespace
     PartialPartition,
+    /// Too little bandwidth between a region and the others; needs a network namespace
+    SaturatedLink,
     /// A restart with an empty data directory
     EmptyDisk,
+    /// The same for all nodes of a region at once; needs three regions
+    DestroyedRegion,
     /// A restart with an earlier copy of the data directory
     OldDisk,
     /// A restart with one file altered, truncated or removed
@@ -167,7 +171,7 @@ pub(crate) struct Expiry {
 
 impl FaultKind {
     pub(crate) fn affects_disk(self) -> bool {
-        matches!(self, Self::EmptyDisk | Self::OldDisk | Self::DamagedFile)
+        matches!(self, Self::EmptyDisk | Self::DestroyedRegion | Self::OldDisk | Self::DamagedFile)
     }
 
     pub(crate) fn ends_process(self) -> bool {
@@ -175,6 +179,10 @@ impl FaultKind {
     }
 
     pub(crate) fn affects_network(self) -> bool {
-        matches!(self, Self::Partition | Self::OneWayPartition | Self::PartialPartition)
+        self == Self::Partition || self.needs_namespace()
+    }
+
+    pub(crate) fn needs_namespace(self) -> bool {
+        matches!(self, Self::OneWayPartition | Self::PartialPartition | Self::SaturatedLink)
     }
 }

@@ -3,6 +3,7 @@
 //! Times are milliseconds since the start of the run. Nodes are indices into [`History::nodes`].
 
 mod cluster_events;
+mod stores;
 
 use std::fs::File;
 use std::io::{BufReader, BufWriter};
@@ -14,6 +15,7 @@ use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
 pub use self::cluster_events::*;
+pub(crate) use self::stores::*;
 pub(crate) use crate::cut::{CommitId, Cut};
 
 /// The SQLSTATE of a query that cannot read its cut.
@@ -51,6 +53,8 @@ pub struct History {
     pub(crate) recoveries: Vec<Recovery>,
     /// The state of each replica at the end.
     pub(crate) replicas: Vec<ReplicaState>,
+    #[serde(default)]
+    pub(crate) stores: StoreHistory,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -3,6 +3,7 @@
 mod builders;
 mod feed;
 mod held_commits;
+mod stores;
 mod tokenless;
 mod updates;
 

@@ -1,0 +1,47 @@
+# Store nodes and region faults in the history checker
+
+## The problem
+
+One system test had one store under faults, with cuts at a proxy and no old disk under load. No test had a store beside a node's disk fault, a layout change or a network partition.
+
+## The oracle
+
+The other checks compare a commit id with a cut. A store's commit has no id when it is acknowledged.
+
+| option | result |
+| --- | --- |
+| Read the receipts in each snapshot | Not chosen. The receipts are part of what is checked, and a sequence is reused after a restore. The load driver does use them, because its stores never restart. |
+| **Each snapshot lists its sales, and times order them** | Chosen. If a sale was acknowledged before another began, a snapshot with the second must have the first. |
+
+A repeated insert with a key counts once by the conflict rule, so it would hide a repeated entry. Each sale therefore also has a row in a table without a key.
+
+An old disk does lose acknowledged sales. Restoring only an empty outbox would have avoided that, and also the interesting schedules. So the checker reads `pending_count` just before
+the restore. The lost sales must be the last ones before it, and no more than that count.
+
+## Planted faults
+
+A wrapper of the binary changed the outbox of one store between a kill and the restart (3 nodes, 40 s, seed 38002). The unit tests plant 13 further histories.
+
+| planted | findings |
+| --- | --- |
+| the last entry is removed | `StoreDelivery` 4 and `LocalCopies` 1, all naming that sale |
+| the last entry is repeated with the next sequence and another generated key | `StoreDelivery` 8 and `LocalCopies` 2, all naming that sale |
+
+## Region faults
+
+A destroyed region may lose the writes of a node whose remote mirror is suspended, which an overloaded machine causes. So the fault waits until the gauge
+`rumordb_remote_mirror_suspended` is 0 at all its nodes and stays so until the earlier writes are visible. No loss is then excused.
+
+## The notices of `check_history.py`
+
+It accepted four things that the manual does not promise: an earlier notice of the connection for a commit that had read, one from an earlier outage or an outage of another node,
+a staleness notice without a region, and a time up to 2 s after the missing write. It now accepts none. Seeds 38101 and 38102 had no violation of these checks,
+but only a few of their reads lacked a write of their own client. Seed 38101 showed the known false `missing_row` conflict of a computed value after a `VACUUM`.
+
+## Runs
+
+Each has 6 nodes, 6,000 rows/s and 4 stores, on 32 cores that other work kept saturated.
+
+| seed | load | acknowledged sales | faults of stores | result |
+| --- | --: | --: | --: | --- |
+| 38001 | 170 s | 22,224 | 108 | all promises held |
