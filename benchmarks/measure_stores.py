@@ -1,12 +1,15 @@
 """Measure store nodes beside a local cluster.
 
 `single` runs one store: the latency of its commits, the forwarding of a backlog, the delay of a price
-change, and its memory. `fleet` runs many at a fixed rate, and reports the CPU time of the cluster.
+change, and its memory. `fleet` runs the main query while 1,400 stores write, either directly or
+through store nodes. Most of those are simulated by rumordb-bench, and 5% of these are offline.
 """
 
 import argparse
 import json
 import os
+import secrets
+import shutil
 import statistics
 import subprocess
 import tempfile
@@ -18,9 +21,21 @@ from pathlib import Path
 
 import local_cluster
 import psycopg
-from local_cluster import Connection, read_nodes, run_rumordb, start_cluster
+from local_cluster import (
+    Connection,
+    load_table,
+    read_nodes,
+    run_driver,
+    run_rumordb,
+    start_cluster,
+    wait_until_compacted,
+)
+from psycopg.conninfo import conninfo_to_dict
+from workload import TABLE_NAMES, generate_files
 
 ITEM_COUNT = 30_000
+STORE_COUNT = 1400
+WRITERS = ["direct", "stores"]
 PUBLICATION_SQL = (
     "CREATE PUBLICATION shop FOR TABLE sales WHERE (store_id = current_store()), items"
 )
@@ -32,28 +47,37 @@ TOTAL_SQL = """SELECT category, sum(quantity * price) FROM local.sales JOIN loca
 def main() -> None:
     """Print one line for each figure."""
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("mode", choices=["single", "fleet"])
-    parser.add_argument("--backlog-rows", type=int, default=140_000)
-    parser.add_argument("--rows-per-transaction", type=int, default=1, help="in the backlog")
-    parser.add_argument("--stores", type=int, default=30)
-    parser.add_argument("--seconds", type=int, default=30)
+    modes = parser.add_subparsers(dest="mode", required=True)
+    single = modes.add_parser("single")
+    single.add_argument("--backlog-rows", type=int, default=140_000)
+    single.add_argument("--rows-per-transaction", type=int, default=1, help="in the backlog")
+    fleet = modes.add_parser("fleet")
+    fleet.add_argument(
+        "--processes", type=int, default=50, help="the stores that are not simulated"
+    )
+    fleet.add_argument("--nodes", type=int, default=6)
+    fleet.add_argument("--threads", type=int, default=4, help="of each node")
+    fleet.add_argument("--memory-mib", type=int, default=4096, help="of each node")
+    fleet.add_argument("--scale", type=float, default=0.002)
+    fleet.add_argument("--rows-per-second", type=int, default=60_000)
+    fleet.add_argument("--seconds", type=int, default=60)
+    fleet.add_argument("--repeats", type=int, default=3)
+    fleet.add_argument("--writers", nargs="+", choices=WRITERS, default=WRITERS)
     arguments = parser.parse_args()
-    with (
-        tempfile.TemporaryDirectory() as name,
-        start_cluster(Path(name), 3, "--memory-mib=1024", "--threads=2") as office,
-    ):
-        office.execute(
-            f"""INSERT INTO items SELECT n, 'category ' || n % 40, 'brand ' || n % 900, 1 + n % 50, 1
-            FROM generate_series(1, {ITEM_COUNT}) AS n"""
-        )
-        office.execute(PUBLICATION_SQL)
-        office.execute("GRANT INSERT ON sales TO PUBLIC")
-        if arguments.mode == "single":
+    with tempfile.TemporaryDirectory() as name:
+        if arguments.mode == "fleet":
+            measure_fleet(Path(name), arguments)
+            return
+        with start_cluster(Path(name), 3, "--memory-mib=1024", "--threads=2") as office:
+            office.execute(
+                f"""INSERT INTO items SELECT n, 'category ' || n % 40, 'brand ' || n % 900, 1 + n % 50, 1
+                FROM generate_series(1, {ITEM_COUNT}) AS n"""
+            )
+            office.execute(PUBLICATION_SQL)
+            office.execute("GRANT INSERT ON sales TO PUBLIC")
             measure_single_store(
                 Path(name), office, arguments.backlog_rows, arguments.rows_per_transaction
             )
-        else:
-            measure_fleet(Path(name), office, arguments.stores, arguments.seconds)
 
 
 @contextmanager
@@ -143,50 +167,96 @@ def sell_items(till: Connection, store_id: int, sale_ids: range) -> None:
     till.execute(f"INSERT INTO sales VALUES {', '.join(rows)}".encode())
 
 
-def measure_fleet(directory: Path, office: Connection, store_count: int, seconds: int) -> None:
-    """Run `store_count` stores, first idle, and then with 40 sales a second each and 100 price changes."""
-    node_ids = [node["pid"] for node in read_nodes(directory)]
-    with ExitStack() as stack:
-        stores = [
-            stack.enter_context(start_store(directory, index)) for index in range(store_count)
+def measure_fleet(directory: Path, arguments: argparse.Namespace) -> None:
+    """Run the main query beside direct writes and beside stores in turn, each time on a new cluster."""
+    generate_files(arguments.scale, directory / "data")
+    options = (f"--memory-mib={arguments.memory_mib}", f"--threads={arguments.threads}")
+    for run_index, writer in enumerate(arguments.writers * arguments.repeats):
+        cluster_directory = directory / f"cluster{run_index}"
+        with start_cluster(cluster_directory, arguments.nodes, *options) as office:
+            for table in TABLE_NAMES:
+                load_table(directory / "data", cluster_directory, table)
+            wait_until_compacted(cluster_directory)
+            print(f"{writer}:", flush=True)
+            if writer == "stores":
+                run_store_fleet(cluster_directory, office, arguments)
+            else:
+                print_driver_report(cluster_directory, arguments)
+        shutil.rmtree(cluster_directory)
+
+
+def run_store_fleet(directory: Path, office: Connection, arguments: argparse.Namespace) -> None:
+    """Add all stores, of which `arguments.processes` are real, and run the driver through them."""
+    office.execute(PUBLICATION_SQL)
+    office.execute("GRANT INSERT ON sales TO PUBLIC")
+    process_ids = range(1, STORE_COUNT + 1)[:: STORE_COUNT // arguments.processes]
+    process_ids = process_ids[: arguments.processes]
+    gateways = [
+        "{host}:{port}".format_map(conninfo_to_dict(node["dsn"])) for node in read_nodes(directory)
+    ]
+    password = secrets.token_hex()
+    entries: list[dict[str, object]] = []
+    for store_id in set(range(1, STORE_COUNT + 1)).difference(process_ids):
+        role_sql = f"CREATE ROLE store_{store_id} LOGIN PASSWORD '{password}'"
+        office.execute(f"{role_sql}; CALL rumordb.add_store({store_id}, 'shop')".encode())
+        gateway = gateways[store_id % len(gateways)]
+        entries.append({"store_id": store_id, "gateway": gateway, "password": password})
+    with ExitStack() as stack, ThreadPoolExecutor(1) as pool:
+        stores = [stack.enter_context(start_store(directory, index)) for index in process_ids]
+        entries += [
+            {"store_id": store_id, "dsn": dsn}
+            for store_id, (dsn, _) in zip(process_ids, stores, strict=True)
         ]
+        (directory / "stores.json").write_text(json.dumps(entries))
         tills = [stack.enter_context(psycopg.connect(dsn, autocommit=True)) for dsn, _ in stores]
-        store_ids = [process_id for _, process_id in stores]
-
-        def run_till(index: int) -> None:
-            start_time = time.perf_counter()
-            for step in range(4 * seconds):
-                time.sleep(max(0, start_time + step / 4 - time.perf_counter()))
-                first_id = index * 10**9 + 10 * step
-                sell_items(tills[index], index, range(first_id, first_id + 10))
-
-        def run_load() -> None:
-            with ThreadPoolExecutor(store_count) as pool:
-                results = pool.map(run_till, range(store_count))
-                for second in range(seconds):
-                    keys = ", ".join(str(100 * second % ITEM_COUNT + n) for n in range(1, 101))
-                    office.execute(
-                        f"UPDATE items SET price = price + 1 WHERE item_id IN ({keys})".encode()
-                    )
-                    time.sleep(1)
-                list(results)
-
-        phases: dict[str, Callable[[], None]] = {
-            "idle": lambda: time.sleep(seconds),
-            "selling": run_load,
-        }
-        for label, run_phase in phases.items():
-            before = [read_cpu_seconds(node_ids), read_cpu_seconds(store_ids)]
-            duration = measure_call(run_phase)
-            cluster_cores = (read_cpu_seconds(node_ids) - before[0]) / duration
-            store_cores = (read_cpu_seconds(store_ids) - before[1]) / duration / store_count
-            print(
-                f"{label}: the cluster uses {cluster_cores:.3f} cores, and a store {store_cores:.4f}"
-            )
-        lag = measure_call(
-            wait_for_value, office, "SELECT count(*) FROM sales", 40 * seconds * store_count
+        driver = pool.submit(
+            print_driver_report, directory, arguments, f"--store-nodes={directory}/stores.json"
         )
-        print(f"all sales are visible {lag:.1f} s after the last one")
+        has_started = "SELECT max(applied_sequence) > 0 FROM rumordb_stores.receipts"
+        wait_until(lambda: driver.done() or bool(fetch_value(office, has_started)), 1)
+        cpu_seconds = -read_cpu_seconds([process_id for _, process_id in stores])
+        start_time, delays = time.perf_counter(), list[float]()
+        while not driver.done() and time.perf_counter() < start_time + arguments.seconds - 5:
+            delays.append(measure_item_change(office, tills, len(delays)))
+            time.sleep(len(delays) % 7 / 5)
+        cpu_seconds += read_cpu_seconds([process_id for _, process_id in stores])
+        core_count = cpu_seconds / (time.perf_counter() - start_time) / len(stores)
+        driver.result()
+        print(f"  a store process uses {core_count:.4f} cores")
+        print_percentiles(f"  an item's change, until all {len(stores)} processes show it", delays)
+
+
+def measure_item_change(office: Connection, tills: list[Connection], unit_cost: int) -> float:
+    """Return the seconds until all `tills` read `unit_cost`. The main query does not read that column."""
+    item_id, start_time = fetch_value(office, "SELECT min(item_id) FROM items"), time.perf_counter()
+    office.execute("UPDATE items SET unit_cost = %s WHERE item_id = %s", (unit_cost, item_id))
+    for till in tills:
+        wait_for_value(
+            till, f"SELECT unit_cost FROM local.items WHERE item_id = {item_id}", unit_cost
+        )
+    return time.perf_counter() - start_time
+
+
+def print_driver_report(directory: Path, arguments: argparse.Namespace, *options: str) -> None:
+    """Run the writes and the main query, check each answer, and print the figures."""
+    *lines, report = run_driver(
+        directory / "cluster.json",
+        "drive",
+        f"--scale={arguments.scale}",
+        f"--seconds={arguments.seconds}",
+        f"--rows-per-second={arguments.rows_per_second}",
+        "--queries-per-second=4",
+        "--price-updates-per-second=100",
+        "--probes-per-second=0",
+        *options,
+    )
+    first, *_, last = (line for line in lines if "cpu_seconds" in line)
+    core_count = (last["cpu_seconds"] - first["cpu_seconds"]) / arguments.seconds
+    print(f"  the cluster uses {core_count:.2f} cores and {last['resident_mebibytes']} MiB")
+    names = ("achieved_rows_per_second", "all_query_milliseconds", "answers")
+    figures = [line for line in lines if "cpu_seconds" not in line]
+    for figure in [*figures, {name: report[name] for name in names}]:
+        print(*(f"  {name}: {value}" for name, value in figure.items()), sep="\n", flush=True)
 
 
 def read_cpu_seconds(process_ids: list[int]) -> float:
@@ -202,10 +272,10 @@ def fetch_value(connection: Connection, query: str) -> object:
     return connection.execute(query.encode()).fetchall()[0][0]
 
 
-def wait_until(predicate: Callable[[], bool]) -> None:
+def wait_until(predicate: Callable[[], bool], interval_seconds: float = 0.05) -> None:
     """Poll `predicate` until it is true."""
     while not predicate():
-        time.sleep(0.05)
+        time.sleep(interval_seconds)
 
 
 def wait_for_value(connection: Connection, query: str, expected: object) -> None:

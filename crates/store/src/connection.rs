@@ -38,7 +38,7 @@ pub struct GatewayConfig {
 }
 
 /// Dropping it closes the socket.
-pub(crate) struct GatewayConnection {
+pub struct GatewayConnection {
     client: Client,
     statement: Statement,
     _socket_task: JoinSet<()>,

@@ -20,10 +20,11 @@ mod store;
 pub mod transaction;
 mod uplink;
 
-pub use connection::GatewayConfig;
+pub use connection::{GatewayConfig, GatewayConnection};
 pub use local_copy::LOCAL_SCHEMA;
 pub use outbox::Outbox;
 pub use store::{Store, StoreStatus};
+pub use uplink::FORWARD_INTERVAL;
 
 use rumordb_types::{SqlError, SqlResult};
 

@@ -15,7 +15,8 @@ use crate::connection::{GatewayConfig, GatewayConnection};
 use crate::message::{Request, Response, build_message_error};
 use crate::{Store, run_blocking};
 
-const FORWARD_INTERVAL: Duration = Duration::from_secs(1);
+/// The time between two batches of a store without a backlog.
+pub const FORWARD_INTERVAL: Duration = Duration::from_secs(1);
 /// A gateway fails a read of unavailable data sooner.
 const FORWARD_TIMEOUT: Duration = Duration::from_secs(12);
 /// A page of a reload can need a scan of a large table. The other connection detects a silent gateway.

@@ -14,7 +14,8 @@ use super::dashboards::{Dashboard, DashboardMix};
 use super::failover::{FailoverConnection, Session};
 use super::model::format_cents;
 use super::record::Timing;
-use super::{Run, Schedule};
+use super::store_nodes::read_forwarded_sequences;
+use super::{DriverArguments, Run, Schedule};
 
 /// Queries are dealt to this many connections, so that a slow one delays no other.
 const ANALYST_COUNT: u16 = 24;
@@ -97,8 +98,7 @@ impl Analysts {
                     Some(dashboard) => (dashboard.get_name(), (dashboard.format_sql(), 0)),
                     None => (query.name, vary_literals(query, number)),
                 };
-                let request =
-                    |session| run_query(session, &arguments.settings, &sql, dashboard.is_some());
+                let request = |session| run_query(session, arguments, &sql, dashboard.is_some());
                 let timeout = Duration::from_secs(arguments.query_timeout_seconds);
                 let (answer, end_time) = (connection.send_request(timeout, request).await)
                     .inspect_err(|error| eprintln!("{name} failed at analyst {index}: {error:#}"))
@@ -136,23 +136,30 @@ fn vary_literals(query: Query, number: usize) -> (String, i64) {
 
 async fn run_query(
     session: Arc<Session>,
-    settings: &[String],
+    arguments: &DriverArguments,
     sql: &str,
     is_dashboard: bool,
 ) -> anyhow::Result<(Answer, Instant)> {
     let Session { client, statement } = &*session;
-    for setting in settings {
+    for setting in &arguments.settings {
         client.batch_execute(&format!("SET {setting}")).await?;
     }
-    let rows = query_text(client, sql).await?;
+    let has_store_nodes = arguments.store_nodes_path.is_some();
+    let prefix = if has_store_nodes { "BEGIN; " } else { "" };
+    let rows = query_text(client, &format!("{prefix}{sql}")).await?;
     let end_time = Instant::now();
     let cut = show_setting(client, "rumordb.last_cut").await?;
-    if is_dashboard {
-        return Ok((Answer { rows: digest_rows(&rows), cut, usage: None }, end_time));
+    let mut answer = if is_dashboard {
+        Answer { rows: digest_rows(&rows), cut, usage: None }
+    } else {
+        let usage = client.query_one(statement, &[]).await?;
+        Answer { rows, cut, usage: Some(std::array::from_fn(|index| usage.get(index))) }
+    };
+    if has_store_nodes {
+        answer.cut.extend(read_forwarded_sequences(client).await?);
+        client.batch_execute("COMMIT").await?;
     }
-    let usage = client.query_one(statement, &[]).await?;
-    let usage = Some(std::array::from_fn(|index| usage.get(index)));
-    Ok((Answer { rows, cut, usage }, end_time))
+    Ok((answer, end_time))
 }
 
 /// Returns one row with the count and the hash of `rows`. All answers of a long run would not fit in memory.

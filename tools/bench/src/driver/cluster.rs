@@ -20,7 +20,7 @@ pub struct Cluster {
     pub nodes: Vec<Node>,
 }
 
-#[derive(Deserialize)]
+#[derive(Default, Deserialize)]
 pub struct Node {
     pub name: String,
     pub region: String,

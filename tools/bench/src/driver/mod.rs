@@ -20,6 +20,7 @@ mod report;
 mod resources;
 mod returns;
 mod staleness;
+mod store_nodes;
 mod stores;
 mod verification;
 
@@ -30,6 +31,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use anyhow::Context;
 use clap::Args;
 use futures::FutureExt;
+use itertools::Either;
 use rumordb_workload::{Dataset, Query, Table, get_fact_join, list_queries, list_recent_queries};
 use serde_json::json;
 use tokio::time::Instant;
@@ -58,6 +60,10 @@ pub struct DriverArguments {
     /// The number of connections that the 1,400 stores write through.
     #[arg(long, default_value_t = 1400, value_parser = clap::value_parser!(u16).range(1..))]
     connections: u16,
+    /// Writes through new store nodes. The file is a JSON array with a store_id for each store, and
+    /// either the dsn of a process or the gateway and the password of a simulated one.
+    #[arg(long = "store-nodes", value_name = "FILE")]
+    store_nodes_path: Option<PathBuf>,
     /// The offered query rate of all analysts together.
     #[arg(long, default_value_t = 1.0)]
     queries_per_second: f64,
@@ -223,11 +229,25 @@ async fn drive_load(run: Arc<Run>) -> anyhow::Result<()> {
     let observer_count = if has_probes { staleness::MAX_OBSERVER_COUNT } else { 0 };
     let observers = staleness::Observers::connect(run.cluster.clone(), observer_count).await?;
     let analysts = analysts::Analysts::connect(run.clone()).await?;
-    let stores = stores::Stores::connect(run.clone()).await?;
+    let stores = match &run.arguments.store_nodes_path {
+        Some(path) => Either::Left(store_nodes::StoreNodes::connect(run.clone(), path).await?),
+        None => Either::Right(stores::Stores::connect(run.clone()).await?),
+    };
     let schedule = Schedule::start_now(Duration::from_secs(run.arguments.seconds))?;
     let (probe_sender, probe_receiver) = tokio::sync::mpsc::unbounded_channel();
+    let baskets = async {
+        match stores {
+            Either::Left(nodes) => {
+                drop(probe_sender);
+                nodes.write_baskets(schedule, first_basket).await
+            }
+            Either::Right(stores) => {
+                stores.write_baskets(schedule, first_basket, probe_sender).await
+            }
+        }
+    };
     let (baskets, returns, queries, prices, staleness, samples) = tokio::try_join!(
-        stores.write_baskets(schedule, first_basket, probe_sender),
+        baskets,
         returns_desk.return_sales(schedule, earlier_return_count),
         analysts.run_queries(schedule).map(Ok),
         price_editor.update_prices(schedule),
